@@ -24,6 +24,34 @@ groups:
         annotations:
           summary: "{{ $value }} of 3 origins are current. Video stops when two are lost."
 
+      - alert: TouchlineEtcdAtRisk
+        expr: max(touchline_etcd_members_down) > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "An etcd member does not answer, and video stops without a majority. 'touchline status' names it."
+
+      - alert: TouchlineEdgeUnhealthy
+        expr: touchline_edge_problem == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} is unhealthy. 'touchline status' gives the cause."
+
+      - alert: TouchlineShardsShort
+        expr: quantile(0.5, touchline_short_shards) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} shards are short of replicas, and survive fewer faults. Bring back or add machines."
+
+      - alert: TouchlineKeysOld
+        expr: touchline_keys_generation < scalar(max(touchline_keys_generation))
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} lacks a step of a rotation. Copy its host's keys folder to it again."
+
       - alert: TouchlineOriginUnhealthy
         expr: touchline_origin_healthy == 0
         for: 30s
@@ -114,13 +142,16 @@ groups:
         annotations:
           summary: "The audience would not fit without the largest site. Add machines."
 
-      # The median, so that one origin which has just started, or is cut off, decides nothing.
+      # The median, so that one origin which has just started, or is cut off, decides nothing. Its lag may be
+      # infinite, and a median of that is not a number.
       - alert: TouchlineTotalsStale
-        expr: quantile(0.5, touchline_impressions_lag_seconds{role="origin"}) > 20
+        expr: >
+          quantile(0.5, clamp_max(touchline_impressions_lag_seconds{role="origin"}, 1e6)) > 20
+          or quantile(0.5, touchline_matches_with_stale_totals) >= 1
         for: 20s
         labels: { severity: warning }
         annotations:
-          summary: "Impression totals are {{ $value | humanizeDuration }} old. A shard lacks most of its replicas."
+          summary: "Impression totals are over 20 s old. A shard may lack most of its replicas: see 'touchline status'."
 
       - alert: TouchlineImpressionsLost
         expr: max(touchline_impressions_lost) > 0

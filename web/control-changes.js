@@ -12,7 +12,7 @@ const LASTING_STATES = ["down", "stalled"];
  * @param {import("./control-client.js").Status} status
  * @returns {Condition[]}
  */
-function conditionsOf({ sites, origins, matches }) {
+function conditionsOf({ sites, origins, etcd = [], matches }) {
   return [
     ...sites.map(({ name, state, machines, machines_up: up, short_of: shortOf }) => ({
       key: `site ${name}`,
@@ -21,6 +21,7 @@ function conditionsOf({ sites, origins, matches }) {
       text: `${state}, ${shortOf ? `short of ${shortOf}, ` : ""}${up} of ${machines} up`,
     })),
     ...origins.map(({ name, state }) => ({ key: `origin ${name}`, name, state, text: state })),
+    ...etcd.map(({ name, state }) => ({ key: `etcd ${name}`, name, state, text: state })),
     ...matches.map(({ name, state }) => ({ key: `match ${name}`, name, state, text: state })),
   ];
 }

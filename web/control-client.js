@@ -24,6 +24,7 @@
  * @property {number} x
  * @property {number} y
  * @property {string[]} silent
+ * @property {{name: string, problem: string}[]} [unhealthy]
  * @property {{name: string, shards: number, viewers: number | null}[]} [draining]
  * @property {string[]} drained Safe to stop.
  * @property {Record<string, number>} guests
@@ -48,12 +49,16 @@
  * @property {Figures} network
  * @property {Site[]} sites
  * @property {Origin[]} origins
+ * @property {{name: string, state: "ok" | "down" | "unknown"}[]} [etcd]
+ * @property {string[]} [problems] Those of the whole network.
  * @property {Match[]} matches
  * @property {{match: string, shard: number | null, impressions: number}[]} lost
  */
 /** @typedef {{total: number, sponsors: Record<string, number>, complete_as_of: number, final?: boolean}} Totals */
 
 const TIMEOUT_MS = 5000;
+/** A node that has not answered by then may be frozen, so the next is asked as well. */
+const PATIENCE_MS = 1000;
 
 export class WrongToken extends Error {}
 
@@ -71,18 +76,23 @@ export class OperatorClient {
    * @returns {Promise<{status: Status, ageMs: number}>}
    */
   async status() {
-    for (let attempt = 1; ; attempt++) {
-      try {
-        /** @type {{body: Status, headers: Headers}} */
-        const { body: status, headers } = await this.#get("/v1/status");
-        this.#nodes = [...new Set([...this.#nodes, ...status.origins.map((origin) => origin.url)])];
-        return { status, ageMs: Number(headers.get("Touchline-Age")) };
-      } catch (error) {
-        if (error instanceof WrongToken) throw error;
-        this.#nodes.push(...this.#nodes.splice(0, 1));
-        if (attempt >= this.#nodes.length) throw error;
-      }
+    const asked = [];
+    for (const node of this.#nodes) {
+      const request = this.#get("/v1/status", node).then((answer) => ({ ...answer, node }));
+      asked.push(request);
+      const patience = new Promise((resume) => setTimeout(resume, PATIENCE_MS));
+      if (await Promise.race([Promise.any(asked), request, patience]).catch(() => null)) break;
     }
+    /** @type {{body: Status, headers: Headers, node: string}} */
+    const {
+      body: status,
+      headers,
+      node,
+    } = await Promise.any(asked).catch((/** @type {AggregateError} */ { errors }) => {
+      throw errors.find((error) => error instanceof WrongToken) ?? errors[0];
+    });
+    this.#nodes = [...new Set([node, ...this.#nodes, ...status.origins.map((origin) => origin.url)])];
+    return { status, ageMs: Number(headers.get("Touchline-Age")) };
   }
 
   /**
@@ -94,8 +104,8 @@ export class OperatorClient {
   }
 
   /** @param {string} path */
-  async #get(path) {
-    const response = await fetch(this.#nodes[0] + path, {
+  async #get(path, node = this.#nodes[0]) {
+    const response = await fetch(node + path, {
       headers: { Authorization: `Bearer ${this.#token}` },
       cache: "no-store",
       signal: AbortSignal.timeout(TIMEOUT_MS),

@@ -119,7 +119,8 @@ function drawDraining({ name, shards, viewers }) {
 }
 
 /**
- * One line for each site that has machines out of service, and one for each machine on its way out.
+ * One line for each site that has machines out of service, and one for each machine that is unhealthy or
+ * on its way out.
  * @param {Site[]} sites
  */
 export function drawMachines(sites) {
@@ -130,13 +131,24 @@ export function drawMachines(sites) {
   };
   const lines = [
     ...sites.flatMap((site) => line(site, site.silent, "down", "silent")),
+    ...sites
+      .flatMap((site) => site.unhealthy ?? [])
+      .map(({ name, problem }) =>
+        html(
+          "li",
+          { class: "unhealthy" },
+          html("span", {}, "unhealthy"),
+          ` ${name}`,
+          html("small", {}, problem),
+        ),
+      ),
     ...sites.flatMap((site) => site.draining ?? []).map(drawDraining),
     ...sites.flatMap((site) => line(site, site.drained, "draining", "drained")),
   ];
   return lines.length > 0 ? lines : [html("li", {}, "None")];
 }
 
-/** @param {import("./control-client.js").Origin[]} origins */
+/** @param {{name: string, state: string, problem?: string}[]} origins */
 export function drawOrigins(origins) {
   return origins.map(({ name, state, problem }) =>
     html("li", { class: state }, `${name} `, html("span", {}, state), html("small", {}, problem ?? "")),

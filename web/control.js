@@ -13,6 +13,8 @@ const PERIOD_MS = 1000;
 const STALE_AFTER_MS = 3500;
 const HISTORY_LENGTH = 120;
 const TOKEN_KEY = "touchline.operator";
+/** A node takes 16 KiB of headers, and the browser adds its own. */
+const MAX_TOKEN_LENGTH = 8192;
 /** The worst first. */
 const TROUBLES = [
   "down",
@@ -44,9 +46,9 @@ function showHeadline(state, text) {
 }
 
 /** @param {Status} status */
-function summarise({ origins, matches, sites, network, lost }) {
+function summarise({ origins, etcd = [], matches, sites, network, lost, problems = [] }) {
   const troubles = TROUBLES.flatMap((state) =>
-    Object.entries({ origins, matches, sites }).flatMap(([kind, members]) => {
+    Object.entries({ origins, "etcd members": etcd, matches, sites }).flatMap(([kind, members]) => {
       const names = members.flatMap((member) => (member.state === state ? [member.name] : []));
       const subject = names.length > MAX_HEADLINE_NAMES ? `${names.length} ${kind}` : names.join(", ");
       return names.length === 0 ? [] : [{ state, text: `${subject} ${state}` }];
@@ -56,6 +58,7 @@ function summarise({ origins, matches, sites, network, lost }) {
     const impressions = lost.reduce((sum, loss) => sum + loss.impressions, 0);
     troubles.unshift({ state: "down", text: `at least ${count(impressions)} impressions lost` });
   }
+  troubles.push(...problems.map((text) => ({ state: "degraded", text })));
   const texts = troubles.map((trouble) => trouble.text);
   if (network.short_of) texts.push(`short of ${network.short_of}`);
   const machines = `${count(network.machines_up)} of ${count(network.machines)} machines up`;
@@ -71,7 +74,9 @@ function showStatus(status) {
   byId("source").textContent = `${clock(status.time)}, as ${status.seen_by} sees it`;
   byId("tiles").replaceChildren(...drawTiles(recent));
   byId("sites").replaceChildren(...drawSites(status.sites));
-  byId("origins").replaceChildren(...drawOrigins(status.origins));
+  byId("origins").replaceChildren(
+    ...drawOrigins([...status.origins, ...(status.etcd ?? []).filter(({ state }) => state === "down")]),
+  );
   byId("matches").replaceChildren(...drawMatches(status.matches));
   byId("machines").replaceChildren(...drawMachines(status.sites));
   drawMap(byId("map"), status.sites);
@@ -137,6 +142,10 @@ function signIn(pasted) {
   const [odd] = token.match(/[^!-~]/u) ?? [];
   if (odd) {
     signOut(`That is not this cluster's operator token: no token holds “${odd}”. Copy it again.`);
+    return;
+  }
+  if (token.length > MAX_TOKEN_LENGTH) {
+    signOut("That is not this cluster's operator token: it is far too long. Copy it again.");
     return;
   }
   sessionStorage.setItem(TOKEN_KEY, token);

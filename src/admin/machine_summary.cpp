@@ -30,7 +30,8 @@ void machine_summary::add(const machine_status& machine) {
   silent_ += machine.silent ? 1 : 0;
   if (machine.report != nullptr) {
     ++serving_;
-    cut_off_ += machine.report->cut_off() ? 1 : 0;
+    unwell_ += machine.report->cut_off() || !machine.problem.empty() ? 1 : 0;
+    without_feed_ += machine.report->current() ? 0 : 1;
     add_load(*machine.report);
   }
 }
@@ -68,7 +69,7 @@ std::string_view machine_summary::state() const {
   if (silent_ == in_service_) {
     return "down";
   }
-  if (silent_ + cut_off_ > 0) {
+  if (silent_ + unwell_ > 0) {
     return "degraded";
   }
   if (serving_ == 0) {

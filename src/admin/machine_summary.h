@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <string>
 #include <string_view>
 
 #include "admin/status.pb.h"
@@ -15,6 +16,7 @@ struct machine_status {
   bool drained = false;                   // taken out of service on purpose, so nothing about it is a fault
   const status_report* report = nullptr;  // null unless one has come lately
   bool silent = false;                    // known to be: lacking its report is not enough
+  std::string problem;                    // empty unless it reports, and something is wrong with it
 };
 
 class machine_summary {
@@ -24,6 +26,10 @@ class machine_summary {
   /// "ok", "plain", "slow", "full", "degraded", "draining", "down" or "unknown".
   [[nodiscard]] std::string_view state() const;
   [[nodiscard]] util::json to_json() const;
+  /// Machines in service that lack the feed, as all do while the origins are slow or down.
+  [[nodiscard]] std::uint32_t without_feed() const { return without_feed_; }
+  [[nodiscard]] std::uint64_t viewers() const { return viewers_; }
+  [[nodiscard]] std::uint64_t capacity() const { return capacity_; }
   /// Viewers served here whose nearest site is another, by that site.
   [[nodiscard]] const std::map<site_id, std::uint64_t>& guests() const { return guests_; }
 
@@ -37,7 +43,8 @@ class machine_summary {
   std::uint32_t in_service_ = 0;
   std::uint32_t serving_ = 0;
   std::uint32_t silent_ = 0;
-  std::uint32_t cut_off_ = 0;
+  std::uint32_t unwell_ = 0;  // cut off, or with a problem
+  std::uint32_t without_feed_ = 0;
   std::uint64_t capacity_ = 0;
   std::uint64_t limit_ = 0;
   millis delay_ms_ = 0;  // the slowest machine's

@@ -27,6 +27,9 @@ struct match_figures {
   /// How much later than at its best the encoder's segments now arrive. Empty if they bring their own times.
   std::optional<millis> lag_ms;
   std::vector<std::string> left_out;  // what its encoders have had and viewers do not get
+  /// The time of its impression totals. Empty if this origin cannot give them.
+  std::optional<millis> totals_as_of_ms;
+  bool totals_final = false;
 
   /// `now_ms` is cluster time.
   [[nodiscard]] match_state state(millis now_ms) const;

@@ -1,5 +1,7 @@
 #include "admin/origin_status.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "admin/status.h"
@@ -14,11 +16,23 @@ using util::json;
 constexpr millis silent_after_ms = 3 * status_period_ms;
 /// Other nodes take up to a second to connect to an origin that has restarted.
 constexpr millis warm_up_ms = silent_after_ms + 1000;
+/// Totals are promised within 30 s.
+constexpr millis stale_totals_ms = 20'000;
 
 bool any_in_state(const json& members, std::initializer_list<std::string_view> states) {
   return std::ranges::any_of(members, [&](const json& member) {
     return std::ranges::count(states, member.at("state").get<std::string>()) > 0;
   });
+}
+
+/// A network of one site is not meant to survive its loss.
+bool fits_without_any_site(const machine_summary& network, const json& sites) {
+  return sites.size() < 2 ||
+         std::ranges::all_of(
+             sites,
+             [&](const json& site) {
+               return network.viewers() + site.at("capacity").get<std::uint64_t>() <= network.capacity();
+             });
 }
 
 }  // namespace
@@ -38,6 +52,9 @@ void origin_status::on_report(node_id from, std::string_view bytes) {
   status_report report;
   if (view_.knows(from) && report.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     snapshot_wanted_ = snapshot_wanted_ || report.snapshot_wanted();
+    if (view_.node(from).role() == cluster::origin) {
+      required_.hear(from, report.required_keys_generation());
+    }
     reports_[from] = {clock_.running_ms(), std::move(report)};
     answer_held();
   }
@@ -45,14 +62,25 @@ void origin_status::on_report(node_id from, std::string_view bytes) {
 
 void origin_status::tick() {
   status_report own;
-  own.set_problem(facts_.problem());
+  own.set_problem(own_problem());
+  own.set_keys_generation(facts_.keys.generation);
+  own.set_required_keys_generation(facts_.keys.required_generation);
   facts_.report_to_origins(own.SerializeAsString());
-  healthy_.Set(own.problem().empty() ? 1 : 0);
+  if (facts_.keys.required_generation > 0) {
+    sites_.announce(cluster::topic::keys, std::to_string(facts_.keys.required_generation));
+  }
+  healthy_.Set(facts_.problem().empty() ? 1 : 0);
+  short_shards_.Set(static_cast<double>(sessions::short_shards(view_.map())));
+  etcd_down_.Set(static_cast<double>(std::ranges::count_if(
+      describe_etcd(), [](const json& member) { return member.at("state") == "down"; })));
 
   std::array<int, match_state_names.size()> counts{};
-  for (const match_figures& match : facts_.matches()) {
+  const std::vector<match_figures> matches = facts_.matches();
+  for (const match_figures& match : matches) {
     ++counts.at(static_cast<std::size_t>(match.state(shown_time_ms())));
+    known_since_ms_.try_emplace(match.id, clock_.running_ms());
   }
+  stale_totals_.Set(static_cast<double>(stale_totals(matches).size()));
   for (std::size_t state = 0; state < counts.size(); ++state) {
     matches_by_state_.at(state)->Set(counts.at(state));
   }
@@ -126,7 +154,37 @@ machine_status origin_status::status_of(node_id edge) const {
   const bool heard_of = facts_.last_heard_ms(edge) > clock_.now_ms() - silent_after_ms;
   return {.drained = state == cluster::draining,
           .report = report,
-          .silent = report == nullptr && !heard_of && (listened_long_enough() || state == cluster::dead)};
+          .silent = report == nullptr && !heard_of && (listened_long_enough() || state == cluster::dead),
+          .problem = report == nullptr ? "" : problem_in(*report)};
+}
+
+std::string origin_status::own_problem() const {
+  const std::string problem = facts_.problem();
+  return problem.empty() && facts_.disk_failing() ? "Its disk is full or broken, so it stores no video."
+                                                  : problem;
+}
+
+std::string origin_status::problem_in(const status_report& report) const {
+  if (report.problem().empty() && report.has_keys_generation() &&
+      report.keys_generation() < facts_.keys.generation) {
+    return "It lacks the last step of a rotation. Copy its host's keys folder to it again.";
+  }
+  return report.problem();
+}
+
+/// The names of those matches. One that has lost impressions has no totals, and is listed as such.
+std::vector<std::string> origin_status::stale_totals(const std::vector<match_figures>& matches) const {
+  std::vector<std::string> names;
+  for (const match_figures& match : matches) {
+    const auto known = known_since_ms_.find(match.id);
+    const bool lost = std::ranges::count(view_.map().losses(), match.id, &cluster::loss::match) > 0;
+    if (!match.totals_final && !lost && known != known_since_ms_.end() &&
+        clock_.running_ms() - known->second > stale_totals_ms &&
+        shown_time_ms() - match.totals_as_of_ms.value_or(0) > stale_totals_ms) {
+      names.push_back(match.name);
+    }
+  }
+  return names;
 }
 
 /// Of a machine that is being drained. Nothing until it has reported since then, or is known to be silent.
@@ -144,6 +202,7 @@ json origin_status::describe_site(site_id id, const std::vector<int>& shards,
                                   machine_summary& network) const {
   machine_summary summary;
   json silent = json::array();
+  json unhealthy = json::array();
   json draining = json::array();
   json drained = json::array();
   for (const node_id edge : view_.machines_of(id)) {
@@ -154,6 +213,8 @@ json origin_status::describe_site(site_id id, const std::vector<int>& shards,
     if (!machine.drained) {
       if (machine.silent) {
         silent.push_back(name);
+      } else if (!machine.problem.empty()) {
+        unhealthy.push_back({{"name", name}, {"problem", machine.problem}});
       }
     } else if (const auto viewers = viewers_left(edge, machine); shards.at(edge) == 0 && viewers == 0U) {
       drained.push_back(name);
@@ -167,6 +228,7 @@ json origin_status::describe_site(site_id id, const std::vector<int>& shards,
   json described{{"name", site.name()}, {"x", site.x()}, {"y", site.y()}};
   described.update(summary.to_json());
   described["silent"] = std::move(silent);
+  described["unhealthy"] = std::move(unhealthy);
   described["draining"] = std::move(draining);
   described["drained"] = std::move(drained);
   described["guests"] = json::object();
@@ -185,12 +247,24 @@ json origin_status::describe_origin(node_id id) const {
     described["state"] = listened_long_enough() ? "down" : "unknown";
     return described;
   }
-  const std::string problem = id == view_.self() ? facts_.problem() : report->problem();
+  const std::string problem = id == view_.self() ? own_problem() : problem_in(*report);
   described["state"] = problem.empty() ? "ok" : "unhealthy";
   if (!problem.empty()) {
     described["problem"] = problem;
   }
   return described;
+}
+
+json origin_status::describe_etcd() const {
+  json members = json::array();
+  for (const etcd_member& member : facts_.etcd_members) {
+    const millis silent_ms = clock_.running_ms() - member.answered_ms.value_or(started_ms_);
+    const char* heard = member.answered_ms ? "ok" : "unknown";
+    members.push_back({{"name", member.name},
+                       {"state", silent_ms < warm_up_ms ? heard : "down"},
+                       {"answered_ms_ago", member.answered_ms ? json(silent_ms) : json()}});
+  }
+  return members;
 }
 
 /// An origin that has no cluster time says so in the snapshot, and decides nothing by this.
@@ -213,7 +287,8 @@ json origin_status::snapshot() const {
   }
   json matches = json::array();
   json lost = json::array();
-  for (const match_figures& match : facts_.matches()) {
+  const std::vector<match_figures> figures = facts_.matches();
+  for (const match_figures& match : figures) {
     matches.push_back(match.to_json(shown_time_ms()));
     for (const auto& loss : view_.map().losses()) {
       if (loss.match() == match.id) {
@@ -226,14 +301,33 @@ json origin_status::snapshot() const {
   json network = machines.to_json();
   const std::size_t short_shards = sessions::short_shards(view_.map());
   network["short_shards"] = short_shards;
-  if (machines.state() != "down" && (short_shards > 0 || any_in_state(origins, {"down", "unhealthy"}) ||
-                                     any_in_state(matches, {"stalled", "lagging"}))) {
+  network["keys_generation"] = facts_.keys.generation;
+  json etcd = describe_etcd();
+  json problems = json::array();
+  if (short_shards > 0) {
+    problems.push_back(
+        fmt::format("{} shards are short of replicas, and survive fewer faults until they have been copied",
+                    short_shards));
+  }
+  if (machines.without_feed() > 0) {
+    problems.push_back(fmt::format("{} machines lack the feed", machines.without_feed()));
+  }
+  for (const std::string& name : stale_totals(figures)) {
+    problems.push_back(fmt::format("the totals of {} are over {} s old", name, stale_totals_ms / 1000));
+  }
+  if (machines.state() != "down" &&
+      (!problems.empty() || any_in_state(origins, {"down", "unhealthy"}) || any_in_state(etcd, {"down"}) ||
+       any_in_state(matches, {"stalled", "lagging"}))) {
     network["state"] = "degraded";
+  }
+  if (!fits_without_any_site(machines, sites)) {  // the state goes on telling how the load is borne
+    problems.push_back("the audience would not fit without the largest site");
   }
   return {{"time", shown_time_ms()},       {"seen_by", view_.node(view_.self()).name()},
           {"epoch", view_.map().epoch()},  {"network", std::move(network)},
           {"sites", std::move(sites)},     {"origins", std::move(origins)},
-          {"matches", std::move(matches)}, {"lost", std::move(lost)}};
+          {"matches", std::move(matches)}, {"lost", std::move(lost)},
+          {"etcd", std::move(etcd)},       {"problems", std::move(problems)}};
 }
 
 }  // namespace touchline::admin

@@ -10,17 +10,22 @@
 
 #include "admin/machine_summary.h"
 #include "admin/match_status.h"
+#include "admin/required_keys.h"
 #include "cluster/cluster_clock.h"
 #include "cluster/gossip.h"
 #include "cluster/map_view.h"
 #include "http/http_server.h"
+#include "model/etcd_member.h"
 #include "util/metrics.h"
 
 namespace touchline::admin {
 
 struct origin_facts {
+  const cluster::keys& keys;
   /// As at /healthz.
   std::function<std::string()> problem;
+  std::function<bool()> disk_failing;
+  const std::vector<etcd_member>& etcd_members;
   /// etcd has just confirmed what this origin knows.
   std::function<bool()> current;
   std::function<std::vector<match_figures>()> matches;
@@ -42,6 +47,7 @@ class origin_status {
   [[nodiscard]] util::json snapshot() const;
   /// It has every node's report, or has waited long enough for them.
   [[nodiscard]] bool ready() const;
+  [[nodiscard]] bool missed_a_rotation() const { return required_.missed(); }
 
  private:
   struct received_report {
@@ -62,6 +68,10 @@ class origin_status {
                                          machine_summary& network) const;
   [[nodiscard]] std::optional<std::uint32_t> viewers_left(node_id edge, const machine_status& machine) const;
   [[nodiscard]] util::json describe_origin(node_id id) const;
+  [[nodiscard]] util::json describe_etcd() const;
+  [[nodiscard]] std::string own_problem() const;
+  [[nodiscard]] std::string problem_in(const status_report& report) const;
+  [[nodiscard]] std::vector<std::string> stale_totals(const std::vector<match_figures>& matches) const;
   [[nodiscard]] millis shown_time_ms() const;
 
   util::scheduler& clock_;
@@ -71,10 +81,18 @@ class origin_status {
   origin_facts facts_;
   millis started_ms_ = clock_.running_ms();
   std::map<node_id, received_report> reports_;
+  required_keys required_{facts_.keys};
+  std::map<match_id, millis> known_since_ms_;  // by the running clock
   std::vector<http::response_handle> held_;
   bool snapshot_wanted_ = false;
   std::array<prometheus::Gauge*, match_state_names.size()> matches_by_state_{};
   prometheus::Gauge& healthy_ = util::gauge("touchline_origin_healthy", "1 while /healthz answers 200.");
+  prometheus::Gauge& etcd_down_ =
+      util::gauge("touchline_etcd_members_down", "Members of etcd that do not answer this origin.");
+  prometheus::Gauge& short_shards_ =
+      util::gauge("touchline_short_shards", "Shards that are short of replicas.");
+  prometheus::Gauge& stale_totals_ =
+      util::gauge("touchline_matches_with_stale_totals", "Matches whose totals are over 20 s old.");
   util::timer ticks_{clock_};
 };
 

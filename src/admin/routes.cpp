@@ -6,6 +6,7 @@
 
 #include "admin/assets.h"
 #include "admin/impression_routes.h"
+#include "admin/required_keys.h"
 #include "model/session_text.h"
 #include "overlay/input/catalogue.h"
 #include "overlay/input/sponsors.h"
@@ -63,6 +64,14 @@ bool authorise_read(const http::request& request, const http::response_handle& r
                     const cluster::keys& secrets) {
   return secrets.monitor_token.accepts(request.bearer()) ||
          authorise(request, reply, secrets.operator_token, "operator or monitor");
+}
+
+bool refuse_tokens(const http::request& request, const http::response_handle& reply) {
+  if (request.bearer().empty() || request.path == "/metrics") {
+    return false;
+  }
+  reply.problem(503, retired_keys_problem);
+  return true;
 }
 
 void routes::handle_write(const http::request& request, const path_parts& path,

@@ -29,6 +29,10 @@ bool authorise(const http::request& request, const http::response_handle& reply,
 bool authorise_read(const http::request& request, const http::response_handle& reply,
                     const cluster::keys& secrets);
 
+/// For a node that has missed a rotation: answers 503 and returns true if the request carries a token, which
+/// the node cannot judge. Its metrics stay readable, since they say which keys it has.
+bool refuse_tokens(const http::request& request, const http::response_handle& reply);
+
 /// What the routes need to know of the node that serves them.
 struct node_facts {
   /// Why it is not healthy, and the mend. Empty once it has caught up and serves.

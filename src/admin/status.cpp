@@ -4,8 +4,10 @@
 
 #include <deque>
 
+#include "admin/numbers.h"
 #include "admin/status.pb.h"
 #include "admin/wait_histogram.h"
+#include "util/metrics.h"
 
 namespace touchline::admin {
 namespace {
@@ -15,6 +17,8 @@ constexpr std::size_t max_guest_sites = 8;
 constexpr millis snapshot_lifetime_ms = 2500;
 constexpr millis interest_ms = 10000;
 constexpr millis max_hold_ms = 4000;
+/// Video is promised to be no later than this.
+constexpr millis max_feed_lag_ms = 2000;
 
 struct reading {
   millis at_ms = 0;
@@ -26,6 +30,21 @@ struct held_request {
   http::response_handle reply;
   millis since_ms = 0;
 };
+
+/// Lacking the feed is left out, as the origins may be to blame.
+std::string problem_of(const edge_figures& figures) {
+  if (figures.disk_failing) {
+    return "Its disk is full, slow or broken, so it confirms nothing.";
+  }
+  if (!figures.store_ready) {
+    return "Its shards have not caught up. If that lasts, check its disk and its log.";
+  }
+  if (figures.feed_lag_ms > max_feed_lag_ms) {
+    return fmt::format("The newest segment took {:.1f} s to reach it. Check its links to the origins.",
+                       static_cast<double>(figures.feed_lag_ms) / 1000);
+  }
+  return "";
+}
 
 /// The oldest reading comes first.
 status_report summarise(const std::deque<reading>& window) {
@@ -76,6 +95,10 @@ struct edge_status::state {
       readings.pop_front();
     }
     status_report message = summarise(readings);
+    message.set_problem(required.missed() ? std::string(retired_keys_problem)
+                                          : problem_of(readings.back().figures));
+    message.set_keys_generation(keys.generation);
+    has_problem.Set(message.problem().empty() ? 0 : 1);
     message.set_snapshot_wanted(clock.now_ms() < wanted_until_ms);
     gossip.tell_origins(cluster::topic::status, message.SerializeAsString());
 
@@ -98,7 +121,11 @@ struct edge_status::state {
 
   util::scheduler& clock;
   cluster::gossip& gossip;
+  const cluster::keys& keys;
   std::function<edge_figures()> figures;
+  required_keys required{keys};
+  prometheus::Gauge& has_problem =
+      util::gauge("touchline_edge_problem", "1 while the status lists this machine as unhealthy.");
   util::timer reporting{clock};
   wait_histogram waits;
   std::deque<reading> readings;
@@ -108,18 +135,25 @@ struct edge_status::state {
   std::deque<held_request> held;
 };
 
-edge_status::edge_status(util::scheduler& clock, cluster::gossip& gossip,
+edge_status::edge_status(util::scheduler& clock, cluster::gossip& gossip, const cluster::keys& keys,
                          std::function<edge_figures()> figures)
-    : state_(new state{clock, gossip, std::move(figures)}) {
+    : state_(new state{clock, gossip, keys, std::move(figures)}) {
   state_->reporting.every(status_period_ms, [this] { state_->report(); });
   gossip.on_broadcast(cluster::topic::status,
                       [this](node_id, std::string_view bytes) { state_->on_snapshot(bytes); });
+  gossip.on_broadcast(cluster::topic::keys, [this](node_id origin, std::string_view generation) {
+    state_->required.hear(origin, static_cast<std::uint32_t>(parse_number(generation).value_or(0)));
+  });
 }
 
 edge_status::~edge_status() = default;
 
 void edge_status::record_wait(millis wait_ms) {
   state_->waits.record(wait_ms);
+}
+
+bool edge_status::missed_a_rotation() const {
+  return state_->required.missed();
 }
 
 void edge_status::serve(http::response_handle reply) {

@@ -8,6 +8,7 @@
 #include <map>
 #include <memory>
 
+#include "admin/required_keys.h"
 #include "cluster/gossip.h"
 #include "http/http_server.h"
 #include "model/load_state.h"
@@ -33,20 +34,24 @@ struct edge_figures {
   std::uint64_t joins_refused = 0;
   bool current = false;
   bool cut_off = false;  // see feed/relay/outage_monitor.h
-  /// From the sealing of the newest segment to its arrival here.
+  /// From the sealing of a running match's newest segment to its arrival here.
   millis feed_lag_ms = 0;
   std::uint32_t lingering = 0;  // see edge/routes/lingering_players.h
   std::uint64_t epoch = 0;      // of its map
+  bool store_ready = true;      // see sessions/edge_sessions.h
+  bool disk_failing = false;
 };
 
 class edge_status {
  public:
   /// `figures` is called once a second.
-  edge_status(util::scheduler& clock, cluster::gossip& gossip, std::function<edge_figures()> figures);
+  edge_status(util::scheduler& clock, cluster::gossip& gossip, const cluster::keys& keys,
+              std::function<edge_figures()> figures);
   ~edge_status();
 
   /// How long a held request waited, from its base reaching the site to its answer. One increment.
   void record_wait(millis wait_ms);
+  [[nodiscard]] bool missed_a_rotation() const;
   /// GET /v1/status, after the operator's token has been checked. It may hold the request for a few seconds.
   void serve(http::response_handle reply);
 

@@ -1,5 +1,6 @@
 #include "ctl/key_rotation.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include "cluster/config/certificates.h"
@@ -18,6 +19,17 @@ using util::json;
 
 void copy(const fs::path& from, const fs::path& to) {
   util::write_file(to, util::read_file(from));
+}
+
+/// A token travels in a header, and is pasted into the control room.
+void require_sendable(const std::string& token) {
+  constexpr std::size_t max_bytes = 4096;
+  if (token.size() > max_bytes || !std::ranges::all_of(token, absl::ascii_isgraph)) {
+    throw std::runtime_error(
+        fmt::format("a token must be one line of at most {} visible ASCII characters, with no space, such as "
+                    "'openssl rand -hex 32' prints",
+                    max_bytes));
+  }
 }
 
 class rotation {
@@ -216,6 +228,9 @@ class rotation {
 }  // namespace
 
 void rotate(const fs::path& cluster_json, const rotation_request& request) {
+  if (request.secret.ends_with("_token")) {
+    require_sendable(request.value);
+  }
   rotation(cluster_json, request).run();
 }
 

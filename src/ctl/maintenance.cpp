@@ -9,21 +9,30 @@
 
 #include "cluster/map_json.h"
 #include "ctl/operator_client.h"
+#include "ctl/rotation_checks.h"
 
 namespace touchline::ctl {
 namespace {
 
 constexpr std::chrono::milliseconds poll_period{250};
 constexpr millis request_timeout_ms = 4000;
+/// Nodes look at their keys once a second.
+constexpr millis keys_reload_ms = 3000;
 
 bool is_site(const util::json& map, const std::string& name) {
   return std::ranges::any_of(map.at("sites"),
                              [&](const util::json& site) { return site.at("name") == name; });
 }
 
-/// The query that keeps a change, if it is delayed, from undoing one that is made after this map.
-std::string following(const util::json& map) {
-  return fmt::format("?after={}", map.at("epoch").get<std::uint64_t>());
+/// The query that keeps a change, if it is delayed, from undoing one that is made after that epoch's map.
+std::string following(std::uint64_t epoch) {
+  return fmt::format("?after={}", epoch);
+}
+
+std::string health_blocker(const std::string& name, const std::string& url, std::string_view target,
+                           const http::http_client_options& client) {
+  const http::fetched health = http::fetch(url, {.target = target, .timeout_ms = request_timeout_ms}, client);
+  return health.status == 200 ? "" : fmt::format("{} is not healthy ({})", name, health.body);
 }
 
 http::http_client_options etcd_client(const cluster_file& file, const std::string& member) {
@@ -95,13 +104,14 @@ std::vector<util::json> maintenance::entries(const name_list& machines) {
   return found;
 }
 
-void maintenance::send_command(const name_list& names, std::string_view what) {
+void maintenance::send_command(const name_list& names, std::string_view what,
+                               std::optional<std::uint64_t> after) {
   const util::json map = request_cluster(origins_, "GET", "/v1/cluster");
   for (auto name = names.begin(); name != names.end(); ++name) {
     try {
       request_cluster(origins_, "POST",
                       fmt::format("/v1/cluster/{}/{}/{}{}", is_site(map, *name) ? "sites" : "machines", *name,
-                                  what, following(map)));
+                                  what, following(after.value_or(map.at("epoch").get<std::uint64_t>()))));
     } catch (const std::runtime_error& error) {
       if (name == names.begin()) {
         throw;
@@ -160,6 +170,7 @@ std::uint64_t maintenance::drain(const name_list& names, silent_machines silent)
         "No active machine would be left, so none was drained. Add or undrain another first");
   }
   send_command(names, "drain");
+  drained_epoch_ = request_cluster(origins_, "GET", "/v1/cluster").at("epoch");
   await_handover(leaving, silent);
   std::uint64_t viewers = 0;
   poll_until_clear(limits_.for_viewers_ms, [&] {
@@ -169,17 +180,45 @@ std::uint64_t maintenance::drain(const name_list& names, silent_machines silent)
   return viewers;
 }
 
+void maintenance::require_keys(const util::json& entry, std::uint32_t generation) const {
+  const std::string blocker = poll_until_clear(keys_reload_ms, [&] {
+    return has_older_keys(file_, entry.at("url"), generation)
+               ? fmt::format(
+                     "{} has missed a rotation of the keys; copy its host's keys folder to it, then run this "
+                     "again",
+                     entry.at("name").get<std::string>())
+               : "";
+  });
+  if (!blocker.empty()) {
+    throw std::runtime_error(blocker);
+  }
+}
+
 void maintenance::undrain(const name_list& names) {
+  put_back(names, std::nullopt);
+}
+
+void maintenance::undo_drain(const name_list& names) {
+  put_back(names, drained_epoch_);
+}
+
+void maintenance::put_back(const name_list& names, std::optional<std::uint64_t> after) {
   const name_list returning = machines(names);
+  const std::uint32_t generation =
+      request_cluster(origins_, "GET", "/v1/status").at("network").value("keys_generation", 0U);
   const auto await_health = [&] {
     for (const util::json& entry : entries(returning)) {
       if (entry.at("state") != "removed") {
-        await_answer(entry.at("name"), entry.at("url"), "/healthz", client_);
+        await([&] {
+          std::string blocker = health_blocker(entry.at("name"), entry.at("url"), "/healthz", client_);
+          require_keys(entry, generation);
+          return blocker;
+        });
       }
     }
   };
   await_health();
-  send_command(names, "undrain");
+  send_command(names, "undrain", after);
   await([&] {
     for (const util::json& entry : entries(returning)) {
       if (entry.at("state") != "active") {
@@ -209,7 +248,7 @@ std::uint64_t maintenance::remove(const name_list& names) {
 name_list maintenance::publish(const cluster::cluster_map& roster) {
   const util::json map = request_cluster(origins_, "GET", "/v1/cluster");
   const std::size_t known = map.at("nodes").size();
-  request_cluster(origins_, "PUT", "/v1/cluster/roster" + following(map),
+  request_cluster(origins_, "PUT", "/v1/cluster/roster" + following(map.at("epoch")),
                   util::dump(cluster::to_json(roster)));
   name_list added;
   for (auto id = static_cast<int>(known); id < roster.nodes_size(); ++id) {
@@ -220,18 +259,36 @@ name_list maintenance::publish(const cluster::cluster_map& roster) {
   return added;
 }
 
-void maintenance::await_healthy(const std::string& name) {
-  const node_record& node = file_.node(name);
-  const bool etcd = node.role == process_role::etcd;
-  await_answer(name, node.url, etcd ? "/health" : "/healthz", etcd ? etcd_client(file_, name) : client_);
+/// The origins are asked, since the members' ports may be closed to this machine.
+std::string maintenance::etcd_blocker(millis within_ms) {
+  const util::json status = request_cluster(origins_, "GET", "/v1/status");
+  for (const std::string& name : file_.names(process_role::etcd)) {
+    if (!status.contains("etcd")) {  // origins that are about to be upgraded from 0.4.0 do not say
+      if (std::string blocker =
+              health_blocker(name, file_.node(name).url, "/health", etcd_client(file_, name));
+          !blocker.empty()) {
+        return blocker;
+      }
+    } else if (std::ranges::none_of(status.at("etcd"), [&](const util::json& member) {
+                 return member.at("name") == name && member.at("state") == "ok" &&
+                        member.at("answered_ms_ago") <= within_ms;
+               })) {
+      return fmt::format("{} does not answer the origins", name);
+    }
+  }
+  return "";
 }
 
-void maintenance::await_answer(const std::string& name, const std::string& url, std::string_view target,
-                               const http::http_client_options& client) const {
+void maintenance::await_origin_hosts() {
+  const auto began = std::chrono::steady_clock::now();
   await([&] {
-    const http::fetched health =
-        http::fetch(url, {.target = target, .timeout_ms = request_timeout_ms}, client);
-    return health.status == 200 ? "" : fmt::format("{} is not healthy ({})", name, health.body);
+    for (const std::string& name : file_.names(process_role::origin)) {
+      if (std::string blocker = health_blocker(name, file_.node(name).url, "/healthz", client_);
+          !blocker.empty()) {
+        return blocker;
+      }
+    }
+    return etcd_blocker((std::chrono::steady_clock::now() - began) / std::chrono::milliseconds(1));
   });
 }
 

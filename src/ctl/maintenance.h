@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -36,31 +37,37 @@ class maintenance {
   std::uint64_t drain(const name_list& names, silent_machines silent = silent_machines::awaited);
   /// Returns when they are healthy and active, and every shard is whole.
   void undrain(const name_list& names);
+  /// The same, but it throws if someone else has drained one of them since this object did.
+  void undo_drain(const name_list& names);
   /// Drains them first, and gives the same count.
   std::uint64_t remove(const name_list& names);
   /// Tells the origins of the sites and nodes that the settings file has gained, and names the new edges.
   name_list publish(const cluster::cluster_map& roster);
 
-  /// An edge, an origin or an etcd member.
-  void await_healthy(const std::string& name);
+  /// Returns when every origin and etcd member has answered since the call, so that one may be stopped.
+  void await_origin_hosts();
   void await_whole_shards();
 
  private:
   void await_handover(const name_list& machines, silent_machines silent);
-  void send_command(const name_list& names, std::string_view what);
+  /// It undoes no command that was given after the map of the epoch `after`, which by default is the newest.
+  void send_command(const name_list& names, std::string_view what, std::optional<std::uint64_t> after = {});
+  void put_back(const name_list& names, std::optional<std::uint64_t> after);
+  /// Throws if this edge answers, and has older keys.
+  void require_keys(const util::json& entry, std::uint32_t generation) const;
+  std::string etcd_blocker(millis within_ms);
   std::vector<util::json> entries(const name_list& machines);
   /// Sets `viewers` to those of these drained machines. If it cannot, it says why.
   std::string drain_blocker(const name_list& machines, std::uint64_t& viewers);
   /// Polls until `blocker` gives empty text. Gives the last blocker if time runs out.
   static std::string poll_until_clear(millis limit_ms, const std::function<std::string()>& blocker);
   void await(const std::function<std::string()>& blocker) const;
-  void await_answer(const std::string& name, const std::string& url, std::string_view target,
-                    const http::http_client_options& client) const;
 
   cluster_file file_;
   cluster_file origins_;  // only they answer for the map
   maintenance_limits limits_;
   http::http_client_options client_;
+  std::uint64_t drained_epoch_ = 0;  // of a map that had this object's last drain
 };
 
 }  // namespace touchline::ctl

@@ -36,28 +36,30 @@ void rolling_restart::run(maintenance& cluster, const cluster_file& file) const 
   name_list origin_nodes = file.names(process_role::etcd);
   std::ranges::copy(file.names(process_role::origin), std::back_inserter(origin_nodes));
   for (const std::string& name : origin_nodes) {
-    cluster.await_healthy(name);
-  }
-  for (const std::string& name : origin_nodes) {
+    cluster.await_origin_hosts();
     report(fmt::format("restarting {}", name));
     restart(name);
-    cluster.await_healthy(name);
+    cluster.await_origin_hosts();
     std::this_thread::sleep_for(settling_time);
   }
 
   const std::size_t size =
       std::clamp<std::size_t>(at_once == 0 ? edges.size() / 10 : at_once, 1, edges.size() / 2);
   for (std::span left(edges); !left.empty(); left = left.subspan(std::min(size, left.size()))) {
-    const name_list batch(left.begin(),
-                          left.begin() + static_cast<std::ptrdiff_t>(std::min(size, left.size())));
     cluster.await_whole_shards();
+    const std::span turn = left.first(std::min(size, left.size()));
+    name_list batch = cluster.machines_in_state("active");  // one may have been drained since the start
+    std::erase_if(batch, [&](const std::string& name) { return std::ranges::count(turn, name) == 0; });
+    if (batch.empty()) {
+      continue;
+    }
     report(fmt::format("draining and restarting {} ({} to go)", fmt::join(batch, " "),
-                       left.size() - batch.size()));
+                       left.size() - turn.size()));
     if (const std::uint64_t viewers = cluster.drain(batch); viewers > 0) {
       report(fmt::format("{} viewers would not be moved, and will use their fallbacks", viewers));
     }
     std::ranges::for_each(batch, restart);
-    cluster.undrain(batch);
+    cluster.undo_drain(batch);
   }
   for (const std::string& name : cluster.machines_in_state("draining")) {
     report(fmt::format("{} was left alone: it was already drained ('touchline undrain' puts it back)", name));

@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <charconv>
 #include <future>
+#include <optional>
 #include <span>
 #include <thread>
 
@@ -70,12 +72,28 @@ void require_all(const cluster_file& cluster, std::vector<std::string> names, co
   }
 }
 
+http::fetched metrics_at(const cluster_file& cluster, const std::string& url,
+                         const http::http_client_options& client) {
+  const std::string headers = fmt::format("Authorization: Bearer {}\r\n", cluster.operator_token);
+  return http::fetch(url, {.target = "/metrics", .headers = headers, .timeout_ms = request_timeout_ms},
+                     client);
+}
+
+std::optional<std::uint32_t> value_of(std::string_view metric, const std::string& metrics) {
+  const std::string start = fmt::format("\n{} ", metric);
+  const std::size_t found = metrics.find(start);
+  std::uint32_t value = 0;
+  if (found == std::string::npos ||
+      std::from_chars(metrics.data() + found + start.size(), metrics.data() + metrics.size(), value).ec !=
+          std::errc()) {
+    return std::nullopt;
+  }
+  return value;
+}
+
 node_test reports(const cluster_file& cluster, std::string_view metric, std::uint32_t value) {
-  return [line = fmt::format("\n{} {}\n", metric, value), client = client_options_for(cluster),
-          headers = fmt::format("Authorization: Bearer {}\r\n", cluster.operator_token)](const auto& node) {
-    const http::fetched metrics = http::fetch(
-        node.url, {.target = "/metrics", .headers = headers, .timeout_ms = request_timeout_ms}, client);
-    return metrics.body.find(line) != std::string::npos;
+  return [&cluster, metric, value, client = client_options_for(cluster)](const node_record& node) {
+    return value_of(metric, metrics_at(cluster, node.url, client).body) == value;
   };
 }
 
@@ -91,6 +109,11 @@ bool has_generation(const cluster_file& cluster, std::uint32_t generation) {
       .empty();
 }
 
+bool has_older_keys(const cluster_file& cluster, const std::string& url, std::uint32_t generation) {
+  const http::fetched metrics = metrics_at(cluster, url, client_options_for(cluster));
+  return metrics.status == 401 || value_of(generation_metric, metrics.body).value_or(generation) < generation;
+}
+
 void require_origins_restarted(const cluster_file& cluster, std::uint32_t generation) {
   require_all(cluster, cluster.names(process_role::origin),
               reports(cluster, "touchline_keys_generation_at_start", generation), "restart them");
@@ -102,7 +125,8 @@ void require_tls(const cluster_file& cluster, bool of_etcd, const http::http_cli
     return http::fetch(node.url, {.target = target, .timeout_ms = request_timeout_ms}, client).status != 0;
   };
   require_all(cluster, of_etcd ? cluster.names(process_role::etcd) : serving_nodes(cluster), answers,
-              of_etcd ? "copy their keys and restart them" : "copy their keys to their hosts");
+              of_etcd ? "open their `port` to this machine, copy their keys and restart them"
+                      : "copy their keys to their hosts");
 }
 
 std::vector<std::string> open_matches(const cluster_file& cluster) {

@@ -13,6 +13,8 @@ namespace touchline::ctl {
 void require_generation(const cluster_file& cluster, std::uint32_t generation);
 /// The same, as an answer.
 bool has_generation(const cluster_file& cluster, std::uint32_t generation);
+/// The node at this URL answers, and refuses the operator's token or has keys from before that generation.
+bool has_older_keys(const cluster_file& cluster, const std::string& url, std::uint32_t generation);
 /// Every origin has been restarted with these keys.
 void require_origins_restarted(const cluster_file& cluster, std::uint32_t generation);
 /// Every etcd member, or else every edge and origin that has not been removed, answers this client.

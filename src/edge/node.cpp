@@ -46,6 +46,9 @@ class node final : viewer_link {
   explicit node(const cluster::node_context& context)
       : server_(context.loop, server_options(context.settings),
                 [this](const http::request& request, http::response_handle reply) {
+                  if (status_.missed_a_rotation() && refuse_what_keys_decide(request, reply)) {
+                    return;
+                  }
                   if (!backups_.handle(request, reply)) {
                     router_.handle(request, reply);
                   }
@@ -57,7 +60,7 @@ class node final : viewer_link {
                                                       return match != nullptr ? &match->as_ended() : nullptr;
                                                     })),
         signer_(context.settings.secrets.session_keys),
-        status_(context.loop, *feed_, [this] { return figures(); }),
+        status_(context.loop, *feed_, context.settings.secrets, [this] { return figures(); }),
         compositing_threads_(context.loop, context.settings.threads, "composite"),
         compositor_(context.loop, *feed_, render::thread_executor(compositing_threads_)),
         core_({.clock = context.loop,
@@ -75,7 +78,8 @@ class node final : viewer_link {
                .threads = context.settings.threads,
                .placement = {context.settings.capacity, context.settings.cores, file_limit(),
                              util::random_u64()},
-               .on_wait = [this](millis wait_ms) { status_.record_wait(wait_ms); }}),
+               .on_wait = [this](millis wait_ms) { status_.record_wait(wait_ms); },
+               .takes_viewers = [this] { return !status_.missed_a_rotation(); }}),
         playlists_(edge_),
         joins_(edge_, context.settings.sign_in.max_sessions),
         sessions_(edge_),
@@ -87,7 +91,8 @@ class node final : viewer_link {
     feed_->watch([this](const feed::match& match) {
       playlists_.match_changed(match);
       if (!match.seals.empty()) {
-        feed_lag_ms_ = match.seals.back()->arrived_ms - match.seals.back()->sealed.sealed_ms();
+        const feed::held_seal& newest = *match.seals.back();
+        feed_lag_ms_ = match.info.ended_ms() == 0 ? newest.arrived_ms - newest.sealed.sealed_ms() : 0;
       }
     });
   }
@@ -101,13 +106,25 @@ class node final : viewer_link {
   [[nodiscard]] double processor_ms() const override { return io::thread_cpu_ms(); }
   [[nodiscard]] std::uint64_t connections_accepted() const override { return server_.connections_accepted(); }
 
+  /// Viewers whose URLs this node can still read keep their video.
+  bool refuse_what_keys_decide(const http::request& request, const http::response_handle& reply) {
+    const admin::path_parts path = admin::split_path(request.path);
+    if (path.size() >= 3 && path[1] == "s" && !signer_.read_token(path[2])) {
+      reply.problem(503, admin::retired_keys_problem);
+      return true;
+    }
+    return admin::refuse_tokens(request, reply);
+  }
+
   admin::node_facts facts(const cluster::cluster_clock& time) {
-    return {.problem =
-                [this] {
-                  return feed_->current() && session_store_->ready()
-                             ? ""
-                             : "This node is catching up or has lost the feed. Use another, or wait.";
-                },
+    return {.problem = [this]() -> std::string {
+              if (status_.missed_a_rotation()) {
+                return std::string(admin::retired_keys_problem);
+              }
+              return feed_->current() && session_store_->ready()
+                         ? ""
+                         : "This node is catching up or has lost the feed. Use another, or wait.";
+            },
             .time = time,
             .with_match =
                 [this](std::string_view name, freshness needed, http::response_handle reply,
@@ -144,7 +161,9 @@ class node final : viewer_link {
             .cut_off = feed_->cut_off(),
             .feed_lag_ms = feed_lag_ms_,
             .lingering = router_.lingering(),
-            .epoch = edge_.view.map().epoch()};
+            .epoch = edge_.view.map().epoch(),
+            .store_ready = session_store_->ready(),
+            .disk_failing = session_store_->disk_failing()};
   }
 
   millis feed_lag_ms_ = 0;

@@ -1,5 +1,8 @@
 #include <fmt/format.h>
 
+#include <chrono>
+#include <thread>
+
 #include "ctl/operator_client.h"
 #include "ctl/table.h"
 #include "main/cluster_option.h"
@@ -14,6 +17,17 @@ struct status_options {
   std::filesystem::path cluster;
   std::string format = "table";
 };
+
+/// A report may be three seconds old, so a node that has just become healthy is given that long to say so.
+json settled_status(const ctl::cluster_file& cluster) {
+  json status = ctl::request_cluster(cluster, "GET", "/v1/status");
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(3);
+  while (status.at("network").at("state") == "degraded" && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(250));
+    status = ctl::request_cluster(cluster, "GET", "/v1/status");
+  }
+  return status;
+}
 
 /// Adds "healthy" to each origin of the snapshot, and its latest problem. True if all are healthy.
 bool probe_origins(const ctl::cluster_file& cluster, json& status) {
@@ -37,6 +51,9 @@ void print_machines(const json& site) {
       fmt::print("{}: {}\n", list, fmt::join(site.at(list).get<std::vector<std::string>>(), " "));
     }
   }
+  for (const json& machine : site.value("unhealthy", json::array())) {
+    fmt::print("{}: NOT HEALTHY. {}\n", machine.value("name", ""), machine.value("problem", ""));
+  }
   for (const json& machine : site.value("draining", json::array())) {
     fmt::print("draining: {}, with {} shards and {} viewers left\n", machine.value("name", ""),
                machine.value("shards", 0),
@@ -45,7 +62,7 @@ void print_machines(const json& site) {
 }
 
 void print_origin(const json& origin) {
-  if (origin.value("healthy", false)) {
+  if (origin.value("healthy", false) && !origin.contains("problem")) {
     fmt::print("{}: healthy\n", origin.value("name", ""));
   } else {
     fmt::print("{}: NOT HEALTHY. {}\n", origin.value("name", ""),
@@ -75,11 +92,16 @@ void print_match(const json& match) {
 void print_details(const json& status) {
   fmt::print("\n");
   std::ranges::for_each(status.at("sites"), print_machines);
-  if (const int count = status.at("network").value("short_shards", 0); count > 0) {
-    fmt::print("short of replicas: {} shards, which survive fewer faults until they have been copied\n",
-               count);
+  for (const json& problem : status.value("problems", json::array())) {
+    fmt::print("PROBLEM: {}\n", problem.get<std::string>());
   }
   std::ranges::for_each(status.at("origins"), print_origin);
+  for (const json& member : status.value("etcd", json::array())) {
+    if (member.at("state") == "down") {
+      fmt::print("{}: NOT HEALTHY. This member of etcd does not answer {}, or has no quorum.\n",
+                 member.value("name", ""), status.value("seen_by", ""));
+    }
+  }
   std::ranges::for_each(status.at("matches"), print_match);
   for (const json& loss : status.at("lost")) {
     fmt::print("LOST: at least {} impressions of match {}, with shard {}\n", loss.at("impressions").dump(),
@@ -89,7 +111,7 @@ void print_details(const json& status) {
 
 int run(const status_options& options) {
   const ctl::cluster_file cluster = ctl::read_cluster_file(options.cluster);
-  json status = ctl::request_cluster(cluster, "GET", "/v1/status");
+  json status = settled_status(cluster);
   const bool origins_healthy = probe_origins(cluster, status);
   if (options.format == "json") {
     fmt::print("{}\n", status.dump(2));
@@ -100,7 +122,8 @@ int run(const status_options& options) {
     print_details(status);
   }
   const json& state = status.at("network").at("state");
-  return origins_healthy && status.at("lost").empty() && state != "down" && state != "degraded" ? 0 : 1;
+  const bool none_listed = status.at("lost").empty() && status.value("problems", json::array()).empty();
+  return origins_healthy && none_listed && state != "down" && state != "degraded" ? 0 : 1;
 }
 
 action declare(CLI::App& app) {
@@ -108,8 +131,9 @@ action declare(CLI::App& app) {
   add_cluster_option(app, options->cluster);
   app.add_option("--format", options->format, "(table)")->check(CLI::IsMember({"table", "json", "csv"}));
   app.footer(
-      R"(The exit status is 1 if a node is down, unhealthy or cut off, if a match's video has stalled or lags,
-if shards are short of replicas, or if impressions have been lost. It is 2 if no node answers.
+      R"(The exit status is 1 if a node or an etcd member is down, unhealthy or cut off, if a match's video has
+stalled or lags, if impressions have been lost, or if a problem is listed, such as stale totals or shards
+that are short of replicas. It is 2 if no node answers.
 
 Examples:
   touchline status --cluster /tmp/touchline

@@ -51,7 +51,7 @@ class node {
         finalizer_(context.loop, publishing_.feed(), publishing_.requests(), *ledger_),
         floor_(context.loop, context.time, etcd_, publishing_.feed(), *ledger_),
         loads_(context.loop, context.view, shipper_),
-        status_(context.loop, context.time, context.view, shipper_, status_facts()),
+        status_(context.loop, context.time, context.view, shipper_, status_facts(context.settings.secrets)),
         map_(context, etcd_, shipper_, [this](cluster::cluster_map& next) { return ledger_->revise(next); }),
         publishing_routes_(context.settings.secrets, publishing_.requests()),
         backups_(context.settings, etcd_, publishing_.feed()),
@@ -66,13 +66,16 @@ class node {
              .key_file = context.settings.key_file,
              .certificate_use = {context.settings.public_host, context.settings.ca_file}},
             [this](const http::request& request, http::response_handle reply) { handle(request, reply); }) {
-    publishing_routes_.attach(server_);
+    publishing_routes_.attach(server_, [this] { return status_.missed_a_rotation(); });
   }
 
  private:
   using match_user = std::function<void(const model::match_info&)>;
 
   void handle(const http::request& request, const http::response_handle& reply) {
+    if (status_.missed_a_rotation() && admin::refuse_tokens(request, reply)) {
+      return;
+    }
     if (!publishing_routes_.handle(request, reply) && !map_.handle(request, reply) &&
         !backups_.handle(request, reply)) {
       operator_routes_.handle(request, reply);
@@ -80,6 +83,9 @@ class node {
   }
 
   [[nodiscard]] std::string problem() const {
+    if (status_.missed_a_rotation()) {
+      return std::string(admin::retired_keys_problem);
+    }
     if (std::string wrong_clock = shipper_.clock_problem(); !wrong_clock.empty()) {
       return wrong_clock;
     }
@@ -114,8 +120,11 @@ class node {
                     });
   }
 
-  admin::origin_facts status_facts() {
-    return {.problem = [this] { return problem(); },
+  admin::origin_facts status_facts(const cluster::keys& keys) {
+    return {.keys = keys,
+            .problem = [this] { return problem(); },
+            .disk_failing = [this] { return publishing_.disk_failing(); },
+            .etcd_members = etcd_.members(),
             .current = [this] { return publishing_.feed().current(); },
             .matches = [this] { return match_figures(); },
             .last_heard_ms = [this](node_id edge) { return shipper_.last_heard_ms(edge); },
@@ -134,13 +143,16 @@ class node {
       }
       const feed::match_head& head = *complete;
       const encoder_status encoder = encoder_status_of(match.video());
+      const std::optional<sessions::totals> totals = ledger_->impressions().totals_of(head.info.id());
       figures.push_back({.id = head.info.id(),
                          .name = head.info.name(),
                          .segments = head.next,
                          .ended = head.info.ended_ms() != 0,
                          .newest = publishing_.feed().find(head.info.id(), head.next - 1),
                          .lag_ms = encoder.present ? std::optional(encoder.lag_ms) : std::nullopt,
-                         .left_out = encoder.left_out});
+                         .left_out = encoder.left_out,
+                         .totals_as_of_ms = totals ? std::optional(totals->complete_as_of_ms) : std::nullopt,
+                         .totals_final = totals && totals->is_final});
     }
     return figures;
   }

@@ -31,10 +31,13 @@ admission_controller::admission_controller(util::scheduler& clock, cluster::map_
       bounds_(capacity),
       optional_moves_(optional_move_allowance(capacity, clock.now_ms())),
       measurer_(clock) {
-  util::gauge("touchline_capacity", "Viewers that this machine admits.").Set(capacity);
   bound_gauge().Set(capacity);
   find_home_shards();
-  map.watch([this] { find_home_shards(); });
+  show_capacity();
+  map.watch([this] {
+    find_home_shards();
+    show_capacity();
+  });
   measurer_.every(segment_period_ms, [this] {
     release_no_shows();
     measure();
@@ -60,7 +63,8 @@ std::optional<session_id> admission_controller::admit(const admission_request& v
 
 load admission_controller::own_load() const {
   const std::uint32_t viewers = machine_.viewer_count();
-  if (map_.node(map_.self()).state() != cluster::active || home_shards_.empty()) {
+  if (map_.node(map_.self()).state() != cluster::active || home_shards_.empty() ||
+      !machine_.takes_viewers()) {
     return {.viewers = viewers};
   }
   const auto under = [viewers](std::uint32_t most) { return most - std::min(most, viewers); };
@@ -90,6 +94,12 @@ void admission_controller::find_home_shards() {
       home_shards_.push_back(shard);
     }
   }
+}
+
+void admission_controller::show_capacity() const {
+  const bool in_service = map_.node(map_.self()).state() == cluster::active;
+  util::gauge("touchline_capacity", "Viewers that this machine admits: none while it is out of service.")
+      .Set(in_service ? bounds_.capacity() : 0);
 }
 
 void admission_controller::release_no_shows() {

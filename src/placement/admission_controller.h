@@ -53,6 +53,7 @@ class admission_controller {
 
   void release_no_shows();
   void find_home_shards();
+  void show_capacity() const;
   void measure();
   [[nodiscard]] session_id new_session();
 

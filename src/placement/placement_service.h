@@ -42,6 +42,8 @@ class viewer_host {
   [[nodiscard]] virtual std::uint32_t viewer_count() const = 0;
   /// Whether it has the feed and could serve a new viewer.
   [[nodiscard]] virtual bool serving() const = 0;
+  /// If not, it is sent no viewer, even as a last resort.
+  [[nodiscard]] virtual bool takes_viewers() const { return true; }
   /// The viewers that its loop and the network can serve within the promise, whatever its capacity says.
   [[nodiscard]] virtual std::uint32_t limit() const = 0;
   [[nodiscard]] virtual bool on_time() const { return true; }

@@ -56,6 +56,8 @@ class edge_sessions_impl final : public edge_sessions {
            replicas_.recovered() && std::ranges::none_of(view.map().shards(), own_and_founding);
   }
 
+  [[nodiscard]] bool disk_failing() const override { return replicas_.disk_failing(); }
+
   lease_id attach(const session_claims& session, bool just_joined) override {
     return leases_.attach(session, just_joined);
   }

@@ -22,6 +22,8 @@ class edge_sessions : public session_store {
   /// The network can rely on this machine: every shard that it keeps has recovered and counts toward a
   /// majority, and none is short of replicas for want of it.
   [[nodiscard]] virtual bool ready() const = 0;
+  /// Its disk is full, slow or broken, so its replicas confirm nothing.
+  [[nodiscard]] virtual bool disk_failing() const = 0;
 };
 
 /// Stores under the node's data directory. Listens on the session store's channels and gossip topic.

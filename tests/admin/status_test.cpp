@@ -1,5 +1,6 @@
 #include "admin/status.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "admin/origin_status.h"
@@ -9,6 +10,7 @@
 namespace touchline::admin {
 namespace {
 
+using ::testing::HasSubstr;
 using util::json;
 
 /// Both ends of the gossip between edge 0 and an origin.
@@ -21,12 +23,18 @@ struct wire : cluster::gossip, cluster::broadcaster {
       to_origin(0, bytes);
     }
   }
-  void on_broadcast(cluster::topic, cluster::gossip_handler) override {}
+  void on_broadcast(cluster::topic about, cluster::gossip_handler handler) override {
+    to_edge[about] = std::move(handler);
+  }
   [[nodiscard]] bool alive(node_id) const override { return true; }
   void on_report(cluster::topic, cluster::gossip_handler handler) override { to_origin = std::move(handler); }
-  void announce(cluster::topic, std::string) override { ++announcements; }
+  void announce(cluster::topic about, std::string bytes) override {
+    ++announcements;
+    to_edge.at(about)(2, bytes);
+  }
 
   cluster::gossip_handler to_origin;
+  std::map<cluster::topic, cluster::gossip_handler> to_edge;
   std::string last_report;
   bool connected = true;
   int announcements = 0;
@@ -68,6 +76,7 @@ class Status : public ::testing::Test {
   static status_report with_room() {
     status_report report;
     report.set_capacity(100);
+    report.set_current(true);
     return report;
   }
 
@@ -80,16 +89,23 @@ class Status : public ::testing::Test {
   std::vector<match_figures> matches;
   std::optional<millis> heard_elsewhere_ms;
   cluster::cluster_clock time{world[2]};
+  cluster::keys origin_keys;
+  cluster::keys edge_keys;
+  bool origin_disk_failing = false;
+  std::vector<etcd_member> members;
   origin_status origin{world[2],
                        time,
                        view,
                        link,
-                       {.problem = [] { return ""; },
+                       {.keys = origin_keys,
+                        .problem = [] { return ""; },
+                        .disk_failing = [this] { return origin_disk_failing; },
+                        .etcd_members = members,
                         .current = [this] { return origin_is_current; },
                         .matches = [this] { return matches; },
                         .last_heard_ms = [this](node_id) { return heard_elsewhere_ms; },
                         .report_to_origins = [](const std::string&) {}}};
-  edge_status edge{world[0], link, [this] { return figures; }};
+  edge_status edge{world[0], link, edge_keys, [this] { return figures; }};
 };
 
 TEST_F(Status, ShowsLoadSpillAndWaitsOfTheLastFourSeconds) {
@@ -156,7 +172,7 @@ TEST_F(Status, ASiteHasItsRealLimitAndSaysWhatIsShort) {
   run_with_all(1);
   EXPECT_EQ(shown(), json({"full", 0, 700, "network"}));
 
-  figures = {.viewers = 70, .capacity = 100, .delay_ms = 40};
+  figures = {.viewers = 70, .capacity = 100, .delay_ms = 40, .current = true};
   run_with_all(2);
   EXPECT_EQ(shown(), json({"slow", 100, 700, "network"})) << "one quick burst is not a recovery";
   run_with_all(3);
@@ -224,8 +240,90 @@ TEST_F(Status, AnOriginWithoutEtcdSpeaksOnlyIfNoOtherHasIt) {
   run_with_all(5);
   EXPECT_EQ(link.announcements, 0);
   figures.current = false;
+  others[1].set_current(false);
   run_with_all(3);
   EXPECT_GT(link.announcements, 0);
+}
+
+TEST_F(Status, AnEdgesOwnTroubleDegradesItsSiteAndIsNamed) {
+  const auto shown_with = [&](auto edge_figures::* field, auto value) {
+    const auto before = std::exchange(figures.*field, value);
+    run_with_all(5);
+    figures.*field = before;
+    const json site = snapshot()["sites"][0];
+    EXPECT_EQ(site["state"], "degraded");
+    EXPECT_EQ(snapshot()["network"]["state"], "degraded");
+    return site["unhealthy"].dump();
+  };
+  EXPECT_THAT(shown_with(&edge_figures::store_ready, false), HasSubstr(R"("a-m0","problem":"Its shards)"));
+  EXPECT_THAT(shown_with(&edge_figures::disk_failing, true), HasSubstr("Its disk"));
+  EXPECT_THAT(shown_with(&edge_figures::feed_lag_ms, 37'398), HasSubstr("37.4 s"));
+  run_with_all(2);
+  EXPECT_EQ(snapshot()["network"]["state"], "ok");
+}
+
+TEST_F(Status, AFeedThatNoEdgeHasDegradesTheNetworkThoughTheOriginsAreWell) {
+  figures.current = false;
+  others[1].set_current(false);
+  run_with_all(5);
+  EXPECT_EQ(snapshot()["sites"][0]["state"], "ok");
+  EXPECT_EQ(snapshot()["network"]["state"], "degraded");
+  EXPECT_EQ(snapshot()["problems"], json::array({"2 machines lack the feed"}));
+}
+
+TEST_F(Status, AnOriginWhoseDiskFailsIsUnhealthy) {
+  origin_disk_failing = true;
+  run_with_all(5);
+  EXPECT_EQ(snapshot()["origins"][0]["state"], "unhealthy");
+}
+
+TEST_F(Status, AnEtcdMemberThatStopsAnsweringDegradesTheNetwork) {
+  members = {{.name = "etcd0"}};
+  EXPECT_EQ(snapshot()["etcd"][0]["state"], "unknown");
+  run_with_all(5);
+  members[0].answered_ms = world[2].running_ms();
+  EXPECT_EQ(snapshot()["network"]["state"], "ok");
+  run_with_all(5);
+  EXPECT_EQ(snapshot()["etcd"][0]["state"], "down");
+  EXPECT_EQ(snapshot()["network"]["state"], "degraded");
+}
+
+TEST_F(Status, OneMatchsStaleTotalsAreAProblem) {
+  matches = {{.id = 1, .name = "cup"}, {.id = 2, .name = "final"}, {.id = 3, .totals_final = true}};
+  run_with_all(15);
+  EXPECT_EQ(snapshot()["network"]["state"], "ok") << "they are not due yet";
+  run_with_all(10);
+  matches[0].totals_as_of_ms = world[2].wall_ms() - 3000;
+  EXPECT_EQ(snapshot()["problems"], json::array({"the totals of final are over 20 s old"}));
+  EXPECT_EQ(snapshot()["network"]["state"], "degraded");
+}
+
+TEST_F(Status, AnAudienceThatNeedsEverySiteIsAProblem) {
+  others[1].set_viewers(30);
+  run_with_all(5);
+  EXPECT_EQ(snapshot()["problems"], json::array());
+  others[1].set_viewers(31);
+  run_with_all(1);
+  EXPECT_THAT(snapshot()["problems"].dump(), HasSubstr("would not fit"));
+}
+
+TEST_F(Status, AnEdgeStandsDownOnlyForKeysThatTheOriginsRequire) {
+  origin_keys = {.generation = 4, .required_generation = 1};
+  edge_keys.generation = 1;
+  run_with_all(5);
+  EXPECT_FALSE(edge.missed_a_rotation());
+  EXPECT_THAT(snapshot()["sites"][0]["unhealthy"].dump(), HasSubstr("lacks the last step"));
+  origin_keys = {.generation = 5, .required_generation = 4};
+  run_with_all(2);
+  EXPECT_TRUE(edge.missed_a_rotation());
+  edge_keys.generation = 5;
+  run_with_all(2);
+  EXPECT_FALSE(edge.missed_a_rotation());
+  EXPECT_EQ(snapshot()["network"]["state"], "ok");
+
+  others[3].set_required_keys_generation(6);
+  run_with_all(1);
+  EXPECT_TRUE(origin.missed_a_rotation());
 }
 
 TEST_F(Status, ADrainedSiteThatIsStoppedIsNoFault) {
@@ -282,6 +380,7 @@ TEST_F(Status, LostImpressionsAreListedByTheirMatchsName) {
 TEST_F(Status, AMatchWaitsGoesLiveLagsStallsAndEnds) {
   const auto states = [&] { return json{snapshot()["matches"][0]["state"], snapshot()["network"]["state"]}; };
   match_figures& match = matches.emplace_back();
+  match.totals_final = true;
   run_with_all(20);
   EXPECT_EQ(states(), json::array({"waiting", "ok"}));
   model::seal sealed;

@@ -128,6 +128,66 @@ tests:
         exp_samples:
           - { labels: '{alertname="TouchlineTotalsStale"}', value: 1 }
 
+  - name: an origin that has never had totals does not silence stale ones
+    interval: 10s
+    input_series:
+      - { series: 'touchline_origin_current{node="origin0", role="origin"}', values: 1x60 }
+      - { series: 'touchline_origin_current{node="origin1", role="origin"}', values: 1x60 }
+      - { series: 'touchline_origin_current{node="origin2", role="origin"}', values: 1x60 }
+      - { series: 'touchline_impressions_lag_seconds{node="origin0", role="origin"}', values: Inf Inf Inf Inf Inf Inf Inf Inf }
+      - { series: 'touchline_impressions_lag_seconds{node="origin1", role="origin"}', values: 30+10x7 }
+      - { series: 'touchline_impressions_lag_seconds{node="origin2", role="origin"}', values: 30+10x7 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - { labels: '{alertname="TouchlineTotalsStale"}', value: 1 }
+
+  - name: one match's totals are stale
+    interval: 10s
+    input_series:
+      - { series: 'touchline_origin_current{node="origin0", role="origin"}', values: 1x60 }
+      - { series: 'touchline_origin_current{node="origin1", role="origin"}', values: 1x60 }
+      - { series: 'touchline_origin_current{node="origin2", role="origin"}', values: 1x60 }
+      - { series: 'touchline_impressions_lag_seconds{node="origin0", role="origin"}', values: 2x11 }
+      - { series: 'touchline_impressions_lag_seconds{node="origin1", role="origin"}', values: 2x11 }
+      - { series: 'touchline_impressions_lag_seconds{node="origin2", role="origin"}', values: 2x11 }
+      - { series: 'touchline_matches_with_stale_totals{node="origin0", role="origin"}', values: 0x11 }
+      - { series: 'touchline_matches_with_stale_totals{node="origin1", role="origin"}', values: 1x11 }
+      - { series: 'touchline_matches_with_stale_totals{node="origin2", role="origin"}', values: 1x11 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - { labels: '{alertname="TouchlineTotalsStale"}', value: 1 }
+
+  - name: faults that viewers do not notice have used up the slack
+    interval: 10s
+    input_series:
+      - { series: 'touchline_origin_current{node="origin0", role="origin"}', values: 1x60 }
+      - { series: 'touchline_origin_current{node="origin1", role="origin"}', values: 1x60 }
+      - { series: 'touchline_origin_current{node="origin2", role="origin"}', values: 1x60 }
+      - { series: 'touchline_etcd_members_down{node="origin0", role="origin"}', values: 0 1x40 }
+      - { series: 'touchline_etcd_members_down{node="origin1", role="origin"}', values: 0 1x40 }
+      - { series: 'touchline_etcd_members_down{node="origin2", role="origin"}', values: 0 1x40 }
+      - { series: 'touchline_short_shards{node="origin0", role="origin"}', values: 0 6x40 }
+      - { series: 'touchline_short_shards{node="origin1", role="origin"}', values: 0 6x40 }
+      - { series: 'touchline_short_shards{node="origin2", role="origin"}', values: 0 6x40 }
+      - { series: 'touchline_keys_generation{node="origin0", role="origin"}', values: 3x40 }
+      - { series: 'touchline_keys_generation{node="s0-m0", site="s0"}', values: 2x40 }
+      - { series: 'touchline_edge_problem{node="s1-m0", site="s1"}', values: 0 1x40 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20s
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - { labels: '{alertname="TouchlineEtcdAtRisk"}', value: 1 }
+          - { labels: '{alertname="TouchlineShardsShort"}', value: 1 }
+          - { labels: '{alertname="TouchlineKeysOld"}', value: 1 }
+          - { labels: '{alertname="TouchlineEdgeUnhealthy"}', value: 1 }
+
   - name: one origin's stale totals are not the cluster's
     interval: 10s
     input_series:

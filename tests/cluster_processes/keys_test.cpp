@@ -35,6 +35,12 @@ TEST(Keys, EveryTokenAndKeyRotatesWithNoRefusedViewer) {
   const std::vector<std::string> secrets{"mesh_key",       "session_key",   "member_secret",
                                          "operator_token", "monitor_token", "publisher_token"};
   EXPECT_THAT(rotate(cluster.dir(), "mesh_key", "finish").output, HasSubstr("the next step"));
+  const fs::path wrapped = cluster.dir() / "wrapped-token";
+  util::write_file(wrapped, std::string(64, 'a') + "\nbbbb==\n");
+  EXPECT_THAT(
+      run_program({"rotate", "--cluster", cluster.dir(), "publisher_token", "start", "--value-file", wrapped})
+          .output,
+      HasSubstr("one line"));
   for (const char* step : {"start", "switch"}) {
     for (const std::string& secret : secrets) {
       const outcome result = rotate(cluster.dir(), secret, step);
@@ -203,6 +209,24 @@ TEST(Keys, EachHostRunsOnWhatItsRoleNeedsAndARotationWaitsForIt) {
   ASSERT_TRUE(eventually(
       [&] { return http("DELETE", meanwhile + "?force=true", file.operator_token).status == 204; }));
   EXPECT_TRUE(eventually([&] { return rotate(live, "session_key", "finish").status == 0; }));
+
+  // The edge's host misses a whole rotation.
+  for (const char* step : {"start", "switch", "finish"}) {
+    ASSERT_EQ(run_program({"rotate", "--cluster", live, "operator_token", step, "--force"}).status, 0);
+  }
+  copy_keys(origin_host);
+  const std::string edge = file.node("london-m0").url;
+  ASSERT_TRUE(eventually(
+      [&] { return http("GET", edge + "/healthz").body.find("missed a rotation") != std::string::npos; }));
+  EXPECT_EQ(http("GET", edge + "/v1/status", file.operator_token).status, 503) << "the token is retired";
+  EXPECT_EQ(http("GET", edge + "/v1/s/signed-with-a-newer-key/1.m4s").status, 503);
+  EXPECT_TRUE(eventually([&] {
+    return run_program({"undrain", "--cluster", live, "london-m0"})
+               .output.find("london-m0 has missed a rotation") != std::string::npos;
+  }));
+  copy_keys(edge_host);
+  EXPECT_TRUE(
+      eventually([&] { return run_program({"undrain", "--cluster", live, "london-m0"}).status == 0; }));
 }
 
 }  // namespace

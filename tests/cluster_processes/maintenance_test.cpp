@@ -4,6 +4,7 @@
 #include "ctl/child_process.h"
 #include "ctl/rolling_restart.h"
 #include "support/live_match.h"
+#include "support/program.h"
 
 namespace touchline::testing {
 namespace {
@@ -131,6 +132,40 @@ TEST(maintenance, a_site_is_added_and_another_removed_and_preferences_stay) {
   const std::string path = http::split_url(match.viewers.front().url()).target;
   EXPECT_EQ(http("GET", added.url + path + "/preferences").json().at("sponsor"), "kestrel");
   EXPECT_EQ(match.total(&loyal_viewer::failures), 0);
+}
+
+TEST(maintenance, a_rolling_restart_stops_no_origin_host_while_an_etcd_member_is_away) {
+  running_cluster cluster(2, 1);
+  ctl::name_list restarted;
+  const ctl::rolling_restart roll{.restart =
+                                      [&](const std::string& name) {
+                                        restarted.push_back(name);
+                                        cluster.kill("etcd2");
+                                      },
+                                  .report = [](const std::string&) {}};
+  ctl::maintenance steps(cluster.file(), {.timeout_ms = 10'000});
+  EXPECT_THROW(roll.run(steps, cluster.file()), std::runtime_error);
+  EXPECT_EQ(restarted, ctl::name_list{"etcd0"});
+  const outcome shown = run_program({"status", "--cluster", cluster.dir()});
+  EXPECT_EQ(shown.status, 1);
+  EXPECT_NE(shown.output.find("etcd2: NOT HEALTHY"), std::string::npos) << shown.output;
+}
+
+TEST(maintenance, a_rolling_restart_undoes_no_drain_but_its_own) {
+  const running_cluster cluster(3, 2);
+  const ctl::rolling_restart roll{
+      .restart =
+          [&](const std::string& name) {
+            EXPECT_NE(name, "s0-m0");
+            if (name == "etcd0" || name == "s1-m0") {
+              EXPECT_EQ(operate(cluster, {"drain", name == "etcd0" ? "s0-m0" : name}), 0);
+            }
+          },
+      .report = [](const std::string&) {}};
+  ctl::maintenance steps(cluster.file(), {});
+  EXPECT_THROW(roll.run(steps, cluster.file()), std::runtime_error);
+  EXPECT_EQ(steps.machines_in_state("draining"), (ctl::name_list{"s0-m0", "s1-m0"}));
+  EXPECT_NE(cluster.operate("s0-m0", "/metrics").body.find("\ntouchline_capacity 0\n"), std::string::npos);
 }
 
 TEST(maintenance, a_rolling_restart_of_everything_fails_no_request) {

@@ -95,6 +95,37 @@ test("the control room", async (t) => {
     await page.getByText("1 of 1 machines up").waitFor();
   });
 
+  await t.test("refuses a token that no request can carry", async (t) => {
+    const page = await open(t, DESKTOP);
+    await page.fill("#token", "x".repeat(20000));
+    await page.click("button");
+    await page.getByText("far too long").waitFor();
+    assert.ok(await page.locator("#sign-in").isVisible());
+  });
+
+  await t.test("names an unhealthy machine, a failed etcd member and the network's problems", async (t) => {
+    const status = troubledNetwork();
+    status.sites[3].unhealthy = [{ name: "s3-m2", problem: "Its disk is full." }];
+    status.etcd = [{ name: "etcd1", state: "down" }];
+    status.problems = ["the totals of final are over 20 s old"];
+    const page = await open(t, DESKTOP, status);
+    assert.match(await page.textContent("#machines"), /unhealthy s3-m2Its disk is full/);
+    assert.match(await page.textContent("#origins"), /etcd1 down/);
+    assert.match(await page.textContent("#headline"), /etcd1 down.*the totals of final/);
+  });
+
+  await t.test("asks another node while its own is frozen", async (t) => {
+    const status = troubledNetwork();
+    status.origins.forEach((origin, i) => (origin.url = `https://origin${i}.invalid`));
+    const page = await open(t, DESKTOP, status);
+    const frozen = [];
+    let failed = 0;
+    page.on("requestfailed", (request) => (failed += frozen.includes(request) ? 1 : 0));
+    await page.route(`${cluster.edges[0].url}/v1/status`, (route) => frozen.push(route.request()));
+    await page.waitForRequest("https://origin0.invalid/v1/status");
+    assert.equal(failed, 0, "it waited until the first request had timed out");
+  });
+
   for (const viewport of [PHONE, DESKTOP]) {
     await t.test(`can be read at ${viewport.width} px`, async (t) => {
       const page = await open(t, viewport, troubledNetwork());

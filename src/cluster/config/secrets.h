@@ -20,6 +20,8 @@ struct accepted_tokens {
 /// In each list, the value to sign with comes first.
 struct keys {
   std::uint32_t generation = 0;  // rises with each step of a rotation
+  /// A node whose keys are older lacks a secret that these use, or uses one that these refuse.
+  std::uint32_t required_generation = 0;
   accepted_tokens publisher_token;
   accepted_tokens operator_token;
   accepted_tokens monitor_token;  // can only read

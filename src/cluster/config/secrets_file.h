@@ -43,6 +43,7 @@ class secrets_file {
 
   [[nodiscard]] std::string cluster_id() const { return text("cluster_id"); }
   [[nodiscard]] std::uint32_t generation() const { return stored_.value("generation", 0U); }
+  [[nodiscard]] std::uint32_t required_generation() const { return stored_.value("required_generation", 0U); }
   [[nodiscard]] bool is_operators_copy() const { return stored_.contains("mesh_key"); }
   [[nodiscard]] client_secrets for_clients() const;
   /// With no node, it has no link keys.

@@ -9,6 +9,7 @@ namespace touchline::edge {
 delivery_core::delivery_core(const delivery_context& context)
     : clock_(context.clock),
       outage_(context.outage),
+      takes_viewers_(context.takes_viewers),
       health_(context.clock, context.peers, context.view, context.gossip),
       urls_(context.view, context.signer),
       viewers_(context.clock, context.sessions),

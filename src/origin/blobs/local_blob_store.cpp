@@ -83,6 +83,7 @@ void local_blob_store::write(const blob& item, write_callback done) {
 
 void local_blob_store::on_written(const blob& item, const std::string& error) {
   writing_bytes_ -= item.bytes->size();
+  failing_ = !error.empty();
   if (error.empty()) {
     files_[item.hash] = {.written_ms = clock_.now_ms(), .valid = true};
   } else {

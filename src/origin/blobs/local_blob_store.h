@@ -38,6 +38,8 @@ class local_blob_store {
   void remember(const blob& item);
 
   [[nodiscard]] bool on_disk(const std::string& hash) const;
+  /// The disk did not take the last segment that it was given.
+  [[nodiscard]] bool failing() const { return failing_; }
   /// Deletes the files that are not wanted, sparing any that a publisher may be about to seal.
   void prune(const std::set<std::string>& wanted);
 
@@ -61,6 +63,7 @@ class local_blob_store {
   std::map<std::string, shared_bytes> cache_;
   std::deque<std::string> cache_order_;  // oldest first
   std::size_t cache_bytes_ = 0;
+  bool failing_ = false;
   prometheus::Counter& disk_failures_ =
       util::counter("touchline_origin_disk_failures_total", "Segments that this origin's disk did not take");
   prometheus::Counter& damaged_files_ =

@@ -44,6 +44,7 @@ etcd_store::etcd_store(const cluster::node_context& node, cluster::store_change 
       locator_(node.loop, root_, node.settings.owner, !node.settings.etcd_members.empty(),
                std::move(on_change)),
       space_(node.loop, node.settings, client_options(node.settings)),
+      members_(node.loop, node.settings, client_options(node.settings)),
       leader_(node.loop, node.settings, client_options(node.settings)) {}
 
 void etcd_store::run(const transaction& work, callback done) {

@@ -7,6 +7,7 @@
 #include "cluster/node_context.h"
 #include "origin/etcd/etcd_gateway.h"
 #include "origin/etcd/leader_monitor.h"
+#include "origin/etcd/member_monitor.h"
 #include "origin/etcd/space_monitor.h"
 #include "origin/etcd/store_loader.h"
 #include "origin/etcd/store_locator.h"
@@ -21,6 +22,7 @@ class etcd_store final : public etcd {
   void run(const transaction& work, callback done) override;
   /// Why nothing can be stored although etcd answers, and the mend. Empty if all is well.
   [[nodiscard]] std::string problem() const;
+  [[nodiscard]] const std::vector<etcd_member>& members() const { return members_.members(); }
 
  private:
   required_value store_id_;
@@ -30,6 +32,7 @@ class etcd_store final : public etcd {
   store_loader loader_;
   store_locator locator_;
   space_monitor space_;
+  member_monitor members_;
   leader_monitor leader_;
 };
 

@@ -33,6 +33,7 @@ class publishing {
   [[nodiscard]] publish_queue& requests() { return queue_; }
   /// It knows the feed as it is now, and has checked or fetched its own copy of every segment.
   [[nodiscard]] bool healthy() const { return metadata_.current() && repair_.swept_once(); }
+  [[nodiscard]] bool disk_failing() const { return local_store_.failing(); }
 
  private:
   void retire_ended_matches();

@@ -20,6 +20,7 @@ class replica_server {
   [[nodiscard]] presence_log& presence() { return presence_; }
   /// The disk has been read, and every replica that has a vote counts.
   [[nodiscard]] bool recovered() const;
+  [[nodiscard]] bool disk_failing() const { return partitions_.wal().has_gap(); }
 
   /// Runs when a replica has gone, or has stopped counting.
   void on_loss(std::function<void(shard_id)> handler) { on_loss_ = std::move(handler); }

@@ -31,6 +31,7 @@ class partition_store {
 
   [[nodiscard]] bool loaded() const { return loaded_; }
   write_ahead_log& wal() { return wal_; }
+  [[nodiscard]] const write_ahead_log& wal() const { return wal_; }
 
   /// Null while the partition is being read back. An unknown partition is empty.
   const partition* open(const partition_id& name);

@@ -18,7 +18,8 @@ class publishing_routes {
   publishing_routes(const cluster::keys& secrets, publish_queue& queue);
 
   /// Has the server check each token before it keeps any of a body, and report its own refusals.
-  void attach(http::http_server& server);
+  /// No token is taken while `keys_retired` holds.
+  void attach(http::http_server& server, std::function<bool()> keys_retired);
   /// False if the request is not one of publishing.
   bool handle(const http::request& request, const http::response_handle& reply);
 

@@ -1,0 +1,23 @@
+# A machine that missed a rotation came back as healthy
+
+**Found by** an operator tester, a model.
+
+**How it showed.** A drained machine was off while `session_key` and `operator_token` were rotated with `--force`. `undrain` put it
+back, and `status` was all `ok`. Of 36 new sessions, 7 got 401 at their first URL and 7 at a fallback. The retired token worked there.
+
+**Cause.** Only `rotate` compared the generations of nodes' keys. Nodes never compared their own.
+
+**Fix.** `switch` and `finish` record the oldest generation that still works beside them, and the origins announce it each second. A
+node with older keys is unhealthy, has no room for viewers, and answers 503 to every token and to session URLs that it cannot read.
+Its own viewers keep their video. A node that lacks only the latest step serves, but `status` and an alert name it, and `undrain`
+refuses it.
+
+**Options.** None was run but this one. "Unhealthy when over one generation behind" would fail `/readyz` on every edge after two
+harmless `start` steps, if the origins got their keys first. A check in `undrain` alone misses a dead machine that returns by itself.
+Exiting would turn a forced rotation into an outage.
+
+**What is left.** A node learns of the rotation from an origin, so one that hears none still takes the retired token. So does one
+that missed only `finish`.
+
+**Test.** `Status.AnEdgeStandsDownOnlyForKeysThatTheOriginsRequire`, and the end of
+`Keys.EachHostRunsOnWhatItsRoleNeedsAndARotationWaitsForIt`.

@@ -1,0 +1,16 @@
+# `restart` could not run with the ports opened as the manual says
+
+**Found by** the operator tester, a model.
+
+**How it showed.** It waited for 300 s and said "etcd0 is not healthy", while `status` showed all well.
+
+**Cause.** It dialled each member from the operator's machine, and the manual opens those ports only to the origin hosts.
+
+**Fix.** It reads the members' health from the origins' status. It dials them only if the origins are of 0.4.0, which do not report
+it: to skip the check would make the upgrade the one restart with no guard.
+
+**What is left.** `rotate etcd` still dials the members, since it must try a certificate that no origin has yet. The manual and its
+error now say so.
+
+**Test.** `maintenance.a_rolling_restart_stops_no_origin_host_while_an_etcd_member_is_away` covers the check through the origins. No
+test in the repository has a firewall.

@@ -1,0 +1,48 @@
+#include "origin/etcd/member_monitor.h"
+
+#include "origin/etcd/etcd_wire.h"
+
+namespace touchline::origin {
+namespace {
+
+constexpr millis period_ms = 1000;
+constexpr millis timeout_ms = 2000;
+
+}  // namespace
+
+member_monitor::member_monitor(io::loop& loop, const cluster::node_settings& settings,
+                               http::http_client_options client)
+    : clock_(loop),
+      read_(encode_transaction({.reads = {{.first = "member-probe"}}}, settings.etcd.prefix)),
+      http_(loop, std::move(client)),
+      asking_(loop) {
+  for (const cluster::etcd_member_address& member : settings.etcd_members) {
+    urls_.push_back(member.client_url);
+    members_.push_back({.name = member.name});
+  }
+  if (members_.empty()) {
+    urls_ = settings.etcd.endpoints;
+    for (const std::string& url : urls_) {
+      members_.push_back({.name = url});
+    }
+  }
+  asking_.every(period_ms, [this] {
+    for (std::size_t member = 0; member < members_.size(); ++member) {
+      ask(member);
+    }
+  });
+}
+
+/// The read is linearizable, so only a member that has caught up with a quorum answers it.
+void member_monitor::ask(std::size_t member) {
+  http_.send(urls_.at(member),
+             {.verb = "POST", .target = "/v3/kv/txn", .body = read_, .timeout_ms = timeout_ms},
+             [this, member, sent_ms = clock_.running_ms()](const http::client_response& response) {
+               if (response.status == 200) {
+                 std::optional<millis>& answered_ms = members_.at(member).answered_ms;
+                 answered_ms = std::max(answered_ms.value_or(sent_ms), sent_ms);
+               }
+             });
+}
+
+}  // namespace touchline::origin

@@ -1,0 +1,31 @@
+// Asks every etcd member for a read each second. An origin works through any member that answers, so nothing
+// else in it would notice that a single one has failed, and that the next fault will stop the video.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cluster/config/settings.h"
+#include "http/http_client.h"
+#include "model/etcd_member.h"
+
+namespace touchline::origin {
+
+class member_monitor {
+ public:
+  member_monitor(io::loop& loop, const cluster::node_settings& settings, http::http_client_options client);
+
+  [[nodiscard]] const std::vector<etcd_member>& members() const { return members_; }
+
+ private:
+  void ask(std::size_t member);
+
+  util::scheduler& clock_;
+  std::string read_;
+  std::vector<std::string> urls_;
+  std::vector<etcd_member> members_;
+  http::http_client http_;
+  util::timer asking_;
+};
+
+}  // namespace touchline::origin
