@@ -136,8 +136,12 @@ TEST_F(released_data, of_a79dc75_opens_with_the_same_totals_segments_and_session
   expect_to_play_on();
 }
 
-TEST_F(released_data, of_cd23e78_also_keeps_sponsors_members_and_revocations) {
-  unpack("cd23e78");
+class released_format_2 : public released_data, public ::testing::WithParamInterface<const char*> {};
+INSTANTIATE_TEST_SUITE_P(releases, released_format_2, ::testing::Values("cd23e78", "6bad770"),
+                         [](const auto& each) { return each.param; });
+
+TEST_P(released_format_2, also_keeps_sponsors_members_and_revocations) {
+  unpack(GetParam());
   reopen();
   expect_impressions();
   expect_to_play_on();
@@ -152,8 +156,8 @@ TEST_F(released_data, of_cd23e78_also_keeps_sponsors_members_and_revocations) {
   EXPECT_EQ(erased.json()["sessions_ended"], 1) << erased.body;
 }
 
-TEST_F(released_data, a_backup_that_cd23e78_made_can_be_restored) {
-  unpack("cd23e78");
+TEST_P(released_format_2, its_backup_can_be_restored) {
+  unpack(GetParam());
   std::filesystem::remove_all(folder.path() / "data");
   const outcome restored =
       run_program({"restore", "--settings", folder.path() / "touchline.toml", folder.path() / "backup"});
