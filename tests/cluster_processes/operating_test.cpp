@@ -1,5 +1,6 @@
 // What an operator sees of a running cluster: its status, its totals and the control room's files.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "ctl/operator_client.h"
 #include "support/program.h"
@@ -36,6 +37,29 @@ TEST(Operating, EveryNodeShowsTheNetworkAndALostSite) {
   EXPECT_EQ(shown.status, 1);
   EXPECT_THAT(shown.output, ContainsRegex("s0 +down +0/1"));
   EXPECT_THAT(shown.output, HasSubstr("origin0: NOT HEALTHY"));
+}
+
+/// The machine that the viewer left keeps its place for 30 s, and the status counts places.
+TEST(Operating, KnownIssueAViewerWhoFailsOverIsCountedOnce) {
+  running_cluster cluster(2, 1);
+  cluster.create_match("cup");
+  cluster.publish_segment("cup", 0, "video");
+  const util::json urls = cluster.join("s0-m0", "cup").at("urls");
+  const auto fetches = [&](std::size_t place) {
+    return http("GET", urls.at(place).get<std::string>() + "/0.m4s").status == 200;
+  };
+  ASSERT_TRUE(eventually([&] { return fetches(0); }));
+  util::json status;
+  const auto counted_at = [&](std::size_t site) {
+    status = cluster.operate("origin0", "/v1/status").json();
+    return status["sites"][site]["viewers"] == 1;
+  };
+  ASSERT_TRUE(eventually([&] { return counted_at(0); }));
+  cluster.signal("s0-m0", SIGSTOP);
+  ASSERT_TRUE(eventually([&] { return fetches(1) && counted_at(1); }));
+  cluster.signal("s0-m0", SIGCONT);
+  ASSERT_TRUE(eventually([&] { return counted_at(1) && status["network"]["machines_up"] == 2; }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status["network"]["viewers"], 1), "");
 }
 
 TEST(Operating, TroubleAtTheOriginsIsBlamedOnNoSite) {
