@@ -17,7 +17,7 @@ and a quarter take half as long again as they have before. A line that was alway
 |---|---|---|
 | The fastest quarter's time as the burst's, looked at once a period | 18 | 188 of 338 |
 | One and a half times that, looked at four times a period | 12, and then 19 | 0 of 260, and then 193 of 338. One edge won more of the link in a burst, and took the others' joins. |
-| The highest of those in 10 s. **Kept.** | 11 | 0 of 242 |
+| The highest of those in 10 s. **Kept.** | 11, 12 and 11 | 0 in all three |
 
 Counting a response as in flight until its last byte was not tried, since one slow reader would hold up everyone. Without the comparison with
 their own past, three viewers on slow lines would close an edge.

@@ -1,4 +1,5 @@
 // Real video, with slow start and a line for each viewer.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "http/simulated_link.h"
@@ -104,6 +105,24 @@ TEST_P(own_lines, what_a_squeeze_taught_is_forgotten_by_the_clock) {
   link.window().sending(link.clients[0], 0, 5000, false);
   EXPECT_EQ(link.window().queue_ms(), 0);
   EXPECT_LT(link.run(1).waiting_ms, 300);
+}
+
+TEST(sound, known_issue_that_queues_behind_its_viewers_video_cuts_the_window) {
+  fake_world world(1);
+  bottleneck link;
+  http::send_window window(world[0]);
+  const double at_first = window.window_bytes();
+  std::deque<simulated_tcp> connections(6);
+  world.run_for(1000);
+  for (simulated_tcp& each : connections) {
+    const bool video = &each == &connections.front();
+    const std::size_t bytes = video ? 2'000'000 : 100'000;
+    each.hidden_delay_ms = video ? 0 : 100;
+    window.sending(each, 0, bytes, true);
+    each.send(world, link, world.now_ms(), bytes, [](double /*at_ms*/) {});
+  }
+  world.run_for(2000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(window.window_bytes(), at_first), "");
 }
 
 TEST(other_answers, take_half_of_the_time_at_most_and_leave_no_debt) {
