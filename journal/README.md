@@ -3,6 +3,8 @@
 Each entry records one decision: the problem, what was tried, and the numbers. It describes the code of its own day, and [docs/](../docs/) describes
 today's. A superseded entry stays for its measurements and its failed ideas.
 
+Each bug has [an entry of its own](bugs/README.md).
+
 ## Load and overload
 
 | Entry | Subject | Superseded |
