@@ -154,10 +154,10 @@ groups:
           summary: "Impression totals are over 20 s old. A shard may lack most of its replicas: see 'touchline status'."
 
       - alert: TouchlineImpressionsLost
-        expr: max(touchline_impressions_lost) > 0
+        expr: max(touchline_impressions_lost) > 0 or (max(touchline_impressions_lost) and max(touchline_ledger_losses) > 0)
         labels: { severity: critical }
         annotations:
-          summary: "Every copy of a shard is gone, and at least {{ $value }} impressions. 'touchline status' names the match."
+          summary: "Most copies of a shard are gone, and with them {{ $value }} impressions or more. 'touchline status' names the match."
 
       - alert: TouchlineDiskFailing
         expr: >

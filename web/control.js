@@ -56,7 +56,8 @@ function summarise({ origins, etcd = [], matches, sites, network, lost, problems
   );
   if (lost.length > 0) {
     const impressions = lost.reduce((sum, loss) => sum + loss.impressions, 0);
-    troubles.unshift({ state: "down", text: `at least ${count(impressions)} impressions lost` });
+    const howMany = impressions > 0 ? `at least ${count(impressions)}` : "possibly some";
+    troubles.unshift({ state: "down", text: `${howMany} impressions lost` });
   }
   troubles.push(...problems.map((text) => ({ state: "degraded", text })));
   const texts = troubles.map((trouble) => trouble.text);

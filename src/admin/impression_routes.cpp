@@ -15,7 +15,8 @@ namespace {
 using subject = impression_query::subject;
 
 /// Answers with the JSON, or says that this node cannot tell.
-void answer(const http::response_handle& reply, std::optional<util::json> body, std::uint64_t lost) {
+void answer(const http::response_handle& reply, std::optional<util::json> body,
+            std::optional<std::uint64_t> lost = std::nullopt) {
   if (!body) {
     reply.problem(
         503,
@@ -23,8 +24,8 @@ void answer(const http::response_handle& reply, std::optional<util::json> body, 
         "Retry-After: 1\r\n");
     return;
   }
-  if (lost > 0) {
-    (*body)["lost_at_least"] = lost;
+  if (lost) {
+    (*body)["lost_at_least"] = *lost;
   }
   reply.json(200, util::dump(*body), http::no_store);
 }
@@ -46,15 +47,15 @@ void serve_totals(sessions::accounts& accounts, const model::match_info& match,
                   const sessions::totals& counted, bool with_deliveries, const http::response_handle& reply) {
   std::optional<util::json> shown = totals_json(match, counted);
   if (!shown || !with_deliveries || !match.choices().pixels()) {
-    answer(reply, shown, 0);
+    answer(reply, shown);
   } else if (counted.bill.number != 0) {
     (*shown)["delivered"] = deliveries_json(match, counted.delivered);
-    answer(reply, shown, 0);
+    answer(reply, shown);
   } else {
     accounts.deliveries_of(match.id(), [reply, match, totals = *shown](const auto& table) {
       util::json both = totals;
       both["delivered"] = table ? deliveries_json(match, sessions::sum_of(*table)) : util::json();
-      answer(reply, std::move(both), 0);
+      answer(reply, std::move(both));
     });
   }
 }
@@ -118,17 +119,21 @@ void serve_impressions(sessions::accounts& accounts, const model::match_info& ma
     serve_totals(accounts, match, *counted, query.with_deliveries, reply);
     return;
   }
-  const std::uint64_t lost = accounts.lost(
+  const std::optional<std::uint64_t> lost = accounts.lost(
       match.id(), query.wants == subject::one_session ? std::optional(query.session.shard) : std::nullopt);
-  if (lost > 0 && !query.partial) {
+  if (lost == 0 && !query.partial) {
+    reply.problem(503,
+                  "Most copies of a shard were lost during this match, so the answer may be too low. Add "
+                  "partial=true for what is left.");
+  } else if (lost && !query.partial) {
     reply.problem(503,
                   fmt::format("At least {} of this match's impressions were lost with every copy of their "
                               "shard, so the answer would be too low. Add partial=true for what is left.",
-                              lost));
-  } else if (!counted && lost == 0 && query.wants != subject::one_session) {
-    answer(reply, std::nullopt, 0);
+                              *lost));
+  } else if (!counted && !lost && query.wants != subject::one_session) {
+    answer(reply, std::nullopt);
   } else {
-    const sessions::totals known = lost == 0 ? counted.value_or(sessions::totals{}) : sessions::totals{};
+    const sessions::totals known = !lost ? counted.value_or(sessions::totals{}) : sessions::totals{};
     const auto send = [reply, lost](std::optional<util::json> body) { answer(reply, std::move(body), lost); };
     read_details(accounts, match, query, known, [=, &accounts](std::optional<util::json> body) {
       if (body || known.bill.number == 0) {

@@ -1,4 +1,5 @@
-// The members whom the operator has shut out. The list is part of the cluster map, so every node has it.
+// The members and sessions that the operator has shut out. The lists are part of the cluster map, so every
+// node has them, even an edge that cannot reach a session's replicas.
 #pragma once
 
 #include <cstdint>
@@ -12,6 +13,11 @@ namespace touchline::cluster {
 constexpr int max_revocations = 5000;
 
 bool is_revoked(const cluster_map& map, member_id member);
+
+revoked_session revocation_of(match_id match, const session_id& session);
+bool is_revoked(const cluster_map& map, const revoked_session& session);
+/// False if it is listed already, or the list is full. Its replicas know of it in any case.
+bool add_revoked(cluster_map& map, const revoked_session& session);
 
 enum class revocation_result : std::uint8_t { done, superseded, list_full };
 

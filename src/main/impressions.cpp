@@ -22,7 +22,9 @@ std::string target_for(const impressions_options& options) {
 }
 
 void warn_if_partial(const util::json& answer) {
-  if (answer.contains("lost_at_least")) {
+  if (answer.value("lost_at_least", util::json()) == 0) {
+    fmt::print(stderr, "These figures may be too low: most copies of a shard were lost.\n");
+  } else if (answer.contains("lost_at_least")) {
     fmt::print(stderr, "These figures are too low: at least {} impressions were lost.\n",
                answer.at("lost_at_least").dump());
   }

@@ -104,8 +104,10 @@ void print_details(const json& status) {
   }
   std::ranges::for_each(status.at("matches"), print_match);
   for (const json& loss : status.at("lost")) {
-    fmt::print("LOST: at least {} impressions of match {}, with shard {}\n", loss.at("impressions").dump(),
-               loss.at("match").dump(), loss.at("shard").is_null() ? "unknown" : loss.at("shard").dump());
+    const json& count = loss.at("impressions");
+    fmt::print("LOST: {} impressions of match {}, with shard {}\n",
+               count == 0 ? "possibly some" : "at least " + count.dump(), loss.at("match").dump(),
+               loss.at("shard").is_null() ? "unknown" : loss.at("shard").dump());
   }
 }
 

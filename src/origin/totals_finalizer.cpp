@@ -71,8 +71,12 @@ totals_finalizer::totals_finalizer(util::scheduler& clock, const metadata_cache&
 }
 
 void totals_finalizer::check_matches() {
+  std::vector<match_id> played;
   for (const auto& [id, match] : matches_.matches()) {
     const video_head& head = match.video();
+    if (head.next() > 0 && !head.info().deleted() && !head.has_final_totals()) {
+      played.push_back(id);
+    }
     if (head.info().deleted()) {
       attempts_.erase(id);
       if (!head.lost()) {
@@ -85,6 +89,9 @@ void totals_finalizer::check_matches() {
                !storing_ && counted && sessions::totals_settled(head.info(), counted->complete_as_of_ms)) {
       advance(head, *counted);
     }
+  }
+  if (matches_.current()) {
+    sessions_.set_played(std::move(played));
   }
 }
 

@@ -40,6 +40,11 @@ class edge_sessions_impl final : public edge_sessions {
         timer_(context.clock) {
     metrics();
     replicas_.presence().ask_locally(std::bind_front(&lease_table::last_fetch_of, &leases_));
+    reporter_.on_report([this](wire::report& report) {
+      for (const auto& [key, each] : accounts_.unlisted_revocations()) {
+        *report.add_revoked_sessions() = each;
+      }
+    });
     timer_.every(tick_ms, [this] {
       replicas_.tick();
       reporter_.tick();

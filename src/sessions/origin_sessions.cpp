@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <limits>
 #include <set>
+#include <utility>
 
+#include "cluster/revocations.h"
 #include "sessions/replica/handover_planner.h"
 #include "sessions/totals/accounts_reader.h"
 #include "sessions/totals/bill_writer.h"
@@ -26,7 +28,14 @@ struct origin_metrics {
                   "The age of the oldest shard's totals. Infinite until all have reported.");
   prometheus::Gauge& lost = util::gauge(
       "touchline_impressions_lost", "Impressions known to have been lost with every copy of their shard.");
+  prometheus::Gauge& losses = util::gauge(
+      "touchline_ledger_losses", "How often a shard has lost, or may have lost, impressions of a match.");
 };
+
+bool is_recorded(const cluster::cluster_map& map, shard_id shard, std::uint64_t emptied_mark) {
+  return emptied_mark <=
+         (std::cmp_less(shard, map.emptied_epochs_size()) ? map.emptied_epochs(static_cast<int>(shard)) : 0);
+}
 
 class origin_sessions_impl final : public origin_sessions {
  public:
@@ -53,14 +62,17 @@ class origin_sessions_impl final : public origin_sessions {
   bool revise(cluster::cluster_map& next) override {
     const bool planned = planner_.revise(next, context_.clock.now_ms());
     const bool erased = record_erasures(next);
-    return record_losses(next) || erased || planned;
+    const bool emptied = record_emptied_shards(next);
+    const bool revoked = record_revoked_sessions(next);
+    return record_losses(next) || revoked || emptied || erased || planned;
   }
 
   std::optional<match_id> highest_match() override { return census_.highest(context_.view.map()); }
 
   std::shared_ptr<void> write_bill(match_id match, std::uint32_t number,
                                    std::function<void(const totals&)> done) override {
-    return sessions::write_bill(quorum_, match, {number, accounts_.shard_count({})}, std::move(done));
+    return sessions::write_bill(quorum_, match, {number, accounts_.shard_count({})},
+                                aggregator_.totals().as_of_ms(match), std::move(done));
   }
 
   void set_final(match_id match, const totals& stored) override {
@@ -70,6 +82,8 @@ class origin_sessions_impl final : public origin_sessions {
   void expect_at_least(match_id match, std::uint64_t total, millis seen_ms) override {
     aggregator_.expect_at_least(match, total, seen_ms);
   }
+
+  void set_played(std::vector<match_id> matches) override { played_ = std::move(matches); }
 
   void erase(match_id match) override { erased_.insert(match); }
 
@@ -84,6 +98,39 @@ class origin_sessions_impl final : public origin_sessions {
     const auto is_erased = [this](const cluster::loss& loss) { return erased_.contains(loss.match()); };
     losses.erase(std::remove_if(losses.begin(), losses.end(), is_erased), losses.end());
     return true;
+  }
+
+  bool record_emptied_shards(cluster::cluster_map& next) const {
+    bool changed = false;
+    for (const auto& [shard, mark] : emptied_marks_) {
+      if (!played_ || std::cmp_greater_equal(shard, next.shards_size()) || is_recorded(next, shard, mark)) {
+        continue;
+      }
+      next.mutable_emptied_epochs()->Resize(next.shards_size(), 0);
+      next.set_emptied_epochs(static_cast<int>(shard), std::max(mark, next.epoch() + 1));
+      changed = true;
+      for (const match_id match : *played_) {
+        cluster::loss loss;
+        loss.set_shard(shard);
+        loss.set_match(match);
+        record_loss(*next.mutable_losses(), loss);
+      }
+    }
+    return changed;
+  }
+
+  bool record_revoked_sessions(cluster::cluster_map& next) {
+    const monotonic_totals& counted = aggregator_.totals();
+    auto& listed = *next.mutable_revoked_sessions();
+    const auto over = std::remove_if(listed.begin(), listed.end(), [&](const auto& each) {
+      return counted.is_final(each.match()) || counted.dropped(each.match());
+    });
+    bool changed = over != listed.end();
+    listed.erase(over, listed.end());
+    for (const auto& [key, each] : accounts_.unlisted_revocations()) {
+      changed |= cluster::add_revoked(next, each);
+    }
+    return changed;
   }
 
   bool record_losses(cluster::cluster_map& next) const {
@@ -103,13 +150,36 @@ class origin_sessions_impl final : public origin_sessions {
     for (const auto& [shard, term] : report.ready_terms()) {
       planner_.note_ready(shard, term, from, context_.clock.now_ms());
     }
+    for (const cluster::revoked_session& each : report.revoked_sessions()) {
+      accounts_.note_revoked(each);
+    }
+    hold_back_emptied_shards(report);
     if (const std::optional<millis> now_ms = context_.time.now_ms()) {
       aggregator_.take(report, *now_ms);
     }
   }
 
+  /// Their rows date nothing until the map says what may be missing from them.
+  void hold_back_emptied_shards(wire::report& report) {
+    auto& shards = *report.mutable_shards();
+    for (auto each = shards.begin(); each != shards.end();) {
+      const std::uint64_t mark = each->second.emptied_mark();
+      if (is_recorded(context_.view.map(), each->first, mark)) {
+        ++each;
+        continue;
+      }
+      if (std::uint64_t& highest = emptied_marks_[each->first]; mark > highest) {
+        highest = mark;
+        log::error("a shard has lost most of its disks, and may have lost confirmed writes",
+                   {{"shard", each->first}});
+      }
+      each = shards.erase(each);
+    }
+  }
+
   void on_loss(const cluster::loss& loss) {
-    if (record_loss(noticed_, loss)) {
+    const auto known = impressions_lost(context_.view.map().losses(), loss.match(), std::nullopt);
+    if ((loss.has_shard() || known < loss.impressions()) && record_loss(noticed_, loss)) {
       log::error("impressions were lost with every copy of their shard",
                  {{"shard", loss.has_shard() ? std::to_string(loss.shard()) : "unknown"},
                   {"match_id", loss.match()},
@@ -137,6 +207,7 @@ class origin_sessions_impl final : public origin_sessions {
     const millis as_of_ms = aggregator_.totals().newest_ms();
     metrics_.lag.Set(now_ms && as_of_ms > 0 ? static_cast<double>(*now_ms - as_of_ms) / 1000
                                             : std::numeric_limits<double>::infinity());
+    metrics_.losses.Set(map.losses_size());
     metrics_.lost.Set(static_cast<double>(impressions_lost(map.losses())));
   }
 
@@ -152,6 +223,8 @@ class origin_sessions_impl final : public origin_sessions {
   match_census census_;
   loss_list noticed_;  // by this origin
   std::set<match_id> erased_;
+  std::map<shard_id, std::uint64_t> emptied_marks_;
+  std::optional<std::vector<match_id>> played_;
   util::timer timer_;
 };
 

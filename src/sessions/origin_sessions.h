@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
 #include "cluster/gossip.h"
 #include "cluster/node_context.h"
@@ -35,6 +36,9 @@ class origin_sessions {
   virtual void set_final(match_id match, const totals& stored) = 0;
   /// The match had this many impressions at this cluster time, so fewer after it mean a loss.
   virtual void expect_at_least(match_id match, std::uint64_t total, millis seen_ms) = 0;
+  /// The matches that have begun, and have no final totals. A shard that loses most of its disks may have
+  /// lost impressions of these. Its totals wait for the first call.
+  virtual void set_played(std::vector<match_id> matches) = 0;
   /// The match has been deleted. Every replica erases its sessions, even one that is down now.
   virtual void erase(match_id match) = 0;
 };

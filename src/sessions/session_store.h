@@ -192,8 +192,10 @@ class accounts {
 
   /// Nothing if this node cannot tell, or if impressions were lost before the totals were final.
   [[nodiscard]] virtual std::optional<totals> totals_of(match_id match) const = 0;
-  /// At least this many of the match's impressions have been lost, in the one shard or in all.
-  [[nodiscard]] virtual std::uint64_t lost(match_id match, std::optional<shard_id> shard) const = 0;
+  /// At least this many of the match's impressions have been lost, in the one shard or in all. 0 means
+  /// that some may have been.
+  [[nodiscard]] virtual std::optional<std::uint64_t> lost(match_id match,
+                                                          std::optional<shard_id> shard) const = 0;
 
   // These ask the replicas, and give the bill, or else what they hold now. Nothing means that a shard did
   // not answer, or has not all of the bill.

@@ -1,5 +1,6 @@
 // Requests that run late on real processes, and the bill that they must not change.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <csignal>
 #include <future>
@@ -81,6 +82,19 @@ TEST(late_writes, a_change_that_waited_in_a_proxy_never_replaces_a_later_one) {
   EXPECT_EQ(match.sponsor_at("s2-m0"), "kestrel");
   EXPECT_GT(match.ask("s1-m0", "PUT", second_half, other_choice).json()["version"], later.json()["version"])
       << "a version is reserved for one choice";
+}
+
+TEST(late_writes, known_issue_a_sponsors_change_that_waited_in_a_proxy_undoes_its_withdrawal) {
+  const watched_match match(3, 1);
+  const auto send = [&](std::string_view verb, std::string_view body) {
+    return http(verb, match.cluster.url("origin0") + "/v1/matches/final/sponsors/zest",
+                match.cluster.file().operator_token, body)
+        .status;
+  };
+  ASSERT_EQ(send("PUT", "{}"), 201);
+  ASSERT_EQ(send("DELETE", ""), 204);
+  const int held = send("PUT", "{}");  // to an origin, the copy that a proxy has held looks just like this
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(held, 300), "");
 }
 
 TEST(late_writes, a_numbered_attempt_never_replaces_a_later_one) {

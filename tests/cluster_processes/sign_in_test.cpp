@@ -2,6 +2,9 @@
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
+#include <future>
+#include <thread>
+
 #include "support/jwt.h"
 #include "support/program.h"
 #include "support/running_cluster.h"
@@ -113,6 +116,25 @@ TEST(SignIn, ASessionIsRevokedWhicheverMatchItIsOf) {
   EXPECT_THAT(revoke({"--match", "final"}), HasSubstr("check the id and the match"));
   EXPECT_THAT(revoke({}), HasSubstr("The session has ended. It was watching derby."));
   EXPECT_TRUE(eventually([&] { return http("GET", url + "/0.m4s").status == 403; }));
+}
+
+TEST(SignIn, ARequestThatIsHeldWhenItsMemberIsRevokedIsRefused) {
+  const running_cluster cluster(3, 1);
+  cluster.create_match("final");
+  cluster.publish_segment("final", 0, "video");
+  answer joined;
+  ASSERT_TRUE(eventually([&] {
+    joined = http("POST", cluster.url("s0-m0") + "/v1/matches/final/sessions",
+                  ctl::mint_member_token(cluster.file().member_secret, "ana"), usual_choice);
+    return joined.status == 201;
+  }));
+  const std::string url = joined.json().at("urls").at(0);
+  auto held = std::async(std::launch::async, [&] { return http("GET", url + "/1.m4s").status; });
+  std::this_thread::sleep_for(std::chrono::milliseconds(200));
+  run_program({"revoke", "--cluster", cluster.dir(), "--member", "ana"});
+  ASSERT_TRUE(eventually([&] { return http("GET", url + "/0.m4s").status == 403; }));
+  cluster.publish_segment("final", 1, "video");
+  EXPECT_EQ(held.get(), 403);
 }
 
 TEST(SignIn, AStandbyNeedsASession) {

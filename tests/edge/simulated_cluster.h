@@ -113,12 +113,13 @@ class simulated_cluster final : cluster::broadcaster {
     const auto tell_origin = [this, id](cluster::topic about, const std::string& bytes) {
       world[origin_].after(world.between(50, 500), [=, this] { on_report_.at(about)(id, bytes); });
     };
+    store_entries(disks_.emplace_back(disk_media{.backups_kept = 0}), view_.map(), id);
     simulated_edge& added = edges.emplace_back(
         world, id, view_.map(), edges, signer_, 4000,
         edge_surroundings{
             .queue = &queue,
             .peers = layout.nodes_in_queue ? &transports_.emplace_back(world, id, queue) : nullptr,
-            .disk = &disks_.emplace_back(disk_media{.backups_kept = 0}),
+            .disk = &disks_.back(),
             .tell_origins = tell_origin});
     added.feed.base = share(std::string(layout.segment_bytes, 'x'));
     added.feed.match(match);

@@ -1,7 +1,10 @@
 // What operators read: final totals, losses, the export, and what a deleted match leaves behind.
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
-#include "sessions/client/batches.h"
+#include "cluster/revocations.h"
+#include "sessions/client/member_record.h"
 #include "sessions/simulated_shard.h"
 #include "sessions/storage/disk_keys.h"
 
@@ -116,9 +119,124 @@ TEST_F(Accounts, WhenEveryCopyOfAShardIsLostEveryNodeSaysSoForGoodAndOtherMatche
     const sessions::accounts& accounts = cluster[node].accounts();
     EXPECT_FALSE(accounts.totals_of(match).has_value());
     EXPECT_EQ(accounts.lost(match, std::nullopt), 1);
-    EXPECT_EQ(accounts.lost(match, 1), 0);
+    EXPECT_EQ(accounts.lost(match, 1), std::nullopt);
     EXPECT_TRUE(accounts.totals_of(match + 1).has_value());
   }
+}
+
+TEST_F(Accounts, WhenMostDisksAreLostBeforeAnythingWasCountedEveryNodeSaysSo) {
+  const auto lose_most_disks = [&](match_id played) {
+    origin(0).set_played({played});
+    origin(1).set_played({played});
+    for (const node_id node : replicas) {
+      cluster.kill(node);
+    }
+    for (const node_id node : {replicas[0], replicas[1], replicas[2]}) {
+      cluster[node].media.stored.clear();
+      cluster.start(node);
+      world.run_for(500);
+      restart(node);  // its disk is no longer empty
+    }
+    cluster.start(replicas[3]);
+    cluster.start(replicas[4]);
+    world.run_for(10'000);
+  };
+  cut_off_last_two();
+  ASSERT_TRUE(record(home, {5, 0, 0}));
+  world.heal();
+  lose_most_disks(match);
+  for (const node_id node : {home, outsider(), cluster.origins()[0]}) {
+    EXPECT_FALSE(cluster[node].accounts().totals_of(match).has_value());
+    EXPECT_EQ(cluster[node].accounts().lost(match, 0), 0);
+  }
+
+  origin(0).set_played({match + 1});
+  origin(1).set_played({match + 1});
+  restart_edges();
+  world.run_for(40'000);
+  EXPECT_TRUE(at(home).impressions().totals_of(match + 1).has_value()) << "it began after the loss";
+  lose_most_disks(match + 1);
+  EXPECT_FALSE(at(home).impressions().totals_of(match + 1).has_value());
+}
+
+TEST_F(Accounts, KnownIssueAChangeThatIsLostWithMostDisksIsReadAsNeverMade) {
+  ASSERT_TRUE(change(home));
+  wipe_every_replica();
+  world.run_for(8000);
+  const std::optional<preferences> found = read(home);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(!found || found->choice == other_choice), "");
+}
+
+TEST_F(Accounts, KnownIssueDeliveriesAreLostWithTheirEdge) {
+  at(home).note_delivery(match, viewer.session, {7, 0, 0});
+  world.run_for(2000);
+  restart(home);
+  world.run_for(15'000);
+  const auto counted = await<std::optional<sessions::stretch_table>>(
+      [&](const auto& done) { at(home).impressions().deliveries_of(match, done); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(!counted || counted == sessions::stretch_table{{1}}), "");
+}
+
+TEST_F(Accounts, StretchesHoldWhatWasConfirmedThoughACutOffReplicaHoldsMore) {
+  const node_id lone = replicas[4];
+  const sessions::lease_id lease = at(lone).attach({.session = {0, 7, 7}, .match = match}, true);
+  for (const node_id other : {replicas[0], replicas[1], replicas[2], replicas[3]}) {
+    world.cut_one_way(lone, other);
+    world.cut_one_way(other, lone);
+  }
+  at(lone).acknowledge(lease, {5, 1, 0});
+  at(lone).acknowledge(lease, {6, 1, 0});
+  ASSERT_TRUE(record(home, {5, 0, 0}));
+  ASSERT_EQ(totals(outsider()), counts{1});
+  for (const node_id node : {outsider(), cluster.origins()[0]}) {
+    EXPECT_EQ(await<std::optional<sessions::stretch_table>>(
+                  [&](const auto& done) { cluster[node].accounts().stretches_of(match, {}, done); }),
+              sessions::stretch_table{{1}});
+  }
+}
+
+TEST_F(Accounts, AnErasedMembersSessionsSoonLeaveEveryDisk) {
+  constexpr millis joined_ms = 1000;
+  ASSERT_EQ(await<sessions::admission_result>([&](const auto& done) {
+              at(home).admit({.match = match,
+                              .member = 7,
+                              .session = viewer.session,
+                              .max_sessions = 5,
+                              .shard_count = 1,
+                              .now_ms = joined_ms},
+                             done);
+            }).status,
+            sessions::admission_status::admitted);
+  const auto rows_that_name_the_session = [&] {
+    std::string joined;
+    sessions::pack_member(joined, sessions::session_key::of(sessions::address_of(7, 1)),
+                          {.open = {{0, joined_ms, viewer.session}}});
+    return std::ranges::count_if(cluster[home].media.stored, [&](const auto& row) {
+      return row.second.find(joined) != std::string::npos;
+    });
+  };
+  world.run_for(500);
+  ASSERT_GT(rows_that_name_the_session(), 0);
+  ASSERT_EQ(await<std::optional<std::size_t>>(
+                [&](const auto& done) { at(home).impressions().erase_member(match, 1, 7, 1, done); }),
+            1);
+  world.run_for(1000);
+  EXPECT_EQ(rows_that_name_the_session(), 0);
+}
+
+TEST_F(Accounts, ARevokedSessionReachesEveryMapUntilItsMatchIsFinal) {
+  for (const node_id asked : {outsider(), cluster.origins()[0]}) {
+    const session_id session{0, 1, world.random()};
+    ASSERT_TRUE(
+        await<bool>([&](const auto& done) { cluster[asked].accounts().revoke(match, session, done); }));
+    world.run_for(3000);
+    EXPECT_TRUE(cluster::is_revoked(cluster[home].view->map(), cluster::revocation_of(match, session)));
+    EXPECT_FALSE(cluster::is_revoked(cluster[home].view->map(), cluster::revocation_of(match + 1, session)));
+  }
+  origin(0).set_final(match, {});
+  origin(1).set_final(match, {});
+  world.run_for(3000);
+  EXPECT_EQ(cluster.map().revoked_sessions_size(), 0);
 }
 
 TEST_F(Accounts, TheExportListsEverySessionOnceInSmallPagesWhileAReplicaIsDown) {

@@ -5,6 +5,8 @@
 #include <map>
 #include <memory>
 
+#include "sessions/model/quorum.h"
+#include "sessions/storage/disk_keys.h"
 #include "store/disk.h"
 #include "support/fake_world.h"
 
@@ -41,6 +43,16 @@ struct disk_media {
 };
 
 /// Operations that have not finished when the node is killed are lost, as they are when power fails.
+/// As if the map's shards had been founded with this disk in the machine.
+inline void store_entries(disk_media& media, const cluster::cluster_map& map, node_id machine) {
+  for (shard_id shard = 0; shard < static_cast<shard_id>(map.shards_size()); ++shard) {
+    if (const cluster::shard_entry& entry = map.shards(static_cast<int>(shard));
+        sessions::is_member(entry, machine)) {
+      media.stored[sessions::disk_keys::make(sessions::disk_keys::entry, shard)] = entry.SerializeAsString();
+    }
+  }
+}
+
 class fake_disk final : public store::disk {
  public:
   fake_disk(fake_world& world, node_id owner, disk_media& media)

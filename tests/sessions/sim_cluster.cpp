@@ -28,6 +28,7 @@ sim_cluster::sim_cluster(std::uint64_t seed, sim_options options) : world(seed),
   for (node_id id = 0; id < static_cast<node_id>(first.nodes_size()); ++id) {
     (first.nodes(static_cast<int>(id)).role() == cluster::edge ? edges_ : origins_).push_back(id);
     machines_.emplace_back(*this, id).heard_ms = world.now_ms();
+    store_entries(machines_.back().media, map(), id);
     start(id, true);
   }
   govern();
@@ -80,6 +81,7 @@ void sim_cluster::start(node_id id, bool stale_map) {
         context, born, std::make_unique<fake_disk>(world, id, born.media), options_.limits);
   } else {
     born.origin = sessions::make_origin_sessions(context, born);
+    born.origin->set_played({});
   }
 }
 

@@ -1,4 +1,6 @@
+#include "cluster/revocations.h"
 #include "edge/delivery/segment_handler.h"
+#include "edge/routes/join_handler.h"
 #include "util/prefetch.h"
 
 namespace touchline::edge {
@@ -64,7 +66,14 @@ bool segment_handler::write(const delivery_queue::item& next) {
 
 void segment_handler::send(id which, const render::delivery& ready) {
   const segment_request& request = *held_.find(which);
-  if (sender_.send(request, ready)) {
+  const session_claims& session = request.viewer->place.session;
+  const cluster::cluster_map& map = edge_.view.map();
+  if (cluster::is_revoked(map, session.member) ||
+      (!map.revoked_sessions().empty() &&
+       cluster::is_revoked(map, cluster::revocation_of(session.match, session.session)))) {
+    refuse_ended(request.reply);  // it was revoked while the request was held
+    finish(which);
+  } else if (sender_.send(request, ready)) {
     finish(which);
   } else {
     held_.set_deadline(which, request.wait_ends_ms);

@@ -75,7 +75,7 @@ void quorum_client::take(call_ref call, node_id from, const wire::reply& reply) 
     if (call->handlers.on_answer) {
       call->handlers.on_answer(reply.answered());
     }
-    if (is_read_quorum(call->request.entry(), call->answered)) {
+    if (is_read_quorum(call->request.entry(), call->answered) && call->handlers.has_read_enough()) {
       finish(call->handlers.on_read, true);
     }
     if (call->handlers.on_all_answered && call->answered.size() == members_of(call->request.entry()).size()) {

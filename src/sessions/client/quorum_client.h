@@ -19,6 +19,8 @@ struct call_handlers {
   std::function<void(const wire::answer&)> on_answer;
   /// Once. True means that the answers so far cover every write confirmed before call().
   std::function<void(bool)> on_read;
+  /// `on_read` also waits for this.
+  std::function<bool()> has_read_enough = [] { return true; };
   /// Once. True means that the records are confirmed.
   std::function<void(bool)> on_stored;
   /// Once. False means that a member had not answered within 200 ms.

@@ -107,9 +107,13 @@ void repair_fetch::take(node_id from, const wire::reply& reply) {
     state.request_at_ms = now_ms + poll_ms / 2;  // one of the two is reading a partition back
     return;
   }
-  state = {page.next_position(), now_ms, true, state.counts && page.counts()};
+  state = {page.next_position(), now_ms, true, state.counts && page.counts(),
+           state.intact && !page.emptied()};
   if (!page.has_next_position()) {
     include(finished_, from);
+    if (state.intact) {
+      include(intact_, from);
+    }
     if (state.counts) {
       include(counted_, from);
       unfinished_.erase(found);

@@ -29,6 +29,8 @@ class repair_fetch {
   /// others are asked again from time to time, since they may have recovered by then.
   [[nodiscard]] const node_set& finished() const { return finished_; }
   [[nodiscard]] const node_set& counted() const { return counted_; }
+  /// Those finished members that had not lost their disks, or had recovered since.
+  [[nodiscard]] const node_set& intact() const { return intact_; }
   /// No page has differed from the partitions as they were when it began.
   [[nodiscard]] bool all_as_at_start() const { return descriptions_ == 1 && !differed_; }
 
@@ -38,6 +40,7 @@ class repair_fetch {
     millis request_at_ms = 0;
     bool has_more = false;
     bool counts = true;
+    bool intact = true;
     millis sent_ms = 0;  // the newest copy of the open request
   };
 
@@ -55,6 +58,7 @@ class repair_fetch {
   std::optional<node_id> sending_large_;
   node_set finished_;
   node_set counted_;
+  node_set intact_;
   std::size_t descriptions_ = 0;
   bool differed_ = false;
   util::timer timer_;

@@ -13,7 +13,8 @@ namespace {
 /// Longer than the flush window on any clock that runs within a tenth of the right rate.
 constexpr millis recovery_wait_ms = flush_window_ms * 11 / 10;
 
-void answer_query(const partition& contents, const wire::batch& batch, wire::answer& answer) {
+void answer_query(const partition& contents, const wire::batch& batch, const std::function<millis()>& date,
+                  wire::answer& answer) {
   if (batch.query() == wire::whole_records) {
     answer.set_records(contents.pack_named(batch.records()));
   } else if (batch.query() == wire::stretch_counts) {
@@ -22,6 +23,10 @@ void answer_query(const partition& contents, const wire::batch& batch, wire::ans
     contents.count_deliveries(answer);
   } else if (batch.query() == wire::all_runs) {
     contents.list_runs(batch.bill(), batch.first_bucket(), answer);
+  }
+  if (batch.query() == wire::stretch_counts || batch.query() == wire::delivery_counts) {
+    answer.set_as_of_ms(date());
+    answer.set_digest(contents.summary().digest());
   }
 }
 
@@ -103,6 +108,9 @@ void replica_server::reconcile(shard_id shard) {
   const bool was_stored = stored != partitions_.entries().end();
   if (!member && !was_stored) {
     return;
+  }
+  if (!was_stored && !entry->founding()) {
+    partitions_.set_emptied(shard, true);
   }
   if (!was_stored || stored->second.term() < entry->term()) {
     // Only a handover lets data go. An entry that never named this machine may be from another's disk.
@@ -186,7 +194,7 @@ void replica_server::merge(node_id from, const wire::request& request, bool coun
   }
   wire::reply flushed = vote_on(request);
   flushed.set_stored(true);
-  answer_query(*partitions_.open(name), batch, answer);
+  answer_query(*partitions_.open(name), batch, [&] { return date_of_(request.shard()); }, answer);
   if (has_refusal(answer) || batch.query() == wire::reservation || batch.query() == wire::whole_records) {
     *flushed.mutable_answered() = answer;  // it changes what the flush means, and the first reply may be lost
   }
@@ -230,6 +238,7 @@ void replica_server::compare(node_id from, const wire::request& request, bool co
   wire::reply reply = vote_on(request);
   wire::page& page = *reply.mutable_compared() = differences(partitions_, request.shard(), request.compare());
   page.set_counts(counts);
+  page.set_emptied(!counts && partitions_.emptied(request.shard()));
   page.set_flushed(partitions_.wal().flushed());
   context_.channel.send_bulk(from, std::move(reply));
 }

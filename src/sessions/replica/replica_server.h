@@ -27,6 +27,9 @@ class replica_server {
   /// Runs when a member's repair round says that it reports the shard's totals.
   void on_reporter(std::function<void(shard_id, node_id)> handler) { on_reporter_ = std::move(handler); }
 
+  /// `date` gives the cluster time before which this replica of a shard holds every confirmed write, or 0.
+  void ask_date(std::function<millis(shard_id)> date) { date_of_ = std::move(date); }
+
   /// The highest version of the session that is reserved here; 0 if none is known.
   [[nodiscard]] std::uint64_t highest_version(const session_claims& session);
 
@@ -52,6 +55,7 @@ class replica_server {
   std::uint64_t incarnation_;
   presence_log presence_{context_.clock};
   std::map<shard_id, shard_replica> replicas_;
+  std::function<millis(shard_id)> date_of_;
   std::function<void(shard_id)> on_loss_;
   std::function<void(shard_id, node_id)> on_reporter_;
 };

@@ -1,9 +1,12 @@
 #include "sessions/replica/shard_replica.h"
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "sessions/edge_metrics.h"
+#include "sessions/model/emptied_mark.h"
+#include "sessions/model/record_codec.h"
 #include "util/log.h"
 
 namespace touchline::sessions {
@@ -63,10 +66,22 @@ void shard_replica::check_recovered() {
   const bool recovered = in_each_voter_set(entry_, [this](const node_list& voters) {
     return meets_every_majority(voters, fetch_->counted()) || heard_from_everyone(voters);
   });
-  if (recovered && !counts_) {
+  if (recovered && !counts_ &&
+      (meets_every_majority(entry_.replicas(), fetch_->intact()) || mark_as_emptied())) {
     metrics().recoveries.Increment();
     counts_ = true;
+    context_.partitions.wal().when_flushed(
+        false, [&partitions = context_.partitions, shard = shard_] { partitions.set_emptied(shard, false); });
   }
+}
+
+/// False if it must be tried again.
+bool shard_replica::mark_as_emptied() {
+  const cluster::cluster_map& map = context_.view.map();
+  std::string records;
+  pack(records, emptied_mark_key, record{.control = control_ref({.reserved_version = map.epoch() + 1})});
+  return std::cmp_less(shard_, map.shards_size()) &&
+         context_.partitions.merge({shard_, emptied_mark_match}, records);
 }
 
 /// A minority may be missing if an operator has removed it. One replica of five may also be missing if it is

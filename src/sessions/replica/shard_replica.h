@@ -2,7 +2,8 @@
 //
 // A replica starts out *recovering*, whether it is new or its machine has restarted: it cannot tell what an
 // earlier process confirmed, or whether its disk is whole. It *counts* toward quorums only after fetching
-// from a read quorum that counts, or else from everyone, as after a restart of the whole cluster.
+// from a read quorum that counts, or else from everyone, as after a restart of the whole cluster. If too few
+// of them still had their disks, it leaves a mark that says so (model/emptied_mark.h).
 //
 // No replica counts in a founding shard. Each recovers, and then tells the planner so.
 //
@@ -45,6 +46,7 @@ class shard_replica {
   void keep_fetching(void (shard_replica::*check)());
   void check_recovered();
   [[nodiscard]] bool heard_from_everyone(const node_list& voters) const;
+  [[nodiscard]] bool mark_as_emptied();
   void advance_stage();
   void fence();
   void check_copied();

@@ -29,6 +29,13 @@ class image_reader : public std::enable_shared_from_this<image_reader> {
     for (const store::item& each : found) {
       image_.entries[disk_keys::number_at<shard_id>(each.key, 1)].ParseFromString(each.value);
     }
+    read({disk_keys::emptied}, store::fetch::keys, &image_reader::take_emptied);
+  }
+
+  void take_emptied(items&& found) {
+    for (const store::item& each : found) {
+      image_.emptied.insert(disk_keys::number_at<shard_id>(each.key, 1));
+    }
     read({disk_keys::log}, store::fetch::values, &image_reader::take_log);
   }
 

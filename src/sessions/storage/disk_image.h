@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "sessions/storage/disk_keys.h"
 #include "sessions/storage/partition.h"
@@ -14,6 +15,7 @@ namespace touchline::sessions {
 
 struct disk_image {
   std::map<shard_id, cluster::shard_entry> entries;
+  std::set<shard_id> emptied;
   std::map<partition_id, wire::summary> closed_partitions;
   std::map<partition_id, std::vector<std::string>> open_partitions;  // packed records, to be merged
   std::uint64_t next_log_serial = 0;

@@ -1,6 +1,7 @@
 // Where things lie on a replica's disk. A key is a kind, then big-endian numbers, so that keys sort by them.
 //
 //   entry    shard                  the newest entry seen, kept even after the shard has gone elsewhere
+//   emptied  shard                  empty: this disk came without the shard, and has not recovered it yet
 //   summary  shard, match           of the snapshot with the same numbers
 //   snapshot shard, match           a whole partition
 //   log      serial, shard, match   records that may be in no snapshot yet
@@ -21,6 +22,7 @@ using partition_id = std::pair<shard_id, match_id>;
 namespace disk_keys {
 
 constexpr char entry = 'E';
+constexpr char emptied = 'M';
 constexpr char summary = 'S';
 constexpr char snapshot = 'B';
 constexpr char log = 'L';

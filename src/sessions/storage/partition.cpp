@@ -4,6 +4,7 @@
 #include <bit>
 #include <numeric>
 
+#include "sessions/model/emptied_mark.h"
 #include "sessions/model/record_codec.h"
 #include "util/bytes.h"
 
@@ -145,6 +146,7 @@ bool partition::merge_member(const session_key& key, const member_update& given)
   auto& bucket = members_[bucket_of(key)];
   const auto held = bucket.try_emplace(key).first;
   const std::uint64_t before = digest_of(key, held->second);
+  erasures_ += given.added.erased_ms > held->second.erased_ms ? 1 : 0;
   held->second.merge(given.added, given.removed);
   const std::uint64_t after = digest_of(key, held->second);
   digests_[bucket_of(key)] += after - before;
@@ -228,6 +230,9 @@ wire::summary partition::summary() const {
   brief.set_digest(std::reduce(digests_.begin(), digests_.end()));
   brief.mutable_buckets()->Add(digests_.begin(), digests_.end());
   brief.mutable_by_sponsor()->Add(by_sponsor_.begin(), by_sponsor_.end());
+  if (const record* mark = find(emptied_mark_key)) {
+    brief.set_emptied_mark(mark->highest_version());
+  }
   return brief;
 }
 

@@ -46,6 +46,8 @@ class partition {
   [[nodiscard]] const record* find(const session_key& key) const;
   [[nodiscard]] const bucket_digests& digests() const { return digests_; }
   [[nodiscard]] wire::summary summary() const;
+  /// Rises whenever it learns that a member has been erased.
+  [[nodiscard]] std::uint64_t erasures() const { return erasures_; }
 
   /// What is held for the sessions and members that `records` name.
   [[nodiscard]] std::string pack_named(std::string_view records) const;
@@ -71,6 +73,7 @@ class partition {
   std::array<absl::node_hash_map<session_key, record>, bucket_count> buckets_;
   std::array<absl::node_hash_map<session_key, member_sessions>, bucket_count> members_;
   bucket_digests digests_{};
+  std::uint64_t erasures_ = 0;
   std::vector<std::uint64_t> by_sponsor_;
   std::map<std::uint32_t, std::uint64_t> impressions_by_bill_;
 };

@@ -67,7 +67,9 @@ bool partition_store::merge(const partition_id& name, std::string_view records,
     target.contents = std::make_unique<partition>();
     target.needed_until_ms = clock_.now_ms() + repair_hold_ms;
   }
+  const std::uint64_t erasures = target.contents->erasures();
   if (target.contents->merge(records, options)) {
+    log_holds_erased_ |= target.contents->erasures() != erasures;
     // Refused runs stay out of the log, or a restart would take them.
     const bool refused = options.from_viewers && has_refusal(*options.answer);
     target.unsaved = true;
@@ -104,6 +106,12 @@ summaries partition_store::describe(shard_id shard) const {
 void partition_store::save_entry(shard_id shard, const cluster::shard_entry& entry) {
   entries_[shard] = entry;
   wal_.edit({action::put, disk_keys::make(disk_keys::entry, shard), entry.SerializeAsString()});
+}
+
+void partition_store::set_emptied(shard_id shard, bool emptied) {
+  if (emptied ? emptied_.insert(shard).second : emptied_.erase(shard) > 0) {
+    wal_.edit({emptied ? action::put : action::erase_prefix, disk_keys::make(disk_keys::emptied, shard)});
+  }
 }
 
 void partition_store::discard(shard_id shard) {
@@ -149,6 +157,7 @@ void partition_store::restore(disk_image image) {
   for (auto& [shard, entry] : image.entries) {
     entries_.try_emplace(shard, std::move(entry));
   }
+  emptied_.merge(image.emptied);
   for (auto& [name, summary] : image.closed_partitions) {
     cache_[name].closed_summary = std::move(summary);
   }
@@ -161,6 +170,7 @@ void partition_store::restore(disk_image image) {
       restored.contents->merge(records);
     }
     restored.unsaved = true;
+    log_holds_erased_ |= restored.contents->erasures() > 0;
     keep_open(name);
   }
   log_serial_ = std::max(log_serial_, image.next_log_serial);

@@ -45,6 +45,9 @@ class partition_store {
 
   [[nodiscard]] const std::map<shard_id, cluster::shard_entry>& entries() const { return entries_; }
   void save_entry(shard_id shard, const cluster::shard_entry& entry);
+  /// Whether the shard may have had writes before this disk came, and has not been recovered since.
+  [[nodiscard]] bool emptied(shard_id shard) const { return emptied_.contains(shard); }
+  void set_emptied(shard_id shard, bool emptied);
   void discard(shard_id shard);
   /// Erases the match from every shard, and ignores its records from now on.
   void erase_match(match_id match);
@@ -87,6 +90,7 @@ class partition_store {
   write_ahead_log wal_;
   std::map<partition_id, cached_partition> cache_;
   std::map<shard_id, cluster::shard_entry> entries_;
+  std::set<shard_id> emptied_;
   std::set<match_id> erased_;
   bool log_holds_erased_ = false;
   bool loaded_ = false;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/revocations.h"
 #include "sessions/client/member_erasure.h"
 #include "sessions/client/member_record.h"
 #include "sessions/totals/interval_survey.h"
@@ -13,10 +14,10 @@ namespace touchline::sessions {
 std::optional<totals> accounts_reader::totals_of(match_id match) const {
   const std::optional<millis> now_ms = time_.earliest_ms();
   std::optional<totals> found = now_ms ? counted_.totals_of(match, *now_ms) : std::nullopt;
-  return found && (found->is_final || lost(match, std::nullopt) == 0) ? found : std::nullopt;
+  return found && (found->is_final || !lost(match, std::nullopt)) ? found : std::nullopt;
 }
 
-std::uint64_t accounts_reader::lost(match_id match, std::optional<shard_id> shard) const {
+std::optional<std::uint64_t> accounts_reader::lost(match_id match, std::optional<shard_id> shard) const {
   return impressions_lost(view_.map().losses(), match, shard);
 }
 
@@ -28,7 +29,21 @@ void accounts_reader::runs_of(match_id match, bill_id bill, session_id session,
 void accounts_reader::revoke(match_id match, session_id session, std::function<void(bool)> done) {
   session_client(quorum_).end(
       match, session, 0,
-      [done = std::move(done)](const std::optional<end_result>& result) { done(result.has_value()); });
+      [this, match, session, done = std::move(done)](const std::optional<end_result>& result) {
+        if (result) {
+          note_revoked(cluster::revocation_of(match, session));
+        }
+        done(result.has_value());
+      });
+}
+
+const std::map<std::uint64_t, cluster::revoked_session>& accounts_reader::unlisted_revocations() {
+  std::erase_if(unlisted_, [this](const auto& each) {
+    const match_id match = each.second.match();
+    return cluster::is_revoked(view_.map(), each.second) || counted_.is_final(match) ||
+           counted_.dropped(match);
+  });
+  return unlisted_;
 }
 
 void accounts_reader::erase_member(match_id match, std::uint32_t shard_count, member_id member, millis now_ms,
@@ -39,11 +54,13 @@ void accounts_reader::erase_member(match_id match, std::uint32_t shard_count, me
 
 void accounts_reader::stretches_of(match_id match, bill_id bill,
                                    std::function<void(std::optional<stretch_table>)> done) {
-  survey_stretches(quorum_, shard_count(bill), match, bill.number, wire::stretch_counts, std::move(done));
+  survey_stretches(quorum_, shard_count(bill), match, bill.number, wire::stretch_counts,
+                   bill.number != 0 ? 0 : counted_.as_of_ms(match), std::move(done));
 }
 
 void accounts_reader::deliveries_of(match_id match, std::function<void(std::optional<stretch_table>)> done) {
-  survey_stretches(quorum_, shard_count({}), match, 0, wire::delivery_counts, std::move(done));
+  survey_stretches(quorum_, shard_count({}), match, 0, wire::delivery_counts, counted_.as_of_ms(match),
+                   std::move(done));
 }
 
 void accounts_reader::export_page(match_id match, bill_id bill, std::uint64_t cursor,

@@ -13,7 +13,8 @@ class accounts_reader final : public accounts {
       : view_(context.view), time_(context.time), quorum_(quorum), counted_(counted) {}
 
   [[nodiscard]] std::optional<totals> totals_of(match_id match) const override;
-  [[nodiscard]] std::uint64_t lost(match_id match, std::optional<shard_id> shard) const override;
+  [[nodiscard]] std::optional<std::uint64_t> lost(match_id match,
+                                                  std::optional<shard_id> shard) const override;
   void runs_of(match_id match, bill_id bill, session_id session,
                std::function<void(std::optional<std::vector<impression_run>>)> done) override;
   void stretches_of(match_id match, bill_id bill,
@@ -25,6 +26,11 @@ class accounts_reader final : public accounts {
   void erase_member(match_id match, std::uint32_t shard_count, member_id member, millis now_ms,
                     erasure_callback done) override;
 
+  /// The session has been revoked at its replicas, and belongs in the map.
+  void note_revoked(const cluster::revoked_session& session) { unlisted_[session.key()] = session; }
+  /// By key, those that this node's map still lacks, of matches that are not over.
+  const std::map<std::uint64_t, cluster::revoked_session>& unlisted_revocations();
+
   /// How many shards hold the bill, or with none, all that the totals count. The map may lack some of them,
   /// and then they do not answer.
   [[nodiscard]] std::uint32_t shard_count(bill_id bill) const;
@@ -34,6 +40,7 @@ class accounts_reader final : public accounts {
   const cluster::cluster_clock& time_;
   quorum_client& quorum_;
   const monotonic_totals& counted_;
+  std::map<std::uint64_t, cluster::revoked_session> unlisted_;
 };
 
 }  // namespace touchline::sessions

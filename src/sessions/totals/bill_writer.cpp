@@ -14,8 +14,13 @@ constexpr std::uint32_t shards_at_once = 16;
 
 class bill_writer : public std::enable_shared_from_this<bill_writer> {
  public:
-  bill_writer(quorum_client& quorum, match_id match, bill_id bill, std::function<void(const totals&)> done)
-      : quorum_(quorum), match_(match), counted_{.is_final = true, .bill = bill}, done_(std::move(done)) {}
+  bill_writer(quorum_client& quorum, match_id match, bill_id bill, millis as_of_ms,
+              std::function<void(const totals&)> done)
+      : quorum_(quorum),
+        match_(match),
+        as_of_ms_(as_of_ms),
+        counted_{.is_final = true, .bill = bill},
+        done_(std::move(done)) {}
 
   void start() {
     while (next_shard_ < std::min(counted_.bill.shards, shards_at_once)) {
@@ -103,7 +108,7 @@ class bill_writer : public std::enable_shared_from_this<bill_writer> {
   }
 
   void count_deliveries() {
-    survey_stretches(quorum_, counted_.bill.shards, match_, 0, wire::delivery_counts,
+    survey_stretches(quorum_, counted_.bill.shards, match_, 0, wire::delivery_counts, as_of_ms_,
                      then(&bill_writer::finish));
   }
 
@@ -118,6 +123,7 @@ class bill_writer : public std::enable_shared_from_this<bill_writer> {
 
   quorum_client& quorum_;
   match_id match_;
+  millis as_of_ms_;
   totals counted_;
   std::function<void(const totals&)> done_;
   shard_id next_shard_ = 0;
@@ -126,9 +132,9 @@ class bill_writer : public std::enable_shared_from_this<bill_writer> {
 
 }  // namespace
 
-std::shared_ptr<void> write_bill(quorum_client& quorum, match_id match, bill_id bill,
+std::shared_ptr<void> write_bill(quorum_client& quorum, match_id match, bill_id bill, millis as_of_ms,
                                  std::function<void(const totals&)> done) {
-  const auto writer = std::make_shared<bill_writer>(quorum, match, bill, std::move(done));
+  const auto writer = std::make_shared<bill_writer>(quorum, match, bill, as_of_ms, std::move(done));
   writer->start();
   return writer;
 }

@@ -19,8 +19,8 @@
 namespace touchline::sessions {
 
 /// It repeats what fails, and stops when the result is dropped. `done` runs once a majority of each shard has
-/// flushed its part. The bill must have a shard.
+/// flushed its part. The bill must have a shard. `as_of_ms` is the date of the match's totals.
 [[nodiscard]] std::shared_ptr<void> write_bill(quorum_client& quorum, match_id match, bill_id bill,
-                                               std::function<void(const totals&)> done);
+                                               millis as_of_ms, std::function<void(const totals&)> done);
 
 }  // namespace touchline::sessions

@@ -18,22 +18,41 @@ std::uint64_t total_of(const wire::answer& answer) {
   return total;
 }
 
-struct survey : std::enable_shared_from_this<survey> {
-  survey(quorum_client& client, std::size_t shards, wire::batch question,
-         std::function<void(std::optional<stretch_table>)> on_done)
-      : quorum(client), shard_count(shards), query(std::move(question)), done(std::move(on_done)) {}
+/// Counts cannot be united, and the fullest of a read quorum may lack what another has. So unless they all
+/// hold the same, it takes one that has gathered everything since the date, as the shard's reporter has.
+struct shard_answers {
+  millis since_ms = 0;
+  wire::answer best;
+  bool any = false;
+  bool complete = false;  // `best` is
+  bool all_alike = true;
 
-  /// Takes the fullest answer of a read quorum. Repair rounds make them all the same soon after load stops.
+  void add(const wire::answer& answer) {
+    const bool gathered = !answer.has_as_of_ms() || answer.as_of_ms() >= since_ms;
+    all_alike &= !any || answer.digest() == best.digest();
+    if (!std::exchange(any, true) ||
+        std::pair(gathered, total_of(answer)) > std::pair(complete, total_of(best))) {
+      best = answer;
+      complete = gathered;
+    }
+  }
+};
+
+struct survey : std::enable_shared_from_this<survey> {
+  survey(quorum_client& client, std::size_t shards, wire::batch question, millis date_ms,
+         std::function<void(std::optional<stretch_table>)> on_done)
+      : quorum(client),
+        shard_count(shards),
+        query(std::move(question)),
+        as_of_ms(date_ms),
+        done(std::move(on_done)) {}
+
   void query_next() {
-    const auto best = std::make_shared<wire::answer>();
-    const auto keep_fullest = [best](const wire::answer& answer) {
-      if (total_of(answer) > total_of(*best)) {
-        *best = answer;
-      }
-    };
+    const auto heard = std::make_shared<shard_answers>(as_of_ms);
     quorum.call(next_shard++, query,
-                {.on_answer = keep_fullest,
-                 .on_read = [self = shared_from_this(), best](bool read) { self->take(read, *best); }});
+                {.on_answer = [heard](const wire::answer& answer) { heard->add(answer); },
+                 .on_read = [self = shared_from_this(), heard](bool read) { self->take(read, heard->best); },
+                 .has_read_enough = [heard] { return heard->complete || heard->all_alike; }});
   }
 
   void take(bool read, const wire::answer& answer) {
@@ -62,6 +81,7 @@ struct survey : std::enable_shared_from_this<survey> {
   quorum_client& quorum;
   std::size_t shard_count;
   wire::batch query;
+  millis as_of_ms;
   std::function<void(std::optional<stretch_table>)> done;
   shard_id next_shard = 0;
   std::size_t answered = 0;
@@ -80,12 +100,14 @@ std::vector<std::uint64_t> sum_of(const stretch_table& counted) {
 }
 
 void survey_stretches(quorum_client& quorum, std::size_t shard_count, match_id match, std::uint32_t bill,
-                      wire::query_kind query, std::function<void(std::optional<stretch_table>)> done) {
+                      wire::query_kind query, millis as_of_ms,
+                      std::function<void(std::optional<stretch_table>)> done) {
   wire::batch batch;
   batch.set_match(match);
   batch.set_bill(bill);
   batch.set_query(query);
-  const auto running = std::make_shared<survey>(quorum, shard_count, std::move(batch), std::move(done));
+  const auto running =
+      std::make_shared<survey>(quorum, shard_count, std::move(batch), as_of_ms, std::move(done));
   while (running->next_shard < std::min(shard_count, shards_at_once)) {
     running->query_next();
   }

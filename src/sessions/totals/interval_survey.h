@@ -8,8 +8,10 @@
 
 namespace touchline::sessions {
 
-/// There must be at least one shard. `query` is stretch_counts or delivery_counts.
+/// There must be at least one shard. `query` is stretch_counts or delivery_counts. The counts hold all
+/// that was confirmed before `as_of_ms`, a date of the totals. A bill needs none.
 void survey_stretches(quorum_client& quorum, std::size_t shard_count, match_id match, std::uint32_t bill,
-                      wire::query_kind query, std::function<void(std::optional<stretch_table>)> done);
+                      wire::query_kind query, millis as_of_ms,
+                      std::function<void(std::optional<stretch_table>)> done);
 
 }  // namespace touchline::sessions

@@ -42,14 +42,15 @@ bool record_loss(loss_list& losses, const cluster::loss& loss) {
   return true;
 }
 
-std::uint64_t impressions_lost(const loss_list& losses, match_id match, std::optional<shard_id> shard) {
-  std::uint64_t in_shards = 0;
-  std::uint64_t unattributed = 0;  // these may be the same impressions
+std::optional<std::uint64_t> impressions_lost(const loss_list& losses, match_id match,
+                                              std::optional<shard_id> shard) {
+  std::optional<std::uint64_t> in_shards;
+  std::optional<std::uint64_t> unattributed;  // these may be the same impressions
   for (const cluster::loss& each : losses) {
     if (each.match() == match && !each.has_shard()) {
       unattributed = each.impressions();
     } else if (each.match() == match && shard.value_or(each.shard()) == each.shard()) {
-      in_shards += each.impressions();
+      in_shards = in_shards.value_or(0) + each.impressions();
     }
   }
   return std::max(in_shards, unattributed);
@@ -59,7 +60,9 @@ std::uint64_t impressions_lost(const loss_list& losses) {
   std::set<match_id> counted;
   std::uint64_t lost = 0;
   for (const cluster::loss& each : losses) {
-    lost += counted.insert(each.match()).second ? impressions_lost(losses, each.match(), std::nullopt) : 0;
+    lost += counted.insert(each.match()).second
+                ? impressions_lost(losses, each.match(), std::nullopt).value_or(0)
+                : 0;
   }
   return lost;
 }

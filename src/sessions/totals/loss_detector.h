@@ -32,8 +32,9 @@ using loss_list = google::protobuf::RepeatedPtrField<cluster::loss>;
 /// False if the list already says as much.
 bool record_loss(loss_list& losses, const cluster::loss& loss);
 
-/// At least this many of the match's impressions have been lost, in all shards or perhaps in the one.
-std::uint64_t impressions_lost(const loss_list& losses, match_id match, std::optional<shard_id> shard);
+/// As accounts::lost.
+std::optional<std::uint64_t> impressions_lost(const loss_list& losses, match_id match,
+                                              std::optional<shard_id> shard);
 /// Of all matches.
 std::uint64_t impressions_lost(const loss_list& losses);
 

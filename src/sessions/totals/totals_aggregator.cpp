@@ -1,6 +1,7 @@
 #include "sessions/totals/totals_aggregator.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace touchline::sessions {
 namespace {
@@ -144,18 +145,18 @@ wire::statement totals_aggregator::add_up(millis now_ms) {
 }
 
 wire::row totals_aggregator::row_of(match_id match, match_state& state) {
-  if (state.fixed.state() != wire::counting) {
+  if (state.fixed.state() == wire::finalized) {
     return state.fixed;
   }
   wire::row sum = sum_of(shards_, match);
   const std::uint64_t total = total_of(sum.by_sponsor());
   if (total >= state.floor) {
-    return sum;
+    return state.fixed.state() == wire::withdrawn ? state.fixed : sum;
   }
   if (sum.as_of_ms() >= state.floor_seen_ms + confirm_loss_after_ms) {
     cluster::loss loss;
     loss.set_match(match);
-    loss.set_impressions(state.floor - total);
+    loss.set_impressions(std::exchange(state.floor, 0) - total);
     state.fixed.set_state(wire::withdrawn);
     on_loss_(loss);
   }

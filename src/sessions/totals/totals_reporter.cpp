@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "sessions/model/emptied_mark.h"
+
 namespace touchline::sessions {
 namespace {
 
@@ -28,6 +30,9 @@ wire::statement statement_of(const summaries& partitions, millis as_of_ms, std::
   statement.set_omitted_as_of_ms(as_of_ms);
   std::size_t index = 0;
   for (const auto& [match, summary] : partitions) {
+    if (match == emptied_mark_match) {
+      statement.set_emptied_mark(summary.emptied_mark());
+    }
     const bool closed = summary.buckets().empty();
     wire::row row;
     *row.mutable_by_sponsor() = summary.by_sponsor();
@@ -52,6 +57,7 @@ totals_reporter::totals_reporter(replica_server& server, cluster::map_view& view
       gossip_(gossip),
       highest_match_(std::move(highest_match)) {
   server_.on_loss([this](shard_id shard) { shards_.erase(shard); });
+  server_.ask_date([this](shard_id shard) { return state_of(shard).as_of_ms; });
   server_.on_reporter([this](shard_id shard, node_id other) { on_other_reporter(shard, other); });
   gossip_.on_broadcast(cluster::topic::sessions,
                        [this](node_id, std::string_view bytes) { on_broadcast(bytes); });
@@ -130,6 +136,7 @@ void totals_reporter::start_repair(shard_id shard, const cluster::shard_entry& e
       state.failures = 0;
       if (as_of_ms) {
         state.row = statement_of(partitions, *as_of_ms, state.statements_made++);
+        state.as_of_ms = *as_of_ms;
         state.row_made_ms = clock_.now_ms();
         report_due_ = true;
       }
@@ -167,6 +174,7 @@ void totals_reporter::report() {
       (*note.mutable_ready_terms())[shard] = each.entry().term();
     }
   }
+  on_report_(note);
   gossip_.tell_origins(cluster::topic::sessions, note.SerializeAsString());
   reported_ms_ = clock_.now_ms();
   report_due_ = false;

@@ -24,6 +24,9 @@ class totals_reporter {
   /// The whole network's, as the origins have broadcast them.
   [[nodiscard]] const monotonic_totals& totals() const { return totals_; }
 
+  /// `add` puts into each report what else this edge has for the origins.
+  void on_report(std::function<void(wire::report&)> add) { on_report_ = std::move(add); }
+
   /// Call it several times a second.
   void tick();
 
@@ -37,6 +40,7 @@ class totals_reporter {
     millis succeeded_began_ms = 0;  // of the newest round that has succeeded
     millis took_ms = 0;             // likewise
     millis row_made_ms = 0;
+    millis as_of_ms = 0;  // of the newest row
     std::uint64_t statements_made = 0;
   };
 
@@ -56,6 +60,7 @@ class totals_reporter {
   millis repairs_due_ms_ = 0;
   millis reported_ms_ = 0;
   bool report_due_ = false;
+  std::function<void(wire::report&)> on_report_;
 
   monotonic_totals totals_;
   std::set<shard_id> overdue_;
