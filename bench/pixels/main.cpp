@@ -62,7 +62,7 @@ workload make_workload(std::uint32_t height) {
       R"(-f lavfi -i testsrc2=s=1920x1080:r=25:d={},scroll=h=0.004 "{}" -b:v {}k)", 2 * segment_count,
       absl::StrJoin(pixels::base_encoding_for(height).arguments(), R"(" ")"), height * height / 200));
   publishing::match_generator feed(settings);
-  feed.begin(1, start_ms);
+  feed.begin(1, start_ms, 0);
   overlay::match_tracker tracker;
   for (millis time_ms = start_ms + 60'000; load.seals.size() < segment_count; time_ms += segment_period_ms) {
     const std::uint64_t previous_seq = tracker.feed_seq();
