@@ -22,6 +22,11 @@ is silent, a join at the limit earns nothing for up to eight segments, of which 
 the silent replica can be the edge that serves the old session, and it goes on taking receipts for up to 3 s. Excusing a dead replica
 leaves its disk free to bring a sixth when it returns.
 
+**What is still open.** The tester of this fix, a model, got a sixth count with short segments, and with a publisher that was catching up.
+The lease is turned into a number of segments, which assumed 2 s at least. It now takes their real length. But segments can come faster
+than they play, and stand-in bytes have no length. Holding the join for the 3 s of the lease would cover both. It was not tried: a player
+gives a named edge 1 s, and each repeat of its join would end another session. The expected failure is `MemberLimit.KnownIssueASilentReplica…`.
+
 **Tests.** `Invariant.NoSegmentCountsMoreOftenThanAMemberMayHaveSessions` (200 seeds pass), `MemberLimitOfTwoReplicas.*`,
 `MemberLimit.WithAReplicaSilentASixthJoinEarnsOnlyAfterAllThatItMayTake`, `MemberLimit.ItOutlivesAPowerLossJustAfterAJoin` and
 `Acknowledgement.AReplicaThatIsRecoveringTakesNoReceiptPastAnEndThatItMissed`.

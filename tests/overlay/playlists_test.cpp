@@ -91,6 +91,15 @@ TEST(playlists, only_real_video_with_no_stated_limit_gets_room_for_a_late_cut) {
   EXPECT_EQ(choose_target_duration_s(choices, 4000, true), 4U);
 }
 
+TEST(playlists, the_usual_segment_may_be_short_but_is_not_one_that_was_cut_short) {
+  feed::match match;
+  EXPECT_EQ(usual_segment_ms(match), 2000);
+  for (const std::uint32_t duration_ms : {2000, 500, 500, 80}) {
+    add_segment(match).set_duration_ms(duration_ms);
+  }
+  EXPECT_EQ(usual_segment_ms(match), 500);
+}
+
 TEST(playlists, long_segments_leave_the_list_well_before_they_expire) {
   feed::match match;
   while (match.next() < 30) {

@@ -1,4 +1,6 @@
 // One member's joins, at any site and in any order, against the limit on sessions.
+#include <gtest/gtest-spi.h>
+
 #include <map>
 #include <random>
 #include <set>
@@ -172,6 +174,26 @@ TEST_F(MemberLimit, WithAReplicaSilentASixthJoinEarnsOnlyAfterAllThatItMayTake) 
   EXPECT_EQ(sixth.ended, ids{oldest.session});
   EXPECT_EQ(sixth.first_receipt, newest + 3) << "two more segments can come within a lease";
   EXPECT_EQ(acknowledge(oldest, newest - 6), outcome::confirmed);
+}
+
+TEST_F(MemberLimit, KnownIssueASilentReplicaEarnsNothingOfABacklogThatTheSixthJoinMayEarn) {
+  const session_claims oldest{.session = viewer.session, .match = match, .member = member};
+  ASSERT_EQ(join(home, oldest).status, admission_status::admitted);
+  for (std::uint32_t joins = 1; joins < limit; ++joins) {
+    ASSERT_EQ(join(home, new_session()).status, admission_status::admitted);
+  }
+  leases.push_back(at(replicas[4]).attach(oldest, true));
+  world.run_for(300);
+  cut_off_last_two();
+  const admission_result sixth = join(home, new_session());
+  ASSERT_EQ(sixth.ended, ids{oldest.session});
+  // A publisher that was 8 s behind catches up within the lease.
+  const segment_number of_backlog = newest + 4;
+  ASSERT_NE(post(replicas[4], {of_backlog, 0, 0}), outcome::confirmed);
+  world.heal();
+  world.run_for(60'000);
+  ASSERT_EQ(totals(home), counts{1});
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(sixth.first_receipt, of_backlog), "first_receipt");
 }
 
 TEST_F(MemberLimit, TwoJoinsTogetherAtTheLimitLeaveFiveSessions) {

@@ -6,6 +6,7 @@
 #include "edge/delivery/response_builder.h"
 #include "edge/routes/match_lookup.h"
 #include "model/session_text.h"
+#include "overlay/hls/playlists.h"
 #include "overlay/input/catalogue.h"
 #include "util/bytes.h"
 #include "util/json.h"
@@ -161,17 +162,16 @@ void join_handler::admit(const pending_join& join) {
   }
   // Adding machines in mid-match must not move a member's record. Only an older match lacks this count.
   const std::uint32_t founding_shards = match->info.shard_count();
-  edge_.sessions.admit(
-      {.match = join.claims.match,
-       .member = join.claims.member,
-       .session = join.claims.session,
-       .max_sessions = max_sessions_,
-       .shard_count = founding_shards != 0 ? founding_shards : shard_count,
-       .newest = newest(*match),
-       .first_receipt = newest(*match) - std::min(newest(*match), max_receipts_before_join),
-       .now_ms = *now_ms,
-       .segment_ms = std::max<millis>(match->newest_seal().duration_ms(), segment_period_ms)},
-      std::bind_front(&join_handler::conclude, this, join));
+  edge_.sessions.admit({.match = join.claims.match,
+                        .member = join.claims.member,
+                        .session = join.claims.session,
+                        .max_sessions = max_sessions_,
+                        .shard_count = founding_shards != 0 ? founding_shards : shard_count,
+                        .newest = newest(*match),
+                        .first_receipt = newest(*match) - std::min(newest(*match), max_receipts_before_join),
+                        .now_ms = *now_ms,
+                        .segment_ms = overlay::usual_segment_ms(*match)},
+                       std::bind_front(&join_handler::conclude, this, join));
 }
 
 void join_handler::conclude(pending_join join, const sessions::admission_result& result) {

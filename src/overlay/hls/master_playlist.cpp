@@ -60,15 +60,6 @@ ladder ladder_of(const feed::match& match) {
   return found;
 }
 
-/// The longest of the last few segments, since one may have been cut short.
-millis period_of(const feed::match& match) {
-  millis longest_ms = match.seals.empty() ? segment_period_ms : 1000;
-  for (const auto& held : match.seals | std::views::reverse | std::views::take(3)) {
-    longest_ms = std::max<millis>(longest_ms, held->sealed.duration_ms());
-  }
-  return longest_ms;
-}
-
 /// The media playlists on one machine.
 struct playlist_urls {
   std::string session;
@@ -165,7 +156,7 @@ std::string master_playlist(const feed::match& match, const std::vector<std::str
   ladder tracks = ladder_of(match);
   std::erase_if(tracks.variants, [&](const rendition& each) { return withdrawn && withdrawn(each.id); });
   put_default_first(tracks.commentaries, language);
-  const millis period_ms = period_of(match);
+  const millis period_ms = std::max<millis>(usual_segment_ms(match), 1000);
   std::string text = "#EXTM3U\n#EXT-X-VERSION:6\n";
   std::string query;
   // Left to itself a player starts three target durations behind, which is more than it needs.

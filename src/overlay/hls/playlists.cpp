@@ -94,6 +94,14 @@ std::uint32_t target_duration_s(const feed::match& match) {
                                         !newest.init_hash().empty());
 }
 
+millis usual_segment_ms(const feed::match& match) {
+  millis longest_ms = match.seals.empty() ? segment_period_ms : 1;
+  for (const auto& held : match.seals | std::views::reverse | std::views::take(3)) {
+    longest_ms = std::max<millis>(longest_ms, held->sealed.duration_ms());
+  }
+  return longest_ms;
+}
+
 std::uint64_t bits_per_s(std::size_t bytes, millis duration_ms) {
   const auto over_ms = static_cast<std::uint64_t>(std::max<millis>(duration_ms, 1000));
   return (bytes * 8000 + over_ms - 1) / over_ms;

@@ -19,6 +19,9 @@ std::uint32_t choose_target_duration_s(const model::catalogue& choices, millis f
 
 std::uint32_t target_duration_s(const feed::match& match);
 
+/// The longest of the last few segments, since one may have been cut short.
+millis usual_segment_ms(const feed::match& match);
+
 /// A segment's bit rate. A very short one is mostly its key frame, so it is spread over a second.
 std::uint64_t bits_per_s(std::size_t bytes, millis duration_ms);
 
