@@ -28,16 +28,23 @@ void set_site(cluster_map& map, site_id site, cluster::node_state state) {
   }
 }
 
-/// With successors that are always ready. Returns the number of maps published.
+/// With successors that are always ready. False if the map stays as it is.
+bool take_a_step(handover_planner& plan, cluster_map& map) {
+  const bool changed = plan.revise(map, 0);
+  for (int shard = 0; shard < map.shards_size(); ++shard) {
+    for (const node_id successor : awaited_in(map.shards(shard))) {
+      plan.note_ready(shard, map.shards(shard).term(), successor, 0);
+    }
+  }
+  return changed;
+}
+
+/// Returns the number of maps published.
 int settle(cluster_map& map) {
   handover_planner plan;
   int maps = 0;
-  for (; plan.revise(map, 0); ++maps) {
-    for (int shard = 0; shard < map.shards_size(); ++shard) {
-      for (const node_id successor : awaited_in(map.shards(shard))) {
-        plan.note_ready(shard, map.shards(shard).term(), successor, 0);
-      }
-    }
+  while (take_a_step(plan, map)) {
+    ++maps;
   }
   return maps;
 }
@@ -173,6 +180,27 @@ TEST(Layout, WhateverCanBePlannedBecomesWhole) {
       }
       settle(map);
       ASSERT_TRUE(shard_layout(map).replicas_for(0, 0).empty() || short_shards(map) == 0) << seed;
+    }
+  }
+}
+
+TEST(Layout, NoHandoverThatWasPlannedBeforeAChangeMakesAWholeShardShort) {
+  for (std::uint64_t seed = 0; seed < 300; ++seed) {
+    std::mt19937_64 random(seed);
+    const std::uint32_t sites = 1 + random() % 7;
+    cluster_map map = planned(sites, 1 + random() % 3);
+    handover_planner plan;
+    for (int step = 0; step < 30; ++step) {
+      if (random() % 2 == 0) {
+        map.mutable_nodes(static_cast<int>(random() % map.nodes_size()))
+            ->set_state(std::array{cluster::draining, cluster::dead, cluster::active}[random() % 3]);
+      }
+      const cluster_map before = map;
+      const shard_layout layout(before);
+      take_a_step(plan, map);
+      for (int shard = 0; shard < before.shards_size(); ++shard) {
+        ASSERT_TRUE(!layout.is_whole(before.shards(shard)) || layout.is_whole(map.shards(shard))) << seed;
+      }
     }
   }
 }

@@ -23,6 +23,19 @@ bool all_running_or_wanted(const cluster::cluster_map& map, const node_list& nod
   return std::ranges::all_of(nodes, [&](node_id node) { return running(map, node) || holds(wanted, node); });
 }
 
+/// The machines have changed since the handover was planned, so that it is needless, or would end with a
+/// successor that does not run or with a short shard.
+bool is_outdated(const cluster::cluster_map& map, const shard_layout& plan, const cluster::shard_entry& entry,
+                 const node_set& wanted) {
+  if (std::ranges::equal(wanted, entry.successors())) {
+    return false;
+  }
+  cluster::shard_entry at_its_end;
+  *at_its_end.mutable_replicas() = entry.successors();
+  return std::ranges::equal(wanted, entry.replicas()) ||
+         !all_running_or_wanted(map, entry.successors(), wanted) || !plan.is_whole(at_its_end);
+}
+
 /// By shard. Shards that a machine should have and lacks are added to the map.
 std::vector<node_set> wanted_replicas(cluster::cluster_map& map, const shard_layout& plan) {
   std::vector<node_set> wanted;
@@ -138,8 +151,7 @@ bool handover_planner::revise(cluster::cluster_map& map, millis now_ms) {
       changed |= replan_founding(map, entry, wanted[shard]) || advance(map, shard, now_ms - wait_ms);
     } else if (entry.successors().empty()) {
       continue;
-    } else if (!all_running_or_wanted(map, entry.successors(), wanted[shard]) ||
-               std::ranges::equal(wanted[shard], entry.replicas())) {
+    } else if (is_outdated(map, plan, entry, wanted[shard])) {
       name_successors(entry, {});
       changed = true;
     } else {
