@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "cluster/map_json.h"
+#include "cluster/revocations.h"
 #include "support/fake_etcd.h"
 #include "support/fake_world.h"
 
@@ -55,6 +56,17 @@ class keeping_the_map : public ::testing::Test {
           ++plans;
           return next.shards().empty() && (next.add_shards()->add_replicas(3), true);
         });
+  }
+  /// Restarts every origin on an earlier copy of etcd.
+  void go_back_to(const testing::fake_etcd_data& copy) {
+    for (running& origin : origins) {
+      origin.controller.reset();
+    }
+    world.run_for(1000);
+    data = copy;
+    for (node_id id = 0; id < origins.size(); ++id) {
+      start(id, roster_with(2));
+    }
   }
   void silence(const std::vector<node_id>& edges) {
     std::ranges::for_each(edges, [&](node_id id) { silent_since_ms[id] = world.now_ms(); });
@@ -200,14 +212,7 @@ TEST_F(keeping_the_map, a_map_that_etcd_has_lost_is_stored_again_before_anything
   const testing::fake_etcd_data copy = data;
   ASSERT_EQ(command(map_command::drain, map_scope::machine, "n3"), 200);
   const cluster_map at_edges = map();
-  for (running& origin : origins) {
-    origin.controller.reset();
-  }
-  world.run_for(1000);
-  data = copy;
-  for (node_id id = 0; id < origins.size(); ++id) {
-    start(id, roster_with(2));
-  }
+  go_back_to(copy);
   const int plans_before = plans;
   world.run_for(600);
   ASSERT_EQ(state(3), cluster::active);
@@ -216,6 +221,42 @@ TEST_F(keeping_the_map, a_map_that_etcd_has_lost_is_stored_again_before_anything
   world.run_for(2000);
   EXPECT_EQ(state(3), cluster::draining);
   EXPECT_GT(map().epoch(), at_edges.epoch());
+}
+
+TEST_F(keeping_the_map, no_command_is_confirmed_that_the_newer_map_of_the_edges_would_replace) {
+  const testing::fake_etcd_data copy = data;
+  ASSERT_EQ(command(map_command::drain, map_scope::machine, "n3"), 200);
+  ASSERT_EQ(command(map_command::drain, map_scope::machine, "n4"), 200);
+  const cluster_map at_edges = map();
+  silence({3, 4, 5, 6});
+  world.run_for(3000);
+  go_back_to(copy);
+  std::vector<int> statuses;
+  const auto revoke = [&] {
+    origins[0].controller->submit(
+        {[](cluster_map& next, std::uint64_t after) { return apply_revocation(next, 7, true, after); },
+         std::nullopt, [] { return true; },
+         [&](const auto& refusal) { statuses.push_back(refusal ? refusal->status : 200); }});
+  };
+  revoke();
+  world.run_for(4000);
+  EXPECT_EQ(statuses, std::vector{503});
+
+  silent_since_ms.clear();
+  revoke();
+  world.run_for(300);
+  origins[0].view->adopt(at_edges);
+  world.run_for(2000);
+  EXPECT_EQ(statuses, (std::vector{503, 200}));
+  EXPECT_EQ(state(4), cluster::draining);
+  EXPECT_TRUE(cluster::is_revoked(map(), 7));
+}
+
+TEST_F(keeping_the_map, an_origin_that_has_heard_the_edges_takes_commands_while_all_are_down) {
+  world.run_for(1000);
+  silence({3, 4, 5, 6});
+  world.run_for(10'000);
+  EXPECT_EQ(command(map_command::drain, map_scope::machine, "n3"), 200);
 }
 
 TEST_F(keeping_the_map, a_restarted_origin_brings_changed_addresses) {

@@ -14,8 +14,10 @@ constexpr millis step_period_ms = 500;
 constexpr std::size_t max_requests = 256;
 /// Longer than an etcd election. After a gap like this, the origin itself may be why machines seem silent.
 constexpr millis max_observation_gap_ms = 3000;
-/// Time for the edges to show a newer map than etcd's, so that no term is planned twice.
-constexpr millis hearing_before_planning_ms = 1000;
+/// Time for the edges to show a newer map than etcd's, so that nothing is built on the older one.
+constexpr millis hearing_before_changes_ms = 1000;
+/// How long a request waits for that.
+constexpr millis max_early_wait_ms = 2500;
 
 prometheus::Counter& changes_to(cluster::node_state state) {
   return util::counter("touchline_machine_changes_total", "Machines that entered each state.",
@@ -54,7 +56,7 @@ cluster_controller::cluster_controller(util::scheduler& clock, etcd& store, clus
 }
 
 void cluster_controller::submit(request wanted) {
-  if (arrived_.size() + admitted_.size() >= max_requests) {
+  if (arrived_.size() + early_.size() + admitted_.size() >= max_requests) {
     wanted.done(map_refusal{503, "Too many changes are waiting. Try again in a moment."});
     return;
   }
@@ -103,15 +105,19 @@ std::optional<std::string> cluster_controller::propose() {
       log::error("the settings file does not match the cluster", {{"cause", refusal->detail}});
     }
   }
+  const millis watched = watched_ms();
+  if (!heard_edges_ && watched >= hearing_before_changes_ms) {
+    heard_edges_ = true;
+    admitted_ = std::exchange(early_, {});
+  }
   for (admitted& each : admitted_) {
     each.refusal = each.wanted.change(next, each.follows);
   }
-  const millis watched = watched_ms();
   update_liveness(next, silence_ms_, watched);
   const bool edited = stored_at_ == 0 || stored_epoch_ < next.epoch() ||
                       next.SerializeAsString() != view_.map().SerializeAsString();
   next.set_epoch(next.epoch() + 1);
-  const bool may_plan = next.shards().empty() || watched >= hearing_before_planning_ms;
+  const bool may_plan = next.shards().empty() || watched >= hearing_before_changes_ms;
   return (may_plan && revise_(next)) || edited ? std::optional(next.SerializeAsString()) : std::nullopt;
 }
 
@@ -144,6 +150,7 @@ void cluster_controller::conclude(const outcome& result, std::vector<request> ar
     roster_.reset();
     finish(std::nullopt);
   }
+  refuse_overdue();
   for (request& wanted : arrived_before) {
     result.answered() && stored_at_ ? admit(std::move(wanted)) : wanted.done(unusable_map());
   }
@@ -161,7 +168,18 @@ void cluster_controller::admit(request wanted) {
   } else if (follows > epoch) {
     wanted.done(map_refusal{409, "The cluster has had no such epoch. Take it from GET /v1/cluster."});
   } else {
-    admitted_.push_back({std::move(wanted), follows});
+    (heard_edges_ ? admitted_ : early_).push_back({std::move(wanted), follows, clock_.now_ms()});
+  }
+}
+
+void cluster_controller::refuse_overdue() {
+  while (!early_.empty() && clock_.now_ms() - early_.front().since_ms >= max_early_wait_ms) {
+    const request overdue = std::move(early_.front().wanted);
+    early_.erase(early_.begin());
+    overdue.done(
+        map_refusal{503,
+                    "This origin has not heard the edges since it started, and they may hold a newer "
+                    "map. Start them, and repeat the change."});
   }
 }
 

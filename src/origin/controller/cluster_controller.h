@@ -1,6 +1,7 @@
 // One origin's share in keeping the cluster map: twice a second it reads the map from etcd, works out what
 // should change, and tries to store that as the next epoch. The origins race, and a loser starts again.
-// If etcd has gone back in time, the newer map that the edges hold is stored again.
+// If etcd has gone back in time, the newer map that the edges hold is stored again. It would replace any
+// change made before then, so an origin that has just started makes none until it has heard the edges.
 #pragma once
 
 #include <vector>
@@ -39,6 +40,7 @@ class cluster_controller {
   struct admitted {
     request wanted;
     std::uint64_t follows = 0;
+    millis since_ms = 0;
     std::optional<map_refusal> refusal;
   };
 
@@ -47,6 +49,7 @@ class cluster_controller {
   std::optional<std::string> propose();
   void conclude(const outcome& result, std::vector<request> arrived_before);
   void admit(request wanted);
+  void refuse_overdue();
   void take_stored(const outcome& result);
   /// False if it cannot be used.
   bool adopt(const key_value& stored);
@@ -64,6 +67,8 @@ class cluster_controller {
   std::uint64_t stored_epoch_ = 0;
   bool in_flight_ = false;
   std::vector<request> arrived_;
+  bool heard_edges_ = false;     // at any time since the start
+  std::vector<admitted> early_;  // admitted before that
   std::vector<admitted> admitted_;
   millis answered_ms_ = clock_.now_ms();
   millis watching_since_ms_ = clock_.now_ms();
