@@ -72,6 +72,7 @@ bool match_replica::apply(const wire::match_entry& entry) {
     copy.shown.info.set_deleted(true);
     copy.newest_bases.clear();
     ++listing_version_;
+    ++deletions_;
   }
   if (added || new_init || new_sponsors || new_deletion) {
     changed_.insert(id);
@@ -215,6 +216,7 @@ std::vector<const match*> match_replica::take_changed() {
 wire::position match_replica::position() const {
   wire::position held;
   held.set_listing_version(listing_version_);
+  held.set_deletions(deletions_);
   held.set_base_bytes(largest_newest_base_bytes());
   for (const match_id id : live_) {
     if (const match_copy& copy = copies_.at(id); !copy.ended()) {
@@ -232,8 +234,23 @@ bool match_replica::covers(const wire::head& named) const {
          std::cmp_greater_equal(found->second.shown.info.stretch_starts_ms_size(), named.timed_stretches());
 }
 
+/// What only this copy knows, as when etcd has lost it, must not make up for what it lacks. So the end and
+/// deletion of a match that runs at the sender do not count, and no deletion counts in place of an end.
+bool match_replica::covers_listing(const wire::position& named) const {
+  std::uint32_t creations_and_ends = listing_version_ - deletions_;
+  std::uint32_t deletions = deletions_;
+  for (const wire::head& at : named.running()) {
+    if (const match* known = find(at.match())) {
+      creations_and_ends -= known->info.ended_ms() != 0 ? 1 : 0;
+      deletions -= known->info.deleted() ? 1 : 0;
+    }
+  }
+  return creations_and_ends + deletions >= named.listing_version() &&
+         (!named.has_deletions() || creations_and_ends + named.deletions() >= named.listing_version());
+}
+
 bool match_replica::covers(const wire::position& named) const {
-  return listing_version_ >= named.listing_version() &&
+  return covers_listing(named) &&
          std::ranges::all_of(named.running(), [&](const wire::head& at) { return covers(at); });
 }
 
@@ -247,7 +264,7 @@ wire::request match_replica::lacking(const wire::position& named) const {
   std::ranges::copy_if(live_, std::inserter(behind, behind.end()),
                        [&](match_id id) { return copies_.at(id).shown.ending.has_value(); });
   wire::request wanted;
-  wanted.set_listing(listing_version_ < named.listing_version());
+  wanted.set_listing(!covers_listing(named));
   if (wanted.listing()) {
     for (const auto& [id, stage] : matches()) {
       wanted.mutable_listed()->resize(id);

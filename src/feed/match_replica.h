@@ -75,6 +75,7 @@ class match_replica final : public update_source {
   void advance(match_copy& copy);
   [[nodiscard]] std::size_t largest_newest_base_bytes() const;
   [[nodiscard]] bool covers(const wire::head& named) const;
+  [[nodiscard]] bool covers_listing(const wire::position& named) const;
 
   const util::scheduler& clock_;
   const cluster::cluster_clock& time_;
@@ -84,6 +85,7 @@ class match_replica final : public update_source {
   std::set<match_id> live_;  // running, or ended and within retention
   std::set<match_id> changed_;
   std::uint32_t listing_version_ = 0;
+  std::uint32_t deletions_ = 0;
   std::uint32_t info_version_ = 0;
 };
 

@@ -225,6 +225,7 @@ class feed_publisher::state final : public update_source {
     held.set_map_epoch(view_.map().epoch());
     for (const auto& [id, head] : heads_) {
       held.set_listing_version(held.listing_version() + listing_stage(head.info));
+      held.set_deletions(held.deletions() + (head.info.deleted() ? 1 : 0));
       if (head.info.ended_ms() == 0) {
         *held.add_running() = head_of(head);
         const auto size = base_bytes_.find(id);
