@@ -13,3 +13,21 @@ also assumed until one has been. Events are late by up to a segment of the sourc
 s.
 
 **Tests.** `test_a_live_playlist_is_never_ahead_though_it_is_polled_late`, in `tests/encoder/test_sources.py`.
+
+## That fix made events late for good after one stall
+
+**Found by** the tester of the ingest fixes, a model. A source of 2 s segments held its answers once for 7 s. Own times
+were then 7.2 to 7.7 s behind the filming until the end, against 1.6 s without the stall.
+
+**Cause.** A stall looks like a wait for a poll, and the longest wait never fell.
+
+**Fix.** `poll_delay` forgets a wait when another ends over 10 s later. Polls are at most 10 s apart, so a real one's
+wait is always among those kept. One is enough, because the capture clock goes by the frame that came soonest. In the
+tester's run, own times were 1.7 s behind before the stall, 7.6 to 9.6 s for six segments, and then 1.9 s. None was
+ahead. The 10 s that are assumed at the start remain, since they can only make events late.
+
+**Options,** by reasoning. FFmpeg does not give out the playlist's target duration. The longest of the last few waits
+could show a goal early: a few pauses within one segment's download would displace the real wait.
+
+**Tests.** `poll_delay`, in `tests/ingest`. Its simulation has segments of 1 to 10 s, and stalls that move the polls'
+phase.

@@ -179,6 +179,16 @@ class Inputs(Case):
         self.assertEqual(sorted(set(frame_numbers(init + b"".join(segments)))), list(camera.numbers))
         self.assertNotIn("secret-key", self.log(process))
 
+    def test_rtmp_with_a_query_and_no_time_limit(self) -> None:
+        port = reserve_ports()
+        url = f"rtmp://127.0.0.1:{port}/live/key"
+        process = self.ingest(url, "--listen", "--end", "--input-option=rw_timeout=0")
+        until(lambda: is_bound(port, "tcp"))
+        camera = Camera(f"ffmpeg -v fatal {FROM_CAMERA} -t 2 {CODECS} -f flv {url}?x=1", 2)
+        self.expect_exit(process, 0)
+        _, init, segments = self.download(self.session + "/live.m3u8")
+        self.assertEqual(sorted(set(frame_numbers(init + b"".join(segments)))), list(camera.numbers))
+
     def test_an_rtmp_caller_that_dies_does_not_end_the_match(self) -> None:
         port = reserve_ports()
         url = f"rtmp://127.0.0.1:{port}/live/key"

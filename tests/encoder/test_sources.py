@@ -220,6 +220,23 @@ class Timestamps(SourceCase):
         self.expect_exit(self.ingest(source, "--end", "--input-option=ss=2", "--input-option=t=1"), 0)
         self.assertEqual(frame_counts(self.media())[:25], counts(75)[50:])
 
+    def test_a_start_between_key_frames_of_mpeg_ts(self) -> None:
+        source = self.make("long-gop.ts", f"{PICTURE} {TONE} -t 8 {H264} -g 75 -sc_threshold 0")
+        self.expect_exit(self.ingest(source, "--end", "--input-option=ss=5", "--input-option=t=2"), 0)
+        frames = frame_counts(self.media())
+        self.assertIn(frames[:50], (counts(174)[124:], counts(175)[125:]))  # ss counts from the earlier sound
+        self.assertEqual(self.commentaries(), ["##"])
+
+    def test_sound_that_is_listed_after_a_second_picture(self) -> None:
+        self.publish(ffmpeg(f"{PICTURE} {TONE} -t 2 -map 0 -map 1 -map 0 -map 1 {H264} {TS}"))
+        self.assertEqual(self.commentaries(), ["##"] * 2)
+
+    def test_a_time_limit_of_zero_is_none(self) -> None:
+        for limit in (0, -1):
+            self.new_match()
+            self.publish(ffmpeg(f"{PICTURE} -t 2 {H264} {TS}"), f"--input-option=rw_timeout={limit}")
+            self.assertEqual(frame_counts(self.media()), counts(50))
+
     def test_sound_that_outlasts_the_picture(self) -> None:
         source = self.make("tail.mkv", f"-t 1 {PICTURE} -t 2 {TONE} {H264} -c:a aac")
         self.expect_exit(self.ingest(source, "--end"), 0)
@@ -234,6 +251,18 @@ class Timestamps(SourceCase):
         self.expect_exit(self.ingest(str(self.folder / "master.m3u8"), "--end"), 0)
         self.assertEqual(streams_of(self.media())[0]["height"], 72)
         self.assertEqual(self.commentaries(), ["##"])
+
+    def test_a_variant_of_sound_alone_is_taken_only_if_the_picture_has_none(self) -> None:
+        for name, streams, maps in (("both", "v:0,a:0 a:1", "-map 1 -map 1"), ("apart", "v:0 a:0", "-map 1")):
+            self.new_match()
+            variants = ["-var_stream_map", streams, "-master_pl_name", f"{name}.m3u8"]
+            options = f"{PICTURE} {TONE} -t 2 -map 0 {maps} {H264} -b:v 100k -c:a aac"
+            subprocess.run(
+                ["ffmpeg", "-v", "error", *options.split(), *variants, self.folder / f"{name}-%v.m3u8"],
+                check=True,
+            )
+            self.expect_exit(self.ingest(str(self.folder / f"{name}.m3u8"), "--end"), 0)
+            self.assertEqual(self.commentaries(), ["##"])
 
     def test_a_file_in_a_loop(self) -> None:
         source = self.make("loop.mp4", f"{PICTURE} {TONE} -t 1 -c:v libx264 -crf 1")

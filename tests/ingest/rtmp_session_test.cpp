@@ -47,6 +47,20 @@ TEST(rtmp_session, gives_the_video_of_a_caller_with_the_key) {
   EXPECT_NE(flv.find(std::string(300, 'v')), std::string::npos);
 }
 
+TEST(rtmp_session, a_query_is_part_of_the_key_only_if_the_url_has_one) {
+  const auto stage_of = [](const char* path, std::string_view app, std::string_view name) {
+    rtmp_session session(path);
+    session.receive(greeting(app) + command("publish", "\5" + amf(name)));
+    return session.current();
+  };
+  EXPECT_EQ(stage_of("live/key", "live", "key?x=1"), stage::publishing);
+  EXPECT_EQ(stage_of("live/key", "live?x=1", "key"), stage::publishing);
+  EXPECT_EQ(stage_of("live/key", "live", "other?key"), stage::refused);
+  EXPECT_EQ(stage_of("live/key?x=1", "live", "key?x=1"), stage::publishing);
+  EXPECT_EQ(stage_of("live/key?x=1", "live", "key?x=2"), stage::refused);
+  EXPECT_EQ(stage_of("live/key?x=1", "live", "key"), stage::refused);
+}
+
 TEST(rtmp_session, gives_nothing_of_any_other) {
   for (const std::string& call : {greeting("live") + command("publish", "\5" + amf("keys")),
                                   greeting("live") + command("publish", "\5" + amf("")),

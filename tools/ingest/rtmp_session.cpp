@@ -152,7 +152,12 @@ void rtmp_session::on_command(std::string_view body) {
 
 void rtmp_session::on_publish(std::string_view name) {
   const std::string wanted = as_folder(path_);
-  const std::string given = as_folder(as_folder(app_).append(name)).substr(0, wanted.size());
+  // A query is part of the key only if the URL has one.
+  const auto compared = [has_query = path_.find('?') != std::string::npos](std::string_view part) {
+    return has_query ? part : part.substr(0, part.find('?'));
+  };
+  const std::string given =
+      as_folder(as_folder(compared(app_)).append(compared(name))).substr(0, wanted.size());
   // Hashes, so that the time taken says nothing of the key.
   stage_ = util::sha256(given) == util::sha256(wanted) ? stage::publishing : stage::refused;
   if (stage_ == stage::publishing) {

@@ -23,6 +23,7 @@ extern "C" {
 
 #include "ingest/source_timeline.h"
 #include "media/language.h"
+#include "transcoder/key_frame.h"
 #include "util/log.h"
 
 namespace touchline::ingest {
@@ -141,8 +142,9 @@ demuxer::demuxer(const input_options& input, std::size_t commentaries, omissions
     context_->pb = codec_watch_.emplace(context_->pb).stream();
     context_->flags |= AVFMT_FLAG_CUSTOM_IO;
   }
+  const int mapped_streams = static_cast<int>(context_->nb_streams);
   av::check(avformat_find_stream_info(context_.get(), nullptr), "find the streams of " + input.shown());
-  choose_streams(input, commentaries);
+  choose_streams(input, commentaries, mapped_streams);
   const bool has_end =
       context_->duration > 0 && context_->duration_estimation_method != AVFMT_DURATION_FROM_BITRATE;
   recording_ =
@@ -193,7 +195,8 @@ void demuxer::open(const input_options& input) {
   limit_silence(input, options);
   AVFormatContext* opened = nullptr;
   if (takes_rtmp_calls) {
-    AVIOContext* flv = rtmp_listener_.emplace(input.url, max_silence_us_.value_or(0) / 1000).stream();
+    AVIOContext* flv =
+        rtmp_listener_.emplace(input.url, max_silence_us_ ? *max_silence_us_ / 1000 : -1).stream();
     opened = avformat_alloc_context();
     opened->pb = flv;
     container = av_find_input_format("flv");
@@ -217,6 +220,9 @@ void demuxer::limit_silence(const input_options& input, av::dictionary& options)
   if (!max_silence_us_ &&
       (scheme == "tcp" || scheme.starts_with("http") || scheme.starts_with("rtmp") || is_rtsp)) {
     max_silence_us_ = default_max_silence_us;
+  }
+  if (max_silence_us_ && *max_silence_us_ <= 0) {  // no limit, as in FFmpeg
+    max_silence_us_.reset();
   }
   if (max_silence_us_ && !(input.listen && scheme == "rtmp")) {
     av_dict_set_int(options.get(), is_rtsp ? "timeout" : "rw_timeout", *max_silence_us_,
@@ -259,23 +265,38 @@ bool demuxer::is_of_another_programme(const AVStream& stream) const {
   return has_picture;
 }
 
-void demuxer::choose_streams(const input_options& input, std::size_t commentaries) {
+/// It is of a variant of sound alone, and the published variant has sound in that language too.
+bool demuxer::repeats_the_variants_sound(const AVStream& stream) const {
+  const AVProgram* variant = programme_of(tracks_[picture_track].stream);
+  if (!polls() || !is_sound(stream) || variant == nullptr) {
+    return false;
+  }
+  const std::span own(variant->stream_index, variant->nb_stream_indexes);
+  return std::ranges::count(own, static_cast<unsigned>(stream.index)) == 0 &&
+         std::ranges::any_of(own, [&](unsigned index) {
+           return is_sound(*context_->streams[index]) && may_carry(tag_of(*context_->streams[index]), stream);
+         });
+}
+
+/// The first `mapped_streams` were known before probing: in MPEG-TS, from the first programme map.
+void demuxer::choose_streams(const input_options& input, std::size_t commentaries, int mapped_streams) {
   const AVStream* picture = choose_picture();
   if (picture == nullptr) {
     throw std::runtime_error(fmt::format("{} has no video", input.shown()));
   }
   tracks_ = {{picture->index}};
   first_streams_ = static_cast<int>(context_->nb_streams);
-  // Probing adds each version of a programme map to the last. So what follows a picture, its sound and
-  // another picture is of a later version.
+  // Probing adds each version of a programme map to the last. So a picture that it adds after a picture and
+  // its sound is of a later version, as is all that follows.
   bool is_later = false;
   for (AVStream* stream : std::span(context_->streams, context_->nb_streams)) {
-    is_later =
-        is_later || (is_picture(*stream) && stream->index > picture->index && !languages_.empty() &&
-                     !polls() && programme_of(stream->index) != nullptr && !is_of_another_programme(*stream));
+    is_later = is_later || (is_picture(*stream) && stream->index >= mapped_streams &&
+                            stream->index > picture->index && !languages_.empty() && !polls() &&
+                            programme_of(stream->index) != nullptr && !is_of_another_programme(*stream));
     if (stream == picture) {
       rate_ = plausible_rate(av_guess_frame_rate(context_.get(), stream, nullptr));
-    } else if (is_later || is_of_another_programme(*stream) || is_picture(*stream)) {
+    } else if (is_later || is_of_another_programme(*stream) || repeats_the_variants_sound(*stream) ||
+               is_picture(*stream)) {
       stream->discard = polls() ? AVDISCARD_ALL : stream->discard;  // otherwise its first packet reports it
     } else if (is_sound(*stream)) {
       tracks_.push_back({stream->index, tag_of(*stream)});
@@ -369,7 +390,10 @@ bool demuxer::rewind() {
       (context_->start_time == AV_NOPTS_VALUE ? 0 : context_->start_time) + skip_us_;
   start_us_ = skip_us_ != 0 && tracks_[picture_track].heard_us == 0 ? std::optional(start_us) : std::nullopt;
   // MPEG-TS is searched by decoding time, and its first picture is decoded before the stream's start.
-  const std::int64_t target_us = skip_us_ == 0 ? start_us - AV_TIME_BASE : start_us;
+  std::int64_t target_us = skip_us_ == 0 ? start_us - AV_TIME_BASE : start_us;
+  if (skip_us_ != 0 && recording_ && av_match_name(context_->iformat->name, "mpegts,mpeg") != 0) {
+    target_us = key_frame_before_us(*context_, *context_->streams[tracks_[picture_track].stream], start_us);
+  }
   return avformat_seek_file(context_.get(), -1, INT64_MIN, target_us, target_us, 0) >= 0 ||
          avformat_seek_file(context_.get(), -1, INT64_MIN, start_us, start_us, 0) >= 0;
 }

@@ -68,9 +68,10 @@ class demuxer {
   const AVInputFormat* read_options(const input_options& input, av::dictionary& options);
   void note_end(int result, std::int64_t waited_us);
   void limit_silence(const input_options& input, av::dictionary& options);
-  void choose_streams(const input_options& input, std::size_t commentaries);
+  void choose_streams(const input_options& input, std::size_t commentaries, int mapped_streams);
   [[nodiscard]] const AVStream* choose_picture() const;
   [[nodiscard]] bool is_of_another_programme(const AVStream& stream) const;
+  [[nodiscard]] bool repeats_the_variants_sound(const AVStream& stream) const;
   [[nodiscard]] const AVProgram* programme_of(int stream) const;
   track* track_by_programme_map(const AVStream& stream);
   track* stopped_track_for(const AVStream& stream);

@@ -23,9 +23,6 @@ constexpr std::int64_t max_start_us = 8 * second_us;
 /// A source that ends or fills the queue at its start is a recording if it came this much faster than it
 /// plays.
 constexpr std::int64_t min_recording_speed = 4;
-/// The range of a live playlist's segments. A longer wait for one is an outage.
-constexpr std::int64_t min_poll_period_us = second_us / 2;
-constexpr std::int64_t max_poll_period_us = 10 * second_us;
 constexpr std::int64_t silence_warning_us = 5 * second_us;
 /// In MPEG-TS a frame is known to be whole only when the next starts, and the parser then waits for one more.
 constexpr std::int64_t frames_held_by_demuxer = 2;
@@ -55,7 +52,7 @@ void reader::run(std::size_t commentaries, omissions& left_out) {
                             .languages = source.languages(),
                             .rate_known = source.rate().has_value()};
       live_ = source.is_recording() ? std::optional(false) : std::nullopt;
-      poll_period_us_ = source.polls() ? std::optional(0) : std::nullopt;
+      poll_delay_ = source.polls() ? std::optional(poll_delay{}) : std::nullopt;
       opened_us_ = av_gettime_relative();
       pictures_heard_us_.assign(frames_held_by_demuxer + 1, opened_us_);
     }
@@ -111,8 +108,8 @@ std::int64_t reader::place(const source_packet& packet, std::int64_t now_us) {
     data.dts = picture_us_ + data.duration;
   }
   picture_us_ = data.dts != AV_NOPTS_VALUE ? data.dts : data.pts;
-  if (poll_period_us_) {
-    poll_period_us_ = std::clamp(now_us - pictures_heard_us_.back(), *poll_period_us_, max_poll_period_us);
+  if (poll_delay_) {
+    poll_delay_->observe(pictures_heard_us_.back() / 1000, now_us / 1000);
   }
   pictures_heard_us_.pop_front();
   pictures_heard_us_.push_back(now_us);
@@ -211,16 +208,11 @@ bool reader::was_cut_off() const {
   return cut_off_;
 }
 
-/// How long a segment may have been on offer before it was asked for.
-std::int64_t reader::unheard_us() const {
-  const std::int64_t seen_us = poll_period_us_.value_or(0);
-  return poll_period_us_ && seen_us < min_poll_period_us ? max_poll_period_us : seen_us;
-}
-
 millis reader::arrival_ms(std::int64_t time_us) const {
   const std::scoped_lock lock(mutex_);
-  const millis monotonic_ms = *live_ ? clock_.arrival_ms(time_us / 1000) - (unheard_us() / 1000)
-                                     : (time_us + *play_offset_us_) / 1000;
+  const millis monotonic_ms =
+      *live_ ? clock_.arrival_ms(time_us / 1000) - (poll_delay_ ? poll_delay_->bound_ms() : 0)
+             : (time_us + *play_offset_us_) / 1000;
   return monotonic_ms + ((av_gettime() - av_gettime_relative()) / 1000);
 }
 

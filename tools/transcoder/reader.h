@@ -13,6 +13,7 @@
 #include <mutex>
 
 #include "ingest/capture_clock.h"
+#include "ingest/poll_delay.h"
 #include "ingest/source_timeline.h"
 #include "transcoder/demuxer.h"
 
@@ -48,7 +49,6 @@ class reader {
   std::int64_t place(const source_packet& packet, std::int64_t now_us);
   [[nodiscard]] bool is_full() const;
   [[nodiscard]] std::int64_t lead_us() const;
-  [[nodiscard]] std::int64_t unheard_us() const;
   std::deque<timed_packet>* earliest_queue();
   /// For a moment at most, or until something changes.
   void wait(std::unique_lock<std::mutex>& lock);
@@ -64,6 +64,7 @@ class reader {
   bool cut_off_ = false;
   source_timeline timeline_;
   capture_clock clock_;
+  std::optional<poll_delay> poll_delay_;  // of an input that polls
   std::map<std::size_t, std::deque<timed_packet>> queues_;
   std::size_t queued_bytes_ = 0;
   // These four are monotonic times or offsets.
@@ -72,7 +73,6 @@ class reader {
       0};  // the latest last, and before it those that a demuxer holds back
   std::int64_t warned_us_ = 0;
   std::optional<std::int64_t> play_offset_us_;  // from the timeline, if it were played from its first picture
-  std::optional<std::int64_t> poll_period_us_;  // of an input that polls: its longest wait so far
   std::int64_t picture_us_ = 0;                 // the newest, on the timeline
   std::int64_t given_us_ = 0;
 };

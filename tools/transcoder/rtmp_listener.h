@@ -12,7 +12,7 @@ namespace touchline::ingest {
 
 class rtmp_listener {
  public:
-  /// Blocks until a caller publishes. Throws if it cannot listen.
+  /// Blocks until a caller publishes. Throws if it cannot listen. A negative time is no limit.
   rtmp_listener(std::string_view url, millis max_silence_ms);
   rtmp_listener(const rtmp_listener&) = delete;
   rtmp_listener& operator=(const rtmp_listener&) = delete;
