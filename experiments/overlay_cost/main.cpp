@@ -32,7 +32,7 @@ void measure(std::string_view name, const Work& work) {
 void run() {
   const publishing::match_settings settings;
   publishing::match_generator generator(settings);
-  generator.begin(1, 1'799'100'000'000);
+  generator.begin(1, 1'799'100'000'000, 0);
   const std::vector<overlay::event> events = generator.until(1'799'100'600'000);
   overlay::match_tracker folded;
   for (const overlay::event& event : events) {

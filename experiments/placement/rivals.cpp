@@ -64,8 +64,10 @@ class rival final : public placement::placement_service {
     return urls;
   }
 
+  [[nodiscard]] bool refused_with_room() const override { return false; }
+
   std::optional<node_id> redirect_unplaced(const session_claims& session, std::optional<site_id> /*avoids*/,
-                                           bool /*redirected*/) override {
+                                           bool /*redirected*/, std::uint64_t /*resource*/) override {
     if (which_ != design::ring_bounded || machine_.viewer_count() < capacity()) {
       return std::nullopt;
     }
