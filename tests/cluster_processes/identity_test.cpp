@@ -17,6 +17,8 @@ using ::testing::HasSubstr;
 
 void expect_no_trace_of(const std::string& old_session, const running_cluster& cluster) {
   cluster.create_match("other");
+  // A match that begins before the origins know of an emptied disk is rightly reported as at risk.
+  EXPECT_EQ(settled_total(cluster, "s0-m0", "other"), 0);
   cluster.publish_segment("other", 0, "new video");
   for (const std::string& edge : cluster.file().names(process_role::edge)) {
     EXPECT_EQ(settled_total(cluster, edge, "other"), 0);
