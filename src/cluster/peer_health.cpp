@@ -31,10 +31,21 @@ peer_health::peer_health(util::scheduler& clock, rpc::transport& peers, const ma
 
 void peer_health::heard(node_id peer) {
   suspects_.erase(peer);
+  unanswered_.erase(peer);
 }
 
 void peer_health::missed(node_id peer) {
   suspects_.try_emplace(peer, suspect{.since_ms = clock_.running_ms()});
+}
+
+bool peer_health::probe(node_id peer) {
+  const auto [place, added] = unanswered_.try_emplace(peer, suspect{.since_ms = clock_.running_ms()});
+  const bool overdue = clock_.running_ms() - place->second.since_ms >= tune::max_peer_timeout_ms();
+  if (added || clock_.now_ms() - place->second.probed_ms >= tune::probe_every_ms()) {
+    place->second.probed_ms = clock_.now_ms();
+    peers_.send(peer, rpc::channel::health, ping);
+  }
+  return !overdue;
 }
 
 bool peer_health::in_service(node_id peer) const {

@@ -26,6 +26,8 @@ class peer_health {
 
   void heard(node_id peer);
   void missed(node_id peer);
+  /// For a peer from which nothing is otherwise due. Asks it for an answer, and is false if one is overdue.
+  bool probe(node_id peer);
 
   /// The map has it in service, and it takes connections.
   [[nodiscard]] bool in_service(node_id peer) const;
@@ -66,6 +68,7 @@ class peer_health {
     millis probed_ms = 0;
   };
   std::map<node_id, suspect> suspects_;
+  std::map<node_id, suspect> unanswered_;  // since `probe` asked
   struct keepalive_run {
     millis first_ms = 0;
     millis last_ms = 0;

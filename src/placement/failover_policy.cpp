@@ -66,7 +66,7 @@ std::vector<node_id> route_for_player(const cluster::map_view& map, const sessio
   return route;
 }
 
-failover_policy::failover_policy(util::scheduler& clock, const cluster::peer_health& health,
+failover_policy::failover_policy(util::scheduler& clock, cluster::peer_health& health,
                                  const cluster::map_view& map, const load_table& loads)
     : clock_(clock), health_(health), map_(map), loads_(loads), forgetter_(clock) {
   forgetter_.every(forget_period_ms, [this] {
@@ -77,10 +77,12 @@ failover_policy::failover_policy(util::scheduler& clock, const cluster::peer_hea
 }
 
 std::optional<node_id> failover_policy::successor(const session_id& session) const {
-  for (const node_id replica : route_of(map_, session, map_.self())) {
-    if (works(replica)) {
-      return replica;
-    }
+  std::vector<node_id> replicas = route_of(map_, session, map_.self());
+  std::erase_if(replicas, [this](node_id replica) { return !works(replica); });
+  if (!replicas.empty()) {
+    const auto answering =
+        std::ranges::find_if(replicas, [this](node_id each) { return health_.probe(each); });
+    return answering == replicas.end() ? replicas.front() : *answering;
   }
   std::optional<node_id> best;
   const auto rank = [&](node_id machine) { return machine_rank(session.random_low, machine, 1); };

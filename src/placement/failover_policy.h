@@ -28,10 +28,10 @@ std::vector<node_id> route_for_player(const cluster::map_view& map, const sessio
 
 class failover_policy {
  public:
-  failover_policy(util::scheduler& clock, const cluster::peer_health& health, const cluster::map_view& map,
+  failover_policy(util::scheduler& clock, cluster::peer_health& health, const cluster::map_view& map,
                   const load_table& loads);
 
-  /// For a viewer of a machine that is out of service: a working machine, the same one each time.
+  /// For a viewer of a machine that is out of service: a working machine, the same one while it answers.
   [[nodiscard]] std::optional<node_id> successor(const session_id& session) const;
   /// For a viewer whom this machine has no room for: somewhere that has room of that kind.
   [[nodiscard]] std::optional<node_id> overflow(const session_id& session, std::optional<site_id> avoids,
@@ -55,7 +55,7 @@ class failover_policy {
   bool count_redirect(const session_id& session, std::uint64_t resource, int limit, millis span_ms);
 
   util::scheduler& clock_;
-  const cluster::peer_health& health_;
+  cluster::peer_health& health_;
   const cluster::map_view& map_;
   const load_table& loads_;
   absl::flat_hash_map<std::pair<session_id, std::uint64_t>, redirects> recent_;

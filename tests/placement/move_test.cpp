@@ -275,6 +275,27 @@ TEST(redirects, from_a_drained_machine_go_on_however_fast_a_player_asks_for_part
   }
 }
 
+TEST(redirects, from_a_drained_machine_pass_over_a_frozen_one_until_it_wakes) {
+  match_day day({.sites = 4, .machines = 2});
+  day.fill(1);
+  const auto who = day.audience.viewers.front();
+  day.sites.set_state({who.at}, cluster::draining);
+  const auto target_after_s = [&](millis seconds) {
+    day.run_s(seconds);
+    return day.sites[who.at].service->redirect_unplaced(who.session, std::nullopt, false, 1).value_or(who.at);
+  };
+  const node_id usual = target_after_s(1);
+  ASSERT_NE(usual, who.at);
+  EXPECT_EQ(target_after_s(2), usual);
+  day.sites.world[usual].pause();
+  target_after_s(1);
+  const node_id other = target_after_s(1);
+  EXPECT_NE(other, usual);
+  EXPECT_NE(other, who.at);
+  day.sites.world[usual].resume();
+  EXPECT_EQ(target_after_s(2), usual);
+}
+
 TEST(redirects, try_every_replica_and_then_end_when_none_can_serve) {
   match_day day({.sites = 6});
   day.fill(1);
