@@ -6,13 +6,16 @@ An entry that is not marked open may still end with a part that remains.
 | Entry | Bug | State |
 |---|---|---|
 | [alerts-that-could-not-fire](alerts-that-could-not-fire.md) | Two alerts stayed quiet in the trouble that they are for |  |
+| [alike-encoders-are-spliced](alike-encoders-are-spliced.md) | Two alike encoders on one URL can be spliced | Open |
 | [backup-across-the-final-bill](backup-across-the-final-bill.md) | A backup during which a match became final could never export that bill |  |
-| [backup-replaces-a-bursty-encoder](backup-replaces-a-bursty-encoder.md) | A backup unseated a healthy encoder whose source comes in bursts |  |
-| [change-held-in-a-proxy](change-held-in-a-proxy.md) | A preference change that waited in a proxy undid a later one |  |
+| [backup-named-an-erased-member](backup-named-an-erased-member.md) | A backup made after an erasure still tied the member to her sessions |  |
+| [backup-replaces-a-bursty-encoder](backup-replaces-a-bursty-encoder.md) | A backup unseated a healthy encoder whose source comes in bursts | Partly open |
+| [change-held-in-a-proxy](change-held-in-a-proxy.md) | A preference change that waited in a proxy undid a later one | Partly open |
 | [change-waited-out-the-pause](change-waited-out-the-pause.md) | After a pause, a confirmed change took as long as the pause to show |  |
 | [changed-site-ignored](changed-site-ignored.md) | A changed `site` was ignored in silence, so one site's fault took most of a shard |  |
 | [changing-delay-moved-own-times-later](changing-delay-moved-own-times-later.md) | Under `hls/`, a delay that stepped, grew or drained put goals before their picture |  |
 | [closed-match-reopened](closed-match-reopened.md) | After a power loss, edges reopened a closed match |  |
+| [command-replaced-by-the-edges-map](command-replaced-by-the-edges-map.md) | After etcd went back in time, the edges' newer map replaced a confirmed revocation |  |
 | [commands-at-once](commands-at-once.md) | Two commands at once corrupted the secrets, or a pid file |  |
 | [commands-trusted-old-files](commands-trusted-old-files.md) | Commands trusted local files that the manual lets go out of date |  |
 | [commentaries-swap-on-new-pids](commentaries-swap-on-new-pids.md) | Commentaries changed places when a live source came back on other PIDs |  |
@@ -22,13 +25,15 @@ An entry that is not marked open may still end with a part that remains.
 | [cut-off-origin-gave-its-old-map](cut-off-origin-gave-its-old-map.md) | With the first origin cut off, `drain`, `undrain` and `add` failed, and `status` called a machine in use drained |  |
 | [dead-link-holds-ingest](dead-link-holds-ingest.md) | A source whose link died held `touchline ingest` for good |  |
 | [default-port-had-no-standby](default-port-had-no-standby.md) | An edge on port 443 got no standby alarm |  |
+| [delivered-falls-short](delivered-falls-short.md) | `delivered` falls short after a crash, and does not say so | Open |
 | [distant-backup-never-ended](distant-backup-never-ended.md) | A backup from far away never ended, or outlasted etcd's history |  |
+| [drained-edge-sent-viewers-to-a-frozen-one](drained-edge-sent-viewers-to-a-frozen-one.md) | A drained edge sent viewers to a frozen machine for 20 s |  |
 | [drained-edge-served-some-parts](drained-edge-served-some-parts.md) | A drained edge served every fourth part itself, so a stock player's segments earned no impressions |  |
 | [dropped-link-ends-the-match](dropped-link-ends-the-match.md) | With `--end`, a dropped link ended the match for good |  |
 | [ends-of-a-recording](ends-of-a-recording.md) | `touchline ingest` published other ends of a recording than the right ones |  |
 | [export-to-a-full-disk](export-to-a-full-disk.md) | An export to a full disk exited 0 |  |
 | [feed-asked-for-while-arriving](feed-asked-for-while-arriving.md) | The feed collapsed on links to the sites that had twice the room that it needs |  |
-| [flipped-bit-in-the-schema](flipped-bit-in-the-schema.md) | One flipped bit in the first page of `ledger.db` left an edge unhealthy for good | Open |
+| [flipped-bit-in-the-schema](flipped-bit-in-the-schema.md) | One flipped bit in the first page of `ledger.db` left an edge unhealthy for good |  |
 | [gap-in-the-only-commentary](gap-in-the-only-commentary.md) | One missing segment of the only commentary stalled stock players |  |
 | [held-row-stopped-totals](held-row-stopped-totals.md) | One held row made a match's totals 503 at every node, and they never became final |  |
 | [hidden-video-was-counted](hidden-video-was-counted.md) | The module counted a video that was not displayed |  |
@@ -46,11 +51,13 @@ An entry that is not marked open may still end with a part that remains.
 | [leavers-looked-like-a-cut](leavers-looked-like-a-cut.md) | When two sites' last viewers left, a third refused joins as if it were cut off |  |
 | [listing-grew-without-bound](listing-grew-without-bound.md) | A season of kept matches stopped the feed, and then the whole cluster |  |
 | [logos-held-up-video](logos-held-up-video.md) | Requests for a logo could stop all video at an edge |  |
+| [lost-disks-went-unreported](lost-disks-went-unreported.md) | A shard lost most of its disks, and the totals said 0 of 5 with nothing reported |  |
+| [lost-end-hid-a-later-one](lost-end-hid-a-later-one.md) | An end that etcd had lost kept edges from learning of a later match's end | Partly open |
 | [machine-that-missed-a-rotation](machine-that-missed-a-rotation.md) | A machine that missed a rotation came back as healthy |  |
 | [many-incidents-froze-the-origins](many-incidents-froze-the-origins.md) | Tens of thousands of incidents in one segment froze all three origins |  |
 | [master-before-the-first-segment](master-before-the-first-segment.md) | A stock player that opened a match before its first segment had no sound for the whole match |  |
 | [match-created-before-the-map](match-created-before-the-map.md) | A match created at an origin that had just started forgot its members at the next `add` |  |
-| [member-limit-trusted-too-few](member-limit-trusted-too-few.md) | The member limit trusted fewer replicas than can make a receipt count |  |
+| [member-limit-trusted-too-few](member-limit-trusted-too-few.md) | The member limit trusted fewer replicas than can make a receipt count | Partly open |
 | [missed-segment-never-asked-for](missed-segment-never-asked-for.md) | With many live matches, a site that missed a segment never asked for it |  |
 | [module-misread-playlists](module-misread-playlists.md) | The player module froze on a lower rendition, and skipped when it was far behind |  |
 | [module-played-no-sound](module-played-no-sound.md) | The player module played every `ingest` match with no sound |  |
@@ -60,6 +67,7 @@ An entry that is not marked open may still end with a part that remains.
 | [old-match-retired-its-namesake](old-match-retired-its-namesake.md) | Work meant for a deleted match was done to a later match of the same name |  |
 | [one-busy-edge-said-no-site-had-room](one-busy-edge-said-no-site-had-room.md) | One edge in trouble told joiners that no site had room |  |
 | [operators-delay-overrode-capture-times](operators-delay-overrode-capture-times.md) | Stating the true delay made `touchline ingest`'s goals show before their picture |  |
+| [outdated-handover](outdated-handover.md) | A handover that was planned for two sites made a whole shard short after the third was back |  |
 | [own-lines-taken-for-a-full-link](own-lines-taken-for-a-full-link.md) | Viewers' own lines were taken for a full link, which refused joins and made others late |  |
 | [own-tracks-taken-for-a-backup](own-tracks-taken-for-a-backup.md) | An encoder's own tracks were dropped for arriving over 1.5 s after its first |  |
 | [pause-in-mpeg-ts-closed-up](pause-in-mpeg-ts-closed-up.md) | A pause in a live MPEG-TS source was closed up, not filled |  |
@@ -87,12 +95,13 @@ An entry that is not marked open may still end with a part that remains.
 | [resumed-replay-shows-next-goal-at-once](resumed-replay-shows-next-goal-at-once.md) | `touchline feed`, run again after Ctrl-C, showed the next goal at once |  |
 | [retracted-card-made-an-own-goal](retracted-card-made-an-own-goal.md) | A retracted card still decided its player's side, so his goal was shown as an own goal |  |
 | [revoke-ended-nothing](revoke-ended-nothing.md) | `revoke --session` said "ended" and ended nothing |  |
+| [revoked-and-still-served](revoked-and-still-served.md) | Revoked viewers were served by a cut-off edge, and through requests that were already held |  |
 | [rolled-back-sole-replica](rolled-back-sole-replica.md) | An edge whose disk went back to when it was the only replica confirmed changes alone |  |
 | [rotation-to-a-two-line-token](rotation-to-a-two-line-token.md) | `rotate` took a token that no request can carry |  |
 | [rtmp-stream-key-not-checked](rtmp-stream-key-not-checked.md) | `ingest --listen` put a caller with the wrong RTMP stream key on air |  |
 | [seal-ahead-of-its-events](seal-ahead-of-its-events.md) | An origin that had missed a backlog of events crashed at the next segment |  |
 | [short-shards](short-shards.md) | Nothing said when shards were safe again, so one site's fault lost confirmed impressions |  |
-| [silent-name-server-kept-an-origin-out](silent-name-server-kept-an-origin-out.md) | While one of two name servers was silent, a restarted origin host did not rejoin |  |
+| [silent-name-server-kept-an-origin-out](silent-name-server-kept-an-origin-out.md) | While one of two name servers was silent, a restarted origin host did not rejoin | Partly open |
 | [slow-disk-under-etcds-leader](slow-disk-under-etcds-leader.md) | One slow disk under etcd's leader made video late for every viewer |  |
 | [slow-logo-upload](slow-logo-upload.md) | A logo that took over 500 ms to upload was always refused |  |
 | [slow-upload-sent-three-times](slow-upload-sent-three-times.md) | `touchline ingest` sent each slow upload to all three origins, and lost video on an uplink with room |  |
@@ -102,16 +111,18 @@ An entry that is not marked open may still end with a part that remains.
 | [sponsor-changed-within-a-segment](sponsor-changed-within-a-segment.md) | A change of sponsors rewrote parts that had already been served |  |
 | [stale-copy-of-the-matches](stale-copy-of-the-matches.md) | A node answered from an old copy of the matches as if it were current |  |
 | [status-was-green-while-broken](status-was-green-while-broken.md) | The status was `ok` while edges, etcd members, totals or the feed were in trouble |  |
-| [sudden-squeeze-and-long-backlog](sudden-squeeze-and-long-backlog.md) | Video is still late after a sudden squeeze, and after a long stall on slow hosts |  |
+| [stretches-from-the-wrong-replica](stretches-from-the-wrong-replica.md) | A reading by stretch lacked confirmed impressions, and billed unconfirmed ones instead |  |
+| [sudden-squeeze-and-long-backlog](sudden-squeeze-and-long-backlog.md) | Video is still late after a sudden squeeze, and after a long stall on slow hosts | Open |
 | [survey-with-another-date](survey-with-another-date.md) | Stretches and exports were shown under a date that they were not read with |  |
 | [takeover-gap-with-long-segments](takeover-gap-with-long-segments.md) | With 6 s segments a backup's takeover lost 5 s of video |  |
 | [three-replaced-origin-machines](three-replaced-origin-machines.md) | Three replaced origin machines look like a first start | Open |
 | [token-lists-misread](token-lists-misread.md) | A token with 256 sponsors as text was refused, and three other claims were misread |  |
 | [track-names-that-count-on](track-names-that-count-on.md) | With 11 or more tracks, viewers got another language's commentary |  |
-| [two-clocks-closed-a-match](two-clocks-closed-a-match.md) | Two wrong clocks made a bill final, and later receipts were confirmed and never counted |  |
+| [two-clocks-closed-a-match](two-clocks-closed-a-match.md) | Two wrong clocks made a bill final, and later receipts were confirmed and never counted | Partly open |
 | [unchanged-write-lost-to-an-older-one](unchanged-write-lost-to-an-older-one.md) | A confirmed write that changed nothing was undone by an older, abandoned one |  |
 | [undecodable-picture-stops-publishing](undecodable-picture-stops-publishing.md) | A picture that did not decode stopped all publishing, and lost the sound |  |
 | [viewer-stranded-after-drain](viewer-stranded-after-drain.md) | A viewer whose first edges had been drained was stranded by one restart |  |
+| [viewers-counted-twice](viewers-counted-twice.md) | The status counts a viewer who fails over twice | Open |
 | [viewers-sent-into-a-crowd](viewers-sent-into-a-crowd.md) | Viewers were sent to an edge whose accept queue a crowd had filled |  |
 | [wait-outlasted-by-a-fetch](wait-outlasted-by-a-fetch.md) | A request whose base was still being fetched got no answer at the end of its `wait` |  |
 | [warm-up-stayed-in-the-figures](warm-up-stayed-in-the-figures.md) | The warm-up stayed in the figures if the kick-off joined the feed over 5 s late |  |
