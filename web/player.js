@@ -8,7 +8,8 @@
 // playlists at one address that never fails, and the session behind its loader moves between sites.
 
 import { BufferedSegments } from "./buffered.js";
-import { Refusal } from "./routes.js";
+import { hasEnded } from "./playlist.js";
+import { Refusal, sleep } from "./routes.js";
 
 export { Session, join } from "./session.js";
 
@@ -24,6 +25,9 @@ const BASE = "https://touchline.invalid/";
 const SEGMENTS_BEHIND = 2;
 /** Hardly noticed, and it makes up ten seconds in a hundred. */
 const CATCH_UP_RATE = 1.1;
+/** The states of hls.js from asking for a segment until that is in the buffer. */
+const IN_FLIGHT = ["FRAG_LOADING", "PARSING", "PARSED"];
+const IN_FLIGHT_POLL_MS = 20;
 
 /** @satisfies {Partial<import('hls.js').HlsConfig>} */
 const SETTINGS = {
@@ -35,16 +39,31 @@ const SETTINGS = {
 };
 
 /**
+ * Resolves once no segment is on its way into the buffer. Told just then that it is the last, hls.js would take it
+ * for empty, and the video would never end.
+ * @param {import('hls.js').default} hls
+ * @param {AbortSignal} signal
+ */
+async function betweenSegments(hls, signal) {
+  const inFlight = () => Object.values(hls.inFlightFragments).some(({ state }) => IN_FLIGHT.includes(state));
+  while (inFlight()) await sleep(IN_FLIGHT_POLL_MS, signal);
+}
+
+/**
+ * @param {import('hls.js').default} hls
  * @param {import('./session.js').Session} session
  * @param {string} path Under BASE.
  * @param {AbortSignal} signal
  */
-async function read(session, path, signal) {
+async function read(hls, session, path, signal) {
   const [, digits = 0, name] = path.match(/^(?:tracks\/(\d+)\/)?(.*)/) ?? [];
   const track = Number(digits);
   if (name.startsWith("master.m3u8")) return session.master(signal);
-  if (name.startsWith("live.m3u8"))
-    return track ? session.nextPlaylistOf(track, signal) : session.nextPlaylist(signal);
+  if (name.startsWith("live.m3u8")) {
+    const playlist = await (track ? session.nextPlaylistOf(track, signal) : session.nextPlaylist(signal));
+    if (hasEnded(playlist)) await betweenSegments(hls, signal);
+    return playlist;
+  }
   const bytes = name.startsWith("init.mp4")
     ? session.init(name, signal, track)
     : session.segment(parseInt(name), signal, track);
@@ -53,10 +72,10 @@ async function read(session, path, signal) {
 
 /**
  * A class for hls.js's `loader` setting.
- * @param {import('./session.js').Session} session
+ * @param {(path: string, signal: AbortSignal) => ReturnType<typeof read>} get
  * @param {(refusal: Refusal) => void} onRefusal hls.js keeps only its status.
  */
-function loaderFor(session, onRefusal) {
+function loaderFor(get, onRefusal) {
   return class {
     /** @type {LoaderContext | null} */
     context = null;
@@ -81,7 +100,7 @@ function loaderFor(session, onRefusal) {
       this.context = context;
       this.#callbacks = callbacks;
       stats.loading.start = performance.now();
-      read(session, context.url.slice(BASE.length), this.#stop.signal).then(
+      get(context.url.slice(BASE.length), this.#stop.signal).then(
         (data) => {
           stats.loading.first = stats.loading.end = performance.now();
           stats.loaded = stats.total = typeof data === "string" ? data.length : data.byteLength;
@@ -194,10 +213,14 @@ function watchVisibility(video, onChange, signal) {
 export function play({ Hls, video, session, onSegment, onError, config }) {
   /** @type {Refusal | undefined} */
   let refusal;
+  /** @type {import('hls.js').default} */
   const hls = new Hls({
     ...SETTINGS,
     ...config,
-    loader: loaderFor(session, (refused) => (refusal = refused)),
+    loader: loaderFor(
+      (path, signal) => read(hls, session, path, signal),
+      (refused) => (refusal = refused),
+    ),
   });
   const buffered = new BufferedSegments(Hls, hls, video, session);
   const stopped = new AbortController();

@@ -41,12 +41,14 @@ function entriesOf(text) {
   return entries;
 }
 
+/** @param {string} text A media playlist. */
+export const hasEnded = (text) => text.includes(END);
+
 /**
  * @param {string} text An edge's media playlist.
  * @param {number} segment
  */
-export const reaches = (text, segment) =>
-  (entriesOf(text).at(-1)?.number ?? -1) >= segment || text.includes(END);
+export const reaches = (text, segment) => (entriesOf(text).at(-1)?.number ?? -1) >= segment || hasEnded(text);
 
 /**
  * One track's playlist, merged by number from those of any edges. A segment keeps the name and the init with which
@@ -92,7 +94,7 @@ export class MediaPlaylist {
     for (const entry of this.#entries) entry.init ||= latest.at(0)?.init ?? ""; // it was published late
     this.#entries.push(...latest.filter(({ number }) => number > this.newest));
     this.#targetS = Number(text.match(/^#EXT-X-TARGETDURATION:(.*)/m)?.[1] ?? this.#targetS);
-    this.ended ||= text.includes(END);
+    this.ended ||= hasEnded(text);
     let listedS = this.#listedS;
     while (this.oldest < Math.min(first, needed) || listedS > MAX_LISTED_S) {
       listedS -= this.#entries.shift()?.seconds ?? listedS;

@@ -4,6 +4,7 @@
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { test } from "node:test";
+import { hasEnded } from "../../web/playlist.js";
 import { callOrigin, createMatch, encode } from "./publisher.js";
 import { CHOICES, assertConsecutive, eventually, openBarePage, run, startPatientCluster } from "./support.js";
 
@@ -49,6 +50,39 @@ test("the player module", async (t) => {
     await buffers(page, segments + 1);
     return page;
   }
+
+  await t.test("ends, though the match ends while its last segment is entering the buffer", async (t) => {
+    const match = await createMatch(cluster, "ending", video);
+    await match.publish(3);
+    const page = await startPlaying(t, cluster, "ending");
+    await plays(page, 1);
+    await buffers(page, 2.5);
+    await page.evaluate(() => {
+      const calls = [];
+      let holding = true;
+      const hold = (prototype, name, applies) => {
+        const real = prototype[name];
+        prototype[name] = function (...args) {
+          const call = () => real.apply(this, args);
+          return holding && applies(...args) ? calls.push(call) : call();
+        };
+      };
+      hold(window.SourceBuffer.prototype, "appendBuffer", () => true);
+      hold(window.Worker.prototype, "postMessage", ({ cmd }) => cmd === "flush");
+      const release = () => {
+        holding = false;
+        calls.forEach((call) => call());
+      };
+      Object.assign(window, { calls, release });
+    });
+    await match.publish(1);
+    await page.waitForFunction(() => window.calls.length === 2);
+    const ended = page.waitForResponse((response) => response.text().then(hasEnded, () => false));
+    await Promise.all([ended, match.end()]);
+    await page.evaluate(() => setTimeout(window.release, 500));
+    await page.waitForFunction(() => window.video.ended);
+    assert.equal((await played(page)).at(-1).segment, 3);
+  });
 
   await t.test("plays the commentary in the viewer's language, and follows a change", async (t) => {
     const input = join(cluster.dir, "match.mp4");
