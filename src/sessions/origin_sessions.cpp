@@ -107,7 +107,7 @@ class origin_sessions_impl final : public origin_sessions {
         continue;
       }
       next.mutable_emptied_epochs()->Resize(next.shards_size(), 0);
-      next.set_emptied_epochs(static_cast<int>(shard), std::max(mark, next.epoch() + 1));
+      next.set_emptied_epochs(static_cast<int>(shard), std::max(mark, next.epoch()));
       changed = true;
       for (const match_id match : *played_) {
         cluster::loss loss;

@@ -39,7 +39,7 @@ struct change_request {
   millis arrived_ms = 0;  // monotonic: when it reached this machine, however long it then lay unread
   std::function<bool()> client_gone = [] { return false; };
   millis client_known_ms = 0;  // monotonic: until then, a client that has gone may not look it
-  /// Nothing shows that the request is recent, so it gets `reserved` if it would replace another choice.
+  /// Nothing shows that the request is recent, so it gets `reserved` unless it is the session's first.
   bool may_be_old = false;
   std::optional<std::uint64_t> reserved_version;  // for this very choice, by an earlier request
 };

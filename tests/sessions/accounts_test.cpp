@@ -224,6 +224,48 @@ TEST_F(Accounts, AnErasedMembersSessionsSoonLeaveEveryDisk) {
   EXPECT_EQ(rows_that_name_the_session(), 0);
 }
 
+TEST_F(Accounts, ASecondLossOfDisksIsReportedThoughNothingElseHasChangedTheMap) {
+  for (const match_id played : {match, match + 1, match + 2}) {
+    origin(0).set_played({played});
+    origin(1).set_played({played});
+    wipe_every_replica();
+    world.run_for(10'000);
+    EXPECT_TRUE(std::ranges::any_of(
+        cluster.map().losses(),
+        [&](const cluster::loss& loss) { return loss.match() == played && loss.shard() == 0; }))
+        << "match " << played;
+  }
+}
+
+TEST_F(Accounts, DisksThatWereFullAsTheyWereRefilledAreNotTakenForEmptyLater) {
+  origin(0).set_played({match});
+  origin(1).set_played({match});
+  ASSERT_TRUE(record(home, {5, 0, 0}));
+  for (const node_id node : {replicas[0], replicas[1], replicas[2]}) {
+    cluster.kill(node);
+    cluster[node].media.stored.clear();
+    cluster[node].media.full = true;
+    cluster.start(node);
+    world.run_for(5000);
+    cluster[node].media.full = false;
+    world.run_for(10'000);
+  }
+  restart_edges();
+  world.run_for(5000);
+  EXPECT_EQ(cluster.map().losses_size(), 0);
+  EXPECT_EQ(totals(home), counts{1});
+}
+
+TEST_F(Accounts, ASessionThatIsRevokedAtADrainedEdgeIsListed) {
+  cluster[home].wanted_state = cluster::draining;
+  ASSERT_LT(world.run_until([&] { return sessions::handed_over(cluster.map(), home); }, 30'000), 30'000);
+  world.run_for(5000);
+  ASSERT_TRUE(
+      await<bool>([&](const auto& done) { at(home).impressions().revoke(match, viewer.session, done); }));
+  world.run_for(3000);
+  EXPECT_TRUE(cluster::is_revoked(cluster.map(), cluster::revocation_of(match, viewer.session)));
+}
+
 TEST_F(Accounts, ARevokedSessionReachesEveryMapUntilItsMatchIsFinal) {
   for (const node_id asked : {outsider(), cluster.origins()[0]}) {
     const session_id session{0, 1, world.random()};

@@ -40,6 +40,22 @@ TEST_F(PreferenceOrder, AnUnnumberedAttemptIsDroppedIfItLayUnreadOrItsClientHasG
   EXPECT_EQ(read(home), last);
 }
 
+TEST_F(PreferenceOrder, AHeldRepeatOfThePresentChoiceDoesNotOvertakeAChangeThatIsBeingRedirected) {
+  const auto unnumbered = [&](combination choice, std::optional<std::uint64_t> reserved = {}) {
+    sessions::change_request request = request_at(home, choice);
+    request.may_be_old = true;
+    request.reserved_version = reserved;
+    return send(home, request);
+  };
+  ASSERT_EQ(unnumbered(choice_a).status, outcome::confirmed);
+  const sessions::preferences_result first_half = unnumbered(choice_b);
+  ASSERT_EQ(first_half.status, outcome::reserved);
+  unnumbered(choice_a);
+  const sessions::preferences_result last = unnumbered(choice_b, first_half.chosen.version);
+  ASSERT_EQ(last.status, outcome::confirmed);
+  EXPECT_EQ(read(home), last.chosen);
+}
+
 TEST_F(PreferenceOrder, AnUnnumberedAttemptWaitsToLearnWhetherItsClientHasGone) {
   const preferences last = change(home, choice_b).value();
   sessions::change_request resent = request_at(home, choice_a);

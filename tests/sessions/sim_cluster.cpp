@@ -141,8 +141,8 @@ void sim_cluster::govern() {
     entry.set_state(state);
     entry.set_silent(silent_and_draining);
   }
+  next.set_epoch(next.epoch() + 1);
   if (running(origin) && origin != without_maps && (machines_[origin].origin->revise(next) || changed)) {
-    next.set_epoch(next.epoch() + 1);
     maps_.push_back(std::move(next));
     ship_maps();
   }

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "sessions/client/batches.h"
-#include "sessions/client/session_client.h"
 #include "sessions/edge_metrics.h"
 
 namespace touchline::sessions {
@@ -78,17 +77,6 @@ class preference_change : public std::enable_shared_from_this<preference_change>
     } else if (!granted_in_time_) {
       drop_as_late();
     } else if (request_.may_be_old && version_ > 1) {
-      session_client(context_.quorum)
-          .read(session_, std::bind_front(&preference_change::on_read, shared_from_this()));
-    } else {
-      write_once_client_is_known();
-    }
-  }
-
-  void on_read(const preferences_result& now) {
-    if (now.status != outcome::confirmed) {
-      done_({now.status});
-    } else if (now.chosen.version != 0 && now.chosen.choice != request_.choice) {
       done_({outcome::reserved, {version_, request_.choice}});
     } else {
       write_once_client_is_known();

@@ -7,7 +7,7 @@
 // So only the reservation has to be timely. It counts if the client is still waiting when it is granted, and
 // replicas refuse it once they have seen a later attempt by the same sender. No wall clock plays a part.
 //
-// A proxy can hide that its client has gone. So an unnumbered request that would replace another choice only
+// A proxy can hide that its client has gone. So an unnumbered request that is not the session's first only
 // reserves, and the write is left to a second request, which only a client that is still waiting makes.
 #pragma once
 

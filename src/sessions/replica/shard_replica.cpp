@@ -38,6 +38,7 @@ void shard_replica::follow(const cluster::shard_entry& newer) {
 void shard_replica::tick() {
   const millis now_ms = context_.clock.now_ms();
   if (counts_) {
+    note_refilled();
     advance_stage();
   } else if (now_ms >= not_before_ms_) {
     keep_fetching(&shard_replica::check_recovered);
@@ -70,6 +71,12 @@ void shard_replica::check_recovered() {
       (meets_every_majority(entry_.replicas(), fetch_->intact()) || mark_as_emptied())) {
     metrics().recoveries.Increment();
     counts_ = true;
+  }
+}
+
+/// Asked again at each tick, since a flush may fail.
+void shard_replica::note_refilled() {
+  if (context_.partitions.emptied(shard_)) {
     context_.partitions.wal().when_flushed(
         false, [&partitions = context_.partitions, shard = shard_] { partitions.set_emptied(shard, false); });
   }

@@ -45,6 +45,7 @@ class shard_replica {
 
   void keep_fetching(void (shard_replica::*check)());
   void check_recovered();
+  void note_refilled();
   [[nodiscard]] bool heard_from_everyone(const node_list& voters) const;
   [[nodiscard]] bool mark_as_emptied();
   void advance_stage();

@@ -89,7 +89,7 @@ void totals_reporter::tick() {
     }
     forget_old(state);
   }
-  if (report_due_ || (handing_over && now_ms - reported_ms_ >= progress_period_ms)) {
+  if (report_due_ || now_ms - reported_ms_ >= (handing_over ? progress_period_ms : takeover_ms)) {
     report();
   }
 }

@@ -24,7 +24,7 @@ class totals_reporter {
   /// The whole network's, as the origins have broadcast them.
   [[nodiscard]] const monotonic_totals& totals() const { return totals_; }
 
-  /// `add` puts into each report what else this edge has for the origins.
+  /// `add` puts into each report what else this edge has for the origins. One that has no row reports too.
   void on_report(std::function<void(wire::report&)> add) { on_report_ = std::move(add); }
 
   /// Call it several times a second.
