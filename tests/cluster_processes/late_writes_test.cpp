@@ -80,8 +80,10 @@ TEST(late_writes, a_change_that_waited_in_a_proxy_never_replaces_a_later_one) {
   const answer later = change(match, "s0-m0", other_choice);
   EXPECT_LT(match.ask("s1-m0", "PUT", second_half, usual_choice).json()["version"], later.json()["version"]);
   EXPECT_EQ(match.sponsor_at("s2-m0"), "kestrel");
-  EXPECT_GT(match.ask("s1-m0", "PUT", second_half, other_choice).json()["version"], later.json()["version"])
-      << "a version is reserved for one choice";
+  const answer another = match.ask("s1-m0", "PUT", second_half, other_choice);
+  ASSERT_EQ(another.status, 307) << "a version is reserved for one choice";
+  EXPECT_GT(match.ask("s1-m0", "PUT", "/" + another.headers.at("Location"), other_choice).json()["version"],
+            later.json()["version"]);
 }
 
 TEST(late_writes, known_issue_a_sponsors_change_that_waited_in_a_proxy_undoes_its_withdrawal) {
