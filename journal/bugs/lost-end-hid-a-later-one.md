@@ -8,13 +8,13 @@ They came back healthy, called it open, and answered neither its playlist nor it
 **Cause.** A heartbeat gives one sum of creations, ends and deletions, and an edge asked for the list of matches only if its own sum
 was lower. What etcd had lost kept the edges' sum ahead, and made up for what they had missed.
 
-**Fix.** An edge leaves out of its sum the end and deletion of any match that the heartbeat names as running. Heartbeats also count
-deletions apart, in an optional field, so that no deletion stands in for an end.
+**Fix.** A heartbeat names the matches that are created, ended and deleted, as runs of ids, and an edge asks for the list if it lacks any
+of them. The sum is still sent, and is compared only with a node of release 0.4.0.
 
-**Options.** Asking whenever the sums differ would ask for ever, and the edge would never be current. Naming every deleted match
-would make each heartbeat grow with the season. Having the origins delete again by themselves, from the map's erased matches, was not tried.
+**Options.** Asking whenever the sums differ would ask for ever, and the edge would never be current. The first fix counted deletions apart,
+and left out of the sum any match that the heartbeat named as running. A lost deletion of an ended match then still hid a later deletion.
+Naming the matches had been rejected because heartbeats would grow with the season. That guess was wrong: matches end and are deleted nearly
+in order, and 5,000 of them take under 50 bytes. Each gap in a run costs about 4 more.
 
-**What remains.** If etcd loses a deletion and keeps that match's end, an edge that misses a later deletion goes on showing that ended match.
-Repeating the lost deletion mends it. `listing.known_issue_a_deletion_that_etcd_has_lost_hides_no_later_deletion` shows this.
-
-**Tests.** `listing.an_end_and_a_deletion_that_etcd_has_lost_hide_no_later_ones` and `listing.a_deletion_that_etcd_has_lost_hides_no_later_end`.
+**Tests.** `listing.an_end_and_a_deletion_that_etcd_has_lost_hide_no_later_ones`, `listing.a_deletion_that_etcd_has_lost_hides_no_later_end`
+and `listing.a_deletion_that_etcd_has_lost_hides_no_later_deletion`.

@@ -47,7 +47,6 @@ bool match_replica::apply(const wire::match_entry& entry) {
     match_id& newest = by_name_[entry.info().name()];
     newest = std::max(newest, id);
     live_.insert(id);
-    ++listing_version_;
   }
   const bool new_init = entry.at().init_revision() > copy.init_revision;
   if (new_init) {
@@ -71,8 +70,9 @@ bool match_replica::apply(const wire::match_entry& entry) {
   if (new_deletion) {
     copy.shown.info.set_deleted(true);
     copy.newest_bases.clear();
-    ++listing_version_;
-    ++deletions_;
+  }
+  if (added || new_deletion) {
+    listing_.add(copy.shown.info);
   }
   if (added || new_init || new_sponsors || new_deletion) {
     changed_.insert(id);
@@ -159,7 +159,7 @@ void match_replica::advance(match_copy& copy) {
     copy.shown.info.set_segment_count(copy.shown.ending->segment_count());
     copy.shown.ending.reset();
     copy.seen_to_end_ms = clock_.now_ms();
-    ++listing_version_;
+    listing_.add(copy.shown.info);
     changed_.insert(copy.shown.info.id());
   }
 }
@@ -215,8 +215,7 @@ std::vector<const match*> match_replica::take_changed() {
 
 wire::position match_replica::position() const {
   wire::position held;
-  held.set_listing_version(listing_version_);
-  held.set_deletions(deletions_);
+  listing_.describe(held);
   held.set_base_bytes(largest_newest_base_bytes());
   for (const match_id id : live_) {
     if (const match_copy& copy = copies_.at(id); !copy.ended()) {
@@ -234,23 +233,8 @@ bool match_replica::covers(const wire::head& named) const {
          std::cmp_greater_equal(found->second.shown.info.stretch_starts_ms_size(), named.timed_stretches());
 }
 
-/// What only this copy knows, as when etcd has lost it, must not make up for what it lacks. So the end and
-/// deletion of a match that runs at the sender do not count, and no deletion counts in place of an end.
-bool match_replica::covers_listing(const wire::position& named) const {
-  std::uint32_t creations_and_ends = listing_version_ - deletions_;
-  std::uint32_t deletions = deletions_;
-  for (const wire::head& at : named.running()) {
-    if (const match* known = find(at.match())) {
-      creations_and_ends -= known->info.ended_ms() != 0 ? 1 : 0;
-      deletions -= known->info.deleted() ? 1 : 0;
-    }
-  }
-  return creations_and_ends + deletions >= named.listing_version() &&
-         (!named.has_deletions() || creations_and_ends + named.deletions() >= named.listing_version());
-}
-
 bool match_replica::covers(const wire::position& named) const {
-  return covers_listing(named) &&
+  return listing_.covers(named) &&
          std::ranges::all_of(named.running(), [&](const wire::head& at) { return covers(at); });
 }
 
@@ -264,7 +248,7 @@ wire::request match_replica::lacking(const wire::position& named) const {
   std::ranges::copy_if(live_, std::inserter(behind, behind.end()),
                        [&](match_id id) { return copies_.at(id).shown.ending.has_value(); });
   wire::request wanted;
-  wanted.set_listing(!covers_listing(named));
+  wanted.set_listing(!listing_.covers(named));
   if (wanted.listing()) {
     for (const auto& [id, stage] : matches()) {
       wanted.mutable_listed()->resize(id);

@@ -11,6 +11,7 @@
 #include "cluster/cluster_clock.h"
 #include "feed/blobs/blob_cache.h"
 #include "feed/follower.h"
+#include "feed/match_listing.h"
 #include "feed/update_builder.h"
 #include "model/types.h"
 
@@ -75,7 +76,6 @@ class match_replica final : public update_source {
   void advance(match_copy& copy);
   [[nodiscard]] std::size_t largest_newest_base_bytes() const;
   [[nodiscard]] bool covers(const wire::head& named) const;
-  [[nodiscard]] bool covers_listing(const wire::position& named) const;
 
   const util::scheduler& clock_;
   const cluster::cluster_clock& time_;
@@ -84,8 +84,7 @@ class match_replica final : public update_source {
   absl::flat_hash_map<std::string, match_id> by_name_;
   std::set<match_id> live_;  // running, or ended and within retention
   std::set<match_id> changed_;
-  std::uint32_t listing_version_ = 0;
-  std::uint32_t deletions_ = 0;
+  match_listing listing_;
   std::uint32_t info_version_ = 0;
 };
 

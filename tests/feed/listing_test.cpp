@@ -1,7 +1,7 @@
 // What an edge is sent when it lacks matches, however many are kept.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "feed/match_listing.h"
 #include "feed/simulated_feed.h"
 
 namespace touchline::feed {
@@ -101,14 +101,34 @@ TEST_F(listing, a_deletion_that_etcd_has_lost_hides_no_later_end) {
   EXPECT_NE(cluster.edge(edge).find(next)->info.ended_ms(), 0);
 }
 
-TEST_F(listing, known_issue_a_deletion_that_etcd_has_lost_hides_no_later_deletion) {
+TEST_F(listing, a_deletion_that_etcd_has_lost_hides_no_later_deletion) {
   const match_id old = cluster.create("old");
   const match_id next = cluster.create("next");
   cluster.end(old);
   cluster.end(next);
   lose([&] { erase(old); });
   miss([&] { erase(next); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.edge(edge).find(next)->info.deleted()), "");
+  EXPECT_TRUE(cluster.edge(edge).find(next)->info.deleted());
+}
+
+TEST_F(listing, takes_a_few_bytes_of_a_heartbeat_after_a_whole_season) {
+  match_listing season;
+  model::match_info info;
+  for (match_id id = 1; id <= 5000; ++id) {
+    info.set_id(id);
+    info.set_ended_ms(id < 4990 ? 1 : 0);
+    info.set_deleted(id < 4000 && id != 7);
+    season.add(info);
+  }
+  wire::position held;
+  season.describe(held);
+  EXPECT_LT(held.ByteSizeLong(), 50);
+  EXPECT_TRUE(season.covers(held));
+
+  held.clear_listing();  // as release 0.4.0 sends it
+  EXPECT_EQ(held.listing_version(), 5000 + 4989 + 3998);
+  EXPECT_TRUE(season.covers(held));
+  EXPECT_FALSE(match_listing().covers(held));
 }
 
 TEST_F(listing, seals_are_sent_in_packets_of_bounded_size) {

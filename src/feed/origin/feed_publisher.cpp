@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "feed/match_listing.h"
 #include "feed/origin/origin_clock_sync.h"
 #include "feed/relay/gossip_messages.h"
 #include "feed/relay/last_seen_table.h"
@@ -161,6 +162,7 @@ class feed_publisher::state final : public update_source {
 
   void ship_change(match_head head) {
     const match_id id = head.info.id();
+    listing_.add(head.info);
     const auto [place, added] = heads_.try_emplace(id);
     const match_head before = std::exchange(place->second, std::move(head));
     const match_head& now = place->second;
@@ -223,9 +225,8 @@ class feed_publisher::state final : public update_source {
     wire::packet packet;
     wire::position& held = *packet.mutable_down()->mutable_held();
     held.set_map_epoch(view_.map().epoch());
+    listing_.describe(held);
     for (const auto& [id, head] : heads_) {
-      held.set_listing_version(held.listing_version() + listing_stage(head.info));
-      held.set_deletions(held.deletions() + (head.info.deleted() ? 1 : 0));
       if (head.info.ended_ms() == 0) {
         *held.add_running() = head_of(head);
         const auto size = base_bytes_.find(id);
@@ -269,6 +270,7 @@ class feed_publisher::state final : public update_source {
   source& source_;
   origin_clock_sync clock_sync_{clock_, peers_, view_, time_};
   absl::btree_map<match_id, match_head> heads_;
+  match_listing listing_;
   absl::btree_map<match_id, std::uint64_t> base_bytes_;  // of each match's newest
   subscriber_table subscribers_{clock_, peers_, time_};
   update_builder updates_{peers_, view_, *this, std::bind_front(&source::read, &source_)};
