@@ -1,17 +1,28 @@
-# Three replaced origin machines look like a first start
+# Three replaced origin machines looked like a first start
 
-This bug is open. **Found by** a model, by reading; a test now shows it.
+**Found by** a model, by reading, and then shown by a test.
 
-**How it shows.** All three origin machines start with new disks while the edges still have theirs. The origins found a new store without
-being told to, and the edges set their data aside. Nothing is deleted, but every match is gone from view with no question asked.
+**How it showed.** All three origin machines started with new disks while the edges still had theirs. The origins founded a new store without
+being told to, and the edges set their data aside. Nothing was deleted, but every match was gone from view with no question asked.
 
-**Cause.** Only a file beside each etcd member's folder tells a lost disk from a new one, and a replaced machine lacks that too.
+**Cause.** Only a file beside each etcd member's folder told a lost disk from a new one, and a replaced machine lacks that too.
 
-**Options,** neither built.
+**Fix.** Every node names its store as a mesh connection opens. An origin that finds the cluster's own etcd empty calls the edges, and founds
+a store only if no node names one, and either every edge has said so or 5 s have passed since the first did. Otherwise it is unhealthy,
+and says why, until `recover empty` is run on its folder. If that was run on the member beside it, it is not asked for again.
 
-| Option | Trouble |
+**Cost.** A first start needs an edge, and takes 5 s longer if some are absent.
+
+**Limits.** If the only edges within reach have lost their disks too, nothing is left to tell this from a first start. On an existing etcd, an
+origin with an empty folder still begins afresh, as the manual says; replacing the origin machines does not empty that etcd.
+
+**Options,** weighed on paper.
+
+| Option | Why not |
 |---|---|
-| Origins ask the edges before they found a store | A first start must not wait for the edges, so this only narrows the window |
-| Edges leave their store only for one that was founded on an operator's word | The manual's way to begin afresh on an existing etcd is an origin with an empty folder, which looks the same. It needs a new command. |
+| Found a store unless an edge objects within a few seconds | The edges may be down too |
+| Wait for every edge, or for most | A first start with absent machines would never end |
+| Edges leave their store only for one that was founded on an operator's word | The origins would still serve the empty store, and answer 404 for every match |
 
-**Test.** `etcd_recovery.known_issue_three_replaced_machines_found_no_store_unasked` is expected to fail.
+**Tests.** `etcd_recovery.three_replaced_machines_found_no_store_until_they_are_asked_to` and
+`etcd_recovery.recover_empty_at_each_member_is_enough_when_every_origins_disk_is_emptied_too`.

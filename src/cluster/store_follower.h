@@ -12,6 +12,8 @@
 namespace touchline::cluster {
 
 using store_change = std::function<void(store_id)>;
+/// What each peer last named.
+using peer_stores = std::map<node_id, store_id>;
 
 class store_follower {
  public:
@@ -24,7 +26,7 @@ class store_follower {
   const map_view& view_;
   store_id own_;
   store_change on_change_;
-  std::map<node_id, store_id> named_by_origin_;
+  peer_stores named_by_origin_;
 };
 
 }  // namespace touchline::cluster

@@ -78,13 +78,16 @@ std::optional<cluster::store_id> run_in_store(cluster::node_settings settings) {
   view.watch([&settings] { cluster::mark_keeper(settings.data_dir, settings.name, settings.self); });
   cluster::store_follower follower(view, settings.owner.store, change_store);
   rpc::mesh_options options = mesh_options(settings, view);
-  if (!is_origin) {  // an origin believes only etcd
+  cluster::peer_stores named;
+  if (is_origin) {  // it follows only etcd
+    options.on_hello = [&named](node_id peer, cluster::store_id theirs) { named[peer] = theirs; };
+  } else {
     options.on_hello = std::bind_front(&cluster::store_follower::heard, &follower);
   }
   const auto peers = rpc::make_mesh(loop, options);
   cluster::cluster_clock time(loop);
   const cluster::node_context context{settings, loop, *peers, view, time};
-  is_origin ? origin::run(context, change_store) : edge::run(context);
+  is_origin ? origin::run(context, named, change_store) : edge::run(context);
   return signalled ? std::nullopt : next;
 }
 

@@ -25,19 +25,20 @@ action declare(CLI::App& app) {
   app.add_option("how", options->how, "What the member's log asks for")
       ->required()
       ->check(CLI::IsMember(recoveries()));
-  app.add_option("folder", options->data_dir, "The etcd member's data folder, on this host")
+  app.add_option("folder", options->data_dir, "The data folder that the log names, on this host")
       ->required()
       ->check(CLI::ExistingDirectory);
   app.footer(
       R"(  trust-disk       Another member will never return, and this disk was not restored from a copy.
   follow-survivor  This member and another have lost their logs. Writes that only they held are lost.
   empty            Every log is lost. Run on each member, it founds a new store, with no matches or sessions.
+                   If the machines themselves are new, run it on one origin instead.
 
 Example:
   sudo touchline recover trust-disk /var/lib/touchline/etcd0)");
   return [options] {
     fmt::print("{}\n", origin::request_recovery(options->data_dir, recoveries().at(options->how))
-                           ? "The member acts on this now if it is waiting, or else when it next starts."
+                           ? "The node acts on this now if it is waiting, or else when it next starts."
                            : "The member already runs etcd, so there is nothing to recover.");
     return 0;
   };

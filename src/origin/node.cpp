@@ -32,7 +32,7 @@ offload onto(io::workers& thread) {
 
 class node {
  public:
-  node(const cluster::node_context& context, const cluster::store_change& change_store)
+  node(const cluster::node_context& context, const cluster::peer_stores& named, const cluster::store_change& change_store)
       : view_(context.view),
         time_(context.time),
         disk_writer_(context.loop, 1, "disk-writer"),
@@ -41,7 +41,7 @@ class node {
         event_worker_(context.loop, 1, "event-parser"),
         checkpoint_worker_(context.loop, 1, "checkpointer"),
         verifiers_(context.loop, verifier_threads, "verifier"),
-        etcd_(context, change_store),
+        etcd_(context, named, change_store),
         publishing_(context.loop, context.time, context.peers, context.view, etcd_, context.settings.data_dir,
                     {onto(disk_writer_), onto(disk_reader_), onto(video_worker_), onto(event_worker_),
                      onto(checkpoint_worker_), onto(verifiers_)}),
@@ -184,8 +184,8 @@ class node {
 
 }  // namespace
 
-int run(const cluster::node_context& context, const cluster::store_change& change_store) {
-  node origin(context, change_store);
+int run(const cluster::node_context& context, const cluster::peer_stores& named, const cluster::store_change& change_store) {
+  node origin(context, named, change_store);
   context.loop.run();
   return 0;
 }

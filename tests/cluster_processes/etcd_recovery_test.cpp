@@ -1,6 +1,5 @@
 // etcd's members after restored disks and replaced machines, and an etcd that is full.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <csignal>
 
@@ -139,13 +138,37 @@ TEST_F(etcd_recovery, two_replaced_machines_found_nothing_and_the_survivor_keeps
   EXPECT_EQ(put(1, "second"), 201);
 }
 
-TEST_F(etcd_recovery, known_issue_three_replaced_machines_found_no_store_unasked) {
+TEST_F(etcd_recovery, three_replaced_machines_found_no_store_until_they_are_asked_to) {
+  cluster.kill("s0-m0");
   for (const char* name : {"origin0", "origin1", "origin2", "etcd0", "etcd1", "etcd2"}) {
     replace_machine(name);
   }
   start({"etcd0", "etcd1", "etcd2", "origin0", "origin1", "origin2"});
-  const bool set_aside = eventually([&] { return fs::exists(disk("s0-m0") + "/set-aside"); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(set_aside), "");
+  EXPECT_TRUE(asks_for("origin0", "only the edges can say"));
+  start({"s0-m0"});
+  for (const char* origin : {"origin0", "origin1", "origin2"}) {
+    EXPECT_TRUE(asks_for(origin, "recover empty " + disk(origin)));
+  }
+  EXPECT_EQ(put_once(), 503);
+  EXPECT_THAT(http("GET", cluster.url("origin1") + "/healthz").body, HasSubstr("has run before"));
+  EXPECT_FALSE(fs::exists(disk("s0-m0") + "/set-aside"));
+
+  ASSERT_EQ(run_program({"recover", "empty", disk("origin1")}).status, 0);
+  EXPECT_TRUE(eventually([&] { return fs::exists(disk("s0-m0") + "/set-aside"); }));
+  cluster.create_match("next");
+  EXPECT_FALSE(fs::exists(disk("origin1") + "/recover-empty"));
+}
+
+TEST_F(etcd_recovery, recover_empty_at_each_member_is_enough_when_every_origins_disk_is_emptied_too) {
+  kill({"origin0", "origin1", "origin2", "etcd0", "etcd1", "etcd2"});
+  for (const char* name : {"origin0", "origin1", "origin2", "etcd0", "etcd1", "etcd2"}) {
+    ASSERT_EQ(faults::wipe_disk(disk(name)), "");
+    cluster.restart(name);
+  }
+  for (const char* member : {"etcd0", "etcd1", "etcd2"}) {
+    ASSERT_EQ(run_program({"recover", "empty", disk(member)}).status, 0);
+  }
+  EXPECT_TRUE(eventually([&] { return fs::exists(disk("s0-m0") + "/set-aside"); }));
 }
 
 TEST_F(etcd_recovery, a_log_of_an_earlier_founding_is_kept_when_its_member_joins_the_new_one) {

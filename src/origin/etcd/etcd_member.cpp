@@ -68,7 +68,7 @@ std::optional<bootstrap> recover(recovery wanted, const cluster::node_settings& 
                                  const member_disk& disk) {
   log::warn("this etcd member does as 'touchline recover' said");
   if (wanted == recovery::empty) {
-    disk.mark_unused();
+    disk.mark_emptied_on_request();
     return std::nullopt;
   }
   // Without a log, etcd takes its old id from the survivor, and can then only vote for it.

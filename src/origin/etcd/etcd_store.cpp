@@ -16,6 +16,15 @@ http::http_client_options client_options(const cluster::node_settings& settings)
           .source_address = settings.etcd_members.empty() || host == "0.0.0.0" || host == "::" ? "" : host};
 }
 
+std::vector<std::filesystem::path> member_folders(const cluster::node_settings& settings) {
+  std::vector<std::filesystem::path> folders;
+  folders.reserve(settings.etcd_members.size());
+  for (const cluster::etcd_member_address& member : settings.etcd_members) {
+    folders.push_back(settings.data_dir.parent_path() / member.name);
+  }
+  return folders;
+}
+
 transaction as_stored(const std::string& prefix, transaction work) {
   for (unchanged& condition : work.conditions) {
     condition.key.insert(0, prefix);
@@ -35,13 +44,15 @@ transaction as_stored(const std::string& prefix, transaction work) {
 
 }  // namespace
 
-etcd_store::etcd_store(const cluster::node_context& node, cluster::store_change on_change)
+etcd_store::etcd_store(const cluster::node_context& node, const cluster::peer_stores& named, cluster::store_change on_change)
     : store_id_{store_id_key(node.settings.owner), cluster::store_text(node.settings.owner.store)},
       prefix_(store_prefix(node.settings.owner)),
       clock_(node.loop),
       root_(node.loop, node.settings.etcd, client_options(node.settings)),
       loader_(node.loop, root_, node.settings.owner, node.settings.data_dir / keys_to_load),
-      locator_(node.loop, root_, node.settings.owner, !node.settings.etcd_members.empty(),
+      guard_(node.loop, node.peers, node.view, named, node.settings.owner.store, node.settings.data_dir,
+             member_folders(node.settings)),
+      locator_(node.loop, root_, node.settings.owner, node.settings.etcd_members.empty() ? nullptr : &guard_,
                std::move(on_change)),
       space_(node.loop, node.settings, client_options(node.settings)),
       members_(node.loop, node.settings, client_options(node.settings)),

@@ -17,7 +17,7 @@ namespace touchline::origin {
 class etcd_store final : public etcd {
  public:
   /// `on_change` runs if etcd holds another store than the node's.
-  etcd_store(const cluster::node_context& node, cluster::store_change on_change);
+  etcd_store(const cluster::node_context& node, const cluster::peer_stores& named, cluster::store_change on_change);
 
   void run(const transaction& work, callback done) override;
   /// Why nothing can be stored although etcd answers, and the mend. Empty if all is well.
@@ -30,6 +30,7 @@ class etcd_store final : public etcd {
   const util::scheduler& clock_;
   etcd_gateway root_;
   store_loader loader_;
+  founding_guard guard_;
   store_locator locator_;
   space_monitor space_;
   member_monitor members_;

@@ -23,6 +23,7 @@ namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
 constexpr const char* stamp_name = "touchline-stamp";
+constexpr const char* emptied_name = "emptied-on-request";
 /// In the order of `recovery`.
 constexpr std::array recovery_names{"recover-trust-disk", "recover-follow-survivor", "recover-empty"};
 
@@ -82,8 +83,17 @@ bool request_recovery(const fs::path& data_dir, recovery wanted) {
   if (runs_etcd(data_dir)) {
     return false;
   }
-  util::write_file(data_dir / recovery_names.at(static_cast<std::size_t>(wanted)), "");
+  util::write_file(request_file(data_dir, wanted), "");
   return true;
+}
+
+fs::path request_file(const fs::path& data_dir, recovery wanted) {
+  return data_dir / recovery_names.at(static_cast<std::size_t>(wanted));
+}
+
+bool was_emptied_on_request(const fs::path& data_dir) {
+  std::error_code ignored;
+  return fs::exists(data_dir / emptied_name, ignored);
 }
 
 member_disk::member_disk(const fs::path& data_dir) : folder_((fs::absolute(data_dir) / "").parent_path()) {
@@ -138,7 +148,13 @@ void member_disk::mark_unused() const {
   for (const char* name : recovery_names) {
     fs::remove(folder_ / name);
   }
+  fs::remove(folder_ / emptied_name);
   fs::remove(enrolled_);
+}
+
+void member_disk::mark_emptied_on_request() const {
+  mark_unused();
+  util::write_file(folder_ / emptied_name, "");
 }
 
 void member_disk::mark_founding(std::uint64_t id) const {

@@ -20,6 +20,11 @@ enum class recovery : std::uint8_t { trust_disk, follow_survivor, empty };
 /// False if etcd already runs there: the request would lie in wait for a later, different disk.
 bool request_recovery(const std::filesystem::path& data_dir, recovery wanted);
 
+/// Where such a request waits. An origin, too, looks for one in its own folder.
+std::filesystem::path request_file(const std::filesystem::path& data_dir, recovery wanted);
+/// The log in this member's folder was begun by `recover empty`.
+bool was_emptied_on_request(const std::filesystem::path& data_dir);
+
 class member_disk {
  public:
   /// Locks the folder for as long as this process, or the etcd that replaces it, runs. Throws.
@@ -34,6 +39,8 @@ class member_disk {
   [[nodiscard]] std::optional<recovery> take_recovery() const;
 
   void mark_unused() const;
+  /// The same, and the origin beside it may then found an empty store.
+  void mark_emptied_on_request() const;
   void mark_founding(std::uint64_t id) const;
   /// Just before etcd starts.
   void mark_started() const;

@@ -22,11 +22,11 @@ std::string store_prefix(const cluster::data_owner& owner) {
   return owner.store == cluster::unnamed_store ? "" : owner.cluster_id + "/";
 }
 
-store_locator::store_locator(util::scheduler& clock, etcd& root, cluster::data_owner owner, bool own_etcd,
+store_locator::store_locator(util::scheduler& clock, etcd& root, cluster::data_owner owner, founding_guard* guard,
                              cluster::store_change on_change)
     : root_(root),
       owner_(std::move(owner)),
-      own_etcd_(own_etcd),
+      guard_(guard),
       on_change_(std::move(on_change)),
       retry_(clock, root.retries()) {}
 
@@ -41,6 +41,20 @@ void store_locator::run(transaction work) {
   root_.run(work, [this](const outcome& result) { on_answer(result); });
 }
 
+void store_locator::found_store() {
+  const std::string before = std::exchange(problem_, guard_ != nullptr ? guard_->objection() : "");
+  if (problem_.empty()) {
+    log::info("etcd holds no store of this cluster, so one is founded");
+    const std::string key = store_id_key(owner_);
+    run({.conditions = {{.key = key}}, .puts = {{key, cluster::store_text(cluster::random_store_id())}}});
+    return;
+  }
+  if (problem_ != before) {
+    log::warn("this origin founds no store yet", {{"cause", problem_}});
+  }
+  retry_.retry([this] { run({}); });
+}
+
 void store_locator::on_answer(const outcome& result) {
   if (!result.answered()) {
     retry_.retry([this] { run({}); });
@@ -53,6 +67,9 @@ void store_locator::on_answer(const outcome& result) {
     looking_ = false;
     retry_.reset();
     problem_.clear();
+    if (guard_ != nullptr) {
+      guard_->forget_request();
+    }
     if (found != owner_.store) {
       on_change_(found);
     }
@@ -61,9 +78,8 @@ void store_locator::on_answer(const outcome& result) {
          .puts = {{key, cluster::store_text(cluster::unnamed_store)},
                   {unnamed_owner_key, owner_.cluster_id}}});
   } else if (stored.empty() &&
-             (owner_.store == cluster::no_store || (own_etcd_ && result.at == never_written))) {
-    log::info("etcd holds no store of this cluster, so one is founded");
-    run({.conditions = {{.key = key}}, .puts = {{key, cluster::store_text(cluster::random_store_id())}}});
+             (owner_.store == cluster::no_store || (guard_ != nullptr && result.at == never_written))) {
+    found_store();
   } else {
     problem_ =
         "etcd does not hold this cluster's store. Check [etcd] in the settings, or restore etcd. To found "

@@ -5,13 +5,14 @@
 //   owner           the cluster that has claimed the unnamed store, whose keys lie directly under the prefix
 //
 // An origin whose data folder names a store founds no other, since its settings may name the wrong etcd. The
-// exception is the cluster's own etcd when it is new, which takes a deliberate act (etcd_startup.h).
+// exception is the cluster's own etcd when it is new. Every founding there must pass a founding_guard.
 #pragma once
 
 #include <string>
 
 #include "cluster/store_follower.h"
 #include "origin/etcd/etcd.h"
+#include "origin/etcd/founding_guard.h"
 #include "util/scheduler.h"
 
 namespace touchline::origin {
@@ -25,8 +26,8 @@ std::string store_prefix(const cluster::data_owner& owner);
 class store_locator {
  public:
   /// `root` is etcd at the settings' prefix, and must not answer once this has gone. `on_change` runs if it
-  /// holds another store than the owner's.
-  store_locator(util::scheduler& clock, etcd& root, cluster::data_owner owner, bool own_etcd,
+  /// holds another store than the owner's. `guard` is null unless the etcd is the cluster's own.
+  store_locator(util::scheduler& clock, etcd& root, cluster::data_owner owner, founding_guard* guard,
                 cluster::store_change on_change);
 
   /// Starts to look, unless it is looking already.
@@ -37,10 +38,11 @@ class store_locator {
  private:
   void run(transaction work);
   void on_answer(const outcome& result);
+  void found_store();
 
   etcd& root_;
   cluster::data_owner owner_;
-  bool own_etcd_;
+  founding_guard* guard_;
   cluster::store_change on_change_;
   bool looking_ = false;
   std::string problem_;
