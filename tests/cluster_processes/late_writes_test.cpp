@@ -86,16 +86,80 @@ TEST(late_writes, a_change_that_waited_in_a_proxy_never_replaces_a_later_one) {
             later.json()["version"]);
 }
 
-TEST(late_writes, known_issue_a_sponsors_change_that_waited_in_a_proxy_undoes_its_withdrawal) {
-  const watched_match match(3, 1);
-  const auto send = [&](std::string_view verb, std::string_view body) {
-    return http(verb, match.cluster.url("origin0") + "/v1/matches/final/sponsors/zest",
-                match.cluster.file().operator_token, body)
-        .status;
+struct operator_write {
+  std::string verb;
+  std::string path;
+  std::string body;
+};
+
+/// To an origin, the copy that a proxy has held looks just like a new request.
+void expect_no_undoing(const running_cluster& cluster, const operator_write& held, const operator_write& later) {
+  SCOPED_TRACE(held.path);
+  const auto send = [&](const operator_write& write, const std::string& path) {
+    answer got;
+    eventually([&] {
+      got = http(write.verb, cluster.url("origin0") + path, cluster.file().operator_token, write.body);
+      return got.status != 503;
+    });
+    return got;
   };
-  ASSERT_EQ(send("PUT", "{}"), 201);
-  ASSERT_EQ(send("DELETE", ""), 204);
-  const int held = send("PUT", "{}");  // to an origin, the copy that a proxy has held looks just like this
+  const auto confirm = [&](const operator_write& write) {
+    return cluster.ask_origins(write.verb, write.path, cluster.file().operator_token, write.body).status / 100;
+  };
+  ASSERT_EQ(confirm(held), 2);
+  ASSERT_EQ(confirm(later), 2);
+  const answer first_half = send(held, held.path);
+  ASSERT_EQ(first_half.status, 307);
+  EXPECT_EQ(send(later, later.path).status / 100, 2) << "it still stands, so it is not redirected";
+  EXPECT_EQ(send(held, redirected(held.path, first_half)).status, 409);
+  EXPECT_EQ(send(held, held.path + "?after=soon").status, 400);
+  EXPECT_EQ(confirm(held), 2);
+}
+
+TEST(late_writes, an_operators_change_that_waited_in_a_proxy_never_undoes_a_later_one) {
+  running_cluster cluster(3, 1);
+  cluster.create_match("final");
+  const std::string zest = "/v1/matches/final/sponsors/zest";
+  const std::string delay = "/v1/matches/final/delay";
+  const std::string logo = R"(<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 2 2"><rect width="2" height="2"/></svg>)";
+  const std::string bob = R"({"sub":"bob"})";
+  expect_no_undoing(cluster, {"PUT", zest, "{}"}, {"DELETE", zest});
+  expect_no_undoing(cluster, {"PUT", zest + "/logo", logo}, {"DELETE", zest + "/logo"});
+  expect_no_undoing(cluster, {"PUT", delay, R"({"delay_ms":1})"}, {"PUT", delay, R"({"delay_ms":9000})"});
+  expect_no_undoing(cluster, {"POST", "/v1/cluster/members/restore", bob},
+                    {"POST", "/v1/cluster/members/revoke", bob});
+  expect_no_undoing(cluster, {"POST", "/v1/cluster/machines/s2-m0/drain"},
+                    {"POST", "/v1/cluster/machines/s2-m0/undrain"});
+}
+
+TEST(late_writes, the_deletion_of_a_match_whose_name_was_used_before_says_what_it_follows) {
+  running_cluster cluster(1, 1);
+  const auto play = [&] {
+    cluster.create_match("final");
+    cluster.end_match("final");
+  };
+  const std::string deletion = "/v1/matches/final?force=true";
+  play();
+  ASSERT_EQ(cluster.ask_origins("DELETE", deletion, cluster.file().operator_token).status, 204);
+  play();
+  EXPECT_TRUE(eventually(
+      [&] { return http("DELETE", cluster.url("origin0") + deletion, cluster.file().operator_token).status == 307; }));
+  ASSERT_EQ(cluster.ask_origins("DELETE", deletion, cluster.file().operator_token).status, 204);
+  play();
+  EXPECT_EQ(run_program({"delete", "final", "--force", "--cluster", cluster.dir()}).status, 0);
+}
+
+TEST(late_writes, known_issue_an_end_that_waited_in_a_proxy_ends_a_later_match_of_the_same_name) {
+  running_cluster cluster(1, 1);
+  cluster.create_match("final");
+  cluster.end_match("final");
+  ASSERT_EQ(cluster.ask_origins("DELETE", "/v1/matches/final?force=true", cluster.file().operator_token).status, 204);
+  cluster.create_match("final");
+  int held = 0;
+  ASSERT_TRUE(eventually([&] {
+    held = http("POST", cluster.url("origin0") + "/v1/matches/final/end", cluster.file().publisher_token).status;
+    return held != 0 && held != 503;
+  }));
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(held, 300), "");
 }
 

@@ -86,7 +86,8 @@ class Client:
         try:
             async with asyncio.timeout(patience_ms / 1000) as timeout:
                 await self._converse(exchange, url, token, upload, on_progress)
-                if exchange.status == 307 and url.endswith("/preferences"):  # As a browser does.
+                ordered = url.endswith("/preferences") or self._role == "operator"
+                if exchange.status == 307 and ordered:  # As a browser does.
                     exchange.status = 0
                     await self._converse(
                         exchange, urljoin(url, exchange.headers["location"]), token, upload, on_progress

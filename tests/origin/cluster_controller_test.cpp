@@ -71,8 +71,14 @@ class keeping_the_map : public ::testing::Test {
   void silence(const std::vector<node_id>& edges) {
     std::ranges::for_each(edges, [&](node_id id) { silent_since_ms[id] = world.now_ms(); });
   }
-  /// 200, or the refusal's status.
-  int submit(cluster_controller::edit change, std::optional<std::uint64_t> follows = {}, bool wanted = true) {
+  /// 200, or the refusal's status. As a client does, it follows a 307.
+  int submit(const cluster_controller::edit& change, std::optional<std::uint64_t> follows = {},
+             bool wanted = true) {
+    const int status = submit_once(change, follows, wanted);
+    return status == 307 ? submit_once(change, origins[0].view->map().epoch(), wanted) : status;
+  }
+  int submit_once(cluster_controller::edit change, std::optional<std::uint64_t> follows = {},
+                  bool wanted = true) {
     int status = 0;
     origins[0].controller->submit({std::move(change), follows, [=] { return wanted; },
                                    [&](const auto& refusal) { status = refusal ? refusal->status : 200; }});
@@ -279,6 +285,35 @@ TEST_F(keeping_the_map, an_origin_with_an_older_settings_file_reverts_no_address
   start(1, moved);
   world.run_for(2000);
   EXPECT_EQ(map().nodes(5).public_url(), "");
+}
+
+TEST_F(keeping_the_map, a_change_that_names_no_epoch_is_redirected_only_if_it_could_undo_another) {
+  using edit = cluster_controller::edit;
+  const auto drain = [](bool on) -> edit {
+    return [on](cluster_map& next, std::uint64_t after) {
+      return apply_command(next, on ? map_command::drain : map_command::undrain, map_scope::site, "s1", after);
+    };
+  };
+  const auto revoke = [](bool on) -> edit {
+    return [on](cluster_map& next, std::uint64_t after) { return apply_revocation(next, 7, on, after); };
+  };
+  const auto move = [](bool on) -> edit {
+    cluster_map roster = roster_with(2);
+    roster.mutable_nodes(5)->set_public_url(on ? "https://new" : "");
+    return [roster](cluster_map& next, std::uint64_t after) { return apply_roster(next, roster, after); };
+  };
+  origins[0].store->runs_twice = true;
+  for (const auto& [made, opposite] :
+       {std::pair(drain(true), drain(false)), {revoke(true), revoke(false)}, {move(true), move(false)}}) {
+    ASSERT_EQ(submit_once(made), 200) << "the first has nothing to undo";
+    const std::string confirmed = map().SerializeAsString();
+    const std::uint64_t redirected_to = map().epoch();
+    EXPECT_EQ(submit_once(opposite), 307);
+    EXPECT_EQ(map().SerializeAsString(), confirmed);
+    EXPECT_EQ(submit_once(made), 200) << "nor has a repeat";
+    EXPECT_EQ(submit_once(opposite, redirected_to), 409);
+    EXPECT_EQ(submit_once(opposite, map().epoch()), 200);
+  }
 }
 
 TEST_F(keeping_the_map, a_late_command_does_not_undo_a_later_one) {

@@ -3,6 +3,7 @@
 #include "origin/ingest/requests/sponsor_requests.h"
 #include "origin/ingest/uploads/encoder_requests.h"
 #include "origin/three_origins.h"
+#include "util/json.h"
 
 namespace touchline::origin {
 namespace {
@@ -19,8 +20,23 @@ submission from_afar(three_origins& origins, submission job, bool has_gone) {
 
 /// Through a proxy, so that its client looks present.
 submission sent_at(millis arrived_ms, submission job) {
-  job.source = {arrived_ms};
+  job.source = {.arrived_ms = arrived_ms, .after = job.source ? job.source->after : std::nullopt};
   return job;
+}
+
+submission following(three_origins& origins, std::optional<std::uint64_t> after, submission job) {
+  job.source = {.arrived_ms = origins.world[0].now_ms(), .after = after};
+  return job;
+}
+
+std::uint64_t version(three_origins& origins) {
+  std::uint64_t newest = 0;
+  for (node_id id = 0; id < origins.machines.size(); ++id) {
+    if (const match_metadata* match = origins.feed(id).match("final")) {
+      newest = std::max(newest, version_of(match->video()));
+    }
+  }
+  return newest;
 }
 
 void delete_final(three_origins& origins, node_id id) {
@@ -30,7 +46,7 @@ void delete_final(three_origins& origins, node_id id) {
 
 submission sponsor(three_origins& origins, node_id id, const std::string& name,
                    std::optional<std::string> details = R"({"text":"Drink it"})") {
-  return change_sponsor(origins.at(id), "final", name, std::move(details));
+  return following(origins, version(origins), change_sponsor(origins.at(id), "final", name, std::move(details)));
 }
 
 TEST(LateRequests, AnOldMatchIsNotRetiredByItsName) {
@@ -135,6 +151,72 @@ TEST(LateRequests, ASlowEditLosesOnlyToAnEditOfTheSameThing) {
   EXPECT_EQ(origins.ask(0, sent_at(sent_ms, put_init(origins.at(0), "final", "init"))).status, 503);
   EXPECT_EQ(origins.ask(0, sent_at(sent_ms, sponsor(origins, 0, "kestrel", std::nullopt))).status, 204);
   EXPECT_EQ(origins.ask(0, sent_at(sent_ms, correct_delay(origins.at(0), "final", 100))).status, 200);
+}
+
+TEST(LateRequests, AWithdrawalAndALogoAreOrderedButDetailsAndALogoAreApart) {
+  three_origins origins;
+  const publish_queue& at = origins.at(0);
+  ASSERT_EQ(origins.ask(0, change_sponsor(at, "final", "zest", "{}")).status, 201);
+  const std::uint64_t before_logo = version(origins);
+  ASSERT_EQ(origins.ask(0, change_logo(at, "final", "zest", std::nullopt)).status, 204);
+  const submission withdrawal = change_sponsor(at, "final", "zest", std::nullopt);
+  EXPECT_EQ(origins.ask(0, following(origins, before_logo, withdrawal)).status, 409);
+  const submission details = change_sponsor(at, "final", "zest", R"({"text":"New"})");
+  EXPECT_EQ(origins.ask(0, following(origins, before_logo, details)).status, 200);
+  EXPECT_EQ(origins.ask(0, following(origins, version(origins) + 1, correct_delay(at, "final", 1))).status, 409);
+}
+
+TEST(LateRequests, AnOperatorsWriteThatWaitedInAProxyLeavesALaterMatchOfTheSameNameAlone) {
+  three_origins origins;
+  const std::uint64_t old = version(origins);
+  delete_final(origins, 1);
+  ASSERT_EQ(origins.create(1, "final").status, 201);
+  const publish_queue& at = origins.at(1);
+  const auto expect_refused = [&](const std::function<submission()>& write) {
+    const revision before = origins.stored.at;
+    EXPECT_EQ(origins.ask(1, following(origins, old, write())).status, 409);
+    EXPECT_EQ(origins.ask(1, write()).status, 307);
+    EXPECT_EQ(origins.stored.at, before);
+  };
+  expect_refused([&] { return change_sponsor(at, "final", "zest", "{}"); });
+  expect_refused([&] { return correct_delay(at, "final", 100); });
+  ASSERT_EQ(origins.end(1).status, 200);
+  expect_refused([&] { return delete_match(at, "final", true); });
+  EXPECT_EQ(origins.ask(1, following(origins, version(origins), delete_match(at, "final", true))).status, 204);
+}
+
+/// A writer sets the delay again and again. A proxy holds some of its requests, which it then gives up on.
+void write_through_a_slow_proxy(three_origins& origins) {
+  testing::fake_world& world = origins.world;
+  const auto any_origin = [&] { return static_cast<node_id>(world.between(0, 2)); };
+  const auto send = [&](millis delay_ms, std::optional<std::uint64_t> after) {
+    const node_id id = any_origin();
+    return origins.ask(id, following(origins, after, correct_delay(origins.at(id), "final", delay_ms)));
+  };
+  std::vector<std::pair<millis, std::optional<std::uint64_t>>> held;
+  for (int round = 0; round < 10; ++round) {
+    const auto order = [&] { return world.between(0, 1) == 0 ? std::nullopt : std::optional(version(origins)); };
+    held.emplace_back(world.between(0, 3), order());
+    const millis wanted_ms = world.between(0, 3);
+    const publish_result first = send(wanted_ms, order());
+    ASSERT_EQ((first.status == 307 ? send(wanted_ms, first.expected) : first).status, 200);
+    const auto& [late_ms, after] = held.at(world.between(0, std::ssize(held) - 1));
+    send(late_ms, after);
+    const util::json listed = util::json::parse(origins.ask(2, list_matches(origins.at(2))).text);
+    ASSERT_EQ(listed.at("matches").at(0).at("version"), version(origins));
+    ASSERT_EQ(origins.feed(2).match("final")->video().encoders().delay_ms(), wanted_ms);
+  }
+}
+
+TEST(LateRequests, NoWriteThatWaitedInAProxyUndoesALaterOne) {
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    three_origins origins(seed);
+    origins.etcd(0).runs_twice = seed % 3 == 0;
+    if (seed % 2 == 0) {
+      origins.drop_commit_notices();
+    }
+    ASSERT_NO_FATAL_FAILURE(write_through_a_slow_proxy(origins)) << "seed " << seed;
+  }
 }
 
 TEST(LateRequests, AnEditLosesToOneThatAnOlderReleaseDidNotSign) {

@@ -82,6 +82,11 @@ constexpr std::string_view small_catalogue =
     R"({"languages":["en","es"],"stats":["none","score","radar"],"sponsors":["aurora","kestrel"],"cost":10})";
 constexpr std::string_view usual_choice = R"({"language":"en","stats":"score","sponsor":"aurora"})";
 
+/// The target that an origin's 307 names, which is relative to that of the request.
+inline std::string redirected(const std::string& target, const answer& redirect) {
+  return target.substr(0, target.rfind('/')) + redirect.headers.at("Location").substr(1);
+}
+
 /// Edges are s0-m0, s0-m1 and so on; the others are origin0 to origin2 and etcd0 to etcd2.
 /// kill(), restart(), signal() and wait_until_healthy() come from local_cluster.
 class running_cluster : private scratch_folder, public local::local_cluster {
@@ -116,7 +121,11 @@ class running_cluster : private scratch_folder, public local::local_cluster {
     answer got;
     std::size_t turn = 0;
     eventually([&] {
-      got = http(verb, origins[turn++ % origins.size()] + target, token, body, headers, 3000);
+      const std::string& origin = origins[turn++ % origins.size()];
+      got = http(verb, origin + target, token, body, headers, 3000);
+      if (got.status == 307) {
+        got = http(verb, origin + redirected(target, got), token, body, headers, 3000);
+      }
       return got.status != 0 && got.status != 503;
     });
     return got;

@@ -35,6 +35,11 @@ void log_changes(const cluster::cluster_map& before, const cluster::cluster_map&
   util::gauge("touchline_map_epoch", "The newest cluster map here.").Set(static_cast<double>(after.epoch()));
 }
 
+bool could_undo(const cluster_controller::edit& change, cluster::cluster_map map) {
+  const std::optional<map_refusal> following_nothing = change(map, 0);
+  return following_nothing && following_nothing->overtaken;
+}
+
 map_refusal unusable_map() {
   return {503, "This origin cannot use the stored map, or cannot reach etcd. Use another."};
 }
@@ -111,7 +116,9 @@ std::optional<std::string> cluster_controller::propose() {
     admitted_ = std::exchange(early_, {});
   }
   for (admitted& each : admitted_) {
-    each.refusal = each.wanted.change(next, each.follows);
+    each.refusal = !each.wanted.follows && could_undo(each.wanted.change, next)
+                       ? map_refusal{307, ""}
+                       : each.wanted.change(next, each.follows);
   }
   update_liveness(next, silence_ms_, watched);
   const bool edited = stored_at_ == 0 || stored_epoch_ < next.epoch() ||

@@ -22,9 +22,9 @@ class cluster_controller {
   /// changes only after etcd has been read since it came, and only if it is still wanted then.
   struct request {
     edit change;
-    std::optional<std::uint64_t> follows;  // an epoch; if the sender names none, that of the read
+    std::optional<std::uint64_t> follows;  // an epoch, if the sender names one
     std::function<bool()> still_wanted;
-    /// Without a refusal, the change is in etcd and in the view.
+    /// Without a refusal, the change is in etcd and in the view. 307 is as write_order.h says.
     std::function<void(const std::optional<map_refusal>&)> done;
   };
 
@@ -39,7 +39,7 @@ class cluster_controller {
  private:
   struct admitted {
     request wanted;
-    std::uint64_t follows = 0;
+    std::uint64_t follows = 0;  // if the sender names no epoch, that of the read
     millis since_ms = 0;
     std::optional<map_refusal> refusal;
   };

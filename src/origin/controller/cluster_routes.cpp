@@ -2,11 +2,11 @@
 
 #include <map>
 
-#include "admin/numbers.h"
 #include "admin/routes.h"
 #include "auth/member_token.h"
 #include "cluster/map_json.h"
 #include "origin/controller/cluster_controller.h"
+#include "origin/write_order.h"
 #include "sessions/model/shard_layout.h"
 
 namespace touchline::origin {
@@ -125,18 +125,20 @@ class cluster_routes::state {
 
   void submit(cluster_controller::edit change, const http::request& request,
               const http::response_handle& reply) {
-    const std::optional<std::string> after = request.parameter("after");
-    const std::optional<std::uint64_t> follows = admin::parse_number(after.value_or(""));
-    if (after && !follows) {
-      reply.problem(400, "`after` must be the `epoch` that GET /v1/cluster gave.");
+    const write_order order(request);
+    if (!order.check(reply)) {
       return;
     }
+    const std::optional<std::uint64_t> follows = order.after();
     const millis arrived_ms = reply.arrived_ms();
     const auto still_wanted = [this, reply, follows, arrived_ms] {
       return !reply.client_gone() && (follows || node_.loop.now_ms() - arrived_ms <= max_unordered_wait_ms);
     };
-    const cluster_controller::request wanted{std::move(change), follows, still_wanted,
-                                             answer_with_map(reply)};
+    const auto done = [this, reply, order](const std::optional<map_refusal>& refusal) {
+      refusal && refusal->status == 307 ? order.redirect(reply, node_.view.map().epoch())
+                                        : answer_with_map(reply)(refusal);
+    };
+    const cluster_controller::request wanted{std::move(change), follows, still_wanted, done};
     if (follows || !reply.open()) {
       controller_.submit(wanted);
     } else {

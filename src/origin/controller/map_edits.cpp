@@ -91,7 +91,7 @@ void set_condition(cluster::node_entry& node, cluster::node_state wanted, bool s
 map_refusal overtaken() {
   return {
       409,
-      "A later command has overtaken this one. Look at the cluster, and repeat it if it is still wanted."};
+      "A later command has overtaken this one. Look at the cluster, and repeat it if it is still wanted.", true};
 }
 
 template <class Entries>
@@ -173,7 +173,7 @@ std::optional<map_refusal> apply_revocation(cluster::cluster_map& map, member_id
                                             std::uint64_t follows) {
   switch (cluster::set_revoked(map, member, revoked, follows)) {
     case cluster::revocation_result::superseded:
-      return map_refusal{409, "A later request has named this member. Repeat this one if it still stands."};
+      return overtaken();
     case cluster::revocation_result::list_full:
       return map_refusal{409, fmt::format("{} members are revoked already. Restore those whose tokens have "
                                           "expired, and whom the sign-in now refuses.",

@@ -18,6 +18,7 @@ constexpr millis dead_after_ms = 20'000;
 struct map_refusal {
   int status = 0;
   std::string detail;
+  bool overtaken = false;  // a later command is the cause
 };
 
 enum class map_scope : std::uint8_t { machine, site };

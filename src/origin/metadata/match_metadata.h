@@ -3,6 +3,7 @@
 // The copy may be behind etcd, but holds nothing that etcd has not committed.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -40,7 +41,24 @@ inline const std::string deletion = "deletion";
 inline std::string sponsor(const std::string& id) {
   return "sponsors/" + id;
 }
+inline std::string logo(const std::string& sponsor) {
+  return "logos/" + sponsor;
+}
 }  // namespace subject
+
+/// Above every version of an earlier match, which may have had the same name.
+inline std::uint64_t first_version(const video_head& head) {
+  return std::uint64_t{head.info().id()} << 32;
+}
+
+/// Rises with each of the operator's writes to the match. See write_order.h.
+inline std::uint64_t version_of(const video_head& head) {
+  std::uint64_t version = first_version(head);
+  for (const auto& [edited, edited_at] : head.edit_versions()) {
+    version = std::max(version, edited_at);
+  }
+  return version;
+}
 
 /// An open segment has taken its number.
 inline segment_number next_number(const video_head& head) {

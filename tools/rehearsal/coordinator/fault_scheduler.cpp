@@ -311,14 +311,16 @@ void fault_scheduler::drain(std::uint32_t index) {
     }
     for (const std::string& name : whole_site ? std::vector{std::string(site)} : names) {
       state.drained.push_back(fmt::format("/v1/cluster/{}/{}", whole_site ? "sites" : "machines", name));
-      operate("POST", state.drained.back() + "/drain");
+      operate("POST", fmt::format("{}/drain?after={}", state.drained.back(), map.at("epoch").dump()));
     }
   });
 }
 
 void fault_scheduler::undrain(std::uint32_t index) {
   for (const std::string& route : std::exchange(progress_[index].drained, {})) {
-    operate("POST", route + "/undrain");
+    operate("GET", "/v1/cluster", [this, route](std::string_view body) {
+      operate("POST", fmt::format("{}/undrain?after={}", route, util::json::parse(body).at("epoch").dump()));
+    });
   }
 }
 

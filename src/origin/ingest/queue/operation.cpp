@@ -184,6 +184,31 @@ bool operation::has_signed(const video_head& head, const std::string& subject) c
   return found != head.edited_by().end() && found->second == signature_;
 }
 
+bool operation::take_order(video_head& head, const std::vector<std::string>& subjects,
+                           const std::optional<publish_result>& if_unchanged) {
+  const std::uint64_t version = version_of(head);
+  std::uint64_t written = head.reuses_name() ? first_version(head) : 0;
+  for (const std::string& subject : subjects) {
+    if (const auto found = head.edit_versions().find(subject); found != head.edit_versions().end()) {
+      written = std::max(written, found->second);
+    }
+  }
+  if (source_.after > version) {
+    answer_if_fresh({409, "The match has had no such version. Take it from GET /v1/matches."});
+  } else if (source_.after && *source_.after < written) {
+    answer_if_fresh(if_unchanged.value_or(publish_result{
+        409, "A later change has overtaken this one. Look at the match, and repeat it if it is still wanted."}));
+  } else if (!source_.after && written > 0 && !if_unchanged) {
+    answer_if_fresh({307, "", version});
+  } else {
+    for (const std::string& subject : subjects) {
+      (*head.mutable_edit_versions())[subject] = version + 1;
+    }
+    return true;
+  }
+  return false;
+}
+
 bool operation::secure(const blob& item) {
   if (secured_hashes_.contains(item.hash)) {
     return true;

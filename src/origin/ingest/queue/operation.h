@@ -31,7 +31,7 @@ namespace touchline::origin {
 struct publish_result {
   int status = 200;
   std::string text;  // JSON below 400; otherwise the cause and the mend
-  std::optional<std::uint64_t> expected;
+  std::optional<std::uint64_t> expected;  // with 307, the match's version
   int parts_kept = 0;  // of a segment that got 409 because it has closed short
 };
 
@@ -54,6 +54,7 @@ struct request_source {
   /// Returns the time until which a client that has gone may not look it.
   std::function<millis()> probe_client = [] { return 0; };
   std::optional<millis> began_ms;  // if it is dated by its last bytes: when its first ones came
+  std::optional<std::uint64_t> after;  // the version of the match that it says it follows
 };
 
 class operation : public std::enable_shared_from_this<operation> {
@@ -100,6 +101,10 @@ class operation : public std::enable_shared_from_this<operation> {
   /// Every such write must store this, even one that changes nothing else, or an older one could still win.
   void sign_edit(video_head& head, const std::string& subject) const;
   [[nodiscard]] bool has_signed(const video_head& head, const std::string& subject) const;
+  /// For the operator's writes, as write_order.h says. True if this one may go on, and then `head` has its
+  /// version. `if_unchanged` is given if it would change nothing, and is its answer if it has been overtaken.
+  bool take_order(video_head& head, const std::vector<std::string>& subjects,
+                  const std::optional<publish_result>& if_unchanged);
   /// True if the bytes are already safe. Otherwise it starts to make them so.
   bool secure(const blob& item);
   /// The page, or null if it is being read.

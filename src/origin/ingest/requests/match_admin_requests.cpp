@@ -16,7 +16,8 @@ util::json describe(const video_head& head) {
           {"state", ended ? "ended" : running},
           {"segments", head.next()},
           {"ended", ended ? util::json(info.ended_ms()) : util::json()},
-          {"final", head.has_final_totals()}};
+          {"final", head.has_final_totals()},
+          {"version", version_of(head)}};
 }
 
 class listing final : public operation {
@@ -50,7 +51,8 @@ class deletion final : public operation {
       answer_if_fresh({409,
                        "The match's totals are not final, which they are 61 minutes after its end. Wait, or "
                        "lose them with --force (?force=true in the API)."});
-    } else if (!refuse_if_late(match, subject::deletion)) {
+    } else if (video_head head = match.video();
+               !refuse_if_late(match, subject::deletion) && take_order(head, {}, std::nullopt)) {
       tried_ = true;
       commit(match.id(), erase(match), {204});
     }

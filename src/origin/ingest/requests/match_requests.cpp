@@ -36,8 +36,8 @@ class creation final : public operation {
 
   /// Ids are taken in order, and all below the free one have other names or are deleted: so names are unique.
   void step_without_match() override {
-    if (const match_metadata* deleted = context().feed.last_named(match_name());
-        deleted != nullptr && refuse_if_overtaken(*deleted, subject::deletion)) {
+    const match_metadata* deleted = context().feed.last_named(match_name());
+    if (deleted != nullptr && refuse_if_overtaken(*deleted, subject::deletion)) {
       return;
     }
     if (context().view.map().shards_size() == 0) {
@@ -52,6 +52,7 @@ class creation final : public operation {
     head.set_format(stored_format);
     head.set_created_by(signature());
     head.set_created_ms(cluster_time_ms());
+    head.set_reuses_name(deleted != nullptr);
     head.mutable_info()->set_id(id);
     head.mutable_info()->set_name(match_name());
     head.mutable_info()->set_shard_count(static_cast<std::uint32_t>(context().view.map().shards_size()));

@@ -23,9 +23,10 @@ publish_result try_drawing(const util::json& descriptor, const shared_bytes& log
 class sponsor_change final : public operation {
  public:
   sponsor_change(const publishing_context& context, std::string match, std::string sponsor,
-                 catalogue_edit edit, std::optional<blob> logo = std::nullopt)
+                 std::vector<std::string> subjects, catalogue_edit edit, std::optional<blob> logo = std::nullopt)
       : operation(context, std::move(match)),
         sponsor_(std::move(sponsor)),
+        subjects_(std::move(subjects)),
         edit_(std::move(edit)),
         logo_(std::move(logo)) {}
 
@@ -44,6 +45,7 @@ class sponsor_change final : public operation {
       answer(changes ? publish_result{409, "The match has ended, so its sponsors can no longer change."}
                      : done(result.status));
     } else if (!refuse_if_late(match, edited) &&
+               take_order(head, subjects_, changes ? std::nullopt : std::optional(done(result.status))) &&
                (!changes || (can_be_drawn(choices) && (!logo_ || secure(*logo_))))) {
       attempted_status_ = result.status;
       sign_edit(head, edited);
@@ -96,6 +98,7 @@ class sponsor_change final : public operation {
   }
 
   std::string sponsor_;
+  std::vector<std::string> subjects_;  // what it replaces
   catalogue_edit edit_;
   std::optional<blob> logo_;
   blob stored_logo_;
@@ -118,12 +121,16 @@ overlay::sponsor_edit check_logo(const std::string& image) {
 
 submission change_sponsor(const publish_queue& at, std::string match, std::string sponsor,
                           std::optional<std::string> details) {
+  std::vector subjects{subject::sponsor(sponsor)};
+  if (!details) {
+    subjects.push_back(subject::logo(sponsor));
+  }
   catalogue_edit edit = [sponsor, details = std::move(details)](model::catalogue& choices) {
     return details ? overlay::put_sponsor(choices, sponsor, *details)
                    : overlay::withdraw_sponsor(choices, sponsor);
   };
   return {
-      std::make_shared<sponsor_change>(at.context(), std::move(match), std::move(sponsor), std::move(edit)),
+      std::make_shared<sponsor_change>(at.context(), std::move(match), std::move(sponsor), std::move(subjects), std::move(edit)),
       lane::edits};
 }
 
@@ -137,8 +144,9 @@ submission change_logo(const publish_queue& at, std::string match, std::string s
   catalogue_edit edit = [sponsor, checked, hash = logo ? logo->hash : ""](model::catalogue& choices) {
     return checked.error.empty() ? overlay::set_logo(choices, sponsor, hash) : checked;
   };
+  std::vector subjects{subject::logo(sponsor)};
   return {std::make_shared<sponsor_change>(at.context(), std::move(match), std::move(sponsor),
-                                           std::move(edit), std::move(logo)),
+                                           std::move(subjects), std::move(edit), std::move(logo)),
           lane::edits};
 }
 

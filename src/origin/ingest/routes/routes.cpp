@@ -13,6 +13,7 @@
 #include "origin/ingest/requests/sponsor_requests.h"
 #include "origin/ingest/routes/encoder_routes.h"
 #include "origin/ingest/routes/segment_upload.h"
+#include "origin/write_order.h"
 #include "overlay/input/catalogue.h"
 #include "overlay/input/event_time.h"
 #include "util/json.h"
@@ -166,9 +167,11 @@ void record_answer(const route& by, std::string_view path, int status, std::stri
 operation::callback responder(const route& by, const http::request& request,
                               const http::response_handle& reply, const util::scheduler& clock) {
   return [&by, reply, &clock, began_ms = clock.now_ms(),
-          target = std::string(request.path)](const publish_result& result) {
+          target = std::string(request.path), order = write_order(request)](const publish_result& result) {
     record_answer(by, target, result.status, result.text);
-    if (result.status < 400) {
+    if (result.status == 307) {
+      order.redirect(reply, result.expected.value_or(0));
+    } else if (result.status < 400) {
       // A streamed body ends long after its request began.
       const millis whole_ms = std::max(began_ms, reply.open() ? reply.completed_ms() : 0);
       confirmation_times(by).Observe(static_cast<double>(clock.now_ms() - whole_ms) / 1000);
@@ -243,6 +246,10 @@ bool publishing_routes::handle(const http::request& request, const http::respons
   if (wanted == nullptr || !authorise(secrets_, *wanted, request, reply)) {
     return wanted != nullptr;
   }
+  const write_order order(request);
+  if (wanted->sender == role::operator_only && !order.check(reply)) {
+    return true;
+  }
   const util::scheduler& clock = queue_.context().clock;
   const operation::callback respond = responder(*wanted, request, reply, clock);
   parsed_request parsed = wanted->read(queue_, request, path);
@@ -251,7 +258,7 @@ bool publishing_routes::handle(const http::request& request, const http::respons
     const millis arrived_ms = wanted == &encoder_route ? reply.completed_ms() : reply.arrived_ms();
     job->source = {reply.open() ? arrived_ms : clock.now_ms(), [reply] { return reply.client_gone(); },
                    [reply] { return reply.probe_client(); },
-                   reply.open() ? std::optional(reply.arrived_ms()) : std::nullopt};
+                   reply.open() ? std::optional(reply.arrived_ms()) : std::nullopt, order.after()};
     queue_.submit(std::move(*job), respond);
   } else {
     respond(std::get<publish_result>(parsed));

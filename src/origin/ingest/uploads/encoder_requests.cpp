@@ -141,12 +141,15 @@ class delay_correction final : public encoder_request {
  private:
   void update(const match_metadata& match) override {
     video_head head = match.video();
+    const publish_result done{200, util::dump({{"match", match_name()}, {"delay_ms", delay_ms_}})};
+    const bool changes = head.encoders().delay_ms() != delay_ms_;
     if (head.info().ended_ms() != 0) {
       answer(match_has_ended(match));
-    } else if (!refuse_if_late(match, subject::delay)) {
+    } else if (!refuse_if_late(match, subject::delay) &&
+               take_order(head, {subject::delay}, changes ? std::nullopt : std::optional(done))) {
       sign_edit(head, subject::delay);
       encoder::correct_delay(*head.mutable_encoders(), delay_ms_);
-      save(match, head, {}, {200, util::dump({{"match", match_name()}, {"delay_ms", delay_ms_}})});
+      save(match, head, {}, done);
     }
   }
 
