@@ -1,5 +1,5 @@
-// Which matches a node knows to be created, ended and deleted. Heartbeats name them, and do not count them: in
-// a count, what only the receiver knows, as when etcd has lost it, would make up for what it lacks.
+// Which matches a node knows to be created, ended and deleted. Heartbeats name them, and do not count them:
+// in a count, what only the receiver knows, as when etcd has lost it, would make up for what it lacks.
 #pragma once
 
 #include <boost/icl/closed_interval.hpp>

@@ -39,8 +39,9 @@ int remove(const matches_options& options) {
   for (const util::json& match : listed.at("matches")) {
     version = match.at("match") == options.match ? match.value("version", version) : version;
   }
-  ctl::request_cluster(origins, "DELETE",
-                       fmt::format("/v1/matches/{}?force={}&after={}", options.match, options.force, version));
+  ctl::request_cluster(
+      origins, "DELETE",
+      fmt::format("/v1/matches/{}?force={}&after={}", options.match, options.force, version));
   fmt::print("Deleted, with its sessions and impressions: {}\n", options.match);
   return 0;
 }

@@ -32,7 +32,8 @@ offload onto(io::workers& thread) {
 
 class node {
  public:
-  node(const cluster::node_context& context, const cluster::peer_stores& named, const cluster::store_change& change_store)
+  node(const cluster::node_context& context, const cluster::peer_stores& named,
+       const cluster::store_change& change_store)
       : view_(context.view),
         time_(context.time),
         disk_writer_(context.loop, 1, "disk-writer"),
@@ -92,9 +93,13 @@ class node {
     if (std::string unusable = etcd_.problem(); !unusable.empty()) {
       return unusable;
     }
-    return publishing_.healthy() && view_.map().epoch() > 0
-               ? ""
-               : "This origin is catching up, or etcd does not answer it. Use another, or wait.";
+    if (!publishing_.healthy() || view_.map().epoch() == 0) {
+      return "This origin is catching up, or etcd does not answer it. Use another, or wait.";
+    }
+    // Whoever restarts machines in turn takes health for leave to stop the next.
+    return etcd_.own_member_is_joining()
+               ? "This machine's etcd member has yet to join the others. Stop no other origin machine."
+               : "";
   }
 
   admin::node_facts facts() {
@@ -184,7 +189,8 @@ class node {
 
 }  // namespace
 
-int run(const cluster::node_context& context, const cluster::peer_stores& named, const cluster::store_change& change_store) {
+int run(const cluster::node_context& context, const cluster::peer_stores& named,
+        const cluster::store_change& change_store) {
   node origin(context, named, change_store);
   context.loop.run();
   return 0;

@@ -7,6 +7,7 @@
 namespace touchline::origin {
 
 /// Builds the parts, serves HTTP and runs the loop until it is stopped. Returns the exit status.
-int run(const cluster::node_context& context, const cluster::peer_stores& named, const cluster::store_change& change_store);
+int run(const cluster::node_context& context, const cluster::peer_stores& named,
+        const cluster::store_change& change_store);
 
 }  // namespace touchline::origin

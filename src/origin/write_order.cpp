@@ -18,9 +18,10 @@ write_order::write_order(const http::request& request)
 
 bool write_order::check(const http::response_handle& reply) const {
   if (stated_ && !after_) {
-    reply.problem(400,
-                  "`after` must be the `epoch` that GET /v1/cluster gave, or for a match its `version` in GET "
-                  "/v1/matches.");
+    reply.problem(
+        400,
+        "`after` must be the `epoch` that GET /v1/cluster gave, or for a match its `version` in GET "
+        "/v1/matches.");
     return false;
   }
   return true;

@@ -192,6 +192,56 @@ TEST_F(etcd_recovery, a_log_of_an_earlier_founding_is_kept_when_its_member_joins
   }));
 }
 
+TEST_F(etcd_recovery, a_restarted_origin_machine_is_not_healthy_until_its_member_has_joined) {
+  answer health;
+  const auto health_becomes = [&](std::string_view text) {
+    return eventually([&] {
+      return (health = http("GET", cluster.url("origin1") + "/healthz")).body.find(text) != std::string::npos;
+    });
+  };
+  cluster.signal("etcd1", SIGSTOP);  // as one that waits for a name server
+  kill({"origin1"});
+  start({"origin1"});
+  EXPECT_TRUE(health_becomes("has yet to join")) << health.body;
+  EXPECT_EQ(health.status, 503);
+  cluster.signal("etcd1", SIGCONT);
+  EXPECT_TRUE(health_becomes(R"("healthy":true)")) << health.body;
+
+  kill({"etcd1", "origin1"});
+  start({"origin1"});
+  EXPECT_TRUE(health_becomes(R"("healthy":true)")) << "a member that does not run is not waited for";
+}
+
+/// The same disks could follow a plain power loss, and no edge or origin that is left has seen the event.
+TEST_F(etcd_recovery, two_rebooted_machines_wait_for_the_third_which_alone_may_hold_a_confirmed_event) {
+  const auto post = [&](std::string_view text) {
+    return fmt::format(R"({{"seq":1,"time":{},"type":"note","text":"{}"}})", kickoff_ms, text);
+  };
+  const auto post_anywhere = [&](std::string_view text) {
+    return cluster.ask_origins("POST", "/v1/matches/final/events", cluster.file().publisher_token, post(text))
+        .status;
+  };
+  await_members({"etcd0", "etcd1", "etcd2"});
+  kill({"s0-m0", "origin0", "origin2", "etcd2"});
+  cluster.signal("etcd0", SIGSTOP);
+  ASSERT_EQ(faults::remember_disk(disk("etcd0")), "");
+  cluster.signal("etcd0", SIGCONT);
+  ASSERT_EQ(post_anywhere("confirmed"), 200);
+  kill({"etcd0", "etcd1", "origin1"});
+  ASSERT_EQ(faults::roll_disk_back(disk("etcd0")), "");
+  for (const char* member : {"etcd0", "etcd1", "etcd2"}) {
+    util::write_file(disk(member) + ".enrolled", "the fingerprint of an earlier boot");
+  }
+  start({"etcd0", "etcd2", "origin0", "origin2", "s0-m0"});
+  EXPECT_TRUE(asks_for("etcd0", "recover trust-disk"));
+  EXPECT_EQ(http("POST", cluster.url("origin0") + "/v1/matches/final/events", cluster.file().publisher_token,
+                 post("rival"))
+                .status,
+            503);
+  start({"etcd1", "origin1"});
+  EXPECT_EQ(post_anywhere("rival"), 409);
+}
+
 TEST_F(etcd_recovery, the_members_compact_their_own_history) {
   await_members({"etcd0"});
   EXPECT_THAT(util::read_file(fmt::format("/proc/{}/environ", cluster.file().node("etcd0").pid)),

@@ -6,6 +6,7 @@
 #include "faults/disks.h"
 #include "support/earn_impression.h"
 #include "support/outside_etcd.h"
+#include "support/program.h"
 #include "util/files.h"
 
 namespace touchline::testing {
@@ -68,6 +69,10 @@ TEST(identity, running_nodes_follow_an_etcd_that_is_founded_again_and_forget_the
   for (const std::string& member : cluster.file().names(process_role::etcd)) {
     cluster.restart(member);
   }
+  ASSERT_TRUE(eventually([&] {
+    return http("GET", cluster.url("origin0") + "/healthz").body.find("recover empty") != std::string::npos;
+  }));
+  ASSERT_EQ(run_program({"recover", "empty", cluster.file().node("origin0").data_dir}).status, 0);
   expect_no_trace_of(old_session, cluster);
 }
 

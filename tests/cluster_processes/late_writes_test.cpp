@@ -93,7 +93,8 @@ struct operator_write {
 };
 
 /// To an origin, the copy that a proxy has held looks just like a new request.
-void expect_no_undoing(const running_cluster& cluster, const operator_write& held, const operator_write& later) {
+void expect_no_undoing(const running_cluster& cluster, const operator_write& held,
+                       const operator_write& later) {
   SCOPED_TRACE(held.path);
   const auto send = [&](const operator_write& write, const std::string& path) {
     answer got;
@@ -104,7 +105,8 @@ void expect_no_undoing(const running_cluster& cluster, const operator_write& hel
     return got;
   };
   const auto confirm = [&](const operator_write& write) {
-    return cluster.ask_origins(write.verb, write.path, cluster.file().operator_token, write.body).status / 100;
+    return cluster.ask_origins(write.verb, write.path, cluster.file().operator_token, write.body).status /
+           100;
   };
   ASSERT_EQ(confirm(held), 2);
   ASSERT_EQ(confirm(later), 2);
@@ -121,7 +123,8 @@ TEST(late_writes, an_operators_change_that_waited_in_a_proxy_never_undoes_a_late
   cluster.create_match("final");
   const std::string zest = "/v1/matches/final/sponsors/zest";
   const std::string delay = "/v1/matches/final/delay";
-  const std::string logo = R"(<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 2 2"><rect width="2" height="2"/></svg>)";
+  const std::string logo =
+      R"(<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 2 2"><rect width="2" height="2"/></svg>)";
   const std::string bob = R"({"sub":"bob"})";
   expect_no_undoing(cluster, {"PUT", zest, "{}"}, {"DELETE", zest});
   expect_no_undoing(cluster, {"PUT", zest + "/logo", logo}, {"DELETE", zest + "/logo"});
@@ -142,8 +145,9 @@ TEST(late_writes, the_deletion_of_a_match_whose_name_was_used_before_says_what_i
   play();
   ASSERT_EQ(cluster.ask_origins("DELETE", deletion, cluster.file().operator_token).status, 204);
   play();
-  EXPECT_TRUE(eventually(
-      [&] { return http("DELETE", cluster.url("origin0") + deletion, cluster.file().operator_token).status == 307; }));
+  EXPECT_TRUE(eventually([&] {
+    return http("DELETE", cluster.url("origin0") + deletion, cluster.file().operator_token).status == 307;
+  }));
   ASSERT_EQ(cluster.ask_origins("DELETE", deletion, cluster.file().operator_token).status, 204);
   play();
   EXPECT_EQ(run_program({"delete", "final", "--force", "--cluster", cluster.dir()}).status, 0);
@@ -153,11 +157,14 @@ TEST(late_writes, known_issue_an_end_that_waited_in_a_proxy_ends_a_later_match_o
   running_cluster cluster(1, 1);
   cluster.create_match("final");
   cluster.end_match("final");
-  ASSERT_EQ(cluster.ask_origins("DELETE", "/v1/matches/final?force=true", cluster.file().operator_token).status, 204);
+  ASSERT_EQ(
+      cluster.ask_origins("DELETE", "/v1/matches/final?force=true", cluster.file().operator_token).status,
+      204);
   cluster.create_match("final");
   int held = 0;
   ASSERT_TRUE(eventually([&] {
-    held = http("POST", cluster.url("origin0") + "/v1/matches/final/end", cluster.file().publisher_token).status;
+    held =
+        http("POST", cluster.url("origin0") + "/v1/matches/final/end", cluster.file().publisher_token).status;
     return held != 0 && held != 503;
   }));
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(held, 300), "");

@@ -291,7 +291,8 @@ TEST_F(keeping_the_map, a_change_that_names_no_epoch_is_redirected_only_if_it_co
   using edit = cluster_controller::edit;
   const auto drain = [](bool on) -> edit {
     return [on](cluster_map& next, std::uint64_t after) {
-      return apply_command(next, on ? map_command::drain : map_command::undrain, map_scope::site, "s1", after);
+      return apply_command(next, on ? map_command::drain : map_command::undrain, map_scope::site, "s1",
+                           after);
     };
   };
   const auto revoke = [](bool on) -> edit {

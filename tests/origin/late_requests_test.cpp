@@ -46,7 +46,8 @@ void delete_final(three_origins& origins, node_id id) {
 
 submission sponsor(three_origins& origins, node_id id, const std::string& name,
                    std::optional<std::string> details = R"({"text":"Drink it"})") {
-  return following(origins, version(origins), change_sponsor(origins.at(id), "final", name, std::move(details)));
+  return following(origins, version(origins),
+                   change_sponsor(origins.at(id), "final", name, std::move(details)));
 }
 
 TEST(LateRequests, AnOldMatchIsNotRetiredByItsName) {
@@ -163,7 +164,8 @@ TEST(LateRequests, AWithdrawalAndALogoAreOrderedButDetailsAndALogoAreApart) {
   EXPECT_EQ(origins.ask(0, following(origins, before_logo, withdrawal)).status, 409);
   const submission details = change_sponsor(at, "final", "zest", R"({"text":"New"})");
   EXPECT_EQ(origins.ask(0, following(origins, before_logo, details)).status, 200);
-  EXPECT_EQ(origins.ask(0, following(origins, version(origins) + 1, correct_delay(at, "final", 1))).status, 409);
+  EXPECT_EQ(origins.ask(0, following(origins, version(origins) + 1, correct_delay(at, "final", 1))).status,
+            409);
 }
 
 TEST(LateRequests, AnOperatorsWriteThatWaitedInAProxyLeavesALaterMatchOfTheSameNameAlone) {
@@ -182,7 +184,8 @@ TEST(LateRequests, AnOperatorsWriteThatWaitedInAProxyLeavesALaterMatchOfTheSameN
   expect_refused([&] { return correct_delay(at, "final", 100); });
   ASSERT_EQ(origins.end(1).status, 200);
   expect_refused([&] { return delete_match(at, "final", true); });
-  EXPECT_EQ(origins.ask(1, following(origins, version(origins), delete_match(at, "final", true))).status, 204);
+  EXPECT_EQ(origins.ask(1, following(origins, version(origins), delete_match(at, "final", true))).status,
+            204);
 }
 
 /// A writer sets the delay again and again. A proxy holds some of its requests, which it then gives up on.
@@ -195,7 +198,9 @@ void write_through_a_slow_proxy(three_origins& origins) {
   };
   std::vector<std::pair<millis, std::optional<std::uint64_t>>> held;
   for (int round = 0; round < 10; ++round) {
-    const auto order = [&] { return world.between(0, 1) == 0 ? std::nullopt : std::optional(version(origins)); };
+    const auto order = [&] {
+      return world.between(0, 1) == 0 ? std::nullopt : std::optional(version(origins));
+    };
     held.emplace_back(world.between(0, 3), order());
     const millis wanted_ms = world.between(0, 3);
     const publish_result first = send(wanted_ms, order());

@@ -89,9 +89,9 @@ void set_condition(cluster::node_entry& node, cluster::node_state wanted, bool s
 }
 
 map_refusal overtaken() {
-  return {
-      409,
-      "A later command has overtaken this one. Look at the cluster, and repeat it if it is still wanted.", true};
+  return {409,
+          "A later command has overtaken this one. Look at the cluster, and repeat it if it is still wanted.",
+          true};
 }
 
 template <class Entries>

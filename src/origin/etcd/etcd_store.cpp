@@ -44,7 +44,8 @@ transaction as_stored(const std::string& prefix, transaction work) {
 
 }  // namespace
 
-etcd_store::etcd_store(const cluster::node_context& node, const cluster::peer_stores& named, cluster::store_change on_change)
+etcd_store::etcd_store(const cluster::node_context& node, const cluster::peer_stores& named,
+                       cluster::store_change on_change)
     : store_id_{store_id_key(node.settings.owner), cluster::store_text(node.settings.owner.store)},
       prefix_(store_prefix(node.settings.owner)),
       clock_(node.loop),

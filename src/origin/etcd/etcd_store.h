@@ -17,12 +17,14 @@ namespace touchline::origin {
 class etcd_store final : public etcd {
  public:
   /// `on_change` runs if etcd holds another store than the node's.
-  etcd_store(const cluster::node_context& node, const cluster::peer_stores& named, cluster::store_change on_change);
+  etcd_store(const cluster::node_context& node, const cluster::peer_stores& named,
+             cluster::store_change on_change);
 
   void run(const transaction& work, callback done) override;
   /// Why nothing can be stored although etcd answers, and the mend. Empty if all is well.
   [[nodiscard]] std::string problem() const;
   [[nodiscard]] const std::vector<etcd_member>& members() const { return members_.members(); }
+  [[nodiscard]] bool own_member_is_joining() const { return members_.own_member_is_joining(); }
 
  private:
   required_value store_id_;

@@ -1,6 +1,6 @@
-// Whether an origin may found a store in the cluster's own etcd, which has none. Three replaced origin machines
-// look like a first start to themselves, and edges that follow a new store set all their data aside. So it
-// takes either the operator's word, or edges that have no store and no node that has one.
+// Whether an origin may found a store in the cluster's own etcd, which has none. Three replaced origin
+// machines look like a first start to themselves, and edges that follow a new store set all their data aside.
+// So it takes either the operator's word, or edges that have no store and no node that has one.
 #pragma once
 
 #include <filesystem>

@@ -96,6 +96,16 @@ bool was_emptied_on_request(const fs::path& data_dir) {
   return fs::exists(data_dir / emptied_name, ignored);
 }
 
+bool is_in_use(const fs::path& data_dir) {
+  const int folder = ::open(data_dir.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (folder < 0) {
+    return false;
+  }
+  const bool locked = ::flock(folder, LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+  ::close(folder);
+  return locked;
+}
+
 member_disk::member_disk(const fs::path& data_dir) : folder_((fs::absolute(data_dir) / "").parent_path()) {
   make_private_folder(folder_);
   lock(folder_);

@@ -25,6 +25,9 @@ std::filesystem::path request_file(const std::filesystem::path& data_dir, recove
 /// The log in this member's folder was begun by `recover empty`.
 bool was_emptied_on_request(const std::filesystem::path& data_dir);
 
+/// A member runs on this folder, whether or not it has started etcd yet.
+bool is_in_use(const std::filesystem::path& data_dir);
+
 class member_disk {
  public:
   /// Locks the folder for as long as this process, or the etcd that replaces it, runs. Throws.

@@ -1,6 +1,9 @@
 #include "origin/etcd/member_monitor.h"
 
+#include <algorithm>
+
 #include "origin/etcd/etcd_wire.h"
+#include "origin/etcd/member_disk.h"
 
 namespace touchline::origin {
 namespace {
@@ -20,17 +23,30 @@ member_monitor::member_monitor(io::loop& loop, const cluster::node_settings& set
     urls_.push_back(member.client_url);
     members_.push_back({.name = member.name});
   }
+  const auto& nodes = settings.roster.nodes();
+  own_ = std::ranges::count(nodes.begin(), nodes.begin() + settings.self, cluster::origin,
+                            &cluster::node_entry::role);
+  if (own_ < members_.size()) {
+    own_folder_ = settings.data_dir.parent_path() / members_[own_].name;
+  }
   if (members_.empty()) {
     urls_ = settings.etcd.endpoints;
     for (const std::string& url : urls_) {
       members_.push_back({.name = url});
     }
   }
-  asking_.every(period_ms, [this] {
-    for (std::size_t member = 0; member < members_.size(); ++member) {
-      ask(member);
-    }
-  });
+  ask_all();
+  asking_.every(period_ms, [this] { ask_all(); });
+}
+
+bool member_monitor::own_member_is_joining() const {
+  return !own_folder_.empty() && !members_[own_].answered_ms && is_in_use(own_folder_);
+}
+
+void member_monitor::ask_all() {
+  for (std::size_t member = 0; member < members_.size(); ++member) {
+    ask(member);
+  }
 }
 
 /// The read is linearizable, so only a member that has caught up with a quorum answers it.

@@ -2,6 +2,7 @@
 // else in it would notice that a single one has failed, and that the next fault will stop the video.
 #pragma once
 
+#include <filesystem>
 #include <string>
 #include <vector>
 
@@ -16,14 +17,19 @@ class member_monitor {
   member_monitor(io::loop& loop, const cluster::node_settings& settings, http::http_client_options client);
 
   [[nodiscard]] const std::vector<etcd_member>& members() const { return members_; }
+  /// The member on this machine runs, and has not answered since this origin started.
+  [[nodiscard]] bool own_member_is_joining() const;
 
  private:
+  void ask_all();
   void ask(std::size_t member);
 
   util::scheduler& clock_;
   std::string read_;
   std::vector<std::string> urls_;
   std::vector<etcd_member> members_;
+  std::size_t own_ = 0;
+  std::filesystem::path own_folder_;  // empty if the etcd is not the cluster's own
   http::http_client http_;
   util::timer asking_;
 };

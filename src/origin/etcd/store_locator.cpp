@@ -22,8 +22,8 @@ std::string store_prefix(const cluster::data_owner& owner) {
   return owner.store == cluster::unnamed_store ? "" : owner.cluster_id + "/";
 }
 
-store_locator::store_locator(util::scheduler& clock, etcd& root, cluster::data_owner owner, founding_guard* guard,
-                             cluster::store_change on_change)
+store_locator::store_locator(util::scheduler& clock, etcd& root, cluster::data_owner owner,
+                             founding_guard* guard, cluster::store_change on_change)
     : root_(root),
       owner_(std::move(owner)),
       guard_(guard),

@@ -197,7 +197,8 @@ bool operation::take_order(video_head& head, const std::vector<std::string>& sub
     answer_if_fresh({409, "The match has had no such version. Take it from GET /v1/matches."});
   } else if (source_.after && *source_.after < written) {
     answer_if_fresh(if_unchanged.value_or(publish_result{
-        409, "A later change has overtaken this one. Look at the match, and repeat it if it is still wanted."}));
+        409,
+        "A later change has overtaken this one. Look at the match, and repeat it if it is still wanted."}));
   } else if (!source_.after && written > 0 && !if_unchanged) {
     answer_if_fresh({307, "", version});
   } else {

@@ -30,9 +30,9 @@ namespace touchline::origin {
 
 struct publish_result {
   int status = 200;
-  std::string text;  // JSON below 400; otherwise the cause and the mend
+  std::string text;                       // JSON below 400; otherwise the cause and the mend
   std::optional<std::uint64_t> expected;  // with 307, the match's version
-  int parts_kept = 0;  // of a segment that got 409 because it has closed short
+  int parts_kept = 0;                     // of a segment that got 409 because it has closed short
 };
 
 struct publishing_context {
@@ -53,7 +53,7 @@ struct request_source {
   std::function<bool()> client_gone = [] { return false; };
   /// Returns the time until which a client that has gone may not look it.
   std::function<millis()> probe_client = [] { return 0; };
-  std::optional<millis> began_ms;  // if it is dated by its last bytes: when its first ones came
+  std::optional<millis> began_ms;      // if it is dated by its last bytes: when its first ones came
   std::optional<std::uint64_t> after;  // the version of the match that it says it follows
 };
 

@@ -23,7 +23,8 @@ publish_result try_drawing(const util::json& descriptor, const shared_bytes& log
 class sponsor_change final : public operation {
  public:
   sponsor_change(const publishing_context& context, std::string match, std::string sponsor,
-                 std::vector<std::string> subjects, catalogue_edit edit, std::optional<blob> logo = std::nullopt)
+                 std::vector<std::string> subjects, catalogue_edit edit,
+                 std::optional<blob> logo = std::nullopt)
       : operation(context, std::move(match)),
         sponsor_(std::move(sponsor)),
         subjects_(std::move(subjects)),
@@ -129,9 +130,9 @@ submission change_sponsor(const publish_queue& at, std::string match, std::strin
     return details ? overlay::put_sponsor(choices, sponsor, *details)
                    : overlay::withdraw_sponsor(choices, sponsor);
   };
-  return {
-      std::make_shared<sponsor_change>(at.context(), std::move(match), std::move(sponsor), std::move(subjects), std::move(edit)),
-      lane::edits};
+  return {std::make_shared<sponsor_change>(at.context(), std::move(match), std::move(sponsor),
+                                           std::move(subjects), std::move(edit)),
+          lane::edits};
 }
 
 submission change_logo(const publish_queue& at, std::string match, std::string sponsor,

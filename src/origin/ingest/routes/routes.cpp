@@ -166,8 +166,8 @@ void record_answer(const route& by, std::string_view path, int status, std::stri
 
 operation::callback responder(const route& by, const http::request& request,
                               const http::response_handle& reply, const util::scheduler& clock) {
-  return [&by, reply, &clock, began_ms = clock.now_ms(),
-          target = std::string(request.path), order = write_order(request)](const publish_result& result) {
+  return [&by, reply, &clock, began_ms = clock.now_ms(), target = std::string(request.path),
+          order = write_order(request)](const publish_result& result) {
     record_answer(by, target, result.status, result.text);
     if (result.status == 307) {
       order.redirect(reply, result.expected.value_or(0));
