@@ -76,9 +76,12 @@ failover_policy::failover_policy(util::scheduler& clock, cluster::peer_health& h
   });
 }
 
-std::optional<node_id> failover_policy::successor(const session_id& session) const {
+std::optional<node_id> failover_policy::successor(const session_id& session,
+                                                  std::optional<site_id> avoids) const {
   std::vector<node_id> replicas = route_of(map_, session, map_.self());
   std::erase_if(replicas, [this](node_id replica) { return !works(replica); });
+  std::ranges::stable_partition(replicas,
+                                [&](node_id replica) { return map_.node(replica).site() != avoids; });
   if (!replicas.empty()) {
     const auto answering =
         std::ranges::find_if(replicas, [this](node_id each) { return health_.probe(each); });
@@ -118,7 +121,7 @@ std::optional<node_id> failover_policy::overflow(const session_id& session, std:
 std::optional<node_id> failover_policy::next_replica(const session_id& session) {
   const cluster::shard_entry* shard = shard_of(map_, session);
   if (shard == nullptr) {
-    return successor(session);
+    return successor(session, std::nullopt);
   }
   std::vector<node_id> others(shard->replicas().begin(), shard->replicas().end());
   const auto own = std::ranges::find(others, map_.self());

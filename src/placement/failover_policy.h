@@ -32,7 +32,9 @@ class failover_policy {
                   const load_table& loads);
 
   /// For a viewer of a machine that is out of service: a working machine, the same one while it answers.
-  [[nodiscard]] std::optional<node_id> successor(const session_id& session) const;
+  /// The site that the viewer has left comes last, since only the viewer may be cut off from it.
+  [[nodiscard]] std::optional<node_id> successor(const session_id& session,
+                                                 std::optional<site_id> avoids) const;
   /// For a viewer whom this machine has no room for: somewhere that has room of that kind.
   [[nodiscard]] std::optional<node_id> overflow(const session_id& session, std::optional<site_id> avoids,
                                                 need wanted) const;

@@ -85,7 +85,7 @@ class bounded_placement final : public placement_service {
     std::optional<node_id> to;
     const bool leaving = state == cluster::draining || state == cluster::removed;
     if (leaving) {
-      to = failover_.successor(session.session);
+      to = failover_.successor(session.session, avoids);
     } else if (!redirected && machine_.viewer_count() >= tune::reserve_factor() * limit()) {
       to = failover_.overflow(session.session, avoids, need::slot);
     }

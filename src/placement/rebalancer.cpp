@@ -113,7 +113,7 @@ void rebalancer::drain() {
       if (!start(viewer, reason::drain, {{need::on_time}, {need::slot}}) && !searching_.empty()) {
         return;
       }
-    } else if (const auto to = failover_.successor(viewer.session.session)) {
+    } else if (const auto to = failover_.successor(viewer.session.session, avoided(viewer))) {
       move(viewer.session.session, *to, reason::drain);
     }
   }
@@ -239,14 +239,16 @@ bool rebalancer::start(const viewer_slot& viewer, reason why, plan passes) {
   const admission_request moving{
       .session = viewer.session, .choice = viewer.choice, .key = session.shard, .avoids = avoided(viewer)};
   searching_.insert(session);
-  search_.find(moving, std::move(passes), elsewhere, [this, session, why](std::optional<placed> found) {
-    searching_.erase(session);
-    if (found) {
-      move(session, found->machine, why);
-    } else if (const auto to = why == reason::drain ? failover_.successor(session) : std::nullopt) {
-      move(session, *to, why);
-    }
-  });
+  search_.find(moving, std::move(passes), elsewhere,
+               [this, session, why, avoids = moving.avoids](std::optional<placed> found) {
+                 searching_.erase(session);
+                 if (found) {
+                   move(session, found->machine, why);
+                 } else if (const auto to =
+                                why == reason::drain ? failover_.successor(session, avoids) : std::nullopt) {
+                   move(session, *to, why);
+                 }
+               });
   return searching_.contains(session);
 }
 

@@ -297,6 +297,21 @@ TEST(LateRequests, AnOriginWithoutEtcdFindsAMatchOnlyForAnAnswerThatCarriesItsDa
   EXPECT_EQ(find("final", freshness::dated), 503);
 }
 
+TEST(LateRequests, AnOriginThatHasJustGotEtcdBackFindsAMatchOnlyWithARecentDate) {
+  three_origins origins;
+  origins.etcd(0).reachable = false;
+  origins.world.run_for(40'000);
+  origins.etcd(0).reachable = true;
+  std::optional<millis> age_ms;
+  origins.at(0).submit(look_up_match(origins.at(0), "final", freshness::dated),
+                       [&](const publish_result& result) {
+                         EXPECT_EQ(result.status, 200);
+                         age_ms = origins.at(0).context().feed.age_ms();
+                       });
+  origins.world.run_for(5000);
+  EXPECT_LE(age_ms.value(), max_dated_age_ms);
+}
+
 TEST(LateRequests, AnInitWaitsToLearnWhetherItsClientHasGone) {
   three_origins origins;
   const auto init = [&](const std::string& bytes) { return put_init(origins.at(0), "final", bytes, {}); };

@@ -296,6 +296,19 @@ TEST(redirects, from_a_drained_machine_pass_over_a_frozen_one_until_it_wakes) {
   EXPECT_EQ(target_after_s(2), usual);
 }
 
+TEST(redirects, from_a_drained_machine_do_not_lead_back_to_the_site_that_the_viewer_left) {
+  match_day day({.sites = 4});
+  day.fill(1);
+  const auto who = day.audience.viewers.front();
+  const node_id fallback = who.urls[1];
+  day.sites.set_state({fallback}, cluster::draining);
+  day.run_s(1);
+  const site_id left = day.sites[fallback].view.node(who.at).site();
+  const std::optional<node_id> to =
+      day.sites[fallback].service->redirect_unplaced(who.session, left, false, 1);
+  EXPECT_NE(to.value_or(who.at), who.at);
+}
+
 TEST(redirects, try_every_replica_and_then_end_when_none_can_serve) {
   match_day day({.sites = 6});
   day.fill(1);

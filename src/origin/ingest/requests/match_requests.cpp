@@ -71,7 +71,12 @@ class lookup final : public operation {
       : operation(context, std::move(name)), needed_(needed) {}
 
  private:
-  void step(const match_metadata& /*match*/) override { answer({200, describe(match_name())}); }
+  /// Reading one match again does not date the whole copy. The next poll does.
+  void step(const match_metadata& /*match*/) override {
+    if (needed_ != freshness::dated || context().feed.age_ms() <= max_dated_age_ms) {
+      answer({200, describe(match_name())});
+    }
+  }
   [[nodiscard]] freshness needs() const override { return needed_; }
 
   freshness needed_;
