@@ -77,10 +77,8 @@ unmapped pages. Under QEMU, HTTPS works as a Core 2 and a Nehalem, which have no
 
 **Left as it is.**
 
-- The end of TCP without close_notify counts as a clean end, as it did before. HTTP's lengths and the mesh's frames show a truncation, but
-  a response that is ended only by closing does not.
 - OpenSSL 3.0 does not negotiate `record_size_limit` (RFC 8449), so no such limit is in force. With a version that does, those connections must stay with OpenSSL.
-- A connection's first traffic secrets stay in memory for as long as its `SSL` object does, even after a key update.
+- Two more findings were [mended later](bugs/tls-ends-and-old-secrets.md).
 
 ## Wrong guesses
 

@@ -60,7 +60,7 @@ link's speed, since the server cannot know it and a wrong guess would make every
 
 | Found by | Fault | Fix |
 |---|---|---|
-| Splitting requests at random | Beast 1.81 asserts on a valid empty chunked body that arrives in pieces, so any client could stop a node. | Its assertions are off in that one file. |
+| Splitting requests at random | Beast 1.81 asserts on a valid empty chunked body that arrives in pieces, so any client could stop a node. | Its assertions were turned off in that one file, [until later](bugs/requests-that-were-misread.md). |
 | The certificate test | A file rewritten just after it was read can keep its time, and the change was missed. | Contents are compared. |
 | 12,000 HTTPS viewers on one core | The run collapsed under its handshakes. A turn was 64 sockets whatever they cost, so timers and peers would have waited too. | A turn of viewers' work ends after 2 ms, and accepting queues with it. That audience was not run again. |
 | HTTPS seeming to cost 2 ms an answer | One plain request to the TLS port left its connection open and readable, and the loop spun until the timeout. The peer port had the same fault. Latency looked normal; only the CPU figure showed it. | The first TLS error ends the connection. |

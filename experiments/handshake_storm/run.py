@@ -37,7 +37,7 @@ def client_hello(context: ssl.SSLContext) -> bytes:
 def watch(client: ssl.SSLSocket, waits_ms: list[float], done: threading.Event) -> None:
     while not done.wait(0.02):
         began = time.monotonic()
-        client.sendall(b"GET /healthz HTTP/1.1\r\n\r\n")
+        client.sendall(b"GET /healthz HTTP/1.1\r\nHost: a\r\n\r\n")
         client.recv(4096)
         waits_ms.append((time.monotonic() - began) * 1000)
 

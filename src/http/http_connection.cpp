@@ -192,7 +192,7 @@ class http_connection::state final : public io::watcher {
       response = {};
       outcome = reader_.read(input, {max_response_bytes, no_body_}, response);
     }
-    if (outcome == read_outcome::incomplete && stream_.ended() && stream_.failure().empty()) {
+    if (outcome == read_outcome::incomplete && stream_.ended_by_peer()) {
       outcome = reader_.read_end(response);
     }
     if (outcome == read_outcome::complete) {

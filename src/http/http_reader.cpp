@@ -1,12 +1,26 @@
-// Beast 1.81 asserts on a valid empty chunked body whose last bytes arrive apart, which any client can send.
-#define BOOST_DISABLE_ASSERTS
+// What a client sends must not stop a node, so a failed assertion of Beast's refuses only that message.
+#define BOOST_ENABLE_ASSERT_HANDLER
 
 #include "http/http_reader.h"
 
+#include <algorithm>
 #include <boost/beast/http/basic_parser.hpp>
 #include <functional>
+#include <stdexcept>
 #include <string>
 #include <utility>
+
+#include "util/log.h"
+
+void boost::assertion_failed(const char* expr, const char* /*function*/, const char* /*file*/,
+                             long /*line*/) {
+  throw std::logic_error(expr);
+}
+
+void boost::assertion_failed_msg(const char* expr, const char* /*msg*/, const char* function,
+                                 const char* file, long line) {
+  assertion_failed(expr, function, file, line);
+}
 
 namespace touchline::http {
 namespace {
@@ -16,6 +30,17 @@ using boost::beast::error_code;
 using beast_text = boost::beast::string_view;
 
 constexpr int http_1_1 = 11;
+constexpr std::string_view empty_chunked_body = "0\r\n\r\n";
+
+/// The path and query of a target in absolute form (RFC 9112, 3.2.2). Any other stays as it is.
+std::string_view without_origin(std::string_view target) {
+  for (const std::string_view scheme : {"http://", "https://"}) {
+    if (same_ignoring_case(target.substr(0, scheme.size()), scheme)) {
+      return target.substr(std::min(target.find_first_of("/?", scheme.size()), target.size()));
+    }
+  }
+  return target;
+}
 
 /// Beast's parser, with what it finds put into an http_message.
 template <bool IsRequest>
@@ -29,9 +54,19 @@ class message_parser final : public http::basic_parser<IsRequest> {
 
   /// Parses as far as the end of the head, or of one piece of the body.
   error_code feed(std::string_view& input) {
+    // Beast 1.81 asserts that it is given this much of an empty body, though less may have arrived.
+    if (in_body_ && this->chunked() && !in_chunks_ && input.starts_with('0') &&
+        input.size() < empty_chunked_body.size()) {
+      return http::error::need_more;
+    }
     input_ = input;
     error_code error;
-    input.remove_prefix(this->put({input.data(), input.size()}, error));
+    try {
+      input.remove_prefix(this->put({input.data(), input.size()}, error));
+    } catch (const std::logic_error& failure) {
+      log::error("the HTTP parser failed an assertion", {{"cause", failure.what()}});
+      return http::error::bad_value;
+    }
     return error;
   }
 
@@ -43,7 +78,7 @@ class message_parser final : public http::basic_parser<IsRequest> {
   void on_request_impl(http::verb /*verb*/, beast_text method, beast_text target, int version,
                        error_code& /*error*/) override {
     message_.method = method;
-    message_.target = target;
+    message_.target = without_origin(target);
     version_ = version;
   }
 
@@ -65,13 +100,17 @@ class message_parser final : public http::basic_parser<IsRequest> {
     if (known == http::field::transfer_encoding && !same_ignoring_case(value, "chunked")) {
       error = http::error::bad_transfer_encoding;
     }
+    hosts_ += known == http::field::host ? 1 : 0;
     message_.fields.push_back({name, value});
   }
 
-  void on_header_impl(error_code& /*error*/) override {
+  void on_header_impl(error_code& error) override {
     in_body_ = true;
     message_.is_http_1_1 = version_ >= http_1_1;
     message_.keep_alive = message_.is_http_1_1 && this->keep_alive();
+    if (IsRequest && (hosts_ > 1 || (hosts_ == 0 && message_.is_http_1_1))) {  // RFC 9112, 3.2
+      error = http::error::bad_field;
+    }
   }
 
   void on_body_init_impl(const boost::optional<std::uint64_t>& length, error_code& /*error*/) override {
@@ -91,7 +130,9 @@ class message_parser final : public http::basic_parser<IsRequest> {
   }
 
   void on_chunk_header_impl(std::uint64_t /*size*/, beast_text /*extensions*/,
-                            error_code& /*error*/) override {}
+                            error_code& /*error*/) override {
+    in_chunks_ = true;
+  }
   void on_finish_impl(error_code& /*error*/) override {}
 
   http_message& message_;
@@ -99,7 +140,9 @@ class message_parser final : public http::basic_parser<IsRequest> {
   std::string body_;
   std::size_t received_body_bytes_ = 0;
   int version_ = 0;
+  int hosts_ = 0;
   bool in_body_ = false;
+  bool in_chunks_ = false;
 };
 
 read_outcome outcome_of(const error_code& error) {

@@ -22,7 +22,7 @@ constexpr std::string_view retry_soon = "Retry-After: 1\r\n";
 
 constexpr std::array<refusal_text, 12> refusal_texts{{
     {"malformed", 400,
-     "This is not valid HTTP/1.1. Check the request line, the headers and the body's length."},
+     "This is not valid HTTP/1.1. Check the request line, Host, the other headers and the body's length."},
     {"not_tls", 400,
      "This port serves HTTPS, and the request came as plain HTTP. Start the URL with https://."},
     {"head_too_large", 431,

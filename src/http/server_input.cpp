@@ -25,7 +25,7 @@ request request_from(const http_message& message, std::string_view body) {
   const std::string_view path = message.target.substr(0, message.target.find('?'));
   return {.verb = method_named(message.method),
           .head_only = message.method == "HEAD",
-          .path = path,
+          .path = path.empty() ? "/" : path,
           .query = message.target.substr(std::min(path.size() + 1, message.target.size())),
           .body = body,
           .fields = {message.fields.data(), message.fields.size()}};
@@ -142,7 +142,8 @@ void server_connection::begin_request(const http_message& head, bool whole, bool
 
 void server_connection::screen_body(const http_message& head) {
   const request bodiless = request_from(head, {});
-  const bool wants_continue = same_ignoring_case(bodiless.header("Expect"), "100-continue");
+  const bool wants_continue =
+      head.is_http_1_1 && same_ignoring_case(bodiless.header("Expect"), "100-continue");
   const phase before = phase_;
   coding_ = coding_of(head);
   if (coding_ == content_coding::unsupported) {
@@ -167,7 +168,7 @@ void server_connection::screen_body(const http_message& head) {
 }
 
 void server_connection::report_refusal(refusal reason, const http_message& head) const {
-  if (server_.on_refusal && !head.target.empty()) {
+  if (server_.on_refusal && !head.method.empty()) {
     server_.on_refusal(request_from(head, {}), status_of(reason), detail_of(reason, server_.options));
   }
 }

@@ -237,6 +237,10 @@ bool stream::fall_back_to_plain_text() {
   return true;
 }
 
+bool stream::ended_by_peer() const {
+  return ended() && failure().empty() && (!tls_ || tls_->has_close_notify());
+}
+
 std::string stream::failure() const {
   if (tls_ && !tls_->failure().empty()) {
     return "TLS: " + std::string(tls_->failure());

@@ -74,6 +74,8 @@ class stream {
   [[nodiscard]] bool has_input() const { return !status_.ended && (status_.readable || status_.tls_unread); }
   /// All input has been read, and there will be no more.
   [[nodiscard]] bool ended() const { return status_.ended; }
+  /// The peer itself ended the input. Over TLS only close_notify shows that, since anyone can end the TCP.
+  [[nodiscard]] bool ended_by_peer() const;
   /// The peer has closed its end, though what it sent before may still be unread.
   [[nodiscard]] bool hung_up() const { return status_.hung_up; }
   /// Nothing more can be sent.

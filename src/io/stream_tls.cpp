@@ -152,6 +152,7 @@ std::size_t stream::tls_layer::read_records(std::span<char> buffer) {
   if (const std::string ticket = reader.take_ticket(); !ticket.empty() && session_) {
     take_ticket(ticket);
   }
+  forget_outdated_secrets();
   owner_.status_.tls_unread = reader.has_data();
   if (reader.end() && !reader.has_data()) {
     end_records(*reader.end());
@@ -164,6 +165,13 @@ void stream::tls_layer::take_ticket(std::string_view message) {
     end_records({.alert = tls_alert::decode_error, .from_peer = false});
   }
   session_.reset();
+}
+
+/// The session holds the first traffic secrets, which a key update is meant to retire. That costs the ticket.
+void stream::tls_layer::forget_outdated_secrets() {
+  if (records_->reader.has_updated_key() || records_->writer.has_updated_key()) {
+    session_.reset();
+  }
 }
 
 /// After the peer's close_notify we may go on writing. After an error, the alert is the last record.
@@ -233,6 +241,7 @@ std::size_t stream::tls_layer::seal(std::span<const iovec> pieces, bool more_fol
   const std::size_t taken = std::min(offered, batch_bytes);
   std::array<char, record_writer::max_sealed_bytes(batch_bytes)> room;
   std::string_view sealed = records_->writer.seal(pieces, taken, room.data());
+  forget_outdated_secrets();
   if (!sealed.empty() && owner_.wire_.empty() && owner_.status_.writable && !owner_.status_.write_closed) {
     std::array whole{to_iovec(sealed)};
     sealed.remove_prefix(owner_.transmit(whole, more_follows || taken < offered ? MSG_MORE : 0));
@@ -324,6 +333,14 @@ void stream::tls_layer::forgo_session_ticket() {
 
 bool stream::tls_layer::awaits_client_hello() const {
   return !established_ && SSL_get_state(session_.get()) == TLS_ST_BEFORE;
+}
+
+bool stream::tls_layer::has_close_notify() const {
+  if (records_) {
+    const std::optional<record_reader::ending> end = records_->reader.end();
+    return end && end->alert == tls_alert::close_notify;
+  }
+  return (SSL_get_shutdown(session_.get()) & SSL_RECEIVED_SHUTDOWN) != 0;
 }
 
 void stream::tls_layer::send_close_notify() {

@@ -35,6 +35,7 @@ class stream::tls_layer {
   void send_close_notify();
 
   [[nodiscard]] bool awaits_client_hello() const;
+  [[nodiscard]] bool has_close_notify() const;
   [[nodiscard]] bool peer_is_plain_text() const { return peer_is_plain_text_; }
   [[nodiscard]] const write_queue& unencrypted() const { return unencrypted_; }
   [[nodiscard]] std::string_view failure() const { return failure_; }
@@ -45,6 +46,7 @@ class stream::tls_layer {
   bool shake_hands();
   std::size_t read_records(std::span<char> buffer);
   void take_ticket(std::string_view message);
+  void forget_outdated_secrets();
   void end_records(record_reader::ending why);
   std::size_t read_by_openssl(std::span<char> buffer);
   [[nodiscard]] bool can_encrypt() const { return established_ && failure_.empty(); }
@@ -59,7 +61,7 @@ class stream::tls_layer {
   bool established_ = false;
   bool ticket_due_ = true;
   bool peer_is_plain_text_ = false;
-  tls_session session_;  // beside `records_`, only until the connection's one ticket has passed
+  tls_session session_;  // beside `records_`, only until its one ticket or a key update
   std::string unread_;   // received during the handshake
 };
 

@@ -65,6 +65,7 @@ void traffic_keys::update() {
   decltype(secret_) next{};
   expand("traffic upd", std::span(next).first(secret_bytes_));
   secret_ = next;
+  updated_ = true;
   explicit_bzero(next.data(), next.size());
   derive();
 }

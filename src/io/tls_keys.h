@@ -26,6 +26,7 @@ class traffic_keys {
   [[nodiscard]] std::span<const unsigned char> key() const { return {key_.data(), is_aes_256() ? 32U : 16U}; }
   /// How many nonces this key has given out.
   [[nodiscard]] std::uint64_t records() const { return sequence_; }
+  [[nodiscard]] bool updated() const { return updated_; }
 
  private:
   static constexpr std::size_t sha384_bytes = 48;
@@ -36,6 +37,7 @@ class traffic_keys {
 
   std::uint64_t sequence_ = 0;
   std::uint32_t secret_bytes_;
+  bool updated_ = false;
   aes_gcm::nonce iv_{};
   std::array<unsigned char, 32> key_{};
   std::array<unsigned char, sha384_bytes> secret_{};

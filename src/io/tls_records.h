@@ -63,6 +63,7 @@ class record_writer {
   std::string seal_alert(tls_alert alert);
   /// Changes the key before the next data.
   void update_key_soon() { update_due_ = true; }
+  [[nodiscard]] bool has_updated_key() const { return keys_.updated(); }
 
  private:
   std::string seal_message(content_type type, std::string_view message);
@@ -88,6 +89,7 @@ class record_reader {
   std::size_t read(std::string_view input, std::span<char> into);
 
   [[nodiscard]] bool has_data() const { return !surplus_.empty(); }
+  [[nodiscard]] bool has_updated_key() const { return keys_.updated(); }
   /// Data that came before the end may still be waiting.
   [[nodiscard]] std::optional<ending> end() const { return end_; }
   /// Whether the peer has asked, since the last call, that we change our own key.

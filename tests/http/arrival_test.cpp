@@ -10,7 +10,7 @@ using ::testing::Le;
 
 constexpr millis frozen_ms = 300;
 constexpr millis tick_error_ms = 25;
-constexpr std::string_view put = "PUT /v1/hold HTTP/1.1\r\nContent-Length: 1\r\n\r\nx";
+constexpr std::string_view put = "PUT /v1/hold HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\n\r\nx";
 
 struct Arrival : https_fixture {
   static void freeze() { std::this_thread::sleep_for(std::chrono::milliseconds(frozen_ms)); }
@@ -72,7 +72,7 @@ TEST_F(Arrival, IsNotMadeYoungerByTheRestOfAnUploadThatHadFilledTheSocket) {
   ASSERT_TRUE(holds(1));
   held[0].json(200, "{}");
   harness::run_for(events, 20);
-  client.send(fmt::format("PUT /v1/hold HTTP/1.1\r\nContent-Length: {}\r\n\r\n{}", body_bytes,
+  client.send(fmt::format("PUT /v1/hold HTTP/1.1\r\nHost: a\r\nContent-Length: {}\r\n\r\n{}", body_bytes,
                           std::string(body_bytes, 'x')));
   freeze();
   freeze();

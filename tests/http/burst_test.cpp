@@ -86,7 +86,7 @@ TEST_F(Burst, AClientThatAcknowledgesNothingShutsTheWindowOnlyForAWhile) {
   harness::raw_client stuck(events, address);
   // It leaves one response unread, and so acknowledges nothing of the next.
   for (const shared_bytes& body : {share(std::string(300'000, 'x')), large}) {
-    stuck.send("GET /v1/hold HTTP/1.1\r\n\r\n");
+    stuck.send("GET /v1/hold HTTP/1.1\r\nHost: a\r\n\r\n");
     ASSERT_TRUE(holds(1));
     harness::run_for(events, 100);
     std::exchange(held, {}).back().respond({.body = "own", .tail = body, .segment = true});
@@ -101,7 +101,7 @@ TEST_F(Burst, PopularBuffersComeRightFromMemoryFilesAlsoToAClientThatHasGone) {
   for (const std::size_t size : {70'000, 3'000'000, 70'000}) {
     harness::raw_client leaver(events, address);
     ASSERT_TRUE(holds(viewers.size()));
-    leaver.send("GET /v1/hold HTTP/1.1\r\n\r\n");
+    leaver.send("GET /v1/hold HTTP/1.1\r\nHost: a\r\n\r\n");
     ASSERT_TRUE(holds(viewers.size() + 1));
     leaver.close();
     const std::array chain{share(util::random_bytes(size)), share("band"), share(util::random_bytes(size))};

@@ -9,7 +9,7 @@ struct delivery : server_fixture {
   /// Returns the client that asked. The response is far larger than the sockets' buffers.
   raw_client answer(std::string_view method, std::string name) {
     raw_client client =
-        client_that_sent(fmt::format("{} /v1/hold HTTP/1.1\r\nConnection: close\r\n\r\n", method));
+        client_that_sent(fmt::format("{} /v1/hold HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n", method));
     EXPECT_TRUE(holds(held.size() + 1));
     held.back().respond(
         {.tail = large, .on_delivered = [this, name = std::move(name)] { delivered.push_back(name); }});

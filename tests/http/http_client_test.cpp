@@ -70,15 +70,15 @@ TEST_F(HttpClient, StandbysAreKeptWhileThereIsRoomAndNeverKeepAnotherCallerOut) 
   const auto watch = [&] {
     return ask(viewers.emplace_back(events, "http://" + address), {.target = "/a"}).status;
   };
-  const std::string_view standby = "GET /v1/standby HTTP/1.1\r\n\r\n";
+  const std::string_view standby = "GET /v1/standby HTTP/1.1\r\nHost: a\r\n\r\n";
   auto in_use = client_that_sent(standby);
-  in_use.send("GET /hedge HTTP/1.1\r\n\r\n");
+  in_use.send("GET /hedge HTTP/1.1\r\nHost: a\r\n\r\n");
   in_use.receive_until("</hedge|>");
   auto idle = client_that_sent(standby);
   idle.receive_until("204");
-  auto older = client_that_sent("GET /v1/held-standby HTTP/1.1\r\n\r\n");
+  auto older = client_that_sent("GET /v1/held-standby HTTP/1.1\r\nHost: a\r\n\r\n");
   ASSERT_TRUE(holds(1));
-  auto newer = client_that_sent("GET /v1/held-standby HTTP/1.1\r\n\r\n");
+  auto newer = client_that_sent("GET /v1/held-standby HTTP/1.1\r\nHost: a\r\n\r\n");
   ASSERT_TRUE(holds(2));
 
   EXPECT_EQ(watch(), 200);
@@ -93,7 +93,7 @@ TEST_F(HttpClient, StandbysAreKeptWhileThereIsRoomAndNeverKeepAnotherCallerOut) 
 
 TEST_F(HttpClient, AResponseExposesItsOwnHeadersToBrowsers) {
   start();
-  auto client = client_that_sent("GET /v1/hold HTTP/1.1\r\n\r\n");
+  auto client = client_that_sent("GET /v1/hold HTTP/1.1\r\nHost: a\r\n\r\n");
   ASSERT_TRUE(holds(1));
   held[0].respond(
       {.status = 307, .headers = "Touchline-Acked: 1\r\nLocation: /b\r\nAge: 1\r\nTouchline-Stay: 0\r\n"});

@@ -28,11 +28,12 @@ TEST_F(HttpLimits, RefusesWhatIsNotHttpOrCouldBeReadTwoWays) {
   start();
   for (const std::string_view bytes : {
            "\x16\x03\x01 hello\r\n\r\n",
-           "GET /v1/a HTTP/1.1\r\nA: b\r\n folded\r\n\r\n",
-           "PUT /v1/a HTTP/1.1\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\nab",
-           "PUT /v1/a HTTP/1.1\r\nContent-Length: 1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n",
-           "PUT /v1/a HTTP/1.1\r\nTransfer-Encoding: gzip\r\n\r\n",
-           "PUT /v1/a HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n",
+           "GET /v1/a HTTP/1.1\r\nHost: a\r\nA: b\r\n folded\r\n\r\n",
+           "PUT /v1/a HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\nab",
+           "PUT /v1/a HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\nTransfer-Encoding: "
+           "chunked\r\n\r\n0\r\n\r\n",
+           "PUT /v1/a HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: gzip\r\n\r\n",
+           "PUT /v1/a HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n",
        }) {
     EXPECT_THAT(client_that_sent(bytes).receive_all(), is_problem(400)) << bytes;
   }
@@ -42,11 +43,11 @@ TEST_F(HttpLimits, RefusesWhatIsNotHttpOrCouldBeReadTwoWays) {
 TEST_F(HttpLimits, RefusesALargeHeadOrBodyWithoutWaitingForIt) {
   start({.max_body_bytes = 100});
   EXPECT_THAT(client_that_sent("GET /" + std::string(20'000, 'a')).receive_all(), is_problem(431, "16384"));
-  EXPECT_THAT(client_that_sent("PUT /v1/a HTTP/1.1\r\nContent-Length: 101\r\n\r\n").receive_all(),
+  EXPECT_THAT(client_that_sent("PUT /v1/a HTTP/1.1\r\nHost: a\r\nContent-Length: 101\r\n\r\n").receive_all(),
               is_problem(413, "100 bytes"));
-  EXPECT_THAT(
-      client_that_sent("PUT /v1/a HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n65\r\n").receive_all(),
-      is_problem(413));
+  EXPECT_THAT(client_that_sent("PUT /v1/a HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n65\r\n")
+                  .receive_all(),
+              is_problem(413));
   EXPECT_THAT(client_that_sent("PUT /a HTTP/1.0\r\nContent-Length: 100\r\n\r\n" + std::string(100, 'b'))
                   .receive_all(),
               StartsWith("HTTP/1.1 200"));
@@ -60,19 +61,20 @@ TEST_F(HttpLimits, AClientThatInsistsOnSendingItsLargeBodyStillHearsTheRefusal) 
 
 TEST_F(HttpLimits, TimesOutASlowRequestAnIdleConnectionAndAForgottenAnswer) {
   start({.idle_timeout_ms = 300, .request_timeout_ms = 300, .hold_timeout_ms = 300});
-  EXPECT_THAT(client_that_sent("GET /v1/a HTTP/1.1\r\nA:").receive_all(), is_problem(408));
-  EXPECT_THAT(client_that_sent("GET /v1/hold HTTP/1.1\r\n\r\n").receive_all(),
+  EXPECT_THAT(client_that_sent("GET /v1/a HTTP/1.1\r\nHost: a\r\nA:").receive_all(), is_problem(408));
+  EXPECT_THAT(client_that_sent("GET /v1/hold HTTP/1.1\r\nHost: a\r\n\r\n").receive_all(),
               is_problem(503, "Retry-After"));
   EXPECT_FALSE(held.at(0).open());
   auto silent = client_that_sent("");
-  auto idle = client_that_sent("GET /a HTTP/1.1\r\n\r\n");
+  auto idle = client_that_sent("GET /a HTTP/1.1\r\nHost: a\r\n\r\n");
   EXPECT_TRUE(run_until(events, [&] { return silent.drain() && idle.drain(); }));
 }
 
 TEST_F(HttpLimits, AClientThatDoesNotReadGetsOneAnswerQueuedAndIsDropped) {
   start({.write_timeout_ms = 200});
   const double before = refusals("slow_reader");
-  auto client = client_that_sent("GET /v1/large HTTP/1.1\r\n\r\nGET /next HTTP/1.1\r\n\r\n");
+  auto client =
+      client_that_sent("GET /v1/large HTTP/1.1\r\nHost: a\r\n\r\nGET /next HTTP/1.1\r\nHost: a\r\n\r\n");
   EXPECT_TRUE(run_until(events, [&] { return refusals("slow_reader") > before; }));
   EXPECT_EQ(bodies.size(), 1);
 }
@@ -93,9 +95,9 @@ TEST_F(HttpLimits, BoundsAllBuffersTogetherAndRecovers) {
 
 TEST_F(HttpLimits, RefusesConnectionsBeyondItsLimitUntilOneCloses) {
   start({.max_connections = 1});
-  auto first = client_that_sent("GET /v1/hold HTTP/1.1\r\n\r\n");
+  auto first = client_that_sent("GET /v1/hold HTTP/1.1\r\nHost: a\r\n\r\n");
   ASSERT_TRUE(holds(1));
-  EXPECT_THAT(client_that_sent("GET /v1/a HTTP/1.1\r\n\r\n").receive_all(), is_problem(503));
+  EXPECT_THAT(client_that_sent("GET /v1/a HTTP/1.1\r\nHost: a\r\n\r\n").receive_all(), is_problem(503));
   first.close();
   ASSERT_TRUE(run_until(events, [&] { return !held[0].open(); }));
   EXPECT_THAT(client_that_sent("GET /a HTTP/1.0\r\n\r\n").receive_all(), StartsWith("HTTP/1.1 200"));
@@ -110,7 +112,7 @@ TEST_F(HttpLimits, SurvivesRunningOutOfFiles) {
   getrlimit(RLIMIT_NOFILE, &few_files);
   const rlimit usual = std::exchange(few_files, {256, few_files.rlim_max});
   setrlimit(RLIMIT_NOFILE, &few_files);
-  auto unlucky = client_that_sent("GET /v1/a HTTP/1.1\r\n\r\n");
+  auto unlucky = client_that_sent("GET /v1/a HTTP/1.1\r\nHost: a\r\n\r\n");
   std::vector<io::unique_fd> hoard;
   do {
     hoard.emplace_back(dup(STDERR_FILENO));
@@ -127,7 +129,7 @@ TEST_F(HttpLimits, TimersKeepTheirTurnBetweenCostlyRequests) {
   std::vector<harness::raw_client> clients;
   clients.reserve(30);
   for (int i = 0; i < 30; ++i) {
-    clients.push_back(client_that_sent("GET /v1/costly HTTP/1.1\r\n\r\n"));
+    clients.push_back(client_that_sent("GET /v1/costly HTTP/1.1\r\nHost: a\r\n\r\n"));
   }
   while (bodies.size() < clients.size()) {
     const std::size_t before = bodies.size();
@@ -140,7 +142,7 @@ TEST_F(HttpLimits, TimersKeepTheirTurnUnderAFloodOfRequests) {
   start();
   std::string requests;
   for (int i = 0; i < 100; ++i) {
-    requests += "GET /a HTTP/1.1\r\n\r\n";
+    requests += "GET /a HTTP/1.1\r\nHost: a\r\n\r\n";
   }
   std::vector<harness::raw_client> clients;
   clients.reserve(200);

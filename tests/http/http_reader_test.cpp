@@ -32,7 +32,7 @@ std::vector<std::string> read_in_pieces(std::string_view bytes, std::size_t larg
 }
 
 std::string encoded(std::size_t number, std::string_view body) {
-  std::string bytes = fmt::format("PUT /{0} HTTP/1.1\r\nX: {0}\r\n", number);
+  std::string bytes = fmt::format("PUT /{0} HTTP/1.1\r\nHost: a\r\nX: {0}\r\n", number);
   if (*rc::gen::arbitrary<bool>()) {
     return bytes + fmt::format("Content-Length: {}\r\n\r\n{}", body.size(), body);
   }
@@ -53,6 +53,22 @@ RC_GTEST_PROP(HttpReader, HowBytesAreSplitChangesNothing, (const std::vector<std
     expected.push_back(fmt::format("/{0} {0} {1}", expected.size(), body));
   }
   RC_ASSERT(read_in_pieces(bytes, *rc::gen::element<std::size_t>(1, 7, 500)) == expected);
+}
+
+TEST(HttpReader, AnEmptyChunkedBodyMayArriveAByteAtATime) {
+  http_reader<true> reader;
+  http_message message;
+  std::string unread;
+  read_outcome outcome = read_outcome::incomplete;
+  for (const char byte :
+       std::string_view("PUT / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n")) {
+    ASSERT_EQ(outcome, read_outcome::incomplete);
+    std::string_view input = unread += byte;
+    message = {};
+    outcome = reader.read(input, {.max_body_bytes = 10}, message);
+    unread = std::string(input);
+  }
+  EXPECT_EQ(outcome, read_outcome::complete);
 }
 
 RC_GTEST_PROP(HttpReader, DamageNeverHarmsTheRequestBeforeIt, (const std::string& body)) {

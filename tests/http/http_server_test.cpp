@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "http/read_gatherer.h"
 #include "http/server_fixture.h"
 
@@ -16,12 +18,13 @@ using ::testing::StartsWith;
 using HttpServer = server_fixture;
 
 std::string get(std::string_view path, std::string_view headers = "") {
-  return fmt::format("GET {} HTTP/1.1\r\n{}\r\n", path, headers);
+  return fmt::format("GET {} HTTP/1.1\r\nHost: a\r\n{}\r\n", path, headers);
 }
 
 std::string chunked_put(std::string_view path, std::string_view body) {
-  return fmt::format("PUT {} HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n{:x}\r\n{}\r\n0\r\n\r\n", path,
-                     body.size(), body);
+  return fmt::format(
+      "PUT {} HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n{:x}\r\n{}\r\n0\r\n\r\n", path,
+      body.size(), body);
 }
 
 TEST(Request, FindsParametersHeadersAndTheBearerToken) {
@@ -39,7 +42,8 @@ TEST_F(HttpServer, AnswersUnderV1CarryCorsOnceAndOthersDoNot) {
   start();
   EXPECT_EQ(count_of("Allow-Origin: *", client_that_sent(get("/v1/a")).receive_until("|>")), 1);
   EXPECT_EQ(count_of("Allow-Origin", client_that_sent(get("/metrics")).receive_until("|>")), 0);
-  const std::string preflight = client_that_sent("OPTIONS /v1/a HTTP/1.1\r\n\r\n").receive_until("\r\n\r\n");
+  const std::string preflight =
+      client_that_sent("OPTIONS /v1/a HTTP/1.1\r\nHost: a\r\n\r\n").receive_until("\r\n\r\n");
   EXPECT_THAT(preflight,
               AllOf(StartsWith("HTTP/1.1 204"), HasSubstr("Authorization"), HasSubstr("CMCD-Object"),
                     HasSubstr("Touchline-Acked"), Not(HasSubstr("Content-Length"))));
@@ -55,10 +59,49 @@ TEST_F(HttpServer, HeadHasTheLengthAndNoBodyAndRangeGetsEverything) {
 
 TEST_F(HttpServer, AsksForABodyThatIsExpected) {
   start();
-  auto client = client_that_sent("PUT /a HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n");
+  auto client =
+      client_that_sent("PUT /a HTTP/1.1\r\nHost: a\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n");
   EXPECT_EQ(client.receive_until("\r\n\r\n"), "HTTP/1.1 100 Continue\r\n\r\n");
   client.send("ok");
   EXPECT_THAT(client.receive_until("|ok>"), EndsWith("</a|ok>"));
+}
+
+TEST_F(HttpServer, SendsNoInterimResponseToAClientOfHttp10) {
+  start();
+  auto client = client_that_sent("PUT /a HTTP/1.0\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\no");
+  ASSERT_TRUE(run_until(events, [&] { return client.unacknowledged_bytes() == 0; }));
+  run_for(events, 50);
+  client.send("k");
+  EXPECT_THAT(client.receive_all(), AllOf(StartsWith("HTTP/1.1 200"), EndsWith("</a|ok>")));
+}
+
+TEST_F(HttpServer, TakesThePathFromAnAbsoluteUrl) {
+  start();
+  const auto answer_to = [&](std::string_view url) { return client_that_sent(get(url)).receive_until("|>"); };
+  EXPECT_THAT(answer_to("http://a:80/v1/b?c=/d"), AllOf(HasSubstr("Allow-Origin"), EndsWith("</v1/b|>")));
+  EXPECT_THAT(answer_to("HTTPS://a"), EndsWith("</|>"));
+  EXPECT_THAT(answer_to("http://a?c=/d"), EndsWith("</|>"));
+  EXPECT_THAT(answer_to("/http://a/b"), EndsWith("</http://a/b|>"));
+}
+
+TEST_F(HttpServer, RefusesARequestOfHttp11ThatHasNoHostOrTwo) {
+  start();
+  for (const std::string& request : {std::string("GET /a HTTP/1.1\r\n\r\n"), get("/a", "host: b\r\n")}) {
+    EXPECT_THAT(client_that_sent(request).receive_until("\r\n\r\n"), StartsWith("HTTP/1.1 400")) << request;
+  }
+  EXPECT_TRUE(bodies.empty());
+}
+
+/// Until it writes, the server cannot tell such a client from one that has left.
+TEST_F(HttpServer, KnownIssueAHeldGetIsAnsweredThoughItsClientHasFinishedSending) {
+  start();
+  auto client = client_that_sent(get("/v1/hold", "Connection: close\r\n"));
+  ASSERT_TRUE(holds(1));
+  client.finish_sending();
+  run_until(events, [&] { return !held[0].open(); });
+  held[0].respond({.body = "video"});
+  const std::string received = client.receive_all();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(received, EndsWith("video")), "Actual: \"\"");
 }
 
 TEST_F(HttpServer, RequestsThatFollowALongPollAreReadAfterAPause) {

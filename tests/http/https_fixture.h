@@ -69,7 +69,7 @@ class tls_client {
   /// Does the handshake if need be, and reads the start of the response.
   bool get() {
     finish_handshake();
-    send("GET /a HTTP/1.1\r\n\r\n");
+    send("GET /a HTTP/1.1\r\nHost: a\r\n\r\n");
     return read_some();
   }
   bool read_some() {

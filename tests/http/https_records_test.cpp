@@ -5,6 +5,7 @@
 
 #include "ctl/child_process.h"
 #include "http/https_fixture.h"
+#include "io/aes_gcm.h"
 #include "support/scratch_folder.h"
 #include "util/files.h"
 
@@ -116,8 +117,8 @@ TEST_P(HttpsRecords, RequestsMayBeJoinedToTheHandshakeOrCutAnywhere) {
   for (const std::size_t piece_bytes : {1, 5, 63, 100'000}) {
     relayed_client client(events, address, GetParam());
     SSL_set_block_padding(client.session(), 32);
-    client.write("GET /a HTTP/1.1\r\n\r\nGET /b HT");
-    client.write("TP/1.1\r\nConnection: close\r\n\r\n");
+    client.write("GET /a HTTP/1.1\r\nHost: a\r\n\r\nGET /b HT");
+    client.write("TP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n");
     client.carry(client.records(), piece_bytes);
     EXPECT_THAT(client.read_all(), ::testing::AllOf(HasSubstr("</a|>"), EndsWith("</b|>"))) << piece_bytes;
     EXPECT_EQ(client.error, SSL_ERROR_ZERO_RETURN);
@@ -127,8 +128,8 @@ TEST_P(HttpsRecords, RequestsMayBeJoinedToTheHandshakeOrCutAnywhere) {
 TEST_P(HttpsRecords, LargeBodiesPassBothWaysThroughKeyUpdates) {
   relayed_client client(events, address, GetParam());
   const std::string_view upload = std::string_view(*large).substr(0, 300'000);
-  client.write(fmt::format("PUT /v1/large HTTP/1.1\r\nConnection: close\r\nContent-Length: {}\r\n\r\n",
-                           upload.size()));
+  client.write(fmt::format(
+      "PUT /v1/large HTTP/1.1\r\nHost: a\r\nConnection: close\r\nContent-Length: {}\r\n\r\n", upload.size()));
   for (std::size_t from = 0; from < upload.size(); from += 100'000) {
     SSL_key_update(client.session(), SSL_KEY_UPDATE_REQUESTED);
     client.write(upload.substr(from, 100'000));
@@ -148,7 +149,7 @@ TEST_P(HttpsRecords, AFloodOfKeyUpdatesEndsTheConnection) {
     SSL_key_update(client.session(), SSL_KEY_UPDATE_NOT_REQUESTED);
     SSL_do_handshake(client.session());
   }
-  client.write("GET /a HTTP/1.1\r\nConnection: close\r\n\r\n");
+  client.write("GET /a HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n");
   client.carry(client.records(), SIZE_MAX);
   EXPECT_EQ(client.read_all(), "");
   EXPECT_NE(client.error, SSL_ERROR_WANT_READ);
@@ -159,7 +160,7 @@ TEST_P(HttpsRecords, KeyUpdatesThatAreSpreadOutAreNoFlood) {
   relayed_client client(events, address, GetParam());
   for (std::size_t requests = 1; requests <= 40; ++requests) {
     SSL_key_update(client.session(), SSL_KEY_UPDATE_REQUESTED);
-    client.write("GET /a HTTP/1.1\r\n\r\n");
+    client.write("GET /a HTTP/1.1\r\nHost: a\r\n\r\n");
     client.carry(client.records(), SIZE_MAX);
     ASSERT_TRUE(run_until(events, [&] { return bodies.size() == requests; }));
   }
@@ -167,7 +168,7 @@ TEST_P(HttpsRecords, KeyUpdatesThatAreSpreadOutAreNoFlood) {
 
 TEST_P(HttpsRecords, AForgedRecordIsAnsweredByItsAlertAndReachesNoHandler) {
   relayed_client client(events, address, GetParam());
-  client.write("GET /a HTTP/1.1\r\n\r\n");
+  client.write("GET /a HTTP/1.1\r\nHost: a\r\n\r\n");
   std::string forged = client.records();
   forged[forged.size() - 25] ^= 1;
   client.carry(forged, SIZE_MAX);
@@ -181,7 +182,7 @@ TEST_P(HttpsRecords, WriteThreadsSealForEachConnection) {
   std::deque<relayed_client> clients;
   for (int count = 0; count < 8; ++count) {
     relayed_client& client = clients.emplace_back(events, address, GetParam());
-    client.write("GET /v1/hold HTTP/1.1\r\nConnection: close\r\n\r\n");
+    client.write("GET /v1/hold HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n");
     client.carry(client.records(), SIZE_MAX);
   }
   ASSERT_TRUE(holds(clients.size()));
@@ -194,6 +195,62 @@ TEST_P(HttpsRecords, WriteThreadsSealForEachConnection) {
   }
 }
 
+using HttpsEnds = https_fixture;
+
+/// OpenSSL's object holds the first traffic secrets, from which all later ones follow.
+TEST_F(HttpsEnds, AKeyUpdateLeavesTheServerNoObjectOfOpenssls) {
+  if (!io::aes_gcm::available()) {
+    GTEST_SKIP() << "this processor leaves records to OpenSSL";
+  }
+  static int freed = 0;
+  const int index = SSL_get_ex_new_index(0, nullptr, nullptr, nullptr,
+                                         [](void*, void*, CRYPTO_EX_DATA*, int, long, void*) { ++freed; });
+  relayed_client client(events, address, {"aes128", "TLS_AES_128_GCM_SHA256"});
+  const int before = freed;
+  SSL_key_update(client.session(), SSL_KEY_UPDATE_NOT_REQUESTED);
+  client.write("PUT /v1/hold HTTP/1.1\r\nHost: a\r\n\r\n");
+  client.carry(client.records(), SIZE_MAX);
+  EXPECT_TRUE(holds(1));
+  EXPECT_EQ(freed, before + 1);
+  CRYPTO_free_ex_index(CRYPTO_EX_INDEX_SSL, index);
+}
+
+TEST_F(HttpsEnds, AResponseOfNoStatedLengthIsWholeOnlyAfterCloseNotify) {
+  const auto answer = [&](int version, bool notifies) {
+    const io::tls_context context(SSL_CTX_new(TLS_server_method()));
+    SSL_CTX_use_certificate_chain_file(context.get(), certificate_file.c_str());
+    SSL_CTX_use_PrivateKey_file(context.get(), key_file.c_str(), SSL_FILETYPE_PEM);
+    SSL_CTX_set_max_proto_version(context.get(), version);
+    const io::tls_session session(SSL_new(context.get()));
+    const io::unique_fd door = io::listen_on("127.0.0.1:0");
+    io::unique_fd caller;
+    util::timer serving(events);
+    serving.every(1, [&] {
+      if (io::unique_fd accepted(accept4(door.get(), nullptr, nullptr, SOCK_NONBLOCK)); accepted) {
+        caller = std::move(accepted);
+        SSL_set_fd(session.get(), caller.get());
+        SSL_set_accept_state(session.get());
+      }
+      if (std::array<char, 1024> head{}; caller && SSL_read(session.get(), head.data(), head.size()) > 0) {
+        const std::string_view response = "HTTP/1.0 200 OK\r\n\r\nso far";
+        SSL_write(session.get(), response.data(), static_cast<int>(response.size()));
+        if (notifies) {
+          SSL_shutdown(session.get());
+        }
+        shutdown(caller.get(), SHUT_WR);
+      }
+    });
+    http_connection connection(events,
+                               fmt::format("https://localhost:{}", io::local_address(door.get()).port()),
+                               {make_tls_client(certificate_file)});
+    return ask(connection, {.target = "/"});
+  };
+  for (const int version : {TLS1_2_VERSION, TLS1_3_VERSION}) {
+    EXPECT_EQ(answer(version, true).body, "so far");
+    EXPECT_EQ(answer(version, false).body, "the server closed the connection");
+  }
+}
+
 using HttpsGnutls = https_fixture;
 
 TEST_F(HttpsGnutls, UpdatesKeysAndReadsALargeBody) {
@@ -201,7 +258,8 @@ TEST_F(HttpsGnutls, UpdatesKeysAndReadsALargeBody) {
   for (const std::string cipher : {"AES-128-GCM", "AES-256-GCM", "CHACHA20-POLY1305"}) {
     const testing::scratch_folder folder;
     util::write_file(folder.path() / "input",
-                     "GET /a HTTP/1.1\r\n\r\n^rekey^\nGET /v1/large HTTP/1.1\r\nConnection: close\r\n\r\n");
+                     "GET /a HTTP/1.1\r\nHost: a\r\n\r\n^rekey^\nGET /v1/large HTTP/1.1\r\nHost: "
+                     "a\r\nConnection: close\r\n\r\n");
     const std::string command = fmt::format(
         "exec gnutls-cli --x509cafile {} --inline-commands --logfile {}/log --priority "
         "NORMAL:-VERS-ALL:+VERS-TLS1.3:-CIPHER-ALL:+{} --verify-hostname localhost -p {} 127.0.0.1 <{}/input",

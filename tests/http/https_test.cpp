@@ -50,7 +50,7 @@ TEST_F(Https, TheClientChecksTheAuthorityAndTheName) {
 
 TEST_F(Https, HangsUpOnWhatIsNotTlsWithoutWaitingForATimeout) {
   start({.request_timeout_ms = 600'000, .certificate_file = certificate_file, .key_file = key_file});
-  auto plain = client_that_sent("GET / HTTP/1.1\r\n\r\n");
+  auto plain = client_that_sent("GET / HTTP/1.1\r\nHost: a\r\n\r\n");
   EXPECT_TRUE(run_until(events, [&] { return plain.drain(); }, 5000));
 }
 
@@ -80,7 +80,7 @@ TEST_F(Https, ABrokenCertificateIsRefusedAtStartAndIgnoredLater) {
 
 TEST_F(Https, PlainHttpIsToldToUseHttps) {
   for (const std::string_view verb : {"GET", "PUT", "DELETE", "OPTIONS"}) {
-    EXPECT_THAT(client_that_sent(fmt::format("{} /v1/a HTTP/1.1\r\n\r\n", verb)).receive_all(),
+    EXPECT_THAT(client_that_sent(fmt::format("{} /v1/a HTTP/1.1\r\nHost: a\r\n\r\n", verb)).receive_all(),
                 AllOf(HasSubstr("HTTP/1.1 400"), HasSubstr("https://")));
   }
 }
@@ -91,7 +91,8 @@ TEST_F(Https, AnEncoderThatClosesWithoutReadingLosesNoUploadToASlowServer) {
   io::set_option(encoder.fd(), SOL_SOCKET, SO_SNDBUF, 1 << 20);
   encoder.finish_handshake();
   harness::run_for(events, 20);
-  encoder.send(fmt::format("PUT /v1/hold HTTP/1.1\r\nContent-Length: {}\r\n\r\n{}", segment.size(), segment));
+  encoder.send(fmt::format("PUT /v1/hold HTTP/1.1\r\nHost: a\r\nContent-Length: {}\r\n\r\n{}", segment.size(),
+                           segment));
   encoder.close();
   ASSERT_TRUE(run_until(events, [&] { return held.size() == 1; }, 5000));
   EXPECT_TRUE(bodies.at(0) == segment);
@@ -120,7 +121,7 @@ TEST_F(Https, ASessionResumesAtAnyServerThatHasTheSameSecret) {
 TEST_F(Https, AStandbyIsServedAndGetsNoTicket) {
   tls_client standby(events, address);
   standby.finish_handshake();
-  standby.send("GET /v1/held-standby HTTP/1.1\r\n\r\n");
+  standby.send("GET /v1/held-standby HTTP/1.1\r\nHost: a\r\n\r\n");
   ASSERT_TRUE(holds(1));
   held[0].respond({.status = 204});
   ASSERT_TRUE(standby.read_some());

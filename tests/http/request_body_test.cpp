@@ -60,7 +60,7 @@ struct RequestBody : server_fixture {
   }
 
   std::shared_ptr<recording_sink> sink = std::make_shared<recording_sink>();
-  const std::string chunked = "PUT /a HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
+  const std::string chunked = "PUT /a HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n";
 };
 
 TEST_F(RequestBody, IsDecompressed) {
@@ -85,7 +85,7 @@ TEST_F(RequestBody, ThatCannotBeDecodedWithinTheLimitReachesNoHandler) {
   response_to(encoded_put("gzip", std::string(1001, 'x')));
   response_to(encoded_put("gzip", "not gzip"));
   response_to(encoded_put("gzip", compressed("cut short").substr(0, 15)));
-  response_to("PUT /a HTTP/1.1\r\nTransfer-Encoding: gzip, chunked\r\n\r\n1\r\nx\r\n0\r\n\r\n");
+  response_to("PUT /a HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: gzip, chunked\r\n\r\n1\r\nx\r\n0\r\n\r\n");
   EXPECT_THAT(reported, ElementsAre(415, 415, 413, 413, 400, 400, 400));
   EXPECT_TRUE(bodies.empty());
   EXPECT_THAT(response_to(encoded_put("gzip", compressed(std::string(1000, 'x')))),
@@ -96,8 +96,9 @@ TEST_F(RequestBody, ThatIsRejectedByItsHeadHoldsNoBudget) {
   start({.max_body_bytes = 1 << 20, .max_buffered_bytes = 150'000});
   require_token();
   const std::string rest = "Content-Length: 100001\r\n\r\n" + std::string(100'000, 'x');
-  auto stranger = client_that_sent("PUT /a HTTP/1.1\r\nExpect: 100-continue\r\n" + rest);
-  auto behind_a_get = client_that_sent("GET /v1/hold HTTP/1.1\r\n\r\nPUT /a HTTP/1.1\r\n" + rest);
+  auto stranger = client_that_sent("PUT /a HTTP/1.1\r\nHost: a\r\nExpect: 100-continue\r\n" + rest);
+  auto behind_a_get =
+      client_that_sent("GET /v1/hold HTTP/1.1\r\nHost: a\r\n\r\nPUT /a HTTP/1.1\r\nHost: a\r\n" + rest);
   EXPECT_THAT(stranger.receive_until("no token"),
               AllOf(StartsWith("HTTP/1.1 401"), HasSubstr("Connection: close")));
   run_for(events, 20);
@@ -110,7 +111,7 @@ TEST_F(RequestBody, ThatIsRejectedByItsHeadHoldsNoBudget) {
 TEST_F(RequestBody, ThatIsRejectedWholeLeavesTheConnectionUsable) {
   start();
   require_token();
-  EXPECT_THAT(response_to("PUT /a HTTP/1.1\r\nContent-Length: 1\r\n\r\nxGET /b HTTP/1.0\r\n\r\n"),
+  EXPECT_THAT(response_to("PUT /a HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\n\r\nxGET /b HTTP/1.0\r\n\r\n"),
               AllOf(StartsWith("HTTP/1.1 401"), EndsWith("</b|>")));
 }
 

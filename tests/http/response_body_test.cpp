@@ -9,7 +9,7 @@ using harness::count_of;
 struct ResponseBody : server_fixture {
   raw_client held_client(std::string_view request_line = "GET /v1/hold HTTP/1.1") {
     held.clear();
-    auto client = client_that_sent(fmt::format("{}\r\n\r\n", request_line));
+    auto client = client_that_sent(fmt::format("{}\r\nHost: a\r\n\r\n", request_line));
     holds(1);
     return client;
   }

@@ -47,6 +47,8 @@ TEST(catalogue, a_refusal_names_what_is_wrong) {
       {usual_but("teams", json::parse(R"({"away":{"colour":"red;x"}})")), "not a colour"},
       {usual_but("players", {"h9"}), "names by id"},
       {usual_but("players", json::parse(R"({"h9":7})")), "must be a name"},
+      {R"({"languages":["en",],"stats":["score"]})", "at byte 20 it stops being JSON"},
+      {"", "it is empty"},
       {usual_but("max_segment_s", 0), "max_segment_s"},
       {usual_but("cost", 0), "cost"},
       {usual_but("cost", -1), "cost"},

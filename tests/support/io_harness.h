@@ -87,9 +87,11 @@ class raw_client {
     return got == 0 || errno != EAGAIN;
   }
 
+  void finish_sending() const { shutdown(socket_.get(), SHUT_WR); }
+
   /// Closes the sending side, and waits for the server to end the connection.
   bool hang_up_is_met_by_a_reset() {
-    shutdown(socket_.get(), SHUT_WR);
+    finish_sending();
     ssize_t got = 0;
     run_until(loop_, [&, byte = char{}]() mutable {
       got = recv(socket_.get(), &byte, 1, 0);

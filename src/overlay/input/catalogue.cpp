@@ -175,7 +175,8 @@ std::uint16_t read_choice(const json& object, const list_rule& rule, const name_
 parsed_catalogue parse_catalogue(std::string_view body) {
   const auto object = util::parse_json(body);
   if (!object || !object->is_object()) {
-    return {.error = R"(the catalogue must be a JSON object with "languages", "stats" and "sponsors")"};
+    return {.error = R"(the catalogue must be a JSON object with "languages", "stats" and "sponsors", but )" +
+                     why_not_an_object(body)};
   }
   model::catalogue choices;
   std::uint32_t cost = default_cost;

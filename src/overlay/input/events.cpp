@@ -8,6 +8,7 @@
 #include "overlay/input/event_content.h"
 #include "overlay/input/event_spelling.h"
 #include "overlay/input/event_time.h"
+#include "overlay/input/labels.h"
 #include "util/json.h"
 
 namespace touchline::overlay {
@@ -42,21 +43,6 @@ std::optional<std::uint64_t> whole_member(const json& object, const char* key) {
   return found->get<std::uint64_t>();
 }
 
-std::string why_not_an_object(std::string_view line) {
-  try {
-    return nlohmann::json::parse(line).is_object()
-               ? fmt::format("it is nested more than {} deep", util::max_json_depth)
-               : "it is another kind of value; write each event as {...} on a line of its own";
-  } catch (const json::parse_error& error) {
-    constexpr std::size_t quoted_bytes = 24;
-    const std::size_t at = std::min(error.byte, line.size()) - 1;
-    return fmt::format("at byte {} it stops being JSON in UTF-8: {}", at + 1,
-                       util::dump(line.substr(at - std::min(at, quoted_bytes / 2), quoted_bytes)));
-  } catch (const json::out_of_range&) {
-    return "a number in it is too large";
-  }
-}
-
 class batch_reader {
  public:
   explicit batch_reader(numbering seqs) : seqs_(seqs) {}
@@ -68,7 +54,9 @@ class batch_reader {
     }
     std::optional<json> object = util::parse_json(line);
     if (!object || !object->is_object()) {
-      return fmt::format("expected one JSON object on the line, but {}", why_not_an_object(line));
+      return fmt::format(
+          "expected one JSON object on the line, but {}; write each event as {{...}} on a line of its own",
+          why_not_an_object(line));
     }
     normalise_numbers(*object);
     if (std::string error = normalise_spelling(*object); !error.empty()) {

@@ -148,10 +148,12 @@ sponsor_edit put_sponsor(model::catalogue& choices, const std::string& name, std
   record.clear_colour();
   record.clear_click();
   const json object = body.empty() ? json::object() : util::parse_json(body).value_or(nullptr);
-  const std::string error = first_error({check_keys(object, "a sponsor", {"text", "colour", "click"}),
-                                         read_text(object, "text", name_rule, *record.mutable_text()),
-                                         read_text(object, "colour", colour_rule, *record.mutable_colour()),
-                                         read_text(object, "click", link_rule, *record.mutable_click())});
+  const std::string error = first_error(
+      {object.is_object() ? "" : "a sponsor must be a JSON object, but " + why_not_an_object(body),
+       check_keys(object, "a sponsor", {"text", "colour", "click"}),
+       read_text(object, "text", name_rule, *record.mutable_text()),
+       read_text(object, "colour", colour_rule, *record.mutable_colour()),
+       read_text(object, "click", link_rule, *record.mutable_click())});
   return error.empty() ? check_size(choices, status) : sponsor_edit{400, error};
 }
 
