@@ -10,7 +10,10 @@
 it: to skip the check would make the upgrade the one restart with no guard.
 
 **What is left.** `rotate etcd` still dials the members, since it must try a certificate that no origin has yet. The manual and its
-error now say so.
+error now say so. An origin cannot stand in: it has only the old certificate, and etcd does not say which authorities it loaded.
+`Keys.KnownIssueEtcdsAuthorityRotatesWithTheMembersPortsClosedToTheOperator` is the expected failure.
+
+An upgrade tester, a model, found that the error for origins of 0.4.0 did not name the port. It does now, and `waiting_test.cpp` checks that.
 
 **Test.** `maintenance.a_rolling_restart_stops_no_origin_host_while_an_etcd_member_is_away` covers the check through the origins. No
 test in the repository has a firewall.

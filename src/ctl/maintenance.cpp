@@ -204,23 +204,35 @@ void maintenance::undo_drain(const name_list& names) {
 
 void maintenance::put_back(const name_list& names, std::optional<std::uint64_t> after) {
   const name_list returning = machines(names);
+  await_health(returning);
+  send_command(names, "undrain", after);
+  await_service(returning);
+}
+
+void maintenance::await_all_in_service() {
+  name_list expected = machines_in_state("dead");  // as a new one is until it starts
+  await_health(expected);
+  std::ranges::copy(machines_in_state("active"), std::back_inserter(expected));
+  await_service(expected);
+}
+
+void maintenance::await_health(const name_list& machines) {
   const std::uint32_t generation =
       request_cluster(origins_, "GET", "/v1/status").at("network").value("keys_generation", 0U);
-  const auto await_health = [&] {
-    for (const util::json& entry : entries(returning)) {
-      if (entry.at("state") != "removed") {
-        await([&] {
-          std::string blocker = health_blocker(entry.at("name"), entry.at("url"), "/healthz", client_);
-          require_keys(entry, generation);
-          return blocker;
-        });
-      }
+  for (const util::json& entry : entries(machines)) {
+    if (entry.at("state") != "removed") {
+      await([&] {
+        std::string blocker = health_blocker(entry.at("name"), entry.at("url"), "/healthz", client_);
+        require_keys(entry, generation);
+        return blocker;
+      });
     }
-  };
-  await_health();
-  send_command(names, "undrain", after);
+  }
+}
+
+void maintenance::await_service(const name_list& machines) {
   await([&] {
-    for (const util::json& entry : entries(returning)) {
+    for (const util::json& entry : entries(machines)) {
       if (entry.at("state") != "active") {
         return fmt::format("{} is not active", entry.at("name").get<std::string>());
       }
@@ -228,7 +240,7 @@ void maintenance::put_back(const name_list& names, std::optional<std::uint64_t> 
     return std::string();
   });
   await_whole_shards();
-  await_health();  // a handover may have gone on without waiting for their copies
+  await_health(machines);  // a handover may have gone on without waiting for their copies
 }
 
 std::uint64_t maintenance::remove(const name_list& names) {
@@ -260,14 +272,15 @@ name_list maintenance::publish(const cluster::cluster_map& roster) {
 }
 
 /// The origins are asked, since the members' ports may be closed to this machine.
-std::string maintenance::etcd_blocker(millis within_ms) {
-  const util::json status = request_cluster(origins_, "GET", "/v1/status");
+std::string maintenance::etcd_blocker(const util::json& status, millis within_ms) {
   for (const std::string& name : file_.names(process_role::etcd)) {
     if (!status.contains("etcd")) {  // origins that are about to be upgraded from 0.4.0 do not say
       if (std::string blocker =
               health_blocker(name, file_.node(name).url, "/health", etcd_client(file_, name));
           !blocker.empty()) {
-        return blocker;
+        return fmt::format(
+            "{} at {}; origins of 0.4.0 do not report on it, so open that port to this machine", blocker,
+            file_.node(name).url);
       }
     } else if (std::ranges::none_of(status.at("etcd"), [&](const util::json& member) {
                  return member.at("name") == name && member.at("state") == "ok" &&
@@ -288,7 +301,15 @@ void maintenance::await_origin_hosts() {
         return blocker;
       }
     }
-    return etcd_blocker((std::chrono::steady_clock::now() - began) / std::chrono::milliseconds(1));
+    // An origin whose disk has failed still answers for the feed, but is no copy of a new segment.
+    const util::json status = request_cluster(origins_, "GET", "/v1/status");
+    for (const util::json& origin : status.at("origins")) {
+      if (origin.at("state") != "ok") {
+        return fmt::format("{} is not healthy ({})", origin.at("name").get<std::string>(),
+                           origin.value("problem", "another origin does not hear it"));
+      }
+    }
+    return etcd_blocker(status, (std::chrono::steady_clock::now() - began) / std::chrono::milliseconds(1));
   });
 }
 

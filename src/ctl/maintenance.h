@@ -44,18 +44,23 @@ class maintenance {
   /// Tells the origins of the sites and nodes that the settings file has gained, and names the new edges.
   name_list publish(const cluster::cluster_map& roster);
 
-  /// Returns when every origin and etcd member has answered since the call, so that one may be stopped.
+  /// Returns when every origin and etcd member has answered since the call, and is healthy, so that one may
+  /// be stopped.
   void await_origin_hosts();
   void await_whole_shards();
+  /// Waits as undrain() does, for every edge that has been neither drained nor removed. It changes nothing.
+  void await_all_in_service();
 
  private:
+  void await_health(const name_list& machines);
+  void await_service(const name_list& machines);
   void await_handover(const name_list& machines, silent_machines silent);
   /// It undoes no command that was given after the map of the epoch `after`, which by default is the newest.
   void send_command(const name_list& names, std::string_view what, std::optional<std::uint64_t> after = {});
   void put_back(const name_list& names, std::optional<std::uint64_t> after);
   /// Throws if this edge answers, and has older keys.
   void require_keys(const util::json& entry, std::uint32_t generation) const;
-  std::string etcd_blocker(millis within_ms);
+  std::string etcd_blocker(const util::json& status, millis within_ms);
   std::vector<util::json> entries(const name_list& machines);
   /// Sets `viewers` to those of these drained machines. If it cannot, it says why.
   std::string drain_blocker(const name_list& machines, std::uint64_t& viewers);

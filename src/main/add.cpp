@@ -17,10 +17,14 @@ int run(const add_options& options) {
   ctl::maintenance running = options.common.connect();
   const cluster::settings_file settings = cluster::read_settings_file(path);
   const ctl::name_list added = running.publish(cluster::roster_of(settings));
-  if (const ctl::name_list moved = ctl::record_addresses(settings, options.common.cluster); !moved.empty()) {
+  const ctl::name_list moved = ctl::record_addresses(settings, options.common.cluster);
+  if (!moved.empty()) {
     fmt::print("At a new address: {}\n", fmt::join(moved, ", "));
   }
   if (added.empty()) {
+    if (moved.empty() && !options.no_wait) {  // an earlier `add` may not have finished
+      running.await_all_in_service();
+    }
     fmt::print("The cluster already has every node of {}. 'touchline init --add' appends more.\n", path);
     return 0;
   }

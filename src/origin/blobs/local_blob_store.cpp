@@ -16,6 +16,7 @@ constexpr std::size_t max_cache_entries = 2048;
 constexpr std::size_t max_writing_bytes = std::size_t{128} << 20;
 /// Longer than any request may take from its flush to its seal.
 constexpr millis unsealed_grace_ms = 60'000;
+constexpr millis trial_period_ms = 5000;
 
 std::string flush_file(const fs::path& path, std::string_view bytes) {
   try {
@@ -27,6 +28,13 @@ std::string flush_file(const fs::path& path, std::string_view bytes) {
     fs::remove(path.string() + ".draft", ignored);
     return failure.code().message();
   }
+}
+
+std::string try_disk(const fs::path& path, std::string_view bytes) {
+  std::string error = flush_file(path, bytes);
+  std::error_code ignored;
+  fs::remove(path, ignored);
+  return error;
 }
 
 shared_bytes read_checked(const fs::path& path, const std::string& hash) {
@@ -83,7 +91,7 @@ void local_blob_store::write(const blob& item, write_callback done) {
 
 void local_blob_store::on_written(const blob& item, const std::string& error) {
   writing_bytes_ -= item.bytes->size();
-  failing_ = !error.empty();
+  note_outcome(item.bytes, error);
   if (error.empty()) {
     files_[item.hash] = {.written_ms = clock_.now_ms(), .valid = true};
   } else {
@@ -94,6 +102,20 @@ void local_blob_store::on_written(const blob& item, const std::string& error) {
   for (const write_callback& done : waiters.mapped()) {
     done(error);
   }
+}
+
+/// Between matches nothing else would show that the disk has been mended.
+void local_blob_store::note_outcome(const shared_bytes& bytes, const std::string& error) {
+  failing_ = !error.empty();
+  if (!failing_) {
+    next_trial_.stop();
+    return;
+  }
+  next_trial_.once(trial_period_ms, [this, bytes] {
+    compute(
+        writer_, [path = folder_ / "trial", bytes] { return try_disk(path, *bytes); },
+        [this, bytes](const std::string& outcome) { note_outcome(bytes, outcome); });
+  });
 }
 
 void local_blob_store::read(const std::string& hash, read_callback done) {

@@ -38,7 +38,7 @@ class local_blob_store {
   void remember(const blob& item);
 
   [[nodiscard]] bool on_disk(const std::string& hash) const;
-  /// The disk did not take the last segment that it was given.
+  /// The disk did not take the last segment that it was given, nor the same bytes since.
   [[nodiscard]] bool failing() const { return failing_; }
   /// Deletes the files that are not wanted, sparing any that a publisher may be about to seal.
   void prune(const std::set<std::string>& wanted);
@@ -52,6 +52,7 @@ class local_blob_store {
   [[nodiscard]] std::filesystem::path path_of(const std::string& hash) const;
   void list_files();
   void on_written(const blob& item, const std::string& error);
+  void note_outcome(const shared_bytes& bytes, const std::string& error);
 
   util::scheduler& clock_;
   std::filesystem::path folder_;
@@ -64,6 +65,7 @@ class local_blob_store {
   std::deque<std::string> cache_order_;  // oldest first
   std::size_t cache_bytes_ = 0;
   bool failing_ = false;
+  util::timer next_trial_{clock_};
   prometheus::Counter& disk_failures_ =
       util::counter("touchline_origin_disk_failures_total", "Segments that this origin's disk did not take");
   prometheus::Counter& damaged_files_ =

@@ -1,0 +1,79 @@
+// What `add` and `restart` wait for.
+#include <gmock/gmock.h>
+
+#include <future>
+
+#include "ctl/child_process.h"
+#include "ctl/maintenance.h"
+#include "http/http_server.h"
+#include "support/io_harness.h"
+#include "support/program.h"
+#include "support/running_cluster.h"
+#include "util/files.h"
+
+namespace touchline::testing {
+namespace {
+
+using ctl::process_role;
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
+
+TEST(waiting, an_add_that_is_repeated_waits_as_the_first_did_and_undrains_nothing) {
+  const running_cluster cluster(3, 1);
+  ASSERT_EQ(run_program({"drain", "--cluster", cluster.dir(), "s2-m0"}).status, 0);
+  const std::string site = "lisbon=" + cluster.file().node("s0-m0").host + "@5,5";
+  ASSERT_EQ(run_program({"init", "--dir", cluster.dir(), "--add", "--site", site}).status, 0);
+  ASSERT_EQ(run_program({"add", "--cluster", cluster.dir(), "--no-wait"}).status, 0);
+  const outcome early = run_program({"add", "--cluster", cluster.dir(), "--timeout", "1"});
+  EXPECT_EQ(early.status, 2);
+  EXPECT_THAT(early.output, HasSubstr("is not healthy"));
+
+  const ctl::node_record added = ctl::read_cluster_file(cluster.dir()).node("lisbon-m0");
+  const ctl::child_process process({.argv = added.argv, .log = cluster.log_file(added.name)});
+  ASSERT_EQ(run_program({"add", "--cluster", cluster.dir()}).status, 0);
+  const util::json map = cluster.ask_origins("GET", "/v1/cluster", cluster.file().operator_token).json();
+  EXPECT_EQ(map.at("nodes").back().at("state"), "active");
+  EXPECT_EQ(map.at("short_shards"), 0);
+  EXPECT_EQ(ctl::maintenance(cluster.file(), {}).machines_in_state("draining"), ctl::name_list{"s2-m0"});
+}
+
+TEST(waiting, a_rolling_restart_waits_while_an_origins_disk_fails) {
+  const running_cluster cluster(2, 1);
+  const std::filesystem::path segments = cluster.file().node("origin2").data_dir + "/blobs-1";
+  std::filesystem::remove_all(segments);
+  util::write_file(segments, "a file, so that nothing can be stored under it");
+  cluster.create_match("final");
+  cluster.publish_segment("final", 0, "video");
+  ASSERT_TRUE(eventually([&] {
+    return std::ranges::all_of(cluster.file().names(process_role::origin), [&](const std::string& origin) {
+      return cluster.operate(origin, "/v1/status").body.find("Its disk is full") != std::string::npos;
+    });
+  }));
+  EXPECT_THAT([&] { ctl::maintenance(cluster.file(), {.timeout_ms = 5000}).await_origin_hosts(); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("is not healthy")));
+  std::filesystem::remove(segments);
+  EXPECT_NO_THROW(ctl::maintenance(cluster.file(), {.timeout_ms = 30'000}).await_origin_hosts());
+}
+
+TEST(waiting, a_rolling_restart_of_release_0_4_0_names_the_port_of_etcd_that_it_cannot_reach) {
+  running_cluster cluster(1, 1);
+  cluster.kill("etcd0");
+  io::loop loop;
+  const http::http_server old_origin(loop, {.listen = "127.0.0.1:0"},
+                                     [](const http::request& /*any*/, const http::response_handle& reply) {
+                                       reply.json(200, R"({"origins":[]})");
+                                     });
+  ctl::cluster_file file = cluster.file();
+  for (ctl::node_record& node : file.nodes) {
+    if (node.role == process_role::origin) {
+      node.url = fmt::format("http://127.0.0.1:{}", old_origin.port());
+    }
+  }
+  auto waiting = std::async(std::launch::async, [&] { ctl::maintenance(file, {.timeout_ms = 0}).await_origin_hosts(); });
+  harness::run_until(loop, [&] { return waiting.wait_for(std::chrono::seconds(0)) == std::future_status::ready; });
+  EXPECT_THAT([&] { waiting.get(); },
+              ThrowsMessage<std::runtime_error>(AllOf(HasSubstr(cluster.url("etcd0")), HasSubstr("open that port"))));
+}
+
+}  // namespace
+}  // namespace touchline::testing
