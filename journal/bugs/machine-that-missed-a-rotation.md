@@ -16,8 +16,12 @@ refuses it.
 harmless `start` steps, if the origins got their keys first. A check in `undrain` alone misses a dead machine that returns by itself.
 Exiting would turn a forced rotation into an outage.
 
-**What is left.** A node learns of the rotation from an origin, so one that hears none still takes the retired token. So does one
-that missed only `finish`.
+**A missed `finish`** still left the retired token working. To stand such a node down would stop every edge whenever the origins get
+their keys first. But it already has the new value, and a node that serves can lack at most one `finish`. So the origins also announce
+which secret that step retired, and the node drops the old value by itself.
 
-**Test.** `Status.AnEdgeStandsDownOnlyForKeysThatTheOriginsRequire`, and the end of
+**What is left.** A node learns of the rotation from an origin, so one that hears none still takes the retired token. To refuse every token
+then would also stop its viewers' failover during an outage of the origins. `Status.KnownIssueAnEdgeThatHearsNoOriginRefusesARetiredToken` shows it.
+
+**Test.** `Status.AnEdgeStandsDownOnlyForKeysThatTheOriginsRequire`, `Status.AnEdgeThatLacksOnlyAFinishRetiresThatSecretsOldValueAndServes`, and the end of
 `Keys.EachHostRunsOnWhatItsRoleNeedsAndARotationWaitsForIt`.

@@ -53,7 +53,7 @@ void origin_status::on_report(node_id from, std::string_view bytes) {
   if (view_.knows(from) && report.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     snapshot_wanted_ = snapshot_wanted_ || report.snapshot_wanted();
     if (view_.node(from).role() == cluster::origin) {
-      required_.hear(from, report.required_keys_generation());
+      required_.hear(from, report);
     }
     reports_[from] = {clock_.running_ms(), std::move(report)};
     answer_held();
@@ -65,9 +65,10 @@ void origin_status::tick() {
   own.set_problem(own_problem());
   own.set_keys_generation(facts_.keys.generation);
   own.set_required_keys_generation(facts_.keys.required_generation);
+  own.set_finished_secret(facts_.keys.finished_secret);
   facts_.report_to_origins(own.SerializeAsString());
   if (facts_.keys.required_generation > 0) {
-    sites_.announce(cluster::topic::keys, std::to_string(facts_.keys.required_generation));
+    sites_.announce(cluster::topic::keys, own.SerializeAsString());
   }
   healthy_.Set(facts_.problem().empty() ? 1 : 0);
   short_shards_.Set(static_cast<double>(sessions::short_shards(view_.map())));

@@ -21,7 +21,7 @@
 namespace touchline::admin {
 
 struct origin_facts {
-  const cluster::keys& keys;
+  cluster::keys& keys;
   /// As at /healthz.
   std::function<std::string()> problem;
   std::function<bool()> disk_failing;

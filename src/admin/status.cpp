@@ -4,7 +4,6 @@
 
 #include <deque>
 
-#include "admin/numbers.h"
 #include "admin/status.pb.h"
 #include "admin/wait_histogram.h"
 #include "util/metrics.h"
@@ -121,7 +120,7 @@ struct edge_status::state {
 
   util::scheduler& clock;
   cluster::gossip& gossip;
-  const cluster::keys& keys;
+  cluster::keys& keys;
   std::function<edge_figures()> figures;
   required_keys required{keys};
   prometheus::Gauge& has_problem =
@@ -135,14 +134,16 @@ struct edge_status::state {
   std::deque<held_request> held;
 };
 
-edge_status::edge_status(util::scheduler& clock, cluster::gossip& gossip, const cluster::keys& keys,
+edge_status::edge_status(util::scheduler& clock, cluster::gossip& gossip, cluster::keys& keys,
                          std::function<edge_figures()> figures)
     : state_(new state{clock, gossip, keys, std::move(figures)}) {
   state_->reporting.every(status_period_ms, [this] { state_->report(); });
   gossip.on_broadcast(cluster::topic::status,
                       [this](node_id, std::string_view bytes) { state_->on_snapshot(bytes); });
-  gossip.on_broadcast(cluster::topic::keys, [this](node_id origin, std::string_view generation) {
-    state_->required.hear(origin, static_cast<std::uint32_t>(parse_number(generation).value_or(0)));
+  gossip.on_broadcast(cluster::topic::keys, [this](node_id origin, std::string_view bytes) {
+    if (status_report said; said.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+      state_->required.hear(origin, said);
+    }
   });
 }
 

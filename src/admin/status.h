@@ -45,7 +45,7 @@ struct edge_figures {
 class edge_status {
  public:
   /// `figures` is called once a second.
-  edge_status(util::scheduler& clock, cluster::gossip& gossip, const cluster::keys& keys,
+  edge_status(util::scheduler& clock, cluster::gossip& gossip, cluster::keys& keys,
               std::function<edge_figures()> figures);
   ~edge_status();
 

@@ -10,7 +10,7 @@
 namespace touchline::cluster {
 
 struct node_context {
-  const node_settings& settings;
+  node_settings& settings;  // only its secrets change
   io::loop& loop;
   rpc::transport& peers;
   map_view& view;

@@ -125,7 +125,7 @@ class node {
                     });
   }
 
-  admin::origin_facts status_facts(const cluster::keys& keys) {
+  admin::origin_facts status_facts(cluster::keys& keys) {
     return {.keys = keys,
             .problem = [this] { return problem(); },
             .disk_failing = [this] { return publishing_.disk_failing(); },

@@ -1,10 +1,12 @@
 #include "admin/status.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "admin/origin_status.h"
 #include "support/fake_world.h"
+#include "util/bytes.h"
 #include "util/json.h"
 
 namespace touchline::admin {
@@ -30,7 +32,9 @@ struct wire : cluster::gossip, cluster::broadcaster {
   void on_report(cluster::topic, cluster::gossip_handler handler) override { to_origin = std::move(handler); }
   void announce(cluster::topic about, std::string bytes) override {
     ++announcements;
-    to_edge.at(about)(2, bytes);
+    if (connected) {
+      to_edge.at(about)(2, bytes);
+    }
   }
 
   cluster::gossip_handler to_origin;
@@ -324,6 +328,31 @@ TEST_F(Status, AnEdgeStandsDownOnlyForKeysThatTheOriginsRequire) {
   others[3].set_required_keys_generation(6);
   run_with_all(1);
   EXPECT_TRUE(origin.missed_a_rotation());
+}
+
+TEST_F(Status, AnEdgeThatLacksOnlyAFinishRetiresThatSecretsOldValueAndServes) {
+  edge_keys = {.generation = 3, .member_secrets = {"new", "old"}, .session_keys = {"new", "old"}};
+  origin_keys = {.generation = 3, .required_generation = 2, .finished_secret = "session_key"};
+  run_with_all(2);
+  EXPECT_EQ(edge_keys.session_keys.size(), 2) << "a later rotation of the same secret has begun";
+  origin_keys = {.generation = 4, .required_generation = 3, .finished_secret = "member_secret"};
+  run_with_all(2);
+  EXPECT_THAT(edge_keys.member_secrets, ::testing::ElementsAre("new"));
+  EXPECT_EQ(edge_keys.session_keys.size(), 2);
+  EXPECT_FALSE(edge.missed_a_rotation());
+}
+
+TEST_F(Status, KnownIssueAnEdgeThatHearsNoOriginRefusesARetiredToken) {
+  edge_keys = {.generation = 2, .operator_token = {{util::sha256("new"), util::sha256("old")}}};
+  run_with_all(2);
+  link.connected = false;
+  origin_keys = {.generation = 3, .required_generation = 2, .finished_secret = "operator_token"};
+  const auto takes_it = [&] { return !edge.missed_a_rotation() && edge_keys.operator_token.accepts("old"); };
+  run_with_all(600);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(takes_it()), "");
+  link.connected = true;
+  run_with_all(2);
+  EXPECT_FALSE(takes_it());
 }
 
 TEST_F(Status, ADrainedSiteThatIsStoppedIsNoFault) {

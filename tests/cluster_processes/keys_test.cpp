@@ -1,5 +1,6 @@
 // What each host is given, and replacing every secret while viewers watch.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <list>
 
@@ -98,6 +99,26 @@ TEST(Keys, EtcdsAuthorityRotatesOneOriginMachineAtATime) {
     }
   }
   EXPECT_THAT(util::read_file(cluster.dir() / "keys/etcd-ca.pem"), Not(HasSubstr(old_authority)));
+}
+
+TEST(Keys, KnownIssueEtcdsAuthorityRotatesWithTheMembersPortsClosedToTheOperator) {
+  running_cluster cluster(1, 1);
+  ASSERT_EQ(rotate(cluster.dir(), "etcd", "start").status, 0);
+  ctl::cluster_file behind_firewall = ctl::read_cluster_file(cluster.dir());
+  for (std::size_t machine = 0; machine < 3; ++machine) {
+    for (const std::string& name : cluster.file().origin_machine(machine)) {
+      cluster.restart(name);
+    }
+    cluster.wait_until_healthy();
+  }
+  for (ctl::node_record& node : behind_firewall.nodes) {
+    if (node.role == ctl::process_role::etcd) {
+      node.url = fmt::format("https://{}:1", node.host);
+    }
+  }
+  ctl::write_cluster_file(cluster.dir() / "cluster.json", behind_firewall);
+  const outcome result = rotate(cluster.dir(), "etcd", "switch");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.status, 0) << result.output, "open their `port`");
 }
 
 TEST(Keys, TheHttpsAuthorityRotatesWithoutARestart) {
@@ -210,12 +231,23 @@ TEST(Keys, EachHostRunsOnWhatItsRoleNeedsAndARotationWaitsForIt) {
       [&] { return http("DELETE", meanwhile + "?force=true", file.operator_token).status == 204; }));
   EXPECT_TRUE(eventually([&] { return rotate(live, "session_key", "finish").status == 0; }));
 
+  // The edge's host misses only a `finish`.
+  const std::string edge = file.node("london-m0").url;
+  for (const char* step : {"start", "switch", "finish"}) {
+    copy_keys(origin_host);
+    copy_keys(edge_host);
+    ASSERT_EQ(rotate(live, "monitor_token", step).status, 0);
+  }
+  EXPECT_EQ(http("GET", edge + "/metrics", file.monitor_token).status, 200);
+  copy_keys(origin_host);
+  EXPECT_TRUE(eventually([&] { return http("GET", edge + "/metrics", file.monitor_token).status == 401; }));
+  EXPECT_EQ(http("GET", edge + "/metrics", ctl::read_cluster_file(live).monitor_token).status, 200);
+
   // The edge's host misses a whole rotation.
   for (const char* step : {"start", "switch", "finish"}) {
     ASSERT_EQ(run_program({"rotate", "--cluster", live, "operator_token", step, "--force"}).status, 0);
   }
   copy_keys(origin_host);
-  const std::string edge = file.node("london-m0").url;
   ASSERT_TRUE(eventually(
       [&] { return http("GET", edge + "/healthz").body.find("missed a rotation") != std::string::npos; }));
   EXPECT_EQ(http("GET", edge + "/v1/status", file.operator_token).status, 503) << "the token is retired";

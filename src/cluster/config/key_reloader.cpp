@@ -32,6 +32,7 @@ key_reloader::key_reloader(util::scheduler& clock, node_settings& settings, map_
 }
 
 void key_reloader::bind_session_keys() {
+  unbound_keys_.resize(settings_.secrets.session_keys.size());  // the old one may have been dropped
   std::ranges::transform(
       unbound_keys_, settings_.secrets.session_keys.begin(), [this](const std::string& key) {
         return key_for_store(key_for_store(key, settings_.owner.store), view_.map().restore_id());

@@ -12,4 +12,18 @@ bool accepted_tokens::accepts(std::string_view token) const {
   });
 }
 
+void keys::drop_old_value(std::string_view secret) {
+  const auto drop_if = [secret](std::string_view name, auto& values) {
+    if (name == secret && values.size() > 1) {
+      values.resize(1);
+    }
+  };
+  drop_if("publisher_token", publisher_token.digests);
+  drop_if("operator_token", operator_token.digests);
+  drop_if("monitor_token", monitor_token.digests);
+  drop_if("member_secret", member_secrets);
+  drop_if("session_key", session_keys);
+  drop_if("mesh_key", link_keys);
+}
+
 }  // namespace touchline::cluster

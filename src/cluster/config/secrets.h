@@ -22,12 +22,17 @@ struct keys {
   std::uint32_t generation = 0;  // rises with each step of a rotation
   /// A node whose keys are older lacks a secret that these use, or uses one that these refuse.
   std::uint32_t required_generation = 0;
+  /// The secret whose old value the step after that generation retired, if it was a `finish`.
+  std::string finished_secret;
   accepted_tokens publisher_token;
   accepted_tokens operator_token;
   accepted_tokens monitor_token;  // can only read
   std::vector<std::string> member_secrets;
   std::vector<std::string> session_keys;  // 32 bytes each: they sign session URLs and receipts
   std::vector<rpc::link_keys> link_keys;
+
+  /// Does to a secret that has been switched what its `finish` does.
+  void drop_old_value(std::string_view secret);
 };
 
 }  // namespace touchline::cluster

@@ -147,6 +147,7 @@ keys secrets_file::for_node(std::optional<node_id> node) const {
   };
   return {.generation = generation(),
           .required_generation = required_generation(),
+          .finished_secret = text("finished_secret"),
           .publisher_token = tokens("publisher_token"),
           .operator_token = tokens("operator_token"),
           .monitor_token = tokens("monitor_token"),
@@ -161,6 +162,7 @@ secrets_file secrets_file::for_host(const std::filesystem::path& folder, std::sp
             {"cluster_id", cluster_id()},
             {"generation", generation()},
             {"required_generation", required_generation()},
+            {"finished_secret", text("finished_secret")},
             {"link_keys", json::object()}};
   for (const char* name : token_names) {
     copy["token_digests"][name] = converted(tokens(name).digests, util::to_hex);
@@ -189,6 +191,7 @@ json secrets_file::rotation_of(const std::string& name) const {
 void secrets_file::set_rotation(const std::string& name, const json& state) {
   if (!state.contains("next")) {  // only the first step works beside nodes that lack the one before
     stored_["required_generation"] = generation();
+    stored_["finished_secret"] = state.is_null() ? name : "";
   }
   stored_["generation"] = generation() + 1;
   amend_rotation(name, state);
