@@ -31,3 +31,17 @@ could show a goal early: a few pauses within one segment's download would displa
 
 **Tests.** `poll_delay`, in `tests/ingest`. Its simulation has segments of 1 to 10 s, and stalls that move the polls'
 phase.
+
+## A download was left out of the period
+
+**Found by** a later viewers' tester, a model. With 6 s segments that took 2 s to download, and that delay stated, own times were
+1.55 s ahead for the whole run.
+
+**Cause.** The wait between two pictures is the period of polling less the download. The tests had served each segment at once.
+
+**Fix.** The period runs from the end of one wait to the end of the next. A wait under half as long as those on both sides of it is
+a pause within the download. In the tester's run, own times are now 0.24 s or more behind.
+
+**Not covered,** by reasoning. A download that pauses for over half as long as the wait is still counted short.
+
+**Test.** `poll_delay.counts_the_download_between_two_waits_even_if_it_pauses`.

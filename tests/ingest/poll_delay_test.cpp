@@ -30,6 +30,19 @@ TEST(poll_delay, is_not_shortened_by_pauses_within_a_segment) {
   EXPECT_EQ(delay.bound_ms(), 6000);
 }
 
+TEST(poll_delay, counts_the_download_between_two_waits_even_if_it_pauses) {
+  for (const millis frame_gap_ms : {20, 500}) {
+    poll_delay delay;
+    for (millis poll_ms = 0; poll_ms < 30'000; poll_ms += 6000) {
+      for (millis at_ms = poll_ms; at_ms < poll_ms + 2000; at_ms += frame_gap_ms) {
+        delay.observe(at_ms, at_ms + frame_gap_ms);
+      }
+      delay.observe(poll_ms + 2000, poll_ms + 6000);
+    }
+    EXPECT_EQ(delay.bound_ms(), 6000) << frame_gap_ms;
+  }
+}
+
 // A frame is filmed at its media time, and listed when its segment ends. Each stall moves the polls' phase.
 TEST(poll_delay, dates_no_frame_after_its_filming_and_recovers_from_each_stall) {
   constexpr millis frame_ms = 40;

@@ -1,9 +1,11 @@
 // How long a segment of a live playlist may have been on offer before it was asked for. That is at most the
-// wait from one poll to the next, which shows as a pause between pictures. So does a stall of the source, but
-// only polls recur: a wait counts until the longest period of polling has passed.
+// period from one poll to the next: a download, and then a wait, which shows as a pause between pictures. So
+// does a stall of the source, but only polls recur: a period counts until the longest period of polling has
+// passed.
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "util/types.h"
 
@@ -18,7 +20,15 @@ class poll_delay {
   [[nodiscard]] millis bound_ms() const;
 
  private:
-  std::map<millis, millis> waits_ms_;  // by when each ended
+  struct poll {
+    millis wait_ms = 0;
+    millis period_ms = 0;
+  };
+
+  [[nodiscard]] millis download_began_ms(millis wait_ms) const;
+
+  std::optional<millis> opened_ms_;
+  std::map<millis, poll> polls_;  // by when each wait ended
 };
 
 }  // namespace touchline::ingest

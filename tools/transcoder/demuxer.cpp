@@ -135,9 +135,15 @@ std::optional<frame_rate> plausible_rate(AVRational rate) {
 }
 
 demuxer::demuxer(const input_options& input, std::size_t commentaries, omissions& left_out)
-    : left_out_(left_out) {
+    : input_(input), left_out_(left_out) {
   avdevice_register_all();
-  open(input);
+  context_ = open(input);
+  if (std::string_view(context_->iformat->name) == "dash" && context_->duration <= 0) {
+    throw std::runtime_error(
+        fmt::format("{} is live DASH, of which FFmpeg repeats and skips segments. Give the source's HLS "
+                    "playlist, or send it by SRT or RTMP",
+                    input.shown()));
+  }
   if (std::string_view(context_->iformat->name) == "mpegts" && context_->pb->seekable == 0) {
     context_->pb = codec_watch_.emplace(context_->pb).stream();
     context_->flags |= AVFMT_FLAG_CUSTOM_IO;
@@ -180,7 +186,7 @@ const AVInputFormat* demuxer::read_options(const input_options& input, av::dicti
   return container;
 }
 
-void demuxer::open(const input_options& input) {
+av::input demuxer::open(const input_options& input) {
   av::dictionary options;
   options.set("analyzeduration", std::to_string(max_probe_us));
   const bool takes_rtmp_calls = input.listen && input.scheme() == "rtmp";
@@ -208,10 +214,11 @@ void demuxer::open(const input_options& input) {
                                              ? " Is the source running? If it calls us, add --listen."
                                              : ""));
   }
-  context_.reset(opened);
+  av::input context(opened);
   if (const AVDictionaryEntry* unknown = av_dict_get(*options.get(), "", nullptr, AV_DICT_IGNORE_SUFFIX)) {
     throw std::runtime_error(fmt::format("{} has no input option '{}'", input.shown(), unknown->key));
   }
+  return context;
 }
 
 void demuxer::limit_silence(const input_options& input, av::dictionary& options) {
@@ -420,6 +427,15 @@ void demuxer::start_afresh() {
   further_.clear();
 }
 
+/// FFmpeg reports a failed poll as the end. Only a playlist that has ended has a duration when it is opened.
+bool demuxer::playlist_has_ended() {
+  try {
+    return open(input_)->duration > 0;
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+}
+
 /// A demuxer or a protocol may report a time-out as the end, or as any other error.
 void demuxer::note_end(int result, std::int64_t waited_us) {
   const int cause = context_->pb != nullptr && context_->pb->error < 0 ? context_->pb->error : result;
@@ -428,8 +444,10 @@ void demuxer::note_end(int result, std::int64_t waited_us) {
         fmt::format("nothing has come from the input for {} s, so its connection is given up",
                     *max_silence_us_ / AV_TIME_BASE));
   }
-  cut_off_ = cause == AVERROR(ECONNRESET);
-  log::info("the input has ended", {{"cause", av::describe(cause)}});
+  const bool poll_failed = polls() && !recording_ && !playlist_has_ended();
+  cut_off_ = cause == AVERROR(ECONNRESET) || poll_failed;
+  log::info("the input has ended",
+            {{"cause", poll_failed ? "its playlist could not be read" : av::describe(cause)}});
 }
 
 /// A seek ends at a key frame. The pictures from there to the start are decoded, but not shown.

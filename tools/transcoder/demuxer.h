@@ -45,7 +45,7 @@ class demuxer {
   /// Nothing at the end. Throws if the connection has been silent for so long that it must be dead.
   std::optional<source_packet> read();
 
-  /// The end was a broken connection, and not the source's own.
+  /// The end was a broken connection or a failed poll, and not the source's own.
   [[nodiscard]] bool was_cut_off() const { return cut_off_; }
   /// It can be read at any speed: it is a file with an end, or is generated.
   [[nodiscard]] bool is_recording() const { return recording_; }
@@ -64,7 +64,8 @@ class demuxer {
     std::int64_t heard_us = 0;
   };
 
-  void open(const input_options& input);
+  av::input open(const input_options& input);
+  bool playlist_has_ended();
   const AVInputFormat* read_options(const input_options& input, av::dictionary& options);
   void note_end(int result, std::int64_t waited_us);
   void limit_silence(const input_options& input, av::dictionary& options);
@@ -80,6 +81,7 @@ class demuxer {
   bool rewind();
   void start_afresh();
 
+  input_options input_;
   omissions& left_out_;
   std::optional<rtmp_listener> rtmp_listener_;
   std::optional<codec_watch> codec_watch_;  // of live MPEG-TS
