@@ -45,7 +45,7 @@ So ending the oldest session does little by itself: the successor has to start w
 I expected the variants without the second read to fail, and the simulation never caught them. On paper they can: an
 answer to the write shows only what reached that replica earlier, so of two joins just one is sure to see the other, and
 up to nine can each see fewer than five. That takes replicas that order the joins differently, which this simulated
-network seldom does. The read stays, since the proof needs it, and a member's first session skips it.
+network seldom does. The read stays, since the proof needs it, and a member's first session skips it. `SimultaneousJoins` now has such a network.
 
 With real processes (3 sites of 1, on a busy host), the 20 joins above now earn 30. A first join took 1 ms, as before,
 and one that ends a session 55 to 63 ms, nearly all of it the wait to share a flush. The cost at 60,000 joins a second

@@ -54,7 +54,7 @@ The late also count stock players, to whom nothing is due. With a real round tri
 processes as cores, had 19,461 late and a generator that was 4 s behind: read `generator.loop_lag_ms` before believing a run.
 
 `gigabit` first had the usual 30 ms and compositing, and one thread then dropped nothing: it was slower than the link. With a cost of 1 and no round trip it is the case that we meant.
-In `stall-on-slow-hosts`, edges that ran for 50, 35 and 25% of the time made 0, 5,360 and 13,510 segments late. The file has 35%.
+In `stall-on-slow-hosts`, edges that ran for 50, 35 and 25% of the time made 0, 5,360 and 13,510 segments late. The file has 25%.
 
 ## Several matches
 

@@ -42,6 +42,33 @@ TEST(identity, a_new_cluster_sets_aside_the_data_that_an_old_one_left) {
   expect_no_trace_of(old_session, fresh);
 }
 
+TEST(identity, a_match_that_began_before_the_old_data_was_set_aside_counts_none_of_it) {
+  running_cluster old(1, 1);
+  const std::string old_session = earn_an_impression(old);
+  running_cluster fresh(1, 1);
+  old.kill("s0-m0");
+  fresh.kill("s0-m0");
+  fs::remove_all(fresh.file().node("s0-m0").data_dir);
+  fs::rename(old.file().node("s0-m0").data_dir, fresh.file().node("s0-m0").data_dir);
+  fresh.create_match("other");
+  fresh.publish_segment("other", 0, "new video");
+  fresh.restart("s0-m0");
+  const std::string totals = "/v1/matches/other/impressions";
+  EXPECT_TRUE(eventually([&] {
+    const answer got = fresh.operate("s0-m0", totals);
+    EXPECT_TRUE(got.status != 200 || got.json()["total"] == 0) << got.body;
+    return got.body.find("may be too low") != std::string::npos;
+  }));
+  util::json left;
+  ASSERT_TRUE(eventually(
+      [&] { return (left = fresh.operate("s0-m0", totals + "?partial=true").json()).contains("total"); }));
+  EXPECT_EQ(left["total"], 0);
+  EXPECT_EQ(left["lost_at_least"], 0);
+  EXPECT_EQ(http("GET", fresh.url("s0-m0") + old_session + "/0.m4s").status, 401);
+  const std::string url = fresh.join("s0-m0", "other").at("urls").at(0);
+  EXPECT_TRUE(http("GET", url + "/0.m4s").body.ends_with("new video"));
+}
+
 TEST(identity, a_ledger_file_that_is_copied_from_another_cluster_is_set_aside) {
   running_cluster old(1, 1);
   earn_an_impression(old);

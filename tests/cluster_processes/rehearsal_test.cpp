@@ -155,9 +155,12 @@ shared_mbit_s = 100
 shared_queue_ms = 20
 other_downloads = 1)");
   program_run run({"rehearse", file});
-  ASSERT_LT(run.status(), 2) << run.output();  // lost packets may make video late
+  ASSERT_LT(run.status(), 2) << run.output();
   const util::json report = run.report();
-  EXPECT_EQ(report["violations"]["bytes"], 0);
+  for (const auto& [kind, count] : report["violations"].items()) {
+    // Whether lost packets make video late is chance here. tests/edge/shared_queue_test.cpp judges that.
+    EXPECT_TRUE(kind == "delay" || count == 0) << kind << '\n' << run.output();
+  }
   EXPECT_EQ(report["late"], report["violations"]["delay"]);
   EXPECT_GE(report["join_ms"]["p50"], 2 * 60);
   const util::json& queue = report["shared_queue"];

@@ -69,10 +69,12 @@ TEST(waiting, a_rolling_restart_of_release_0_4_0_names_the_port_of_etcd_that_it_
       node.url = fmt::format("http://127.0.0.1:{}", old_origin.port());
     }
   }
-  auto waiting = std::async(std::launch::async, [&] { ctl::maintenance(file, {.timeout_ms = 0}).await_origin_hosts(); });
-  harness::run_until(loop, [&] { return waiting.wait_for(std::chrono::seconds(0)) == std::future_status::ready; });
-  EXPECT_THAT([&] { waiting.get(); },
-              ThrowsMessage<std::runtime_error>(AllOf(HasSubstr(cluster.url("etcd0")), HasSubstr("open that port"))));
+  auto waiting =
+      std::async(std::launch::async, [&] { ctl::maintenance(file, {.timeout_ms = 0}).await_origin_hosts(); });
+  harness::run_until(loop,
+                     [&] { return waiting.wait_for(std::chrono::seconds(0)) == std::future_status::ready; });
+  EXPECT_THAT([&] { waiting.get(); }, ThrowsMessage<std::runtime_error>(AllOf(HasSubstr(cluster.url("etcd0")),
+                                                                              HasSubstr("open that port"))));
 }
 
 }  // namespace

@@ -1,11 +1,14 @@
 #include "edge/load/rendition_cap.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <ranges>
 
+#include "http/simulated_link.h"
 #include "overlay/hls/master_playlist.h"
 #include "overlay/hls/playlists.h"
+#include "support/simulated_tcp.h"
 
 namespace touchline::edge {
 namespace {
@@ -144,6 +147,34 @@ TEST_F(lower_rendition, a_part_is_judged_by_its_own_length_and_a_hinted_one_keep
   publish();
   EXPECT_THAT(playlist(0), HasSubstr(R"(URI="2.m4s?part=0",)"));
   EXPECT_THAT(playlist(0), HasSubstr(R"(HINT:TYPE=PART,URI="3.m4s?part=0&rendition=3")"));
+}
+
+/// A link that is sent more than it can carry seems faster than it is, above all behind a deep queue.
+TEST_F(lower_rendition, known_issue_a_queue_with_late_viewers_costs_a_rung_whatever_the_link_seems_to_carry) {
+  constexpr std::uint32_t viewers = 60;
+  int late_periods = 0;
+  int rung_kept = 0;
+  for (const std::uint64_t seed : {1, 2, 3}) {
+    testing::basic_simulated_link<testing::simulated_tcp> link(seed, 10'000);
+    network_cost cost(link.window());
+    for (std::uint32_t added = 0; added < viewers; ++added) {
+      link.add_client();
+    }
+    for (int period = 0; period < 8; ++period) {
+      if (period == 2) {
+        link.link = {.mbit_s = 2 * viewers / 1.1, .depth_ms = 2000};
+      }
+      const bool late = link.run(1).longest_ms >= 2400;
+      cost.segment_sent(segment_period_ms, viewers);
+      rendition_cap afresh;
+      afresh.requested(match, 0, 0);
+      afresh.observe(cost.end_period(viewers));
+      late_periods += late ? 1 : 0;
+      rung_kept += late && !afresh.is_withdrawn(match, 0) ? 1 : 0;
+    }
+  }
+  ASSERT_GT(late_periods, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rung_kept, 0), "");
 }
 
 TEST_F(lower_rendition, a_master_playlist_can_leave_out_what_is_withdrawn) {

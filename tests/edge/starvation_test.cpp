@@ -53,7 +53,7 @@ TEST_P(starvation, a_machine_known_to_be_slow_sends_plain_in_time_for_everyone_h
   edge_costs costs = costs_at(11);
   costs.render_ms = 40;
   net.set_costs(costs);
-  net.run_s(4);  // the first slow burst shows what a write costs, and is late
+  EXPECT_EQ(net.run_s(4).late, 0);
   const auto seen = net.run_s(10);
   EXPECT_GT(seen.plain, 4 * 6000);
   EXPECT_EQ(seen.late, 0);

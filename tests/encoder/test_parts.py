@@ -9,7 +9,7 @@ from urllib.parse import urljoin
 
 from independent import segment
 
-from .camera import CODECS, FROM_CAMERA, Camera, frame_numbers
+from .camera import CODECS, FRAME_MS, FROM_CAMERA, Camera, frame_numbers
 from .rig import CATALOGUE, frozen, until
 from .test_ingest import Case, streams_of
 
@@ -26,10 +26,9 @@ class PatientCase(Case):
         with mock.patch.dict(os.environ, TOUCHLINE_TUNABLES=cls.tunables):
             super().setUpClass()
 
-    def await_open_segment(self) -> None:
-        until(
-            lambda: re.search(rb"#EXT-X-PART:.*\n#EXT-X-PRELOAD-HINT", self.get(self.session + "/live.m3u8"))
-        )
+
+def await_open_segment(case: Case) -> None:
+    until(lambda: re.search(rb"#EXT-X-PART:.*\n#EXT-X-PRELOAD-HINT", case.get(case.session + "/live.m3u8")))
 
 
 class Parts(PatientCase):
@@ -105,18 +104,36 @@ class Parts(PatientCase):
         self.assertNotIn("#EXT-X-PART", self.expect_every_frame_on_a_persistent_connection(""))
 
 
+def outlive_two_origins(case: Case) -> tuple[Camera, str, list[int]]:
+    """One is frozen in mid-segment, and another killed. Gives the playlist and the frames that were shown."""
+    process, camera = case.ingest_live(24, "--end", f"--parts={PARTS}")
+    await_open_segment(case)
+    with frozen(case.rig.cluster.origins[0]):
+        time.sleep(4)
+    time.sleep(3)
+    os.kill(case.rig.cluster.origins[1].pid, signal.SIGKILL)
+    case.expect_exit(process, 0)
+
+    playlist, init, segments = case.download(case.session + "/live.m3u8")
+    for each in map(segment.parse, segments):
+        case.assertLessEqual(each.overlay["time"], camera.filmed_ms(frame_numbers(init + each.base)[0]))
+    return camera, playlist, frame_numbers(init + b"".join(segments))
+
+
 class Faults(PatientCase):
     def test_every_frame_outlives_a_frozen_origin_and_a_killed_one_in_mid_segment(self) -> None:
-        process, camera = self.ingest_live(24, "--end", f"--parts={PARTS}")
-        self.await_open_segment()
-        with frozen(self.rig.cluster.origins[0]):
-            time.sleep(4)
-        time.sleep(3)
-        os.kill(self.rig.cluster.origins[1].pid, signal.SIGKILL)
-        self.expect_exit(process, 0)
-
-        playlist, init, segments = self.download(self.session + "/live.m3u8")
+        camera, playlist, frames = outlive_two_origins(self)
         self.assertNotIn("#EXT-X-DISCONTINUITY\n", playlist)
-        self.assertEqual(sorted(set(frame_numbers(init + b"".join(segments)))), list(camera.numbers))
-        for each in map(segment.parse, segments):
-            self.assertLessEqual(each.overlay["time"], camera.filmed_ms(frame_numbers(init + each.base)[0]))
+        self.assertEqual(sorted(set(frames)), list(camera.numbers))
+
+
+class FaultsOnTheDefaults(Case):
+    def test_no_frame_is_lost_but_from_a_segment_that_closed_short(self) -> None:
+        """Whether one does depends on the host's speed."""
+        camera, playlist, frames = outlive_two_origins(self)
+        self.assertEqual(frames, sorted(frames))
+        lengths_s = [float(each) for each in re.findall(r"EXTINF:([\d.]+)", playlist)]
+        lacking_s = sum(2 - each for each in lengths_s)
+        lost = set(camera.numbers) - set(frames)
+        print(f"{len(lost)} frames were lost, and the segments last {lengths_s}")
+        self.assertLessEqual(len(lost), round(lacking_s * 1000 / FRAME_MS))

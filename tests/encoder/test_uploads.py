@@ -165,6 +165,52 @@ class Delivery(Case):
         self.assertEqual(firsts[3:], list(range(firsts[3], 1350, 50)))
 
 
+class WithNoProxy(Case):
+    def publish(self, muxer: str, token: str, authority: Path) -> int:
+        """As in docs/publishing.md. Gives ffmpeg's exit status."""
+        header = f"Authorization: Bearer {token}\r\n"
+        options = {
+            "dash": [
+                "-seg_duration",
+                "2",
+                "-http_opts",
+                f"tls_verify=1:ca_file={authority}:headers='{header}'",
+            ],
+            "hls": [
+                "-hls_segment_type",
+                "fmp4",
+                "-tls_verify",
+                "1",
+                "-ca_file",
+                str(authority),
+                "-headers",
+                header,
+            ],
+        }
+        source = f"ffmpeg -v fatal -re -f lavfi -i testsrc=size=64x36 -t 4 {CODECS} -f {muxer} -method PUT"
+        url = self.url("/hls/live." + ("mpd" if muxer == "dash" else "m3u8"))
+        return subprocess.run([*source.split(), *options[muxer], url], stdin=subprocess.DEVNULL).returncode
+
+    def another_authority(self) -> Path:
+        return self.rig.folder / "cluster/keys/etcd-ca.pem"
+
+    def test_the_dash_muxer_publishes_only_to_an_origin_that_it_trusts(self) -> None:
+        self.assertNotEqual(self.publish("dash", self.token, self.another_authority()), 0)
+        self.assertEqual(self.publish("dash", self.token, self.rig.folder / "certificate.pem"), 0)
+        self.assertEqual(len(self.watch(2)), 2)
+
+    def test_known_issue_the_hls_muxer_publishes_only_to_an_origin_that_it_trusts(self) -> None:
+        status = self.publish("hls", self.token, self.another_authority())
+        self.assertEqual(len(self.watch(2)), 2, "the bug is gone")
+        with self.assertRaises(AssertionError):
+            self.assertNotEqual(status, 0)
+
+    def test_known_issue_ffmpeg_fails_when_it_is_refused(self) -> None:
+        status = self.publish("dash", "not-the-publishers-token", self.rig.folder / "certificate.pem")
+        with self.assertRaises(AssertionError, msg="the bug is gone"):
+            self.assertNotEqual(status, 0)
+
+
 class OwnTimes(Case):
     def test_piped_mpeg_ts_with_default_probing(self) -> None:
         camera = Camera(

@@ -327,6 +327,13 @@ TEST_F(Takeover, ByABackupWithABacklogRepeatsNothing) {
             names('A', 0, 9) + " | " + names('C', 10, 14));
 }
 
+TEST_F(Takeover, KnownIssueABackupThatIsOnTimeLosesNoPicture) {
+  const std::string played = play_with_backup([](int) { return 100; });
+  ASSERT_THAT(played, AllOf(::testing::StartsWith(names('A', 0, 9) + " | C"),
+                            ::testing::EndsWith(names('C', 11, 14))));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(played, names('A', 0, 9) + " | " + names('C', 10, 14)), "");
+}
+
 TEST_F(Takeover, KnownIssueABackupThatIsAlwaysBehindRepeatsThePicture) {
   const std::string played = play_with_backup([](int) { return 7000; });
   ASSERT_THAT(played, ::testing::StartsWith(names('A', 0, 9) + " | C"));

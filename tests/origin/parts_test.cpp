@@ -1,5 +1,6 @@
 // Segments that come in parts, at three simulated origins.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "model/tunables.h"
 #include "origin/ingest/requests/sponsor_requests.h"
@@ -116,6 +117,17 @@ TEST(Parts, AnAbandonedSegmentClosesShortAndKeepsItsNumber) {
   EXPECT_EQ(late.parts_kept, 2);
   EXPECT_EQ(late.expected, 1U);
   EXPECT_EQ(rig.part(1, 1, 0).status, 201);
+}
+
+TEST(Parts, KnownIssueASourceThatStallsForTwoSecondsLosesNoPart) {
+  parted_origins rig;
+  ASSERT_EQ(rig.part(0, 0, 0).status, 201);
+  ASSERT_EQ(rig.part(0, 0, 1).status, 201);
+  rig.world.run_for(2000);
+  rig.part(0, 0, 2);
+  rig.part(0, 0, 3);
+  ASSERT_THAT(rig.base(0, 0), ::testing::StartsWith(first_parts(2)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rig.base(0, 0), first_parts(planned)), "");
 }
 
 TEST(Parts, AnOriginThatIsStillLoadingSealsKnowsASegmentThatClosedShort) {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "placement/match_day.h"
 
 namespace touchline::testing {
@@ -146,8 +148,9 @@ TEST_P(moves, relieve_one_slow_machine_inside_its_site) {
   EXPECT_EQ(day.audience.away_from_home(), 0);
 }
 
-TEST_P(moves, fill_a_somewhat_quicker_site_only_as_far_as_it_stays_on_time) {
-  match_day day({.capacity = 1000, .seed = GetParam()});
+/// Gives the viewers of the fullest machine. 700 make a burst of 280 ms.
+std::uint32_t fill_a_somewhat_quicker_site(std::uint64_t seed) {
+  match_day day({.capacity = 1000, .seed = seed});
   day.fill(600);
   day.run_s(30);
   const std::array times{11.0, 5.5, 4.0, 4.0};  // bursts of 660, 330 and 240 ms
@@ -157,8 +160,22 @@ TEST_P(moves, fill_a_somewhat_quicker_site_only_as_far_as_it_stays_on_time) {
   day.run_s(120);
   EXPECT_GT(day.audience.seen.moves, 300);
   EXPECT_LE(day.max_moves(), 1);
-  EXPECT_LT(day.fullest_machine(), 700);  // a burst of 280 ms
   EXPECT_LE(day.sites.viewers_at(1), 1800);
+  return day.fullest_machine();
+}
+
+TEST_P(moves, fill_a_somewhat_quicker_site_only_as_far_as_it_stays_on_time) {
+  EXPECT_LT(fill_a_somewhat_quicker_site(GetParam()), 700);
+}
+
+/// These are the seeds of the first 300 that fail.
+TEST(moves_in_rare_orders, known_issue_fill_a_somewhat_quicker_site_only_as_far_as_it_stays_on_time) {
+  std::uint32_t fullest = 0;
+  for (const std::uint64_t seed : {26, 100, 167, 175, 189, 198}) {
+    fullest = std::max(fullest, fill_a_somewhat_quicker_site(seed));
+  }
+  ASSERT_LT(fullest, 750) << "that would be late";
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(fullest, 700), "");
 }
 
 TEST_P(moves, neither_move_nor_spill_to_a_site_that_is_only_just_on_time) {

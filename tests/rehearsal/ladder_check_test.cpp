@@ -301,6 +301,17 @@ TEST_F(LadderCheck, CatchesACommentaryThatIsWrongMissingOrLate) {
   EXPECT_EQ(commentary(0, "", 100), "none");
 }
 
+TEST_F(LadderCheck, AFaultAtAnOriginExcusesAnotherLanguageButNoGap) {
+  wire::update update;
+  *update.mutable_segment() = *facts.segment(0);
+  update.mutable_segment()->set_disturbed(true);
+  facts = {};
+  facts.apply(update);
+  ASSERT_TRUE(facts.segment(0)->disturbed());
+  EXPECT_EQ(commentary(200, file(0, "a0_0.m4s")), "none");
+  EXPECT_EQ(commentary(404, ""), "sequence 1");
+}
+
 TEST(LadderVideo, InPartsLoopsWithNoHoleInAnyTrack) {
   ladder_video multiplex(resized(settings(), {.parts = 4, .ladder = {"180:50"}}));
   for (segment_number number = 0; number < 9; ++number) {

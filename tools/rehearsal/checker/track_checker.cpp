@@ -141,12 +141,13 @@ std::optional<violation> track_checker::check_commentary(const commentary_answer
   if (answer.status == 200 && found == published->commentaries().end()) {
     return violation{topic::bytes, "its bytes are not those published"};
   }
-  // The origins wait only so long for a track, and then put another commentary or a gap in its place.
-  if (published->disturbed()) {
-    return std::nullopt;
+  if (answer.status != 200) {
+    return violation{topic::sequence, fmt::format("it got {}", answer.status)};
   }
-  return answer.status == 200 ? violation{topic::preferences, "it is another language's"}
-                              : violation{topic::sequence, fmt::format("it got {}", answer.status)};
+  // The origins wait only so long for a track, and then put another commentary in its place.
+  return published->disturbed()
+             ? violation{topic::rendition, "it is another language's, as the origins filled it in"}
+             : violation{topic::preferences, "it is another language's"};
 }
 
 }  // namespace touchline::rehearsal

@@ -1,0 +1,49 @@
+#include "ingest/uploader.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "http/http_server.h"
+#include "support/fake_world.h"
+#include "support/io_harness.h"
+
+namespace touchline::ingest {
+namespace {
+
+/// How many segments of 2 s reach an origin that answers only after the last has been made.
+std::size_t arrived_after_an_outage_of(int segments) {
+  io::loop loop;
+  std::set<std::string> arrived;
+  const http::http_server origin(loop, {.listen = "127.0.0.1:0"},
+                                 [&](const http::request& upload, const http::response_handle& reply) {
+                                   arrived.emplace(upload.path);
+                                   reply.json(201, "{}");
+                                 });
+  publishing::origin_client client(loop, {fmt::format("http://127.0.0.1:{}", origin.port())}, {},
+                                   [] { return publishing::credentials{"publisher"}; });
+  testing::fake_world world(1);
+  std::optional<std::string> error;
+  uploader sending(world[0], client, {.folder = "/"}, [&](std::string found) { error = std::move(found); });
+  for (int number = 0; number < segments; ++number) {
+    world.run_for(2000);
+    sending.add({.name = fmt::format("{}.m4s", number), .bytes = "video", .captured_ms = world.now_ms()});
+  }
+  sending.finish();
+  harness::run_until(loop, [&] { return error.has_value(); });
+  EXPECT_EQ(error, "");
+  return arrived.size();
+}
+
+TEST(Uploader, AnOutageOf30SecondsLosesNoSegment) {
+  EXPECT_EQ(arrived_after_an_outage_of(15), 15);
+}
+
+TEST(Uploader, KnownIssueAnOutageOfAMinuteLosesNoSegment) {
+  const std::size_t arrived = arrived_after_an_outage_of(30);
+  ASSERT_GE(arrived, 15);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(arrived, 30), "");
+}
+
+}  // namespace
+}  // namespace touchline::ingest
