@@ -111,6 +111,30 @@ TEST_F(listing, a_deletion_that_etcd_has_lost_hides_no_later_deletion) {
   EXPECT_TRUE(cluster.edge(edge).find(next)->info.deleted());
 }
 
+/// The edge has the end of a match of six segments without their seals, as it does after a restart.
+TEST_F(listing, an_end_whose_segments_etcd_has_lost_gives_way_to_the_origins_own) {
+  for (const segment_number kept : {3, 0}) {
+    const match_id old = cluster.create("old");
+    for (segment_number number = 0; number < kept; ++number) {
+      cluster.publish(old);
+    }
+    wire::packet saved;
+    model::match_info& lost = *saved.mutable_news()->add_matches()->mutable_info() = cluster.agreed.matches.back().info;
+    lost.set_ended_ms(1);
+    lost.set_segment_count(6);
+    ASSERT_TRUE(catches_up());
+    send(cluster.world[0], std::span(&edge, 1), saved);
+    ASSERT_TRUE(catches_up());
+    ASSERT_EQ(cluster.edge(edge).find(old)->as_ended().segment_count(), 6);
+    kept > 0 ? cluster.end(old) : erase(old);
+    ASSERT_TRUE(catches_up()) << kept;
+    send(cluster.world[0], std::span(&edge, 1), saved);  // as from a neighbour that is further behind
+    ASSERT_TRUE(catches_up());
+    EXPECT_NE(cluster.edge(edge).find(old)->info.ended_ms(), 0);
+    EXPECT_EQ(cluster.edge(edge).find(old)->info.segment_count(), kept);
+  }
+}
+
 TEST_F(listing, takes_a_few_bytes_of_a_heartbeat_after_a_whole_season) {
   match_listing season;
   model::match_info info;
