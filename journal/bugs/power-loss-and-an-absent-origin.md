@@ -1,12 +1,12 @@
 # After a power loss, one origin machine that stays away stops all publishing
 
-This bug is open. **Found by** a tester who followed up leads, a model; the manual already described the wait.
+Open. **Found by** a tester who followed up leads, a model; the manual already described the wait.
 
 **How it shows.** Every host reboots, and one origin machine never returns. Nothing is published until an operator runs `recover trust-disk` on the other two.
 
 **Cause.** After a reboot, a member cannot tell its log from a restored copy, so it waits to compare it with all the others ([etcd's members](../etcd-members.md)).
 
-**Options,** all weighed on paper.
+**Options.**
 
 | Option | Why not |
 |---|---|
@@ -15,6 +15,17 @@ This bug is open. **Found by** a tester who followed up leads, a model; the manu
 | They start if their logs reach all that the origins' own disks have seen | A restored machine rolls that disk back too, and the one that was behind saw nothing |
 | They start if their logs reach all that the edges have seen | The edges lost power too, and keep no seals on disk. An event can be confirmed before any edge hears of it. |
 
-The two histories look the same from everything that is left. Telling them apart needs a witness outside the origin machines that flushes each write before it is confirmed.
+**The trial.** The second was built, and the tester's script then published by itself. It was then run on real processes against a history in which
+the other two would pass as well. The only edge, origin 0 and machine 2 stop, and member 0's disk is copied. Origin 1 confirms an event through
+members 0 and 1. Power is lost, member 0 comes back from the copy, and machine 1 stays away. Both logs ended at entry 18, and nothing that was left
+had run since the copy. The two members started, a different event with the same `seq` got 200, and the confirmed one stayed lost after machine 1
+returned. The change was taken out.
 
-**Test.** `KnownIssue.TwoEtcdMembersGoOnAfterAPowerLossWithoutTheThird` is expected to fail.
+That history is beyond the fault table, but today it costs only a wait. From all that is left, it looks the same as a power loss at the moment of the copy.
+
+**What would work.** A witness outside the origin machines must flush something before such a write is confirmed. The cheapest form found: confirm a write
+once all three machines have flushed it, or else once a quorum of edges has flushed that one machine is being left out. Every write would then wait
+for the slowest origin disk, an origin's failover would wait for the edges' disks, and with too few edges nothing could be published. It was not built.
+
+**Tests.** `KnownIssue.TwoEtcdMembersGoOnAfterAPowerLossWithoutTheThird` is expected to fail.
+`etcd_recovery.two_rebooted_machines_wait_for_the_third_which_alone_may_hold_a_confirmed_event` is the history above, which any fix must pass.

@@ -62,9 +62,11 @@ bool match_replica::apply(const wire::match_entry& entry) {
   if (new_stretch) {
     *copy.shown.info.mutable_stretch_starts_ms() = entry.info().stretch_starts_ms();
   }
-  // Ends differ only if etcd has lost one, and then the seals that the later of them waits for may be lost too.
-  const bool new_end = entry.info().ended_ms() != 0 && !copy.ended() &&
-                       (!copy.shown.ending || entry.info().segment_count() < copy.shown.ending->segment_count());
+  // Ends differ only if etcd has lost one, and then the seals that the later of them waits for may be lost
+  // too.
+  const bool new_end =
+      entry.info().ended_ms() != 0 && !copy.ended() &&
+      (!copy.shown.ending || entry.info().segment_count() < copy.shown.ending->segment_count());
   if (new_end) {
     copy.shown.ending = entry.info();
   }

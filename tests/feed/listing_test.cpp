@@ -119,7 +119,8 @@ TEST_F(listing, an_end_whose_segments_etcd_has_lost_gives_way_to_the_origins_own
       cluster.publish(old);
     }
     wire::packet saved;
-    model::match_info& lost = *saved.mutable_news()->add_matches()->mutable_info() = cluster.agreed.matches.back().info;
+    model::match_info& lost = *saved.mutable_news()->add_matches()->mutable_info() =
+        cluster.agreed.matches.back().info;
     lost.set_ended_ms(1);
     lost.set_segment_count(6);
     ASSERT_TRUE(catches_up());
