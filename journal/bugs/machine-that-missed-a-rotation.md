@@ -20,6 +20,9 @@ Exiting would turn a forced rotation into an outage.
 their keys first. But it already has the new value, and a node that serves can lack at most one `finish`. So the origins also announce
 which secret that step retired, and the node drops the old value by itself.
 
+An operator tester, a model, then found that `status` was green if the origin that it asked was the one that lacked a step. Each origin had
+compared the others with itself. It now goes by the newest of all three: `Status.AnOriginSeesThatItLacksTheLastStepItself`.
+
 **What is left.** A node learns of the rotation from an origin, so one that hears none still takes the retired token. To refuse every token
 then would also stop its viewers' failover during an outage of the origins. `Status.KnownIssueAnEdgeThatHearsNoOriginRefusesARetiredToken` shows it.
 

@@ -9,4 +9,6 @@ shard had one copy.
 
 **Fix.** It checks the whole list against the map first. If a later request of any list still fails, it says which names were done.
 
-**Test.** `Commands.ADrainOfEverythingDrainsNothing`.
+A later operator tester, a model, got the same from a list that ended with a removed machine. That is now checked first too.
+
+**Tests.** `Commands.ADrainOfEverythingDrainsNothing` and `waiting.a_list_that_names_a_removed_machine_changes_no_other`.

@@ -1,6 +1,6 @@
 # A repeated `add` exited with 0 before the machine served
 
-**Found by** an upgrade tester, a model, as a lead.
+**Found by** an upgrade tester, a model, as a lead. An operator tester, also a model, showed it on real processes.
 
 **How it showed.** After an `add` that had not finished, the same command said that the cluster had every node, and exited with 0.
 The new machine had not even been started.

@@ -1,6 +1,6 @@
 # `restart` took an origin down while another's disk was full
 
-**Found by** an upgrade tester, a model, as a lead.
+**Found by** an upgrade tester, a model, as a lead. An operator tester, also a model, showed it on real processes.
 
 **How it showed.** With one origin unable to store a segment, the wait before each restart passed. A segment needs two disks, so
 video would have stopped for the length of each restart. The origin also went on saying that its disk was full until its next write.

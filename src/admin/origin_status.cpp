@@ -18,6 +18,8 @@ constexpr millis silent_after_ms = 3 * status_period_ms;
 constexpr millis warm_up_ms = silent_after_ms + 1000;
 /// Totals are promised within 30 s.
 constexpr millis stale_totals_ms = 20'000;
+constexpr const char* last_step_problem =
+    "It lacks the last step of a rotation. Copy its host's keys folder to it again.";
 
 bool any_in_state(const json& members, std::initializer_list<std::string_view> states) {
   return std::ranges::any_of(members, [&](const json& member) {
@@ -160,17 +162,29 @@ machine_status origin_status::status_of(node_id edge) const {
 }
 
 std::string origin_status::own_problem() const {
-  const std::string problem = facts_.problem();
-  return problem.empty() && facts_.disk_failing() ? "Its disk is full or broken, so it stores no video."
-                                                  : problem;
+  if (std::string problem = facts_.problem(); !problem.empty()) {
+    return problem;
+  }
+  if (facts_.disk_failing()) {
+    return "Its disk is full or broken, so it stores no video.";
+  }
+  return facts_.keys.generation < newest_keys_generation() ? last_step_problem : "";
 }
 
 std::string origin_status::problem_in(const status_report& report) const {
-  if (report.problem().empty() && report.has_keys_generation() &&
-      report.keys_generation() < facts_.keys.generation) {
-    return "It lacks the last step of a rotation. Copy its host's keys folder to it again.";
+  const bool lacks_step = report.has_keys_generation() && report.keys_generation() < newest_keys_generation();
+  return report.problem().empty() && lacks_step ? last_step_problem : report.problem();
+}
+
+/// Of the origins, since this may be the one whose keys were not copied.
+std::uint32_t origin_status::newest_keys_generation() const {
+  std::uint32_t newest = facts_.keys.generation;
+  for (const node_id origin : view_.origins()) {
+    if (const status_report* report = recent_report(origin)) {
+      newest = std::max(newest, report->keys_generation());
+    }
   }
-  return report.problem();
+  return newest;
 }
 
 /// The names of those matches. One that has lost impressions has no totals, and is listed as such.
@@ -302,7 +316,7 @@ json origin_status::snapshot() const {
   json network = machines.to_json();
   const std::size_t short_shards = sessions::short_shards(view_.map());
   network["short_shards"] = short_shards;
-  network["keys_generation"] = facts_.keys.generation;
+  network["keys_generation"] = newest_keys_generation();
   json etcd = describe_etcd();
   json problems = json::array();
   if (short_shards > 0) {

@@ -69,6 +69,7 @@ class origin_status {
   [[nodiscard]] std::optional<std::uint32_t> viewers_left(node_id edge, const machine_status& machine) const;
   [[nodiscard]] util::json describe_origin(node_id id) const;
   [[nodiscard]] util::json describe_etcd() const;
+  [[nodiscard]] std::uint32_t newest_keys_generation() const;
   [[nodiscard]] std::string own_problem() const;
   [[nodiscard]] std::string problem_in(const status_report& report) const;
   [[nodiscard]] std::vector<std::string> stale_totals(const std::vector<match_figures>& matches) const;

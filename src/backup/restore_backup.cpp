@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <list>
 
 #include "backup/store_contents.h"
 #include "cluster/data_folder.h"
@@ -12,6 +13,7 @@
 #include "origin/etcd/store_locator.h"
 #include "store/sqlite_file.h"
 #include "util/bytes.h"
+#include "util/file_lock.h"
 #include "util/files.h"
 
 namespace touchline::backup {
@@ -117,6 +119,7 @@ void restore_backup(const fs::path& folder, const std::vector<cluster::node_sett
   cluster::data_owner owner = from.verify();
   owner.store = util::stable_hash(owner.store, attempt);
   std::vector<const cluster::node_settings*> unwritten;
+  std::list<util::file_lock> locks;
   for (const cluster::node_settings& node : nodes) {
     if (node.owner.cluster_id != owner.cluster_id) {
       throw std::runtime_error(
@@ -126,6 +129,8 @@ void restore_backup(const fs::path& folder, const std::vector<cluster::node_sett
     if (node.role == cluster::process_role::etcd) {
       continue;
     }
+    locks.emplace_back(node.data_dir, std::chrono::milliseconds(0),
+                       fmt::format("another restore is writing {}; wait for it", node.data_dir.string()));
     cluster::open_data_folder(node.data_dir, owner.cluster_id);
     if (const std::optional<fs::path> place = cluster::place_of(node.data_dir, owner); !place) {
       unwritten.push_back(&node);

@@ -107,6 +107,15 @@ std::vector<util::json> maintenance::entries(const name_list& machines) {
 void maintenance::send_command(const name_list& names, std::string_view what,
                                std::optional<std::uint64_t> after) {
   const util::json map = request_cluster(origins_, "GET", "/v1/cluster");
+  for (const std::string& name : names) {
+    const auto is_in_use = [&](const util::json& node) {
+      return (node.at("name") == name || node.value("site", util::json()) == name) &&
+             node.at("state") != "removed";
+    };
+    if (what != "remove" && std::ranges::none_of(map.at("nodes"), is_in_use)) {
+      throw std::runtime_error(fmt::format("{} has been removed for good, so nothing was changed", name));
+    }
+  }
   for (auto name = names.begin(); name != names.end(); ++name) {
     try {
       request_cluster(origins_, "POST",

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <chrono>
 #include <map>
-#include <span>
+#include <set>
 #include <thread>
 
 namespace touchline::ctl {
@@ -27,7 +27,7 @@ name_list across_sites(name_list edges, const cluster_file& file) {
 
 }  // namespace
 
-void rolling_restart::run(maintenance& cluster, const cluster_file& file) const {
+name_list rolling_restart::run(maintenance& cluster, const cluster_file& file) const {
   const name_list edges = across_sites(cluster.machines_in_state("active"), file);
   if (edges.size() < 2) {
     throw std::runtime_error(
@@ -45,28 +45,42 @@ void rolling_restart::run(maintenance& cluster, const cluster_file& file) const 
 
   const std::size_t size =
       std::clamp<std::size_t>(at_once == 0 ? edges.size() / 10 : at_once, 1, edges.size() / 2);
-  for (std::span left(edges); !left.empty(); left = left.subspan(std::min(size, left.size()))) {
+  std::set<std::string> restarted;
+  const auto not_restarted = [&](std::string_view state) {
+    name_list names = cluster.machines_in_state(state);
+    std::erase_if(names, [&](const std::string& name) { return restarted.contains(name); });
+    return names;
+  };
+  // The map is read for each batch, since an edge may have been drained, or have come back, since the start.
+  while (!not_restarted("active").empty()) {
     cluster.await_whole_shards();
-    const std::span turn = left.first(std::min(size, left.size()));
-    name_list batch = cluster.machines_in_state("active");  // one may have been drained since the start
-    std::erase_if(batch, [&](const std::string& name) { return std::ranges::count(turn, name) == 0; });
+    name_list batch = not_restarted("active");
+    std::ranges::stable_sort(batch, {},
+                             [&](const std::string& name) { return std::ranges::find(edges, name); });
+    const std::size_t to_go = batch.size() - std::min(size, batch.size());
+    batch.resize(batch.size() - to_go);
     if (batch.empty()) {
-      continue;
+      break;
     }
-    report(fmt::format("draining and restarting {} ({} to go)", fmt::join(batch, " "),
-                       left.size() - turn.size()));
+    report(fmt::format("draining and restarting {} ({} to go)", fmt::join(batch, " "), to_go));
     if (const std::uint64_t viewers = cluster.drain(batch); viewers > 0) {
       report(fmt::format("{} viewers would not be moved, and will use their fallbacks", viewers));
     }
     std::ranges::for_each(batch, restart);
     cluster.undo_drain(batch);
+    restarted.insert(batch.begin(), batch.end());
   }
-  for (const std::string& name : cluster.machines_in_state("draining")) {
-    report(fmt::format("{} was left alone: it was already drained ('touchline undrain' puts it back)", name));
+  name_list left_out;
+  for (const auto& [state, why] :
+       {std::pair("draining", "it is drained, perhaps by a restart that was interrupted"),
+        {"dead", "it is not heard from"},
+        {"active", "it has only just come back"}}) {
+    for (const std::string& name : not_restarted(state)) {
+      report(fmt::format("{} was not restarted: {}", name, why));
+      left_out.push_back(name);
+    }
   }
-  for (const std::string& name : cluster.machines_in_state("dead")) {
-    report(fmt::format("{} is not heard from, and may not have been restarted", name));
-  }
+  return left_out;
 }
 
 }  // namespace touchline::ctl

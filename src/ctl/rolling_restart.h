@@ -14,8 +14,9 @@ struct rolling_restart {
   std::function<void(const std::string& line)> report;
 
   /// Each etcd member and origin in turn, and then the edges: drained, restarted and put back.
-  /// Edges that were not active are left alone. It stops at the first step that fails.
-  void run(maintenance& cluster, const cluster_file& file) const;
+  /// It stops at the first step that fails. It leaves out the edges that stay drained or dead, and names
+  /// them.
+  name_list run(maintenance& cluster, const cluster_file& file) const;
 };
 
 }  // namespace touchline::ctl

@@ -3,6 +3,7 @@
 #include "ctl/process_restart.h"
 #include "ctl/rolling_restart.h"
 #include "main/maintenance_options.h"
+#include "util/file_lock.h"
 
 namespace touchline::cli {
 namespace {
@@ -35,6 +36,8 @@ void require_all_run_here(ctl::maintenance& cluster, const ctl::cluster_file& fi
 
 int run(const restart_options& options) {
   const ctl::cluster_file file = ctl::read_cluster_file(options.common.cluster);
+  const util::file_lock lock(options.common.cluster_json().parent_path() / "restart.lock", {},
+                             "another 'touchline restart' is running; wait for it");
   ctl::maintenance cluster = options.common.connect();
   if (options.command.empty()) {
     require_all_run_here(cluster, file);
@@ -50,7 +53,11 @@ int run(const restart_options& options) {
             }
           },
       .report = [](const std::string& line) { fmt::print(stderr, "{}\n", line); }};
-  steps.run(cluster, file);
+  if (const ctl::name_list left_out = steps.run(cluster, file); !left_out.empty()) {
+    fmt::print("Restarted all but {}. Restart those yourself, and 'touchline undrain' any that is drained.\n",
+               fmt::join(left_out, ", "));
+    return 1;
+  }
   fmt::print("The restart is complete.\n");
   return 0;
 }
@@ -63,7 +70,9 @@ action declare(CLI::App& app) {
                  "processes in cluster.json are restarted on this host");
   app.add_option("--at-once", options->at_once, "Edges to take out together (a tenth of them; at most half)")
       ->check(CLI::Range(1, 100000));
-  app.footer(R"(Examples:
+  app.footer(R"(The exit status is 1 if an edge was left out, because it is drained or is not heard from.
+
+Examples:
   touchline restart --cluster /tmp/touchline
   touchline restart --cluster /etc/touchline --with 'ssh {host} sudo systemctl restart touchline')");
   return [options] { return run(*options); };

@@ -330,6 +330,16 @@ TEST_F(Status, AnEdgeStandsDownOnlyForKeysThatTheOriginsRequire) {
   EXPECT_TRUE(origin.missed_a_rotation());
 }
 
+TEST_F(Status, AnOriginSeesThatItLacksTheLastStepItself) {
+  origin_keys.generation = edge_keys.generation = 2;
+  others[3].set_keys_generation(3);
+  run_with_all(5);
+  EXPECT_THAT(snapshot()["origins"][0].dump(), HasSubstr("lacks the last step"));
+  EXPECT_THAT(snapshot()["sites"][0]["unhealthy"].dump(), HasSubstr("lacks the last step"));
+  EXPECT_EQ(snapshot()["origins"][1]["state"], "ok");
+  EXPECT_EQ(snapshot()["network"]["keys_generation"], 3);
+}
+
 TEST_F(Status, AnEdgeThatLacksOnlyAFinishRetiresThatSecretsOldValueAndServes) {
   edge_keys = {.generation = 3, .member_secrets = {"new", "old"}, .session_keys = {"new", "old"}};
   origin_keys = {.generation = 3, .required_generation = 2, .finished_secret = "session_key"};

@@ -1,14 +1,17 @@
-// What `add` and `restart` wait for.
+// What `add`, `restart` and `restore` wait for, refuse, and call complete.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <future>
 
 #include "ctl/child_process.h"
 #include "ctl/maintenance.h"
+#include "ctl/rolling_restart.h"
 #include "http/http_server.h"
 #include "support/io_harness.h"
 #include "support/program.h"
 #include "support/running_cluster.h"
+#include "util/file_lock.h"
 #include "util/files.h"
 
 namespace touchline::testing {
@@ -75,6 +78,81 @@ TEST(waiting, a_rolling_restart_of_release_0_4_0_names_the_port_of_etcd_that_it_
                      [&] { return waiting.wait_for(std::chrono::seconds(0)) == std::future_status::ready; });
   EXPECT_THAT([&] { waiting.get(); }, ThrowsMessage<std::runtime_error>(AllOf(HasSubstr(cluster.url("etcd0")),
                                                                               HasSubstr("open that port"))));
+}
+
+TEST(waiting, a_rolling_restart_takes_in_an_edge_that_returns_and_fails_for_one_that_it_left_out) {
+  const running_cluster cluster(4, 1);
+  ASSERT_EQ(run_program({"drain", "--cluster", cluster.dir(), "s0", "s1"}).status, 0);
+  ctl::name_list restarted;
+  const ctl::rolling_restart roll{
+      .restart =
+          [&](const std::string& name) {
+            restarted.push_back(name);
+            if (name == "etcd0") {
+              EXPECT_EQ(run_program({"undrain", "--cluster", cluster.dir(), "s1"}).status, 0);
+            }
+          },
+      .report = [](const std::string&) {}};
+  ctl::maintenance steps(cluster.file(), {});
+  EXPECT_EQ(roll.run(steps, cluster.file()), ctl::name_list{"s0-m0"});
+  EXPECT_THAT(std::span(restarted).subspan(6), ::testing::ElementsAre("s2-m0", "s3-m0", "s1-m0"));
+}
+
+/// Starts a restart that stays at its first node, and gives what a second one from that folder does.
+outcome second_restart(const running_cluster& cluster, const std::filesystem::path& folder) {
+  const std::filesystem::path begun = cluster.dir() / "begun";
+  ctl::child_process first(
+      {program_with({"restart", "--cluster", cluster.dir(), "--with",
+                     fmt::format("touch {0}; while [ -e {0} ]; do sleep 0.1; done; false", begun.string())}),
+       cluster.dir() / "first.log"});
+  EXPECT_TRUE(eventually([&] { return std::filesystem::exists(begun); }));
+  outcome second = run_program({"restart", "--cluster", folder, "--with", "false"});
+  std::filesystem::remove(begun);
+  first.wait();
+  return second;
+}
+
+TEST(waiting, a_second_restart_stops_no_node) {
+  const running_cluster cluster(2, 1);
+  EXPECT_THAT(second_restart(cluster, cluster.dir()).output, HasSubstr("another 'touchline restart'"));
+}
+
+TEST(waiting, known_issue_a_second_restart_from_a_copy_of_the_folder_stops_no_node) {
+  const running_cluster cluster(2, 1);
+  const scratch_folder copy;
+  std::filesystem::copy(cluster.dir() / "cluster.json", copy.path());
+  const std::string output = second_restart(cluster, copy.path()).output;
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(output, ::testing::Not(HasSubstr("restarting etcd0"))), "");
+}
+
+TEST(waiting, a_list_that_names_a_removed_machine_changes_no_other) {
+  const running_cluster cluster(3, 1);
+  ASSERT_EQ(run_program({"remove", "--cluster", cluster.dir(), "s2"}).status, 0);
+  for (const char* removed : {"s2", "s2-m0"}) {
+    EXPECT_THAT(run_program({"drain", "--cluster", cluster.dir(), "s1-m0", removed}).output,
+                HasSubstr("removed for good"));
+    EXPECT_THAT(ctl::maintenance(cluster.file(), {}).machines_in_state("draining"), ::testing::IsEmpty());
+  }
+}
+
+TEST(waiting, a_restore_leaves_alone_a_data_folder_that_another_is_writing) {
+  running_cluster cluster(1, 1);
+  const scratch_folder backups;
+  const std::string backup = backups.path() / "monday";
+  ASSERT_EQ(run_program({"backup", "--cluster", cluster.dir(), backup}).status, 0);
+  for (const ctl::node_record& node : std::vector(cluster.file().nodes)) {
+    cluster.kill(node.name);
+  }
+  const auto restore = [&] {
+    return run_program({"restore", "--settings", cluster.file().settings_file, backup});
+  };
+  const std::filesystem::path data_dir = cluster.file().node("origin1").data_dir;
+  {
+    const util::file_lock another(data_dir, {}, "it is locked");
+    EXPECT_THAT(restore().output, HasSubstr("another restore"));
+    EXPECT_FALSE(std::filesystem::exists(data_dir / "set-aside"));
+  }
+  EXPECT_EQ(restore().status, 0);
 }
 
 }  // namespace
