@@ -8,9 +8,11 @@
 #include "backup/store_contents.h"
 #include "cluster/data_folder.h"
 #include "cluster/map_check.h"
+#include "cluster/saved_revocations.h"
 #include "io/port_probe.h"
 #include "origin/etcd/member_disk.h"
 #include "origin/etcd/store_locator.h"
+#include "sessions/storage/restored_ledger.h"
 #include "store/sqlite_file.h"
 #include "util/bytes.h"
 #include "util/file_lock.h"
@@ -57,11 +59,12 @@ void require_same_nodes(const cluster::cluster_map& map, const cluster::cluster_
 }
 
 store_contents read_store(const backup_folder& from, const cluster::cluster_map& roster,
-                          missing_blobs policy) {
+                          missing_blobs policy, const cluster::revocation_list& later) {
   store_contents store{.keys = origin::read_keys(from.keys())};
   cluster::cluster_map map = map_in(store.keys);
   require_same_nodes(map, roster);
   cluster::readdress(map, roster);
+  cluster::merge_revocations(*map.mutable_revocations(), later, map.epoch());
   store.keys[origin::map_key] = map.SerializeAsString();
 
   if (const auto lacking = replicas_lacking(map, [&](auto& edge) { return fs::exists(from.edge(edge)); });
@@ -95,7 +98,9 @@ void write_data(const backup_folder& from, const store_contents& store, const cl
     }
   } else if (fs::exists(from.edge(node.name))) {
     copy_durably(from.edge(node.name), to / "ledger.db");
-    store::sqlite_file(to / "ledger.db").set_owner(owner.label());
+    store::sqlite_file ledger(to / "ledger.db");
+    ledger.set_owner(owner.label());
+    sessions::forget_members(ledger, next_segments_in(store.keys));
   }
   util::write_file(to / unstarted_mark, "");
 }
@@ -113,13 +118,14 @@ void switch_over(const cluster::node_settings& node, const cluster::data_owner& 
 
 }  // namespace
 
-void restore_backup(const fs::path& folder, const std::vector<cluster::node_settings>& nodes,
-                    std::uint32_t attempt, missing_blobs policy) {
+bool restore_backup(const fs::path& folder, const std::vector<cluster::node_settings>& nodes,
+                    std::uint32_t attempt, missing_blobs policy, std::optional<cluster::revocation_list> operators_list) {
   const backup_folder from{folder};
   cluster::data_owner owner = from.verify();
   owner.store = util::stable_hash(owner.store, attempt);
   std::vector<const cluster::node_settings*> unwritten;
   std::list<util::file_lock> locks;
+  std::optional<cluster::revocation_list> later = std::move(operators_list);
   for (const cluster::node_settings& node : nodes) {
     if (node.owner.cluster_id != owner.cluster_id) {
       throw std::runtime_error(
@@ -132,6 +138,9 @@ void restore_backup(const fs::path& folder, const std::vector<cluster::node_sett
     locks.emplace_back(node.data_dir, std::chrono::milliseconds(0),
                        fmt::format("another restore is writing {}; wait for it", node.data_dir.string()));
     cluster::open_data_folder(node.data_dir, owner.cluster_id);
+    if (const auto saved = cluster::revocations_in(node.data_dir, owner.cluster_id)) {
+      cluster::merge_revocations(later ? *later : later.emplace(), *saved, 0);
+    }
     if (const std::optional<fs::path> place = cluster::place_of(node.data_dir, owner); !place) {
       unwritten.push_back(&node);
     } else if (!fs::exists(*place / unstarted_mark)) {
@@ -139,14 +148,18 @@ void restore_backup(const fs::path& folder, const std::vector<cluster::node_sett
           "{} has run from this backup before; add --attempt {} on every host", node.name, attempt + 1));
     }
   }
-  const store_contents store = read_store(from, nodes.front().roster, policy);
+  const store_contents store = read_store(from, nodes.front().roster, policy, later.value_or(cluster::revocation_list()));
   for (const cluster::node_settings* node : unwritten) {
     cluster::add_set_aside(node->data_dir, owner,
                            [&](const fs::path& to) { write_data(from, store, owner, *node, to); });
   }
   for (const cluster::node_settings& node : nodes) {
     switch_over(node, owner);
+    if (later && node.role != cluster::process_role::etcd) {
+      cluster::write_revocations(node.data_dir / cluster::revocations_file, *later);
+    }
   }
+  return later.has_value();
 }
 
 void note_start(const fs::path& data_dir) {

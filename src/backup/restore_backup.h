@@ -5,18 +5,24 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <vector>
 
 #include "backup/backup_folder.h"
 #include "cluster/config/settings.h"
+#include "cluster/revocations.h"
 
 namespace touchline::backup {
 
 /// What the nodes' data folders held is set aside, once every node's new data is on disk. Throws before that
 /// if the backup is damaged, incomplete or another cluster's, or a node is running or has run this attempt
 /// before. So a restore that fails can be repeated.
-void restore_backup(const std::filesystem::path& folder, const std::vector<cluster::node_settings>& nodes,
-                    std::uint32_t attempt, missing_blobs policy);
+///
+/// Later revocations are taken from the nodes' data folders and from `operators_list`. False if none of those
+/// had a list.
+bool restore_backup(const std::filesystem::path& folder, const std::vector<cluster::node_settings>& nodes,
+                    std::uint32_t attempt, missing_blobs policy,
+                    std::optional<cluster::revocation_list> operators_list);
 
 /// A node calls this before it uses its data. The attempt that restored it cannot be repeated from then on.
 void note_start(const std::filesystem::path& data_dir);

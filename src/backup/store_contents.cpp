@@ -43,6 +43,14 @@ std::set<match_id> final_matches_in(const origin::stored_keys& keys) {
   return found;
 }
 
+std::map<match_id, segment_number> next_segments_in(const origin::stored_keys& keys) {
+  std::map<match_id, segment_number> found;
+  for (const auto& [id, match] : matches_in(keys)) {
+    found[id] = match.video().next();
+  }
+  return found;
+}
+
 std::set<std::string> blobs_named_in(const origin::stored_keys& keys) {
   std::set<std::string> hashes;
   for (const auto& [id, match] : matches_in(keys)) {

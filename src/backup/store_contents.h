@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -15,6 +16,7 @@ namespace touchline::backup {
 /// These throw if a record is missing or cannot be read.
 cluster::cluster_map map_in(const origin::stored_keys& keys);
 std::set<match_id> final_matches_in(const origin::stored_keys& keys);
+std::map<match_id, segment_number> next_segments_in(const origin::stored_keys& keys);
 /// Hashes in hex.
 std::set<std::string> blobs_named_in(const origin::stored_keys& keys);
 

@@ -147,6 +147,17 @@ std::optional<fs::path> place_of(const fs::path& folder, const data_owner& owner
   return fs::exists(aside) ? std::optional(aside) : std::nullopt;
 }
 
+std::vector<fs::path> places_of(const fs::path& folder, const std::string& cluster_id) {
+  std::vector<fs::path> places{folder};
+  std::error_code absent;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder / set_aside, absent)) {
+    if (entry.path().filename().string().starts_with(cluster_id + ".")) {
+      places.push_back(entry.path());
+    }
+  }
+  return places;
+}
+
 void add_set_aside(const fs::path& folder, const data_owner& owner,
                    const std::function<void(const fs::path&)>& write) {
   const fs::path draft = folder / set_aside / "draft";

@@ -7,6 +7,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "cluster/data_owner.h"
 #include "util/types.h"
@@ -27,6 +28,9 @@ void mark_keeper(const std::filesystem::path& folder, const std::string& name, n
 
 /// Where the folder has this owner's data: itself, or a folder that is set aside. Nothing if it has none.
 std::optional<std::filesystem::path> place_of(const std::filesystem::path& folder, const data_owner& owner);
+
+/// The folder itself, and each that is set aside in it for a store of this cluster.
+std::vector<std::filesystem::path> places_of(const std::filesystem::path& folder, const std::string& cluster_id);
 
 /// Has `write` fill a new folder, and sets that aside for an owner that has no data here: all of it, or
 /// nothing if `write` throws or the process dies.

@@ -1,10 +1,36 @@
 #include "cluster/revocations.h"
 
 #include <algorithm>
+#include <vector>
 
 #include "util/bytes.h"
 
 namespace touchline::cluster {
+namespace {
+
+/// The member's entry, or in a full list the one that would make way, if it is lifted. Null if there is room.
+revocation* place_for(revocation_list& list, member_id member) {
+  const auto found = std::ranges::lower_bound(list, member, {}, &revocation::member);
+  if (found != list.end() && found->member() == member) {
+    return &*found;
+  }
+  if (list.size() < max_revocations) {
+    return nullptr;
+  }
+  return &*std::ranges::min_element(list, {}, [](const revocation& each) {
+    return std::tuple(!each.lifted(), each.changed_ms(), each.epoch());
+  });
+}
+
+/// After one entry has been added or replaced.
+void restore_order(revocation_list& list) {
+  const auto by_member = [](const revocation* a, const revocation* b) { return a->member() < b->member(); };
+  const auto first = list.pointer_begin();
+  const auto last = list.pointer_end();
+  std::inplace_merge(first, std::is_sorted_until(first, last, by_member), last, by_member);
+}
+
+}  // namespace
 
 bool is_revoked(const cluster_map& map, member_id member) {
   const auto found = std::ranges::lower_bound(map.revocations(), member, {}, &revocation::member);
@@ -33,26 +59,43 @@ bool add_revoked(cluster_map& map, const revoked_session& session) {
   return true;
 }
 
-revocation_result set_revoked(cluster_map& map, member_id member, bool revoked, std::uint64_t follows) {
-  auto& list = *map.mutable_revocations();
-  auto found = std::ranges::find(list, member, &revocation::member);
-  if (found != list.end() && found->epoch() > follows) {
-    return found->lifted() != revoked ? revocation_result::done : revocation_result::superseded;
+revocation_result set_revoked(cluster_map& map, member_id member, bool revoked, std::uint64_t follows,
+                              millis now_ms) {
+  revocation_list& list = *map.mutable_revocations();
+  revocation* replaced = place_for(list, member);
+  const bool listed = replaced != nullptr && replaced->member() == member;
+  if (listed && replaced->epoch() > follows) {
+    return replaced->lifted() != revoked ? revocation_result::done : revocation_result::superseded;
   }
-  if (found == list.end() && list.size() >= max_revocations) {
-    found = std::ranges::min_element(
-        list, {}, [](const revocation& each) { return std::pair(!each.lifted(), each.epoch()); });
-    if (!found->lifted()) {
-      return revoked ? revocation_result::list_full : revocation_result::done;
-    }
+  if (replaced != nullptr && !listed && !replaced->lifted()) {
+    return revoked ? revocation_result::list_full : revocation_result::done;
   }
-  revocation& entry = found == list.end() ? *list.Add() : *found;
+  revocation entry;
   entry.set_member(member);
   entry.set_lifted(!revoked);
   entry.set_epoch(map.epoch() + 1);
-  std::sort(list.pointer_begin(), list.pointer_end(),
-            [](const revocation* a, const revocation* b) { return a->member() < b->member(); });
+  entry.set_changed_ms(std::max(now_ms, replaced != nullptr ? replaced->changed_ms() + 1 : 1));
+  (replaced != nullptr ? *replaced : *list.Add()) = entry;
+  restore_order(list);
   return revocation_result::done;
+}
+
+revocation_list merge_revocations(revocation_list& list, const revocation_list& others, std::uint64_t epoch) {
+  revocation_list taken;
+  std::vector<revocation> lifted_first(others.begin(), others.end());  // they make room for the rest
+  std::ranges::stable_partition(lifted_first, &revocation::lifted);
+  for (const revocation& other : lifted_first) {
+    // A full list has forgotten only entries that are older than all the lifted ones that it holds.
+    revocation* replaced = place_for(list, other.member());
+    if (replaced == nullptr || (replaced->changed_ms() < other.changed_ms() &&
+                                (replaced->member() == other.member() || replaced->lifted()))) {
+      revocation& entry = (replaced != nullptr ? *replaced : *list.Add()) = other;
+      entry.set_epoch(epoch);
+      *taken.Add() = entry;
+      restore_order(list);
+    }
+  }
+  return taken;
 }
 
 }  // namespace touchline::cluster

@@ -22,7 +22,14 @@ bool add_revoked(cluster_map& map, const revoked_session& session);
 enum class revocation_result : std::uint8_t { done, superseded, list_full };
 
 /// Changes the map that will have the next epoch. `follows` is the newest epoch that the operator knew of, so
-/// that a request that runs late cannot undo a later one.
-revocation_result set_revoked(cluster_map& map, member_id member, bool revoked, std::uint64_t follows);
+/// that a request that runs late cannot undo a later one. `now_ms` is cluster time, or 0 if that is unknown.
+revocation_result set_revoked(cluster_map& map, member_id member, bool revoked, std::uint64_t follows,
+                              millis now_ms = 0);
+
+/// In order of member.
+using revocation_list = google::protobuf::RepeatedPtrField<revocation>;
+
+/// Takes the entries that are newer than the list's, as of that epoch, and returns them.
+revocation_list merge_revocations(revocation_list& list, const revocation_list& others, std::uint64_t epoch);
 
 }  // namespace touchline::cluster

@@ -4,6 +4,7 @@
 #include "backup/restore_backup.h"
 #include "backup/take_backup.h"
 #include "cluster/config/keys.h"
+#include "cluster/saved_revocations.h"
 #include "main/cluster_option.h"
 #include "main/command.h"
 #include "main/host_options.h"
@@ -15,6 +16,7 @@ struct backup_options {
   std::filesystem::path cluster;
   host_options here;
   std::filesystem::path folder;
+  std::filesystem::path revocations;
   std::uint32_t attempt = 1;
   bool partial = false;
 
@@ -57,17 +59,38 @@ void require_etcd_certificate(const cluster::settings_file& file,
   fmt::print("etcd has a new certificate, for {}.\n", fmt::join(hosts, ", "));
 }
 
+std::optional<cluster::revocation_list> operators_revocations(const backup_options& options) {
+  const std::filesystem::path file =
+      options.revocations.empty()
+          ? std::filesystem::path(options.here.settings).parent_path() / cluster::revocations_file
+          : options.revocations;
+  std::optional<cluster::revocation_list> list = cluster::read_revocations(file);
+  if (!list && std::filesystem::exists(file)) {
+    throw std::runtime_error(fmt::format(
+        "{} is damaged, or this user cannot read it. Copy it again, or do without it", file.string()));
+  }
+  return list;
+}
+
 int restore(const backup_options& options) {
   std::vector<cluster::node_settings> nodes;
   for (const ctl::node_record& node : options.here.nodes()) {
     nodes.push_back(cluster::load_node_settings(options.here.settings, node.name, options.here.data_dir));
   }
-  backup::restore_backup(options.folder, nodes, options.attempt, options.policy());
+  const bool had_revocations = backup::restore_backup(options.folder, nodes, options.attempt, options.policy(), operators_revocations(options));
   require_etcd_certificate(cluster::read_settings_file(options.here.settings), nodes);
   for (const cluster::node_settings& node : nodes) {
     fmt::print("Restored {}\n", node.data_dir.string());
   }
-  fmt::print("Revocations and erasures that were made after the backup are undone, so make them again.\n");
+  if (had_revocations) {
+    fmt::print("Revocations stay in force, as far as this host had heard of them.\n");
+  } else {
+    fmt::print(
+        "This host has no list of revocations. If no other host has one, those that were made after the "
+        "backup are undone. To keep them, run this again with --revocations and the {} in your cluster's "
+        "folder, or else make them again.\n",
+        cluster::revocations_file);
+  }
   fmt::print("When every host has been restored, start the cluster.\n");
   return 0;
 }
@@ -88,6 +111,9 @@ action declare_restore(CLI::App& app) {
   app.add_option("folder", options->folder, "From 'touchline backup'")
       ->required()
       ->check(CLI::ExistingDirectory);
+  app.add_option("--revocations", options->revocations,
+                 "The list that 'touchline revoke' keeps (revocations.list, beside the settings)")
+      ->check(CLI::ExistingFile);
   app.add_option("--attempt", options->attempt,
                  "Counts the restores from this backup; the same on every host (1)");
   app.add_flag("--partial", options->partial,

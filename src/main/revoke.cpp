@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include "backup/store_contents.h"
+#include "cluster/saved_revocations.h"
 #include "ctl/operator_client.h"
 #include "main/cluster_option.h"
 #include "main/command.h"
@@ -46,6 +48,20 @@ void end_session(const ctl::cluster_file& cluster, const revoke_options& options
   }
 }
 
+/// So that the list outlives every disk of the cluster.
+void copy_revocations(const ctl::cluster_file& cluster, const std::filesystem::path& file) {
+  try {
+    const util::json page = ctl::request_cluster(cluster, "GET", "/v1/backup/keys/map");
+    cluster::revocation_list list =
+        backup::map_in(origin::decode_keys(page.at("keys").get<origin::stored_keys>())).revocations();
+    cluster::merge_revocations(list, cluster::read_revocations(file).value_or(cluster::revocation_list()), 0);
+    cluster::write_revocations(file, list);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "Only the cluster's disks have this, since {} could not be updated: {}\n",
+               file.string(), error.what());
+  }
+}
+
 int run(const revoke_options& options) {
   const ctl::cluster_file cluster = ctl::origins_of(ctl::read_cluster_file(options.cluster));
   if (options.member.empty()) {
@@ -59,6 +75,7 @@ int run(const revoke_options& options) {
                        util::dump({{"sub", options.member}}));
   fmt::print("{}\n",
              options.undo ? "The member may watch again." : "The member can no longer join or watch.");
+  copy_revocations(cluster, ctl::cluster_json_at(options.cluster).parent_path() / cluster::revocations_file);
   return 0;
 }
 

@@ -44,6 +44,7 @@ class edge_sessions_impl final : public edge_sessions {
       for (const auto& [key, each] : accounts_.unlisted_revocations()) {
         *report.add_revoked_sessions() = each;
       }
+      *report.mutable_revocations() = revocations_.unlisted();
     });
     timer_.every(tick_ms, [this] {
       replicas_.tick();
@@ -141,6 +142,7 @@ class edge_sessions_impl final : public edge_sessions {
   replica_server replicas_;
   totals_reporter reporter_;
   accounts_reader accounts_;
+  cluster::saved_revocations revocations_{context_.view, context_.revocations};
   util::timer timer_;
 };
 
@@ -173,7 +175,7 @@ std::unique_ptr<edge_sessions> make_edge_sessions(
     return match != nullptr && receipts_closed(*match, time.earliest_ms().value_or(0));
   };
   return make_edge_sessions(
-      {node.loop, node.peers, node.view, node.time, util::random_u64(), closed, highest}, gossip,
+      {node.loop, node.peers, node.view, node.time, util::random_u64(), closed, highest, cluster::open_revocations(node)}, gossip,
       store::make_sqlite_disk(node.loop, node.settings.data_dir / "ledger.db",
                               claim_of(node.settings.owner)));
 }

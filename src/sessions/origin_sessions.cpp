@@ -64,7 +64,8 @@ class origin_sessions_impl final : public origin_sessions {
     const bool erased = record_erasures(next);
     const bool emptied = record_emptied_shards(next);
     const bool revoked = record_revoked_sessions(next);
-    return record_losses(next) || revoked || emptied || erased || planned;
+    const bool restored = revocations_.restore_into(next);
+    return record_losses(next) || restored || revoked || emptied || erased || planned;
   }
 
   std::optional<match_id> highest_match() override { return census_.highest(context_.view.map()); }
@@ -153,6 +154,7 @@ class origin_sessions_impl final : public origin_sessions {
     for (const cluster::revoked_session& each : report.revoked_sessions()) {
       accounts_.note_revoked(each);
     }
+    revocations_.hear(report.revocations());
     hold_back_emptied_shards(report);
     if (const std::optional<millis> now_ms = context_.time.now_ms()) {
       aggregator_.take(report, *now_ms);
@@ -221,6 +223,7 @@ class origin_sessions_impl final : public origin_sessions {
   accounts_reader accounts_;
   handover_planner planner_;
   match_census census_;
+  cluster::saved_revocations revocations_{context_.view, context_.revocations};
   loss_list noticed_;  // by this origin
   std::set<match_id> erased_;
   std::map<shard_id, std::uint64_t> emptied_marks_;
@@ -237,7 +240,7 @@ std::unique_ptr<origin_sessions> make_origin_sessions(const session_context& con
 
 std::unique_ptr<origin_sessions> make_origin_sessions(const cluster::node_context& node,
                                                       cluster::broadcaster& broadcaster) {
-  return make_origin_sessions({node.loop, node.peers, node.view, node.time, util::random_u64()}, broadcaster);
+  return make_origin_sessions({.clock = node.loop, .peers = node.peers, .view = node.view, .time = node.time, .random = util::random_u64(), .revocations = cluster::open_revocations(node)}, broadcaster);
 }
 
 bool handed_over(const cluster::cluster_map& map, node_id node) {

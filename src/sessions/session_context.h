@@ -4,6 +4,7 @@
 
 #include "cluster/cluster_clock.h"
 #include "cluster/map_view.h"
+#include "cluster/saved_revocations.h"
 #include "model/types.h"
 #include "rpc/transport.h"
 #include "util/scheduler.h"
@@ -20,6 +21,7 @@ struct session_context {
   std::function<bool(match_id)> receipts_closed = [](match_id) { return false; };
   /// The highest match id that the feed has named. Edges only.
   std::function<match_id()> highest_match = [] { return match_id{0}; };
+  cluster::revocation_storage revocations;
 };
 
 struct storage_limits {

@@ -37,5 +37,24 @@ TEST(Revocations, AFullListRefusesMoreAndForgetsOnlyThoseThatWereLifted) {
   }
 }
 
+TEST(Revocations, AnOlderListUndoesNothingEvenOnceAFullListHasForgottenTheMember) {
+  cluster_map map;
+  for (member_id member = 1; member <= max_revocations; ++member) {
+    map.add_revocations()->set_member(2 * member);
+  }
+  const revocation_list older = map.revocations();
+  set_revoked(map, 100, false, 0, 1000);
+  set_revoked(map, 102, false, 0, 2000);
+  EXPECT_TRUE(merge_revocations(*map.mutable_revocations(), older, 9).empty());
+  ASSERT_EQ(set_revoked(map, 5, true, 0, 3000), revocation_result::done);
+  EXPECT_TRUE(merge_revocations(*map.mutable_revocations(), older, 9).empty());
+
+  cluster_map restored;
+  *restored.mutable_revocations() = older;
+  merge_revocations(*restored.mutable_revocations(), map.revocations(), 9);
+  EXPECT_FALSE(is_revoked(restored, 102));
+  EXPECT_TRUE(is_revoked(restored, 5));
+}
+
 }  // namespace
 }  // namespace touchline::cluster

@@ -1,8 +1,8 @@
 // Backing up a running cluster, and restoring it onto empty disks or over newer data.
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
+#include "cluster/saved_revocations.h"
 #include "faults/disks.h"
 #include "support/earn_impression.h"
 #include "support/program.h"
@@ -105,21 +105,79 @@ TEST_F(backups, one_taken_with_a_site_down_brings_back_totals_and_video_after_ev
   EXPECT_THAT(restore().output, HasSubstr("s1-m0.db is damaged"));
 }
 
-TEST_F(backups, known_issue_a_member_who_was_revoked_after_the_backup_stays_out) {
-  earn_an_impression(cluster);
-  ASSERT_EQ(back_up().status, 0);
-  ASSERT_EQ(run_program({"revoke", "--cluster", cluster.dir(), "--member", "alice"}).status, 0);
-  stop_every_node();
-  EXPECT_THAT(restore().output, HasSubstr("make them again"));
+class later_revocations : public backups {
+ protected:
+  /// After the backup, alice is revoked and erased, and bob is let back in.
+  void SetUp() override {
+    earn_an_impression(cluster);
+    ASSERT_EQ(run_program({"revoke", "--cluster", cluster.dir(), "--member", "bob"}).status, 0);
+    ASSERT_EQ(back_up().status, 0);
+    ASSERT_EQ(run_program({"revoke", "--cluster", cluster.dir(), "--member", "bob", "--undo"}).status, 0);
+    ASSERT_EQ(run_program({"revoke", "--cluster", cluster.dir(), "--member", "alice"}).status, 0);
+    ASSERT_THAT(erase_alice(), HasSubstr("Sessions ended: 1."));
+    ASSERT_TRUE(eventually([&] {
+      const auto saved = cluster::read_revocations(cluster.file().node(survivor).data_dir + "/revocations.list");
+      return saved && saved->size() == 2;
+    }));
+    stop_every_node();
+  }
+  [[nodiscard]] std::string erase_alice() const {
+    return run_program({"erase", "--cluster", cluster.dir(), "--member", "alice"}).output;
+  }
+  void wipe_disks(const std::string& except = {}) const {
+    for (const ctl::node_record& node : cluster.file().nodes) {
+      ASSERT_EQ(node.name == except ? "" : faults::wipe_disk(node.data_dir), "");
+    }
+  }
+  /// The first that is not "try again".
+  [[nodiscard]] int join_status(const std::string& member) const {
+    int status = 0;
+    eventually([&] {
+      status = http("POST", cluster.url("s0-m0") + "/v1/matches/final/sessions",
+                    ctl::mint_member_token(cluster.file().member_secret, member), usual_choice)
+                   .status;
+      return status == 201 || status == 403;
+    });
+    return status;
+  }
+
+  const std::string survivor = "s2-m0";
+  const std::filesystem::path operators_list = cluster.dir() / "revocations.list";
+};
+
+TEST_F(later_revocations, outlive_a_restore_on_one_edges_disk) {
+  std::filesystem::remove(operators_list);
+  wipe_disks(survivor);
+  EXPECT_THAT(restore().output, HasSubstr("Revocations stay in force"));
   start_every_node();
-  int status = 0;
-  ASSERT_TRUE(eventually([&] {
-    status = http("POST", cluster.url("s0-m0") + "/v1/matches/final/sessions",
-                  ctl::mint_member_token(cluster.file().member_secret, "alice"), usual_choice)
-                 .status;
-    return status == 201 || status == 403;
-  }));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 403), "201");
+  EXPECT_EQ(join_status("alice"), 403);
+  EXPECT_EQ(join_status("bob"), 201);
+}
+
+TEST_F(later_revocations, outlive_every_disk_in_the_operators_folder_and_an_erasure_needs_no_list) {
+  wipe_disks();
+  const std::filesystem::path elsewhere = cluster.dir() / "elsewhere";
+  std::filesystem::rename(operators_list, elsewhere);
+  EXPECT_THAT(restore().output, HasSubstr("has no list of revocations"));
+  ASSERT_EQ(run_program({"restore", "--settings", cluster.file().settings_file, "--revocations", elsewhere, folder}).status, 0);
+  start_every_node();
+  EXPECT_TRUE(eventually([&] { return join_status("alice") == 403; }));
+  EXPECT_EQ(join_status("bob"), 201);
+  EXPECT_THAT(erase_alice(), HasSubstr("Sessions ended: 0."));
+  EXPECT_EQ(settled_total(cluster, "s0-m0", "final"), 1);
+}
+
+TEST_F(later_revocations, come_from_one_edges_disk_into_a_new_store) {
+  wipe_disks(survivor);
+  for (const ctl::node_record& node : cluster.file().nodes) {
+    if (node.role == ctl::process_role::etcd) {
+      ASSERT_EQ(run_program({"recover", "empty", node.data_dir}).status, 0);
+    }
+  }
+  start_every_node();
+  cluster.create_match("final");
+  EXPECT_TRUE(eventually([&] { return join_status("alice") == 403; }));
+  EXPECT_EQ(join_status("bob"), 201);
 }
 
 TEST_F(backups, a_session_of_one_restore_is_refused_after_another_on_empty_disks) {

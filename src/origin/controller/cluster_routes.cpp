@@ -117,8 +117,8 @@ class cluster_routes::state {
       return;
     }
     submit(
-        [member, revoked](cluster::cluster_map& map, std::uint64_t follows) {
-          return apply_revocation(map, *member, revoked, follows);
+        [this, member, revoked](cluster::cluster_map& map, std::uint64_t follows) {
+          return apply_revocation(map, *member, revoked, follows, node_.time.now_ms().value_or(0));
         },
         request, reply);
   }

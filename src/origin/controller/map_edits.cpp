@@ -170,8 +170,8 @@ std::optional<map_refusal> apply_roster(cluster::cluster_map& map, const cluster
 }
 
 std::optional<map_refusal> apply_revocation(cluster::cluster_map& map, member_id member, bool revoked,
-                                            std::uint64_t follows) {
-  switch (cluster::set_revoked(map, member, revoked, follows)) {
+                                            std::uint64_t follows, millis now_ms) {
+  switch (cluster::set_revoked(map, member, revoked, follows, now_ms)) {
     case cluster::revocation_result::superseded:
       return overtaken();
     case cluster::revocation_result::list_full:

@@ -31,7 +31,7 @@ std::optional<map_refusal> apply_command(cluster::cluster_map& map, map_command 
 std::optional<map_refusal> apply_roster(cluster::cluster_map& map, const cluster::cluster_map& roster,
                                         std::uint64_t follows);
 std::optional<map_refusal> apply_revocation(cluster::cluster_map& map, member_id member, bool revoked,
-                                            std::uint64_t follows);
+                                            std::uint64_t follows, millis now_ms = 0);
 
 /// Appends the roster's further sites and nodes. A new machine is dead and `unstarted` until it is heard of,
 /// so that nothing is handed to it or planned around it too soon.

@@ -1,0 +1,120 @@
+#include "cluster/saved_revocations.h"
+
+#include "cluster/data_folder.h"
+#include "util/bytes.h"
+#include "util/files.h"
+#include "util/log.h"
+
+namespace touchline::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t checksum_bytes = 32;
+constexpr millis save_retry_ms = 5000;
+/// They travel with each report until the map has them.
+constexpr int max_unlisted = 500;
+
+std::string encode(const revocation_list& list) {
+  cluster_map holder;
+  *holder.mutable_revocations() = list;
+  return holder.SerializeAsString();
+}
+
+class list_writer {
+ public:
+  list_writer(io::loop& loop, fs::path file)
+      : file_(std::move(file)), retry_(loop), thread_(loop, 1, "revocations") {}
+
+  void save(const revocation_list& list) {
+    newest_ = list;
+    retry_.stop();
+    const auto failure = std::make_shared<std::string>();
+    thread_.run(
+        [file = file_, list, failure] {
+          try {
+            write_revocations(file, list);
+          } catch (const std::exception& error) {
+            *failure = error.what();
+          }
+        },
+        [this, failure] {
+          if (!failure->empty()) {
+            log::warn("the list of revocations could not be saved", {{"cause", *failure}});
+            retry_.once(save_retry_ms, [this] { save(newest_); });
+          }
+        });
+  }
+
+ private:
+  fs::path file_;
+  revocation_list newest_;
+  util::timer retry_;
+  io::workers thread_;
+};
+
+}  // namespace
+
+std::optional<revocation_list> read_revocations(const fs::path& file) {
+  std::string bytes;
+  try {
+    bytes = util::read_file(file);
+  } catch (const std::system_error&) {
+    return std::nullopt;
+  }
+  const std::string contents = bytes.substr(std::min(bytes.size(), checksum_bytes));
+  if (cluster_map holder; bytes.starts_with(util::sha256(contents)) && holder.ParseFromString(contents)) {
+    return holder.revocations();
+  }
+  return std::nullopt;
+}
+
+void write_revocations(const fs::path& file, const revocation_list& list) {
+  const std::string contents = encode(list);
+  util::write_file(file, util::sha256(contents) + contents);
+}
+
+std::optional<revocation_list> revocations_in(const fs::path& data_dir, const std::string& cluster_id) {
+  std::optional<revocation_list> all;
+  for (const fs::path& place : places_of(data_dir, cluster_id)) {
+    if (const std::optional<revocation_list> list = read_revocations(place / revocations_file)) {
+      merge_revocations(all ? *all : all.emplace(), *list, 0);
+    }
+  }
+  return all;
+}
+
+revocation_storage open_revocations(const node_context& node) {
+  const fs::path& folder = node.settings.data_dir;
+  return {revocations_in(folder, node.settings.owner.cluster_id).value_or(revocation_list()),
+          std::bind_front(&list_writer::save,
+                          std::make_shared<list_writer>(node.loop, folder / revocations_file))};
+}
+
+saved_revocations::saved_revocations(map_view& view, revocation_storage storage)
+    : view_(view), known_(std::move(storage.loaded)), save_(std::move(storage.save)) {
+  view.watch([this] { follow_map(); });
+  follow_map();
+}
+
+void saved_revocations::follow_map() {
+  if (view_.map().epoch() == 0) {
+    return;
+  }
+  revocation_list merged = view_.map().revocations();
+  unlisted_ = merge_revocations(merged, known_, 0);
+  while (unlisted_.size() > max_unlisted) {
+    unlisted_.RemoveLast();
+  }
+  known_ = std::move(merged);
+  if (std::string contents = encode(known_); saved_ != contents) {
+    saved_ = std::move(contents);
+    save_(known_);
+  }
+}
+
+bool saved_revocations::restore_into(cluster_map& next) const {
+  return !merge_revocations(*next.mutable_revocations(), known_, next.epoch()).empty();
+}
+
+}  // namespace touchline::cluster

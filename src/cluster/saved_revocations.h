@@ -1,0 +1,57 @@
+// Keeps revocations through a restore, a new store, or an etcd that has gone back in time.
+//
+// Every node saves the newest entry that it has seen for each member, and also reads the lists that it has set
+// aside with other stores. The origins put back into the map whatever any node has that is newer. So one disk
+// that survives is enough.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <optional>
+
+#include "cluster/node_context.h"
+#include "cluster/revocations.h"
+
+namespace touchline::cluster {
+
+/// In each node's data folder, and in the operator's folder.
+constexpr const char* revocations_file = "revocations.list";
+
+/// Nothing if the file is missing or damaged.
+std::optional<revocation_list> read_revocations(const std::filesystem::path& file);
+/// Throws.
+void write_revocations(const std::filesystem::path& file, const revocation_list& list);
+/// Those of every store that the data folder has held. Nothing if it has no list.
+std::optional<revocation_list> revocations_in(const std::filesystem::path& data_dir,
+                                              const std::string& cluster_id);
+
+struct revocation_storage {
+  revocation_list loaded;
+  std::function<void(const revocation_list&)> save = [](const revocation_list&) {};
+};
+
+/// It saves on a thread of its own, and tries again until that works.
+revocation_storage open_revocations(const node_context& node);
+
+class saved_revocations {
+ public:
+  saved_revocations(map_view& view, revocation_storage storage);
+
+  /// Some of the entries that are newer than the map's.
+  [[nodiscard]] const revocation_list& unlisted() const { return unlisted_; }
+  /// Takes another node's unlisted entries.
+  void hear(const revocation_list& entries) { merge_revocations(known_, entries, 0); }
+  /// True if it changed the map, which has its next epoch already.
+  bool restore_into(cluster_map& next) const;
+
+ private:
+  void follow_map();
+
+  const map_view& view_;
+  revocation_list known_;
+  revocation_list unlisted_;
+  std::function<void(const revocation_list&)> save_;
+  std::optional<std::string> saved_;
+};
+
+}  // namespace touchline::cluster

@@ -1,0 +1,54 @@
+#include "sessions/storage/restored_ledger.h"
+
+#include "sessions/model/record_codec.h"
+#include "sessions/storage/disk_keys.h"
+#include "sessions/storage/partition.h"
+
+namespace touchline::sessions {
+namespace {
+
+using action = store::edit::action;
+
+void remove_open_sessions(partition& contents, segment_number next_segment) {
+  const std::string held = contents.pack_all();
+  std::string removals;
+  for (record_reader reader(held); reader.next();) {
+    if (const std::optional<member_update>& member = reader.member(); member && !member->added.open.empty()) {
+      pack_member(removals, reader.key(),
+                  {.first_unclaimed = next_segment, .erased_ms = member->added.erased_ms}, member->added.open);
+    }
+  }
+  contents.merge(removals);
+}
+
+}  // namespace
+
+void forget_members(store::sqlite_file& ledger, const std::map<match_id, segment_number>& next_segments) {
+  std::map<partition_id, std::vector<std::string>> logs;
+  for (const store::item& each : ledger.read(disk_keys::make(disk_keys::snapshot), store::fetch::keys)) {
+    logs.try_emplace(disk_keys::partition_of(each.key));
+  }
+  for (store::item& each : ledger.read(disk_keys::make(disk_keys::log), store::fetch::values)) {
+    logs[disk_keys::partition_of(each.key)].push_back(std::move(each.value));
+  }
+  for (const auto& [name, log] : logs) {
+    const auto [shard, match] = name;
+    const std::string snapshot_key = disk_keys::make(disk_keys::snapshot, shard, match);
+    partition contents;
+    for (const store::item& snapshot : ledger.read(snapshot_key, store::fetch::values)) {
+      contents.merge(snapshot.value);
+    }
+    for (const std::string& records : log) {
+      contents.merge(records);
+    }
+    remove_open_sessions(contents, next_segments.contains(match) ? next_segments.at(match) : 0);
+    wire::summary brief = contents.summary();
+    brief.clear_buckets();
+    ledger.commit(std::vector<store::edit>{
+        {action::put, snapshot_key, contents.pack_all()},
+        {action::put, disk_keys::make(disk_keys::summary, shard, match), brief.SerializeAsString()}});
+  }
+  ledger.commit(std::vector<store::edit>{{action::erase_prefix, disk_keys::make(disk_keys::log)}});
+}
+
+}  // namespace touchline::sessions
