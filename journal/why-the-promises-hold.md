@@ -10,6 +10,7 @@ against all of them. [sealing](sealing.md), [preference-order](preference-order.
 | A write needs a majority's flush, and a read asks enough replicas to overlap every majority | Losing or missing a confirmed write |
 | A replica grants each version once, and only above those that it has granted | Two choices with one version, or a late one winning |
 | An edge may use preferences for 3 s from *sending* the request that read them (a *lease*), and checks that for each segment | A woken or cut-off machine sending old preferences |
+| A receipt is sent only below a *horizon* that a read quorum has been told, and a join that ends a session starts there if a replica is silent | A segment counting more often than its member may have sessions |
 | A restarted replica flushes what it finds on its disk, and votes only after merging from the others | An empty, old or unflushed disk deciding an answer |
 | A restarted replica waits over 1 s to merge. Flushes that take longer count only once each replica has shown that it has not restarted since (a *roll call*). | A write being confirmed by a flush that has since been lost |
 | Old and new replicas vote jointly while a shard moves, and refuse requests made under an older map | A node with an old map reading or writing in the wrong place |

@@ -21,7 +21,16 @@ The check that a mark is new cannot use a counter, which starts again when every
 **Wrong at first.** The report withdrew the totals before they were compared with the saved floor, so after a restart of the origins the
 figure stayed at 0. `the_bill.is_not_shown_too_low_when_the_origins_restart_too` caught that.
 
-**Left.** A lost preference change is still read as never made. A session's URL does not say when it joined, so doubting the earlier
-sessions would give plain video to every later one in the shard too. A disk that is rolled back looks intact.
+**Lost preferences** were at first still read as never made, since nothing said when a session had joined. Its id now holds the map's epoch in place of
+32 of its 96 random bits, and replicas send the shard's mark with each answer. A session from before the mark gets no lease, and reads get 503, until
+it makes a change. That change gets a version above any that can have been lost. So the shard's viewers get plain video until they choose or join
+again, and so do those who joined in the second or two before the map recorded the loss. Ending those sessions would have stopped their video.
 
-**Tests.** `Accounts.WhenMostDisksAreLostBeforeAnythingWasCountedEveryNodeSaysSo`. The seeded simulations fail on a false alarm.
+**A match that began just after the loss** got 503 for good, because edges were healthy a second or two before the origins had listed the matches that
+had begun. An edge is now healthy only once the map records its shards' marks. Dating the mark instead would have rested on clocks agreeing to
+well under that second.
+
+**Left.** A disk that is rolled back looks intact. A session that joined under 0.4.0 is never doubted.
+
+**Tests.** `Accounts.WhenMostDisksAreLostBeforeAnythingWasCountedEveryNodeSaysSo`, `Accounts.PreferencesThatMayHaveBeenLost…` and
+`Accounts.AMatchThatBeginsOnceEveryEdgeIsReady…`. The seeded simulations fail on a false alarm.

@@ -16,17 +16,20 @@ power loss just after a join. A replica that does not count drops viewers' batch
 the new session starts after every segment that the old one's lease could still bring.
 
 **Cost.** Joins wait for a flush, and stop while most of the member's replicas cannot write, or one of two is down. While a replica
-is silent, a join at the limit earns nothing for up to eight segments, of which two are yet to come.
+is silent, a join at the limit earns nothing until two segments after the newest that its shard has had a receipt for.
 
 **Options.** Refusing such a run in repair would break the grow-only set. Starting just after the newest segment is not enough:
 the silent replica can be the edge that serves the old session, and it goes on taking receipts for up to 3 s. Excusing a dead replica
 leaves its disk free to bring a sixth when it returns.
 
-**What is still open.** The tester of this fix, a model, got a sixth count with short segments, and with a publisher that was catching up.
-The lease is turned into a number of segments, which assumed 2 s at least. It now takes their real length. But segments can come faster
-than they play, and stand-in bytes have no length. Holding the join for the 3 s of the lease would cover both. It was not tried: a player
-gives a named edge 1 s, and each repeat of its join would end another session. The expected failure is `MemberLimit.KnownIssueASilentReplica…`.
+**Wrong at first.** The lease was turned into a number of segments by their length. The tester of that fix, a model, got a sixth count with short
+segments, and with a publisher that was catching up: segments can come faster than they play. Holding the join for the 3 s of the lease was not tried,
+since a player gives a named edge 1 s, and each repeat of its join would end another session.
+
+**The second fix** counts segments, not time. A lease covers receipts only below a *horizon*, which the round that renewed it told to a read quorum.
+An end reads the horizon at a majority, and the new session starts there. A receipt beyond its lease's horizon waits for one more round trip. That is
+a session's first at an edge, or one of a backlog. The horizon is an ordinary record, so the last release's replicas keep it too.
 
 **Tests.** `Invariant.NoSegmentCountsMoreOftenThanAMemberMayHaveSessions` (200 seeds pass), `MemberLimitOfTwoReplicas.*`,
-`MemberLimit.WithAReplicaSilentASixthJoinEarnsOnlyAfterAllThatItMayTake`, `MemberLimit.ItOutlivesAPowerLossJustAfterAJoin` and
+`MemberLimit.WithAReplicaSilentASixthJoinEarnsOnlyAfterAllThatItMayTake`, `MemberLimit.ASilentReplicaEarnsNothing…`, `MemberLimit.ItOutlivesAPowerLossJustAfterAJoin` and
 `Acknowledgement.AReplicaThatIsRecoveringTakesNoReceiptPastAnEndThatItMissed`.

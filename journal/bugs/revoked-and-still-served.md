@@ -1,6 +1,6 @@
 # Revoked viewers were served by a cut-off edge, and through requests that were already held
 
-**Found by** the leads tester and the record tester, both models.
+Partly open. **Found by** the leads tester and the record tester, both models.
 
 **How it showed.** An edge that heard the origins but no other edge gave plain video to revoked sessions for as long as the cut lasted.
 And with no fault, a revoked member got three segments that it had already asked for, up to 11 s later.
@@ -15,4 +15,10 @@ match is final. Both lists are read again just before a segment is sent.
 confirming would stop revocations while the origins are down, when there is no new video to keep from anyone. So a node that dies within
 about a second of confirming leaves the revocation with the replicas alone.
 
-**Tests.** `Accounts.ARevokedSessionReachesEveryMapUntilItsMatchIsFinal` and `SignIn.ARequestThatIsHeldWhenItsMemberIsRevokedIsRefused`.
+**Sessions that an erasure ends** are now listed in the same way.
+
+**What is still open.** Those that the member limit ends are not. Any member could then have the map rewritten twice a second by joining, and fill the
+5,000 places that the operator's revocations need. Listing them only while a replica is silent would do that in the middle of a fault, and would
+still miss an edge that is no replica. Neither was built. Such a session earns nothing. The expected failure is `MemberLimit.KnownIssueAnEdgeThatHearsOnlyTheOrigins…`.
+
+**Tests.** `Accounts.AnErasedMembersSessionsSoonLeaveEveryDisk`, `Accounts.ARevokedSessionReachesEveryMapUntilItsMatchIsFinal` and `SignIn.ARequestThatIsHeldWhenItsMemberIsRevokedIsRefused`.

@@ -1,6 +1,6 @@
 # Two wrong clocks made a bill final, and later receipts were confirmed and never counted
 
-**Found by** the leads tester, a model, starting from a known gap.
+Partly open. **Found by** the leads tester, a model, starting from a known gap.
 
 **How it showed.** Two origins' clocks were two hours ahead for 12 s. A live match's `complete_as_of` was 7,199 s in the future,
 and a match that had just ended became final. Once the clocks were right again, a receipt got 200 and the final total stayed at 1.
@@ -18,10 +18,16 @@ clock has, in either direction: after a step back, a match would end with an old
 - A flag in the match's head does not say when a cut-off replica has heard it, so the bill would still rest on a wait.
 - Storing the record without sending it with the reads is not enough. Of three replicas, one can take a run and then the record,
   while the read goes to the other two, of which one then takes the run.
-- Counting the hour on monotonic clocks, or never stepping without an operator, would also cover three clocks that are wrong
-  alike. Neither is built: from inside, that case is the same as a host that was suspended, and every test of final totals on real
-  processes passes the hour in that way. So three wrong clocks still close a match early, and receipts that come in its hour are
-  refused. None that was confirmed is lost.
+- Never stepping without an operator would leave every origin unhealthy after a suspended host woke, or a time server was put right.
+
+**Three clocks that step alike** still closed a match early after that fix. Now each node holds a step forward for 61 minutes by its monotonic clock, and
+closes receipts, makes bills final and retires matches by the time without it. A node that starts meanwhile learns of the step from the others. A
+match closes on time if the step was wrong, and up to an hour late if it was right. Tests that pass the hour by a step set `clock_step_hold_ms` to 0.
+
+**What is still open.** Origins that all start afresh, with clocks that are all wrong alike, have nothing to check them against. Waiting an hour after
+every such start would make each bill late after a power loss or a restore, and was not built. The expected failure is
+`cluster_time.known_issue_clocks_that_step_while_every_origin_is_down_are_believed`.
 
 **Tests.** `Invariant.ABillHoldsEveryReceiptThatIsEverConfirmed`, in which no clock ever closes the match (300 seeds pass), and
-`cluster_time.it_follows_when_every_origin_is_corrected_and_not_before`.
+`cluster_time.it_follows_when_every_origin_is_corrected_and_not_before`, `cluster_time.a_step_forward_proves_nothing…` and
+`Clocks.ThreeOriginsThatStepTwoHoursAheadCloseNoMatch`.

@@ -35,11 +35,11 @@ void answer(const http::response_handle& reply, std::optional<util::json> body,
 constexpr millis max_held_back_ms = 15'000;
 
 std::optional<sessions::totals> showable_totals(const sessions::accounts& accounts,
-                                                const model::match_info& match) {
+                                                const model::match_info& match, millis unproven_ms) {
   std::optional<sessions::totals> counted = accounts.totals_of(match.id());
-  const bool being_stored = counted && !counted->is_final &&
-                            sessions::totals_settled(match, counted->complete_as_of_ms) &&
-                            !sessions::totals_settled(match, counted->complete_as_of_ms - max_held_back_ms);
+  const millis as_of_ms = counted ? counted->complete_as_of_ms - unproven_ms : 0;
+  const bool being_stored = counted && !counted->is_final && sessions::totals_settled(match, as_of_ms) &&
+                            !sessions::totals_settled(match, as_of_ms - max_held_back_ms);
   return being_stored ? std::nullopt : counted;
 }
 
@@ -52,9 +52,9 @@ void serve_totals(sessions::accounts& accounts, const model::match_info& match,
     (*shown)["delivered"] = deliveries_json(match, counted.delivered);
     answer(reply, shown);
   } else {
-    accounts.deliveries_of(match.id(), [reply, match, totals = *shown](const auto& table) {
+    accounts.deliveries_of(match.id(), [reply, match, totals = *shown](const auto& delivered) {
       util::json both = totals;
-      both["delivered"] = table ? deliveries_json(match, sessions::sum_of(*table)) : util::json();
+      both["delivered"] = delivered ? deliveries_json(match, *delivered) : util::json();
       answer(reply, std::move(both));
     });
   }
@@ -110,8 +110,9 @@ std::optional<impression_query> read_impression_query(const http::request& reque
 }
 
 void serve_impressions(sessions::accounts& accounts, const model::match_info& match, millis named_as_of_ms,
-                       const impression_query& query, const http::response_handle& reply) {
-  std::optional<sessions::totals> counted = showable_totals(accounts, match);
+                       millis unproven_ms, const impression_query& query,
+                       const http::response_handle& reply) {
+  std::optional<sessions::totals> counted = showable_totals(accounts, match, unproven_ms);
   if (counted) {
     counted->complete_as_of_ms = std::min(counted->complete_as_of_ms, named_as_of_ms);
   }

@@ -28,7 +28,8 @@ std::optional<impression_query> read_impression_query(const http::request& reque
                                                       const http::response_handle& reply);
 
 /// At `named_as_of_ms`, in cluster time, the name was known to be this match's. No answer is dated later.
+/// `unproven_ms` is the cluster clock's.
 void serve_impressions(sessions::accounts& accounts, const model::match_info& match, millis named_as_of_ms,
-                       const impression_query& query, const http::response_handle& reply);
+                       millis unproven_ms, const impression_query& query, const http::response_handle& reply);
 
 }  // namespace touchline::admin

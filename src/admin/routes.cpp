@@ -214,7 +214,7 @@ void routes::impressions(const http::request& request, const path_parts& path,
   if (const auto query = read_impression_query(request, path.size() == 5 ? path[4] : "", reply)) {
     node_.with_match(path[2], freshness::dated, reply, [this, reply, query](const model::match_info& match) {
       const millis named_as_of_ms = node_.time.now_ms().value_or(0) - node_.matches_age_ms();
-      serve_impressions(accounts_, match, named_as_of_ms, *query, reply);
+      serve_impressions(accounts_, match, named_as_of_ms, node_.time.unproven_ms(), *query, reply);
     });
   }
 }

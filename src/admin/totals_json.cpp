@@ -110,9 +110,15 @@ std::optional<util::json> export_json(const model::match_info& match, const sess
   return shown;
 }
 
-util::json deliveries_json(const model::match_info& match, const std::vector<std::uint64_t>& by_sponsor) {
-  return std::ssize(by_sponsor) > match.choices().sponsors_size() ? util::json()
-                                                                  : counts_json(match, by_sponsor);
+util::json deliveries_json(const model::match_info& match, const sessions::delivery_totals& delivered) {
+  if (std::ssize(delivered.by_sponsor) > match.choices().sponsors_size()) {
+    return nullptr;
+  }
+  util::json shown = counts_json(match, delivered.by_sponsor);
+  if (delivered.incomplete) {
+    shown["incomplete"] = true;
+  }
+  return shown;
 }
 
 }  // namespace touchline::admin

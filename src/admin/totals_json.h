@@ -25,6 +25,6 @@ std::optional<util::json> export_json(const model::match_info& match, const sess
                                       const sessions::session_page& page);
 
 /// Null if they name a sponsor that this node has not heard of.
-util::json deliveries_json(const model::match_info& match, const std::vector<std::uint64_t>& by_sponsor);
+util::json deliveries_json(const model::match_info& match, const sessions::delivery_totals& delivered);
 
 }  // namespace touchline::admin

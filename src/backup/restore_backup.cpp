@@ -58,8 +58,8 @@ void require_same_nodes(const cluster::cluster_map& map, const cluster::cluster_
   }
 }
 
-store_contents read_store(const backup_folder& from, const cluster::cluster_map& roster,
-                          missing_blobs policy, const cluster::revocation_list& later) {
+store_contents read_store(const backup_folder& from, const cluster::cluster_map& roster, missing_blobs policy,
+                          const cluster::revocation_list& later) {
   store_contents store{.keys = origin::read_keys(from.keys())};
   cluster::cluster_map map = map_in(store.keys);
   require_same_nodes(map, roster);
@@ -119,7 +119,8 @@ void switch_over(const cluster::node_settings& node, const cluster::data_owner& 
 }  // namespace
 
 bool restore_backup(const fs::path& folder, const std::vector<cluster::node_settings>& nodes,
-                    std::uint32_t attempt, missing_blobs policy, std::optional<cluster::revocation_list> operators_list) {
+                    std::uint32_t attempt, missing_blobs policy,
+                    std::optional<cluster::revocation_list> operators_list) {
   const backup_folder from{folder};
   cluster::data_owner owner = from.verify();
   owner.store = util::stable_hash(owner.store, attempt);
@@ -148,7 +149,8 @@ bool restore_backup(const fs::path& folder, const std::vector<cluster::node_sett
           "{} has run from this backup before; add --attempt {} on every host", node.name, attempt + 1));
     }
   }
-  const store_contents store = read_store(from, nodes.front().roster, policy, later.value_or(cluster::revocation_list()));
+  const store_contents store =
+      read_store(from, nodes.front().roster, policy, later.value_or(cluster::revocation_list()));
   for (const cluster::node_settings* node : unwritten) {
     cluster::add_set_aside(node->data_dir, owner,
                            [&](const fs::path& to) { write_data(from, store, owner, *node, to); });

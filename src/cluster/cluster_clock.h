@@ -5,14 +5,23 @@
 //
 // It is adjusted by a few milliseconds either way, and steps if all origins' clocks do. Use the monotonic
 // clock for ages, and never order writes by either.
+//
+// A step forward may be a mistake, so it is *held* for a while by the monotonic clock. Whatever cannot be
+// undone goes by the time as it would be without the step.
 #pragma once
 
+#include <limits>
 #include <optional>
 
 #include "cluster/clock_estimate.h"
 #include "util/scheduler.h"
 
 namespace touchline::cluster {
+
+struct held_step {
+  millis unstepped_ms = 0;  // what the time would be now
+  millis left_ms = 0;
+};
 
 class cluster_clock {
  public:
@@ -28,6 +37,16 @@ class cluster_clock {
     const std::optional<offset_bounds> known = offset();
     return known ? std::optional(local_.now_ms() + known->min_ms) : std::nullopt;
   }
+  /// How much of the time comes from steps that are still held.
+  [[nodiscard]] millis unproven_ms() const;
+  /// earliest_ms() without that.
+  [[nodiscard]] std::optional<millis> proven_ms() const {
+    const std::optional<millis> time_ms = earliest_ms();
+    return time_ms ? std::optional(*time_ms - unproven_ms()) : std::nullopt;
+  }
+  /// These two tell a node of a step from before its start.
+  [[nodiscard]] std::optional<held_step> held() const;
+  void learn_of(held_step step);
   /// How far this machine's wall clock is ahead of cluster time.
   [[nodiscard]] std::optional<millis> wall_clock_error_ms() const {
     const std::optional<millis> time_ms = now_ms();
@@ -36,13 +55,15 @@ class cluster_clock {
   /// Cluster time minus this node's monotonic clock.
   [[nodiscard]] std::optional<offset_bounds> offset() const { return estimate_.bounds(local_.now_ms()); }
 
-  void add_sample(offset_bounds sample) { estimate_.add(sample, local_.now_ms()); }
+  void add_sample(offset_bounds sample);
   void set_offset(millis offset_ms) { add_sample({offset_ms, offset_ms}); }
   void set(millis unix_ms) { set_offset(unix_ms - local_.now_ms()); }
 
  private:
   const util::scheduler& local_;
   clock_estimate estimate_;
+  millis held_offset_ms_ = 0;
+  millis held_until_ms_ = std::numeric_limits<millis>::min();  // by the monotonic clock
 };
 
 }  // namespace touchline::cluster

@@ -30,7 +30,8 @@ void mark_keeper(const std::filesystem::path& folder, const std::string& name, n
 std::optional<std::filesystem::path> place_of(const std::filesystem::path& folder, const data_owner& owner);
 
 /// The folder itself, and each that is set aside in it for a store of this cluster.
-std::vector<std::filesystem::path> places_of(const std::filesystem::path& folder, const std::string& cluster_id);
+std::vector<std::filesystem::path> places_of(const std::filesystem::path& folder,
+                                             const std::string& cluster_id);
 
 /// Has `write` fill a new folder, and sets that aside for an owner that has no data here: all of it, or
 /// nothing if `write` throws or the process dies.

@@ -1,8 +1,8 @@
 // Keeps revocations through a restore, a new store, or an etcd that has gone back in time.
 //
-// Every node saves the newest entry that it has seen for each member, and also reads the lists that it has set
-// aside with other stores. The origins put back into the map whatever any node has that is newer. So one disk
-// that survives is enough.
+// Every node saves the newest entry that it has seen for each member, and also reads the lists that it has
+// set aside with other stores. The origins put back into the map whatever any node has that is newer. So one
+// disk that survives is enough.
 #pragma once
 
 #include <filesystem>

@@ -4,6 +4,7 @@
 #include <functional>
 #include <span>
 
+#include "cluster/cluster_clock.h"
 #include "cluster/map_view.h"
 #include "feed/wire.pb.h"
 #include "rpc/transport.h"
@@ -24,6 +25,19 @@ inline void send(rpc::transport& peers, node_id to, const wire::packet& packet) 
 void listen(rpc::transport& peers, const std::function<void(node_id from, wire::packet&)>& handler);
 
 std::vector<node_id> other_origins(const cluster::map_view& view);
+
+/// For a message that carries cluster time.
+void write_held_step(const cluster::cluster_clock& time, auto& message) {
+  if (const std::optional<cluster::held_step> step = time.held()) {
+    message.mutable_held()->set_unstepped_ms(step->unstepped_ms);
+    message.mutable_held()->set_left_ms(step->left_ms);
+  }
+}
+void read_held_step(const auto& message, cluster::cluster_clock& time) {
+  if (message.has_held()) {
+    time.learn_of({message.held().unstepped_ms(), message.held().left_ms()});
+  }
+}
 
 /// Takes the update's map, if it has one that is newer and sound.
 void adopt_map(cluster::map_view& view, const wire::update& update);

@@ -62,6 +62,7 @@ void subscriber_table::send_beat(node_id to, wire::packet& packet, std::optional
   if (const std::optional<cluster::offset_bounds> offset = time_.offset()) {
     beat.mutable_time()->set_earliest_ms(clock_.now_ms() + offset->min_ms);
     beat.mutable_time()->set_max_offset_ms(offset->max_ms - known.ahead_ms);
+    write_held_step(time_, *beat.mutable_time());
   }
   send(peers_, to, packet);
 }

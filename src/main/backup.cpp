@@ -77,7 +77,8 @@ int restore(const backup_options& options) {
   for (const ctl::node_record& node : options.here.nodes()) {
     nodes.push_back(cluster::load_node_settings(options.here.settings, node.name, options.here.data_dir));
   }
-  const bool had_revocations = backup::restore_backup(options.folder, nodes, options.attempt, options.policy(), operators_revocations(options));
+  const bool had_revocations = backup::restore_backup(options.folder, nodes, options.attempt,
+                                                      options.policy(), operators_revocations(options));
   require_etcd_certificate(cluster::read_settings_file(options.here.settings), nodes);
   for (const cluster::node_settings& node : nodes) {
     fmt::print("Restored {}\n", node.data_dir.string());

@@ -39,6 +39,10 @@ void print_deliveries(const util::json& delivered) {
   rows.heading.back() = "delivered";
   fmt::print("\n{}\n{} delivered without a receipt, and not in the totals above.\n", rows.to_text(),
              delivered.at("total").dump());
+  if (delivered.value("incomplete", false)) {
+    fmt::print(
+        "That may be too low: an edge has yet to store its last deliveries, or stopped before it had.\n");
+  }
 }
 
 void print_totals(const ctl::cluster_file& cluster, const impressions_options& options) {

@@ -40,6 +40,11 @@ Example:
     fmt::print("{}\n", origin::request_recovery(options->data_dir, recoveries().at(options->how))
                            ? "The node acts on this now if it is waiting, or else when it next starts."
                            : "The member already runs etcd, so there is nothing to recover.");
+    if (recoveries().at(options->how) != origin::recovery::trust_disk) {
+      fmt::print(
+          "Revocations come back from any origin or edge that still has its disk. If none has, make them "
+          "again.\n");
+    }
     return 0;
   };
 }

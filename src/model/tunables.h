@@ -193,5 +193,10 @@ inline duration avoid_site_ms(
     {"avoid_site_ms", 900'000, "ms", 0, 86'400'000,
      "A viewer who could not hear a healthy site is not sent back there for this long."});
 
+// Clocks.
+inline duration clock_step_hold_ms({"clock_step_hold_ms", 61 * 60'000, "ms", 0, 86'400'000,
+                                    "A step forward of cluster time closes no match for this long, which is "
+                                    "as long as a bill takes to settle."});
+
 }  // namespace tune
 }  // namespace touchline

@@ -48,7 +48,9 @@ class finalization final : public operation {
     stored.mutable_by_sponsor()->Assign(counted_.by_sponsor.begin(), counted_.by_sponsor.end());
     stored.set_bill(counted_.bill.number);
     stored.set_bill_shards(counted_.bill.shards);
-    stored.mutable_delivered()->Assign(counted_.delivered.begin(), counted_.delivered.end());
+    stored.mutable_delivered()->Assign(counted_.delivered.by_sponsor.begin(),
+                                       counted_.delivered.by_sponsor.end());
+    stored.set_delivered_incomplete(counted_.delivered.incomplete);
     commit(match.id(), replace_head(match, head), {});
   }
 
@@ -56,10 +58,11 @@ class finalization final : public operation {
 };
 
 sessions::totals totals_in(const stored_totals& stored) {
-  return {.by_sponsor = {stored.by_sponsor().begin(), stored.by_sponsor().end()},
-          .is_final = true,
-          .bill = {stored.bill(), stored.bill_shards()},
-          .delivered = {stored.delivered().begin(), stored.delivered().end()}};
+  return {
+      .by_sponsor = {stored.by_sponsor().begin(), stored.by_sponsor().end()},
+      .is_final = true,
+      .bill = {stored.bill(), stored.bill_shards()},
+      .delivered = {{stored.delivered().begin(), stored.delivered().end()}, stored.delivered_incomplete()}};
 }
 
 }  // namespace
@@ -86,7 +89,9 @@ void totals_finalizer::check_matches() {
       attempts_.erase(id);
       sessions_.set_final(id, totals_in(head.final_totals()));
     } else if (const std::optional<sessions::totals> counted = sessions_.impressions().totals_of(id);
-               !storing_ && counted && sessions::totals_settled(head.info(), counted->complete_as_of_ms)) {
+               !storing_ && counted &&
+               sessions::totals_settled(
+                   head.info(), counted->complete_as_of_ms - requests_.context().time.unproven_ms())) {
       advance(head, *counted);
     }
   }

@@ -19,6 +19,8 @@ constexpr std::size_t min_searches_at_once = 256;
 constexpr std::size_t max_arrivals_remembered = 100'000;
 /// By then its old machine can see that the viewer has gone, and the rest of its wave has landed.
 constexpr millis settle_after_ms = 2500;
+/// A place goes by itself after half of this, but requests that lay unread at a frozen machine renew it.
+constexpr millis old_place_memory_ms = 60'000;
 constexpr std::array reason_names{"drain", "displaced", "late", "homeward"};
 
 std::size_t a_second(double moves) {
@@ -68,6 +70,7 @@ void rebalancer::displaced_arrived(const session_id& session) {
 void rebalancer::tick() {
   ++ticks_;
   release_old_places();
+  release_at_returned_machines();
   const cluster::node_state state = map_.node(map_.self()).state();
   if (state == cluster::draining || state == cluster::removed) {
     drain();
@@ -102,9 +105,32 @@ void rebalancer::release_old_places() {
     for (const node_id replica : route_of(map_, session, map_.self())) {
       if (failover_.works(replica)) {
         search_.release(session, replica);
+      } else if (replica != map_.self()) {
+        unreleased& held = unreleased_[replica];
+        held.out_of_service_ms = clock_.now_ms();
+        if (held.places.size() < max_arrivals_remembered) {
+          held.places.push_back({session, clock_.now_ms()});
+        }
       }
     }
   }
+}
+
+void rebalancer::release_at_returned_machines() {
+  const millis now_ms = clock_.now_ms();
+  for (auto& [machine, held] : unreleased_) {
+    while (!held.places.empty() && now_ms - held.places.front().at_ms > old_place_memory_ms) {
+      held.places.pop_front();
+    }
+    if (!failover_.works(machine)) {
+      held.out_of_service_ms = now_ms;
+    } else if (now_ms - held.out_of_service_ms >= settle_after_ms) {
+      for (const arrival& each : std::exchange(held.places, {})) {
+        search_.release(each.session, machine);
+      }
+    }
+  }
+  std::erase_if(unreleased_, [](const auto& each) { return each.second.places.empty(); });
 }
 
 void rebalancer::drain() {

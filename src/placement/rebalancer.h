@@ -11,6 +11,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <vector>
 
 #include "model/types.h"
@@ -37,8 +38,15 @@ class rebalancer {
     millis at_ms = 0;
   };
 
+  /// The old places at a machine that could not be told to release them.
+  struct unreleased {
+    std::deque<arrival> places;
+    millis out_of_service_ms = 0;  // when it last was
+  };
+
   void tick();
   void release_old_places();
+  void release_at_returned_machines();
   void drain();
   void relocate_displaced();
   void shed();
@@ -64,6 +72,7 @@ class rebalancer {
   const failover_policy& failover_;
   absl::flat_hash_set<session_id> searching_;
   std::deque<arrival> arrivals_;
+  std::map<node_id, unreleased> unreleased_;
   bool has_displaced_ = false;
   std::uint64_t ticks_ = 0;
   util::timer ticker_;

@@ -29,7 +29,7 @@ class edge_sessions_impl final : public edge_sessions {
         channel_(context.clock, context.peers, shards_, context.random),
         quorum_(context.clock, channel_, shards_),
         leases_(context.clock, quorum_),
-        deliveries_(context.clock, quorum_),
+        deliveries_(context.clock, quorum_, context.random),
         delegated_(context.clock, channel_, shards_, context.view, gossip),
         client_(delegated_),
         posted_(context.clock, channel_, shards_, context.view, leases_, client_),
@@ -59,7 +59,8 @@ class edge_sessions_impl final : public edge_sessions {
       return entry.founding() && entry.home() == view.self();
     };
     return view.map().shards_size() > 0 && view.node(view.self()).state() != cluster::dead &&
-           replicas_.recovered() && std::ranges::none_of(view.map().shards(), own_and_founding);
+           replicas_.recovered() && replicas_.losses_recorded() &&
+           std::ranges::none_of(view.map().shards(), own_and_founding);
   }
 
   [[nodiscard]] bool disk_failing() const override { return replicas_.disk_failing(); }
@@ -110,7 +111,7 @@ class edge_sessions_impl final : public edge_sessions {
     client_.end(match, session, from, std::move(done));
   }
   void admit(const admission_request& request, std::function<void(const admission_result&)> done) override {
-    admit_member(context_.clock, delegated_, client_, request, std::move(done));
+    admit_member(delegated_, client_, request, std::move(done));
   }
   void depart(const session_claims& session) override { announce_departure(quorum_, session); }
 
@@ -172,12 +173,13 @@ std::unique_ptr<edge_sessions> make_edge_sessions(
   };
   const auto closed = [&time = node.time, find_match = std::move(find_match)](match_id id) {
     const model::match_info* match = find_match(id);
-    return match != nullptr && receipts_closed(*match, time.earliest_ms().value_or(0));
+    return match != nullptr && receipts_closed(*match, time.proven_ms().value_or(0));
   };
-  return make_edge_sessions(
-      {node.loop, node.peers, node.view, node.time, util::random_u64(), closed, highest, cluster::open_revocations(node)}, gossip,
-      store::make_sqlite_disk(node.loop, node.settings.data_dir / "ledger.db",
-                              claim_of(node.settings.owner)));
+  return make_edge_sessions({node.loop, node.peers, node.view, node.time, util::random_u64(), closed, highest,
+                             cluster::open_revocations(node)},
+                            gossip,
+                            store::make_sqlite_disk(node.loop, node.settings.data_dir / "ledger.db",
+                                                    claim_of(node.settings.owner)));
 }
 
 }  // namespace touchline::sessions

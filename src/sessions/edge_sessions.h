@@ -20,7 +20,7 @@ class edge_sessions : public session_store {
   virtual void copy_disk(std::filesystem::path file, std::function<void(const store::outcome&)> done) = 0;
 
   /// The network can rely on this machine: every shard that it keeps has recovered and counts toward a
-  /// majority, and none is short of replicas for want of it.
+  /// majority, and none is short of replicas for want of it. Any loss of theirs has been reported.
   [[nodiscard]] virtual bool ready() const = 0;
   /// Its disk is full, slow or broken, so its replicas confirm nothing.
   [[nodiscard]] virtual bool disk_failing() const = 0;

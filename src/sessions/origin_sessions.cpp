@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "cluster/revocations.h"
+#include "sessions/model/emptied_mark.h"
 #include "sessions/replica/handover_planner.h"
 #include "sessions/totals/accounts_reader.h"
 #include "sessions/totals/bill_writer.h"
@@ -31,11 +32,6 @@ struct origin_metrics {
   prometheus::Gauge& losses = util::gauge(
       "touchline_ledger_losses", "How often a shard has lost, or may have lost, impressions of a match.");
 };
-
-bool is_recorded(const cluster::cluster_map& map, shard_id shard, std::uint64_t emptied_mark) {
-  return emptied_mark <=
-         (std::cmp_less(shard, map.emptied_epochs_size()) ? map.emptied_epochs(static_cast<int>(shard)) : 0);
-}
 
 class origin_sessions_impl final : public origin_sessions {
  public:
@@ -240,7 +236,13 @@ std::unique_ptr<origin_sessions> make_origin_sessions(const session_context& con
 
 std::unique_ptr<origin_sessions> make_origin_sessions(const cluster::node_context& node,
                                                       cluster::broadcaster& broadcaster) {
-  return make_origin_sessions({.clock = node.loop, .peers = node.peers, .view = node.view, .time = node.time, .random = util::random_u64(), .revocations = cluster::open_revocations(node)}, broadcaster);
+  return make_origin_sessions({.clock = node.loop,
+                               .peers = node.peers,
+                               .view = node.view,
+                               .time = node.time,
+                               .random = util::random_u64(),
+                               .revocations = cluster::open_revocations(node)},
+                              broadcaster);
 }
 
 bool handed_over(const cluster::cluster_map& map, node_id node) {

@@ -66,10 +66,8 @@ struct receipts_result {
 using receipts_callback = std::function<void(const receipts_result&)>;
 
 struct end_result {
-  /// One past the highest impression or delivery at any replica that answered.
+  /// The session has no impression from this segment on, and can get none, even at a replica that is silent.
   segment_number next_unearned = 0;
-  /// Otherwise a replica may hold later ones, and take more for as long as a lease lasts.
-  bool all_answered = false;
 };
 
 struct admission_request {
@@ -159,12 +157,18 @@ struct bill_id {
   std::uint32_t shards = 0;  // that the network had then
 };
 
+/// Segments that were delivered and not acknowledged.
+struct delivery_totals {
+  std::vector<std::uint64_t> by_sponsor;
+  bool incomplete = false;  // an edge has yet to store some, or stopped before it had
+};
+
 struct totals {
   std::vector<std::uint64_t> by_sponsor;  // by catalogue index; may be shorter than the catalogue
   millis complete_as_of_ms = 0;
-  bool is_final = false;                 // stored, and the same at every node for good
-  bill_id bill;                          // none unless they are final, nor if format 2 made them so
-  std::vector<std::uint64_t> delivered;  // with a bill: by sponsor, and not acknowledged
+  bool is_final = false;      // stored, and the same at every node for good
+  bill_id bill;               // none unless they are final, nor if format 2 made them so
+  delivery_totals delivered;  // with a bill
 };
 
 /// Counts by stretch of the match, then by sponsor.
@@ -202,8 +206,8 @@ class accounts {
   /// It asks every shard, so it is for occasional use.
   virtual void stretches_of(match_id match, bill_id bill,
                             std::function<void(std::optional<stretch_table>)> done) = 0;
-  /// The same for segments that were delivered and not acknowledged.
-  virtual void deliveries_of(match_id match, std::function<void(std::optional<stretch_table>)> done) = 0;
+  /// So does this.
+  virtual void deliveries_of(match_id match, std::function<void(std::optional<delivery_totals>)> done) = 0;
   /// Some of the sessions that have impressions. The first cursor is 0, and no session is on two pages.
   virtual void export_page(match_id match, bill_id bill, std::uint64_t cursor,
                            std::function<void(std::optional<session_page>)> done) = 0;

@@ -110,13 +110,15 @@ class later_revocations : public backups {
   /// After the backup, alice is revoked and erased, and bob is let back in.
   void SetUp() override {
     earn_an_impression(cluster);
+    ASSERT_EQ(join_status("alice"), 201);
     ASSERT_EQ(run_program({"revoke", "--cluster", cluster.dir(), "--member", "bob"}).status, 0);
     ASSERT_EQ(back_up().status, 0);
     ASSERT_EQ(run_program({"revoke", "--cluster", cluster.dir(), "--member", "bob", "--undo"}).status, 0);
     ASSERT_EQ(run_program({"revoke", "--cluster", cluster.dir(), "--member", "alice"}).status, 0);
     ASSERT_THAT(erase_alice(), HasSubstr("Sessions ended: 1."));
     ASSERT_TRUE(eventually([&] {
-      const auto saved = cluster::read_revocations(cluster.file().node(survivor).data_dir + "/revocations.list");
+      const auto saved =
+          cluster::read_revocations(cluster.file().node(survivor).data_dir + "/revocations.list");
       return saved && saved->size() == 2;
     }));
     stop_every_node();
@@ -159,7 +161,10 @@ TEST_F(later_revocations, outlive_every_disk_in_the_operators_folder_and_an_eras
   const std::filesystem::path elsewhere = cluster.dir() / "elsewhere";
   std::filesystem::rename(operators_list, elsewhere);
   EXPECT_THAT(restore().output, HasSubstr("has no list of revocations"));
-  ASSERT_EQ(run_program({"restore", "--settings", cluster.file().settings_file, "--revocations", elsewhere, folder}).status, 0);
+  ASSERT_EQ(
+      run_program({"restore", "--settings", cluster.file().settings_file, "--revocations", elsewhere, folder})
+          .status,
+      0);
   start_every_node();
   EXPECT_TRUE(eventually([&] { return join_status("alice") == 403; }));
   EXPECT_EQ(join_status("bob"), 201);

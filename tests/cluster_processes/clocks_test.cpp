@@ -107,6 +107,21 @@ TEST_F(Clocks, AMatchEndedAtAnOriginTwoHoursBehindStillTakesReceipts) {
   EXPECT_EQ(totals_after("origin1", wall_ms())["total"], 1);
 }
 
+TEST_F(Clocks, ThreeOriginsThatStepTwoHoursAheadCloseNoMatch) {
+  const std::string session = cluster.join("s0-m0", "cup")["urls"][0];
+  const std::string receipts = receipts_in(segment(session, 0));
+  cluster.end_match("cup");
+  for (const char* origin : {"origin0", "origin1", "origin2"}) {
+    cluster.step_clock(origin, 2 * hour_ms);
+  }
+  const auto stepped_ms = totals_after("origin0", wall_ms() + hour_ms).value<millis>("complete_as_of", 0);
+  cluster.restart("origin0");
+  cluster.restart(cluster.node_at(session));
+  EXPECT_EQ(totals_after("origin0", stepped_ms + 5000)["final"], false);
+  EXPECT_EQ(retried("POST", session + "/acks", receipts).status, 200);
+  EXPECT_TRUE(eventually([&] { return totals_after("origin1", stepped_ms)["total"] == 1; }));
+}
+
 TEST_F(Clocks, AnEdgesClockDecidesNoExpiry) {
   const auto join_status = [&](const char* edge, millis lifetime_ms) {
     return retried("POST", cluster.url(edge) + "/v1/matches/cup/sessions", usual_choice,

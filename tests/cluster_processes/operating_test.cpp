@@ -1,6 +1,5 @@
 // What an operator sees of a running cluster: its status, its totals and the control room's files.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "ctl/operator_client.h"
 #include "support/program.h"
@@ -39,8 +38,7 @@ TEST(Operating, EveryNodeShowsTheNetworkAndALostSite) {
   EXPECT_THAT(shown.output, HasSubstr("origin0: NOT HEALTHY"));
 }
 
-/// The machine that the viewer left keeps its place for 30 s, and the status counts places.
-TEST(Operating, KnownIssueAViewerWhoFailsOverIsCountedOnce) {
+TEST(Operating, AViewerWhoFailsOverIsCountedOnce) {
   running_cluster cluster(2, 1);
   cluster.create_match("cup");
   cluster.publish_segment("cup", 0, "video");
@@ -57,9 +55,14 @@ TEST(Operating, KnownIssueAViewerWhoFailsOverIsCountedOnce) {
   ASSERT_TRUE(eventually([&] { return counted_at(0); }));
   cluster.signal("s0-m0", SIGSTOP);
   ASSERT_TRUE(eventually([&] { return fetches(1) && counted_at(1); }));
+  const millis thaw_ms = wall_ms() + 4000;  // after the fallback would have told it
+  ASSERT_TRUE(eventually([&] { return fetches(1) && wall_ms() > thaw_ms; }));
   cluster.signal("s0-m0", SIGCONT);
-  ASSERT_TRUE(eventually([&] { return counted_at(1) && status["network"]["machines_up"] == 2; }));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status["network"]["viewers"], 1), "");
+  const auto counted_once = [&] {
+    return fetches(1) && counted_at(1) && status["network"]["machines_up"] == 2 &&
+           status["network"]["viewers"] == 1;
+  };
+  EXPECT_TRUE(eventually(counted_once, 20'000)) << "a place goes by itself only after 30 s: " << status;
 }
 
 TEST(Operating, TroubleAtTheOriginsIsBlamedOnNoSite) {

@@ -24,12 +24,13 @@ class cluster_time : public ::testing::TestWithParam<std::uint64_t> {
     cluster.start(id);
   }
   /// Over the span, the furthest that any running node's cluster time is from the true time plus `ahead_ms`.
-  millis worst_error_ms(millis span_ms, millis ahead_ms = 0) {
+  millis worst_error_ms(millis span_ms, millis ahead_ms = 0,
+                        decltype(&cluster::cluster_clock::now_ms) reading = &cluster::cluster_clock::now_ms) {
     millis worst_ms = 0;
     for (; span_ms > 0; span_ms -= 10) {
       cluster.world.run_for(10);
       for (node_id id = 0; id <= cluster.edges.back(); ++id) {
-        if (const auto time_ms = cluster.time(id).now_ms(); time_ms && !cluster.world[id].killed()) {
+        if (const auto time_ms = (cluster.time(id).*reading)(); time_ms && !cluster.world[id].killed()) {
           worst_ms = std::max(worst_ms, std::abs(*time_ms - true_ms() - ahead_ms));
         }
       }
@@ -150,10 +151,37 @@ TEST_P(cluster_time, it_follows_when_every_origin_is_corrected_and_not_before) {
   EXPECT_EQ(problem(0), "");
 }
 
-TEST_P(cluster_time, known_issue_clocks_that_are_all_wrong_alike_are_believed) {
+TEST_P(cluster_time, a_step_forward_proves_nothing_at_any_node_even_one_that_starts_later) {
   std::ranges::for_each(cluster.origins, [&](node_id id) { step(id, 2 * hour_ms); });
-  const millis error_ms = worst_error_ms(12'000);
+  const auto error_ms = [&] { return worst_error_ms(6000, 0, &cluster::cluster_clock::proven_ms); };
+  EXPECT_LE(error_ms(), skew_ms);
+  EXPECT_LE(worst_error_ms(100, 2 * hour_ms), skew_ms);
+  for (const node_id id : {cluster.origins[0], cluster.origins[1], cluster.origins[2], cluster.edges[0]}) {
+    restart(id);
+    EXPECT_LE(error_ms(), 2 * skew_ms) << id;
+  }
+}
+
+TEST_P(cluster_time, known_issue_clocks_that_step_while_every_origin_is_down_are_believed) {
+  for (const node_id id : cluster.origins) {
+    cluster.kill(id);
+    step(id, 2 * hour_ms);
+  }
+  std::ranges::for_each(cluster.origins, [&](node_id id) { cluster.start(id); });
+  const millis error_ms = worst_error_ms(6000, 0, &cluster::cluster_clock::proven_ms);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(error_ms, skew_ms), "");
+}
+
+TEST(a_step_forward, is_believed_once_it_has_lasted_longer_than_a_match_takes_receipts) {
+  testing::fake_world world(1);
+  cluster::cluster_clock time(world[0]);
+  time.set(hour_ms);
+  time.set(4 * hour_ms);
+  world.run_for(hour_ms);
+  EXPECT_EQ(time.proven_ms(), 2 * hour_ms);
+  world.run_for(60'000);
+  time.set(5 * hour_ms + 60'000);
+  EXPECT_EQ(time.proven_ms(), 5 * hour_ms + 60'000);
 }
 
 TEST_P(cluster_time, heartbeats_that_waited_in_a_frozen_node_do_not_set_it_back) {

@@ -172,6 +172,8 @@ TEST(Retention, AnEndedMatchKeepsNoSegmentAfterAnHour) {
     rig.machines.at(id).time->set(rig.world[id].wall_ms());
   }
   rig.world.run_for(100'000);
+  EXPECT_EQ(files_at(rig, 1), 70) << "a step of the clocks does not pass the hour";
+  rig.world.run_for(retire_after_ms);
   EXPECT_EQ(rig.stored.keys.size(), 3U);  // two heads and a page of fingerprints
   EXPECT_EQ(files_at(rig, 1), 0);
   EXPECT_EQ(rig.put(1, 0, kickoff_ms, picture(0)).status, 200);

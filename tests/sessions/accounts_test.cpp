@@ -1,6 +1,4 @@
 // What operators read: final totals, losses, the export, and what a deleted match leaves behind.
-#include <gtest/gtest-spi.h>
-
 #include <set>
 
 #include "cluster/revocations.h"
@@ -83,7 +81,7 @@ TEST_F(Accounts, ABillNeverChangesAndIsNeverReadInPart) {
   repair_brings({6, 0, 7});
   const sessions::totals billed = write_bill(1, 2);
   EXPECT_EQ(billed.by_sponsor, (counts{2, others}));
-  EXPECT_EQ(billed.delivered, counts{1});
+  EXPECT_EQ(billed.delivered.by_sponsor, counts{1});
 
   repair_brings({7, 0, 7});
   EXPECT_EQ(post(home, {7, 0, 7}), outcome::session_ended) << "it is held, but the bill lacks it";
@@ -159,22 +157,69 @@ TEST_F(Accounts, WhenMostDisksAreLostBeforeAnythingWasCountedEveryNodeSaysSo) {
   EXPECT_FALSE(at(home).impressions().totals_of(match + 1).has_value());
 }
 
-TEST_F(Accounts, KnownIssueAChangeThatIsLostWithMostDisksIsReadAsNeverMade) {
-  ASSERT_TRUE(change(home));
+TEST_F(Accounts, AMatchThatBeginsOnceEveryEdgeIsReadyAfterALossHasTotals) {
   wipe_every_replica();
-  world.run_for(8000);
-  const std::optional<preferences> found = read(home);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(!found || found->choice == other_choice), "");
+  ASSERT_LT(
+      world.run_until(
+          [&] { return std::ranges::all_of(replicas, [&](node_id id) { return at(id).ready(); }); }, 20'000),
+      20'000);
+  origin(0).set_played({match});
+  origin(1).set_played({match});
+  ASSERT_TRUE(record(home, {5, 0, 0}));
+  world.run_for(10'000);
+  EXPECT_EQ(at(home).impressions().lost(match, std::nullopt), std::nullopt);
+  EXPECT_EQ(totals(home), counts{1});
 }
 
-TEST_F(Accounts, KnownIssueDeliveriesAreLostWithTheirEdge) {
+TEST_F(Accounts, PreferencesThatMayHaveBeenLostAreUnknownUntilTheNextChange) {
+  const preferences lost = change(home).value();
+  wipe_every_replica();
+  world.run_for(8000);
+  const sessions::lease_id lease = at(home).attach(viewer, false);
+  const auto epoch = static_cast<std::uint32_t>(cluster.map().epoch());
+  const sessions::lease_id of_later_join = at(home).attach({.session = {0, epoch, 9}, .match = match}, true);
+  world.run_for(5000);
+  EXPECT_EQ(read(home), std::nullopt);
+  EXPECT_EQ(leased(home, lease), std::nullopt);
+  EXPECT_NE(leased(home, of_later_join), std::nullopt);
+
+  sessions::change_request unnumbered = request_at(outsider(), {1, 0, 1});
+  unnumbered.may_be_old = true;
+  const sessions::preferences_result first = send(outsider(), unnumbered);
+  ASSERT_EQ(first.status, outcome::reserved);
+  unnumbered.reserved_version = first.chosen.version;
+  const preferences next = send(outsider(), unnumbered).chosen;
+  EXPECT_GT(next.version, lost.version);
+  world.run_for(3000);
+  EXPECT_EQ(read(home), next);
+  EXPECT_EQ(leased(home, lease), next);
+}
+
+TEST_F(Accounts, DeliveriesSayWhenTheyLackWhatAnEdgeHoldsOrTookWithIt) {
+  const auto deliveries = [&] {
+    const auto counted = await<std::optional<sessions::delivery_totals>>([&](const auto& done) {
+                           at(outsider()).impressions().deliveries_of(match, done);
+                         }).value();
+    return std::pair(counted.by_sponsor, counted.incomplete);
+  };
   at(home).note_delivery(match, viewer.session, {7, 0, 0});
   world.run_for(2000);
+  EXPECT_EQ(deliveries(), std::pair(counts{}, true));
+  world.run_for(11'000);
+  EXPECT_EQ(deliveries(), std::pair(counts{1}, false));
+
+  at(home).note_delivery(match, viewer.session, {8, 0, 0});
+  world.run_for(2000);
   restart(home);
+  at(home).note_delivery(match, viewer.session, {9, 0, 0});
   world.run_for(15'000);
-  const auto counted = await<std::optional<sessions::stretch_table>>(
-      [&](const auto& done) { at(home).impressions().deliveries_of(match, done); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(!counted || counted == sessions::stretch_table{{1}}), "");
+  EXPECT_EQ(deliveries(), std::pair(counts{2}, true));
+
+  std::shared_ptr<void> writer;
+  origin(0).set_final(match, await<sessions::totals>(
+                                 [&](const auto& done) { writer = origin(0).write_bill(match, 1, done); }));
+  world.run_for(2000);
+  EXPECT_TRUE(at(home).impressions().totals_of(match).value().delivered.incomplete);
 }
 
 TEST_F(Accounts, StretchesHoldWhatWasConfirmedThoughACutOffReplicaHoldsMore) {
@@ -222,6 +267,10 @@ TEST_F(Accounts, AnErasedMembersSessionsSoonLeaveEveryDisk) {
             1);
   world.run_for(1000);
   EXPECT_EQ(rows_that_name_the_session(), 0);
+  world.run_for(3000);
+  EXPECT_TRUE(
+      cluster::is_revoked(cluster[outsider()].view->map(), cluster::revocation_of(match, viewer.session)))
+      << "for an edge that cannot reach the replicas";
 }
 
 TEST_F(Accounts, ASecondLossOfDisksIsReportedThoughNothingElseHasChangedTheMap) {

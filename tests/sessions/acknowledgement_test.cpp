@@ -146,18 +146,20 @@ TEST_F(Acknowledgement, OfTwoThatComeBeforeTheLeaseTheLowerVersionCounts) {
 
 TEST_F(Acknowledgement, AnEndedSessionsPostConfirmsExactlyWhatIsCounted) {
   const sessions::lease_id lease = at(replicas[4]).attach(viewer, true);
+  at(replicas[4]).acknowledge(lease, {7, 0, 0});  // so that the lease covers 9
+  world.run_for(1000);
   cut_off_last_two();
   at(replicas[4]).acknowledge(lease, {9, 0, 0});  // only a minority takes it
   world.run_for(500);
   ASSERT_TRUE(await<std::optional<sessions::end_result>>(
-      [&](const auto& done) { at(home).end(match, viewer.session, 7, done); }));
+      [&](const auto& done) { at(home).end(match, viewer.session, 8, done); }));
   world.heal();
   const auto posted = await<sessions::receipts_result>(
-      [&](const auto& done) { at(home).record(viewer, {{6, 0, 0}, {7, 0, 0}, {9, 0, 0}}, done); });
+      [&](const auto& done) { at(home).record(viewer, {{6, 0, 0}, {8, 0, 0}, {9, 0, 0}}, done); });
   EXPECT_EQ(posted.status, outcome::confirmed);
   EXPECT_THAT(posted.confirmed, ::testing::ElementsAre(::testing::Field(&impression::segment, 6),
                                                        ::testing::Field(&impression::segment, 9)));
-  EXPECT_EQ(totals(home), counts{2});
+  EXPECT_EQ(totals(home), counts{3});
 }
 
 TEST_F(Acknowledgement, AReplicaThatIsRecoveringTakesNoReceiptPastAnEndThatItMissed) {

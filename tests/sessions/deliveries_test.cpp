@@ -61,9 +61,9 @@ TEST_F(delivery_writing, takes_no_longer_after_a_freeze) {
   world.run_for(2500);
   cluster.kill(edge);
   world.run_for(5000);
-  const auto counted = await<std::optional<stretch_table>>(
+  const auto counted = await<std::optional<delivery_totals>>(
       [&](const auto& done) { cluster[home].accounts().deliveries_of(testing::match, done); });
-  EXPECT_FALSE(counted.value().empty());
+  EXPECT_FALSE(counted.value().by_sponsor.empty());
 }
 
 }  // namespace

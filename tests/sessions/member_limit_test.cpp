@@ -1,10 +1,12 @@
 // One member's joins, at any site and in any order, against the limit on sessions.
+#include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
 #include <map>
 #include <random>
 #include <set>
 
+#include "cluster/revocations.h"
 #include "sessions/simulated_shard.h"
 
 namespace touchline::testing {
@@ -163,9 +165,21 @@ TEST_F(MemberLimit, APhonesJoinsNeverEndATelevisionWhereverItIsServed) {
   }
 }
 
+TEST_F(MemberLimit, ATelevisionWhoseEdgeHasJustBeenCutOffOutlastsIdleSessions) {
+  fill_the_limit();
+  watch({0, 1, 2, 3, 4}, 1);
+  watch({0}, 8);
+  world.run_for(1500);
+  world.isolate({cluster.edges()[0]});
+  world.run_for(4000);
+  EXPECT_THAT(join(cluster.edges()[1], new_session()).ended,
+              ::testing::ElementsAre(::testing::Ne(held[0].session)));
+}
+
 TEST_F(MemberLimit, WithAReplicaSilentASixthJoinEarnsOnlyAfterAllThatItMayTake) {
   const session_claims oldest{.session = viewer.session, .match = match, .member = member};
   ASSERT_EQ(join(home, oldest).status, admission_status::admitted);
+  ASSERT_EQ(acknowledge(oldest, newest), outcome::confirmed);
   cut_off_last_two();
   for (std::uint32_t joins = 1; joins < limit; ++joins) {
     ASSERT_EQ(join(home, new_session()).first_receipt, newest - 5);
@@ -176,24 +190,56 @@ TEST_F(MemberLimit, WithAReplicaSilentASixthJoinEarnsOnlyAfterAllThatItMayTake) 
   EXPECT_EQ(acknowledge(oldest, newest - 6), outcome::confirmed);
 }
 
-TEST_F(MemberLimit, KnownIssueASilentReplicaEarnsNothingOfABacklogThatTheSixthJoinMayEarn) {
+TEST_F(MemberLimit, ASilentReplicaEarnsNothingOfABacklogThatTheSixthJoinMayEarn) {
   const session_claims oldest{.session = viewer.session, .match = match, .member = member};
   ASSERT_EQ(join(home, oldest).status, admission_status::admitted);
   for (std::uint32_t joins = 1; joins < limit; ++joins) {
     ASSERT_EQ(join(home, new_session()).status, admission_status::admitted);
   }
   leases.push_back(at(replicas[4]).attach(oldest, true));
-  world.run_for(300);
+  at(replicas[4]).acknowledge(leases[0], {newest - 1, 0, 0});
+  world.run_for(2300);
   cut_off_last_two();
   const admission_result sixth = join(home, new_session());
   ASSERT_EQ(sixth.ended, ids{oldest.session});
   // A publisher that was 8 s behind catches up within the lease.
   const segment_number of_backlog = newest + 4;
+  for (segment_number segment = newest; segment <= of_backlog; ++segment) {
+    at(replicas[4]).acknowledge(leases[0], {segment, 0, 0});
+    world.run_for(100);
+  }
   ASSERT_NE(post(replicas[4], {of_backlog, 0, 0}), outcome::confirmed);
   world.heal();
   world.run_for(60'000);
-  ASSERT_EQ(totals(home), counts{1});
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(sixth.first_receipt, of_backlog), "first_receipt");
+  const auto runs = await<std::optional<std::vector<sessions::impression_run>>>([&](const auto& done) {
+                      at(home).impressions().runs_of(match, {}, oldest.session, done);
+                    }).value();
+  ASSERT_FALSE(runs.empty());
+  EXPECT_GT(sixth.first_receipt, runs.back().last);
+  EXPECT_LE(sixth.first_receipt, newest + 3);
+}
+
+/// Only its replicas know, so an edge that cannot reach them serves it plain video.
+TEST_F(MemberLimit, KnownIssueAnEdgeThatHearsOnlyTheOriginsLearnsThatASessionHasEnded) {
+  const session_claims oldest{.session = viewer.session, .match = match, .member = member};
+  ASSERT_EQ(join(home, oldest).status, admission_status::admitted);
+  const node_id lone = outsider();
+  const sessions::lease_id lease = at(lone).attach(oldest, true);
+  for (const node_id replica : replicas) {
+    world.cut_one_way(lone, replica);
+    world.cut_one_way(replica, lone);
+  }
+  world.run_for(7000);
+  ids ended;
+  for (std::uint32_t joins = 0; joins < limit; ++joins) {
+    ended = join(home, new_session()).ended;
+  }
+  ASSERT_EQ(ended, ids{oldest.session});
+  world.run_for(5000);
+  const bool known =
+      at(lone).ended(lease) ||
+      cluster::is_revoked(cluster[lone].view->map(), cluster::revocation_of(match, oldest.session));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(known), "known");
 }
 
 TEST_F(MemberLimit, TwoJoinsTogetherAtTheLimitLeaveFiveSessions) {

@@ -81,6 +81,8 @@ TEST_F(SlowNetwork, DisksThatTakeSecondsStillConfirmAndCount) {
 
 /// The second replica flushes, is wiped, and recovers from three that the write has yet to reach.
 TEST_F(SlowNetwork, ALateFlushCompletesNoWriteThatAReplicaHasSinceForgotten) {
+  at(home).acknowledge(lease, {4, 0, 0});  // so that the lease covers the next receipt
+  ASSERT_LT(world.run_until([&] { return !take_confirmed(home, lease).empty(); }, 4000), 4000);
   world.network.distance_ms = [this](node_id from, node_id to) {
     return from == home && to == replicas[2] ? 3000 : 0;
   };

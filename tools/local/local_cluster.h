@@ -30,6 +30,7 @@ struct local_cluster_options {
   double max_rtt_ms = 80;
   bool emulate_distance = false;
   bool steppable_clocks = false;  // see stepped_clocks.h
+  bool steps_pass_time = false;   // the nodes believe a step at once, so that a test need not wait an hour
   std::vector<int> cores;         // every node is confined to these, if there are any
   /// As in the settings file, for a new cluster.
   bool https = false;

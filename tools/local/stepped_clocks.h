@@ -14,7 +14,7 @@ namespace touchline::local {
 class stepped_clocks {
  public:
   /// Every clock starts right. Throws if libfaketime is not installed.
-  stepped_clocks(const std::filesystem::path& folder, const ctl::cluster_file& cluster);
+  stepped_clocks(const std::filesystem::path& folder, const ctl::cluster_file& cluster, bool steps_pass_time);
   stepped_clocks(const stepped_clocks&) = delete;
   stepped_clocks& operator=(const stepped_clocks&) = delete;
   /// Removes the shared memory that libfaketime leaves behind when a process is killed.
@@ -27,6 +27,7 @@ class stepped_clocks {
 
  private:
   std::filesystem::path folder_;
+  bool steps_pass_time_;
   std::map<std::string, millis> offsets_ms_;
   std::vector<pid_t> pids_;
 };

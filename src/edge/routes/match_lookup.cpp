@@ -70,7 +70,7 @@ bool answered_if_closed(const edge_context& edge, const feed::match& match,
   if (match.as_ended().ended_ms() == 0) {
     return false;
   }
-  const std::optional<millis> now_ms = edge.time.earliest_ms();
+  const std::optional<millis> now_ms = edge.time.proven_ms();
   if (!now_ms) {
     refuse_not_current(reply);
     return true;

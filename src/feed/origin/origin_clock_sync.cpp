@@ -67,6 +67,7 @@ void origin_clock_sync::on_probe(node_id from, const wire::clock_probe& probe) {
   reading.set_wall_ms(clock_.wall_ms());
   if (const std::optional<millis> cluster_ms = time_.now_ms()) {
     reading.set_cluster_ms(*cluster_ms);
+    write_held_step(time_, reading);
   }
   send(peers_, from, packet);
 }
@@ -86,6 +87,7 @@ void origin_clock_sync::on_reading(node_id from, const wire::clock_reading& read
   if (reading.has_cluster_ms() && !time_.now_ms()) {
     time_.add_sample(offset_of(reading.cluster_ms()));
   }
+  read_held_step(reading, time_);
   vote();
 }
 

@@ -1,7 +1,7 @@
 // Sets an origin's cluster time to the median of the origins' wall clocks.
 //
 // A silent origin's vote is cluster time as it has run on, so two origins that disagree cannot move it. A
-// step can close matches for good, so it is taken only when every origin, of at least two, has agreed on the
+// step moves every date, so it is taken only when every origin, of at least two, has agreed on the
 // new time for a while. An origin that starts takes the time from one that has it, or else waits for a second
 // clock to agree with its own.
 #pragma once

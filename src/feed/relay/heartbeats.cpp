@@ -188,6 +188,7 @@ bool heartbeats::hear(node_id from, const wire::beat& beat) {
   // An edge without the live feed may have missed a step, so its time is only better than none.
   if (beat.has_time() && (vouching || kind_of(view_, from) == peer_kind::origin || !time_.offset())) {
     time_.add_sample({beat.time().earliest_ms() - clock_.now_ms(), beat.time().max_offset_ms()});
+    read_held_step(beat.time(), time_);
   }
   if (kind_of(view_, from) == peer_kind::site) {
     site_peers_.heard(from);

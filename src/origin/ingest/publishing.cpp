@@ -35,7 +35,7 @@ void publishing::retire_ended_matches() {
   for (const auto& [id, copy] : metadata_.matches()) {
     const model::match_info& info = copy.video().info();
     if (info.ended_ms() != 0 && !is_retired(copy.video()) &&
-        time_.now_ms().value_or(0) - info.ended_ms() > retire_after_ms) {
+        time_.proven_ms().value_or(0) - info.ended_ms() > retire_after_ms) {
       queue_.submit(retire_match(queue_, info), [](const publish_result&) {});
     }
   }

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "sessions/model/record_codec.h"
+#include "sessions/model/delivery_mark.h"
 #include "util/log.h"
 
 namespace touchline::sessions {
@@ -15,8 +15,28 @@ constexpr int max_attempts = 12;
 }  // namespace
 
 void delivery_writer::add(match_id match, session_id session, impression delivered) {
-  insert(this_period_[{session.shard, match}][session_key::of(session)], delivered);
+  const place where{session.shard, match};
+  const auto [period, is_new] = this_period_.try_emplace(where);
+  insert(period->second[session_key::of(session)], delivered);
+  if (is_new && ++unstored_periods_[where] == 1) {
+    mark(where, true);
+  }
   schedule();
+}
+
+void delivery_writer::mark(const place& where, bool unstored) {
+  pending_batch pending{.shard = where.first};
+  pending.batch.set_match(where.second);
+  pending.batch.set_flush(wire::flush_soon);
+  pack_delivery_mark(*pending.batch.mutable_records(), writer_, ++marks_, unstored);
+  send(std::move(pending));
+}
+
+void delivery_writer::on_stored(const place& where) {
+  if (--unstored_periods_.at(where) == 0) {
+    unstored_periods_.erase(where);
+    mark(where, false);
+  }
 }
 
 void delivery_writer::schedule() {
@@ -37,9 +57,9 @@ void delivery_writer::write_due() {
   for (pending_batch& each : std::exchange(failed_, {})) {
     send(std::move(each));
   }
-  for (const auto& [place, sessions] : std::exchange(last_period_, std::exchange(this_period_, {}))) {
-    pending_batch pending{.shard = place.first};
-    pending.batch.set_match(place.second);
+  for (const auto& [where, sessions] : std::exchange(last_period_, std::exchange(this_period_, {}))) {
+    pending_batch pending{.shard = where.first, .has_deliveries = true};
+    pending.batch.set_match(where.second);
     pending.batch.set_from_viewers(true);
     pending.batch.set_flush(wire::flush_soon);
     for (const auto& [key, runs] : sessions) {
@@ -56,7 +76,9 @@ void delivery_writer::write_due() {
 void delivery_writer::send(pending_batch pending) {
   ++pending.attempts;
   quorum_.call(pending.shard, pending.batch, {.on_stored = [this, pending](bool stored) {
-                 if (!stored && pending.attempts < max_attempts) {
+                 if (stored && pending.has_deliveries) {
+                   on_stored({pending.shard, pending.batch.match()});
+                 } else if (!stored && (!pending.has_deliveries || pending.attempts < max_attempts)) {
                    failed_.push_back(pending);
                    schedule();
                  } else if (!stored) {

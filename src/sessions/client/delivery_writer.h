@@ -2,6 +2,7 @@
 //
 // A delivery waits for one whole period first. By then a player that sends receipts has acknowledged it, so
 // the count of unacknowledged deliveries does not rise and fall with every segment.
+// Meanwhile the partition is marked, so that a count which lacks it says so (model/delivery_mark.h).
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -16,19 +17,23 @@ namespace touchline::sessions {
 
 class delivery_writer {
  public:
-  delivery_writer(util::scheduler& clock, quorum_client& quorum)
-      : clock_(clock), quorum_(quorum), timer_(clock) {}
+  delivery_writer(util::scheduler& clock, quorum_client& quorum, std::uint64_t random)
+      : clock_(clock), quorum_(quorum), writer_(static_cast<std::uint32_t>(random)), timer_(clock) {}
 
   void add(match_id match, session_id session, impression delivered);
 
  private:
-  using deliveries = std::map<std::pair<shard_id, match_id>, absl::flat_hash_map<session_key, run_list>>;
+  using place = std::pair<shard_id, match_id>;
+  using deliveries = std::map<place, absl::flat_hash_map<session_key, run_list>>;
   struct pending_batch {
     shard_id shard = 0;
     wire::batch batch;
+    bool has_deliveries = false;  // or else only a mark
     int attempts = 0;
   };
 
+  void mark(const place& where, bool unstored);
+  void on_stored(const place& where);
   void schedule();
   void end_period_at(millis at_ms);
   void write_due();
@@ -36,6 +41,9 @@ class delivery_writer {
 
   util::scheduler& clock_;
   quorum_client& quorum_;
+  std::uint32_t writer_;
+  std::uint64_t marks_ = 0;
+  std::map<place, int> unstored_periods_;  // none is 0, and a period that was given up on stays
   deliveries this_period_;
   deliveries last_period_;
   std::vector<pending_batch> failed_;

@@ -5,6 +5,8 @@
 
 #include "sessions/client/batches.h"
 #include "sessions/edge_metrics.h"
+#include "sessions/model/emptied_mark.h"
+#include "sessions/model/receipt_horizon.h"
 #include "util/log.h"
 
 namespace touchline::sessions {
@@ -65,6 +67,7 @@ lease_id lease_table::attach(const session_claims& session, bool just_joined) {
   taken.valid_until_ms = just_joined ? now_ms + lease_ms : 0;
   taken.fetched_ms.reset();
   taken.ended = false;
+  taken.horizon = 0;
   taken.asked_until_ms = taken.valid_until_ms;
   taken.in = joined;
   taken.place = static_cast<std::uint32_t>(joined->members.size());
@@ -147,6 +150,8 @@ void lease_table::queue_ack(lease_id lease, impression seen) {
     held.in->schedule->count_ack();
   }
   insert_if_room(acks[held.ack_place].runs, seen);
+  acks[held.ack_place].beyond_horizon |= seen.segment >= held.horizon;
+  held.in->horizon = std::max(held.in->horizon, horizon_above(seen.segment));
 }
 
 void lease_table::take_confirmed(lease_id lease, std::vector<segment_number>& out) {
@@ -172,10 +177,13 @@ bool lease_table::post(match_id match, shard_id shard, const session_key& key, c
     if (!leased(lease, now_ms)) {
       continue;
     }
+    const segment_number last = runs.empty() ? 0 : runs.back().last;
     group& waiting = *slots_[lease].in;
     waiting.first_ack_ms = waiting.acks.empty() ? now_ms : waiting.first_ack_ms;
     waiting.posted[waiting.acks.size()] = std::move(done);
-    waiting.acks.emplace_back(key, lease_ref{lease, slots_[lease].generation}, runs);
+    waiting.acks.emplace_back(key, lease_ref{lease, slots_[lease].generation}, runs,
+                              last >= slots_[lease].horizon);
+    waiting.horizon = std::max(waiting.horizon, horizon_above(last));
     waiting.schedule->send_acks_by(now_ms + posted_wait_ms());
     return true;
   }
@@ -228,7 +236,7 @@ void lease_table::send_due_round(const std::shared_ptr<group>& of, round_schedul
   if (!of->members.empty() && due == renewal) {
     renew_all(of, now_ms);
   } else if (!of->acks.empty() && due != none) {
-    send(*of, take_acks(*of, now_ms));
+    send(take_acks(*of, now_ms));
   }
 }
 
@@ -246,13 +254,13 @@ void lease_table::renew_soon(lease_id lease) {
 
 void lease_table::renew_urgent() {
   for (const std::shared_ptr<group>& each : std::exchange(urgent_groups_, {})) {
-    round batch{.sent_ms = clock_.now_ms()};
+    round batch = begin_round(*each, clock_.now_ms());
     for (const lease_ref ref : std::exchange(each->urgent, {})) {
       if (const slot* held = resolve(ref)) {
         add_record(batch, ref, held->key);
       }
     }
-    send(*each, std::move(batch));
+    send(std::move(batch));
   }
 }
 
@@ -266,16 +274,46 @@ void lease_table::add_record(round& batch, lease_ref ref, const session_key& key
   batch.leases.push_back(ref);
 }
 
+lease_table::round lease_table::begin_round(const group& from, millis now_ms) {
+  return {.shard = from.shard, .match = from.match, .horizon = from.horizon, .sent_ms = now_ms};
+}
+
 lease_table::round lease_table::take_acks(group& from, millis now_ms) {
-  round batch{.sent_ms = now_ms, .posted = std::exchange(from.posted, {})};
+  round batch = begin_round(from, now_ms);
+  batch.posted = std::exchange(from.posted, {});
   batch.leases.reserve(from.acks.size());
   batch.acks.reserve(from.acks.size());
   for (queued_acks& queued : from.acks) {
-    add_record(batch, queued.of, queued.key, queued.runs);
-    batch.acks.push_back(std::move(queued.runs));
+    const std::size_t index = batch.acks.size();
+    if (queued.beyond_horizon) {
+      add_record(batch, queued.of, queued.key);
+      batch.acks.emplace_back();
+      batch.deferred.emplace(index, std::move(queued));
+      batch.deferred_posted.insert(batch.posted.extract(index));
+    } else {
+      add_record(batch, queued.of, queued.key, queued.runs);
+      batch.acks.push_back(std::move(queued.runs));
+    }
+  }
+  if (batch.deferred.size() == batch.acks.size()) {
+    batch.acks.clear();  // nothing to flush
   }
   from.acks.clear();
   return batch;
+}
+
+void lease_table::send_deferred(round& read) {
+  round batch{.shard = read.shard, .match = read.match, .horizon = read.horizon, .sent_ms = clock_.now_ms()};
+  for (auto& [index, queued] : std::exchange(read.deferred, {})) {
+    if (auto posted = read.deferred_posted.extract(index)) {
+      batch.posted[batch.acks.size()] = std::move(posted.mapped());
+    }
+    add_record(batch, queued.of, queued.key, queued.runs);
+    batch.acks.push_back(std::move(queued.runs));
+  }
+  if (!batch.acks.empty()) {
+    send(std::move(batch));
+  }
 }
 
 void lease_table::renew_all(const std::shared_ptr<group>& due, millis now_ms) {
@@ -296,12 +334,15 @@ void lease_table::renew_all(const std::shared_ptr<group>& due, millis now_ms) {
     metrics().lapsed_rounds.Increment();
     log::warn("leases have lapsed", {{"shard", due->shard}, {"viewers", due->members.size()}});
   }
-  send(*due, std::move(batch), [due, now_ms] { due->renewed_ms = std::max(due->renewed_ms, now_ms); });
+  send(std::move(batch), [due, now_ms] { due->renewed_ms = std::max(due->renewed_ms, now_ms); });
 }
 
-void lease_table::send(const group& from, round batch, std::function<void()> on_renewed) {
+void lease_table::send(round batch, std::function<void()> on_renewed) {
   wire::batch request;
-  request.set_match(from.match);
+  request.set_match(batch.match);
+  if (batch.horizon != 0) {
+    pack_horizon(batch.records, batch.horizon);
+  }
   request.set_records(std::move(batch.records));
   request.set_idle(std::move(batch.idle));
   request.set_query(wire::record_updates);
@@ -314,6 +355,7 @@ void lease_table::send(const group& from, round batch, std::function<void()> on_
     }
     if (answered) {
       extend(*sent);
+      send_deferred(*sent);
     }
   };
   if (!sent->acks.empty()) {
@@ -329,12 +371,18 @@ void lease_table::send(const group& from, round batch, std::function<void()> on_
     };
     handlers.timeout_ms = round_timeout_ms;
   }
-  quorum_.call(from.shard, std::move(request), std::move(handlers));
+  quorum_.call(sent->shard, std::move(request), std::move(handlers));
 }
 
 void lease_table::learn(round& batch, const wire::answer& answer) {
+  batch.emptied_mark = std::max(batch.emptied_mark, answer.emptied_mark());
   for (const wire::record_update& update : answer.updates()) {
     const std::size_t index = update.index();
+    if (update.session_ended() && batch.deferred.erase(index) > 0) {
+      if (const auto posted = batch.deferred_posted.extract(index)) {
+        posted.mapped()(false);
+      }
+    }
     if (update.has_refused_from() && index < batch.acks.size()) {
       batch.acks[index] = runs_before(batch.acks[index], update.refused_from());
       if (const auto posted = batch.posted.find(index); posted != batch.posted.end()) {
@@ -361,7 +409,9 @@ void lease_table::learn(round& batch, const wire::answer& answer) {
 
 void lease_table::extend(const round& batch) {
   for (const lease_ref ref : batch.leases) {
-    if (slot* held = resolve(ref); held && !held->ended) {
+    if (slot* held = resolve(ref);
+        held && !held->ended && held->known.version >= first_sure_version(held->key, batch.emptied_mark)) {
+      held->horizon = std::max(held->horizon, batch.horizon);
       held->valid_until_ms = std::max(held->valid_until_ms, batch.sent_ms + lease_ms);
       if (!unleased_acks_.empty() && leased(ref.lease, clock_.now_ms())) {
         queue_unleased_acks(ref.lease);

@@ -5,7 +5,8 @@
 // that was frozen or cut off knows by itself that it is stale.
 //
 // Acknowledgements are written only under a lease too. Without one the session may have ended long ago, and a
-// replica that had missed the end would take them.
+// replica that had missed the end would take them. One that is beyond the lease's horizon waits for its
+// round's read, and then has a round of its own (model/receipt_horizon.h).
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -66,6 +67,7 @@ class lease_table {
     session_key key;
     lease_ref of;
     run_list runs;
+    bool beyond_horizon = false;
   };
   /// Who waits for those that were posted, by their place among the acknowledgements.
   using posted_acks = std::map<std::size_t, std::function<void(bool)>>;
@@ -78,8 +80,9 @@ class lease_table {
     std::vector<queued_acks> acks;
     posted_acks posted;
     std::vector<lease_ref> urgent;
-    millis renewed_ms = 0;    // the sending of the last full round that succeeded
-    millis first_ack_ms = 0;  // when the oldest of `acks` was queued
+    millis renewed_ms = 0;       // the sending of the last full round that succeeded
+    millis first_ack_ms = 0;     // when the oldest of `acks` was queued
+    segment_number horizon = 0;  // above every acknowledgement that has been queued
   };
   struct match_groups {
     round_schedule schedule;
@@ -97,16 +100,23 @@ class lease_table {
     std::uint32_t place = 0;  // among the group's members
     std::uint32_t generation = 0;
     std::uint32_t ack_place = 0;  // among the group's acks, if the entry there is its own
+    segment_number horizon = 0;   // the highest that a round which renewed it has told the replicas
     bool ended = false;
   };
   /// One batch on its way. The records that carry acknowledgements come first.
   struct round {
+    shard_id shard = 0;
+    match_id match = 0;
+    segment_number horizon = 0;
     millis sent_ms = 0;
     std::string records;
     std::string idle;
     std::vector<lease_ref> leases;
     std::vector<run_list> acks;  // less those that a replica has refused
     posted_acks posted;
+    std::map<std::size_t, queued_acks> deferred;  // those beyond the horizon, by their record's index
+    posted_acks deferred_posted;
+    std::uint64_t emptied_mark = 0;  // the highest in any answer
   };
   struct waiter {
     lease_ref of;
@@ -126,7 +136,9 @@ class lease_table {
   void add_record(round& batch, lease_ref ref, const session_key& key, std::span<const run> runs = {});
   round take_acks(group& from, millis now_ms);
   void renew_all(const std::shared_ptr<group>& due, millis now_ms);
-  void send(const group& from, round batch, std::function<void()> on_renewed = nullptr);
+  static round begin_round(const group& from, millis now_ms);
+  void send_deferred(round& read);
+  void send(round batch, std::function<void()> on_renewed = nullptr);
   void learn(round& batch, const wire::answer& answer);
   void extend(const round& batch);
   void confirm(const round& batch);

@@ -12,11 +12,9 @@ namespace {
 
 class admission : public std::enable_shared_from_this<admission> {
  public:
-  admission(const util::scheduler& clock, quorum_client& quorum, session_client& sessions,
-            const admission_request& request, std::function<void(const admission_result&)> done)
-      : clock_(clock),
-        began_ms_(clock.now_ms()),
-        quorum_(quorum),
+  admission(quorum_client& quorum, session_client& sessions, const admission_request& request,
+            std::function<void(const admission_result&)> done)
+      : quorum_(quorum),
         sessions_(sessions),
         request_(request),
         address_(address_of(request.member, request.shard_count)),
@@ -118,19 +116,13 @@ class admission : public std::enable_shared_from_this<admission> {
 
   void ended(const member_session& other, const std::optional<end_result>& result) {
     if (result) {
-      seen_.first_unclaimed = std::max({seen_.first_unclaimed, request_.first_receipt, result->next_unearned,
-                                        result->all_answered ? 0 : first_after_leases()});
+      seen_.first_unclaimed =
+          std::max({seen_.first_unclaimed, request_.first_receipt, result->next_unearned});
       removed_.push_back(other);
     }
     if (--pending_ends_ == 0) {
       finish(removed_.size() == rivals_.size() ? admission_status::admitted : admission_status::no_quorum);
     }
-  }
-
-  /// The first segment that comes after every lease of a session that has just been ended.
-  [[nodiscard]] segment_number first_after_leases() const {
-    const millis span_ms = clock_.now_ms() + lease_ms - began_ms_;
-    return request_.newest + static_cast<segment_number>(span_ms / request_.segment_ms) + 2;
   }
 
   /// Nothing waits for the removals: a join that misses them ends the same sessions again.
@@ -152,8 +144,6 @@ class admission : public std::enable_shared_from_this<admission> {
     done_(result);
   }
 
-  const util::scheduler& clock_;
-  millis began_ms_;
   quorum_client& quorum_;
   session_client& sessions_;
   admission_request request_;
@@ -168,9 +158,9 @@ class admission : public std::enable_shared_from_this<admission> {
 
 }  // namespace
 
-void admit_member(const util::scheduler& clock, quorum_client& quorum, session_client& sessions,
-                  const admission_request& request, std::function<void(const admission_result&)> done) {
-  std::make_shared<admission>(clock, quorum, sessions, request, std::move(done))->start();
+void admit_member(quorum_client& quorum, session_client& sessions, const admission_request& request,
+                  std::function<void(const admission_result&)> done) {
+  std::make_shared<admission>(quorum, sessions, request, std::move(done))->start();
 }
 
 void announce_departure(quorum_client& quorum, const session_claims& session) {

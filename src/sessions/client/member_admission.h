@@ -2,9 +2,9 @@
 //
 // A join stores its session in the member's record at a majority, and then reads the record. If that shows
 // too many, it ends the surplus before it is confirmed, and earns only for segments past all that any replica
-// may hold of the ended sessions, since repair spreads a single copy. Of any set of sessions, the last one to
-// be added sees all the others. So no segment is ever confirmed for more than `max_sessions` of them, however
-// the joins interleave.
+// may come to hold of the ended sessions (model/receipt_horizon.h), since repair spreads a single copy. Of
+// any set of sessions, the last one to be added sees all the others. So no segment is ever confirmed for more
+// than `max_sessions` of them, however the joins interleave.
 //
 // A join that finds no other session skips the read, since two such joins would have met at a replica.
 //
@@ -17,8 +17,8 @@
 
 namespace touchline::sessions {
 
-void admit_member(const util::scheduler& clock, quorum_client& quorum, session_client& sessions,
-                  const admission_request& request, std::function<void(const admission_result&)> done);
+void admit_member(quorum_client& quorum, session_client& sessions, const admission_request& request,
+                  std::function<void(const admission_result&)> done);
 
 /// Tells the session's replicas that its viewer has left, which makes it the first to be ended.
 void announce_departure(quorum_client& quorum, const session_claims& session);

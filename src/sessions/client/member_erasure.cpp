@@ -10,8 +10,14 @@ namespace {
 
 class erasure : public std::enable_shared_from_this<erasure> {
  public:
-  erasure(quorum_client& quorum, match_id match, session_id address, millis now_ms, erasure_callback done)
-      : quorum_(quorum), match_(match), address_(address), erased_ms_(now_ms), done_(std::move(done)) {}
+  erasure(quorum_client& quorum, match_id match, session_id address, millis now_ms,
+          std::function<void(session_id)> on_ended, erasure_callback done)
+      : quorum_(quorum),
+        match_(match),
+        address_(address),
+        erased_ms_(now_ms),
+        on_ended_(std::move(on_ended)),
+        done_(std::move(done)) {}
 
   void start() {
     quorum_.call(address_.shard, member_batch(match_, address_, {}),
@@ -29,10 +35,14 @@ class erasure : public std::enable_shared_from_this<erasure> {
     } else {
       const member_session& next = seen_.open[ended_++];
       erased_ms_ = std::max(erased_ms_, next.joined_ms);  // its edge's clock may be ahead
-      session_client(quorum_).end(match_, next.session, 0,
-                                  [self = shared_from_this()](const std::optional<end_result>& result) {
-                                    self->end_next(result.has_value());
-                                  });
+      session_client(quorum_).end(
+          match_, next.session, 0,
+          [self = shared_from_this(), session = next.session](const std::optional<end_result>& result) {
+            if (result) {
+              self->on_ended_(session);
+            }
+            self->end_next(result.has_value());
+          });
     }
   }
 
@@ -50,6 +60,7 @@ class erasure : public std::enable_shared_from_this<erasure> {
   match_id match_;
   session_id address_;
   millis erased_ms_;
+  std::function<void(session_id)> on_ended_;
   erasure_callback done_;
   member_sessions seen_;
   std::size_t ended_ = 0;
@@ -58,8 +69,8 @@ class erasure : public std::enable_shared_from_this<erasure> {
 }  // namespace
 
 void erase_member_record(quorum_client& quorum, match_id match, session_id address, millis now_ms,
-                         erasure_callback done) {
-  std::make_shared<erasure>(quorum, match, address, now_ms, std::move(done))->start();
+                         std::function<void(session_id)> on_ended, erasure_callback done) {
+  std::make_shared<erasure>(quorum, match, address, now_ms, std::move(on_ended), std::move(done))->start();
 }
 
 }  // namespace touchline::sessions

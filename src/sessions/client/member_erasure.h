@@ -7,8 +7,9 @@
 
 namespace touchline::sessions {
 
-/// `address` is that of the member's record, and `now_ms` is cluster time.
+/// `address` is that of the member's record, and `now_ms` is cluster time. `on_ended` gets each session
+/// once its end is stored.
 void erase_member_record(quorum_client& quorum, match_id match, session_id address, millis now_ms,
-                         erasure_callback done);
+                         std::function<void(session_id)> on_ended, erasure_callback done);
 
 }  // namespace touchline::sessions

@@ -4,6 +4,8 @@
 #include <memory>
 
 #include "sessions/client/batches.h"
+#include "sessions/model/emptied_mark.h"
+#include "sessions/model/receipt_horizon.h"
 
 namespace touchline::sessions {
 namespace {
@@ -14,22 +16,27 @@ void unite_with_answer(run_list& runs, const wire::answer& answer, bill_id bill)
   }
 }
 
-void unite_with_earned(run_list& runs, const wire::answer& answer) {
-  if (record_reader reader(answer.records()); reader.next()) {
-    runs = united(united(runs, reader.value().runs), reader.value().control->delivered);
-  }
-}
-
 /// An end is reported once it is stored and the slower replicas have had time to answer.
 struct pending_end {
   std::function<void(std::optional<end_result>)> done;
   run_list runs;
+  segment_number horizon = 0;
   std::optional<bool> stored;
   std::optional<bool> all_answered;
 
+  void take(const wire::answer& answer) {
+    for (record_reader reader(answer.records()); reader.next();) {
+      const record& held = reader.value();
+      if (reader.key() == receipt_horizon_key) {
+        horizon = std::max(horizon, static_cast<segment_number>(held.control->reserved_version));
+      }
+      runs = united(united(runs, held.runs), held.control->delivered);
+    }
+  }
+
   void finish_if_complete() const {
     if (stored && all_answered) {
-      const end_result result{runs.empty() ? 0 : runs.back().last + 1, *all_answered};
+      const end_result result{std::max(runs.empty() ? 0 : runs.back().last + 1, *all_answered ? 0 : horizon)};
       done(*stored ? std::optional(result) : std::nullopt);
     }
   }
@@ -70,6 +77,10 @@ class posting : public std::enable_shared_from_this<posting> {
 
   void read(call_handlers handlers) {
     wire::batch batch = batch_of(session_.match, session_.session);
+    if (!seen_.empty()) {
+      pack_horizon(*batch.mutable_records(),
+                   horizon_above(std::ranges::max(seen_, {}, &impression::segment).segment));
+    }
     batch.set_query(wire::whole_records);
     handlers.on_answer = [self = shared_from_this()](const wire::answer& answer) {
       if (record_reader reader(answer.records()); reader.next()) {
@@ -130,7 +141,10 @@ void session_client::read(const session_claims& session, preferences_callback do
   batch.set_query(wire::record_updates);
   const auto result =
       std::make_shared<preferences_result>(outcome::confirmed, preferences{0, session.first_choice});
-  const auto on_answer = [result](const wire::answer& answer) {
+  const auto sure_from = std::make_shared<std::uint64_t>(0);
+  const auto on_answer = [result, sure_from,
+                          key = session_key::of(session.session)](const wire::answer& answer) {
+    *sure_from = std::max(*sure_from, first_sure_version(key, answer.emptied_mark()));
     for (const wire::record_update& update : answer.updates()) {
       if (outranks(preferences_in(update), result->chosen)) {
         result->chosen = preferences_in(update);
@@ -140,10 +154,12 @@ void session_client::read(const session_claims& session, preferences_callback do
       }
     }
   };
-  quorum_.call(session.session.shard, std::move(batch),
-               {.on_answer = on_answer, .on_read = [result, done = std::move(done)](bool answered) {
-                  done(answered ? *result : preferences_result{outcome::no_quorum});
-                }});
+  quorum_.call(
+      session.session.shard, std::move(batch),
+      {.on_answer = on_answer, .on_read = [result, sure_from, done = std::move(done)](bool answered) {
+         const bool sure = result->status == outcome::session_ended || result->chosen.version >= *sure_from;
+         done(answered && sure ? *result : preferences_result{outcome::no_quorum});
+       }});
 }
 
 void session_client::record(const session_claims& session, const std::vector<impression>& seen,
@@ -154,6 +170,7 @@ void session_client::record(const session_claims& session, const std::vector<imp
 void session_client::end(match_id match, session_id session, segment_number from,
                          std::function<void(std::optional<end_result>)> done) {
   wire::batch batch = batch_of(match, session, {.control = control_ref({.ended_from = from})});
+  pack_horizon(*batch.mutable_records(), 0);
   batch.set_query(wire::whole_records);
   batch.set_flush(wire::flush_soon);
   const auto pending = std::make_shared<pending_end>(std::move(done));
@@ -163,11 +180,10 @@ void session_client::end(match_id match, session_id session, segment_number from
       pending->finish_if_complete();
     };
   };
-  quorum_.call(
-      session.shard, std::move(batch),
-      {.on_answer = [pending](const wire::answer& answer) { unite_with_earned(pending->runs, answer); },
-       .on_stored = note(&pending_end::stored),
-       .on_all_answered = note(&pending_end::all_answered)});
+  quorum_.call(session.shard, std::move(batch),
+               {.on_answer = [pending](const wire::answer& answer) { pending->take(answer); },
+                .on_stored = note(&pending_end::stored),
+                .on_all_answered = note(&pending_end::all_answered)});
 }
 
 void session_client::runs_of(match_id match, bill_id bill, session_id session,

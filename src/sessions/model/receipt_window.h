@@ -1,4 +1,5 @@
-// When an ended match stops taking receipts, and when its totals can be made final. Times are cluster time.
+// When an ended match stops taking receipts, and when its totals can be made final. Times are cluster time,
+// less any step that is still held.
 #pragma once
 
 #include "model/match.pb.h"

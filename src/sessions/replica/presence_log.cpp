@@ -6,6 +6,8 @@
 namespace touchline::sessions {
 namespace {
 
+/// A viewer whose edge is cut off goes unreported for a lease, a segment, a failover and another round.
+constexpr millis round_memory_ms = 10'000;
 /// A viewer's last acknowledgements are sent after it leaves, so a departure must outlast their round.
 constexpr millis departure_memory_ms = 2 * lease_ms;
 
@@ -23,7 +25,8 @@ std::optional<millis> idle_in(std::string_view records, std::string_view idle, c
 
 void presence_log::observe(shard_id shard, const wire::batch& batch, wire::answer& answer) {
   const millis now_ms = clock_.now_ms();
-  for (const auto& [log, memory_ms] : {std::pair(&rounds_, lease_ms), {&departures_, departure_memory_ms}}) {
+  for (const auto& [log, memory_ms] :
+       {std::pair(&rounds_, round_memory_ms), {&departures_, departure_memory_ms}}) {
     while (!log->empty() && now_ms - log->front().heard_ms > memory_ms) {
       log->pop_front();
     }

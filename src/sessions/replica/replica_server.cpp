@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "sessions/edge_metrics.h"
+#include "sessions/model/emptied_mark.h"
 #include "sessions/model/record_codec.h"
 #include "sessions/replica/diff_page.h"
 
@@ -53,6 +54,12 @@ bool replica_server::recovered() const {
   return partitions_.loaded() && std::ranges::all_of(replicas_, [this](const auto& each) {
            return each.second.counts() || !is_voter(each.second.entry(), context_.view.self());
          });
+}
+
+bool replica_server::losses_recorded() const {
+  return std::ranges::all_of(replicas_, [this](const auto& each) {
+    return is_recorded(context_.view.map(), each.first, partitions_.emptied_mark(each.first));
+  });
 }
 
 std::uint64_t replica_server::highest_version(const session_claims& session) {
@@ -173,6 +180,7 @@ void replica_server::merge(node_id from, const wire::request& request, bool coun
   const bool wants_updates =
       batch.query() == wire::record_updates || batch.query() == wire::presence || batch.from_viewers();
   wire::answer answer;
+  answer.set_emptied_mark(partitions_.emptied_mark(request.shard()));
   presence_.observe(request.shard(), batch, answer);
   if (batch.from_viewers() && !counts) {
     return;  // it may have missed an end, and repair brings whatever the others take
@@ -219,7 +227,9 @@ void replica_server::merge(node_id from, const wire::request& request, bool coun
 
 bool replica_server::admit_reservation(node_id from, const wire::request& request, bool counts) {
   const partition* contents = partitions_.open({request.shard(), request.merge().match()});
-  const auto conflict = contents ? contents->conflict_with(request.merge().records()) : std::nullopt;
+  const auto conflict =
+      contents ? contents->conflict_with(request.merge().records(), partitions_.emptied_mark(request.shard()))
+               : std::nullopt;
   if (conflict && counts) {
     wire::reply reply = reply_to(request);
     *reply.mutable_conflicted() = *conflict;

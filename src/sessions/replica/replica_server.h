@@ -20,6 +20,8 @@ class replica_server {
   [[nodiscard]] presence_log& presence() { return presence_; }
   /// The disk has been read, and every replica that has a vote counts.
   [[nodiscard]] bool recovered() const;
+  /// The map says what each shard here may have lost, so a match that begins now is not blamed for it.
+  [[nodiscard]] bool losses_recorded() const;
   [[nodiscard]] bool disk_failing() const { return partitions_.wal().has_gap(); }
 
   /// Runs when a replica has gone, or has stopped counting.

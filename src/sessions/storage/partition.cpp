@@ -4,6 +4,7 @@
 #include <bit>
 #include <numeric>
 
+#include "sessions/model/delivery_mark.h"
 #include "sessions/model/emptied_mark.h"
 #include "sessions/model/record_codec.h"
 #include "util/bytes.h"
@@ -127,18 +128,22 @@ bool partition::merge(std::string_view records, const merge_options& options) {
   return learned;
 }
 
-std::optional<wire::conflict> partition::conflict_with(std::string_view records) const {
+std::optional<wire::conflict> partition::conflict_with(std::string_view records,
+                                                       std::uint64_t emptied_mark) const {
+  static const record unknown;
   record_reader reader(records);
-  const record* held = reader.next() ? find(reader.key()) : nullptr;
-  if (!held) {
+  if (!reader.next()) {
     return std::nullopt;
   }
+  const record* found = find(reader.key());
+  const record* held = found ? found : &unknown;
   const session_control& wanted = *reader.value().control;
   wire::conflict conflict;
-  conflict.set_highest_version(held->highest_version());
+  conflict.set_highest_version(
+      std::max(held->highest_version(), first_sure_version(reader.key(), emptied_mark)));
   conflict.set_superseded(!wanted.attempts.empty() && held->control->supersedes(wanted.attempts.front()));
   conflict.set_session_ended(held->control.ended());
-  const bool taken = wanted.reserved_version <= held->highest_version();
+  const bool taken = wanted.reserved_version <= conflict.highest_version();
   return taken || conflict.superseded() || conflict.session_ended() ? std::optional(conflict) : std::nullopt;
 }
 
@@ -299,6 +304,7 @@ void partition::count_stretches(std::uint32_t bill, wire::answer& out) const {
 void partition::count_deliveries(wire::answer& out) const {
   for (const auto& bucket : buckets_) {
     for (const auto& [key, held] : bucket) {
+      out.set_deliveries_unstored(out.deliveries_unstored() || marks_unstored_deliveries(key, held));
       for (const run& each : runs_without(held.control->delivered, held.runs)) {
         add_to_stretches(each, out);
       }

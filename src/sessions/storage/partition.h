@@ -41,7 +41,8 @@ class partition {
   /// True if it learned anything.
   bool merge(std::string_view records, const merge_options& options = {});
   /// What stands in the way of the reservation in the first of the records.
-  [[nodiscard]] std::optional<wire::conflict> conflict_with(std::string_view records) const;
+  [[nodiscard]] std::optional<wire::conflict> conflict_with(std::string_view records,
+                                                            std::uint64_t emptied_mark = 0) const;
 
   [[nodiscard]] const record* find(const session_key& key) const;
   [[nodiscard]] const bucket_digests& digests() const { return digests_; }

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "sessions/edge_metrics.h"
+#include "sessions/model/emptied_mark.h"
 #include "sessions/model/record_codec.h"
 
 namespace touchline::sessions {
@@ -106,6 +107,15 @@ summaries partition_store::describe(shard_id shard) const {
 void partition_store::save_entry(shard_id shard, const cluster::shard_entry& entry) {
   entries_[shard] = entry;
   wal_.edit({action::put, disk_keys::make(disk_keys::entry, shard), entry.SerializeAsString()});
+}
+
+std::uint64_t partition_store::emptied_mark(shard_id shard) const {
+  const auto found = cache_.find({shard, emptied_mark_match});
+  if (found == cache_.end()) {
+    return 0;
+  }
+  const cached_partition& held = found->second;
+  return held.contents ? held.contents->summary().emptied_mark() : held.closed_summary.emptied_mark();
 }
 
 void partition_store::set_emptied(shard_id shard, bool emptied) {

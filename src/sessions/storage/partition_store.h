@@ -47,6 +47,8 @@ class partition_store {
   void save_entry(shard_id shard, const cluster::shard_entry& entry);
   /// Whether the shard may have had writes before this disk came, and has not been recovered since.
   [[nodiscard]] bool emptied(shard_id shard) const { return emptied_.contains(shard); }
+  /// As in model/emptied_mark.h. 0 if the shard has none.
+  [[nodiscard]] std::uint64_t emptied_mark(shard_id shard) const;
   void set_emptied(shard_id shard, bool emptied);
   void discard(shard_id shard);
   /// Erases the match from every shard, and ignores its records from now on.

@@ -15,7 +15,8 @@ void remove_open_sessions(partition& contents, segment_number next_segment) {
   for (record_reader reader(held); reader.next();) {
     if (const std::optional<member_update>& member = reader.member(); member && !member->added.open.empty()) {
       pack_member(removals, reader.key(),
-                  {.first_unclaimed = next_segment, .erased_ms = member->added.erased_ms}, member->added.open);
+                  {.first_unclaimed = next_segment, .erased_ms = member->added.erased_ms},
+                  member->added.open);
     }
   }
   contents.merge(removals);

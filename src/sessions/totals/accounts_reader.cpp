@@ -49,18 +49,21 @@ const std::map<std::uint64_t, cluster::revoked_session>& accounts_reader::unlist
 void accounts_reader::erase_member(match_id match, std::uint32_t shard_count, member_id member, millis now_ms,
                                    erasure_callback done) {
   const std::uint32_t shards = shard_count != 0 ? shard_count : std::max(1, view_.map().shards_size());
-  erase_member_record(quorum_, match, address_of(member, shards), now_ms, std::move(done));
+  erase_member_record(
+      quorum_, match, address_of(member, shards), now_ms,
+      [this, match](session_id ended) { note_revoked(cluster::revocation_of(match, ended)); },
+      std::move(done));
 }
 
 void accounts_reader::stretches_of(match_id match, bill_id bill,
                                    std::function<void(std::optional<stretch_table>)> done) {
-  survey_stretches(quorum_, shard_count(bill), match, bill.number, wire::stretch_counts,
+  survey_stretches(quorum_, shard_count(bill), match, bill.number,
                    bill.number != 0 ? 0 : counted_.as_of_ms(match), std::move(done));
 }
 
-void accounts_reader::deliveries_of(match_id match, std::function<void(std::optional<stretch_table>)> done) {
-  survey_stretches(quorum_, shard_count({}), match, 0, wire::delivery_counts, counted_.as_of_ms(match),
-                   std::move(done));
+void accounts_reader::deliveries_of(match_id match,
+                                    std::function<void(std::optional<delivery_totals>)> done) {
+  survey_deliveries(quorum_, shard_count({}), match, counted_.as_of_ms(match), std::move(done));
 }
 
 void accounts_reader::export_page(match_id match, bill_id bill, std::uint64_t cursor,

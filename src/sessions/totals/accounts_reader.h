@@ -19,7 +19,7 @@ class accounts_reader final : public accounts {
                std::function<void(std::optional<std::vector<impression_run>>)> done) override;
   void stretches_of(match_id match, bill_id bill,
                     std::function<void(std::optional<stretch_table>)> done) override;
-  void deliveries_of(match_id match, std::function<void(std::optional<stretch_table>)> done) override;
+  void deliveries_of(match_id match, std::function<void(std::optional<delivery_totals>)> done) override;
   void export_page(match_id match, bill_id bill, std::uint64_t cursor,
                    std::function<void(std::optional<session_page>)> done) override;
   void revoke(match_id match, session_id session, std::function<void(bool)> done) override;

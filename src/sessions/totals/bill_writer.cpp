@@ -108,16 +108,15 @@ class bill_writer : public std::enable_shared_from_this<bill_writer> {
   }
 
   void count_deliveries() {
-    survey_stretches(quorum_, counted_.bill.shards, match_, 0, wire::delivery_counts, as_of_ms_,
-                     then(&bill_writer::finish));
+    survey_deliveries(quorum_, counted_.bill.shards, match_, as_of_ms_, then(&bill_writer::finish));
   }
 
-  void finish(const std::optional<stretch_table>& deliveries) {
+  void finish(const std::optional<delivery_totals>& deliveries) {
     if (!deliveries) {
       count_deliveries();
       return;
     }
-    counted_.delivered = sum_of(*deliveries);
+    counted_.delivered = *deliveries;
     done_(counted_);
   }
 

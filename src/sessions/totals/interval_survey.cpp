@@ -26,9 +26,11 @@ struct shard_answers {
   bool any = false;
   bool complete = false;  // `best` is
   bool all_alike = true;
+  bool deliveries_unstored = false;
 
   void add(const wire::answer& answer) {
     const bool gathered = !answer.has_as_of_ms() || answer.as_of_ms() >= since_ms;
+    deliveries_unstored |= answer.deliveries_unstored();
     all_alike &= !any || answer.digest() == best.digest();
     if (!std::exchange(any, true) ||
         std::pair(gathered, total_of(answer)) > std::pair(complete, total_of(best))) {
@@ -38,30 +40,41 @@ struct shard_answers {
   }
 };
 
+/// The counts, and whether any replica marks deliveries as unstored.
+using survey_callback = std::function<void(std::optional<stretch_table>, bool)>;
+
 struct survey : std::enable_shared_from_this<survey> {
   survey(quorum_client& client, std::size_t shards, wire::batch question, millis date_ms,
-         std::function<void(std::optional<stretch_table>)> on_done)
+         survey_callback on_done)
       : quorum(client),
         shard_count(shards),
         query(std::move(question)),
         as_of_ms(date_ms),
         done(std::move(on_done)) {}
 
+  void start() {
+    while (next_shard < std::min(shard_count, shards_at_once)) {
+      query_next();
+    }
+  }
+
   void query_next() {
     const auto heard = std::make_shared<shard_answers>(as_of_ms);
     quorum.call(next_shard++, query,
                 {.on_answer = [heard](const wire::answer& answer) { heard->add(answer); },
-                 .on_read = [self = shared_from_this(), heard](bool read) { self->take(read, heard->best); },
+                 .on_read = [self = shared_from_this(), heard](bool read) { self->take(read, *heard); },
                  .has_read_enough = [heard] { return heard->complete || heard->all_alike; }});
   }
 
-  void take(bool read, const wire::answer& answer) {
+  void take(bool read, const shard_answers& heard) {
     if (!done) {
       return;
     }
-    add(answer);
+    add(heard.best);
+    deliveries_unstored |= heard.deliveries_unstored;
     if (!read || ++answered == shard_count) {
-      std::exchange(done, nullptr)(read ? std::optional(std::move(table)) : std::nullopt);
+      std::exchange(done, nullptr)(read ? std::optional(std::move(table)) : std::nullopt,
+                                   deliveries_unstored);
     } else if (next_shard < shard_count) {
       query_next();
     }
@@ -82,10 +95,11 @@ struct survey : std::enable_shared_from_this<survey> {
   std::size_t shard_count;
   wire::batch query;
   millis as_of_ms;
-  std::function<void(std::optional<stretch_table>)> done;
+  survey_callback done;
   shard_id next_shard = 0;
   std::size_t answered = 0;
   stretch_table table;
+  bool deliveries_unstored = false;
 };
 
 }  // namespace
@@ -100,17 +114,27 @@ std::vector<std::uint64_t> sum_of(const stretch_table& counted) {
 }
 
 void survey_stretches(quorum_client& quorum, std::size_t shard_count, match_id match, std::uint32_t bill,
-                      wire::query_kind query, millis as_of_ms,
-                      std::function<void(std::optional<stretch_table>)> done) {
+                      millis as_of_ms, std::function<void(std::optional<stretch_table>)> done) {
   wire::batch batch;
   batch.set_match(match);
   batch.set_bill(bill);
-  batch.set_query(query);
-  const auto running =
-      std::make_shared<survey>(quorum, shard_count, std::move(batch), as_of_ms, std::move(done));
-  while (running->next_shard < std::min(shard_count, shards_at_once)) {
-    running->query_next();
-  }
+  batch.set_query(wire::stretch_counts);
+  std::make_shared<survey>(quorum, shard_count, std::move(batch), as_of_ms,
+                           [done = std::move(done)](std::optional<stretch_table> table, bool /*unstored*/) {
+                             done(std::move(table));
+                           })
+      ->start();
+}
+
+void survey_deliveries(quorum_client& quorum, std::size_t shard_count, match_id match, millis as_of_ms,
+                       std::function<void(std::optional<delivery_totals>)> done) {
+  wire::batch batch;
+  batch.set_match(match);
+  batch.set_query(wire::delivery_counts);
+  const auto finish = [done = std::move(done)](const std::optional<stretch_table>& table, bool unstored) {
+    done(table ? std::optional(delivery_totals{sum_of(*table), unstored}) : std::nullopt);
+  };
+  std::make_shared<survey>(quorum, shard_count, std::move(batch), as_of_ms, finish)->start();
 }
 
 }  // namespace touchline::sessions

@@ -8,10 +8,11 @@
 
 namespace touchline::sessions {
 
-/// There must be at least one shard. `query` is stretch_counts or delivery_counts. The counts hold all
+/// There must be at least one shard. The counts hold all
 /// that was confirmed before `as_of_ms`, a date of the totals. A bill needs none.
 void survey_stretches(quorum_client& quorum, std::size_t shard_count, match_id match, std::uint32_t bill,
-                      wire::query_kind query, millis as_of_ms,
-                      std::function<void(std::optional<stretch_table>)> done);
+                      millis as_of_ms, std::function<void(std::optional<stretch_table>)> done);
+void survey_deliveries(quorum_client& quorum, std::size_t shard_count, match_id match, millis as_of_ms,
+                       std::function<void(std::optional<delivery_totals>)> done);
 
 }  // namespace touchline::sessions

@@ -134,7 +134,7 @@ std::optional<totals> monotonic_totals::totals_of(match_id match, millis now_ms)
                   now_ms,
                   true,
                   {bill.number(), bill.shards()},
-                  {bill.delivered().begin(), bill.delivered().end()}};
+                  {{bill.delivered().begin(), bill.delivered().end()}, bill.delivered_incomplete()}};
   }
   if (dropped(match) || now_ms - as_of_ms(match) > max_age_ms) {
     return std::nullopt;

@@ -54,7 +54,9 @@ void totals_aggregator::set_final(match_id match, const sessions::totals& stored
   row.mutable_by_sponsor()->Assign(stored.by_sponsor.begin(), stored.by_sponsor.end());
   row.mutable_bill()->set_number(stored.bill.number);
   row.mutable_bill()->set_shards(stored.bill.shards);
-  row.mutable_bill()->mutable_delivered()->Assign(stored.delivered.begin(), stored.delivered.end());
+  row.mutable_bill()->mutable_delivered()->Assign(stored.delivered.by_sponsor.begin(),
+                                                  stored.delivered.by_sponsor.end());
+  row.mutable_bill()->set_delivered_incomplete(stored.delivered.incomplete);
   fix(match, std::move(row), now_ms);
 }
 
