@@ -39,13 +39,16 @@ const SETTINGS = {
 };
 
 /**
- * Resolves once no segment is on its way into the buffer. Told just then that it is the last, hls.js would take it
- * for empty, and the video would never end.
+ * Resolves once no such segment is on its way into the buffer.
  * @param {import('hls.js').default} hls
+ * @param {(segment: import('hls.js').Fragment) => boolean} matters
  * @param {AbortSignal} signal
  */
-async function betweenSegments(hls, signal) {
-  const inFlight = () => Object.values(hls.inFlightFragments).some(({ state }) => IN_FLIGHT.includes(state));
+async function afterInFlight(hls, matters, signal) {
+  const inFlight = () =>
+    Object.values(hls.inFlightFragments).some(
+      ({ frag, state }) => frag && IN_FLIGHT.includes(state) && matters(frag),
+    );
   while (inFlight()) await sleep(IN_FLIGHT_POLL_MS, signal);
 }
 
@@ -61,13 +64,18 @@ async function read(hls, session, path, signal) {
   if (name.startsWith("master.m3u8")) return session.master(signal);
   if (name.startsWith("live.m3u8")) {
     const playlist = await (track ? session.nextPlaylistOf(track, signal) : session.nextPlaylist(signal));
-    if (hasEnded(playlist)) await betweenSegments(hls, signal);
+    // Told that a segment in flight is the last, hls.js would take it for empty, and the video would never end.
+    if (hasEnded(playlist)) await afterInFlight(hls, () => true, signal);
     return playlist;
   }
-  const bytes = name.startsWith("init.mp4")
-    ? session.init(name, signal, track)
-    : session.segment(parseInt(name), signal, track);
-  return (await bytes).buffer;
+  if (name.startsWith("init.mp4")) return (await session.init(name, signal, track)).buffer;
+  const number = parseInt(name);
+  const bytes = await session.segment(number, signal, track);
+  // Browsers play sound on for seconds past the last picture, so it must not get ahead. At the start it is the
+  // picture that waits for the sound.
+  if (track && hls.hasEnoughToStart)
+    await afterInFlight(hls, ({ type, sn }) => type === "main" && Number(sn) <= number, signal);
+  return bytes.buffer;
 }
 
 /**
@@ -174,7 +182,7 @@ function changeCommentary(hls, video, lang) {
   const [first] = [...hls.audioTracks].sort((a, b) => a.url.localeCompare(b.url, "en", { numeric: true }));
   if (first && !hls.setAudioOption({ lang })) hls.setAudioOption(first);
   // Left to itself, hls.js may begin a new track at the live edge.
-  if (hls.audioTrack !== before) hls.startLoad(video.currentTime, true);
+  if (hls.audioTrack !== before) hls.startLoad(video.currentTime);
   return true;
 }
 

@@ -6,10 +6,19 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { hasEnded } from "../../web/playlist.js";
 import { callOrigin, createMatch, encode } from "./publisher.js";
-import { CHOICES, assertConsecutive, eventually, openBarePage, run, startPatientCluster } from "./support.js";
+import {
+  CHOICES,
+  assertConsecutive,
+  eventually,
+  knownIssue,
+  openBarePage,
+  run,
+  startPatientCluster,
+} from "./support.js";
 
-async function startPlaying(t, cluster, match, choices = CHOICES) {
+async function startPlaying(t, cluster, match, choices = CHOICES, prepare = () => {}) {
   const page = await openBarePage(t, cluster.edges[0]);
+  await prepare(page);
   await page.evaluate(
     async (options) => {
       const { join, play } = await import("/ui/player.js");
@@ -32,6 +41,13 @@ const buffers = (page, seconds) =>
     (least) => window.video.buffered.end(window.video.buffered.length - 1) > least,
     seconds,
   );
+async function fallsBehind(page, seconds) {
+  await page.evaluate(() => window.video.pause());
+  await page.waitForFunction(
+    (least) => window.video.buffered.end(0) - window.video.currentTime > least,
+    seconds,
+  );
+}
 
 test("the player module", async (t) => {
   const cluster = await startPatientCluster(t, 3, "--no-feed");
@@ -48,6 +64,28 @@ test("the player module", async (t) => {
     await page.evaluate(() => window.video.pause());
     await match.publish(segments);
     await buffers(page, segments + 1);
+    return page;
+  }
+
+  const input = join(cluster.dir, "match.mp4");
+  const settings = `-v error -f lavfi -i testsrc=size=320x180:rate=10[out0];sine=440[out1];sine=880[out2] -t 90 -map 0
+    -c:v libx264 -preset ultrafast -pix_fmt yuv420p -c:a aac -metadata:s:a:0 language=eng -metadata:s:a:1 language=spa`;
+  await run("ffmpeg", ...settings.split(/\s+/), input);
+  /** The viewer has chosen Spanish. */
+  async function withCommentaries(t, name, prepare) {
+    const catalogue = { languages: ["en", "es"], stats: ["score"], sponsors: ["aurora"], cost: 10 };
+    assert.ok((await callOrigin(cluster, "operator", "PUT", name, JSON.stringify(catalogue))).ok);
+    await cluster.join(name);
+    const page = await startPlaying(t, cluster, name, { ...CHOICES, language: "es" }, prepare);
+    await page.evaluate(() => {
+      window.heard = [];
+      window.hls.on(Hls.Events.FRAG_BUFFERED, (_, { frag }) => {
+        if (frag.type === "audio") window.heard.push(window.hls.audioTracks[frag.level].lang);
+      });
+    });
+    const ingest = cluster.start("ingest", "--match", name, "--input", input);
+    t.after(() => ingest.kill());
+    await plays(page, 1);
     return page;
   }
 
@@ -85,23 +123,7 @@ test("the player module", async (t) => {
   });
 
   await t.test("plays the commentary in the viewer's language, and follows a change", async (t) => {
-    const input = join(cluster.dir, "match.mp4");
-    const settings = `-v error -f lavfi -i testsrc=size=320x180:rate=10[out0];sine=440[out1];sine=880[out2] -t 90 -map 0
-      -c:v libx264 -preset ultrafast -pix_fmt yuv420p -c:a aac -metadata:s:a:0 language=eng -metadata:s:a:1 language=spa`;
-    await run("ffmpeg", ...settings.split(/\s+/), input);
-    const catalogue = { languages: ["en", "es"], stats: ["score"], sponsors: ["aurora"], cost: 10 };
-    assert.ok((await callOrigin(cluster, "operator", "PUT", "sound", JSON.stringify(catalogue))).ok);
-    await cluster.join("sound");
-    const page = await startPlaying(t, cluster, "sound", { ...CHOICES, language: "es" });
-    await page.evaluate(() => {
-      window.heard = [];
-      window.hls.on(Hls.Events.FRAG_BUFFERED, (_, { frag }) => {
-        if (frag.type === "audio") window.heard.push(window.hls.audioTracks[frag.level].lang);
-      });
-    });
-    const ingest = cluster.start("ingest", "--match", "sound", "--input", input);
-    t.after(() => ingest.kill());
-    await plays(page, 1);
+    const page = await withCommentaries(t, "sound");
     assert.ok(await page.evaluate(() => window.video.webkitAudioDecodedByteCount > 0));
     assert.deepEqual(await page.evaluate(() => [...new Set(window.heard)]), ["es"]);
     await page.evaluate((choices) => window.session.setPreferences(choices), CHOICES);
@@ -110,8 +132,7 @@ test("the player module", async (t) => {
     assertConsecutive((await played(page)).map(({ segment }) => segment));
 
     // A change from elsewhere, while it is well behind.
-    await page.evaluate(() => window.video.pause());
-    await page.waitForFunction(() => window.video.buffered.end(0) - window.video.currentTime > 12);
+    await fallsBehind(page, 12);
     const { urls } = await page.evaluate(() => window.session.toJSON());
     const body = JSON.stringify({ ...CHOICES, language: "es", sender: "another device", attempt: 1 });
     assert.ok((await fetch(`${urls[0]}/preferences`, { method: "PUT", body })).ok);
@@ -119,6 +140,50 @@ test("the player module", async (t) => {
     await page.waitForFunction(() => window.heard.at(-1) === "es");
     await plays(page, (await played(page)).at(-1).segment + 4);
     assertConsecutive((await played(page)).map(({ segment }) => segment));
+  });
+
+  await t.test("plays on from well behind in a commentary that it has not heard yet", async (t) => {
+    const page = await withCommentaries(t, "unheard");
+    await fallsBehind(page, 18);
+    await page.evaluate(() => {
+      window.hls.on(Hls.Events.FRAG_LOADING, (_, { frag }) => {
+        if (frag.type === "audio" && window.hls.audioTracks[frag.level].lang === "en" && frag.duration > 0)
+          window.beginsAheadS ??= frag.start - window.video.currentTime;
+      });
+    });
+    await page.evaluate((choices) => window.session.setPreferences(choices), CHOICES);
+    await page.evaluate(() => window.video.play());
+    await plays(page, (await played(page)).at(-1).segment + 4);
+    const aheadS = await page.evaluate(() => window.beginsAheadS);
+    assert.ok(aheadS < 7, `the commentary began ${aheadS} s ahead of the picture`);
+    assertConsecutive((await played(page)).map(({ segment }) => segment));
+  });
+
+  await t.test("lets no sound play on past a picture that is late", async (t) => {
+    const page = await withCommentaries(t, "late");
+    await fallsBehind(page, 10);
+    await page.route(/\/v1\/s\/[^/]+\/\d+\.m4s/, () => {});
+    await page.evaluate((choices) => window.session.setPreferences(choices), { ...CHOICES, language: "es" });
+    await page.evaluate(() => window.video.play());
+    await page.waitForFunction(() => window.video.readyState < window.video.HAVE_FUTURE_DATA);
+    const pastS = await page.evaluate(() => window.video.currentTime - window.video.buffered.end(0));
+    assert.ok(pastS < 0.5, `it played ${pastS} s with no picture`);
+  });
+
+  await t.test("known issue: keeps the old commentary if it is further behind than is listed", async (t) => {
+    const listLess = (page) =>
+      page.route("**/playlist.js", async (route) => {
+        const response = await route.fetch();
+        const body = (await response.text()).replace("MAX_LISTED_S = 270", "MAX_LISTED_S = 6");
+        await route.fulfill({ response, body });
+      });
+    const page = await withCommentaries(t, "far", listLess);
+    await fallsBehind(page, 14);
+    await page.evaluate((choices) => window.session.setPreferences(choices), CHOICES);
+    await page.evaluate(() => window.video.play());
+    await plays(page, (await played(page)).at(-1).segment + 2);
+    const heard = await page.evaluate(() => window.heard.at(-1));
+    knownIssue(() => assert.equal(heard, "en"));
   });
 
   await t.test("starts two segments behind the newest, where there are receipts", async (t) => {
