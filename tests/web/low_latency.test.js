@@ -6,7 +6,14 @@ import { mkdirSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { readMetadata } from "../../web/metadata.js";
-import { CHOICES, assertConsecutive, openBarePage, run, startPatientCluster } from "./support.js";
+import {
+  CHOICES,
+  assertConsecutive,
+  openBarePage,
+  run,
+  startCluster,
+  startPatientCluster,
+} from "./support.js";
 
 const PARTS = 4;
 
@@ -20,12 +27,44 @@ async function encode(folder, seconds) {
   return folder;
 }
 
-test("low latency", async (t) => {
-  const cluster = await startPatientCluster(t, 4, "--no-feed");
+async function joinMatchInParts(cluster) {
   const video = await encode(join(cluster.dir, "video"), 120);
   cluster.startFeed("--match", "fast", "--video", video, "--parts", PARTS, "--feed-lead-ms", 500);
   const { playlist, urls } = await cluster.join("fast");
   await fetch(`${urls[0]}/1.m4s`);
+  return { playlist, urls };
+}
+
+/** With stock hls.js, which must skip and repeat no segment. */
+async function playThroughALostSite(t, cluster, { playlist, urls }) {
+  const page = await openBarePage(t, cluster.edges[1]);
+  await page.evaluate((source) => {
+    const hls = (window.hls = new Hls());
+    const log = (window.log = { played: [], parts: [], tags: [], latency: [] });
+    hls.on(Hls.Events.FRAG_CHANGED, (_, { frag }) => {
+      log.played.push(frag.sn);
+      log.latency.push(Date.now() - hls.playingDate);
+    });
+    hls.on(Hls.Events.FRAG_LOADED, (_, { frag, part }) => part && log.parts.push([frag.sn, part.index]));
+    hls.on(Hls.Events.FRAG_PARSING_METADATA, (_, { samples }) =>
+      log.tags.push(samples.map(({ data }) => [...data])),
+    );
+    hls.loadSource(source);
+    hls.attachMedia(document.querySelector("video"));
+  }, playlist);
+  await page.waitForFunction(() => window.log.played.length >= 5);
+  process.kill(cluster.edges.find(({ url }) => urls[0].startsWith(url)).pid, "SIGKILL");
+  await page.waitForFunction(() => window.log.played.length >= 10);
+
+  const { played, parts, tags, latency } = await page.evaluate(() => window.log);
+  t.diagnostic(`behind the first frame’s own time, in ms: ${latency}`);
+  assertConsecutive(played);
+  return { parts, tags };
+}
+
+test("low latency", async (t) => {
+  const cluster = await startPatientCluster(t, 4, "--no-feed");
+  const { playlist, urls } = await joinMatchInParts(cluster);
 
   await t.test("a reload and a request for a part are held until that part comes", async () => {
     const [listing, part] = await Promise.all([
@@ -40,28 +79,7 @@ test("low latency", async (t) => {
   });
 
   await t.test("stock hls.js plays parts, and plays on when its site dies", async (t) => {
-    const page = await openBarePage(t, cluster.edges[1]);
-    await page.evaluate((source) => {
-      const hls = (window.hls = new Hls());
-      const log = (window.log = { played: [], parts: [], tags: [], latency: [] });
-      hls.on(Hls.Events.FRAG_CHANGED, (_, { frag }) => {
-        log.played.push(frag.sn);
-        log.latency.push(Date.now() - hls.playingDate);
-      });
-      hls.on(Hls.Events.FRAG_LOADED, (_, { frag, part }) => part && log.parts.push([frag.sn, part.index]));
-      hls.on(Hls.Events.FRAG_PARSING_METADATA, (_, { samples }) =>
-        log.tags.push(samples.map(({ data }) => [...data])),
-      );
-      hls.loadSource(source);
-      hls.attachMedia(document.querySelector("video"));
-    }, playlist);
-    await page.waitForFunction(() => window.log.played.length >= 5);
-    process.kill(cluster.edges.find(({ url }) => urls[0].startsWith(url)).pid, "SIGKILL");
-    await page.waitForFunction(() => window.log.played.length >= 10);
-
-    const { played, parts, tags, latency } = await page.evaluate(() => window.log);
-    t.diagnostic(`behind the first frame’s own time, in ms: ${latency}`);
-    assertConsecutive(played);
+    const { parts, tags } = await playThroughALostSite(t, cluster, { playlist, urls });
     assert.ok(parts.length > 2 * PARTS);
     const viewers = tags.map((each) => readMetadata(each.map((tag) => Uint8Array.from(tag))).viewer);
     const withReceipts = viewers.filter(({ receipt }) => receipt);
@@ -87,4 +105,11 @@ test("low latency", async (t) => {
     assertConsecutive(played);
     assert.equal(parts, 0);
   });
+});
+
+// A busy host may get plain overlays and short segments here, so neither is judged.
+test("on the default deadlines, stock hls.js plays parts and plays on when its site dies", async (t) => {
+  const cluster = await startCluster(t, 4, "--no-feed");
+  const { parts } = await playThroughALostSite(t, cluster, await joinMatchInParts(cluster));
+  assert.ok(parts.length > 0);
 });
