@@ -238,6 +238,7 @@ TEST_F(HttpsEnds, AResponseOfNoStatedLengthIsWholeOnlyAfterCloseNotify) {
           SSL_shutdown(session.get());
         }
         shutdown(caller.get(), SHUT_WR);
+        serving.stop();  // OpenSSL would answer the hang-up with an alert, and so raise SIGPIPE
       }
     });
     http_connection connection(events,
