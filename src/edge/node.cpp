@@ -88,11 +88,16 @@ class node final : viewer_link {
         operations_(context.settings.secrets, sign_in_, session_store_->impressions(), facts(context.time)),
         router_(edge_, sign_in_,
                 {core_.segments(), core_.standbys(), playlists_, joins_, sessions_, operations_}) {
-    feed_->watch([this](const feed::match& match) {
+    feed_->watch([this, &loop = context.loop, &time = context.time,
+                  started_ms = context.loop.now_ms()](const feed::match& match) {
       playlists_.match_changed(match);
       if (!match.seals.empty()) {
         const feed::held_seal& newest = *match.seals.back();
-        feed_lag_ms_ = match.info.ended_ms() == 0 ? newest.arrived_ms - newest.sealed.sealed_ms() : 0;
+        // A segment from before this edge started says nothing of its links.
+        const bool awaited =
+            time.now_ms().value_or(0) - newest.sealed.sealed_ms() < loop.now_ms() - started_ms;
+        feed_lag_ms_ =
+            awaited && match.info.ended_ms() == 0 ? newest.arrived_ms - newest.sealed.sealed_ms() : 0;
       }
     });
   }

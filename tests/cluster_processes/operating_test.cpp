@@ -118,6 +118,24 @@ TEST(Operating, AStalledEncoderShowsInTheStatusAndTheMetrics) {
   EXPECT_THAT(shown.output, HasSubstr("1 segments, stalled for"));
 }
 
+TEST(Operating, AnEdgeThatStartsDuringAPauseDoesNotBlameItsLinks) {
+  running_cluster cluster(1, 1);
+  cluster.create_match("cup");
+  cluster.kill("s0-m0");
+  cluster.publish_segment("cup", 0, "video");
+  std::this_thread::sleep_for(std::chrono::seconds(5));
+  cluster.restart("s0-m0");
+  cluster.wait_until_healthy();
+  const std::string segment = cluster.join("s0-m0", "cup").at("urls").at(0).get<std::string>() + "/0.m4s";
+  util::json site;
+  ASSERT_TRUE(eventually([&] {
+    site = cluster.operate("origin0", "/v1/status").json()["sites"][0];
+    return http("GET", segment).status == 200 && site["segments_per_s"] > 0;
+  }));
+  EXPECT_EQ(site["feed_lag_ms"], 0);
+  EXPECT_THAT(site["unhealthy"].dump(), ::testing::Not(HasSubstr("Check its links")));
+}
+
 TEST(Operating, EveryMetricInTheAlertRulesExists) {
   const running_cluster cluster(1, 1);
   cluster.create_match("cup");
