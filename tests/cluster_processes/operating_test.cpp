@@ -54,6 +54,7 @@ TEST(Operating, AViewerWhoFailsOverIsCountedOnce) {
   };
   ASSERT_TRUE(eventually([&] { return counted_at(0); }));
   cluster.signal("s0-m0", SIGSTOP);
+  ASSERT_TRUE(eventually([&] { return !counted_at(0) && status["sites"][0]["state"] == "down"; }));
   ASSERT_TRUE(eventually([&] { return fetches(1) && counted_at(1); }));
   const millis thaw_ms = wall_ms() + 4000;  // after the fallback would have told it
   ASSERT_TRUE(eventually([&] { return fetches(1) && wall_ms() > thaw_ms; }));
