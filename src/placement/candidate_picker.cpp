@@ -43,7 +43,8 @@ candidate_picker::candidate_picker(util::scheduler& clock, rpc::transport& peers
       doubts_(doubts_per_second, max_doubts, clock.now_ms()) {}
 
 std::optional<node_id> candidate_picker::next(const admission_request& viewer, pass current, scope& left) {
-  if (current.doubts_hints && doubts_.available(clock_.now_ms()) == 0) {
+  const bool rate_limited = current.doubts_hints || current.rate_limited;
+  if (rate_limited && doubts_.available(clock_.now_ms()) == 0) {
     return std::nullopt;
   }
   while (const auto site = next_site(viewer, current, left)) {
@@ -55,7 +56,7 @@ std::optional<node_id> candidate_picker::next(const admission_request& viewer, p
       left.tried_sites.push_back(*site);
     }
     if (chosen) {
-      if (current.doubts_hints) {
+      if (rate_limited) {
         doubts_.spend(clock_.now_ms());
       }
       return chosen;

@@ -22,6 +22,7 @@ struct pass {
   bool doubts_hints = false;
   bool own_site_only = false;
   bool late_sites_only = false;
+  bool rate_limited = false;  // as a pass that doubts hints always is
 };
 
 /// Where a search may still look.

@@ -36,10 +36,12 @@ plan join_plan(bool site_is_late) {
 
 /// Other sites may be behind the same bottleneck, and the last to notice it would get the whole crowd. So one
 /// that is on time takes these joins only at the pace of optional moves. A late one has measured its limit.
+/// One that has only had a slow burst or two takes no optional moves, but still has room for a few joins.
 plan join_plan_for_full_network() {
   return {{.wanted = need::slot, .own_site_only = true},
           {.wanted = need::roomy},
-          {.wanted = need::slot, .late_sites_only = true}};
+          {.wanted = need::slot, .late_sites_only = true},
+          {.wanted = need::on_time, .rate_limited = true}};
 }
 
 class bounded_placement final : public placement_service {

@@ -70,6 +70,22 @@ TEST_P(joins, spill_to_near_sites_first) {
   }
 }
 
+TEST_P(joins, leave_a_full_link_for_a_site_that_has_had_one_slow_burst_but_not_as_a_crowd) {
+  match_day day({.sites = 2, .machines = 1, .capacity = 2000, .seed = GetParam()});
+  day.fill(200);
+  day.sites[0].link_full = true;
+  const double usual_ms = std::exchange(day.sites[1].ms_per_write, 2);
+  day.run_s(2);
+  day.sites[1].ms_per_write = usual_ms;
+  day.audience.join(0, 20, 8000);
+  day.run_s(9);
+  EXPECT_EQ(day.audience.seen.joins_refused, 0);
+  EXPECT_EQ(day.sites.viewers_at(1), 220);
+  day.audience.join(0, 1500, 1000);
+  day.run_s(2);
+  EXPECT_LT(day.sites.viewers_at(1), 600);
+}
+
 TEST_P(joins, load_machines_in_proportion_to_their_size) {
   match_day day(
       {.sites = 1, .machines = 3, .capacity = 4000, .seed = GetParam(), .capacity_of = [](node_id id) {

@@ -27,9 +27,11 @@ class simulated_machine final : public placement::viewer_host {
   [[nodiscard]] std::uint32_t viewer_count() const override { return places.size(); }
   [[nodiscard]] bool serving() const override { return has_feed; }
   [[nodiscard]] std::uint32_t limit() const override {
-    return static_cast<std::uint32_t>(static_cast<double>(tune::max_write_ms()) /
-                                      std::max(ms_per_write, 1e-3));
+    return link_full ? viewer_count()
+                     : static_cast<std::uint32_t>(static_cast<double>(tune::max_write_ms()) /
+                                                  std::max(ms_per_write, 1e-3));
   }
+  [[nodiscard]] bool network_is_full() const override { return link_full; }
   placement::pressure take_window() override { return std::exchange(last_burst_, {}); }
   [[nodiscard]] std::optional<node_id> owner_of(match_id /*match*/, combination choice) const override {
     const std::vector<node_id>& site_peers = view.machines_of(view.own_site());
@@ -97,6 +99,7 @@ class simulated_machine final : public placement::viewer_host {
   std::unique_ptr<placement::placement_service> service;
   std::function<void(std::size_t viewer, node_id to)> redirect_now;
   bool has_feed = true;
+  bool link_full = false;
   bool silent_when_behind = true;  // false for one that is slow at compositing, and still answers 204
   double ms_per_write = 0;
 
