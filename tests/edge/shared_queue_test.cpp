@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "edge/simulated_crowd.h"
+#include "support/simulated_download.h"
 
 namespace touchline::testing {
 namespace {
@@ -79,6 +80,45 @@ TEST_P(shared_queue, a_site_that_goes_silent_while_the_network_is_at_its_limit_m
   const auto seen = crowd.run_s(15);
   EXPECT_EQ(seen.late + seen.behind, 0) << seen;
   EXPECT_GT(seen.moves, 0);
+}
+
+TEST_P(shared_queue, known_issue_a_crowd_twice_too_large_that_comes_in_one_period_makes_video_late) {
+  carry(fit);
+  crowd.join(2 * fit, segment_period_ms);
+  const auto seen = crowd.run_s(16);
+  ASSERT_GE(crowd.admitted, fit / 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seen.late, 0), "");
+}
+
+TEST_P(shared_queue, known_issue_others_downloads_keep_joins_out_of_a_link_with_four_times_the_need) {
+  carry(4 * fit);
+  std::deque<simulated_download> downloads;
+  for (int added = 0; added < 8; ++added) {
+    downloads.emplace_back(crowd.servers.world, crowd.servers.queue);
+  }
+  crowd.run_s(8);
+  crowd.join(fit, 15'000);
+  const auto seen = crowd.run_s(16);
+  EXPECT_EQ(seen.late, 0) << seen;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seen.joins_failed, 0), "");
+}
+
+/// Bursts take 1.8 s, and the site stops near the end of one. Not every seed shows it.
+TEST(slow_bursts, known_issue_a_site_that_goes_silent_during_one_makes_video_late) {
+  std::uint64_t late = 0;
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    simulated_crowd crowd({.sites = 3, .segment_bytes = segment_bytes, .nodes_in_queue = true, .seed = seed});
+    crowd.servers.queue.mbit_s = crowd.mbit_s_for(2.5 * fit);
+    crowd.join(fit, 8000);
+    crowd.run_s(14);
+    crowd.servers.queue.mbit_s = crowd.mbit_s_for(1.15 * fit);
+    crowd.run_s(20);
+    ASSERT_EQ(crowd.run_s(10).late, 0);
+    crowd.servers.world.run_for(1600);
+    crowd.servers.silence(0);
+    late += crowd.run_s(10).late;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "");
 }
 
 }  // namespace
