@@ -1,6 +1,7 @@
 #include "http/download_times.h"
 
 #include <algorithm>
+#include <cmath>
 #include <vector>
 
 namespace touchline::http {
@@ -9,9 +10,8 @@ namespace {
 constexpr millis recent_ms = 2000;
 /// Longer than a segment, or between two bursts only those who are still downloading would count.
 constexpr millis remembered_ms = 10'000;
-/// With fewer, one viewer's line is most of them.
+/// With fewer, one household's line is all of them.
 constexpr std::size_t min_connections = 3;
-constexpr double much_slower = 1.5;
 
 using times_and_bytes = std::vector<std::pair<millis, std::size_t>>;
 
@@ -31,11 +31,19 @@ millis percentile_ms(times_and_bytes& times, std::size_t percent) {
   return 0;
 }
 
+bool much_slower(millis took_ms, millis best_ms) {
+  return 2 * took_ms > 3 * best_ms;
+}
+
 double ms_per_byte(const download_times::download& each) {
   return static_cast<double>(each.took_ms) / static_cast<double>(each.bytes);
 }
 
 }  // namespace
+
+millis download_times::record::quickest_ms() const {
+  return std::max<millis>(best_ms, std::lround(best_ms_per_byte * static_cast<double>(latest.bytes)));
+}
 
 void download_times::add(records& to, const download& next, millis now_ms) {
   record& known = to[next.connection];
@@ -45,7 +53,7 @@ void download_times::add(records& to, const download& next, millis now_ms) {
     return;
   }
   const bool comparable = same_client && !smaller && next.bytes <= 2 * known.latest.bytes;
-  known = {next, now_ms,
+  known = {next, now_ms, comparable ? std::min(known.best_ms, next.took_ms) : next.took_ms,
            comparable ? std::min(known.best_ms_per_byte, ms_per_byte(next)) : ms_per_byte(next)};
 }
 
@@ -81,13 +89,18 @@ download_stats download_times::stats(std::span<const download> under_way, millis
   }
   recent = ended_within(recent_ms);
   times_and_bytes remembered = ended_within(remembered_ms);
-  const auto slowed = static_cast<std::size_t>(std::ranges::count_if(all, [](const auto& each) {
-    return ms_per_byte(each.second.latest) > much_slower * each.second.best_ms_per_byte;
-  }));
+  times_and_bytes at_best;
+  std::size_t slowed = 0;
+  for (const auto& [connection, each] : all) {
+    at_best.emplace_back(each.quickest_ms(), each.latest.bytes);
+    slowed += much_slower(each.latest.took_ms, each.quickest_ms()) ? 1 : 0;
+  }
+  const millis fastest_quarter_ms = percentile_ms(remembered, 25);
   return {.median_ms = percentile_ms(recent, 50),
           .samples = recent.size(),
-          .fastest_quarter_ms = percentile_ms(remembered, 25),
-          .slowed = all.size() >= min_connections && 4 * slowed >= all.size()};
+          .fastest_quarter_ms = fastest_quarter_ms,
+          .slowed = all.size() >= min_connections && slowed > 1 &&
+                    much_slower(fastest_quarter_ms, percentile_ms(at_best, 25))};
 }
 
 }  // namespace touchline::http

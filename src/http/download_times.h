@@ -1,6 +1,6 @@
 // How long connections take to download their segments: from the hand-off until the client's host has
-// acknowledged all of one. A link that they share slows even the fastest of them, and makes each slower than
-// it has been. A viewer's own line does neither.
+// acknowledged all of one. A link that they share makes even the fastest of them slower than they have been.
+// Viewers' own lines, however slow or unsteady, do not.
 //
 // Each connection counts once, with its latest download, and for its bytes so that sound does not hide video.
 #pragma once
@@ -19,7 +19,7 @@ struct download_stats {
   std::size_t samples = 0;
   /// The fastest quarter of connections take no longer than this.
   millis fastest_quarter_ms = 0;
-  /// There are several, and a quarter or more have been much quicker before.
+  /// The fastest quarter have been much quicker before, and more than one connection shows it.
   bool slowed = false;
   std::size_t unacknowledged_bytes = 0;  // an estimate
 };
@@ -41,7 +41,12 @@ class download_times {
   struct record {
     download latest;
     millis ended_ms = 0;
-    double best_ms_per_byte = 0;  // at about that size
+    // At about that size. Round trips take as long for fewer bytes, so neither says enough alone.
+    millis best_ms = 0;
+    double best_ms_per_byte = 0;
+
+    /// What the latest would have taken at its connection's best.
+    [[nodiscard]] millis quickest_ms() const;
   };
   using records = absl::flat_hash_map<const void*, record>;
 

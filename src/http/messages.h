@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "http/http_fields.h"
+#include "http/traffic_class.h"
 #include "util/types.h"
 
 namespace touchline::http {
@@ -56,8 +57,9 @@ struct response {
   std::function<void()> on_delivered;
   /// The client's next request is read before others, most of which will only be held.
   bool read_next_promptly = false;
-  /// Video or sound, which has waited for the send window.
-  bool segment = false;
+  traffic_class traffic = traffic_class::other;
+  /// Segments with the same number here share a line, though they may have a connection each.
+  std::uint32_t viewer = 0;
 
   [[nodiscard]] std::size_t body_bytes() const;
 };

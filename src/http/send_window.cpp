@@ -71,6 +71,16 @@ bool send_window::has_own_trouble(connection& to, const io::tcp_progress& past, 
          delay_ms > std::max(2 * usual_delay_ms_.mean, link_model::harmless_ms());
 }
 
+bool send_window::video_under_way(std::uint32_t viewer) const {
+  return std::ranges::any_of(probes_, [viewer](const probe& each) {
+    if (each.viewer != viewer || each.traffic != traffic_class::video) {
+      return false;
+    }
+    const auto seen = each.to->progress(each.serial);
+    return seen && seen->acknowledged_bytes - each.before.acknowledged_bytes < each.bytes;
+  });
+}
+
 double send_window::ms_per_byte(std::size_t bytes) const {
   // The pace of a bad moment must not hold a large response, and all behind it, for long after.
   const double slowest = static_cast<double>(downloads_span_ms) / static_cast<double>(bytes);
@@ -97,10 +107,11 @@ void send_window::charge_answer(std::size_t bytes, millis now_ms) {
       std::max(paced_until_ms_, static_cast<double>(now_ms)) + std::min(size * ms_per_byte(bytes), head_ms);
 }
 
-void send_window::sending(connection& to, std::uint64_t serial, std::size_t bytes, bool segment) {
+void send_window::sending(connection& to, std::uint64_t serial, std::size_t bytes, traffic_class traffic,
+                          std::uint32_t viewer) {
   const millis now_ms = clock_.now_ms();
   model_.expire(now_ms);
-  if (!segment) {
+  if (traffic == traffic_class::other) {
     charge_answer(std::min(bytes, first_flight_bytes), now_ms);
     return;
   }
@@ -138,7 +149,10 @@ void send_window::sending(connection& to, std::uint64_t serial, std::size_t byte
            std::lround(static_cast<double>(std::min(bytes, first_flight_bytes)) * ms_per_byte(bytes)),
        .sent_ms = now_ms,
        .unheard_at_ms = now_ms,
-       .next_poll_ms = poll_ms});
+       .next_poll_ms = poll_ms,
+       .traffic = traffic,
+       .viewer = viewer,
+       .behind_video = traffic == traffic_class::sound && video_under_way(viewer)});
   probed_ = sent_;
   probed_ms_ = teaches ? now_ms : probed_ms_;
   gap_phase_ = std::fmod(gap_phase_ + std::numbers::phi, 1);
@@ -223,7 +237,9 @@ bool send_window::follow(probe& each, millis now_ms) {
     learn(each, *seen, now_ms);
   }
   if (each.acknowledged >= each.bytes) {
-    downloads_.ended(each.download(now_ms), now_ms);
+    if (each.traffic == traffic_class::video) {
+      downloads_.ended(each.download(now_ms), now_ms);
+    }
     return false;
   }
   const millis overdue_ms = age_ms - each.before.least_round_trip_ms;
@@ -239,14 +255,15 @@ void send_window::learn(probe& each, const io::tcp_progress& seen, millis now_ms
     each.unheard_at_ms = now_ms;
   } else if (before == 0) {
     const millis took_ms = std::max(each.unheard_at_ms - each.sent_ms, each.before.least_round_trip_ms);
+    const millis delay_ms = std::max<millis>(took_ms - each.trip_ms, 0);
     model_.arrived(*each.sample, std::min(each.trip_ms, took_ms),
-                   std::max<millis>(took_ms - each.trip_ms, 0));
+                   each.behind_video ? std::min<millis>(delay_ms, std::lround(model_.queue_ms())) : delay_ms);
   }
   const bool flown = arrived >= each.flight_bytes;
   const bool repeated = seen.retransmits != each.before.retransmits || seen.stuck;
   const millis due_ms = model_.allowed_ms(each.trip_ms) + std::lround(model_.queue_ms()) + each.flight_ms;
   // On a short path a repeat has arrived by the next look, so this is remembered.
-  each.late = each.late || (!flown && now_ms - each.sent_ms > due_ms);
+  each.late = each.late || (!flown && !each.behind_video && now_ms - each.sent_ms > due_ms);
   // One that keeps arriving, and of which nothing is repeated, is only on a slow line.
   const bool overtaken =
       passed_ >= each.offset && now_ms - each.progress_ms > model_.allowed_ms(each.trip_ms);
@@ -275,7 +292,9 @@ download_stats send_window::downloads() const {
   std::size_t unacknowledged = 0;
   for (const probe& each : probes_) {
     unacknowledged += each.stands_for * (each.bytes - std::min(each.acknowledged, each.bytes)) / each.bytes;
-    under_way.push_back(each.download(now_ms));
+    if (each.traffic == traffic_class::video) {
+      under_way.push_back(each.download(now_ms));
+    }
   }
   download_stats stats = downloads_.stats(under_way, now_ms);
   stats.unacknowledged_bytes = unacknowledged;

@@ -8,6 +8,7 @@
 // - Bytes are in flight until a response that was sent after them is heard of, or is long overdue. So a
 //   slow or silent client holds up nobody.
 // - Only segments teach the model, and none from a connection whose past is far worse than others'.
+// - Sound that is behind its own viewer's video can show that a queue has gone, but not that there is one.
 // - Other answers can take half of the time from segments, and no more.
 // - Delays err short, so a stall of this process is not blamed on the network.
 #pragma once
@@ -19,6 +20,7 @@
 
 #include "http/download_times.h"
 #include "http/link_model.h"
+#include "http/traffic_class.h"
 #include "io/tcp_info.h"
 #include "util/scheduler.h"
 
@@ -53,10 +55,9 @@ class send_window {
   /// `max_mbit_s` caps the pace, unless it is 0.
   explicit send_window(util::scheduler& clock, std::uint32_t max_mbit_s = 0);
 
-  /// Call it before the response is written. A `segment` has waited until is_open(). Other answers do not
-  /// wait, and teach nothing: anyone can ask for them, and small ones are acknowledged whenever their clients
-  /// please.
-  void sending(connection& to, std::uint64_t serial, std::size_t bytes, bool segment);
+  /// Call it before the response is written.
+  void sending(connection& to, std::uint64_t serial, std::size_t bytes, traffic_class traffic,
+               std::uint32_t viewer = 0);
   /// That many clients are each due that many bytes every `period_ms`, and some answer every `answer_ms`.
   void expect(std::size_t clients, double bytes_each, millis period_ms, millis answer_ms);
   /// Ask only with a response to send, since a "no" counts as waiting for the link. Ask again in 1 ms.
@@ -69,6 +70,8 @@ class send_window {
   [[nodiscard]] bool take_spare(std::size_t bytes);
 
   [[nodiscard]] const link_stats& stats() const { return stats_; }
+  /// The network or `max_mbit_s` sets the pace. Until then a wait only shows that the window has yet to grow.
+  [[nodiscard]] bool link_limited() const { return model_.congested() || least_ms_per_byte_ > 0; }
   [[nodiscard]] double window_bytes() const { return model_.window(); }
   /// That segments have lately met in the network, by waiting or by being lost. 0 unless some have also had
   /// to wait for the window: until then the trouble is on viewers' own lines, for all that this server knows.
@@ -93,6 +96,9 @@ class send_window {
     std::size_t acknowledged = 0;
     std::size_t arrived = 0;  // selective acknowledgements included
     millis progress_ms = 0;   // when that last grew
+    traffic_class traffic = traffic_class::video;
+    std::uint32_t viewer = 0;
+    bool behind_video = false;  // its own viewer's
     bool late = false;
     bool overdue = false;
     bool settled = false;
@@ -110,6 +116,9 @@ class send_window {
   [[nodiscard]] bool wants_probe(std::size_t ahead_bytes, millis now_ms) const;
   /// By its past alone, so what the others meet next is still a fair sample of a link that all share.
   bool has_own_trouble(connection& to, const io::tcp_progress& past, millis now_ms);
+  /// Its sound would wait for that on its own line, which the sound's connection does not show. Only probes
+  /// are known, but nearly all video that is large enough to matter is probed.
+  [[nodiscard]] bool video_under_way(std::uint32_t viewer) const;
   void poll();
   /// False once there is no more to learn from it.
   bool follow(probe& each, millis now_ms);

@@ -23,12 +23,12 @@ void server_connection::respond(const response& whole) {
   format_head(whole, style_, formatted);
   const std::string_view head(formatted.data(), formatted.size());
   if (style_.head_only || !status_has_body(whole.status)) {
-    server_.window.sending(*this, serial_, head.size(), false);
+    server_.window.sending(*this, serial_, head.size(), traffic_class::other);
     stream_.write({head});
     response_ended();
     return;
   }
-  server_.window.sending(*this, serial_, head.size() + whole.body_bytes(), whole.segment);
+  server_.window.sending(*this, serial_, head.size() + whole.body_bytes(), whole.traffic, whole.viewer);
   if (whole.on_delivered) {
     deliveries_.add(whole.on_delivered);
   }

@@ -213,7 +213,7 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
   void send(simulated_socket& socket, std::size_t bytes, bool media, const simulated_socket::passed& done) {
     spend(costs.write_us);
     own_link_.mbit_s = costs.link_mbit_s;
-    window_.sending(socket, 0, bytes, media);
+    window_.sending(socket, 0, bytes, media ? http::traffic_class::video : http::traffic_class::other);
     socket.send(world_, link_, host.now_ms(), bytes, done);
   }
 

@@ -26,6 +26,8 @@ class simulated_connection final : public http::responder {
     std::string label;  // the compositor's
     millis first_byte_ms = 0;
     millis last_byte_ms = 0;
+    http::traffic_class traffic{};
+    std::uint32_t viewer = 0;
   };
 
   static constexpr millis one_way_ms = 15;
@@ -67,7 +69,9 @@ class simulated_connection final : public http::responder {
             std::string(whole.body),
             whole.chain.empty() ? "" : *whole.chain[0],
             now_ms() + one_way_ms,
-            sent_ms + one_way_ms};
+            sent_ms + one_way_ms,
+            whole.traffic,
+            whole.viewer};
     on_response();
   }
   void abort() override { ADD_FAILURE(); }

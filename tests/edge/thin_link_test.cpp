@@ -77,7 +77,7 @@ struct measured_link : ::testing::Test {
         while (!window.is_open()) {
           world.run_for(1);
         }
-        window.sending(client, 0, segment_bytes + sound_bytes, true);
+        window.sending(client, 0, segment_bytes + sound_bytes, http::traffic_class::video);
         client.send(world, link, world.now_ms(), segment_bytes + sound_bytes, [](double /*at_ms*/) {});
         cost.segment_sent(segment_period_ms, clients.size());
       }

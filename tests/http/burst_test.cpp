@@ -31,8 +31,9 @@ struct Burst : server_fixture {
   void answer_all() {
     for (std::size_t i = 0; i < held.size(); ++i) {
       const std::array chain{tail};
-      held[i].respond(i % 2 == 0 ? response{.body = bodies[i], .tail = tail, .segment = true}
-                                 : response{.body = bodies[i], .chain = chain, .segment = true});
+      held[i].respond(i % 2 == 0
+                          ? response{.body = bodies[i], .tail = tail, .traffic = traffic_class::video}
+                          : response{.body = bodies[i], .chain = chain, .traffic = traffic_class::video});
       EXPECT_FALSE(held[i].open());
     }
     held.clear();
@@ -89,7 +90,7 @@ TEST_F(Burst, AClientThatAcknowledgesNothingShutsTheWindowOnlyForAWhile) {
     stuck.send("GET /v1/hold HTTP/1.1\r\nHost: a\r\n\r\n");
     ASSERT_TRUE(holds(1));
     harness::run_for(events, 100);
-    std::exchange(held, {}).back().respond({.body = "own", .tail = body, .segment = true});
+    std::exchange(held, {}).back().respond({.body = "own", .tail = body, .traffic = traffic_class::video});
   }
   EXPECT_FALSE(server->window().is_open());
   EXPECT_TRUE(run_until(events, [&] { return server->window().is_open(); }));
@@ -123,7 +124,7 @@ TEST(Pace, SavesUpNothingWhileIdle) {
   testing::simulated_socket client;
   send_window window(world[0], 8);  // 1,000 bytes a millisecond
   for (int round = 0; round < 2; ++round) {
-    window.sending(client, 0, 10'000, true);
+    window.sending(client, 0, 10'000, traffic_class::video);
     world.run_for(7);
     EXPECT_FALSE(window.is_open());
     world.run_for(1);

@@ -29,6 +29,22 @@ TEST_F(download_times_test, lines_that_were_always_slow_have_not_slowed) {
   EXPECT_FALSE(burst({1600, 1500, 1500, 1700}).slowed);
 }
 
+TEST_F(download_times_test, some_lines_that_slow_among_slow_ones_are_not_a_shared_link) {
+  burst({900, 900, 900, 900});
+  EXPECT_FALSE(burst({900, 900, 900, 1800}).slowed);
+  EXPECT_FALSE(burst({900, 1800, 900, 1800}).slowed);
+}
+
+TEST_F(download_times_test, the_one_fast_line_that_slows_is_not_a_shared_link) {
+  burst({200, 1000, 1000});
+  EXPECT_FALSE(burst({1000, 1000, 1000}).slowed);
+}
+
+TEST_F(download_times_test, a_smaller_segment_that_takes_as_many_round_trips_has_not_slowed) {
+  burst({900, 900, 900, 900}, 750'000);
+  EXPECT_FALSE(burst({900, 900, 900, 900}, 400'000).slowed);
+}
+
 TEST_F(download_times_test, a_shared_link_slows_even_the_fastest_until_that_is_forgotten) {
   burst({200, 300, 400, 500});
   const download_stats seen = burst({1200, 1300, 1400, 1500});

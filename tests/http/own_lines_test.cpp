@@ -1,5 +1,4 @@
 // Real video, with slow start and a line for each viewer.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "http/simulated_link.h"
@@ -102,12 +101,12 @@ TEST_P(own_lines, what_a_squeeze_taught_is_forgotten_by_the_clock) {
   ASSERT_LT(link.window().window_bytes(), at_first / 2);
   link.link.mbit_s = 10'000;
   link.world.run_for(40'000);
-  link.window().sending(link.clients[0], 0, 5000, false);
+  link.window().sending(link.clients[0], 0, 5000, http::traffic_class::other);
   EXPECT_EQ(link.window().queue_ms(), 0);
   EXPECT_LT(link.run(1).waiting_ms, 300);
 }
 
-TEST(sound, known_issue_that_queues_behind_its_viewers_video_cuts_the_window) {
+TEST(sound, that_queues_behind_its_viewers_video_does_not_cut_the_window) {
   fake_world world(1);
   bottleneck link;
   http::send_window window(world[0]);
@@ -118,11 +117,11 @@ TEST(sound, known_issue_that_queues_behind_its_viewers_video_cuts_the_window) {
     const bool video = &each == &connections.front();
     const std::size_t bytes = video ? 2'000'000 : 100'000;
     each.hidden_delay_ms = video ? 0 : 100;
-    window.sending(each, 0, bytes, true);
+    window.sending(each, 0, bytes, video ? http::traffic_class::video : http::traffic_class::sound);
     each.send(world, link, world.now_ms(), bytes, [](double /*at_ms*/) {});
   }
   world.run_for(2000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(window.window_bytes(), at_first), "");
+  EXPECT_GE(window.window_bytes(), at_first);
 }
 
 TEST(other_answers, take_half_of_the_time_at_most_and_leave_no_debt) {
@@ -136,7 +135,7 @@ TEST(other_answers, take_half_of_the_time_at_most_and_leave_no_debt) {
   int open_ms = 0;
   for (int ms = 0; ms < 4000; ++ms) {
     for (int request = 0; request < 5; ++request) {
-      window.sending(unread, 0, 1'000'000, false);
+      window.sending(unread, 0, 1'000'000, http::traffic_class::other);
     }
     world.run_for(1);
     open_ms += window.is_open() ? 1 : 0;

@@ -1,6 +1,7 @@
 // Servers that each send a burst every 2 s as their send windows allow, all through one bottleneck.
 #pragma once
 
+#include "support/simulated_download.h"
 #include "support/simulated_socket.h"
 
 namespace touchline::testing {
@@ -37,7 +38,8 @@ class basic_simulated_link {
   void welcome(std::size_t first) {
     for (std::size_t index = first; index < clients.size(); ++index) {
       world.at(world.now_ms() + world.between(0, 1999), [this, index] {
-        servers_[index % servers_.size()].window.sending(clients[index], 0, body_bytes, true);
+        servers_[index % servers_.size()].window.sending(clients[index], 0, body_bytes,
+                                                         http::traffic_class::video);
         clients[index].send(world, link, world.now_ms(), body_bytes, [](double /*at_ms*/) {});
       });
     }
@@ -52,10 +54,10 @@ class basic_simulated_link {
     });
   }
 
-  /// From now on other people's downloads fill the link. Like TCP, they send more until they lose a packet.
+  /// From now on other people's downloads fill the link.
   void start_downloads(int count) {
     for (int index = 0; index < count; ++index) {
-      download_some(downloads_.emplace_back());
+      downloads_.emplace_back(world, link);
     }
   }
 
@@ -112,35 +114,10 @@ class basic_simulated_link {
     std::size_t next = 0;  // among the clients, which the servers take in turn
   };
 
-  struct download {
-    double window = 10;  // packets
-    int in_flight = 0;
-    millis cut_ms = 0;
-  };
-
-  void download_some(download& flow) {
-    constexpr millis round_trip_ms = 30;
-    for (; flow.in_flight < flow.window; ++flow.in_flight) {
-      const millis sent_ms = world.now_ms();
-      const auto at_ms = link.carry(sent_ms, 3000);
-      world.at(std::lround(at_ms.value_or(link.free_ms)) + round_trip_ms + world.between(0, 10),
-               [=, this, &flow] {
-                 --flow.in_flight;
-                 if (at_ms) {
-                   flow.window += 1 / flow.window;
-                 } else if (sent_ms > flow.cut_ms) {
-                   flow.window *= 0.7;
-                   flow.cut_ms = world.now_ms();
-                 }
-                 download_some(flow);
-               });
-    }
-  }
-
   void send_some(server& from, millis burst_ms) {
     for (; from.next < clients.size() && from.window.is_open(); from.next += servers_.size()) {
       client& to = clients[from.next];
-      from.window.sending(to, 0, body_bytes, true);
+      from.window.sending(to, 0, body_bytes, http::traffic_class::video);
       to.send(world, link, world.now_ms(), body_bytes, [this, &to, burst_ms](double at_ms) {
         ++seen_.passed;
         seen_.longest_ms = std::max(seen_.longest_ms, to.silent ? 0 : at_ms - static_cast<double>(burst_ms));
@@ -152,7 +129,7 @@ class basic_simulated_link {
   }
 
   std::deque<server> servers_;
-  std::deque<download> downloads_;
+  std::deque<simulated_download> downloads_;
   figures seen_;
 };
 

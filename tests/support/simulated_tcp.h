@@ -36,6 +36,7 @@ class simulated_tcp final : public http::send_window::connection {
   void cap_pace(std::optional<double> bytes_per_ms) override { cap_ = bytes_per_ms; }
 
   bottleneck line{.mbit_s = 100, .depth_ms = 100};
+  bottleneck* shared_line = nullptr;  // that of its viewer's other connection, in place of its own
   millis round_trip_ms = 30;
   millis hidden_delay_ms = 0;  // on its line, which the least round trip does not show
   int loss_percent = 0;        // of packets, on its line
@@ -69,7 +70,10 @@ class simulated_tcp final : public http::send_window::connection {
     const std::uint64_t order = ++transmitted_;
     ++in_flight_;
     auto at_ms = through_->carry(sent_ms, packet_bytes);
-    at_ms = at_ms ? line.carry(static_cast<millis>(*at_ms), packet_bytes) : at_ms;
+    at_ms =
+        at_ms
+            ? (shared_line != nullptr ? *shared_line : line).carry(static_cast<millis>(*at_ms), packet_bytes)
+            : at_ms;
     if (!at_ms || silent || (loss_percent > 0 && world_->between(1, 100) <= loss_percent)) {
       dropped_.emplace(order, packet);
       world_->at(sent_ms + 200 + (2 * round_trip_ms) + hidden_delay_ms, [=, this] { notice_losses(order); });

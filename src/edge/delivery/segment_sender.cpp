@@ -62,7 +62,8 @@ bool segment_sender::send(const segment_request& request, const render::delivery
   if (request.is_audio()) {
     http::response response = responses_.audio(viewer);
     response.chain = ready.body;
-    response.segment = true;
+    response.traffic = http::traffic_class::sound;
+    response.viewer = viewer.lease;
     request.reply.respond(response);
     return true;
   }
@@ -93,7 +94,8 @@ void segment_sender::send_video(const segment_request& request, const render::de
   http::response response =
       responses_.segment(viewer, *request.match, seal, chosen, earns ? sponsor : std::nullopt, request.part);
   response.chain = ready.body;
-  response.segment = true;
+  response.traffic = http::traffic_class::video;
+  response.viewer = viewer.lease;
   if (chosen && !plain) {
     response.on_delivered =
         deliveries_.callback_for(request, {request.number, ready.variant->sponsor, chosen->version}, earns);

@@ -31,7 +31,7 @@ double network_cost::bytes_per_ms() const {
   const double waited_ms = waited_ms_ + static_cast<double>(now.waited_ms - at_period_start_.waited_ms);
   const double bytes = bytes_while_waiting_ +
                        static_cast<double>(now.bytes_while_waiting - at_period_start_.bytes_while_waiting);
-  return waited_ms < min_waited_ms ? 0 : bytes / waited_ms;
+  return waited_ms < min_waited_ms || !window_.link_limited() ? 0 : bytes / waited_ms;
 }
 
 double network_cost::ms_per_viewer() const {

@@ -1,5 +1,6 @@
-// What one viewer costs the network, in time. While responses wait for the send window they leave at this
-// machine's share of the narrowest link, which measures it. A link for which nothing waits costs nothing.
+// What one viewer costs the network, in time. While responses wait for a send window that the network has
+// cut, they leave at this machine's share of the narrowest link, which measures it. A link for which nothing
+// waits costs nothing.
 #pragma once
 
 #include <algorithm>

@@ -1,0 +1,16 @@
+// How a response counts in the send window. All but `other` are segments, and have waited for it.
+#pragma once
+
+#include <cstdint>
+
+namespace touchline::http {
+
+enum class traffic_class : std::uint8_t {
+  /// It teaches nothing: anyone can ask for it, and a small one is acknowledged whenever its client pleases.
+  other,
+  video,
+  /// Its download is not timed, as that is mostly round trips.
+  sound,
+};
+
+}  // namespace touchline::http

@@ -1,0 +1,58 @@
+// What the send window is told of a viewer's video and of its separate sound.
+#include <gtest/gtest.h>
+
+#include "edge/simulated_network.h"
+
+namespace touchline::testing {
+namespace {
+
+constexpr track_id picture = 0;
+constexpr track_id commentary = 1;
+
+struct separate_sound : ::testing::Test {
+  separate_sound() {
+    for (segment_number number = 0; number < 2; ++number) {
+      edge.feed.publish(1);
+      auto held = std::make_shared<feed::held_seal>(*edge.feed.match(1).seals.back());
+      for (const track_id id : {picture, commentary}) {
+        model::track& track = *held->sealed.add_tracks();
+        track.set_video(id == picture);
+        track.mutable_media()->add_hashes("base");
+      }
+      edge.feed.match(1).seals.back() = held;
+    }
+  }
+
+  session_claims join() {
+    session_claims session;
+    edge.core.context().placement.join(1, nth(0),
+                                       [&](const auto& place) { session = place.value().session; });
+    net.world.run_for(100);
+    return session;
+  }
+
+  simulated_connection::answer fetch(const session_claims& session, track_id track, segment_number number) {
+    connection.last.reset();
+    edge.core.segments().get({{}, connection.open(edge), session, edge.feed.match(1), track}, number);
+    net.world.run_until([this] { return connection.last.has_value(); }, 3000);
+    EXPECT_EQ(connection.last.value().status, 200);
+    return connection.last.value();
+  }
+
+  simulated_network net{{.machines = 1}};
+  simulated_edge& edge = net.edges.front();
+  simulated_connection connection;
+};
+
+TEST_F(separate_sound, is_told_from_video_and_names_the_same_viewer) {
+  const session_claims viewer = join();
+  const auto video = fetch(viewer, picture, 0);
+  const auto sound = fetch(viewer, commentary, 0);
+  EXPECT_EQ(video.traffic, http::traffic_class::video);
+  EXPECT_EQ(sound.traffic, http::traffic_class::sound);
+  EXPECT_EQ(sound.viewer, video.viewer);
+  EXPECT_NE(fetch(join(), commentary, 1).viewer, video.viewer);
+}
+
+}  // namespace
+}  // namespace touchline::testing
