@@ -11,8 +11,8 @@ its mind. The held request then took effect, and the next segment had the replac
 together with the session and the choice. The second request writes under it. A client that has given up never sends that. If the
 second request is the one that is held, every change that starts later has a higher version.
 
-**Cost.** Such a change takes a second request, and a client must follow the redirect. A first change and a numbered
-change are answered as before.
+**Cost.** Such a change takes a second request, and a client must follow the redirect. A numbered change is
+answered as before. So is a first one, unless repair brings its reservation to a replica ahead of the request: it then looks like a second.
 
 **Options.**
 - Redirecting with the newest version, and then writing only if it is still the newest, lets two devices redirect each other for ever.

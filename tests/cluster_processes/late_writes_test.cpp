@@ -26,11 +26,7 @@ std::string numbered(std::string_view choice, const util::json& attempt) {
 answer change(const watched_match& match, const std::string& edge, std::string_view body) {
   answer got;
   eventually([&] {
-    got = match.ask(edge, "PUT", "/preferences", body);
-    if (got.status == 307) {
-      got = match.ask(edge, "PUT", "/" + got.headers.at("Location"), body);
-    }
-    return got.status != 503;
+    return (got = put_preferences(match.url_at(edge), body)).status != 503;
   });
   return got;
 }

@@ -114,7 +114,7 @@ TEST(maintenance, a_site_is_added_and_another_removed_and_preferences_stay) {
   live_match match(cluster);
   match.place_viewers({"s1-m0"});
   const std::string choice = R"({"language":"es","stats":"radar","sponsor":"kestrel"})";
-  ASSERT_EQ(http("PUT", match.viewers.front().url() + "/preferences", {}, choice).status, 200);
+  ASSERT_EQ(put_preferences(match.viewers.front().url(), choice).status, 200);
 
   const std::string host = cluster.file().node("s0-m0").host;
   ctl::child_process init({.argv = {TOUCHLINE_PROGRAM, "init", "--dir", cluster.dir(), "--add", "--site",

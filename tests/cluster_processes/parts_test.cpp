@@ -127,7 +127,7 @@ TEST_F(Parts, AreCompositedAsTheyComeAndAChangeInMidSegmentShows) {
   await_composited(1);
   cluster.publish_events("final",
                          fmt::format(R"({{"seq":1,"time":{},"type":"goal","team":"home"}})", time_ms));
-  ASSERT_EQ(http("PUT", session + "/preferences", {}, other_choice).status, 200);
+  ASSERT_EQ(put_preferences(session, other_choice).status, 200);
   put.send(nth_part(1).substr(5) + nth_part(2));
   EXPECT_EQ(put.finish(nth_part(3)).status, 201);
   expect_parts(0, 4, R"("sponsor":"kestrel","feed_seq":0,)");

@@ -28,7 +28,7 @@ TEST(session_store, full_disks_confirm_nothing_keep_serving_video_and_heal) {
 
 TEST(session_store, each_disk_in_turn_is_corrupted_or_emptied_and_nothing_is_lost) {
   watched_match match(3, 1);
-  ASSERT_EQ(match.ask("s0-m0", "PUT", "/preferences", other_choice).status, 200);
+  ASSERT_EQ(put_preferences(match.url_at("s0-m0"), other_choice).status, 200);
   for (const std::string edge : {"s0-m0", "s1-m0", "s2-m0"}) {
     match.cluster.kill(edge);
     if (edge == "s1-m0") {
@@ -49,7 +49,7 @@ TEST(session_store, each_disk_in_turn_is_corrupted_or_emptied_and_nothing_is_los
 
 TEST(session_store, an_ended_match_keeps_its_totals_when_the_whole_cluster_is_killed) {
   watched_match match(3, 2);
-  ASSERT_EQ(match.ask("s1-m0", "PUT", "/preferences", other_choice).status, 200);
+  ASSERT_EQ(put_preferences(match.url_at("s1-m0"), other_choice).status, 200);
   match.cluster.end_match("final");
   ASSERT_EQ(match.acknowledge("s2-m1", 1), 200);
   const std::vector<ctl::node_record> nodes = match.cluster.file().nodes;
@@ -68,7 +68,7 @@ TEST(session_store, an_ended_match_keeps_its_totals_when_the_whole_cluster_is_ki
 
 TEST(session_store, a_dead_site_is_replaced_within_50_s_and_then_another_may_die) {
   watched_match match(4, 1);
-  ASSERT_EQ(match.ask("s0-m0", "PUT", "/preferences", other_choice).status, 200);
+  ASSERT_EQ(put_preferences(match.url_at("s0-m0"), other_choice).status, 200);
   match.cluster.kill("s0-m0");
   const auto replaced = [&] {
     const util::json map = match.cluster.operate("origin0", "/v1/cluster").json();

@@ -111,7 +111,7 @@ TEST_F(viewer_api, bad_requests_are_told_why) {
 
 TEST_F(viewer_api, a_change_made_at_another_site_is_in_every_segment_after_four_seconds) {
   ASSERT_EQ(get("0.m4s").status, 200);
-  const answer changed = http("PUT", url(1) + "/preferences", "", other_choice);
+  const answer changed = put_preferences(url(1), other_choice);
   ASSERT_EQ(changed.status, 200) << changed.body;
   EXPECT_GT(changed.json()["version"], 0);
   EXPECT_EQ(get("preferences", 2).json(), changed.json());

@@ -87,6 +87,12 @@ inline std::string redirected(const std::string& target, const answer& redirect)
   return target.substr(0, target.rfind('/')) + redirect.headers.at("Location").substr(1);
 }
 
+/// Changes a session's preferences as a browser does, following a redirect.
+inline answer put_preferences(const std::string& session_url, std::string_view body) {
+  const answer got = http("PUT", session_url + "/preferences", {}, body);
+  return got.status == 307 ? http("PUT", session_url + "/" + got.headers.at("Location"), {}, body) : got;
+}
+
 /// Edges are s0-m0, s0-m1 and so on; the others are origin0 to origin2 and etcd0 to etcd2.
 /// kill(), restart(), signal() and wait_until_healthy() come from local_cluster.
 class running_cluster : private scratch_folder, public local::local_cluster {

@@ -108,6 +108,17 @@ class Case(unittest.TestCase):
     def at_edge(self, path: str = "", edge: int = 0) -> str:
         return f"{self.cluster.edges[edge].url}/v1/matches/{self.name}{path}"
 
+    def change_preferences(self, session_url: str, choices: Json) -> Json:
+        """Even a session's first change may be redirected."""
+        answer = until(
+            lambda: ask_once("PUT", f"{session_url}/preferences", choices), lambda got: got.status != 503
+        )
+        if answer.status == 307:
+            answer = self.expect(200, "PUT", f"{session_url}/{answer.headers['location']}", choices)
+        self.check_form(answer)
+        self.assertEqual(answer.status, 200)
+        return answer.json()
+
     def expect(
         self,
         status: int,

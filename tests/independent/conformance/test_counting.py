@@ -65,7 +65,7 @@ class Counting(Case):
         self.expect_counted()
 
     def test_the_lower_version_wins_in_either_order(self) -> None:
-        self.expect(200, "PUT", f"{self.urls[0]}/preferences", OTHER_CHOICES)
+        self.change_preferences(self.urls[0], OTHER_CHOICES)
         later = [
             until(lambda: self.fetch(self.urls[0], number).viewer, lambda own: own["preferences"]["version"])[
                 "receipt"

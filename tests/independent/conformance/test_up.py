@@ -74,7 +74,7 @@ class Up(Case):
         until(lambda: not Path(f"/proc/{dead.pid}").exists())
         receipt = self.fetch(url, 0).viewer["receipt"]
         self.expect(200, "POST", f"{url}/acks", {"receipts": [receipt]})
-        changed = self.expect(200, "PUT", f"{url}/preferences", OTHER_CHOICES).json()
+        changed = self.change_preferences(url, OTHER_CHOICES)
         self.assertRaises(ConnectionRefusedError, ask_once, "GET", f"{dead.url}/healthz")
         self.stop(process, signal.SIGTERM)
 

@@ -154,7 +154,7 @@ class Watching(Case):
         self.expect(410, "GET", f"{self.url}/1.m4s?wait=1000")
 
     def test_a_change_is_read_everywhere_and_shown_after_4_s(self) -> None:
-        first = self.expect(200, "PUT", f"{self.url}/preferences", CHOICES).json()
+        first = self.change_preferences(self.url, CHOICES)
         other = self.joined["urls"][1]
         location = self.expect(307, "PUT", f"{other}/preferences", OTHER_CHOICES).headers["location"]
         second = self.expect(200, "PUT", f"{other}/{location}", OTHER_CHOICES).json()
