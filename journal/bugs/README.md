@@ -9,8 +9,8 @@ An entry that is not marked open may still end with a part that remains.
 | [alike-encoders-are-spliced](alike-encoders-are-spliced.md) | Two alike encoders on one URL can be spliced | Open |
 | [backup-across-the-final-bill](backup-across-the-final-bill.md) | A backup during which a match became final could never export that bill |  |
 | [backup-named-an-erased-member](backup-named-an-erased-member.md) | A backup made after an erasure still tied the member to her sessions |  |
-| [backup-replaces-a-bursty-encoder](backup-replaces-a-bursty-encoder.md) | A backup unseated a healthy encoder whose source comes in bursts | Partly open |
-| [change-held-in-a-proxy](change-held-in-a-proxy.md) | A preference change that waited in a proxy undid a later one | Partly open |
+| [backup-replaces-a-bursty-encoder](backup-replaces-a-bursty-encoder.md) | A backup unseated a healthy encoder whose source comes in bursts |  |
+| [change-held-in-a-proxy](change-held-in-a-proxy.md) | A preference change that waited in a proxy undid a later one |  |
 | [change-waited-out-the-pause](change-waited-out-the-pause.md) | After a pause, a confirmed change took as long as the pause to show |  |
 | [changed-site-ignored](changed-site-ignored.md) | A changed `site` was ignored in silence, so one site's fault took most of a shard |  |
 | [changing-delay-moved-own-times-later](changing-delay-moved-own-times-later.md) | Under `hls/`, a delay that stepped, grew or drained put goals before their picture |  |
@@ -23,22 +23,29 @@ An entry that is not marked open may still end with a part that remains.
 | [corrupt-etcd-value](corrupt-etcd-value.md) | One flipped bit at one etcd member changed the score everywhere |  |
 | [creation-confirmed-for-a-deleted-match](creation-confirmed-for-a-deleted-match.md) | A match's creation was confirmed, and the match did not exist |  |
 | [cut-off-origin-gave-its-old-map](cut-off-origin-gave-its-old-map.md) | With the first origin cut off, `drain`, `undrain` and `add` failed, and `status` called a machine in use drained |  |
+| [cut-off-television-was-ended](cut-off-television-was-ended.md) | A phone's join ended a television whose edge had just been cut off |  |
 | [dead-link-holds-ingest](dead-link-holds-ingest.md) | A source whose link died held `touchline ingest` for good |  |
 | [default-port-had-no-standby](default-port-had-no-standby.md) | An edge on port 443 got no standby alarm |  |
-| [delivered-falls-short](delivered-falls-short.md) | `delivered` falls short after a crash, and does not say so | Open |
+| [delivered-falls-short](delivered-falls-short.md) | `delivered` fell short after a crash, and did not say so |  |
 | [distant-backup-never-ended](distant-backup-never-ended.md) | A backup from far away never ended, or outlasted etcd's history |  |
+| [drained-edge-kept-a-revocation](drained-edge-kept-a-revocation.md) | A session that was revoked at a drained edge was not listed in the map |  |
+| [drained-edge-sent-viewers-back](drained-edge-sent-viewers-back.md) | A drained edge sent viewers back to the site that they could not reach |  |
 | [drained-edge-sent-viewers-to-a-frozen-one](drained-edge-sent-viewers-to-a-frozen-one.md) | A drained edge sent viewers to a frozen machine for 20 s |  |
 | [drained-edge-served-some-parts](drained-edge-served-some-parts.md) | A drained edge served every fourth part itself, so a stock player's segments earned no impressions |  |
 | [dropped-link-ends-the-match](dropped-link-ends-the-match.md) | With `--end`, a dropped link ended the match for good |  |
 | [ends-of-a-recording](ends-of-a-recording.md) | `touchline ingest` published other ends of a recording than the right ones |  |
 | [export-to-a-full-disk](export-to-a-full-disk.md) | An export to a full disk exited 0 |  |
+| [failed-poll-ended-the-match](failed-poll-ended-the-match.md) | One failed poll of a live playlist ended the match for good |  |
+| [far-behind-commentary](far-behind-commentary.md) | A viewer over 270 s behind never gets the commentary of a new language | Open |
 | [feed-asked-for-while-arriving](feed-asked-for-while-arriving.md) | The feed collapsed on links to the sites that had twice the room that it needs |  |
+| [ffmpeg-checked-no-certificate](ffmpeg-checked-no-certificate.md) | The manual's ffmpeg command checked no certificate | Partly open |
 | [flipped-bit-in-the-schema](flipped-bit-in-the-schema.md) | One flipped bit in the first page of `ledger.db` left an edge unhealthy for good |  |
+| [full-disk-left-a-false-loss](full-disk-left-a-false-loss.md) | A disk that was once full during a repair made a later fault stop the totals for good |  |
 | [gap-in-the-only-commentary](gap-in-the-only-commentary.md) | One missing segment of the only commentary stalled stock players |  |
 | [held-row-stopped-totals](held-row-stopped-totals.md) | One held row made a match's totals 503 at every node, and they never became final |  |
 | [hidden-video-was-counted](hidden-video-was-counted.md) | The module counted a video that was not displayed |  |
 | [higher-version-billed-after-failover](higher-version-billed-after-failover.md) | At an edge that had no lease yet, the wrong one of two sponsors was billed |  |
-| [hlsjs-ran-out-of-urls](hlsjs-ran-out-of-urls.md) | hls.js stopped for good once each of its URLs had failed | Partly open |
+| [hlsjs-ran-out-of-urls](hlsjs-ran-out-of-urls.md) | hls.js stopped for good once each of its URLs had failed |  |
 | [ids-given-out-twice](ids-given-out-twice.md) | After etcd went back in time, a new match was billed for a lost match's impressions |  |
 | [ingest-chose-streams-by-index](ingest-chose-streams-by-index.md) | `touchline ingest` ignored programmes when it chose streams |  |
 | [interrupted-commands](interrupted-commands.md) | Interrupted commands could not be run again |  |
@@ -50,22 +57,27 @@ An entry that is not marked open may still end with a part that remains.
 | [late-start-of-a-track](late-start-of-a-track.md) | Sound that started over 1.5 s from its picture was dropped for the whole match |  |
 | [leavers-looked-like-a-cut](leavers-looked-like-a-cut.md) | When two sites' last viewers left, a third refused joins as if it were cut off |  |
 | [listing-grew-without-bound](listing-grew-without-bound.md) | A season of kept matches stopped the feed, and then the whole cluster |  |
+| [live-dash-repeated-video](live-dash-repeated-video.md) | From live DASH, `touchline ingest` repeated video and showed goals early |  |
 | [logos-held-up-video](logos-held-up-video.md) | Requests for a logo could stop all video at an edge |  |
 | [lost-disks-went-unreported](lost-disks-went-unreported.md) | A shard lost most of its disks, and the totals said 0 of 5 with nothing reported |  |
-| [lost-end-hid-a-later-one](lost-end-hid-a-later-one.md) | An end that etcd had lost kept edges from learning of a later match's end | Partly open |
+| [lost-end-hid-a-later-one](lost-end-hid-a-later-one.md) | An end that etcd had lost kept edges from learning of a later match's end |  |
+| [lost-end-stopped-every-edge](lost-end-stopped-every-edge.md) | After etcd went back to before a match's end, no restarted edge ever served again |  |
 | [machine-that-missed-a-rotation](machine-that-missed-a-rotation.md) | A machine that missed a rotation came back as healthy |  |
 | [many-incidents-froze-the-origins](many-incidents-froze-the-origins.md) | Tens of thousands of incidents in one segment froze all three origins |  |
 | [master-before-the-first-segment](master-before-the-first-segment.md) | A stock player that opened a match before its first segment had no sound for the whole match |  |
 | [match-created-before-the-map](match-created-before-the-map.md) | A match created at an origin that had just started forgot its members at the next `add` |  |
-| [member-limit-trusted-too-few](member-limit-trusted-too-few.md) | The member limit trusted fewer replicas than can make a receipt count | Partly open |
+| [member-limit-trusted-too-few](member-limit-trusted-too-few.md) | The member limit trusted fewer replicas than can make a receipt count |  |
 | [missed-segment-never-asked-for](missed-segment-never-asked-for.md) | With many live matches, a site that missed a segment never asked for it |  |
 | [module-misread-playlists](module-misread-playlists.md) | The player module froze on a lower rendition, and skipped when it was far behind |  |
 | [module-played-no-sound](module-played-no-sound.md) | The player module played every `ingest` match with no sound |  |
 | [needless-recover-lay-in-wait](needless-recover-lay-in-wait.md) | A `recover` that was not needed lay in wait, and the next restore never started |  |
+| [new-commentary-began-at-the-live-edge](new-commentary-began-at-the-live-edge.md) | A viewer who was behind live, and chose a language not yet heard, was frozen |  |
 | [no-processor-left-for-a-lost-site](no-processor-left-for-a-lost-site.md) | Edges admitted viewers until their processor was full, so a lost site made video late |  |
 | [official-taken-for-a-player](official-taken-for-a-player.md) | A referee with a numeric id was taken for the player with that number |  |
 | [old-match-retired-its-namesake](old-match-retired-its-namesake.md) | Work meant for a deleted match was done to a later match of the same name |  |
 | [one-busy-edge-said-no-site-had-room](one-busy-edge-said-no-site-had-room.md) | One edge in trouble told joiners that no site had room |  |
+| [one-slow-burst-kept-joins-out](one-slow-burst-kept-joins-out.md) | One slow burst elsewhere made an edge with a full link say that no site had room |  |
+| [operators-change-held-in-a-proxy](operators-change-held-in-a-proxy.md) | An operator's change that waited in a proxy undid a later one | Partly open |
 | [operators-delay-overrode-capture-times](operators-delay-overrode-capture-times.md) | Stating the true delay made `touchline ingest`'s goals show before their picture |  |
 | [outdated-handover](outdated-handover.md) | A handover that was planned for two sites made a whole shard short after the third was back |  |
 | [own-lines-taken-for-a-full-link](own-lines-taken-for-a-full-link.md) | Viewers' own lines were taken for a full link, which refused joins and made others late |  |
@@ -83,51 +95,64 @@ An entry that is not marked open may still end with a part that remains.
 | [rehearsal-left-a-site-drained](rehearsal-left-a-site-drained.md) | An interrupted rehearsal left a real site drained |  |
 | [rehearsal-passed-a-blackout](rehearsal-passed-a-blackout.md) | A rehearsal passed although nobody got video for 37 s |  |
 | [reload-ended-the-television](reload-ended-the-television.md) | At the member limit, a phone that reloaded ended the television about half the time |  |
+| [repeated-add-did-not-wait](repeated-add-did-not-wait.md) | A repeated `add` exited with 0 before the machine served |  |
 | [replaced-logo-was-pruned](replaced-logo-was-pruned.md) | A replaced logo was deleted while kept segments still showed it |  |
 | [replay-assumed-segment-lengths](replay-assumed-segment-lengths.md) | `touchline feed --video` rounded or assumed its segments' lengths |  |
 | [requests-dated-by-an-earlier-one](requests-dated-by-an-earlier-one.md) | A connection's requests kept the arrival time of an earlier one |  |
+| [requests-that-were-misread](requests-that-were-misread.md) | Some valid requests were misread, and some invalid ones served | Partly open |
 | [reset-clock-refused-the-certificates](reset-clock-refused-the-certificates.md) | An origin whose clock had been reset could not use etcd |  |
 | [restart-behind-the-firewall](restart-behind-the-firewall.md) | `restart` could not run with the ports opened as the manual says |  |
+| [restart-beside-a-full-disk](restart-beside-a-full-disk.md) | `restart` took an origin down while another's disk was full |  |
+| [restart-left-an-edge-out](restart-left-an-edge-out.md) | `restart` called itself complete with an edge on its old process |  |
 | [restart-trusted-its-first-look](restart-trusted-its-first-look.md) | A rolling restart acted on what it had seen at its start |  |
+| [restarted-edge-blamed-its-links](restarted-edge-blamed-its-links.md) | An edge that started during a pause was unhealthy until the next segment |  |
 | [restarting-backup-evicts-the-live-encoder](restarting-backup-evicts-the-live-encoder.md) | A backup that kept restarting cost the live encoder a segment, and then its languages |  |
-| [restore-undoes-a-revocation](restore-undoes-a-revocation.md) | A restore undoes later revocations and erasures | Open |
+| [restore-undoes-a-revocation](restore-undoes-a-revocation.md) | A restore undid later revocations and erasures |  |
 | [restored-twice](restored-twice.md) | After a second restore of one backup, another match's URL played and its receipt was billed |  |
 | [resumed-replay-shows-next-goal-at-once](resumed-replay-shows-next-goal-at-once.md) | `touchline feed`, run again after Ctrl-C, showed the next goal at once |  |
 | [retracted-card-made-an-own-goal](retracted-card-made-an-own-goal.md) | A retracted card still decided its player's side, so his goal was shown as an own goal |  |
 | [revoke-ended-nothing](revoke-ended-nothing.md) | `revoke --session` said "ended" and ended nothing |  |
-| [revoked-and-still-served](revoked-and-still-served.md) | Revoked viewers were served by a cut-off edge, and through requests that were already held |  |
+| [revoked-and-still-served](revoked-and-still-served.md) | Revoked viewers were served by a cut-off edge, and through requests that were already held | Partly open |
 | [rolled-back-sole-replica](rolled-back-sole-replica.md) | An edge whose disk went back to when it was the only replica confirmed changes alone |  |
 | [rotation-to-a-two-line-token](rotation-to-a-two-line-token.md) | `rotate` took a token that no request can carry |  |
 | [rtmp-stream-key-not-checked](rtmp-stream-key-not-checked.md) | `ingest --listen` put a caller with the wrong RTMP stream key on air |  |
 | [seal-ahead-of-its-events](seal-ahead-of-its-events.md) | An origin that had missed a backlog of events crashed at the next segment |  |
+| [second-loss-of-disks-unreported](second-loss-of-disks-unreported.md) | A second loss of most of a shard's disks was not reported |  |
 | [short-shards](short-shards.md) | Nothing said when shards were safe again, so one site's fault lost confirmed impressions |  |
-| [silent-name-server-kept-an-origin-out](silent-name-server-kept-an-origin-out.md) | While one of two name servers was silent, a restarted origin host did not rejoin | Partly open |
+| [silent-name-server-kept-an-origin-out](silent-name-server-kept-an-origin-out.md) | While one of two name servers was silent, a restarted origin host did not rejoin |  |
 | [slow-disk-under-etcds-leader](slow-disk-under-etcds-leader.md) | One slow disk under etcd's leader made video late for every viewer |  |
 | [slow-logo-upload](slow-logo-upload.md) | A logo that took over 500 ms to upload was always refused |  |
 | [slow-upload-sent-three-times](slow-upload-sent-three-times.md) | `touchline ingest` sent each slow upload to all three origins, and lost video on an uplink with room |  |
 | [slowed-edge-went-on-compositing](slowed-edge-went-on-compositing.md) | An edge that lost its processor went on compositing while its viewers gave up |  |
 | [sound-given-to-the-wrong-picture](sound-given-to-the-wrong-picture.md) | With a key frame every 1.92 s, whole sound got gaps or the other language |  |
 | [sound-published-as-the-picture](sound-published-as-the-picture.md) | Sound that came two segments before its picture was published as the video |  |
+| [sound-ran-past-the-picture](sound-ran-past-the-picture.md) | On a slow line the sound played on past a late picture, and a segment was skipped |  |
 | [sponsor-changed-within-a-segment](sponsor-changed-within-a-segment.md) | A change of sponsors rewrote parts that had already been served |  |
 | [stale-copy-of-the-matches](stale-copy-of-the-matches.md) | A node answered from an old copy of the matches as if it were current |  |
 | [status-was-green-while-broken](status-was-green-while-broken.md) | The status was `ok` while edges, etcd members, totals or the feed were in trouble |  |
 | [stretches-from-the-wrong-replica](stretches-from-the-wrong-replica.md) | A reading by stretch lacked confirmed impressions, and billed unconfirmed ones instead |  |
-| [sudden-squeeze-and-long-backlog](sudden-squeeze-and-long-backlog.md) | Video is still late after a sudden squeeze, and after a long stall on slow hosts | Open |
+| [sudden-crowd-downloads-and-silent-site](sudden-crowd-downloads-and-silent-site.md) | A sudden crowd, others' downloads, or a site that goes silent during slow bursts | Open |
+| [sudden-squeeze-and-long-backlog](sudden-squeeze-and-long-backlog.md) | Video is still late after a sudden squeeze, and after a long stall on slow hosts |  |
 | [survey-with-another-date](survey-with-another-date.md) | Stretches and exports were shown under a date that they were not read with |  |
 | [takeover-gap-with-long-segments](takeover-gap-with-long-segments.md) | With 6 s segments a backup's takeover lost 5 s of video |  |
-| [three-replaced-origin-machines](three-replaced-origin-machines.md) | Three replaced origin machines look like a first start | Open |
+| [three-replaced-origin-machines](three-replaced-origin-machines.md) | Three replaced origin machines looked like a first start |  |
+| [tls-ends-and-old-secrets](tls-ends-and-old-secrets.md) | An end of TCP passed for the end of a TLS response, and the first secrets outlived a key update |  |
 | [token-lists-misread](token-lists-misread.md) | A token with 256 sponsors as text was refused, and three other claims were misread |  |
+| [totals-dated-by-an-old-copy](totals-dated-by-an-old-copy.md) | An origin that had just got etcd back gave totals that were dated 25 days ago |  |
 | [track-names-that-count-on](track-names-that-count-on.md) | With 11 or more tracks, viewers got another language's commentary |  |
 | [two-clocks-closed-a-match](two-clocks-closed-a-match.md) | Two wrong clocks made a bill final, and later receipts were confirmed and never counted | Partly open |
+| [two-restarts-or-restores](two-restarts-or-restores.md) | Two `restart`s stopped two origins, and two `restore`s lost files | Partly open |
 | [unchanged-write-lost-to-an-older-one](unchanged-write-lost-to-an-older-one.md) | A confirmed write that changed nothing was undone by an older, abandoned one |  |
 | [undecodable-picture-stops-publishing](undecodable-picture-stops-publishing.md) | A picture that did not decode stopped all publishing, and lost the sound |  |
+| [video-lost-at-a-stall](video-lost-at-a-stall.md) | Video is lost at a stall in parts, at a takeover, and in a long outage | Open |
+| [video-never-ended](video-never-ended.md) | Now and then the player module never reached the end of a match |  |
 | [viewer-stranded-after-drain](viewer-stranded-after-drain.md) | A viewer whose first edges had been drained was stranded by one restart |  |
-| [viewers-counted-twice](viewers-counted-twice.md) | The status counts a viewer who fails over twice | Open |
+| [viewers-counted-twice](viewers-counted-twice.md) | The status counted a viewer who fails over twice |  |
 | [viewers-sent-into-a-crowd](viewers-sent-into-a-crowd.md) | Viewers were sent to an edge whose accept queue a crowd had filled |  |
 | [wait-outlasted-by-a-fetch](wait-outlasted-by-a-fetch.md) | A request whose base was still being fetched got no answer at the end of its `wait` |  |
 | [warm-up-stayed-in-the-figures](warm-up-stayed-in-the-figures.md) | The warm-up stayed in the figures if the kick-off joined the feed over 5 s late |  |
 | [watch-page-misstated-choices](watch-page-misstated-choices.md) | The watch page's pickers and messages disagreed with the service |  |
 | [watch-page-shut-out-tokens](watch-page-shut-out-tokens.md) | The watch page shut out members whose `sponsors` claim was `*`, or had a namespace |  |
 | [watch-saved-no-init](watch-saved-no-init.md) | `touchline watch --output` saved a file that nothing could play |  |
-| [window-cut-with-a-small-real-audience](window-cut-with-a-small-real-audience.md) | With a few dozen viewers of real video and sound, an edge can still cut its window too far | Open |
+| [window-cut-with-a-small-real-audience](window-cut-with-a-small-real-audience.md) | With a few dozen viewers of real video and sound, an edge took its link for full |  |
 | [wrong-id-erased-shards](wrong-id-erased-shards.md) | One start with a section missing from the settings made edges erase their shards |  |

@@ -25,9 +25,7 @@ std::string numbered(std::string_view choice, const util::json& attempt) {
 /// As a player does: a change that took too long is repeated.
 answer change(const watched_match& match, const std::string& edge, std::string_view body) {
   answer got;
-  eventually([&] {
-    return (got = put_preferences(match.url_at(edge), body)).status != 503;
-  });
+  eventually([&] { return (got = put_preferences(match.url_at(edge), body)).status != 503; });
   return got;
 }
 

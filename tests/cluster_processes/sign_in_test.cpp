@@ -40,9 +40,7 @@ TEST(SignIn, ATokenLimitsMatchesAndSponsorsAndAMonitorOnlyReads) {
   EXPECT_EQ(join_with(cluster, token({{"sponsors", json::array()}})).status, 403);
 
   const std::string session = join_with(cluster, token({{"sponsors", {"aurora"}}})).json().at("urls").at(0);
-  const auto change = [&](std::string_view choice) {
-    return put_preferences(session, choice).status;
-  };
+  const auto change = [&](std::string_view choice) { return put_preferences(session, choice).status; };
   EXPECT_EQ(change(R"({"language":"es","stats":"none","sponsor":"kestrel"})"), 403);
   EXPECT_EQ(change(R"({"language":"es","stats":"none","sponsor":"aurora"})"), 200);
 
