@@ -1,6 +1,6 @@
 # A backup unseated a healthy encoder whose source comes in bursts
 
-**Found by** the clients tester, a model.
+Partly open. **Found by** the clients tester, a model.
 
 **How it showed.** Two `touchline ingest` read one HLS source of 6 s segments. The backup went on air with no fault,
 and viewers saw up to 28 s again.

@@ -1,6 +1,6 @@
 # hls.js stopped for good once each of its URLs had failed
 
-**Found by** the clients tester, a model, twice. **Partly open.**
+Partly open. **Found by** the clients tester, a model, twice. **Partly open.**
 
 **How it showed.** With the manual's settings, an encoder that was away for 3 s or more stopped every viewer. With no settings at all,
 so did a restart of each of three edges in turn.

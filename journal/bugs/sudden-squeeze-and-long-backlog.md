@@ -1,6 +1,6 @@
 # Video is still late after a sudden squeeze, and after a long stall on slow hosts
 
-Both are open. Earlier rehearsals found them.
+Open. Both are open. Earlier rehearsals found them.
 
 ## A clear link drops to 120% of the need
 

@@ -166,9 +166,9 @@ TEST_F(later_revocations, outlive_every_disk_in_the_operators_folder_and_an_eras
           .status,
       0);
   start_every_node();
+  EXPECT_THAT(erase_alice(), HasSubstr("Sessions ended: 0."));
   EXPECT_TRUE(eventually([&] { return join_status("alice") == 403; }));
   EXPECT_EQ(join_status("bob"), 201);
-  EXPECT_THAT(erase_alice(), HasSubstr("Sessions ended: 0."));
   EXPECT_EQ(settled_total(cluster, "s0-m0", "final"), 1);
 }
 

@@ -30,8 +30,7 @@ TEST_F(HttpLimits, RefusesWhatIsNotHttpOrCouldBeReadTwoWays) {
            "\x16\x03\x01 hello\r\n\r\n",
            "GET /v1/a HTTP/1.1\r\nHost: a\r\nA: b\r\n folded\r\n\r\n",
            "PUT /v1/a HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\nab",
-           "PUT /v1/a HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\nTransfer-Encoding: "
-           "chunked\r\n\r\n0\r\n\r\n",
+           "PUT /v1/a HTTP/1.1\r\nHost:a\r\nContent-Length:1\r\nTransfer-Encoding:chunked\r\n\r\n0\r\n\r\n",
            "PUT /v1/a HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: gzip\r\n\r\n",
            "PUT /v1/a HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n",
        }) {
