@@ -2,6 +2,7 @@
 #include "support/parts.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <openssl/evp.h>
 
 #include <csignal>
@@ -144,6 +145,16 @@ TEST_F(Parts, EarnThoughTheEncoderSendsFewerThanItDeclares) {
   put.send(first_parts(3));
   EXPECT_EQ(receipt_of_part(2, 1), "");
   EXPECT_NE(receipt_of_part(2, 2), "");
+}
+
+TEST_F(Parts, KnownIssueOneThatEndsBeforeItsDeclaredLastPartEarnsNothing) {
+  upload put(cluster, "origin0", 0, time_ms);
+  put.send(first_parts(2));
+  std::string receipts = receipt_of_part(0, 0) + receipt_of_part(0, 1);
+  ASSERT_EQ(put.finish("").status, 201);
+  ASSERT_EQ(upload(cluster, "origin0", 1, time_ms + 1).finish(first_parts(4)).status, 201);
+  receipts += receipt_of_part(1, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(receipts, ""), "");
 }
 
 TEST_F(Parts, AQuarterEarnsNothingAfterTwoShortSegments) {

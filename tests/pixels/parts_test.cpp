@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "media/multiplex.h"
 #include "pixels/real_video.h"
@@ -12,19 +13,21 @@ using testing::chunked_output;
 using ::testing::HasSubstr;
 using ::testing::Optional;
 
-class splicing_parts : public ::testing::TestWithParam<const char*> {};
-
-TEST_P(splicing_parts, keeps_the_play_exact_and_changes_bands_only_at_a_segments_start) {
-  const chunked_output base =
-      testing::encode_multiplex(fmt::format("{} {}", moving_picture(25, 4), base_arguments(360, GetParam())));
-  const banded_match match;
-  const auto render = [&](const std::string& bytes, bool continues, combination variant) {
+struct splicing_parts : ::testing::TestWithParam<const char*> {
+  [[nodiscard]] std::string render(const std::string& bytes, bool continues, combination variant) const {
     return join(render::make_pixel_source(match.info, match.seal(),
                                           splicer(base.init, bytes, continues ? 1 : 0), {}, match.cache)
                     ->render(variant));
-  };
-  constexpr combination before{0, 1, 0};
-  constexpr combination after{1, 5, 1};
+  }
+
+  static constexpr combination before{0, 1, 0};
+  static constexpr combination after{1, 5, 1};
+  const chunked_output base =
+      testing::encode_multiplex(fmt::format("{} {}", moving_picture(25, 4), base_arguments(360, GetParam())));
+  const banded_match match;
+};
+
+TEST_P(splicing_parts, keeps_the_play_exact_and_changes_bands_only_at_a_segments_start) {
   std::string in_parts = composite_init(base.init);
   std::optional<part_verifier> verifier;
   ASSERT_EQ(base.chunks.size(), 2 * chunked_output::parts);
@@ -40,6 +43,16 @@ TEST_P(splicing_parts, keeps_the_play_exact_and_changes_bands_only_at_a_segments
   const std::string play = samples_in(base.init + base.segment(0) + base.segment(1), "iw:288:0:0");
   EXPECT_EQ(play.size(), 100 * 640 * 288 * 3 / 2);
   EXPECT_TRUE(samples_in(in_parts, "iw:288:0:0") == play);
+}
+
+TEST_P(splicing_parts, known_issue_a_change_in_mid_segment_waits_for_the_next_however_long_that_takes) {
+  const std::string first = composite_init(base.init) + render(base.chunks[0], false, before);
+  const auto shown = [&](combination variant) {
+    return samples_in(first + render(base.chunks[1], true, variant), "iw:ih:0:0");
+  };
+  const std::string unchanged = shown(before);
+  ASSERT_FALSE(unchanged.empty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(shown(after) != unchanged), "");
 }
 
 INSTANTIATE_TEST_SUITE_P(, splicing_parts,
