@@ -9,4 +9,4 @@
 **Fix.** At the end of a live playlist the command opens it again. Only one that has ended has a duration. Otherwise the match
 stays open, and the supervisor starts the command again, as after a broken connection.
 
-**Test.** `test_a_failed_poll_of_a_live_playlist_leaves_the_match_open`, in `tests/encoder/test_sources.py`.
+**Test.** `test_a_failed_poll_of_a_live_playlist_leaves_the_match_open`, in `tests/encoder/test_playlists.py`.

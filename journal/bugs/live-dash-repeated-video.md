@@ -11,4 +11,4 @@ times were up to 12.8 s ahead, and the source got 15,315 requests. Without a seg
 
 **Options,** by reasoning. Dropping the repeats would leave the flood of requests, and without a timeline no video at all.
 
-**Test.** `test_dash_is_taken_only_once_it_has_ended`, in `tests/encoder/test_sources.py`.
+**Test.** `test_dash_is_taken_only_once_it_has_ended`, in `tests/encoder/test_playlists.py`.

@@ -12,7 +12,7 @@ phase it started, so `ingest` itself added up to a segment. The operator cannot 
 also assumed until one has been. Events are late by up to a segment of the source: in the tester's run, by 2.6 to 3.6
 s.
 
-**Tests.** `test_a_live_playlist_is_never_ahead_though_it_is_polled_late`, in `tests/encoder/test_sources.py`.
+**Tests.** `test_a_live_playlist_is_never_ahead_though_it_is_polled_late`, in `tests/encoder/test_playlists.py`.
 
 ## That fix made events late for good after one stall
 
@@ -45,3 +45,16 @@ a pause within the download. In the tester's run, own times are now 0.24 s or mo
 **Not covered,** by reasoning. A download that pauses for over half as long as the wait is still counted short.
 
 **Test.** `poll_delay.counts_the_download_between_two_waits_even_if_it_pauses`.
+
+## Events 15 to 17 s late with slow downloads
+
+A tester suspected this. We measured own times against filming for 55 s, from a start three segments behind.
+
+| Segment, and its download | At first | Late by that much until | Then |
+|---|---|---|---|
+| 2 s, at once | 2.1 s late | | 1.9 s |
+| 2 s, in 1.6 s | 12 to 13 s | 20 s into the video | 0.7 s from 36 s on |
+| 4 s, in 3 s | 11 to 12 s | 36 s | 0.2 s from 48 s on |
+
+It lasts while the backlog drains. Nothing then shows a frame's age, so 10 s are assumed for the backlog and up to 10 s for the poll. A smaller
+guess could show a goal early, and late events break no promise. We left it, and the manual now says so.

@@ -2,6 +2,7 @@
 add_test(NAME encoder.uploads COMMAND python3 -B -m unittest encoder.test_uploads)
 add_test(NAME encoder.tracks COMMAND python3 -B -m unittest encoder.test_tracks)
 add_test(NAME encoder.ingest COMMAND python3 -B -m unittest encoder.test_ingest)
+add_test(NAME encoder.playlists COMMAND python3 -B -m unittest encoder.test_playlists)
 add_test(NAME encoder.restore COMMAND python3 -B -m unittest encoder.test_restore)
 add_test(NAME encoder.parts COMMAND python3 -B -m unittest encoder.test_parts)
 add_test(NAME encoder.rotation COMMAND python3 -B -m unittest encoder.test_rotation)

@@ -1,9 +1,6 @@
 """`touchline ingest` with sources as they really arrive. Most are sent all at once, to save time."""
-import functools
-import http.server
 import re
 import subprocess
-import threading
 import time
 from typing import Any
 from urllib.parse import urljoin
@@ -24,7 +21,7 @@ from .contribution import (
     ts_without,
     with_captions,
 )
-from .rig import CATALOGUE, now_ms, until
+from .rig import CATALOGUE, until
 from .test_ingest import streams_of
 from .test_parts import PatientCase
 
@@ -50,15 +47,6 @@ class SourceCase(PatientCase):
         self.expect_exit(process, 0)
         return self.log(process)
 
-    def serve_folder(self, handler: type[http.server.SimpleHTTPRequestHandler]) -> str:
-        """Returns its URL."""
-        server = self.enterContext(
-            http.server.HTTPServer(("127.0.0.1", 0), functools.partial(handler, directory=str(self.folder)))
-        )
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        self.addCleanup(server.shutdown)
-        return f"http://127.0.0.1:{server.server_port}"
-
     def new_match(self, pixels: bool = False) -> None:
         self.match = self.rig.create_match(CATALOGUE | ({"compositor": "pixels"} if pixels else {}))
         self.session = self.rig.join(self.match, self.rig.cluster.edges[0])["urls"][0]
@@ -72,8 +60,6 @@ class SourceCase(PatientCase):
         master = self.get(self.session + "/master.m3u8").decode()
         return [sounding(self.media(uri)) for uri in re.findall(r'TYPE=AUDIO.*URI="(.*?)"', master)]
 
-
-class OwnTimes(SourceCase):
     def errors_ms(self, filmed_ms: list[int]) -> list[int]:
         """Of each segment: its own time, less when it was filmed."""
         segments = self.download(self.session + "/live.m3u8")[2]
@@ -82,6 +68,8 @@ class OwnTimes(SourceCase):
             for each, at in zip(segments, filmed_ms[::50], strict=True)
         ]
 
+
+class OwnTimes(SourceCase):
     def test_a_live_source_over_http_with_a_backlog_is_never_ahead(self) -> None:
         source, process = self.start(scheme="http")
         filmed_ms = source.play(frames_of_ts(ffmpeg(f"{PICTURE} -t 10 {H264} {TS}")), backlog=100)
@@ -108,28 +96,6 @@ class OwnTimes(SourceCase):
         errors_ms = self.errors_ms(filmed_ms)
         self.assertLessEqual(max(errors_ms), 0)
         self.assertGreater(errors_ms[-1], -4000)
-
-    def test_a_live_playlist_is_never_ahead_though_it_is_polled_late(self) -> None:
-        self.make("all.m3u8", f"{PICTURE} -t 20 {H264} -hls_time 4 -hls_list_size 0")
-        start_ms = functools.cache(lambda: now_ms() - 7000)  # so the first request is 3 s after a listing
-        playlist = self.folder / "live.m3u8"
-
-        class Packager(http.server.SimpleHTTPRequestHandler):
-            def do_GET(self) -> None:
-                listed = min((now_ms() - start_ms()) // 4000, 5)
-                playlist.write_text(
-                    "#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXT-X-MEDIA-SEQUENCE:0\n"
-                    + "".join(f"#EXTINF:4,\nall{number}.ts\n" for number in range(listed))
-                    + ("#EXT-X-ENDLIST\n" if listed == 5 else "")
-                )
-                super().do_GET()
-
-            def log_message(self, *_: Any) -> None:
-                pass
-
-        url = self.serve_folder(Packager) + "/live.m3u8"
-        self.expect_exit(self.ingest(url, "--end", "--input-option=live_start_index=0"), 0)
-        self.assertLessEqual(max(self.errors_ms([start_ms() + 40 * number for number in range(500)])), 0)
 
     def test_a_recording_in_a_stream_is_played_at_its_own_pace(self) -> None:
         source, process = self.start(scheme="http")
@@ -355,42 +321,6 @@ class Dropouts(SourceCase):
             self.expect_exit(process, 2, "its connection is given up")
             until(lambda: self.published() == 4)
             self.assertNotIn(b"ENDLIST", self.get(self.session + "/live.m3u8"))
-
-    def test_a_failed_poll_of_a_live_playlist_leaves_the_match_open(self) -> None:
-        self.make("live.m3u8", f"{PICTURE} -t 8 {H264} -hls_time 2 -hls_list_size 0 -hls_flags omit_endlist")
-        served: list[str] = []
-
-        class Packager(http.server.SimpleHTTPRequestHandler):
-            def do_GET(self) -> None:
-                # Only FFmpeg's polls keep their connection, so the playlist can still be opened anew.
-                if "/live3.ts" in served and self.headers["Connection"] == "keep-alive":
-                    self.send_error(503)
-                else:
-                    served.append(self.path)
-                    super().do_GET()
-
-            def log_message(self, *_: Any) -> None:
-                pass
-
-        url = self.serve_folder(Packager) + "/live.m3u8"
-        self.expect_exit(self.ingest(url, "--end", "--input-option=live_start_index=0"), 0)
-        until(lambda: self.published() == 4)
-        listed = self.rig.request_anywhere("GET", "/v1/matches", None, self.rig.cluster.operator_token).json()
-        (state,) = (each["state"] for each in listed["matches"] if self.match.endswith("/" + each["match"]))
-        self.assertNotEqual(state, "ended")
-
-    def test_dash_is_taken_only_once_it_has_ended(self) -> None:
-        manifest = self.folder / "live.mpd"
-        command = f"ffmpeg -nostdin -v error -re {PICTURE} -t 600 {H264} -f dash -seg_duration 2 {manifest}"
-        with subprocess.Popen(command.split()) as packager:
-            try:
-                until(lambda: (self.folder / "chunk-stream0-00003.m4s").exists())
-                self.expect_exit(self.ingest(str(manifest)), 2, "is live DASH")
-            finally:
-                packager.terminate()
-        self.make("whole.mpd", f"{PICTURE} -t 4 {H264} -f dash -seg_duration 2")
-        self.expect_exit(self.ingest(str(self.folder / "whole.mpd"), "--end"), 0)
-        self.assertEqual(frame_counts(self.media()), counts(100))
 
     def test_a_picture_that_starts_late_has_its_own_rate(self) -> None:
         stream = ffmpeg(f"{PICTURE},fps=30 {TONE} -t 16 {H264} -g 30 {TS}")

@@ -1,63 +1,29 @@
 #include "transcoder/demuxer.h"
 
 extern "C" {
-#include <libavdevice/avdevice.h>
 #include <libavutil/avstring.h>
 #include <libavutil/display.h>
 #include <libavutil/opt.h>
-#include <libavutil/parseutils.h>
 #include <libavutil/time.h>
 }
 
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <cmath>
-#include <filesystem>
-#include <map>
 #include <ranges>
 #include <span>
 #include <utility>
 
-#include "ingest/source_timeline.h"
 #include "media/language.h"
 #include "transcoder/key_frame.h"
-#include "util/log.h"
 
 namespace touchline::ingest {
 namespace {
 
-/// How much of the input may be read to find its streams.
-constexpr std::int64_t max_probe_us = 5'000'000;
 /// A track that has had nothing for this long can take another stream.
 constexpr std::int64_t stopped_after_us = 1'000'000;
-/// A little over the longest pause that is filled. Nothing else tells a reader that its peer has gone.
-constexpr std::int64_t default_max_silence_us = max_hole_us + 2'000'000;
 constexpr std::uint32_t scte35_stream_type = 0x86;
-/// The short names of ffmpeg's command line.
-const std::map<std::string, std::string> option_aliases{{"r", "framerate"},
-                                                        {"s", "video_size"},
-                                                        {"pix_fmt", "pixel_format"},
-                                                        {"ar", "sample_rate"},
-                                                        {"ac", "channels"}};
-
-std::string location_of(const input_options& input) {
-  if (input.url == "-") {
-    return "pipe:";
-  }
-  // What comes before a colon in a file's name would be taken for a protocol.
-  std::error_code not_a_file;
-  return std::filesystem::exists(input.url, not_a_file) ? "file:" + input.url : input.url;
-}
-
-std::int64_t parse_duration_us(const std::string& option, const std::string& value) {
-  std::int64_t duration_us = 0;
-  av::check(av_parse_time(&duration_us, value.c_str(), 1), "read --input-option " + option);
-  return duration_us;
-}
-
 bool is_picture(const AVStream& stream) {
   return stream.codecpar->codec_type == AVMEDIA_TYPE_VIDEO &&
          (stream.disposition & AV_DISPOSITION_ATTACHED_PIC) == 0;
@@ -135,120 +101,24 @@ std::optional<frame_rate> plausible_rate(AVRational rate) {
 }
 
 demuxer::demuxer(const input_options& input, std::size_t commentaries, omissions& left_out)
-    : input_(input), left_out_(left_out) {
-  avdevice_register_all();
-  context_ = open(input);
-  if (std::string_view(context_->iformat->name) == "dash" && context_->duration <= 0) {
-    throw std::runtime_error(
-        fmt::format("{} is live DASH, of which FFmpeg repeats and skips segments. Give the source's HLS "
-                    "playlist, or send it by SRT or RTMP",
-                    input.shown()));
-  }
-  if (std::string_view(context_->iformat->name) == "mpegts" && context_->pb->seekable == 0) {
-    context_->pb = codec_watch_.emplace(context_->pb).stream();
-    context_->flags |= AVFMT_FLAG_CUSTOM_IO;
-  }
-  const int mapped_streams = static_cast<int>(context_->nb_streams);
-  av::check(avformat_find_stream_info(context_.get(), nullptr), "find the streams of " + input.shown());
-  choose_streams(input, commentaries, mapped_streams);
-  const bool has_end =
-      context_->duration > 0 && context_->duration_estimation_method != AVFMT_DURATION_FROM_BITRATE;
-  recording_ =
-      !input.is_always_live() && (std::string_view(context_->iformat->name) == "lavfi" ||
-                                  (has_end && context_->pb != nullptr && context_->pb->seekable != 0));
-  if (skip_us_ != 0 && !rewind()) {
+    : left_out_(left_out),
+      container_(input),
+      loops_(container_.range().loops),
+      remaining_us_(container_.range().length_us) {
+  choose_streams(input, commentaries);
+  if (container_.range().skip_us != 0 && !rewind()) {
     throw std::runtime_error(fmt::format("ffmpeg cannot seek in {}", input.shown()));
   }
 }
 
-/// Gives the container, if an option names it.
-const AVInputFormat* demuxer::read_options(const input_options& input, av::dictionary& options) {
-  const AVInputFormat* container = nullptr;
-  for (const std::string& option : input.ffmpeg) {
-    const std::pair<std::string, std::string> fields = absl::StrSplit(option, absl::MaxSplits('=', 1));
-    const auto& [name, value] = fields;
-    if (name == "f") {
-      container = av_find_input_format(value.c_str());
-      av::check(container == nullptr ? AVERROR_DEMUXER_NOT_FOUND : 0, "read --input-option " + option);
-    } else if (name == "stream_loop") {
-      av::check(absl::SimpleAtoi(value, &loops_) ? 0 : AVERROR(EINVAL), "read --input-option " + option);
-    } else if (name == "ss") {
-      skip_us_ = parse_duration_us(option, value);
-    } else if (name == "t") {
-      remaining_us_ = parse_duration_us(option, value);
-    } else if (name == "rw_timeout") {
-      av::check(absl::SimpleAtoi(value, &max_silence_us_.emplace()) ? 0 : AVERROR(EINVAL),
-                "read --input-option " + option);
-    } else {
-      options.set(option_aliases.contains(name) ? option_aliases.at(name) : name, value);
-    }
-  }
-  return container;
-}
-
-av::input demuxer::open(const input_options& input) {
-  av::dictionary options;
-  options.set("analyzeduration", std::to_string(max_probe_us));
-  const bool takes_rtmp_calls = input.listen && input.scheme() == "rtmp";
-  if (input.listen && !takes_rtmp_calls) {
-    if (input.scheme().starts_with("rtmp")) {
-      throw std::runtime_error(
-          "--listen can check a stream key only with rtmp://. Put a TLS proxy before that");
-    }
-    input.scheme() == "srt" ? options.set("mode", "listener") : options.set("listen", "1");
-  }
-  const AVInputFormat* container = read_options(input, options);
-  limit_silence(input, options);
-  AVFormatContext* opened = nullptr;
-  if (takes_rtmp_calls) {
-    AVIOContext* flv =
-        rtmp_listener_.emplace(input.url, max_silence_us_ ? *max_silence_us_ / 1000 : -1).stream();
-    opened = avformat_alloc_context();
-    opened->pb = flv;
-    container = av_find_input_format("flv");
-  }
-  if (const int error = avformat_open_input(&opened, location_of(input).c_str(), container, options.get());
-      error < 0) {
-    throw std::runtime_error(fmt::format("ffmpeg cannot read {}: {}.{}", input.shown(), av::describe(error),
-                                         input.is_always_live() && !input.listen
-                                             ? " Is the source running? If it calls us, add --listen."
-                                             : ""));
-  }
-  av::input context(opened);
-  if (const AVDictionaryEntry* unknown = av_dict_get(*options.get(), "", nullptr, AV_DICT_IGNORE_SUFFIX)) {
-    throw std::runtime_error(fmt::format("{} has no input option '{}'", input.shown(), unknown->key));
-  }
-  return context;
-}
-
-void demuxer::limit_silence(const input_options& input, av::dictionary& options) {
-  const std::string scheme = input.scheme();
-  const bool is_rtsp = scheme.starts_with("rtsp");
-  if (!max_silence_us_ &&
-      (scheme == "tcp" || scheme.starts_with("http") || scheme.starts_with("rtmp") || is_rtsp)) {
-    max_silence_us_ = default_max_silence_us;
-  }
-  if (max_silence_us_ && *max_silence_us_ <= 0) {  // no limit, as in FFmpeg
-    max_silence_us_.reset();
-  }
-  if (max_silence_us_ && !(input.listen && scheme == "rtmp")) {
-    av_dict_set_int(options.get(), is_rtsp ? "timeout" : "rw_timeout", *max_silence_us_,
-                    AV_DICT_DONT_OVERWRITE);
-  }
-}
-
-bool demuxer::polls() const {
-  return av_match_name(context_->iformat->name, "hls,dash") != 0;
-}
-
 const AVProgram* demuxer::programme_of(int stream) const {
-  return av_find_program_from_stream(context_.get(), nullptr, stream);
+  return av_find_program_from_stream(container_.get(), nullptr, stream);
 }
 
 /// The first. Of a playlist's variants, the largest.
 const AVStream* demuxer::choose_picture() const {
   const AVStream* best = nullptr;
-  for (const AVStream* stream : std::span(context_->streams, context_->nb_streams)) {
+  for (const AVStream* stream : std::span(container_->streams, container_->nb_streams)) {
     if (is_picture(*stream) &&
         (best == nullptr || (polls() && stream->codecpar->height > best->codecpar->height))) {
       best = stream;
@@ -261,12 +131,12 @@ const AVStream* demuxer::choose_picture() const {
 bool demuxer::is_of_another_programme(const AVStream& stream) const {
   bool has_picture = false;
   for (AVProgram* programme = nullptr;
-       (programme = av_find_program_from_stream(context_.get(), programme, stream.index)) != nullptr;) {
+       (programme = av_find_program_from_stream(container_.get(), programme, stream.index)) != nullptr;) {
     for (const unsigned index : std::span(programme->stream_index, programme->nb_stream_indexes)) {
       if (std::cmp_equal(index, tracks_[picture_track].stream)) {
         return false;
       }
-      has_picture = has_picture || is_picture(*context_->streams[index]);
+      has_picture = has_picture || is_picture(*container_->streams[index]);
     }
   }
   return has_picture;
@@ -281,27 +151,27 @@ bool demuxer::repeats_the_variants_sound(const AVStream& stream) const {
   const std::span own(variant->stream_index, variant->nb_stream_indexes);
   return std::ranges::count(own, static_cast<unsigned>(stream.index)) == 0 &&
          std::ranges::any_of(own, [&](unsigned index) {
-           return is_sound(*context_->streams[index]) && may_carry(tag_of(*context_->streams[index]), stream);
+           return is_sound(*container_->streams[index]) &&
+                  may_carry(tag_of(*container_->streams[index]), stream);
          });
 }
 
-/// The first `mapped_streams` were known before probing: in MPEG-TS, from the first programme map.
-void demuxer::choose_streams(const input_options& input, std::size_t commentaries, int mapped_streams) {
+void demuxer::choose_streams(const input_options& input, std::size_t commentaries) {
   const AVStream* picture = choose_picture();
   if (picture == nullptr) {
     throw std::runtime_error(fmt::format("{} has no video", input.shown()));
   }
   tracks_ = {{picture->index}};
-  first_streams_ = static_cast<int>(context_->nb_streams);
+  first_streams_ = static_cast<int>(container_->nb_streams);
   // Probing adds each version of a programme map to the last. So a picture that it adds after a picture and
   // its sound is of a later version, as is all that follows.
   bool is_later = false;
-  for (AVStream* stream : std::span(context_->streams, context_->nb_streams)) {
-    is_later = is_later || (is_picture(*stream) && stream->index >= mapped_streams &&
+  for (AVStream* stream : std::span(container_->streams, container_->nb_streams)) {
+    is_later = is_later || (is_picture(*stream) && stream->index >= container_.mapped_streams() &&
                             stream->index > picture->index && !languages_.empty() && !polls() &&
                             programme_of(stream->index) != nullptr && !is_of_another_programme(*stream));
     if (stream == picture) {
-      rate_ = plausible_rate(av_guess_frame_rate(context_.get(), stream, nullptr));
+      rate_ = plausible_rate(av_guess_frame_rate(container_.get(), stream, nullptr));
     } else if (is_later || is_of_another_programme(*stream) || repeats_the_variants_sound(*stream) ||
                is_picture(*stream)) {
       stream->discard = polls() ? AVDISCARD_ALL : stream->discard;  // otherwise its first packet reports it
@@ -312,7 +182,7 @@ void demuxer::choose_streams(const input_options& input, std::size_t commentarie
       left_out_.add(omission_of(*stream));
     }
   }
-  if (awaits_sound(*context_) && input.is_always_live()) {
+  if (awaits_sound(*container_) && input.is_always_live()) {
     languages_.emplace_back();
   }
   tracks_.resize(1 + (commentaries != 0 ? commentaries : languages_.size()));
@@ -334,7 +204,7 @@ demuxer::track* demuxer::track_by_programme_map(const AVStream& stream) {
   }
   std::vector<const AVStream*> added;
   for (const unsigned index : std::span(programme->stream_index, programme->nb_stream_indexes)) {
-    const AVStream* each = context_->streams[index];
+    const AVStream* each = container_->streams[index];
     if (is_sound(*each) && !further_.contains(each->index) &&
         std::ranges::count(tracks_, each->index, &track::stream) == 0) {
       added.push_back(each);
@@ -393,30 +263,27 @@ demuxer::track* demuxer::track_of(const AVStream& stream) {
 }
 
 bool demuxer::rewind() {
+  const std::int64_t skip_us = container_.range().skip_us;
   const std::int64_t start_us =
-      (context_->start_time == AV_NOPTS_VALUE ? 0 : context_->start_time) + skip_us_;
-  start_us_ = skip_us_ != 0 && tracks_[picture_track].heard_us == 0 ? std::optional(start_us) : std::nullopt;
+      (container_->start_time == AV_NOPTS_VALUE ? 0 : container_->start_time) + skip_us;
+  start_us_ = skip_us != 0 && tracks_[picture_track].heard_us == 0 ? std::optional(start_us) : std::nullopt;
   // MPEG-TS is searched by decoding time, and its first picture is decoded before the stream's start.
-  std::int64_t target_us = skip_us_ == 0 ? start_us - AV_TIME_BASE : start_us;
-  if (skip_us_ != 0 && recording_ && av_match_name(context_->iformat->name, "mpegts,mpeg") != 0) {
-    target_us = key_frame_before_us(*context_, *context_->streams[tracks_[picture_track].stream], start_us);
+  std::int64_t target_us = skip_us == 0 ? start_us - AV_TIME_BASE : start_us;
+  if (skip_us != 0 && is_recording() && av_match_name(container_->iformat->name, "mpegts,mpeg") != 0) {
+    target_us =
+        key_frame_before_us(*container_, *container_->streams[tracks_[picture_track].stream], start_us);
   }
-  return avformat_seek_file(context_.get(), -1, INT64_MIN, target_us, target_us, 0) >= 0 ||
-         avformat_seek_file(context_.get(), -1, INT64_MIN, start_us, start_us, 0) >= 0;
+  return avformat_seek_file(container_.get(), -1, INT64_MIN, target_us, target_us, 0) >= 0 ||
+         avformat_seek_file(container_.get(), -1, INT64_MIN, start_us, start_us, 0) >= 0;
 }
 
 /// Each track keeps its PID.
-void demuxer::start_afresh() {
-  log::info("a stream's codec has changed");
-  AVFormatContext* opened = avformat_alloc_context();
-  opened->pb = codec_watch_.value().stream();
-  av::check(avformat_open_input(&opened, nullptr, context_->iformat, nullptr), "follow a change of codec");
-  const av::input before = std::exchange(context_, av::input(opened));
-  const std::span streams(opened->streams, opened->nb_streams);
+void demuxer::follow_streams(const AVFormatContext& before) {
+  const std::span streams(container_->streams, container_->nb_streams);
   for (track& each : tracks_) {
     const auto same = each.stream < 0
                           ? streams.end()
-                          : std::ranges::find(streams, before->streams[each.stream]->id, &AVStream::id);
+                          : std::ranges::find(streams, before.streams[each.stream]->id, &AVStream::id);
     const bool suits =
         same != streams.end() && (&each == &tracks_[picture_track] ? is_picture(**same) : is_sound(**same));
     each.stream = suits ? (*same)->index : -1;
@@ -425,29 +292,6 @@ void demuxer::start_afresh() {
   first_streams_ = 0;
   replaced_.clear();
   further_.clear();
-}
-
-/// FFmpeg reports a failed poll as the end. Only a playlist that has ended has a duration when it is opened.
-bool demuxer::playlist_has_ended() {
-  try {
-    return open(input_)->duration > 0;
-  } catch (const std::runtime_error&) {
-    return false;
-  }
-}
-
-/// A demuxer or a protocol may report a time-out as the end, or as any other error.
-void demuxer::note_end(int result, std::int64_t waited_us) {
-  const int cause = context_->pb != nullptr && context_->pb->error < 0 ? context_->pb->error : result;
-  if (max_silence_us_ && (waited_us >= *max_silence_us_ || cause == AVERROR(ETIMEDOUT))) {
-    throw std::runtime_error(
-        fmt::format("nothing has come from the input for {} s, so its connection is given up",
-                    *max_silence_us_ / AV_TIME_BASE));
-  }
-  const bool poll_failed = polls() && !recording_ && !playlist_has_ended();
-  cut_off_ = cause == AVERROR(ECONNRESET) || poll_failed;
-  log::info("the input has ended",
-            {{"cause", poll_failed ? "its playlist could not be read" : av::describe(cause)}});
 }
 
 /// A seek ends at a key frame. The pictures from there to the start are decoded, but not shown.
@@ -468,26 +312,19 @@ void demuxer::count_picture(AVPacket& data) {
 
 std::optional<source_packet> demuxer::read() {
   for (bool rewound = false; remaining_us_.value_or(1) > 0;) {
-    av::packet data(av_packet_alloc());
-    const std::int64_t began_us = av_gettime_relative();
-    const int result = av_read_frame(context_.get(), data.get());
-    if (result == AVERROR(EAGAIN)) {
-      av_usleep(10'000);
+    av::packet data = container_.read();
+    if (!data) {
+      if (const av::input before = container_.start_afresh()) {
+        follow_streams(*before);
+      } else if (loops_ != 0 && container_.can_loop() && !std::exchange(rewound, true) && rewind()) {
+        --loops_;
+      } else {
+        cut_off_ = container_.judge_end();
+        break;
+      }
       continue;
     }
-    if (result == AVERROR_EOF && codec_watch_ && codec_watch_->resume()) {
-      start_afresh();
-      continue;
-    }
-    if (result == AVERROR_EOF && loops_ != 0 && !std::exchange(rewound, true) && rewind()) {
-      --loops_;
-      continue;
-    }
-    if (result < 0) {
-      note_end(result, av_gettime_relative() - began_us);
-      break;
-    }
-    const AVStream& stream = *context_->streams[data->stream_index];
+    const AVStream& stream = *container_->streams[data->stream_index];
     const track* owner = track_of(stream);
     if (owner == nullptr) {
       if ((stream.disposition & AV_DISPOSITION_ATTACHED_PIC) == 0 && !replaced_.contains(stream.index)) {
@@ -495,7 +332,6 @@ std::optional<source_packet> demuxer::read() {
       }
       continue;
     }
-    av_packet_rescale_ts(data.get(), stream.time_base, av::microseconds);
     if (is_picture(stream)) {
       count_picture(*data);
     }
