@@ -53,7 +53,9 @@ class node {
         floor_(context.loop, context.time, etcd_, publishing_.feed(), *ledger_),
         loads_(context.loop, context.view, shipper_),
         status_(context.loop, context.time, context.view, shipper_, status_facts(context.settings.secrets)),
-        map_(context, etcd_, shipper_, [this](cluster::cluster_map& next) { return ledger_->revise(next); }),
+        map_(
+            context, etcd_, shipper_, [this](cluster::cluster_map& next) { return ledger_->revise(next); },
+            [this](shard_id shard, node_id machine) { return ledger_->is_intact(shard, machine); }),
         publishing_routes_(context.settings.secrets, publishing_.requests()),
         backups_(context.settings, etcd_, publishing_.feed()),
         sign_in_(context),

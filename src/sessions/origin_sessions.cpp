@@ -20,6 +20,8 @@ namespace touchline::sessions {
 namespace {
 
 constexpr millis broadcast_period_ms = 400;
+/// Edges report at least every 1.4 s.
+constexpr millis report_lifetime_ms = 5000;
 
 struct origin_metrics {
   prometheus::Gauge& handovers =
@@ -64,6 +66,12 @@ class origin_sessions_impl final : public origin_sessions {
     return record_losses(next) || restored || revoked || emptied || erased || planned;
   }
 
+  [[nodiscard]] bool is_intact(shard_id shard, node_id machine) const override {
+    const auto found = disks_.find(machine);
+    return found != disks_.end() && context_.clock.now_ms() - found->second.heard_ms <= report_lifetime_ms &&
+           std::ranges::count(found->second.intact_shards, shard) > 0;
+  }
+
   std::optional<match_id> highest_match() override { return census_.highest(context_.view.map()); }
 
   std::shared_ptr<void> write_bill(match_id match, std::uint32_t number,
@@ -85,6 +93,11 @@ class origin_sessions_impl final : public origin_sessions {
   void erase(match_id match) override { erased_.insert(match); }
 
  private:
+  struct disk_report {
+    millis heard_ms = 0;
+    std::vector<shard_id> intact_shards;
+  };
+
   bool record_erasures(cluster::cluster_map& next) {
     erased_.insert(next.erased_matches().begin(), next.erased_matches().end());
     if (std::ssize(erased_) == next.erased_matches_size()) {
@@ -144,6 +157,7 @@ class origin_sessions_impl final : public origin_sessions {
       return;
     }
     census_.take(report);
+    disks_[from] = {context_.clock.now_ms(), {report.intact_shards().begin(), report.intact_shards().end()}};
     for (const auto& [shard, term] : report.ready_terms()) {
       planner_.note_ready(shard, term, from, context_.clock.now_ms());
     }
@@ -219,6 +233,7 @@ class origin_sessions_impl final : public origin_sessions {
   accounts_reader accounts_;
   handover_planner planner_;
   match_census census_;
+  std::map<node_id, disk_report> disks_;
   cluster::saved_revocations revocations_{context_.view, context_.revocations};
   loss_list noticed_;  // by this origin
   std::set<match_id> erased_;

@@ -24,6 +24,10 @@ class origin_sessions {
   /// and a lost race does no harm.
   virtual bool revise(cluster::cluster_map& next) = 0;
 
+  /// The machine has said in the last few seconds that it has its copy of the shard. One that came with an
+  /// empty disk says so only once it has recovered.
+  [[nodiscard]] virtual bool is_intact(shard_id shard, node_id machine) const = 0;
+
   /// The highest match id that the edges know of. Nothing until every shard has reported since the start.
   [[nodiscard]] virtual std::optional<match_id> highest_match() = 0;
 

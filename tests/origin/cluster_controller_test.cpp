@@ -10,6 +10,10 @@
 namespace touchline::origin {
 namespace {
 
+bool always_intact(shard_id /*shard*/, node_id /*machine*/) {
+  return true;
+}
+
 using cluster::cluster_map;
 
 /// Nodes 0 to 2 are origins. Each site has two edges.
@@ -88,7 +92,9 @@ class keeping_the_map : public ::testing::Test {
   int command(map_command what, map_scope scope, const std::string& name,
               std::optional<std::uint64_t> follows = {}, bool wanted = true) {
     return submit(
-        [=](cluster_map& map, std::uint64_t after) { return apply_command(map, what, scope, name, after); },
+        [=](cluster_map& map, std::uint64_t after) {
+          return apply_command(map, what, scope, name, after, always_intact);
+        },
         follows, wanted);
   }
   int send_roster(const cluster_map& roster, std::optional<std::uint64_t> follows = {}) {
@@ -291,8 +297,8 @@ TEST_F(keeping_the_map, a_change_that_names_no_epoch_is_redirected_only_if_it_co
   using edit = cluster_controller::edit;
   const auto drain = [](bool on) -> edit {
     return [on](cluster_map& next, std::uint64_t after) {
-      return apply_command(next, on ? map_command::drain : map_command::undrain, map_scope::site, "s1",
-                           after);
+      return apply_command(next, on ? map_command::drain : map_command::undrain, map_scope::site, "s1", after,
+                           always_intact);
     };
   };
   const auto revoke = [](bool on) -> edit {

@@ -52,7 +52,22 @@ struct planned_cluster : sim_cluster {
     cluster::cluster_map next = map();
     next.mutable_nodes(static_cast<int>(edge))->set_name("gone");
     return !origin::apply_command(next, origin::map_command::remove, origin::map_scope::machine, "gone",
-                                  next.epoch());
+                                  next.epoch(), [this](shard_id shard, node_id machine) {
+                                    return (*this)[origins()[0]].origin->is_intact(shard, machine);
+                                  });
+  }
+
+  /// As after a restore from a backup that lacks the `emptied`, at a time when machine 0 has been retired.
+  void restore_without_0(const std::vector<node_id>& emptied) {
+    for (const node_id edge : emptied) {
+      kill(edge);
+    }
+    ASSERT_EQ(refused_at(edges().back()), 0);
+    for (const node_id edge : emptied) {
+      (*this)[edge].media.stored = {};
+    }
+    restart_all_but({0});
+    world.run_for(30'000);
   }
 
   void restart_all_but(const std::vector<node_id>& absent) {
@@ -143,6 +158,34 @@ TEST(ShardRepair, NoMachineIsRemovedFromAShardThatHasNoMajorityWithoutIt) {
   cluster.start(1);
   cluster.world.run_for(1000);
   EXPECT_TRUE(cluster.accepts_removal_of(0));
+}
+
+TEST(ShardRepair, AMachineThatMayHaveTheLastCopyIsWaitedForAndNotRemoved) {
+  for (const std::uint32_t sites : {3, 5}) {
+    SCOPED_TRACE(sites);
+    planned_cluster cluster(1, sites, 1);
+    ASSERT_TRUE(cluster.settles());
+    cluster.restore_without_0(sites == 3 ? std::vector<node_id>{1} : std::vector<node_id>{1, 2});
+    EXPECT_FALSE(cluster.accepts_removal_of(0));
+    cluster.start(0);
+    ASSERT_TRUE(cluster.settles());
+    EXPECT_EQ(cluster.map().emptied_epochs_size() + cluster.map().losses_size(), 0);
+    EXPECT_EQ(cluster.refused_at(1), 0);
+    EXPECT_TRUE(cluster.counts_all_that_was_confirmed());
+    cluster.kill(0);
+    EXPECT_TRUE(cluster.becomes([&] { return cluster.accepts_removal_of(0); }));
+  }
+}
+
+TEST(ShardRepair, AMachineWhoseDataIsGoneCanBeRemovedAfterAnEmptyStart) {
+  planned_cluster cluster(1, 3, 1);
+  ASSERT_TRUE(cluster.settles());
+  cluster.restore_without_0({1});
+  cluster[0].media.stored = {};
+  cluster.start(0);
+  cluster.world.run_for(15'000);
+  cluster.kill(0);
+  EXPECT_TRUE(cluster.becomes([&] { return cluster.accepts_removal_of(0); }));
 }
 
 TEST(ShardRepair, EdgesThatStartOnceOnEachOthersDisksEraseNothing) {

@@ -17,7 +17,7 @@ constexpr std::string_view root_path = "/v1/cluster";
 constexpr millis max_unordered_wait_ms = 500;
 
 /// From /{machines|sites}/NAME/{drain|undrain|remove}.
-cluster_controller::edit parse_command(std::string_view path) {
+cluster_controller::edit parse_command(std::string_view path, const intact_test& is_intact) {
   static const std::map<std::string_view, map_scope> scopes{{"machines", map_scope::machine},
                                                             {"sites", map_scope::site}};
   static const std::map<std::string_view, map_command> commands{
@@ -26,9 +26,9 @@ cluster_controller::edit parse_command(std::string_view path) {
   if (parts.size() != 3 || !scopes.contains(parts[0]) || !commands.contains(parts[2])) {
     return nullptr;
   }
-  return [scope = scopes.at(parts[0]), name = std::string(parts[1]), command = commands.at(parts[2])](
-             cluster::cluster_map& map, std::uint64_t follows) {
-    return apply_command(map, command, scope, name, follows);
+  return [scope = scopes.at(parts[0]), name = std::string(parts[1]), command = commands.at(parts[2]),
+          is_intact](cluster::cluster_map& map, std::uint64_t follows) {
+    return apply_command(map, command, scope, name, follows, is_intact);
   };
 }
 
@@ -36,9 +36,11 @@ cluster_controller::edit parse_command(std::string_view path) {
 
 class cluster_routes::state {
  public:
-  state(const cluster::node_context& node, etcd& store, const feed::feed_publisher& sites, reviser revise)
+  state(const cluster::node_context& node, etcd& store, const feed::feed_publisher& sites, reviser revise,
+        intact_test is_intact)
       : node_(node),
         sites_(sites),
+        is_intact_(std::move(is_intact)),
         controller_(node.loop, store, node.view, std::bind_front(&state::silence_ms, this),
                     std::move(revise)) {}
 
@@ -56,7 +58,7 @@ class cluster_routes::state {
     } else if (request.verb == http::method::post &&
                (path == "/members/revoke" || path == "/members/restore")) {
       revise_member(request, path == "/members/revoke", reply);
-    } else if (cluster_controller::edit command = parse_command(path);
+    } else if (cluster_controller::edit command = parse_command(path, is_intact_);
                command && request.verb == http::method::post) {
       submit(std::move(command), request, reply);
     } else {
@@ -149,12 +151,13 @@ class cluster_routes::state {
 
   cluster::node_context node_;
   const feed::feed_publisher& sites_;
+  intact_test is_intact_;
   cluster_controller controller_;
 };
 
 cluster_routes::cluster_routes(const cluster::node_context& node, etcd& store,
-                               const feed::feed_publisher& sites, reviser revise)
-    : state_(std::make_unique<state>(node, store, sites, std::move(revise))) {}
+                               const feed::feed_publisher& sites, reviser revise, intact_test is_intact)
+    : state_(std::make_unique<state>(node, store, sites, std::move(revise), std::move(is_intact))) {}
 
 cluster_routes::~cluster_routes() = default;
 

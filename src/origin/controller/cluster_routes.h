@@ -8,6 +8,7 @@
 #include "cluster/node_context.h"
 #include "feed/origin/feed_publisher.h"
 #include "http/http_server.h"
+#include "origin/controller/map_edits.h"
 
 namespace touchline::origin {
 
@@ -21,7 +22,7 @@ class cluster_routes {
   using reviser = std::function<bool(cluster::cluster_map& next)>;
 
   cluster_routes(const cluster::node_context& node, etcd& store, const feed::feed_publisher& sites,
-                 reviser revise);
+                 reviser revise, intact_test is_intact);
   ~cluster_routes();
 
   /// Answers anything under /v1/cluster, checking the operator token. False if the path is not under it.

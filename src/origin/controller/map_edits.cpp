@@ -1,8 +1,10 @@
 #include "origin/controller/map_edits.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "cluster/map_check.h"
@@ -38,18 +40,44 @@ bool leaves_one_active(const cluster::cluster_map& map, const std::vector<int>& 
   return false;
 }
 
-/// The others can recover each of its shards, and hand them over, without it.
-bool can_be_spared(const cluster::cluster_map& map, node_id machine) {
-  return std::ranges::all_of(map.shards(), [&](const cluster::shard_entry& entry) {
+/// The others must be able to recover each of its shards whole, and hand them over, without it.
+std::optional<map_refusal> check_spared(const cluster::cluster_map& map, node_id machine,
+                                        const intact_test& is_intact) {
+  const std::string& name = map.nodes(static_cast<int>(machine)).name();
+  for (shard_id shard = 0; std::cmp_less(shard, map.shards_size()); ++shard) {
+    const cluster::shard_entry& entry = map.shards(static_cast<int>(shard));
+    if (!sessions::is_voter(entry, machine)) {
+      continue;
+    }
     sessions::node_set present;
-    std::ranges::copy_if(entry.replicas(), std::back_inserter(present),
-                         [&](node_id id) { return !cluster::is_absent(map.nodes(static_cast<int>(id))); });
-    return !sessions::is_voter(entry, machine) || sessions::is_majority(entry.replicas(), present);
-  });
+    sessions::node_set intact;
+    std::vector<std::string_view> lacking;
+    for (const node_id id : entry.replicas()) {
+      if (const cluster::node_entry& node = map.nodes(static_cast<int>(id)); !cluster::is_absent(node)) {
+        present.push_back(id);
+        is_intact(shard, id) ? intact.push_back(id) : lacking.push_back(node.name());
+      }
+    }
+    if (!sessions::is_majority(entry.replicas(), present)) {
+      return map_refusal{409, fmt::format("{} keeps a shard that has no majority without it. Start it or the "
+                                          "other silent machines again.",
+                                          name)};
+    }
+    if (!sessions::meets_every_majority(entry.replicas(), intact)) {
+      return map_refusal{
+          409,
+          fmt::format("{0} may have the last copy of confirmed impressions, since {1} reported no copy of "
+                      "a shard that they share. Start {0} on any host, from its disk or from the backup "
+                      "that was restored, and then remove it. If its data is gone, start it with an "
+                      "empty data folder, which gives up the totals that are not final.",
+                      name, fmt::join(lacking, " and "))};
+    }
+  }
+  return std::nullopt;
 }
 
 std::optional<map_refusal> check_safe(const cluster::cluster_map& map, map_command command,
-                                      const std::vector<int>& ids) {
+                                      const std::vector<int>& ids, const intact_test& is_intact) {
   if (command == map_command::drain && !leaves_one_active(map, ids)) {
     return map_refusal{409, "No active machine would be left. Add or undrain another first."};
   }
@@ -64,10 +92,8 @@ std::optional<map_refusal> check_safe(const cluster::cluster_map& map, map_comma
       return map_refusal{
           409, fmt::format("{} is still in use. Drain it, and wait until it keeps no shard.", node.name())};
     }
-    if (!can_be_spared(map, machine)) {
-      return map_refusal{409, fmt::format("{} keeps a shard that has no majority without it. Start it or the "
-                                          "other silent machines again.",
-                                          node.name())};
+    if (std::optional<map_refusal> refusal = check_spared(map, machine, is_intact)) {
+      return refusal;
     }
   }
   return std::nullopt;
@@ -125,7 +151,8 @@ std::optional<map_refusal> moved(const cluster::cluster_map& map, const cluster:
 }  // namespace
 
 std::optional<map_refusal> apply_command(cluster::cluster_map& map, map_command command, map_scope scope,
-                                         std::string_view name, std::uint64_t follows) {
+                                         std::string_view name, std::uint64_t follows,
+                                         const intact_test& is_intact) {
   std::vector<int> ids = machines_named(map, scope, name);
   if (ids.empty()) {
     return map_refusal{404, fmt::format("There is no such {}. GET /v1/cluster lists them.",
@@ -142,7 +169,7 @@ std::optional<map_refusal> apply_command(cluster::cluster_map& map, map_command 
   if (std::ranges::any_of(ids, [&](int id) { return is_overtaken(id) && would_change(id); })) {
     return overtaken();
   }
-  if (std::optional<map_refusal> refusal = check_safe(map, command, ids)) {
+  if (std::optional<map_refusal> refusal = check_safe(map, command, ids, is_intact)) {
     return refusal;
   }
   std::erase_if(ids, is_overtaken);

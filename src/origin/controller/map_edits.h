@@ -24,10 +24,14 @@ struct map_refusal {
 enum class map_scope : std::uint8_t { machine, site };
 enum class map_command : std::uint8_t { drain, undrain, remove };
 
+/// As origin_sessions::is_intact.
+using intact_test = std::function<bool(shard_id, node_id)>;
+
 /// `follows` is the newest epoch that the operator knew of. If a later command has named the same machines,
 /// or a later roster has been sent, these change nothing: 409, unless there was nothing to change.
 std::optional<map_refusal> apply_command(cluster::cluster_map& map, map_command command, map_scope scope,
-                                         std::string_view name, std::uint64_t follows);
+                                         std::string_view name, std::uint64_t follows,
+                                         const intact_test& is_intact);
 std::optional<map_refusal> apply_roster(cluster::cluster_map& map, const cluster::cluster_map& roster,
                                         std::uint64_t follows);
 std::optional<map_refusal> apply_revocation(cluster::cluster_map& map, member_id member, bool revoked,

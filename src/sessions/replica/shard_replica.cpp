@@ -92,7 +92,7 @@ bool shard_replica::mark_as_emptied() {
 }
 
 /// A minority may be missing if an operator has removed it. One replica of five may also be missing if it is
-/// silent, since that leaves a second fault to spare.
+/// silent, since that leaves a second fault to spare, unless it may have the last copy of a write.
 bool shard_replica::heard_from_everyone(const node_list& voters) const {
   std::vector<cluster::node_entry> missing;
   for (const node_id voter : voters) {
@@ -100,7 +100,8 @@ bool shard_replica::heard_from_everyone(const node_list& voters) const {
       missing.push_back(context_.view.knows(voter) ? context_.view.node(voter) : cluster::node_entry());
     }
   }
-  const bool one_to_spare = voters.size() >= 5 && missing.size() == 1;
+  const bool one_to_spare =
+      voters.size() >= 5 && missing.size() == 1 && meets_every_majority(entry_.replicas(), fetch_->intact());
   return is_majority(voters, fetch_->finished()) && std::ranges::all_of(missing, [&](const auto& node) {
            return one_to_spare ? cluster::is_absent(node) : node.state() == cluster::removed;
          });

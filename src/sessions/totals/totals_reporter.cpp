@@ -72,9 +72,9 @@ void totals_reporter::tick() {
   if (due) {
     repairs_due_ms_ = now_ms + repair_period_ms;
   }
-  bool handing_over = false;
+  bool in_progress = false;  // a handover or a recovery
   for (const auto& [shard, each] : server_.replicas()) {
-    handing_over |= each.ready_for_next_stage();
+    in_progress |= each.ready_for_next_stage() || !each.counts();
     if (!each.counts()) {
       continue;
     }
@@ -89,7 +89,7 @@ void totals_reporter::tick() {
     }
     forget_old(state);
   }
-  if (report_due_ || now_ms - reported_ms_ >= (handing_over ? progress_period_ms : takeover_ms)) {
+  if (report_due_ || now_ms - reported_ms_ >= (in_progress ? progress_period_ms : takeover_ms)) {
     report();
   }
 }
@@ -172,6 +172,9 @@ void totals_reporter::report() {
   for (const auto& [shard, each] : server_.replicas()) {
     if (each.ready_for_next_stage()) {
       (*note.mutable_ready_terms())[shard] = each.entry().term();
+    }
+    if (!server_.context().partitions.emptied(shard)) {
+      note.add_intact_shards(shard);
     }
   }
   on_report_(note);
