@@ -162,6 +162,22 @@ TEST_F(Acknowledgement, AnEndedSessionsPostConfirmsExactlyWhatIsCounted) {
   EXPECT_EQ(totals(home), counts{3});
 }
 
+TEST_F(Acknowledgement, AnEndedSessionsPostIsNotConfirmedBeyondTheHorizonOfACutOffEdge) {
+  const sessions::lease_id lease = at(replicas[4]).attach(viewer, true);
+  cut_off_last_two();
+  at(replicas[4]).acknowledge(lease, {9, 0, 0});  // it waits for a read, which only a minority answers
+  world.run_for(500);
+  ASSERT_TRUE(await<std::optional<sessions::end_result>>(
+      [&](const auto& done) { at(home).end(match, viewer.session, 7, done); }));
+  world.heal();
+  const auto posted = await<sessions::receipts_result>(
+      [&](const auto& done) { at(home).record(viewer, {{6, 0, 0}, {7, 0, 0}, {9, 0, 0}}, done); });
+  EXPECT_EQ(posted.status, outcome::confirmed);
+  EXPECT_THAT(posted.confirmed, ::testing::ElementsAre(::testing::Field(&impression::segment, 6)));
+  EXPECT_EQ(totals(home), counts{1});
+  EXPECT_THAT(take_confirmed(replicas[4], lease), ::testing::IsEmpty());
+}
+
 TEST_F(Acknowledgement, AReplicaThatIsRecoveringTakesNoReceiptPastAnEndThatItMissed) {
   const node_id restarted = replicas[4];
   const sessions::lease_id lease = at(home).attach(viewer, true);

@@ -190,6 +190,28 @@ TEST_F(MemberLimit, WithAReplicaSilentASixthJoinEarnsOnlyAfterAllThatItMayTake) 
   EXPECT_EQ(acknowledge(oldest, newest - 6), outcome::confirmed);
 }
 
+TEST_F(MemberLimit, WithAReplicaSilentASessionThatNeverAcknowledgedEarnsNothingThatTheSixthMay) {
+  const session_claims oldest{.session = viewer.session, .match = match, .member = member};
+  ASSERT_EQ(join(home, oldest).status, admission_status::admitted);
+  cut_off_last_two();
+  for (std::uint32_t joins = 1; joins < limit; ++joins) {
+    ASSERT_EQ(join(home, new_session()).first_receipt, newest - 5);
+  }
+  const sessions::lease_id lease = at(replicas[4]).attach(oldest, true);
+  const admission_result sixth = join(home, new_session());
+  EXPECT_EQ(sixth.ended, ids{oldest.session});
+  EXPECT_EQ(sixth.first_receipt, newest - 5) << "its first receipt must wait for a read quorum";
+  ASSERT_NE(leased(replicas[4], lease), std::nullopt);
+  for (segment_number segment = sixth.first_receipt; segment <= newest + 4; ++segment) {
+    at(replicas[4]).acknowledge(lease, {segment, 0, 0});
+  }
+  ASSERT_NE(post(replicas[4], {newest + 4, 0, 0}), outcome::confirmed);
+  EXPECT_EQ(acknowledge(oldest, newest - 6), outcome::confirmed);
+  world.heal();
+  world.run_for(60'000);
+  EXPECT_EQ(totals(home), counts{1});
+}
+
 TEST_F(MemberLimit, ASilentReplicaEarnsNothingOfABacklogThatTheSixthJoinMayEarn) {
   const session_claims oldest{.session = viewer.session, .match = match, .member = member};
   ASSERT_EQ(join(home, oldest).status, admission_status::admitted);
@@ -214,9 +236,45 @@ TEST_F(MemberLimit, ASilentReplicaEarnsNothingOfABacklogThatTheSixthJoinMayEarn)
   const auto runs = await<std::optional<std::vector<sessions::impression_run>>>([&](const auto& done) {
                       at(home).impressions().runs_of(match, {}, oldest.session, done);
                     }).value();
-  ASSERT_FALSE(runs.empty());
-  EXPECT_GT(sixth.first_receipt, runs.back().last);
-  EXPECT_LE(sixth.first_receipt, newest + 3);
+  ASSERT_EQ(runs.size(), 1);
+  EXPECT_EQ(std::pair(runs[0].first, runs[0].last), std::pair(newest - 1, newest - 1))
+      << "the backlog shares a round, which reaches beyond the horizon and so waits for a read quorum";
+  EXPECT_EQ(totals(home), counts{1});
+  EXPECT_EQ(sixth.first_receipt, newest + 2);
+}
+
+TEST_F(MemberLimit, ASixthJoinEarnsFromJustAfterWhatSilentReplicasHaveTaken) {
+  const session_claims oldest{.session = viewer.session, .match = match, .member = member};
+  ASSERT_EQ(join(home, oldest).status, admission_status::admitted);
+  for (std::uint32_t joins = 1; joins < limit; ++joins) {
+    ASSERT_EQ(join(home, new_session()).status, admission_status::admitted);
+  }
+  const sessions::lease_id lease = at(replicas[4]).attach(oldest, true);
+  at(replicas[4]).acknowledge(lease, {newest - 1, 0, 0});
+  world.run_for(1000);
+  cut_off_last_two();
+  for (segment_number segment = newest; segment <= newest + 4; ++segment) {
+    at(replicas[4]).acknowledge(lease, {segment, 0, 0});
+    world.run_for(segment == newest + 1 ? 1000 : 0);
+  }
+  const admission_result sixth = join(home, new_session());
+  ASSERT_EQ(sixth.ended, ids{oldest.session});
+  world.heal();
+  world.run_for(60'000);
+  EXPECT_EQ(totals(home), counts{3}) << "up to newest + 1";
+  EXPECT_EQ(sixth.first_receipt, newest + 2);
+}
+
+TEST_F(MemberLimit, AMemberWhoWasErasedWhileTheClocksWereAheadCanJoinAndBeErasedAgain) {
+  const auto erase_at = [&](millis now_ms) {
+    return await<std::optional<std::size_t>>(
+        [&](const auto& done) { at(home).impressions().erase_member(match, 0, member, now_ms, done); });
+  };
+  ASSERT_EQ(erase_at(world[home].wall_ms() + 7'200'000), 0);
+  fill_the_limit();
+  EXPECT_EQ(join(home, new_session()).ended.size(), 1);
+  world.run_for(500);
+  EXPECT_EQ(erase_at(world[home].wall_ms()), limit);
 }
 
 /// Only its replicas know, so an edge that cannot reach them serves it plain video.

@@ -37,12 +37,22 @@ class admission : public std::enable_shared_from_this<admission> {
     return [self = shared_from_this()](const wire::answer& answer) { merge_answer(self->seen_, answer); };
   }
 
-  /// A join that an erasure has overtaken is not on the record, so it must be made again.
   std::function<void(bool)> then(void (admission::*next)()) {
     return [self = shared_from_this(), next](bool succeeded) {
-      succeeded && !self->seen_.erases(self->own_) ? (*self.*next)()
-                                                   : self->finish(admission_status::no_quorum);
+      if (!succeeded) {
+        self->finish(admission_status::no_quorum);
+      } else if (self->seen_.erases(self->own_)) {
+        self->follow_erasure();
+      } else {
+        (*self.*next)();
+      }
     };
+  }
+
+  /// The record drops a join that is dated before its erasure, which may have been by a clock that was ahead.
+  void follow_erasure() {
+    own_.joined_ms = seen_.erased_ms + 1;
+    start();
   }
 
   void added() {
