@@ -35,6 +35,9 @@ struct outcome {
   std::string cause;
 };
 
+/// A damaged disk has this key until its owner erases it, so that a crash cannot hide the damage.
+constexpr const char* damage_key = "!damaged";
+
 enum class fetch : std::uint8_t { keys, values };
 
 class disk {

@@ -159,6 +159,7 @@ void sqlite_file::copy_to(const std::filesystem::path& path) {
 
 void sqlite_file::salvage_into(sqlite_file& fresh) {
   fresh.execute("BEGIN");
+  fresh.apply({edit::action::put, damage_key, ""});
   // A broken page ends a scan, so one is made from each end.
   for (const char* sql : {"SELECT key, checksum, value FROM items ORDER BY rowid",
                           "SELECT key, checksum, value FROM items ORDER BY rowid DESC"}) {

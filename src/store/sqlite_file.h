@@ -34,7 +34,7 @@ class sqlite_file {
   bool empty();
   /// Replaces the file at `path`.
   void copy_to(const std::filesystem::path& path);
-  /// Copies whatever is still intact, and never fails on account of this file.
+  /// Copies whatever is still intact, adds `damage_key`, and never fails on account of this file.
   void salvage_into(sqlite_file& fresh);
 
  private:

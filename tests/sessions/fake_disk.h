@@ -110,6 +110,7 @@ class fake_disk final : public store::disk {
   }
   store::outcome outcome_now(bool refused) {
     if (std::exchange(media_.damaged, false)) {
+      media_.stored[store::damage_key] = "";
       return {store::health::damaged, "simulated corruption"};
     }
     return refused ? store::outcome{store::health::failed, "simulated full disk"} : store::outcome{};

@@ -76,7 +76,7 @@ TEST_F(SqliteDisk, AnAlteredValueIsNeverReturnedAndTheRestIsSalvaged) {
   bytes[bytes.find("first value")] = 'F';
   util::write_file(path, bytes);
   EXPECT_NE(read("", health::damaged).find("checksum"), std::string::npos);
-  EXPECT_EQ(read(""), "b=second value ");
+  EXPECT_EQ(read(""), "!damaged= b=second value ");
   EXPECT_TRUE(exists(path.parent_path() / "test.db.damaged"));
 }
 

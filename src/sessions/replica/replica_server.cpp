@@ -52,7 +52,7 @@ replica_server::replica_server(const session_context& node, shard_table& shards,
 
 bool replica_server::recovered() const {
   return partitions_.loaded() && std::ranges::all_of(replicas_, [this](const auto& each) {
-           return each.second.counts() || !is_voter(each.second.entry(), context_.view.self());
+           return each.second.recovered() || !is_voter(each.second.entry(), context_.view.self());
          });
 }
 
@@ -116,8 +116,8 @@ void replica_server::reconcile(shard_id shard) {
   if (!member && !was_stored) {
     return;
   }
-  if (!was_stored && !entry->founding()) {
-    partitions_.set_emptied(shard, true);
+  if (!was_stored && !is_known_founding(*entry, context_.view)) {
+    partitions_.set_emptied(shard);
   }
   if (!was_stored || stored->second.term() < entry->term()) {
     // Only a handover lets data go. An entry that never named this machine may be from another's disk.

@@ -18,7 +18,7 @@ class replica_server {
   [[nodiscard]] const replica_context& context() const { return context_; }
   [[nodiscard]] const std::map<shard_id, shard_replica>& replicas() const { return replicas_; }
   [[nodiscard]] presence_log& presence() { return presence_; }
-  /// The disk has been read, and every replica that has a vote counts.
+  /// The disk has been read, and every replica that has a vote has recovered.
   [[nodiscard]] bool recovered() const;
   /// The map says what each shard here may have lost, so a match that begins now is not blamed for it.
   [[nodiscard]] bool losses_recorded() const;

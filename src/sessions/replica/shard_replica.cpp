@@ -29,6 +29,7 @@ void shard_replica::follow(const cluster::shard_entry& newer) {
   // shard.
   if (entry_.founding() && !std::ranges::equal(entry_.replicas(), newer.replicas())) {
     counts_ = false;
+    recovery_flushed_ = std::make_shared<bool>();
   }
   entry_ = newer;
   stage_ = std::make_shared<stage_progress>();
@@ -37,8 +38,11 @@ void shard_replica::follow(const cluster::shard_entry& newer) {
 
 void shard_replica::tick() {
   const millis now_ms = context_.clock.now_ms();
+  if (is_known_founding(entry_, context_.view) && context_.partitions.emptied(shard_)) {
+    context_.partitions.flush_recovered(shard_, [] {});
+  }
   if (counts_) {
-    note_refilled();
+    flush_recovery();
     advance_stage();
   } else if (now_ms >= not_before_ms_) {
     keep_fetching(&shard_replica::check_recovered);
@@ -67,18 +71,23 @@ void shard_replica::check_recovered() {
   const bool recovered = in_each_voter_set(entry_, [this](const node_list& voters) {
     return meets_every_majority(voters, fetch_->counted()) || heard_from_everyone(voters);
   });
-  if (recovered && !counts_ &&
-      (meets_every_majority(entry_.replicas(), fetch_->intact()) || mark_as_emptied())) {
+  if (recovered && !counts_ && (fetched_every_write() || mark_as_emptied())) {
     metrics().recoveries.Increment();
     counts_ = true;
   }
 }
 
-/// Asked again at each tick, since a flush may fail.
-void shard_replica::note_refilled() {
-  if (context_.partitions.emptied(shard_)) {
-    context_.partitions.wal().when_flushed(
-        false, [&partitions = context_.partitions, shard = shard_] { partitions.set_emptied(shard, false); });
+bool shard_replica::fetched_every_write() const {
+  return entry_.founding() || meets_every_majority(entry_.replicas(), fetch_->intact());
+}
+
+/// Asked again at each tick, since a flush may fail. A failing disk is a fault that the status shows, and
+/// keeps an edge unready only if the disk has never had the shard.
+void shard_replica::flush_recovery() {
+  partition_store& partitions = context_.partitions;
+  *recovery_flushed_ |= partitions.wal().has_gap() && !partitions.emptied(shard_);
+  if (!*recovery_flushed_) {
+    partitions.flush_recovered(shard_, [flushed = recovery_flushed_] { *flushed = true; });
   }
 }
 
@@ -100,8 +109,7 @@ bool shard_replica::heard_from_everyone(const node_list& voters) const {
       missing.push_back(context_.view.knows(voter) ? context_.view.node(voter) : cluster::node_entry());
     }
   }
-  const bool one_to_spare =
-      voters.size() >= 5 && missing.size() == 1 && meets_every_majority(entry_.replicas(), fetch_->intact());
+  const bool one_to_spare = voters.size() >= 5 && missing.size() == 1 && fetched_every_write();
   return is_majority(voters, fetch_->finished()) && std::ranges::all_of(missing, [&](const auto& node) {
            return one_to_spare ? cluster::is_absent(node) : node.state() == cluster::removed;
          });
@@ -112,7 +120,7 @@ void shard_replica::advance_stage() {
   if (!has_part || !entry_.joint() || !stage_->fenced || stage_->copied) {
     fetch_.reset();
   }
-  if (!has_part) {
+  if (!has_part || !*recovery_flushed_) {
     return;
   }
   if (!entry_.joint() || stage_->copied) {

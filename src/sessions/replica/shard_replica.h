@@ -19,6 +19,11 @@
 
 namespace touchline::sessions {
 
+/// No earlier process of this machine can have confirmed a write of the shard. An unconfirmed map may be old.
+inline bool is_known_founding(const cluster::shard_entry& entry, const cluster::map_view& view) {
+  return entry.founding() && !view.unconfirmed();
+}
+
 class shard_replica {
  public:
   /// It does not start to recover before `not_before_ms`.
@@ -27,6 +32,8 @@ class shard_replica {
 
   [[nodiscard]] const cluster::shard_entry& entry() const { return entry_; }
   [[nodiscard]] bool counts() const { return counts_ && !entry_.founding(); }
+  /// It counts, and has flushed what it fetched.
+  [[nodiscard]] bool recovered() const { return counts() && *recovery_flushed_; }
   /// It has done its part in the founding, or in the present stage of a handover.
   [[nodiscard]] bool ready_for_next_stage() const { return stage_->done; }
 
@@ -45,7 +52,8 @@ class shard_replica {
 
   void keep_fetching(void (shard_replica::*check)());
   void check_recovered();
-  void note_refilled();
+  [[nodiscard]] bool fetched_every_write() const;
+  void flush_recovery();
   [[nodiscard]] bool heard_from_everyone(const node_list& voters) const;
   [[nodiscard]] bool mark_as_emptied();
   void advance_stage();
@@ -58,6 +66,7 @@ class shard_replica {
   millis not_before_ms_;
   millis warned_ms_;
   bool counts_ = false;
+  std::shared_ptr<bool> recovery_flushed_ = std::make_shared<bool>();
   std::shared_ptr<stage_progress> stage_ = std::make_shared<stage_progress>();
   std::optional<repair_fetch> fetch_;
 };

@@ -36,6 +36,11 @@ class image_reader : public std::enable_shared_from_this<image_reader> {
     for (const store::item& each : found) {
       image_.emptied.insert(disk_keys::number_at<shard_id>(each.key, 1));
     }
+    read(store::damage_key, store::fetch::keys, &image_reader::take_damage);
+  }
+
+  void take_damage(items&& found) {
+    image_.damaged = !found.empty();
     read({disk_keys::log}, store::fetch::values, &image_reader::take_log);
   }
 

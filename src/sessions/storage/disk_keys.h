@@ -1,11 +1,10 @@
 // Where things lie on a replica's disk. A key is a kind, then big-endian numbers, so that keys sort by them.
 //
 //   entry    shard                  the newest entry seen, kept even after the shard has gone elsewhere
-//   emptied  shard                  empty: this disk came without the shard, and has not recovered it yet
-//   summary  shard, match           of the snapshot with the same numbers
-//   snapshot shard, match           a whole partition
-//   log      serial, shard, match   records that may be in no snapshot yet
-//   opened                          empty, and written again each time that the disk is read
+//   emptied  shard                  empty: the disk came without the shard or was damaged, and awaits
+//   recovery summary  shard, match           of the snapshot with the same numbers snapshot shard, match a
+//   whole partition log      serial, shard, match   records that may be in no snapshot yet opened empty, and
+//   written again each time that the disk is read
 #pragma once
 
 #include <boost/endian/conversion.hpp>

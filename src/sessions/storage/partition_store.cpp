@@ -118,10 +118,24 @@ std::uint64_t partition_store::emptied_mark(shard_id shard) const {
   return held.contents ? held.contents->summary().emptied_mark() : held.closed_summary.emptied_mark();
 }
 
-void partition_store::set_emptied(shard_id shard, bool emptied) {
-  if (emptied ? emptied_.insert(shard).second : emptied_.erase(shard) > 0) {
-    wal_.edit({emptied ? action::put : action::erase_prefix, disk_keys::make(disk_keys::emptied, shard)});
-  }
+void partition_store::set_emptied(shard_id shard) {
+  emptied_.insert(shard);
+  wal_.edit({action::put, disk_keys::make(disk_keys::emptied, shard)});
+}
+
+/// It takes two flushes, since a failed one drops its log rows and keeps its edits.
+void partition_store::flush_recovered(shard_id shard, std::function<void()> done) {
+  wal_.when_flushed(false, [this, shard, done = std::move(done)] {
+    if (!emptied(shard)) {
+      done();
+      return;
+    }
+    wal_.edit({action::erase_prefix, disk_keys::make(disk_keys::emptied, shard)});
+    wal_.when_flushed(false, [this, shard, done] {
+      emptied_.erase(shard);
+      done();
+    });
+  });
 }
 
 void partition_store::discard(shard_id shard) {
@@ -168,6 +182,12 @@ void partition_store::restore(disk_image image) {
     entries_.try_emplace(shard, std::move(entry));
   }
   emptied_.merge(image.emptied);
+  if (image.damaged) {
+    for (const auto& [shard, entry] : entries_) {
+      set_emptied(shard);
+    }
+    wal_.edit({action::erase_prefix, store::damage_key});
+  }
   for (auto& [name, summary] : image.closed_partitions) {
     cache_[name].closed_summary = std::move(summary);
   }
@@ -231,6 +251,7 @@ void partition_store::handle_damage() {
   }
   for (const auto& [shard, entry] : entries_) {
     save_entry(shard, entry);
+    set_emptied(shard);
   }
   on_damage_();
   retry_timer_.once(load_retry_ms, [this] { load(); });

@@ -24,7 +24,7 @@ using summaries = std::map<match_id, wire::summary>;
 
 class partition_store {
  public:
-  /// `on_loaded` runs when the disk has been read, and `on_forgotten` when it has lost something, after
+  /// `on_loaded` runs when the disk has been read, and `on_damage` when it has lost something, after
   /// which it is read again.
   partition_store(util::scheduler& clock, store::disk& disk, storage_limits limits,
                   std::function<void()> on_loaded, std::function<void()> on_damage);
@@ -45,11 +45,14 @@ class partition_store {
 
   [[nodiscard]] const std::map<shard_id, cluster::shard_entry>& entries() const { return entries_; }
   void save_entry(shard_id shard, const cluster::shard_entry& entry);
-  /// Whether the shard may have had writes before this disk came, and has not been recovered since.
+  /// Whether the disk may lack writes of the shard, from before it came or was damaged.
   [[nodiscard]] bool emptied(shard_id shard) const { return emptied_.contains(shard); }
   /// As in model/emptied_mark.h. 0 if the shard has none.
   [[nodiscard]] std::uint64_t emptied_mark(shard_id shard) const;
-  void set_emptied(shard_id shard, bool emptied);
+  void set_emptied(shard_id shard);
+  /// The shard has been recovered. `done` runs once the disk holds it and no longer says that it is emptied,
+  /// or never if the disk fails.
+  void flush_recovered(shard_id shard, std::function<void()> done);
   void discard(shard_id shard);
   /// Erases the match from every shard, and ignores its records from now on.
   void erase_match(match_id match);

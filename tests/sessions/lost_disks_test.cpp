@@ -1,0 +1,123 @@
+// A loss is reported when most of a shard's disks have been emptied or corrupted, and only then.
+#include "sessions/simulated_shard.h"
+
+namespace touchline::testing {
+namespace {
+
+class LostDisks : public simulated_shard {
+ protected:
+  void SetUp() override {
+    simulated_shard::SetUp();
+    for (const node_id origin : cluster.origins()) {
+      cluster[origin].origin->set_played({match});
+    }
+  }
+
+  void kill_replicas() {
+    for (const node_id node : replicas) {
+      cluster.kill(node);
+    }
+  }
+  void start_replicas() {
+    for (const node_id node : replicas) {
+      cluster.start(node);
+    }
+  }
+  /// The receipt is on the first three disks alone, and the origins have not heard of it.
+  void confirm_at_three() {
+    world.isolate({replicas[0], replicas[1], replicas[2]});
+    ASSERT_TRUE(record(home, {5, 0, 0}));
+    kill_replicas();
+    world.heal();
+  }
+  /// The shards' entries survive.
+  void corrupt_records(node_id node) {
+    std::erase_if(cluster[node].media.stored,
+                  [](const auto& row) { return row.first.front() != sessions::disk_keys::entry; });
+    cluster[node].media.damaged = true;
+  }
+  /// Starts the first replica on `disk`. Power fails as soon as it is ready, and takes the next two disks.
+  void lose_two_disks_as_the_first_is_ready(const disk_media::contents& disk) {
+    cluster[home].media.stored = disk;
+    cluster[home].media.latency_ms = 200;
+    start_replicas();
+    ASSERT_LT(world.run_until([&] { return at(home).ready(); }, 20'000), 20'000);
+    kill_replicas();
+    cluster[replicas[1]].media.stored.clear();
+    cluster[replicas[2]].media.stored.clear();
+    start_replicas();
+    world.run_for(10'000);
+  }
+  std::optional<std::uint64_t> lost() { return at(outsider()).impressions().lost(match, 0); }
+};
+
+TEST_F(LostDisks, AnEmptiedEdgeCanBeReliedOnAsSoonAsItIsReady) {
+  confirm_at_three();
+  lose_two_disks_as_the_first_is_ready({});
+  ASSERT_EQ(lost(), std::nullopt);
+  EXPECT_EQ(totals(outsider()), counts{1});
+}
+
+TEST_F(LostDisks, ARolledBackEdgeCanBeReliedOnAsSoonAsItIsReady) {
+  const disk_media::contents earlier = cluster[home].media.stored;
+  confirm_at_three();
+  cluster[replicas[3]].media.full = cluster[replicas[4]].media.full = true;
+  lose_two_disks_as_the_first_is_ready(earlier);
+  cluster[replicas[3]].media.full = cluster[replicas[4]].media.full = false;
+  EXPECT_EQ(totals(outsider()), counts{1});
+}
+
+TEST_F(LostDisks, CorruptionOfMostDisksIsReportedThoughTheirEdgesStopAsTheyFindIt) {
+  confirm_at_three();
+  for (const node_id node : {replicas[0], replicas[1], replicas[2]}) {
+    corrupt_records(node);
+    cluster.start(node);
+    world.run_until([&] { return !cluster[node].media.damaged; }, 1000);
+    cluster.kill(node);
+  }
+  start_replicas();
+  world.run_for(10'000);
+  EXPECT_EQ(lost(), 0);
+  EXPECT_FALSE(at(outsider()).impressions().totals_of(match).has_value());
+}
+
+TEST_F(LostDisks, CorruptionThatRunningEdgesFindIsReported) {
+  world.run_for(1000);
+  for (const node_id node : {replicas[0], replicas[1], replicas[2]}) {
+    corrupt_records(node);
+  }
+  post(home, {5, 0, 0});
+  world.run_for(10'000);
+  EXPECT_EQ(lost(), 0);
+}
+
+TEST_F(LostDisks, CorruptionOfOneDiskAfterAnotherIsNoLoss) {
+  segment_number segment = 0;
+  for (const node_id node : replicas) {
+    corrupt_records(node);
+    ASSERT_TRUE(record(outsider(), {++segment, 0, 0}));
+    world.run_for(5000);
+  }
+  restart_edges();
+  world.run_for(5000);
+  ASSERT_EQ(lost(), std::nullopt);
+  EXPECT_EQ(totals(outsider()), counts{segment});
+}
+
+TEST(LostDisksAndOldMaps, AnEmptiedEdgeThatFirstHearsOfAShardsFoundingIsNotTakenForIntact) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    SCOPED_TRACE(seed);
+    sim_cluster cluster(seed, {.sites = 3, .few_shards = false});
+    ASSERT_LT(cluster.world.run_until([&] { return cluster.settled(); }, 20'000), 20'000);
+    for (const node_id node : cluster.edges()) {
+      cluster.kill(node);
+    }
+    cluster[0].media.stored.clear();
+    cluster.start(0, true);
+    cluster.world.run_for(5000);
+    EXPECT_FALSE(cluster[cluster.origins()[0]].origin->is_intact(0, 0));
+  }
+}
+
+}  // namespace
+}  // namespace touchline::testing
