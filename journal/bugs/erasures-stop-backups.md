@@ -1,9 +1,12 @@
-# Members are erased twice a second during a slow backup
+# Erasures made a slow backup fail
 
-Open. **Found by** a tester of the session store's fixes, a model.
+**Found by** a tester of the session store's fixes, a model.
 
-**How it shows.** The backup fails with "the cluster map kept changing".
+**How it showed.** With two erasures a second, and one edge whose flushes took 200 ms, `backup` gave up after 32 s with "the cluster map kept changing".
 
-**Cause,** from reading. An erasure now changes the map, and a backup starts again at any change of epoch. Release 0.4.0 does not have this bug.
+**Cause.** An earlier fix lists erased sessions in the map, and a backup started again at any change of epoch. Release 0.4.0 did so only for revoked members.
 
-It has no test yet.
+**Fix.** It compares the two maps without their epochs and revocations, and keeps the later. Every other use of the epoch was read. Each asks only
+which of two maps is newer, or whether one entry has changed.
+
+**Test.** `ScriptedBackup.RevocationsDoNotStartItAgainButAHandoverDoes`.

@@ -1,9 +1,15 @@
-# You restore a backup of 0.4.0, and that release changed one of its revocations afterwards
+# Restoring a backup of 0.4.0 undid that release's later revocations
 
-Open. **Found by** a tester of the session store's fixes, a model.
+**Found by** a tester of the session store's fixes, a model.
 
-**How it shows.** That later change is undone.
+**How it showed.** On 0.4.0, a member was revoked after a backup, and another was let back in. After an upgrade and a restore, the first
+got 201 and the second 403, though `restore` said that revocations stay in force.
 
-**Cause,** from reading. Every entry that 0.4.0 wrote is dated 0, so the backup wins the tie.
+**Cause.** Entries are merged by the time of their last change. Release 0.4.0 wrote none, so the backup won every tie.
 
-It has no test yet.
+**Fix.** An entry with no time is dated by its epoch, which is below any time of day. Merging writes that date down before it changes the epoch.
+This cannot order two changes that 0.4.0 made in different stores, either side of a restore of its own.
+
+**Options, by reading.** If the first new origin dated such entries by its clock, those of a restored backup would beat every real later change.
+
+**Test.** `Revocations.UndatedOnesKeepTheirOrderFromListToList`.

@@ -18,6 +18,19 @@ void refuse_revoked(const http::response_handle& reply) {
   reply.problem(403, "The operator has revoked this member's access. Contact the service.");
 }
 
+bool answered_if_shut_out(const cluster::cluster_map& map, member_id member,
+                          const http::response_handle& reply) {
+  if (!map.awaited_revocations().empty()) {
+    refuse_for_now(reply, "the cluster has been restored, and is collecting the later revocations");
+    return true;
+  }
+  const bool revoked = cluster::is_revoked(map, member);
+  if (revoked) {
+    refuse_revoked(reply);
+  }
+  return revoked;
+}
+
 sign_in::sign_in(const cluster::node_context& node) : node_(node) {
   if (!node.settings.sign_in.jwks_url.empty()) {
     provider_.emplace(node.loop, node.settings.sign_in, node.settings.data_dir);
@@ -36,9 +49,10 @@ void sign_in::check(std::string_view token, std::string_view match, const http::
       read_member_token(token, {settings.sign_in, settings.owner.cluster_id, settings.secrets.member_secrets,
                                 provider_ ? provider_->keys() : std::span<const public_key>(), *now_ms});
   if (const auto* found = std::get_if<member>(&result)) {
-    if (cluster::is_revoked(node_.view.map(), found->id)) {
-      refuse_revoked(reply);
-    } else if (allows(found->matches, match)) {
+    if (answered_if_shut_out(node_.view.map(), found->id, reply)) {
+      return;
+    }
+    if (allows(found->matches, match)) {
       allowed(*found);
     } else {
       reply.problem(403, "The member token does not allow this match. Choose one that it lists.");

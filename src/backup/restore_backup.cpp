@@ -58,13 +58,13 @@ void require_same_nodes(const cluster::cluster_map& map, const cluster::cluster_
   }
 }
 
-store_contents read_store(const backup_folder& from, const cluster::cluster_map& roster, missing_blobs policy,
-                          const cluster::revocation_list& later) {
+store_contents read_store(const backup_folder& from, const cluster::cluster_map& roster,
+                          missing_blobs policy) {
   store_contents store{.keys = origin::read_keys(from.keys())};
   cluster::cluster_map map = map_in(store.keys);
   require_same_nodes(map, roster);
   cluster::readdress(map, roster);
-  cluster::merge_revocations(*map.mutable_revocations(), later, map.epoch());
+  cluster::await_revocations(map);
   store.keys[origin::map_key] = map.SerializeAsString();
 
   if (const auto lacking = replicas_lacking(map, [&](auto& edge) { return fs::exists(from.edge(edge)); });
@@ -149,8 +149,7 @@ bool restore_backup(const fs::path& folder, const std::vector<cluster::node_sett
           "{} has run from this backup before; add --attempt {} on every host", node.name, attempt + 1));
     }
   }
-  const store_contents store =
-      read_store(from, nodes.front().roster, policy, later.value_or(cluster::revocation_list()));
+  const store_contents store = read_store(from, nodes.front().roster, policy);
   for (const cluster::node_settings* node : unwritten) {
     cluster::add_set_aside(node->data_dir, owner,
                            [&](const fs::path& to) { write_data(from, store, owner, *node, to); });

@@ -13,6 +13,7 @@
 #include "backup/backup_folder.h"
 #include "backup/store_contents.h"
 #include "ctl/operator_client.h"
+#include "origin/etcd/store_locator.h"
 #include "util/bytes.h"
 #include "util/file_lock.h"
 #include "util/files.h"
@@ -39,6 +40,15 @@ struct store_dump {
 std::string cause_of(const http::fetched& failure) {
   const json problem = util::parse_json(failure.body).value_or(nullptr);
   return problem.is_object() ? problem.value("detail", "") : failure.body;
+}
+
+/// What the edges' copies must agree with. Revocations come and go at any rate, and fit any copy.
+std::string layout_of(cluster::cluster_map map) {
+  map.clear_epoch();
+  map.clear_revocations();
+  map.clear_revoked_sessions();
+  map.clear_awaited_revocations();
+  return map.SerializeAsString();
 }
 
 class copier {
@@ -72,7 +82,9 @@ class copier {
     if (!lacking.empty()) {
       return "too few replicas of a shard could be copied:" + lacking;
     }
-    if (map_in(dump({"map"}, kept.store).keys).epoch() != map.epoch()) {
+    // The later map is kept, since the copies may name any epoch up to its own.
+    kept.keys[origin::map_key] = dump({"map"}, kept.store).keys[origin::map_key];
+    if (layout_of(map_in(kept.keys)) != layout_of(map)) {
       return "the cluster map kept changing; wait until machines have stopped coming and going";
     }
     kept.keys.merge(copy_feed(kept.store, gaps));

@@ -8,6 +8,11 @@
 namespace touchline::cluster {
 namespace {
 
+/// Release 0.4.0 dated no entry. Its epochs put those in order, and before any time of day.
+millis date_of(const revocation& entry) {
+  return entry.changed_ms() != 0 ? entry.changed_ms() : static_cast<millis>(entry.epoch());
+}
+
 /// The member's entry, or in a full list the one that would make way, if it is lifted. Null if there is room.
 revocation* place_for(revocation_list& list, member_id member) {
   const auto found = std::ranges::lower_bound(list, member, {}, &revocation::member);
@@ -17,9 +22,8 @@ revocation* place_for(revocation_list& list, member_id member) {
   if (list.size() < max_revocations) {
     return nullptr;
   }
-  return &*std::ranges::min_element(list, {}, [](const revocation& each) {
-    return std::tuple(!each.lifted(), each.changed_ms(), each.epoch());
-  });
+  return &*std::ranges::min_element(
+      list, {}, [](const revocation& each) { return std::pair(!each.lifted(), date_of(each)); });
 }
 
 /// After one entry has been added or replaced.
@@ -74,7 +78,7 @@ revocation_result set_revoked(cluster_map& map, member_id member, bool revoked, 
   entry.set_member(member);
   entry.set_lifted(!revoked);
   entry.set_epoch(map.epoch() + 1);
-  entry.set_changed_ms(std::max(now_ms, replaced != nullptr ? replaced->changed_ms() + 1 : 1));
+  entry.set_changed_ms(std::max(now_ms, replaced != nullptr ? date_of(*replaced) + 1 : 1));
   (replaced != nullptr ? *replaced : *list.Add()) = entry;
   restore_order(list);
   return revocation_result::done;
@@ -87,9 +91,10 @@ revocation_list merge_revocations(revocation_list& list, const revocation_list& 
   for (const revocation& other : lifted_first) {
     // A full list has forgotten only entries that are older than all the lifted ones that it holds.
     revocation* replaced = place_for(list, other.member());
-    if (replaced == nullptr || (replaced->changed_ms() < other.changed_ms() &&
+    if (replaced == nullptr || (date_of(*replaced) < date_of(other) &&
                                 (replaced->member() == other.member() || replaced->lifted()))) {
       revocation& entry = (replaced != nullptr ? *replaced : *list.Add()) = other;
+      entry.set_changed_ms(date_of(other));
       entry.set_epoch(epoch);
       *taken.Add() = entry;
       restore_order(list);

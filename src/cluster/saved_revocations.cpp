@@ -1,5 +1,8 @@
 #include "cluster/saved_revocations.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "cluster/data_folder.h"
 #include "util/bytes.h"
 #include "util/files.h"
@@ -14,6 +17,17 @@ constexpr std::size_t checksum_bytes = 32;
 constexpr millis save_retry_ms = 5000;
 /// They travel with each report until the map has them.
 constexpr int max_unlisted = 500;
+/// As long as a machine may be silent before it counts as dead.
+constexpr millis max_await_ms = 20'000;
+
+/// Until then nobody could join anyway, so waiting costs nothing.
+bool some_shard_has_started(const cluster_map& map) {
+  return std::ranges::any_of(map.shards(), [&](const shard_entry& shard) {
+    const auto awaited = std::ranges::count_if(
+        shard.replicas(), [&](node_id id) { return std::ranges::count(map.awaited_revocations(), id) > 0; });
+    return 2 * awaited < shard.replicas_size();
+  });
+}
 
 std::string encode(const revocation_list& list) {
   cluster_map holder;
@@ -91,6 +105,13 @@ revocation_storage open_revocations(const node_context& node) {
                           std::make_shared<list_writer>(node.loop, folder / revocations_file))};
 }
 
+void await_revocations(cluster_map& map) {
+  map.clear_awaited_revocations();
+  for (int id = 0; id < map.nodes_size(); ++id) {
+    map.add_awaited_revocations(id);
+  }
+}
+
 saved_revocations::saved_revocations(map_view& view, revocation_storage storage)
     : view_(view), known_(std::move(storage.loaded)), save_(std::move(storage.save)) {
   view.watch([this] { follow_map(); });
@@ -113,8 +134,39 @@ void saved_revocations::follow_map() {
   }
 }
 
-bool saved_revocations::restore_into(cluster_map& next) const {
-  return !merge_revocations(*next.mutable_revocations(), known_, next.epoch()).empty();
+void saved_revocations::hear(node_id from, const revocation_list& entries) {
+  merge_revocations(known_, entries, 0);
+  if (entries.size() < max_unlisted) {
+    listed_nodes_.insert(from);
+  }
+}
+
+bool saved_revocations::restore_into(cluster_map& next, millis now_ms) {
+  const bool merged = !merge_revocations(*next.mutable_revocations(), known_, next.epoch()).empty();
+  if (std::exchange(awaited_count_, next.awaited_revocations_size()) != next.awaited_revocations_size() ||
+      merged || !some_shard_has_started(next)) {
+    progress_ms_ = now_ms;
+  }
+  return stop_awaiting(next, now_ms) || merged;
+}
+
+bool saved_revocations::stop_awaiting(cluster_map& next, millis now_ms) {
+  auto& awaited = *next.mutable_awaited_revocations();
+  const auto done = std::remove_if(awaited.begin(), awaited.end(), [&](node_id id) {
+    const node_entry& node = next.nodes(static_cast<int>(id));
+    if (listed_nodes_.contains(id) || node.state() == removed) {
+      return true;
+    }
+    const bool overdue = now_ms - progress_ms_ >= max_await_ms;
+    if (overdue) {
+      log::warn("members may join, though a node that may know of later revocations has not started",
+                {{"absent", node.name()}});
+    }
+    return overdue;
+  });
+  const bool changed = done != awaited.end();
+  awaited.erase(done, awaited.end());
+  return changed;
 }
 
 }  // namespace touchline::cluster

@@ -2,12 +2,14 @@
 //
 // Every node saves the newest entry that it has seen for each member, and also reads the lists that it has
 // set aside with other stores. The origins put back into the map whatever any node has that is newer. So one
-// disk that survives is enough.
+// disk that survives is enough. A restored map lists the nodes that have yet to do so, and lets nobody in
+// until each has, or has stayed away for too long.
 #pragma once
 
 #include <filesystem>
 #include <functional>
 #include <optional>
+#include <set>
 
 #include "cluster/node_context.h"
 #include "cluster/revocations.h"
@@ -33,25 +35,33 @@ struct revocation_storage {
 /// It saves on a thread of its own, and tries again until that works.
 revocation_storage open_revocations(const node_context& node);
 
+/// For a map that is being restored.
+void await_revocations(cluster_map& map);
+
 class saved_revocations {
  public:
   saved_revocations(map_view& view, revocation_storage storage);
 
   /// Some of the entries that are newer than the map's.
   [[nodiscard]] const revocation_list& unlisted() const { return unlisted_; }
-  /// Takes another node's unlisted entries.
-  void hear(const revocation_list& entries) { merge_revocations(known_, entries, 0); }
+  /// Takes the unlisted entries of another node, which must have a map.
+  void hear(node_id from, const revocation_list& entries);
   /// True if it changed the map, which has its next epoch already.
-  bool restore_into(cluster_map& next) const;
+  bool restore_into(cluster_map& next, millis now_ms);
 
  private:
   void follow_map();
+  /// True if it took a node off the map's list of those that are awaited.
+  bool stop_awaiting(cluster_map& next, millis now_ms);
 
   const map_view& view_;
   revocation_list known_;
   revocation_list unlisted_;
   std::function<void(const revocation_list&)> save_;
   std::optional<std::string> saved_;
+  std::set<node_id> listed_nodes_{view_.self()};  // all that they have is in `known_`
+  int awaited_count_ = 0;
+  millis progress_ms_ = 0;
 };
 
 }  // namespace touchline::cluster

@@ -59,7 +59,7 @@ class edge_sessions_impl final : public edge_sessions {
       return entry.founding() && entry.home() == view.self();
     };
     return view.map().shards_size() > 0 && view.node(view.self()).state() != cluster::dead &&
-           replicas_.recovered() && replicas_.losses_recorded() &&
+           view.map().awaited_revocations().empty() && replicas_.recovered() && replicas_.losses_recorded() &&
            std::ranges::none_of(view.map().shards(), own_and_founding);
   }
 

@@ -62,7 +62,7 @@ class origin_sessions_impl final : public origin_sessions {
     const bool erased = record_erasures(next);
     const bool emptied = record_emptied_shards(next);
     const bool revoked = record_revoked_sessions(next);
-    const bool restored = revocations_.restore_into(next);
+    const bool restored = revocations_.restore_into(next, context_.clock.now_ms());
     return record_losses(next) || restored || revoked || emptied || erased || planned;
   }
 
@@ -164,7 +164,9 @@ class origin_sessions_impl final : public origin_sessions {
     for (const cluster::revoked_session& each : report.revoked_sessions()) {
       accounts_.note_revoked(each);
     }
-    revocations_.hear(report.revocations());
+    if (report.shard_count() > 0) {
+      revocations_.hear(from, report.revocations());
+    }
     hold_back_emptied_shards(report);
     if (const std::optional<millis> now_ms = context_.time.now_ms()) {
       aggregator_.take(report, *now_ms);

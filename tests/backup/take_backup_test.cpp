@@ -79,6 +79,19 @@ TEST_F(ScriptedBackup, OneThatNamesAFinalBillHoldsIt) {
   EXPECT_EQ(util::read_file(to.edge("edge")), "with the bill");
 }
 
+TEST_F(ScriptedBackup, RevocationsDoNotStartItAgainButAHandoverDoes) {
+  int copies = 0;
+  after_copying_edge = [&] {
+    map.set_epoch(++copies);
+    map.add_revoked_sessions()->set_key(copies);
+    map.add_revocations()->set_member(copies);
+    map.mutable_shards(0)->set_term(1);
+  };
+  back_up();
+  EXPECT_EQ(copies, 2);
+  EXPECT_EQ(map_in(origin::read_keys(to.keys())).SerializeAsString(), map.SerializeAsString());
+}
+
 TEST_F(ScriptedBackup, BlobsAreFetchedSeveralAtOnce) {
   std::map<std::string, std::string> blobs;
   for (const char* bytes : {"a", "b", "c", "d", "e", "f", "g", "h"}) {

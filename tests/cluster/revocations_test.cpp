@@ -1,6 +1,8 @@
 #include "cluster/revocations.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
+
+#include "cluster/saved_revocations.h"
 
 namespace touchline::cluster {
 namespace {
@@ -54,6 +56,93 @@ TEST(Revocations, AnOlderListUndoesNothingEvenOnceAFullListHasForgottenTheMember
   merge_revocations(*restored.mutable_revocations(), map.revocations(), 9);
   EXPECT_FALSE(is_revoked(restored, 102));
   EXPECT_TRUE(is_revoked(restored, 5));
+}
+
+/// As release 0.4.0 wrote it, with no date.
+void add_undated(cluster_map& map, member_id member, bool revoked, std::uint64_t epoch) {
+  revocation& entry = *map.add_revocations();
+  entry.set_member(member);
+  entry.set_lifted(!revoked);
+  entry.set_epoch(epoch);
+}
+
+TEST(Revocations, UndatedOnesKeepTheirOrderFromListToList) {
+  cluster_map backed_up;
+  add_undated(backed_up, 1, false, 4);
+  add_undated(backed_up, 2, true, 5);
+  cluster_map later;
+  add_undated(later, 1, true, 6);
+  add_undated(later, 2, false, 7);
+  revocation_list saved;
+  merge_revocations(saved, later.revocations(), 0);
+
+  cluster_map restored = backed_up;
+  merge_revocations(*restored.mutable_revocations(), saved, 3);
+  EXPECT_TRUE(is_revoked(restored, 1));
+  EXPECT_FALSE(is_revoked(restored, 2));
+  EXPECT_TRUE(merge_revocations(*restored.mutable_revocations(), backed_up.revocations(), 4).empty());
+  EXPECT_TRUE(merge_revocations(*restored.mutable_revocations(), saved, 4).empty());
+
+  ASSERT_EQ(set_revoked(later, 1, false, 7), revocation_result::done);
+  EXPECT_TRUE(merge_revocations(*later.mutable_revocations(), saved, 9).empty());
+}
+
+/// Node 0 is this origin, and 1 to 3 keep the one shard.
+class RestoredMap : public ::testing::Test {
+ protected:
+  static cluster_map restored() {
+    cluster_map made;
+    made.set_epoch(1);
+    made.add_sites();
+    made.add_nodes()->set_role(origin);
+    shard_entry& shard = *made.add_shards();
+    for (const node_id edge : {1, 2, 3}) {
+      made.add_nodes();
+      shard.add_replicas(edge);
+    }
+    made.add_nodes()->set_state(removed);
+    await_revocations(made);
+    return made;
+  }
+  void run_for(millis duration_ms) {
+    for (const millis until_ms = now_ms + duration_ms; now_ms < until_ms; now_ms += 500) {
+      saved.restore_into(map, now_ms);
+    }
+  }
+
+  cluster_map map = restored();
+  map_view view{0, map};
+  saved_revocations saved{view, {}};
+  millis now_ms = 1'000'000;
+};
+
+TEST_F(RestoredMap, AwaitsEachNodeUntilItHasAllOfThatNodesEntries) {
+  cluster_map later;
+  for (member_id member = 1; member <= 500; ++member) {
+    set_revoked(later, member, true, 0, 1000);
+  }
+  saved.hear(1, {});
+  saved.hear(2, {});
+  saved.hear(3, later.revocations());
+  run_for(1000);
+  EXPECT_THAT(map.awaited_revocations(), ::testing::ElementsAre(3)) << "a full report may not be all";
+  later.clear_revocations();
+  set_revoked(later, 501, true, 0, 1000);
+  saved.hear(3, later.revocations());
+  EXPECT_TRUE(saved.restore_into(map, now_ms));
+  EXPECT_THAT(map.awaited_revocations(), ::testing::IsEmpty());
+  EXPECT_EQ(map.revocations_size(), 501);
+}
+
+TEST_F(RestoredMap, GivesUpOnANodeOnlyAfterItHasKeptMembersOutFor20Seconds) {
+  saved.hear(1, {});
+  run_for(600'000);
+  EXPECT_THAT(map.awaited_revocations(), ::testing::ElementsAre(2, 3));
+  saved.hear(2, {});
+  run_for(19'000);
+  EXPECT_THAT(map.awaited_revocations(), ::testing::ElementsAre(3));
+  run_for(2000);
+  EXPECT_THAT(map.awaited_revocations(), ::testing::IsEmpty());
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
+#include <future>
+
 #include "cluster/saved_revocations.h"
 #include "faults/disks.h"
 #include "support/earn_impression.h"
@@ -156,6 +158,29 @@ TEST_F(later_revocations, outlive_a_restore_on_one_edges_disk) {
   EXPECT_EQ(join_status("bob"), 201);
 }
 
+TEST_F(later_revocations, are_in_force_before_any_join_though_the_one_edge_that_has_them_starts_last) {
+  std::filesystem::remove(operators_list);
+  wipe_disks(survivor);
+  ASSERT_EQ(restore().status, 0);
+  for (const ctl::node_record& node : std::vector(cluster.file().nodes)) {
+    if (node.name != survivor) {
+      cluster.restart(node.name);
+    }
+  }
+  ASSERT_TRUE(eventually([&] {
+    const answer map = cluster.operate("origin0", "/v1/cluster");
+    return map.status == 200 && std::ranges::count_if(map.json()["nodes"], [](const util::json& node) {
+                                  return node["role"] == "edge" && !node["heard_ms_ago"].is_null();
+                                }) == 2;
+  }));
+  std::future<int> alice = std::async(std::launch::async, [&] { return join_status("alice"); });
+  std::future<int> bob = std::async(std::launch::async, [&] { return join_status("bob"); });
+  alice.wait_for(std::chrono::seconds(3));
+  cluster.restart(survivor);
+  EXPECT_EQ(alice.get(), 403);
+  EXPECT_EQ(bob.get(), 201);
+}
+
 TEST_F(later_revocations, outlive_every_disk_in_the_operators_folder_and_an_erasure_needs_no_list) {
   wipe_disks();
   const std::filesystem::path elsewhere = cluster.dir() / "elsewhere";
@@ -166,9 +191,9 @@ TEST_F(later_revocations, outlive_every_disk_in_the_operators_folder_and_an_eras
           .status,
       0);
   start_every_node();
-  EXPECT_THAT(erase_alice(), HasSubstr("Sessions ended: 0."));
-  EXPECT_TRUE(eventually([&] { return join_status("alice") == 403; }));
+  EXPECT_EQ(join_status("alice"), 403);
   EXPECT_EQ(join_status("bob"), 201);
+  EXPECT_THAT(erase_alice(), HasSubstr("Sessions ended: 0."));
   EXPECT_EQ(settled_total(cluster, "s0-m0", "final"), 1);
 }
 

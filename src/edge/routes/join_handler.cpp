@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "auth/sign_in.h"
 #include "edge/delivery/availability.h"
 #include "edge/delivery/response_builder.h"
 #include "edge/routes/match_lookup.h"
@@ -88,6 +89,10 @@ void join_handler::choose(const join_request& asked, bool confirmed) {
 
 void join_handler::join_with(const feed::match& match, const auth::member& member,
                              const overlay::parsed_choice& parsed, http::response_handle reply) {
+  // The map may have come while the join waited for the feed.
+  if (auth::answered_if_shut_out(edge_.view.map(), member.id, reply)) {
+    return;
+  }
   if (!parsed.error.empty()) {
     reply.problem(parsed.status, parsed.error);
     return;
