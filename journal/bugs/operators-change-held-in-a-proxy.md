@@ -24,8 +24,19 @@ id is the upper half of its version, so a write cannot reach a later match of th
 | The catalogue's revision | It does not rise with a write that changes nothing, and such a write must still defeat an older one |
 | One subject for a sponsor and its logo | Every script that adds a sponsor and then its logo would meet the redirect |
 
-**What remains.** A match's creation and end, and an init without `Touchline-Segment`, state no order. Publishers and encoders send those,
-and released ones follow no redirect. `late_writes.known_issue_an_end_that_waited_in_a_proxy_ends_a_later_match_of_the_same_name` shows it.
+**Creations, ends and inits** were left out at first, since publishers send them. They now follow the same rule.
+- A creation under a deleted name follows that deletion. Its version is above all that the match had, since a repeat that named one of
+  those could have been sent while the match existed. This replaced a test of the request's age.
+- An end is redirected only if the name was used before.
+- An init is redirected if it replaces another. `Touchline-Segment` had been thought enough, but it does not order two inits for one segment, as
+  when a publisher restarts with other settings. So it spares the redirect only for the first init of that segment.
 
-**Tests.** `LateRequests.NoWriteThatWaitedInAProxyUndoesALaterOne` (seeded), `late_writes.an_operators_change_that_waited_in_a_proxy_never_undoes_a_later_one`
+Nothing under `hls/` is redirected, so ffmpeg publishes as before. A publisher that ignores the 307 of an init has its segments served with the old one.
+
+**What remains.** A segment or an event has its number, but nothing says which match of that name it is for. One that waits through a deletion and a
+new creation enters the new match, if its number is next there. Own times must rise, which keeps most segments out, but not the first. A redirect would send
+every segment of such a match twice, and ffmpeg follows none. `LateRequests.KnownIssueAnEventThatWaitedInAProxyStaysOutOfALaterMatchOfTheSameName` shows it.
+
+**Tests.** `LateRequests.NoWriteThatWaitedInAProxyUndoesALaterOne` and `NoInitThatWaitedInAProxyReplacesALaterOne` (seeded), `ACreationFollowsOnlyTheLatestDeletion`,
+`late_writes.an_operators_change_that_waited_in_a_proxy_never_undoes_a_later_one`, `a_creation_or_an_end_that_waited_in_a_proxy_leaves_a_later_use_of_the_name_alone`
 and `keeping_the_map.a_change_that_names_no_epoch_is_redirected_only_if_it_could_undo_another`.

@@ -1,6 +1,6 @@
 # Two wrong clocks made a bill final, and later receipts were confirmed and never counted
 
-Partly open. **Found by** the leads tester, a model, starting from a known gap.
+**Found by** the leads tester, a model, starting from a known gap.
 
 **How it showed.** Two origins' clocks were two hours ahead for 12 s. A live match's `complete_as_of` was 7,199 s in the future,
 and a match that had just ended became final. Once the clocks were right again, a receipt got 200 and the final total stayed at 1.
@@ -24,10 +24,15 @@ clock has, in either direction: after a step back, a match would end with an old
 closes receipts, makes bills final and retires matches by the time without it. A node that starts meanwhile learns of the step from the others. A
 match closes on time if the step was wrong, and up to an hour late if it was right. Tests that pass the hour by a step set `clock_step_hold_ms` to 0.
 
-**What is still open.** Origins that all start afresh, with clocks that are all wrong alike, have nothing to check them against. Waiting an hour after
-every such start would make each bill late after a power loss or a restore, and was not built. The expected failure is
-`cluster_time.known_issue_clocks_that_step_while_every_origin_is_down_are_believed`.
+**Clocks that step while every origin is down** were still believed. Now a time that comes from wall clocks alone is held in the same way, as a step from 1970.
+That costs a first start nothing, since none of its matches can close sooner. After a power loss or a restore, a bill is up to 61 minutes late.
+- The hold alone would open last month's matches again for an hour. A final bill proves that its match's hour has passed, so the hold goes back no further.
+- An origin that took its time from an edge did not learn of a held step, and now does.
+- Origins told each other how long a hold had left, and did not count the message's journey. Two that were 150 ms apart prolonged each other's for ever.
+- Saving the time on each origin's disk would delay a bill only by the length of the outage. It was not built: a restore or a new machine has no such file, and needs this rule anyway.
+- Asking the edges helps only if they stayed up.
 
 **Tests.** `Invariant.ABillHoldsEveryReceiptThatIsEverConfirmed`, in which no clock ever closes the match (300 seeds pass), and
-`cluster_time.it_follows_when_every_origin_is_corrected_and_not_before`, `cluster_time.a_step_forward_proves_nothing…` and
-`Clocks.ThreeOriginsThatStepTwoHoursAheadCloseNoMatch`.
+`cluster_time.it_follows_when_every_origin_is_corrected_and_not_before`, `cluster_time.a_step_forward_proves_nothing…`,
+`cluster_time.clocks_that_step_while_every_origin_is_down_prove_nothing` and the two after it, `Clocks.ThreeOriginsThatStepTwoHoursAheadCloseNoMatch`,
+`Clocks.ThatAreAllTwoHoursAheadAfterAPowerLossCloseNoMatch` and `ShortHold.AMatchClosesOnceAStepHasLastedAndAPowerLossDoesNotOpenItAgain`.

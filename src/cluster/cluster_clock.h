@@ -7,7 +7,8 @@
 // clock for ages, and never order writes by either.
 //
 // A step forward may be a mistake, so it is *held* for a while by the monotonic clock. Whatever cannot be
-// undone goes by the time as it would be without the step.
+// undone goes by the time as it would be without the step. Clocks can also step while every node is down, so
+// a time that no node has carried is held too, as a step from 1970.
 #pragma once
 
 #include <limits>
@@ -47,6 +48,10 @@ class cluster_clock {
   /// These two tell a node of a step from before its start.
   [[nodiscard]] std::optional<held_step> held() const;
   void learn_of(held_step step);
+  /// The time has come from wall clocks alone.
+  void hold_all();
+  /// This time is known to have passed, so no hold goes back further.
+  void prove(millis passed_ms);
   /// How far this machine's wall clock is ahead of cluster time.
   [[nodiscard]] std::optional<millis> wall_clock_error_ms() const {
     const std::optional<millis> time_ms = now_ms();

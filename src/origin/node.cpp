@@ -49,7 +49,7 @@ class node {
         shipper_(context, publishing_.feed()),
         ledger_(sessions::make_origin_sessions(context, shipper_)),
         lost_(context.loop, context.time, publishing_.feed(), [this] { return ledger_->highest_match(); }),
-        finalizer_(context.loop, publishing_.feed(), publishing_.requests(), *ledger_),
+        finalizer_(context.loop, context.time, publishing_.feed(), publishing_.requests(), *ledger_),
         floor_(context.loop, context.time, etcd_, publishing_.feed(), *ledger_),
         loads_(context.loop, context.view, shipper_),
         status_(context.loop, context.time, context.view, shipper_, status_facts(context.settings.secrets)),

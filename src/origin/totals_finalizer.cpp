@@ -67,9 +67,16 @@ sessions::totals totals_in(const stored_totals& stored) {
 
 }  // namespace
 
-totals_finalizer::totals_finalizer(util::scheduler& clock, const metadata_cache& matches,
-                                   publish_queue& requests, sessions::origin_sessions& sessions)
+totals_finalizer::totals_finalizer(util::scheduler& clock, cluster::cluster_clock& time,
+                                   metadata_cache& matches, publish_queue& requests,
+                                   sessions::origin_sessions& sessions)
     : clock_(clock), matches_(matches), requests_(requests), sessions_(sessions), timer_(clock) {
+  // So a start that holds the whole time does not open such a match again.
+  matches.watch([&time, &matches](match_id id) {
+    if (const video_head& head = matches.matches().at(id).video(); head.has_final_totals()) {
+      time.prove(head.info().ended_ms() + sessions::receipt_window_ms + sessions::settling_ms);
+    }
+  });
   timer_.every(check_period_ms, [this] { check_matches(); });
 }
 

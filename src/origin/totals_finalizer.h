@@ -15,8 +15,8 @@ namespace touchline::origin {
 
 class totals_finalizer {
  public:
-  totals_finalizer(util::scheduler& clock, const metadata_cache& matches, publish_queue& requests,
-                   sessions::origin_sessions& sessions);
+  totals_finalizer(util::scheduler& clock, cluster::cluster_clock& time, metadata_cache& matches,
+                   publish_queue& requests, sessions::origin_sessions& sessions);
 
  private:
   /// The match's last bill to have been begun, by any origin.

@@ -1,5 +1,5 @@
-// How an operator's writes are ordered. One may wait in a proxy for any time, so only its writer can say what
-// it follows: `?after=VERSION`, with the map's epoch or the match's version.
+// How writes that have no number are ordered. One may wait in a proxy for any time, so only its writer can
+// say what it follows: `?after=VERSION`, with the map's epoch or the match's version.
 //
 // - Whatever is written records its version, even if its value stays the same.
 // - A write changes nothing that has been written since the version that it follows. It gets 409 instead.

@@ -40,7 +40,9 @@ answer segment(const std::string& session, segment_number number) {
 
 class Clocks : public ::testing::Test {
  protected:
-  Clocks() {
+  explicit Clocks(std::optional<millis> hold_ms = std::nullopt)
+      : cluster(
+            {.sites = 3, .machines = 1, .capacity = 100, .steppable_clocks = true, .step_hold_ms = hold_ms}) {
     cluster.create_match("cup");
     cluster.publish_segment("cup", 0, "video 0");
   }
@@ -68,8 +70,20 @@ class Clocks : public ::testing::Test {
         << health("origin0").body;
     EXPECT_EQ(health("origin0").status, 503);
   }
+  /// Every origin and edge goes down, and comes back with its clock ahead.
+  void lose_power(millis ahead_ms) {
+    for (const char* node : nodes) {
+      cluster.kill(node);
+      cluster.step_clock(node, ahead_ms);
+    }
+    for (const char* node : nodes) {
+      cluster.restart(node);
+    }
+    cluster.wait_until_healthy();
+  }
 
-  running_cluster cluster{{.sites = 3, .machines = 1, .capacity = 100, .steppable_clocks = true}};
+  static constexpr std::array nodes{"origin0", "origin1", "origin2", "s0-m0", "s1-m0", "s2-m0"};
+  running_cluster cluster;
 };
 
 TEST_F(Clocks, AnOriginIsUnhealthyForAsLongAsItsClockIsWrong) {
@@ -120,6 +134,38 @@ TEST_F(Clocks, ThreeOriginsThatStepTwoHoursAheadCloseNoMatch) {
   EXPECT_EQ(totals_after("origin0", stepped_ms + 5000)["final"], false);
   EXPECT_EQ(retried("POST", session + "/acks", receipts).status, 200);
   EXPECT_TRUE(eventually([&] { return totals_after("origin1", stepped_ms)["total"] == 1; }));
+}
+
+TEST_F(Clocks, ThatAreAllTwoHoursAheadAfterAPowerLossCloseNoMatch) {
+  const std::string session = cluster.join("s0-m0", "cup")["urls"][0];
+  const std::string receipts = receipts_in(segment(session, 0));
+  cluster.end_match("cup");
+  lose_power(2 * hour_ms);
+  const auto started_ms = totals_after("origin0", wall_ms() + hour_ms).value<millis>("complete_as_of", 0);
+  EXPECT_EQ(totals_after("origin0", started_ms + 2000)["final"], false);
+  EXPECT_EQ(retried("POST", session + "/acks", receipts).status, 200);
+  EXPECT_TRUE(eventually([&] { return totals_after("origin1", started_ms)["total"] == 1; }));
+}
+
+class ShortHold : public Clocks {
+ protected:
+  static constexpr millis hold_ms = 10'000;
+  ShortHold() : Clocks(hold_ms) {}
+};
+
+TEST_F(ShortHold, AMatchClosesOnceAStepHasLastedAndAPowerLossDoesNotOpenItAgain) {
+  const std::string session = cluster.join("s0-m0", "cup")["urls"][0];
+  cluster.end_match("cup");
+  const millis stepped_ms = wall_ms();
+  for (const char* origin : {"origin0", "origin1", "origin2"}) {
+    cluster.step_clock(origin, 2 * hour_ms);
+  }
+  ASSERT_TRUE(eventually(
+      [&] { return cluster.operate("origin0", "/v1/matches/cup/impressions").json()["final"] == true; },
+      90'000));
+  EXPECT_GE(wall_ms() - stepped_ms, hold_ms);
+  lose_power(0);
+  EXPECT_EQ(segment(session, 0).status, 410);
 }
 
 TEST_F(Clocks, AnEdgesClockDecidesNoExpiry) {

@@ -30,26 +30,27 @@ void expect_no_trace_of(const std::string& old_session, const running_cluster& c
   EXPECT_TRUE(http("GET", url + "/0.m4s").body.ends_with("new video"));
 }
 
-TEST(identity, a_new_cluster_sets_aside_the_data_that_an_old_one_left) {
+/// Leaves the fresh cluster's edge down, with the disk of another cluster. Gives a session of that one.
+std::string take_an_old_clusters_disk(running_cluster& fresh) {
   running_cluster old(1, 1);
-  const std::string old_session = earn_an_impression(old);
-  running_cluster fresh(1, 1);
+  std::string old_session = earn_an_impression(old);
   old.kill("s0-m0");
   fresh.kill("s0-m0");
   fs::remove_all(fresh.file().node("s0-m0").data_dir);
   fs::rename(old.file().node("s0-m0").data_dir, fresh.file().node("s0-m0").data_dir);
+  return old_session;
+}
+
+TEST(identity, a_new_cluster_sets_aside_the_data_that_an_old_one_left) {
+  running_cluster fresh(1, 1);
+  const std::string old_session = take_an_old_clusters_disk(fresh);
   fresh.restart("s0-m0");
   expect_no_trace_of(old_session, fresh);
 }
 
 TEST(identity, a_match_that_began_before_the_old_data_was_set_aside_counts_none_of_it) {
-  running_cluster old(1, 1);
-  const std::string old_session = earn_an_impression(old);
   running_cluster fresh(1, 1);
-  old.kill("s0-m0");
-  fresh.kill("s0-m0");
-  fs::remove_all(fresh.file().node("s0-m0").data_dir);
-  fs::rename(old.file().node("s0-m0").data_dir, fresh.file().node("s0-m0").data_dir);
+  const std::string old_session = take_an_old_clusters_disk(fresh);
   fresh.create_match("other");
   fresh.publish_segment("other", 0, "new video");
   fresh.restart("s0-m0");
@@ -84,7 +85,7 @@ TEST(identity, a_ledger_file_that_is_copied_from_another_cluster_is_set_aside) {
   EXPECT_THAT(util::read_file(fresh.log_file("s0-m0")), HasSubstr("ledger.db.set-aside."));
 }
 
-TEST(identity, running_nodes_follow_an_etcd_that_is_founded_again_and_forget_the_old_store) {
+TEST(identity, running_nodes_keep_their_store_until_recover_empty_and_then_forget_it) {
   running_cluster cluster(2, 2);
   const std::string old_session = earn_an_impression(cluster);
   for (const std::string& member : cluster.file().names(process_role::etcd)) {
@@ -96,9 +97,19 @@ TEST(identity, running_nodes_follow_an_etcd_that_is_founded_again_and_forget_the
   for (const std::string& member : cluster.file().names(process_role::etcd)) {
     cluster.restart(member);
   }
-  ASSERT_TRUE(eventually([&] {
-    return http("GET", cluster.url("origin0") + "/healthz").body.find("recover empty") != std::string::npos;
-  }));
+  for (const std::string& origin : cluster.file().names(process_role::origin)) {
+    ASSERT_TRUE(eventually([&] {
+      return http("GET", cluster.url(origin) + "/healthz").body.find("recover empty") != std::string::npos;
+    })) << origin;
+  }
+  EXPECT_EQ(http("PUT", cluster.url("origin0") + "/v1/matches/other", cluster.file().operator_token,
+                 small_catalogue)
+                .status,
+            503)
+      << "no store has been founded";
+  for (const std::string& edge : cluster.file().names(process_role::edge)) {
+    EXPECT_FALSE(fs::exists(fs::path(cluster.file().node(edge).data_dir) / "set-aside")) << edge;
+  }
   ASSERT_EQ(run_program({"recover", "empty", cluster.file().node("origin0").data_dir}).status, 0);
   expect_no_trace_of(old_session, cluster);
 }

@@ -1,6 +1,5 @@
 // Requests that run late on real processes, and the bill that they must not change.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <csignal>
 #include <future>
@@ -99,8 +98,7 @@ void expect_no_undoing(const running_cluster& cluster, const operator_write& hel
     return got;
   };
   const auto confirm = [&](const operator_write& write) {
-    return cluster.ask_origins(write.verb, write.path, cluster.file().operator_token, write.body).status /
-           100;
+    return cluster.overwrite(write.verb, write.path, cluster.file().operator_token, write.body).status / 100;
   };
   ASSERT_EQ(confirm(held), 2);
   ASSERT_EQ(confirm(later), 2);
@@ -142,26 +140,40 @@ TEST(late_writes, the_deletion_of_a_match_whose_name_was_used_before_says_what_i
   EXPECT_TRUE(eventually([&] {
     return http("DELETE", cluster.url("origin0") + deletion, cluster.file().operator_token).status == 307;
   }));
-  ASSERT_EQ(cluster.ask_origins("DELETE", deletion, cluster.file().operator_token).status, 204);
+  ASSERT_EQ(cluster.overwrite("DELETE", deletion, cluster.file().operator_token).status, 204);
   play();
   EXPECT_EQ(run_program({"delete", "final", "--force", "--cluster", cluster.dir()}).status, 0);
 }
 
-TEST(late_writes, known_issue_an_end_that_waited_in_a_proxy_ends_a_later_match_of_the_same_name) {
+TEST(late_writes, a_creation_or_an_end_that_waited_in_a_proxy_leaves_a_later_use_of_the_name_alone) {
   running_cluster cluster(1, 1);
-  cluster.create_match("final");
-  cluster.end_match("final");
-  ASSERT_EQ(
-      cluster.ask_origins("DELETE", "/v1/matches/final?force=true", cluster.file().operator_token).status,
-      204);
-  cluster.create_match("final");
-  int held = 0;
-  ASSERT_TRUE(eventually([&] {
-    held =
-        http("POST", cluster.url("origin0") + "/v1/matches/final/end", cluster.file().publisher_token).status;
-    return held != 0 && held != 503;
-  }));
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(held, 300), "");
+  const std::string match = "/v1/matches/final";
+  const auto create = [&](const std::string& target) {
+    return cluster.ask_origins("PUT", target, cluster.file().operator_token, small_catalogue);
+  };
+  const auto end = [&](const std::string& target) {
+    return cluster.ask_origins("POST", target, cluster.file().publisher_token);
+  };
+  const auto erase = [&] {
+    return cluster.overwrite("DELETE", match + "?force=true", cluster.file().operator_token).status;
+  };
+  ASSERT_EQ(create(match).status / 100, 2);
+  ASSERT_EQ(end(match + "/end").status, 200);
+  ASSERT_EQ(erase(), 204);
+
+  const answer creation = create(match);
+  ASSERT_EQ(creation.status, 307);
+  ASSERT_EQ(create(redirected(match, creation)).status / 100, 2);
+  const answer ending = end(match + "/end");
+  ASSERT_EQ(ending.status, 307);
+  cluster.publish_segment("final", 0, "it is still live");
+  ASSERT_EQ(end(redirected(match + "/end", ending)).status, 200);
+  ASSERT_EQ(erase(), 204);
+
+  EXPECT_EQ(create(redirected(match, creation)).status, 409);
+  EXPECT_EQ(run_program({"feed", "--cluster", cluster.dir(), "--match", "final", "--duration", "2"}).status,
+            0);
+  ASSERT_EQ(erase(), 204) << "`feed` has created and ended it";
 }
 
 TEST(late_writes, a_numbered_attempt_never_replaces_a_later_one) {
@@ -176,7 +188,8 @@ TEST(late_writes, a_numbered_attempt_never_replaces_a_later_one) {
 }
 
 TEST(the_bill, is_stored_once_and_outlives_a_frozen_edges_receipt_and_every_disk) {
-  watched_match match({.sites = 3, .machines = 1, .capacity = 100, .steppable_clocks = true});
+  watched_match match(
+      {.sites = 3, .machines = 1, .capacity = 100, .steppable_clocks = true, .step_hold_ms = 0});
   match.cluster.end_match("final");
   ASSERT_EQ(match.ask("s0-m0", "GET", "/1.m4s?ack=" + match.receipt(1)).status, 200);
   match.cluster.signal("s0-m0", SIGSTOP);
@@ -202,7 +215,8 @@ TEST(the_bill, is_stored_once_and_outlives_a_frozen_edges_receipt_and_every_disk
 }
 
 TEST(the_bill, agrees_by_sponsor_stretch_and_session_when_an_unconfirmed_receipt_comes_back) {
-  watched_match match({.sites = 3, .machines = 1, .capacity = 100, .steppable_clocks = true});
+  watched_match match(
+      {.sites = 3, .machines = 1, .capacity = 100, .steppable_clocks = true, .step_hold_ms = 0});
   ASSERT_EQ(match.acknowledge("s0-m0", 1), 200);
   match.cluster.end_match("final");
   match.limit_files("s1-m0", 1);
@@ -251,7 +265,8 @@ TEST(the_bill, agrees_by_sponsor_stretch_and_session_when_an_unconfirmed_receipt
 }
 
 TEST(the_bill, is_written_again_if_its_origin_dies_before_it_is_stored) {
-  watched_match match({.sites = 3, .machines = 1, .capacity = 100, .steppable_clocks = true});
+  watched_match match(
+      {.sites = 3, .machines = 1, .capacity = 100, .steppable_clocks = true, .step_hold_ms = 0});
   match.cluster.end_match("final");
   ASSERT_EQ(match.total_at("origin0"), 1);
   std::this_thread::sleep_for(1s);  // for the third replica's flush

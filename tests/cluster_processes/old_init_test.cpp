@@ -10,8 +10,7 @@ TEST(old_init, is_unavailable_and_not_missing_while_the_origins_are_down) {
   for (segment_number number = 0; number < 12; ++number) {
     const std::string init = number == 0 ? "first init" : "second init";
     ASSERT_EQ(
-        cluster.ask_origins("PUT", "/v1/matches/final/init", cluster.file().publisher_token, init).status /
-            100,
+        cluster.overwrite("PUT", "/v1/matches/final/init", cluster.file().publisher_token, init).status / 100,
         2);
     cluster.publish_segment("final", number, "video " + std::to_string(number));
   }

@@ -286,9 +286,8 @@ TEST(Watch, SavesEachInitBeforeItsSegmentsThoughItJoinedBeforeTheFirst) {
   ASSERT_TRUE(eventually([&] { return run.output().find("session") != std::string::npos; })) << run.output();
   for (const segment_number number : {0, 1}) {
     const std::string init = fmt::format("init {} ", number);
-    ASSERT_LT(
-        cluster.ask_origins("PUT", "/v1/matches/final/init", cluster.file().publisher_token, init).status,
-        300);
+    ASSERT_LT(cluster.overwrite("PUT", "/v1/matches/final/init", cluster.file().publisher_token, init).status,
+              300);
     cluster.publish_segment("final", number, "video ");
   }
   EXPECT_EQ(run.status(), 0);

@@ -54,7 +54,8 @@ TEST(stale_copies, a_choice_outside_the_catalogue_is_refused_only_by_an_edge_wit
 }
 
 TEST(stale_copies, a_closed_match_cannot_be_joined) {
-  watched_match match({.sites = 1, .machines = 1, .capacity = 100, .steppable_clocks = true});
+  watched_match match(
+      {.sites = 1, .machines = 1, .capacity = 100, .steppable_clocks = true, .step_hold_ms = 0});
   match.cluster.end_match("final");
   std::ranges::for_each(origins, [&](const char* name) { match.cluster.step_clock(name, 2 * 3'600'000); });
   const std::string sessions = match.cluster.url("s0-m0") + "/v1/matches/final/sessions";

@@ -10,11 +10,6 @@ namespace touchline::testing {
 
 constexpr std::string_view other_choice = R"({"language":"es","stats":"radar","sponsor":"kestrel"})";
 
-inline local::local_cluster_options passing_time_by_steps(local::local_cluster_options options) {
-  options.steps_pass_time = true;
-  return options;
-}
-
 /// One viewer, who has been sent every segment of a short match and has acknowledged the first.
 class watched_match {
  public:
@@ -22,8 +17,7 @@ class watched_match {
 
   watched_match(std::uint32_t sites, std::uint32_t machines)
       : watched_match({.sites = sites, .machines = machines, .capacity = 100}) {}
-  explicit watched_match(local::local_cluster_options options)
-      : cluster(passing_time_by_steps(std::move(options))) {
+  explicit watched_match(local::local_cluster_options options) : cluster(std::move(options)) {
     cluster.create_match("final");
     for (segment_number number = 0; number < segments; ++number) {
       cluster.publish_segment("final", number, "video", wall_ms() + number);

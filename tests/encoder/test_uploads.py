@@ -100,7 +100,11 @@ class LateWrites(Case):
                 if not client_waits:
                     connection.close()
                 for files, path in zip((small, large), segment_paths):
-                    self.assertLess(self.put(init_path, files["init.mp4"], 1).status, 300)
+                    answer = self.put(init_path, files["init.mp4"], 1)
+                    if (init_path, files) == ("/init", large):
+                        self.assertEqual(answer.status, 307)
+                        answer = self.put(answer.headers["Location"][1:], files["init.mp4"], 1)
+                    self.assertLess(answer.status, 300)
                     self.assertLess(self.put(path, files["live0.m4s"], 1).status, 300)
             time.sleep(1)
         self.assertLess(self.put(segment_paths[2], large["live1.m4s"], 2).status, 300)

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "feed/origin/origin_clock_sync.h"
 #include "feed/simulated_feed.h"
+#include "model/tunables.h"
 
 namespace touchline::feed {
 namespace {
@@ -12,6 +12,25 @@ using ::testing::HasSubstr;
 constexpr millis hour_ms = 3'600'000;
 /// The simulated wall clocks start up to 50 ms out, and each restart adds as much again.
 constexpr millis skew_ms = 150;
+
+class short_hold {
+ public:
+  explicit short_hold(millis hold_ms) { set(hold_ms); }
+  short_hold(const short_hold&) = delete;
+  short_hold& operator=(const short_hold&) = delete;
+  ~short_hold() { set(usual_ms_); }
+
+ private:
+  static void set(millis hold_ms) { util::set_tunables("clock_step_hold_ms=" + std::to_string(hold_ms)); }
+
+  millis usual_ms_ = tune::clock_step_hold_ms();
+};
+
+/// The hold of its first start is over.
+simulated_feed long_running_cluster(std::uint64_t seed) {
+  const short_hold hold(0);
+  return {3, 3, seed};
+}
 
 class cluster_time : public ::testing::TestWithParam<std::uint64_t> {
  protected:
@@ -23,23 +42,31 @@ class cluster_time : public ::testing::TestWithParam<std::uint64_t> {
     cluster.kill(id);
     cluster.start(id);
   }
-  /// Over the span, the furthest that any running node's cluster time is from the true time plus `ahead_ms`.
-  millis worst_error_ms(millis span_ms, millis ahead_ms = 0,
-                        decltype(&cluster::cluster_clock::now_ms) reading = &cluster::cluster_clock::now_ms) {
-    millis worst_ms = 0;
+  using clock_reading = decltype(&cluster::cluster_clock::now_ms);
+  /// Over the span, the least and the most that any running node is ahead of the true time plus `ahead_ms`.
+  std::pair<millis, millis> leads_ms(millis span_ms, millis ahead_ms, clock_reading reading) {
+    std::pair<millis, millis> range_ms;
     for (; span_ms > 0; span_ms -= 10) {
       cluster.world.run_for(10);
       for (node_id id = 0; id <= cluster.edges.back(); ++id) {
         if (const auto time_ms = (cluster.time(id).*reading)(); time_ms && !cluster.world[id].killed()) {
-          worst_ms = std::max(worst_ms, std::abs(*time_ms - true_ms() - ahead_ms));
+          range_ms = std::minmax({range_ms.first, range_ms.second, *time_ms - true_ms() - ahead_ms});
         }
       }
     }
-    return worst_ms;
+    return range_ms;
+  }
+  millis worst_error_ms(millis span_ms, millis ahead_ms = 0,
+                        clock_reading reading = &cluster::cluster_clock::now_ms) {
+    const auto [least_ms, most_ms] = leads_ms(span_ms, ahead_ms, reading);
+    return std::max(-least_ms, most_ms);
+  }
+  millis worst_proven_lead_ms(millis span_ms) {
+    return leads_ms(span_ms, 0, &cluster::cluster_clock::proven_ms).second;
   }
   std::string problem(node_id origin) { return cluster.origin(origin).clock_problem(); }
 
-  simulated_feed cluster{3, 3, GetParam()};
+  simulated_feed cluster = long_running_cluster(GetParam());
 };
 INSTANTIATE_TEST_SUITE_P(seeds, cluster_time, ::testing::Range<std::uint64_t>(1, 7));
 
@@ -162,14 +189,40 @@ TEST_P(cluster_time, a_step_forward_proves_nothing_at_any_node_even_one_that_sta
   }
 }
 
-TEST_P(cluster_time, known_issue_clocks_that_step_while_every_origin_is_down_are_believed) {
+TEST_P(cluster_time, clocks_that_step_while_every_origin_is_down_prove_nothing) {
   for (const node_id id : cluster.origins) {
     cluster.kill(id);
     step(id, 2 * hour_ms);
   }
+  if (GetParam() % 2 == 0) {
+    std::ranges::for_each(cluster.edges, [&](node_id id) { restart(id); });
+  }
   std::ranges::for_each(cluster.origins, [&](node_id id) { cluster.start(id); });
-  const millis error_ms = worst_error_ms(6000, 0, &cluster::cluster_clock::proven_ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(error_ms, skew_ms), "");
+  EXPECT_LE(worst_proven_lead_ms(6000), skew_ms);
+  EXPECT_LE(worst_error_ms(100, 2 * hour_ms), skew_ms);
+}
+
+TEST_P(cluster_time, an_origin_that_takes_a_step_from_the_edges_learns_that_it_is_held) {
+  std::ranges::for_each(cluster.origins, [&](node_id id) { step(id, 2 * hour_ms); });
+  cluster.world.run_for(6000);
+  std::ranges::for_each(cluster.origins, [&](node_id id) { cluster.kill(id); });
+  cluster.start(0);
+  EXPECT_LE(worst_proven_lead_ms(6000), skew_ms);
+  EXPECT_EQ(problem(0), "");
+}
+
+TEST_P(cluster_time, a_start_is_held_only_for_a_while_however_far_apart_the_origins_are) {
+  cluster.world.network.distance_ms = [](node_id, node_id) { return 150; };
+  std::ranges::for_each(cluster.edges, [&](node_id id) { cluster.kill(id); });
+  const short_hold hold(3000);
+  std::ranges::for_each(cluster.origins, [&](node_id id) { restart(id); });
+  cluster.world.run_for(2000);
+  EXPECT_TRUE(cluster.time(0).held());
+  cluster.world.run_for(3000);
+  for (int look = 0; look < 100; ++look) {
+    cluster.world.run_for(10);
+    ASSERT_FALSE(cluster.time(0).held());
+  }
 }
 
 TEST(a_step_forward, is_believed_once_it_has_lasted_longer_than_a_match_takes_receipts) {

@@ -1,4 +1,6 @@
 // Writes that were held back, by the network or in an origin, while their senders went on elsewhere.
+#include <gtest/gtest-spi.h>
+
 #include "origin/ingest/requests/match_admin_requests.h"
 #include "origin/ingest/requests/sponsor_requests.h"
 #include "origin/ingest/uploads/encoder_requests.h"
@@ -40,8 +42,12 @@ std::uint64_t version(three_origins& origins) {
 }
 
 void delete_final(three_origins& origins, node_id id) {
-  ASSERT_EQ(origins.end(id).status, 200);
-  ASSERT_EQ(origins.ask(id, delete_match(origins.at(id), "final", true)).status, 204);
+  ASSERT_EQ(origins.overwrite(id, [&] { return end_match(origins.at(id), "final"); }).status, 200);
+  ASSERT_EQ(origins.overwrite(id, [&] { return delete_match(origins.at(id), "final", true); }).status, 204);
+}
+
+publish_result create_again(three_origins& origins, node_id id) {
+  return origins.overwrite(id, [&] { return create_match(origins.at(id), "final", {}); });
 }
 
 submission sponsor(three_origins& origins, node_id id, const std::string& name,
@@ -55,7 +61,7 @@ TEST(LateRequests, AnOldMatchIsNotRetiredByItsName) {
   ASSERT_EQ(origins.end(0).status, 200);
   submission stale = retire_match(origins.at(0), origins.feed(0).match("final")->video().info());
   delete_final(origins, 1);
-  ASSERT_EQ(origins.create(1, "final").status, 201);
+  ASSERT_EQ(create_again(origins, 1).status, 201);
   ASSERT_EQ(origins.put(1, 0, origins.wall_ms()).status, 201);
   origins.ask(0, std::move(stale));
   EXPECT_EQ(origins.post(0, note(1, origins.wall_ms())).status, 200);
@@ -75,7 +81,7 @@ TEST(LateRequests, NoneActsOnALaterMatchOfTheSameName) {
   const millis sent_ms = origins.world[0].now_ms();
   origins.world.run_for(600);
   delete_final(origins, 1);
-  ASSERT_EQ(origins.create(1, "final").status, 201);
+  ASSERT_EQ(create_again(origins, 1).status, 201);
   origins.world.run_for(600);
   const publish_queue& at = origins.at(0);
   for (const submission& job : {end_match(at, "final"), post_events(at, "final", note(1, origins.wall_ms())),
@@ -99,7 +105,7 @@ void replace_the_match_behind_a_late_request(three_origins& origins) {
   world.at(world.now_ms() + world.between(0, 1800), [&origins, job] { origins.send(0, job); });
   world.run_for(world.between(500, 900));
   delete_final(origins, 1);
-  ASSERT_EQ(origins.create(2, "final").status, 201);
+  ASSERT_EQ(create_again(origins, 2).status, 201);
   world.run_for(2000);
   origins.etcd(0).one_way_ms = 1;
   world.run_for(4000);
@@ -136,8 +142,9 @@ TEST(LateRequests, ACreationDoesNotBringADeletedMatchBack) {
   origins.world.run_for(600);
   delete_final(origins, 1);
   origins.world.run_for(600);
-  EXPECT_EQ(origins.ask(0, sent_at(sent_ms, create_match(origins.at(0), "final", {}))).status, 503);
-  EXPECT_EQ(origins.create(0, "final").status, 201);
+  EXPECT_EQ(origins.ask(0, sent_at(sent_ms, create_match(origins.at(0), "final", {}))).status, 307);
+  EXPECT_EQ(origins.feed(0).match("final"), nullptr);
+  EXPECT_EQ(create_again(origins, 0).status, 201);
 }
 
 TEST(LateRequests, ASlowEditLosesOnlyToAnEditOfTheSameThing) {
@@ -172,7 +179,7 @@ TEST(LateRequests, AnOperatorsWriteThatWaitedInAProxyLeavesALaterMatchOfTheSameN
   three_origins origins;
   const std::uint64_t old = version(origins);
   delete_final(origins, 1);
-  ASSERT_EQ(origins.create(1, "final").status, 201);
+  ASSERT_EQ(create_again(origins, 1).status, 201);
   const publish_queue& at = origins.at(1);
   const auto expect_refused = [&](const std::function<submission()>& write) {
     const revision before = origins.stored.at;
@@ -182,10 +189,91 @@ TEST(LateRequests, AnOperatorsWriteThatWaitedInAProxyLeavesALaterMatchOfTheSameN
   };
   expect_refused([&] { return change_sponsor(at, "final", "zest", "{}"); });
   expect_refused([&] { return correct_delay(at, "final", 100); });
-  ASSERT_EQ(origins.end(1).status, 200);
+  expect_refused([&] { return put_init(at, "final", "init"); });
+  expect_refused([&] { return put_init(at, "final", "init", 0); });
+  expect_refused([&] { return end_match(at, "final"); });
+  ASSERT_EQ(origins.ask(1, following(origins, version(origins), end_match(at, "final"))).status, 200);
   expect_refused([&] { return delete_match(at, "final", true); });
   EXPECT_EQ(origins.ask(1, following(origins, version(origins), delete_match(at, "final", true))).status,
             204);
+  expect_refused([&] { return create_match(at, "final", {}); });
+}
+
+TEST(LateRequests, KnownIssueAnEventThatWaitedInAProxyStaysOutOfALaterMatchOfTheSameName) {
+  three_origins origins;
+  const std::string held = note(1, origins.wall_ms());
+  ASSERT_EQ(origins.post(1, held).status, 200);
+  delete_final(origins, 1);
+  ASSERT_EQ(create_again(origins, 1).status, 201);
+  origins.post(1, held);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(origins.feed(1).match("final")->stored_through(), 0U), "");
+}
+
+TEST(LateRequests, ACreationFollowsOnlyTheLatestDeletion) {
+  three_origins origins;
+  const auto create = [&](std::optional<std::uint64_t> after) {
+    return origins.ask(0, following(origins, after, create_match(origins.at(0), "final", {})));
+  };
+  const std::uint64_t while_it_existed = version(origins);
+  delete_final(origins, 1);
+  EXPECT_EQ(create(while_it_existed).status, 409);
+  const std::optional<std::uint64_t> deleted = create(std::nullopt).expected;
+  EXPECT_EQ(create(deleted).status, 201);
+  EXPECT_EQ(create(deleted).status, 200);
+  delete_final(origins, 2);
+  EXPECT_EQ(create(deleted).status, 409);
+}
+
+/// A publisher changes its init again and again, between segments and before the same one. A proxy holds a
+/// copy of each request.
+void change_inits_through_a_slow_proxy(three_origins& origins) {
+  testing::fake_world& world = origins.world;
+  struct request {
+    std::string bytes;
+    std::optional<std::uint64_t> for_segment;
+    std::optional<std::uint64_t> after;
+  };
+  const auto send = [&](const request& init) {
+    const auto id = static_cast<node_id>(world.between(0, 2));
+    return origins.ask(
+        id, following(origins, init.after, put_init(origins.at(id), "final", init.bytes, init.for_segment)));
+  };
+  std::vector<request> held;
+  for (segment_number next = 0; next < 6;) {
+    request wanted{std::to_string(world.between(0, 3)),
+                   world.between(0, 1) == 0 ? std::nullopt : std::optional(next)};
+    publish_result got = send(held.emplace_back(wanted));
+    for (int tries = 0; tries < 3 && got.status >= 300; ++tries) {
+      wanted.after = got.status == 307 ? got.expected : wanted.after;
+      got = send(held.emplace_back(wanted));
+    }
+    ASSERT_LT(got.status, 300);
+    send(held.at(world.between(0, std::ssize(held) - 1)));
+    if (world.between(0, 1) == 0) {
+      ASSERT_EQ(origins.put(0, next, origins.wall_ms() + next).status, 201);
+      ASSERT_EQ(origins.read(0, origins.seal(0, next++).init_hash()), wanted.bytes);
+    }
+  }
+}
+
+TEST(LateRequests, NoInitThatWaitedInAProxyReplacesALaterOne) {
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    three_origins origins(seed);
+    origins.etcd(0).runs_twice = seed % 3 == 0;
+    if (seed % 2 == 0) {
+      origins.drop_commit_notices();
+    }
+    ASSERT_NO_FATAL_FAILURE(change_inits_through_a_slow_proxy(origins)) << "seed " << seed;
+  }
+}
+
+TEST(LateRequests, AnInitIsNotRedirectedIfItIsTheFirstARepeatOrNamesANewSegment) {
+  three_origins origins;
+  EXPECT_EQ(origins.ask(0, put_init(origins.at(0), "final", "first")).status, 201);
+  ASSERT_EQ(origins.put(0, 0, origins.wall_ms()).status, 201);
+  EXPECT_EQ(origins.ask(0, put_init(origins.at(0), "final", "first")).status, 200);
+  ASSERT_EQ(origins.put(0, 1, origins.wall_ms()).status, 201);
+  EXPECT_EQ(origins.ask(0, put_init(origins.at(0), "final", "second", 2)).status, 201);
 }
 
 /// A writer sets the delay again and again. A proxy holds some of its requests, which it then gives up on.
@@ -318,7 +406,9 @@ TEST(LateRequests, AnInitWaitsToLearnWhetherItsClientHasGone) {
   ASSERT_EQ(origins.ask(0, init("newer")).status, 201);
   EXPECT_EQ(origins.ask(0, from_afar(origins, init("older"), true)).status, 503);
   EXPECT_EQ(origins.ask(0, init("newer")).status, 200) << "it is still the match's init";
-  EXPECT_EQ(origins.ask(0, from_afar(origins, init("newest"), false)).status, 201);
+  submission newest = from_afar(origins, init("newest"), false);
+  newest.source->after = version(origins);
+  EXPECT_EQ(origins.ask(0, std::move(newest)).status, 201);
 }
 
 TEST(LateRequests, VideoDoesNotWaitForADistantOperator) {

@@ -105,7 +105,7 @@ TEST(Sealing, WithoutEtcdConfirmsNothingAndSaysWhy) {
 TEST(Sealing, ANewInitIsADiscontinuity) {
   three_origins rig;
   for (segment_number number = 0; number < 4; ++number) {
-    rig.ask(0, put_init(rig.at(0), "final", number < 2 ? "small" : "large"));
+    rig.overwrite(0, [&] { return put_init(rig.at(0), "final", number < 2 ? "small" : "large"); });
     rig.put(0, number, 1000 + number);
     EXPECT_EQ(rig.seal(0, number).discontinuities(), number < 2 ? 0U : 1U);
   }

@@ -42,7 +42,7 @@ TEST(Season, ADeletedMatchsNameStartsAfreshEvenAtAnOriginThatWasNotTold) {
   ASSERT_EQ(rig.end(2).status, 200);
   rig.drop_commit_notices();
   ASSERT_EQ(remove(rig, 0, true), 204);
-  ASSERT_EQ(rig.create(0, "final").status, 201);
+  ASSERT_EQ(rig.overwrite(0, [&] { return create_match(rig.at(0), "final", {}); }).status, 201);
   EXPECT_EQ(rig.put(2, 0, kickoff_ms).status, 201) << "the same bytes, but no repeat";
   rig.wipe(1);
   rig.start(1);

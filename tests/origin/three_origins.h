@@ -113,6 +113,16 @@ class three_origins {
     return result->value_or(publish_result{0, "no answer"});
   }
   publish_result ask(node_id id, submission job) { return await(send(id, std::move(job))); }
+  /// As a client that follows a redirect.
+  publish_result overwrite(node_id id, const std::function<submission()>& write) {
+    publish_result first = ask(id, write());
+    if (first.status != 307) {
+      return first;
+    }
+    submission again = write();
+    again.source = {.arrived_ms = world[id].now_ms(), .after = first.expected};
+    return ask(id, std::move(again));
+  }
 
   publish_result create(node_id id, const std::string& name, std::uint32_t cost = 1) {
     model::catalogue choices;

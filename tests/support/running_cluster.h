@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <chrono>
 #include <thread>
 
@@ -87,10 +88,11 @@ inline std::string redirected(const std::string& target, const answer& redirect)
   return target.substr(0, target.rfind('/')) + redirect.headers.at("Location").substr(1);
 }
 
-/// Changes a session's preferences as a browser does, following a redirect.
+/// Changes a session's preferences as a browser does. Only a change that has no number may be redirected.
 inline answer put_preferences(const std::string& session_url, std::string_view body) {
   const answer got = http("PUT", session_url + "/preferences", {}, body);
-  return got.status == 307 ? http("PUT", session_url + "/" + got.headers.at("Location"), {}, body) : got;
+  const bool follows = got.status == 307 && body.find(R"("attempt")") == std::string::npos;
+  return follows ? http("PUT", session_url + "/" + got.headers.at("Location"), {}, body) : got;
 }
 
 /// Edges are s0-m0, s0-m1 and so on; the others are origin0 to origin2 and etcd0 to etcd2.
@@ -120,25 +122,28 @@ class running_cluster : private scratch_folder, public local::local_cluster {
     return ctl::mint_member_token(file().member_secret, fmt::format("member {}", util::random_u64()));
   }
 
-  /// As a publisher does: on 503 or silence, tries the next origin.
+  /// As a publisher does: on 503 or silence, tries the next origin. It follows no redirect.
   [[nodiscard]] answer ask_origins(std::string_view verb, const std::string& target, std::string_view token,
                                    std::string_view body = {}, const std::string& headers = {}) const {
     const std::vector<std::string> origins = file().urls(ctl::process_role::origin);
     answer got;
     std::size_t turn = 0;
     eventually([&] {
-      const std::string& origin = origins[turn++ % origins.size()];
-      got = http(verb, origin + target, token, body, headers, 3000);
-      if (got.status == 307) {
-        got = http(verb, origin + redirected(target, got), token, body, headers, 3000);
-      }
+      got = http(verb, origins[turn++ % origins.size()] + target, token, body, headers, 3000);
       return got.status != 0 && got.status != 503;
     });
     return got;
   }
+  /// The same for a write that could undo an earlier one, and so may be redirected.
+  [[nodiscard]] answer overwrite(std::string_view verb, const std::string& target, std::string_view token,
+                                 std::string_view body = {}) const {
+    const answer got = ask_origins(verb, target, token, body);
+    return got.status == 307 ? ask_origins(verb, redirected(target, got), token, body) : got;
+  }
 
   void create_match(std::string_view match, std::string_view catalogue = small_catalogue) const {
-    insist(ask_origins("PUT", fmt::format("/v1/matches/{}", match), file().operator_token, catalogue));
+    created_.emplace_back(match);
+    write_by_name(match, "PUT", "", file().operator_token, catalogue);
   }
   void publish_segment(std::string_view match, segment_number number, std::string_view bytes,
                        millis own_time_ms = wall_ms()) const {
@@ -149,7 +154,7 @@ class running_cluster : private scratch_folder, public local::local_cluster {
     insist(ask_origins("POST", fmt::format("/v1/matches/{}/events", match), file().publisher_token, lines));
   }
   void end_match(std::string_view match) const {
-    insist(ask_origins("POST", fmt::format("/v1/matches/{}/end", match), file().publisher_token));
+    write_by_name(match, "POST", "/end", file().publisher_token, {});
   }
 
   /// The body of the 201. It waits for a new match to reach the edge.
@@ -183,6 +188,15 @@ class running_cluster : private scratch_folder, public local::local_cluster {
     }
     return got;
   }
+  /// It may be redirected only if the name has been used before.
+  void write_by_name(std::string_view match, std::string_view verb, std::string_view path,
+                     std::string_view token, std::string_view body) const {
+    const std::string target = fmt::format("/v1/matches/{}{}", match, path);
+    insist(std::ranges::count(created_, match) > 1 ? overwrite(verb, target, token, body)
+                                                   : ask_origins(verb, target, token, body));
+  }
+
+  mutable std::vector<std::string> created_;
 };
 
 }  // namespace touchline::testing

@@ -46,7 +46,7 @@ struct local_cluster::state {
         processes(file.nodes.size()),
         cores(options.cores) {
     if (options.steppable_clocks) {
-      clocks.emplace(options.dir / "clocks", file, options.steps_pass_time);
+      clocks.emplace(options.dir / "clocks", file, options.step_hold_ms);
     }
     if (options.own_addresses && in_private_network() && can_run_as_group(first_machine_group)) {
       mark_origin_machines();

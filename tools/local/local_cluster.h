@@ -29,9 +29,9 @@ struct local_cluster_options {
   double min_rtt_ms = 10;
   double max_rtt_ms = 80;
   bool emulate_distance = false;
-  bool steppable_clocks = false;  // see stepped_clocks.h
-  bool steps_pass_time = false;   // the nodes believe a step at once, so that a test need not wait an hour
-  std::vector<int> cores;         // every node is confined to these, if there are any
+  bool steppable_clocks = false;       // see stepped_clocks.h
+  std::optional<millis> step_hold_ms;  // their clock_step_hold_ms, so that a test need not wait an hour
+  std::vector<int> cores;              // every node is confined to these, if there are any
   /// As in the settings file, for a new cluster.
   bool https = false;
   std::string certificate_file;

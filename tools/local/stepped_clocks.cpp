@@ -16,8 +16,9 @@ constexpr std::string_view library =
 
 }  // namespace
 
-stepped_clocks::stepped_clocks(const fs::path& folder, const ctl::cluster_file& cluster, bool steps_pass_time)
-    : folder_(fs::absolute(folder)), steps_pass_time_(steps_pass_time) {
+stepped_clocks::stepped_clocks(const fs::path& folder, const ctl::cluster_file& cluster,
+                               std::optional<millis> hold_ms)
+    : folder_(fs::absolute(folder)), hold_ms_(hold_ms) {
   if (!fs::exists(library)) {
     throw std::runtime_error(fmt::format("stepping a clock needs {}; install Debian's libfaketime", library));
   }
@@ -44,8 +45,8 @@ std::vector<std::string> stepped_clocks::command_for(const ctl::node_record& nod
                                  "FAKETIME_NO_CACHE=1",
                                  "FAKETIME_DONT_FAKE_MONOTONIC=1",
                                  "NO_FAKE_STAT=1"};
-  if (steps_pass_time_) {
-    words.emplace_back("TOUCHLINE_TUNABLES=clock_step_hold_ms=0");
+  if (hold_ms_) {
+    words.push_back(fmt::format("TOUCHLINE_TUNABLES=clock_step_hold_ms={}", *hold_ms_));
   }
 #ifdef __SANITIZE_ADDRESS__
   words.emplace_back("ASAN_OPTIONS=verify_asan_link_order=0");

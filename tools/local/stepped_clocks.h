@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -14,7 +15,8 @@ namespace touchline::local {
 class stepped_clocks {
  public:
   /// Every clock starts right. Throws if libfaketime is not installed.
-  stepped_clocks(const std::filesystem::path& folder, const ctl::cluster_file& cluster, bool steps_pass_time);
+  stepped_clocks(const std::filesystem::path& folder, const ctl::cluster_file& cluster,
+                 std::optional<millis> hold_ms);
   stepped_clocks(const stepped_clocks&) = delete;
   stepped_clocks& operator=(const stepped_clocks&) = delete;
   /// Removes the shared memory that libfaketime leaves behind when a process is killed.
@@ -27,7 +29,7 @@ class stepped_clocks {
 
  private:
   std::filesystem::path folder_;
-  bool steps_pass_time_;
+  std::optional<millis> hold_ms_;
   std::map<std::string, millis> offsets_ms_;
   std::vector<pid_t> pids_;
 };

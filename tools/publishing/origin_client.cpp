@@ -125,6 +125,14 @@ void origin_client::watch_progress() {
 
 void origin_client::on_response(std::size_t index, const http::client_response& response) {
   routes_[index].asking = false;
+  if (const std::string_view location = response.header("Location");
+      response.status == 307 && location.starts_with("./") &&
+      request_.target.find('?') == std::string::npos) {
+    request_.target.erase(request_.target.rfind('/')).append(location.substr(1));
+    stop_asking(index);
+    send(std::move(request_), std::move(done_));
+    return;
+  }
   const bool refused = response.status / 100 == 4 && response.status != request_.expected_refusal;
   const bool answered = response.status != 0 && response.status < 500;
   if (answered && (!refused || (refusal_ && refusal_->route != index))) {
@@ -150,7 +158,7 @@ void origin_client::on_response(std::size_t index, const http::client_response& 
   retry_timer_.once(failures_ < routes_.size() ? 0 : pause_ms, [this] { ask_next(); });
 }
 
-void origin_client::finish(std::size_t index, int status, const std::string& body) {
+void origin_client::stop_asking(std::size_t answered) {
   retry_timer_.stop();
   progress_timer_.stop();
   for (route& other : routes_) {
@@ -158,7 +166,11 @@ void origin_client::finish(std::size_t index, int status, const std::string& bod
       other.connection->abort();
     }
   }
-  next_ = index;
+  next_ = answered;
+}
+
+void origin_client::finish(std::size_t index, int status, const std::string& body) {
+  stop_asking(index);
   std::exchange(done_, nullptr)(status, body);
 }
 

@@ -9,6 +9,8 @@
 //
 // One origin may be misconfigured or behind, so a refusal stands only once a second origin refuses too, or
 // none of the others answers.
+//
+// A request that could undo a later one gets 307, and is sent again with the version that this names.
 #pragma once
 
 #include <functional>
@@ -83,6 +85,7 @@ class origin_client {
   void ask(std::size_t index);
   void watch_progress();
   void on_response(std::size_t index, const http::client_response& response);
+  void stop_asking(std::size_t answered);
   void finish(std::size_t index, int status, const std::string& body);
 
   io::loop& loop_;

@@ -131,9 +131,7 @@ class feed_publisher::state final : public update_source {
 
   void hear(node_id from, const wire::pulse& pulse) {
     pulses_.Increment();
-    if (pulse.has_cluster_ms()) {
-      clock_sync_.on_edge_time(pulse.cluster_ms());
-    }
+    clock_sync_.on_pulse(pulse);
     if (pulse.map_epoch() > view_.map().epoch()) {
       ask_for_map(from);
     }

@@ -87,13 +87,14 @@ void origin_clock_sync::on_reading(node_id from, const wire::clock_reading& read
   if (reading.has_cluster_ms() && !time_.now_ms()) {
     time_.add_sample(offset_of(reading.cluster_ms()));
   }
-  read_held_step(reading, time_);
+  read_held_step(reading, time_, trip_ms);  // or distant origins would prolong each other's holds for ever
   vote();
 }
 
-void origin_clock_sync::on_edge_time(millis cluster_ms) {
-  if (!time_.now_ms() && agree(clock_.wall_ms(), cluster_ms)) {
+void origin_clock_sync::on_pulse(const wire::pulse& pulse) {
+  if (!time_.now_ms() && pulse.has_cluster_ms() && agree(clock_.wall_ms(), pulse.cluster_ms())) {
     time_.set(clock_.wall_ms());
+    read_held_step(pulse, time_);
   }
 }
 
@@ -114,6 +115,7 @@ void origin_clock_sync::vote_at_start(const std::vector<millis>& offsets) {
   if (const millis median_ms = median(offsets);
       has_middle || enough_agree(offsets, median_ms, view_.origins().size() / 2 + 1)) {
     time_.set_offset(median_ms);
+    time_.hold_all();
   }
 }
 

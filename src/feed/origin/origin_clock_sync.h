@@ -31,8 +31,8 @@ class origin_clock_sync {
 
   void on_probe(node_id from, const wire::clock_probe& probe);
   void on_reading(node_id from, const wire::clock_reading& reading);
-  /// An edge still carries this cluster time. That can stand in for the second clock at the start.
-  void on_edge_time(millis cluster_ms);
+  /// The cluster time that an edge still carries can stand in for the second clock at the start.
+  void on_pulse(const wire::pulse& pulse);
 
   /// What is wrong with this origin's clock, and the mend. Empty if nothing is.
   [[nodiscard]] std::string problem() const;

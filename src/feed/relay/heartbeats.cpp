@@ -138,6 +138,7 @@ void heartbeats::pulse_upstreams(wire::packet packet) {
   pulse.set_wants_broadcasts(upstream_selector_.origins_lost());
   if (const std::optional<millis> cluster_ms = time_.now_ms()) {
     pulse.set_cluster_ms(*cluster_ms);
+    write_held_step(time_, pulse);
   }
   pulse.set_map_epoch(view_.map().epoch());
   wire::packet bare = packet;

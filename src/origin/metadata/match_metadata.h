@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <limits>
 #include <map>
 #include <memory>
 #include <optional>
@@ -51,13 +52,25 @@ inline std::uint64_t first_version(const video_head& head) {
   return std::uint64_t{head.info().id()} << 32;
 }
 
-/// Rises with each of the operator's writes to the match. See write_order.h.
+/// Rises with each init, and with each of the operator's writes to the match. See write_order.h.
 inline std::uint64_t version_of(const video_head& head) {
   std::uint64_t version = first_version(head);
   for (const auto& [edited, edited_at] : head.edit_versions()) {
     version = std::max(version, edited_at);
   }
   return version;
+}
+
+inline void raise_version(video_head& head, const std::vector<std::string>& written) {
+  const std::uint64_t version = version_of(head) + 1;
+  for (const std::string& each : written) {
+    (*head.mutable_edit_versions())[each] = version;
+  }
+}
+
+/// Above every version that the match had while it existed, so no request from that time names it.
+inline std::uint64_t deleted_version(const video_head& tombstone) {
+  return first_version(tombstone) + std::numeric_limits<std::uint32_t>::max();
 }
 
 /// An open segment has taken its number.

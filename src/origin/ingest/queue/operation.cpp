@@ -153,20 +153,12 @@ bool operation::refuse_if_late(const match_metadata& match, const std::string& s
     pause_.once(wait_ms, wake_);
     return true;
   }
-  if (source_.client_gone()) {
-    refuse_as_late();
-    return true;
-  }
-  return refuse_if_overtaken(match, subject);
-}
-
-bool operation::refuse_if_overtaken(const match_metadata& match, const std::string& subject) {
   const std::optional<millis> edited_ms = match.edit_seen_ms(subject);
-  const bool overtaken = edited_ms && may_be_newer(*edited_ms);
-  if (overtaken) {
+  const bool late = source_.client_gone() || (edited_ms && may_be_newer(*edited_ms));
+  if (late) {
     refuse_as_late();
   }
-  return overtaken;
+  return late;
 }
 
 void operation::refuse_as_late() {
@@ -186,13 +178,30 @@ bool operation::has_signed(const video_head& head, const std::string& subject) c
 
 bool operation::take_order(video_head& head, const std::vector<std::string>& subjects,
                            const std::optional<publish_result>& if_unchanged) {
-  const std::uint64_t version = version_of(head);
+  const bool in_order = follows_writes(head, subjects, if_unchanged);
+  if (in_order) {
+    raise_version(head, subjects);
+  }
+  return in_order;
+}
+
+bool operation::follows_writes(const video_head& head, const std::vector<std::string>& subjects,
+                               const std::optional<publish_result>& if_unchanged) {
   std::uint64_t written = head.reuses_name() ? first_version(head) : 0;
   for (const std::string& subject : subjects) {
     if (const auto found = head.edit_versions().find(subject); found != head.edit_versions().end()) {
       written = std::max(written, found->second);
     }
   }
+  return follows(written, version_of(head), if_unchanged);
+}
+
+bool operation::follows_deletion(const video_head& tombstone) {
+  return follows(deleted_version(tombstone), deleted_version(tombstone), std::nullopt);
+}
+
+bool operation::follows(std::uint64_t written, std::uint64_t version,
+                        const std::optional<publish_result>& if_unchanged) {
   if (source_.after > version) {
     answer_if_fresh({409, "The match has had no such version. Take it from GET /v1/matches."});
   } else if (source_.after && *source_.after < written) {
@@ -202,9 +211,6 @@ bool operation::take_order(video_head& head, const std::vector<std::string>& sub
   } else if (!source_.after && written > 0 && !if_unchanged) {
     answer_if_fresh({307, "", version});
   } else {
-    for (const std::string& subject : subjects) {
-      (*head.mutable_edit_versions())[subject] = version + 1;
-    }
     return true;
   }
   return false;

@@ -96,15 +96,18 @@ class operation : public std::enable_shared_from_this<operation> {
   /// may have been edited after then.
   /// True if it was refused, or must wait to learn whether its client is there.
   bool refuse_if_late(const match_metadata& match, const std::string& subject);
-  /// The second of those tests alone.
-  bool refuse_if_overtaken(const match_metadata& match, const std::string& subject);
   /// Every such write must store this, even one that changes nothing else, or an older one could still win.
   void sign_edit(video_head& head, const std::string& subject) const;
   [[nodiscard]] bool has_signed(const video_head& head, const std::string& subject) const;
-  /// For the operator's writes, as write_order.h says. True if this one may go on, and then `head` has its
-  /// version. `if_unchanged` is given if it would change nothing, and is its answer if it has been overtaken.
+  /// True if this write may go on, as write_order.h says. `if_unchanged` is given if it would change nothing,
+  /// and is its answer if it has been overtaken.
+  bool follows_writes(const video_head& head, const std::vector<std::string>& subjects,
+                      const std::optional<publish_result>& if_unchanged);
+  /// The same, and then `head` has its version.
   bool take_order(video_head& head, const std::vector<std::string>& subjects,
                   const std::optional<publish_result>& if_unchanged);
+  /// The same for a creation, which would undo the deletion of the last match of its name.
+  bool follows_deletion(const video_head& tombstone);
   /// True if the bytes are already safe. Otherwise it starts to make them so.
   bool secure(const blob& item);
   /// The page, or null if it is being read.
@@ -141,6 +144,9 @@ class operation : public std::enable_shared_from_this<operation> {
   [[nodiscard]] bool predates(const match_metadata& match) const;
   [[nodiscard]] millis began_ms() const { return source_.began_ms.value_or(source_.arrived_ms); }
   void refuse_as_late();
+  /// `written` is the version of what it would replace, or 0.
+  bool follows(std::uint64_t written, std::uint64_t version,
+               const std::optional<publish_result>& if_unchanged);
   void refresh();
   void note(const outcome& result);
 

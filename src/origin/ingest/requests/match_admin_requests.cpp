@@ -51,8 +51,7 @@ class deletion final : public operation {
       answer_if_fresh({409,
                        "The match's totals are not final, which they are 61 minutes after its end. Wait, or "
                        "lose them with --force (?force=true in the API)."});
-    } else if (video_head head = match.video();
-               !refuse_if_late(match, subject::deletion) && take_order(head, {}, std::nullopt)) {
+    } else if (!refuse_if_late(match, subject::deletion) && follows_writes(match.video(), {}, std::nullopt)) {
       tried_ = true;
       commit(match.id(), erase(match), {204});
     }

@@ -37,7 +37,7 @@ class creation final : public operation {
   /// Ids are taken in order, and all below the free one have other names or are deleted: so names are unique.
   void step_without_match() override {
     const match_metadata* deleted = context().feed.last_named(match_name());
-    if (deleted != nullptr && refuse_if_overtaken(*deleted, subject::deletion)) {
+    if (deleted != nullptr && !follows_deletion(deleted->video())) {
       return;
     }
     if (context().view.map().shards_size() == 0) {
@@ -94,6 +94,9 @@ class ending final : public closing {
       answer(ended);
       return;
     }
+    if (!follows_writes(head, {}, std::nullopt)) {
+      return;
+    }
     if (head.has_open()) {
       close_short(match);
       return;
@@ -140,8 +143,7 @@ class init_change final : public closing {
     } else if (in_force && (head.info().ended_ms() != 0 || for_segment_.value_or(next) != next)) {
       answer_if_fresh(done);
     } else if (in_force) {
-      if (!refuse_if_late(match, subject::init)) {
-        sign_edit(head, subject::init);
+      if (!refuse_if_late(match, subject::init) && take_turn(head, done)) {
         commit(match.id(), replace_head(match, head), done);
       }
     } else if (head.info().ended_ms() != 0) {
@@ -151,16 +153,31 @@ class init_change final : public closing {
       answer({422, *refusal});
     } else if (for_segment_.value_or(next) != next) {
       answer_if_fresh({409, "Touchline-Segment is not the next segment, so this init was not taken.", next});
+    } else if ((!is_first && refuse_if_late(match, subject::init)) || !take_turn(head, std::nullopt)) {
+      return;
     } else if (head.has_open()) {
-      if (!refuse_if_late(match, subject::init)) {
-        close_short(match);
-      }
-    } else if ((is_first || !refuse_if_late(match, subject::init)) && secure(init_)) {
+      close_short(match);
+    } else if (secure(init_)) {
       tried_ = true;
-      sign_edit(head, subject::init);
       set_init(head, init_.hash, media::read_init(*init_.bytes).value_or(media::init_info{}));
       commit(match.id(), replace_head(match, head), {201, describe(match_name())});
     }
+  }
+
+  /// A segment's number orders its init after those of earlier segments, but not after another of its own.
+  bool take_turn(video_head& head, const std::optional<publish_result>& if_unchanged) {
+    const segment_number next = next_number(head);
+    if (!head.init().hash().empty()) {  // an encoder's, or an earlier release's, has no version
+      head.mutable_edit_versions()->insert({subject::init, first_version(head)});
+    }
+    if ((!for_segment_ || head.init_put_for() == next) &&
+        !follows_writes(head, {subject::init}, if_unchanged)) {
+      return false;
+    }
+    raise_version(head, {subject::init});
+    head.set_init_put_for(next);
+    sign_edit(head, subject::init);
+    return true;
   }
 
   blob init_;
