@@ -12,7 +12,7 @@ together with the session and the choice. The second request writes under it. A 
 second request is the one that is held, every change that starts later has a higher version.
 
 **Cost.** Such a change takes a second request, and a client must follow the redirect. A numbered change is
-answered as before. So is a first one, unless repair brings its reservation to a replica ahead of the request: it then looks like a second.
+answered as before, [if it is a sole sender's](held-numbered-change-undid-another-device.md). So is a first one, unless repair brings its reservation to a replica ahead of the request: it then looks like a second.
 
 **Options.**
 - Redirecting with the newest version, and then writing only if it is still the newest, lets two devices redirect each other for ever.

@@ -1,6 +1,7 @@
 # Corruption of most of a shard's disks lost impressions and reported nothing
 
 **Found by** a tester of the session store's fixes, a model, by reading. A simulation and then real processes showed it.
+The fourth record tester, a model, met it too: one flipped bit at the only edge brought an old choice back.
 
 **How it showed.** An impression was confirmed by two of three replicas, and its row was then corrupted on both disks. Each edge salvaged the rest
 and became healthy. The totals were 200 without the impression, and `lost` was empty.
@@ -12,7 +13,7 @@ treats every shard as emptied until it has recovered it.
 
 **The same mistake elsewhere.** An emptied edge whose first map showed a shard's founding took its disk for intact, though the map might be old. Now only a
 confirmed map excuses it. Excusing none was tried, and left a newcomer that was slow to found its shards looking like a lost disk
-(`Invariant.AShardWhoseMajorityHasItsDataIsAlwaysBroughtBack`, seed 11). Setting the note and then clearing it failed seed 11365 of `Simulation.*`, where a disk was too slow to clear it.
+(`Invariant.AShardWhoseMajorityHasItsDataIsAlwaysBroughtBack`, seed 11).
 
 **Cost.** Corruption at most of a shard's replicas at once, or at the only one, voids the totals that are not final, even if the salvage saved everything.
 Comparing the salvage with the partitions in memory could tell in some cases, but not at a start, which is when corruption is usually found.

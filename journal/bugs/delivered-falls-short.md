@@ -1,6 +1,6 @@
 # `delivered` fell short after a crash, and did not say so
 
-**Found by** a model, in [the runs on deliveries](../deliveries-and-erasure.md): 520 of 600.
+Partly open. **Found by** a model, in [the runs on deliveries](../deliveries-and-erasure.md): 520 of 600.
 
 **Cause.** An edge gathers deliveries for about 10 s before it writes them, and a killed one takes those with it. Nothing recorded that
 they existed.
@@ -11,10 +11,14 @@ gave up on a batch.
 
 **Cost.** Two small writes for each spell of deliveries. The figure is called incomplete while a match is being watched, which it is.
 
-**Limit.** An edge that dies before its first mark reaches any replica leaves no trace. That takes a death within a round trip of the first
-delivery after a pause, or during a cut that began before it.
+**Wrong at first.** The mark was written when the edge heard that a response had arrived, which can be seconds after it was sent. A tester, a model, read that.
+It now stands from the sending.
+
+**What is still open.** An edge that dies before its first mark reaches any replica leaves no trace. That takes a death within a round trip of its first
+response for the shard after a pause, or during a cut that began up to 3 s before it. Only holding that response until a majority has flushed the mark would close this.
+It would make video wait for disks, for the sake of an estimate, and was not built.
 
 **Options, by reading.** Writing each delivery at once would cost a write for each segment sent, for a figure that is no part of a bill. Having the origins
 note which edges restarted would blame matches that such an edge never served, and miss a batch that was given up on.
 
-**Test.** `Accounts.DeliveriesSayWhenTheyLackWhatAnEdgeHoldsOrTookWithIt`.
+**Tests.** `Accounts.DeliveriesSayWhenTheyLackWhatAnEdgeHoldsOrTookWithIt` and `delivery_writing.is_incomplete_if…`. The expected failure is `delivery_writing.known_issue_…`.

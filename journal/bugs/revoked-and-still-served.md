@@ -1,6 +1,6 @@
 # Revoked viewers were served by a cut-off edge, and through requests that were already held
 
-Partly open. **Found by** the leads tester and the record tester, both models.
+**Found by** the leads tester and the record tester, both models.
 
 **How it showed.** An edge that heard the origins but no other edge gave plain video to revoked sessions for as long as the cut lasted.
 And with no fault, a revoked member got three segments that it had already asked for, up to 11 s later.
@@ -17,8 +17,9 @@ about a second of confirming leaves the revocation with the replicas alone.
 
 **Sessions that an erasure ends** are now listed in the same way.
 
-**What is still open.** Those that the member limit ends are not. Any member could then have the map rewritten twice a second by joining, and fill the
-5,000 places that the operator's revocations need. Listing them only while a replica is silent would do that in the middle of a fault, and would
-still miss an edge that is no replica. Neither was built. Such a session earns nothing. The expected failure is `MemberLimit.KnownIssueAnEdgeThatHearsOnlyTheOrigins…`.
+**Those that the member limit ends** cannot be listed: any member could then have the map rewritten twice a second, and fill its 5,000 places.
+Instead an edge whose leases have lapsed asks the silent replicas by way of an origin, each round. One replica's word that a session has ended is enough, and the
+edge remembers it until the shard answers again. It learns within about 5 s of the session's first request. Renewing leases that way would have kept
+viewers at an edge that can confirm none of their receipts. If no origin reaches the replicas either, nothing can tell an ended session from another, and both get plain video.
 
-**Tests.** `Accounts.AnErasedMembersSessionsSoonLeaveEveryDisk`, `Accounts.ARevokedSessionReachesEveryMapUntilItsMatchIsFinal` and `SignIn.ARequestThatIsHeldWhenItsMemberIsRevokedIsRefused`.
+**Tests.** `MemberLimit.AnEdgeThatHearsOnlyTheOriginsLearnsThatASessionHasEnded`, `Accounts.AnErasedMembersSessionsSoonLeaveEveryDisk`, `Accounts.ARevokedSessionReachesEveryMapUntilItsMatchIsFinal` and `SignIn.ARequestThatIsHeldWhenItsMemberIsRevokedIsRefused`.

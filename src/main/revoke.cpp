@@ -31,11 +31,15 @@ std::vector<std::string> matches_to_search(const ctl::cluster_file& cluster, con
 }
 
 void end_session(const ctl::cluster_file& cluster, const revoke_options& options) {
-  bool counted = false;
-  for (const std::string& match : matches_to_search(cluster, options)) {
+  const std::vector<std::string> matches = matches_to_search(cluster, options);
+  for (const std::string& match : matches) {
     ctl::request_cluster(cluster, "DELETE",
                          fmt::format("/v1/matches/{}/sessions/{}", match, options.session));
-    const std::string impressions = fmt::format("/v1/matches/{}/impressions/{}", match, options.session);
+  }
+  bool counted = false;
+  for (const std::string& match : matches) {
+    const std::string impressions =
+        fmt::format("/v1/matches/{}/impressions/{}?partial=true", match, options.session);
     if (!ctl::request_cluster(cluster, "GET", impressions).at("runs").empty()) {
       fmt::print("The session has ended. It was watching {}.\n", match);
       counted = true;

@@ -28,7 +28,8 @@ class edge_sessions_impl final : public edge_sessions {
         shards_(context.view),
         channel_(context.clock, context.peers, shards_, context.random),
         quorum_(context.clock, channel_, shards_),
-        leases_(context.clock, quorum_),
+        relay_(context.clock, channel_, shards_, context.view),
+        leases_(context.clock, quorum_, relay_),
         deliveries_(context.clock, quorum_, context.random),
         delegated_(context.clock, channel_, shards_, context.view, gossip),
         client_(delegated_),
@@ -70,6 +71,7 @@ class edge_sessions_impl final : public edge_sessions {
   }
   void detach(lease_id lease) override { leases_.detach(lease); }
   void note_fetch(lease_id lease) override { leases_.note_fetch(lease); }
+  void note_waiting(lease_id lease) override { leases_.note_waiting(lease); }
   void ask_if_hung_up(std::function<bool(lease_id)> hung_up) override {
     leases_.ask_if_hung_up(std::move(hung_up));
   }
@@ -78,6 +80,9 @@ class edge_sessions_impl final : public edge_sessions {
   }
   [[nodiscard]] preferences last_known(lease_id lease) const override { return leases_.last_known(lease); }
   [[nodiscard]] bool ended(lease_id lease) const override { return leases_.ended(lease); }
+  [[nodiscard]] bool preferences_lost(lease_id lease) const override {
+    return leases_.preferences_lost(lease);
+  }
   void refresh(lease_id lease, millis margin_ms, std::function<void(bool)> done) override {
     leases_.refresh(lease, margin_ms, std::move(done));
   }
@@ -102,6 +107,9 @@ class edge_sessions_impl final : public edge_sessions {
   }
   void record(const session_claims& session, std::vector<impression> seen, receipts_callback done) override {
     posted_.record(session, std::move(seen), std::move(done));
+  }
+  std::shared_ptr<void> expect_delivery(match_id match, session_id session) override {
+    return deliveries_.expect(match, session);
   }
   void note_delivery(match_id match, session_id session, impression delivered) override {
     deliveries_.add(match, session, delivered);
@@ -134,6 +142,7 @@ class edge_sessions_impl final : public edge_sessions {
   shard_table shards_;
   rpc_channel channel_;
   quorum_client quorum_;
+  origin_relay relay_;
   lease_table leases_;
   delivery_writer deliveries_;
   delegated_calls delegated_;

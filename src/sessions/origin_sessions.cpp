@@ -19,7 +19,6 @@
 namespace touchline::sessions {
 namespace {
 
-constexpr millis broadcast_period_ms = 400;
 /// Edges report at least every 1.4 s.
 constexpr millis report_lifetime_ms = 5000;
 

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -39,7 +40,8 @@ struct change_request {
   millis arrived_ms = 0;  // monotonic: when it reached this machine, however long it then lay unread
   std::function<bool()> client_gone = [] { return false; };
   millis client_known_ms = 0;  // monotonic: until then, a client that has gone may not look it
-  /// Nothing shows that the request is recent, so it gets `reserved` unless it is the session's first.
+  /// Nothing shows that the request is recent, so it gets `reserved` unless it is the session's first, or
+  /// is numbered by the only sender that the session has had.
   bool may_be_old = false;
   std::optional<std::uint64_t> reserved_version;  // for this very choice, by an earlier request
 };
@@ -111,6 +113,8 @@ class session_store {
 
   /// The viewer has asked for a segment. Of a member's sessions, one that has not lately is ended first.
   virtual void note_fetch(lease_id lease) = 0;
+  /// The viewer is still waiting for a late segment, so it is idle for no longer than one that watches.
+  virtual void note_waiting(lease_id lease) = 0;
   /// `hung_up` says whether the viewer has closed its newest request unanswered, which counts as leaving.
   virtual void ask_if_hung_up(std::function<bool(lease_id)> hung_up) = 0;
 
@@ -120,6 +124,8 @@ class session_store {
   [[nodiscard]] virtual preferences last_known(lease_id lease) const = 0;
   /// The session has been ended, so leased() has no answer for good.
   [[nodiscard]] virtual bool ended(lease_id lease) const = 0;
+  /// The replicas answer, but may have lost its choice. No machine has a lease for it until it chooses again.
+  [[nodiscard]] virtual bool preferences_lost(lease_id lease) const = 0;
   /// Asks the replicas if need be, with others. True as soon as leased() has an answer for `margin_ms` from
   /// then; false after 400 ms.
   virtual void refresh(lease_id lease, millis margin_ms, std::function<void(bool)> done) = 0;
@@ -138,6 +144,9 @@ class session_store {
   virtual void read(const session_claims& session, preferences_callback done) = 0;
   virtual void record(const session_claims& session, std::vector<impression> seen,
                       receipts_callback done) = 0;
+  /// A segment is about to be sent, and may reach the player before this machine hears of that. While the
+  /// result lives, which may be longer than this store, the match's deliveries are incomplete.
+  [[nodiscard]] virtual std::shared_ptr<void> expect_delivery(match_id match, session_id session) = 0;
   /// The segment has reached the player whole, with the sponsor in the picture. It is stored some seconds
   /// later, and nothing confirms that.
   virtual void note_delivery(match_id match, session_id session, impression delivered) = 0;

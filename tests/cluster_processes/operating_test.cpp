@@ -38,32 +38,51 @@ TEST(Operating, EveryNodeShowsTheNetworkAndALostSite) {
   EXPECT_THAT(shown.output, HasSubstr("origin0: NOT HEALTHY"));
 }
 
-TEST(Operating, AViewerWhoFailsOverIsCountedOnce) {
-  running_cluster cluster(2, 1);
-  cluster.create_match("cup");
-  cluster.publish_segment("cup", 0, "video");
-  const util::json urls = cluster.join("s0-m0", "cup").at("urls");
-  const auto fetches = [&](std::size_t place) {
+struct FailingOver : ::testing::Test {
+  void SetUp() override {
+    cluster.create_match("cup");
+    cluster.publish_segment("cup", 0, "video");
+    urls = cluster.join("s0-m0", "cup").at("urls");
+    ASSERT_TRUE(eventually([&] { return fetches(0); }));
+    ASSERT_TRUE(eventually([&] { return counted_at(0); }));
+    cluster.signal("s0-m0", SIGSTOP);
+  }
+
+  [[nodiscard]] bool fetches(std::size_t place) const {
     return http("GET", urls.at(place).get<std::string>() + "/0.m4s").status == 200;
-  };
-  ASSERT_TRUE(eventually([&] { return fetches(0); }));
-  util::json status;
-  const auto counted_at = [&](std::size_t site) {
+  }
+  bool counted_at(std::size_t site) {
     status = cluster.operate("origin0", "/v1/status").json();
     return status["sites"][site]["viewers"] == 1;
-  };
-  ASSERT_TRUE(eventually([&] { return counted_at(0); }));
-  cluster.signal("s0-m0", SIGSTOP);
+  }
+  /// The old place is released after 2.5 s, and the status shows that a second or two later.
+  void thaw_and_expect_one_viewer() {
+    cluster.signal("s0-m0", SIGCONT);
+    ASSERT_TRUE(
+        eventually([&] { return fetches(1) && counted_at(1) && status["network"]["machines_up"] == 2; }));
+    const auto counted_once = [&] {
+      return fetches(1) && counted_at(1) && status["network"]["machines_up"] == 2 &&
+             status["network"]["viewers"] == 1;
+    };
+    EXPECT_TRUE(eventually(counted_once, 8000)) << status;
+  }
+
+  running_cluster cluster{2, 1};
+  util::json urls;
+  util::json status;
+};
+
+TEST_F(FailingOver, AViewerIsCountedOnceAfterAShortFreeze) {
+  ASSERT_TRUE(eventually([&] { return fetches(1) && counted_at(1); }));
+  thaw_and_expect_one_viewer();
+}
+
+TEST_F(FailingOver, AViewerIsCountedOnceAfterItsSiteWasDown) {
   ASSERT_TRUE(eventually([&] { return !counted_at(0) && status["sites"][0]["state"] == "down"; }));
   ASSERT_TRUE(eventually([&] { return fetches(1) && counted_at(1); }));
   const millis thaw_ms = wall_ms() + 4000;  // after the fallback would have told it
   ASSERT_TRUE(eventually([&] { return fetches(1) && wall_ms() > thaw_ms; }));
-  cluster.signal("s0-m0", SIGCONT);
-  const auto counted_once = [&] {
-    return fetches(1) && counted_at(1) && status["network"]["machines_up"] == 2 &&
-           status["network"]["viewers"] == 1;
-  };
-  EXPECT_TRUE(eventually(counted_once, 20'000)) << "a place goes by itself only after 30 s: " << status;
+  thaw_and_expect_one_viewer();
 }
 
 TEST(Operating, TroubleAtTheOriginsIsBlamedOnNoSite) {

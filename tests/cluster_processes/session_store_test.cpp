@@ -1,5 +1,6 @@
 // Preferences and impressions on real processes and disks, as viewers and operators see them.
 #include "cluster_processes/watched_match.h"
+#include "support/program.h"
 
 namespace touchline::testing {
 namespace {
@@ -45,6 +46,22 @@ TEST(session_store, each_disk_in_turn_is_corrupted_or_emptied_and_nothing_is_los
   }
   EXPECT_EQ(match.sponsor_at("s1-m0"), "kestrel");
   EXPECT_EQ(match.total_at("s2-m0"), 1);
+}
+
+TEST(session_store, a_match_that_lost_impressions_does_not_stop_a_revocation_in_another) {
+  watched_match match(1, 1);
+  match.cluster.kill("s0-m0");
+  std::filesystem::remove_all(match.data_of("s0-m0"));
+  match.cluster.restart("s0-m0");
+  match.cluster.wait_until_healthy();
+  match.cluster.create_match("replay");
+  match.cluster.publish_segment("replay", 0, "video");
+  const util::json joined = match.cluster.join("s0-m0", "replay");
+  const std::string segment = joined.at("urls").at(0).get<std::string>() + "/0.m4s";
+  ASSERT_FALSE(match.cluster.operate("origin0", "/v1/status").json().at("lost").empty());
+  EXPECT_EQ(
+      run_program({"revoke", "--cluster", match.cluster.dir(), "--session", joined.at("session")}).status, 0);
+  EXPECT_TRUE(eventually([&] { return http("GET", segment).status == 403; }));
 }
 
 TEST(session_store, an_ended_match_keeps_its_totals_when_the_whole_cluster_is_killed) {

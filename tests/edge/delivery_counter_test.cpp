@@ -36,6 +36,13 @@ TEST_F(counting_deliveries, parts_count_once_all_have_come_with_one_sponsor) {
   EXPECT_THAT(store.delivered, ::testing::ElementsAre(7, 9));
 }
 
+TEST_F(counting_deliveries, one_is_expected_for_as_long_as_its_response_is_followed) {
+  std::function<void()> followed = callback(7, 0);
+  EXPECT_EQ(store.expected.use_count(), 2);
+  followed = nullptr;
+  EXPECT_EQ(store.expected.use_count(), 1);
+}
+
 TEST_F(counting_deliveries, nothing_is_followed_without_pixels_or_before_the_first_receipt) {
   viewer.place.session.first_receipt = 5;
   EXPECT_FALSE(callback(4, 0));

@@ -242,6 +242,27 @@ TEST_P(delivery, with_no_lease_anywhere_video_goes_on_without_preferences) {
   EXPECT_THAT(connection.last->viewer_box, HasSubstr(R"("preferences":null)"));
 }
 
+TEST_P(delivery, a_viewer_whose_preferences_were_lost_gets_plain_at_once_where_it_is) {
+  simulated_network& net = start({.sites = 3, .machines = 1}, 1);
+  for (simulated_edge& each : net.edges) {
+    each.sessions.replicas_answer = false;
+    each.sessions.all_lost = true;
+  }
+  const auto seen = net.run_s(6);
+  EXPECT_EQ(seen.plain, 9);
+  EXPECT_EQ(seen.redirects + seen.own, 0);
+  EXPECT_LT(seen.longest_ms, 100);
+}
+
+TEST_P(delivery, only_a_request_that_is_held_for_longer_than_a_segment_is_noted_as_waiting) {
+  simulated_network& net = start({.machines = 1}, 1);
+  const simulated_network::viewer& who = net.viewers.front();
+  EXPECT_EQ(net.edges[0].sessions.noted_waiting, 0);
+  by_hand.emplace_back().get(net.world, net.edges[0], who.token, who.next + 2, "wait=25000");
+  net.run_s(5);
+  EXPECT_GT(net.edges[0].sessions.noted_waiting, 0);
+}
+
 TEST_P(delivery, a_change_while_the_composite_is_being_made_gets_the_new_one) {
   simulated_network& net = start({.machines = 1}, 1, {.render_ms = 100});
   simulated_network::viewer& who = net.viewers.front();

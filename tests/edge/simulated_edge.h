@@ -38,9 +38,12 @@ class fake_session_store final : public sessions::session_store {
 
   bool replicas_answer = true;
   bool all_ended = false;
+  bool all_lost = false;
+  std::size_t noted_waiting = 0;
   std::optional<millis> leases_end_ms;  // until they are refreshed
   std::size_t attached = 0;
   std::vector<segment_number> delivered;
+  std::shared_ptr<void> expected = std::make_shared<int>();  // shared with each delivery that is expected
 
   sessions::lease_id attach(const session_claims& session, bool just_joined) override {
     ++attached;
@@ -50,6 +53,7 @@ class fake_session_store final : public sessions::session_store {
   }
   void detach(sessions::lease_id) override {}
   void note_fetch(sessions::lease_id) override {}
+  void note_waiting(sessions::lease_id) override { ++noted_waiting; }
   void ask_if_hung_up(std::function<bool(sessions::lease_id)>) override {}
   [[nodiscard]] std::optional<sessions::preferences> leased(sessions::lease_id lease,
                                                             millis now_ms) const override {
@@ -61,6 +65,7 @@ class fake_session_store final : public sessions::session_store {
     return leases_[lease].known;
   }
   [[nodiscard]] bool ended(sessions::lease_id) const override { return all_ended; }
+  [[nodiscard]] bool preferences_lost(sessions::lease_id) const override { return all_lost; }
   void refresh(sessions::lease_id, millis, std::function<void(bool)> done) override {
     clock_.after(replicas_answer ? round_ms : 400, [this, done = std::move(done)] {
       leases_end_ms.reset();
@@ -71,6 +76,7 @@ class fake_session_store final : public sessions::session_store {
     on_change_ = std::move(handler);
   }
   void acknowledge(sessions::lease_id, impression) override {}
+  std::shared_ptr<void> expect_delivery(match_id, session_id) override { return expected; }
   void note_delivery(match_id, session_id, impression shown) override { delivered.push_back(shown.segment); }
   void take_confirmed(sessions::lease_id, std::vector<segment_number>&) override {}
   void change(const session_claims&, sessions::change_request, sessions::preferences_callback) override {}

@@ -182,6 +182,8 @@ TEST_F(Accounts, PreferencesThatMayHaveBeenLostAreUnknownUntilTheNextChange) {
   EXPECT_EQ(read(home), std::nullopt);
   EXPECT_EQ(leased(home, lease), std::nullopt);
   EXPECT_NE(leased(home, of_later_join), std::nullopt);
+  EXPECT_TRUE(at(home).preferences_lost(lease));
+  EXPECT_FALSE(at(home).preferences_lost(of_later_join));
 
   sessions::change_request unnumbered = request_at(outsider(), {1, 0, 1});
   unnumbered.may_be_old = true;
@@ -193,6 +195,7 @@ TEST_F(Accounts, PreferencesThatMayHaveBeenLostAreUnknownUntilTheNextChange) {
   world.run_for(3000);
   EXPECT_EQ(read(home), next);
   EXPECT_EQ(leased(home, lease), next);
+  EXPECT_FALSE(at(home).preferences_lost(lease));
 }
 
 TEST_F(Accounts, DeliveriesSayWhenTheyLackWhatAnEdgeHoldsOrTookWithIt) {
@@ -394,6 +397,20 @@ TEST_F(Accounts, DeletingAnOldMatchLeavesEveryOtherMatchDatedAndTheDeletedOneWit
     EXPECT_EQ(totals(node), counts{});
     EXPECT_FALSE(cluster[node].accounts().totals_of(oldest).has_value());
   }
+}
+
+TEST_F(Accounts, TotalsComeSoonAfterARestartHoweverManyMatchesAreKept) {
+  for (match_id played = match + 1; played < 1000; ++played) {
+    at(home).record({.session = viewer.session, .match = played}, {{5, 0, 0}}, [](const auto&) {});
+  }
+  world.run_for(15'000);
+  for (const node_id node : cluster.origins()) {
+    restart(node);
+  }
+  restart(outsider());
+  world.run_for(20'000);
+  EXPECT_EQ(totals(cluster.origins()[0]), counts{});
+  EXPECT_EQ(totals(outsider()), counts{});
 }
 
 TEST_F(Accounts, AnOriginWithAnOldMapNeverSurveysFewerShardsThanItsTotalsCount) {

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "sessions/model/record_codec.h"
@@ -49,7 +50,40 @@ TEST(deliveries, are_refused_where_receipts_are) {
   EXPECT_EQ(delivered_in(held), 2U);
 }
 
-using delivery_writing = testing::simulated_shard;
+struct delivery_writing : testing::simulated_shard {
+  bool incomplete() {
+    world.run_for(3000);
+    return await<std::optional<delivery_totals>>(
+               [&](const auto& done) { cluster[home].accounts().deliveries_of(testing::match, done); })
+        .value()
+        .incomplete;
+  }
+};
+
+TEST_F(delivery_writing, is_incomplete_if_an_edge_stops_before_it_hears_what_became_of_a_response) {
+  std::shared_ptr<void> expected = at(outsider()).expect_delivery(testing::match, viewer.session);
+  EXPECT_TRUE(incomplete());
+  expected.reset();
+  EXPECT_FALSE(incomplete());
+
+  expected = at(outsider()).expect_delivery(testing::match, viewer.session);
+  world.run_for(500);
+  cluster.kill(outsider());
+  expected.reset();
+  EXPECT_TRUE(incomplete());
+}
+
+TEST_F(delivery_writing, known_issue_is_incomplete_if_an_edge_is_cut_off_before_its_first_and_then_stops) {
+  const lease_id lease = at(outsider()).attach(viewer, true);
+  world.isolate({outsider()});
+  ASSERT_NE(leased(outsider(), lease), std::nullopt);
+  const auto expected = at(outsider()).expect_delivery(testing::match, viewer.session);
+  at(outsider()).note_delivery(testing::match, viewer.session, {0, 0});
+  world.run_for(500);
+  cluster.kill(outsider());
+  const bool said_so = incomplete();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(said_so), "said_so");
+}
 
 TEST_F(delivery_writing, takes_no_longer_after_a_freeze) {
   const node_id edge = outsider();

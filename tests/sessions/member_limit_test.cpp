@@ -1,12 +1,10 @@
 // One member's joins, at any site and in any order, against the limit on sessions.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <map>
 #include <random>
 #include <set>
 
-#include "cluster/revocations.h"
 #include "sessions/simulated_shard.h"
 
 namespace touchline::testing {
@@ -165,6 +163,26 @@ TEST_F(MemberLimit, APhonesJoinsNeverEndATelevisionWhereverItIsServed) {
   }
 }
 
+TEST_F(MemberLimit, ATelevisionThatWaitsThroughAStallOutlastsAPhonesReloads) {
+  for (const node_id serving : {home, outsider()}) {
+    ++member;
+    const session_claims television{.session = {0, 0, random()}, .match = match, .member = member};
+    ASSERT_EQ(join(serving, television).status, admission_status::admitted);
+    const sessions::lease_id lease = at(serving).attach(television, true);
+    world.run_for(6000);
+    at(serving).note_fetch(lease);
+    util::timer waits(world[serving]);
+    waits.every(1000, [&] { at(serving).note_waiting(lease); });
+    for (int joins = 0; joins < 8; ++joins) {
+      const session_claims phone = new_session();
+      ASSERT_EQ(join(home, phone).status, admission_status::admitted);
+      at(home).note_fetch(at(home).attach(phone, true));
+      world.run_for(2000);
+    }
+    EXPECT_FALSE(at(serving).ended(lease)) << "at " << serving;
+  }
+}
+
 TEST_F(MemberLimit, ATelevisionWhoseEdgeHasJustBeenCutOffOutlastsIdleSessions) {
   fill_the_limit();
   watch({0, 1, 2, 3, 4}, 1);
@@ -277,8 +295,7 @@ TEST_F(MemberLimit, AMemberWhoWasErasedWhileTheClocksWereAheadCanJoinAndBeErased
   EXPECT_EQ(erase_at(world[home].wall_ms()), limit);
 }
 
-/// Only its replicas know, so an edge that cannot reach them serves it plain video.
-TEST_F(MemberLimit, KnownIssueAnEdgeThatHearsOnlyTheOriginsLearnsThatASessionHasEnded) {
+TEST_F(MemberLimit, AnEdgeThatHearsOnlyTheOriginsLearnsThatASessionHasEnded) {
   const session_claims oldest{.session = viewer.session, .match = match, .member = member};
   ASSERT_EQ(join(home, oldest).status, admission_status::admitted);
   const node_id lone = outsider();
@@ -294,10 +311,15 @@ TEST_F(MemberLimit, KnownIssueAnEdgeThatHearsOnlyTheOriginsLearnsThatASessionHas
   }
   ASSERT_EQ(ended, ids{oldest.session});
   world.run_for(5000);
-  const bool known =
-      at(lone).ended(lease) ||
-      cluster::is_revoked(cluster[lone].view->map(), cluster::revocation_of(match, oldest.session));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(known), "known");
+  EXPECT_TRUE(at(lone).ended(lease));
+  at(lone).detach(lease);
+  world.run_for(1000);
+  EXPECT_TRUE(at(lone).ended(at(lone).attach(oldest, false))) << "when it asks again";
+
+  const sessions::lease_id of_another = at(lone).attach({.session = {0, 3, 4}, .match = match}, false);
+  world.run_for(8000);
+  EXPECT_FALSE(at(lone).ended(of_another));
+  EXPECT_EQ(leased(lone, of_another), std::nullopt);
 }
 
 TEST_F(MemberLimit, TwoJoinsTogetherAtTheLimitLeaveFiveSessions) {

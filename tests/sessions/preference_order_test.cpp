@@ -56,6 +56,30 @@ TEST_F(PreferenceOrder, AHeldRepeatOfThePresentChoiceDoesNotOvertakeAChangeThatI
   EXPECT_EQ(read(home), last.chosen);
 }
 
+TEST_F(PreferenceOrder, HeldNumberedAttemptsDoNotUndoAnotherSendersChange) {
+  const auto ask = [&](combination choice, std::optional<sessions::attempt_id> attempt,
+                       std::optional<std::uint64_t> reserved = {}) {
+    sessions::change_request request = request_at(home, choice, attempt);
+    request.may_be_old = true;
+    request.reserved_version = reserved;
+    return send(home, request);
+  };
+  for (const auto other : {std::optional<sessions::attempt_id>({television, 1}), {}}) {
+    viewer.session.random_low = world.random();
+    for (const std::uint32_t number : {1, 2}) {
+      ASSERT_EQ(ask(choice_a, {{phone, number}}).status, outcome::confirmed)
+          << "a sole sender is not redirected";
+    }
+    const sessions::preferences_result first_half = ask(choice_b, other);
+    ASSERT_EQ(first_half.status, outcome::reserved);
+    const preferences last = ask(choice_b, other, first_half.chosen.version).chosen;
+    for (const std::uint32_t held : {3, 4}) {
+      EXPECT_EQ(ask(choice_a, {{phone, held}}).status, outcome::reserved);
+    }
+    EXPECT_EQ(read(home), last);
+  }
+}
+
 TEST_F(PreferenceOrder, AnUnnumberedAttemptWaitsToLearnWhetherItsClientHasGone) {
   const preferences last = change(home, choice_b).value();
   sessions::change_request resent = request_at(home, choice_a);

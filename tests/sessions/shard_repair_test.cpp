@@ -160,6 +160,19 @@ TEST(ShardRepair, NoMachineIsRemovedFromAShardThatHasNoMajorityWithoutIt) {
   EXPECT_TRUE(cluster.accepts_removal_of(0));
 }
 
+TEST(ShardRepair, AnAddBesideASiteThatHearsOnlyTheOriginsKeepsTotalsComing) {
+  for (const bool whole_site : {false, true}) {
+    SCOPED_TRACE(whole_site);
+    planned_cluster cluster(1, 3, 1);
+    ASSERT_TRUE(cluster.settles());
+    const node_id added = cluster.add_machine(0);
+    whole_site ? cluster.world.cut({0, added}, {1, 2}) : cluster.world.cut({added}, {0, 1, 2});
+    cluster.world.run_for(35'000);
+    EXPECT_EQ(cluster.refused_at(1), 0);
+    EXPECT_TRUE(cluster.counts_all_that_was_confirmed());
+  }
+}
+
 TEST(ShardRepair, AMachineThatMayHaveTheLastCopyIsWaitedForAndNotRemoved) {
   for (const std::uint32_t sites : {3, 5}) {
     SCOPED_TRACE(sites);

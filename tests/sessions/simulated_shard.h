@@ -85,7 +85,7 @@ class simulated_shard : public ::testing::Test {
   fake_world& world = cluster.world;
   const sessions::node_set replicas = sessions::members_of(cluster.map().shards(0));
   const node_id home = replicas[0];
-  const session_claims viewer{.session = {0, 1, 2}, .match = match};
+  session_claims viewer{.session = {0, 1, 2}, .match = match};
 
  private:
   static std::optional<preferences> if_confirmed(const sessions::preferences_result& result) {

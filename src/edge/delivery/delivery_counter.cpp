@@ -13,7 +13,8 @@ std::function<void()> delivery_counter::callback_for(const segment_request& requ
   if (!request.match->info.choices().pixels() || shown.segment < claims.first_receipt) {
     return nullptr;
   }
-  return [this, match = claims.match, session = claims.session, shown, part = request.part, completes] {
+  return [this, match = claims.match, session = claims.session, shown, part = request.part, completes,
+          expected = sessions_.expect_delivery(claims.match, claims.session)] {
     if (part == 0 || add_part(session, shown, part, completes)) {
       sessions_.note_delivery(match, session, shown);
     }

@@ -9,6 +9,7 @@ namespace touchline::edge {
 namespace {
 
 constexpr std::uint16_t max_requests_a_session = 32;
+constexpr millis waiting_sweep_ms = 1000;
 
 }  // namespace
 
@@ -21,7 +22,9 @@ segment_handler::segment_handler(const edge_context& edge, const render::render_
       cache_(rendering, *this),
       sender_(edge, load, stats),
       queue_(edge.clock, link, load, *this),
-      started_ms_(edge.clock.now_ms()) {
+      started_ms_(edge.clock.now_ms()),
+      waiting_sweep_(edge.clock) {
+  waiting_sweep_.every(waiting_sweep_ms, [this] { note_waiting_viewers(); });
   edge_.sessions.on_change([this](sessions::lease_id lease) { on_session_changed(lease); });
   edge_.sessions.ask_if_hung_up([this](sessions::lease_id lease) {
     const viewer_slot* viewer = edge_.viewers.find_by_lease(lease);
@@ -125,6 +128,7 @@ void segment_handler::advance(id which) {
 void segment_handler::await_lease(id which) {
   segment_request& request = *held_.find(which);
   viewer_slot& viewer = *request.viewer;
+  viewer.quorum_lost |= edge_.sessions.preferences_lost(viewer.lease);
   if (viewer.quorum_lost && !edge_.outage.cut_off()) {
     if (request.is_audio()) {
       await_object(which);
@@ -142,13 +146,17 @@ void segment_handler::await_lease(id which) {
   held_.set_deadline(which, edge_.clock.now_ms());
   edge_.sessions.refresh(viewer.lease, request.lease_margin_ms(), [this, which](bool renewed) {
     const segment_request* still = held_.find(which);
-    if (still != nullptr && still->now == step::await_lease &&
-        (renewed || edge_.sessions.ended(still->viewer->lease))) {
+    if (still != nullptr && still->now == step::await_lease && (renewed || needs_no_lease(*still->viewer))) {
       still->viewer->lease_wanted_ms = 0;
       held_.set_deadline(which, still->wait_ends_ms);
       advance(which);
     }
   });
+}
+
+bool segment_handler::needs_no_lease(const viewer_slot& viewer) const {
+  return edge_.sessions.ended(viewer.lease) ||
+         (edge_.sessions.preferences_lost(viewer.lease) && !edge_.outage.cut_off());
 }
 
 void segment_handler::await_object(id which) {

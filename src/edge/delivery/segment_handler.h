@@ -37,6 +37,7 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer {
             const segment_query& query);
   void advance(id which);
   void await_lease(id which);
+  [[nodiscard]] bool needs_no_lease(const viewer_slot& viewer) const;
   void await_object(id which);
   void refuse_cut_off(id which);
   void finish(id which);
@@ -62,6 +63,7 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer {
 
   // segment_handler_changes.cpp: held requests whose session, match, feed or place has changed.
   void on_session_changed(sessions::lease_id lease);
+  void note_waiting_viewers();
   /// Every request for a segment that does not exist yet. `visit` may finish it.
   void for_each_early(absl::FunctionRef<void(id, const segment_request&)> visit);
 
@@ -74,6 +76,7 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer {
   segment_sender sender_;
   delivery_queue queue_;
   millis started_ms_;
+  util::timer waiting_sweep_;
   prometheus::Counter& placed_elsewhere_ = redirect_counter("placement");
   prometheus::Counter& without_lease_ = redirect_counter("no_lease");
   prometheus::Counter& cut_off_ = redirect_counter("not_current");

@@ -45,6 +45,14 @@ void segment_handler::feed_changed() {
   }
 }
 
+void segment_handler::note_waiting_viewers() {
+  for_each_early([this, now_ms = edge_.clock.now_ms()](id /*which*/, const segment_request& request) {
+    if (now_ms - request.arrived_ms > segment_period_ms && !request.reply.client_seen_to_go()) {
+      edge_.sessions.note_waiting(request.viewer->lease);
+    }
+  });
+}
+
 void segment_handler::for_each_early(absl::FunctionRef<void(id, const segment_request&)> visit) {
   for (const id which : held_.all()) {
     if (const segment_request& request = *held_.find(which); !request.segment_exists()) {

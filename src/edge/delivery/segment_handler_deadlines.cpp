@@ -36,7 +36,7 @@ void segment_handler::on_deadline(id which) {
     const millis timeout_ms = request.viewer->lease_wanted_ms + tune::lease_timeout_ms() +
                               (load_.state() == load_state::on_time ? 0 : load_.delay_ms());
     if (edge_.sessions.leased(request.viewer->lease, now_ms + request.lease_margin_ms()) ||
-        edge_.sessions.ended(request.viewer->lease)) {
+        needs_no_lease(*request.viewer)) {
       advance(which);
     } else if (now_ms >= timeout_ms || edge_.outage.cut_off()) {
       on_lease_timeout(which);

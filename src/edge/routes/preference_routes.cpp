@@ -38,9 +38,7 @@ sessions::preferences_callback answer_with_preferences(const edge_context& edge,
   return [&signer = edge.signer, session = request.session.session, reply = request.reply,
           match = &request.match](const sessions::preferences_result& result) {
     if (result.status == sessions::outcome::reserved) {
-      reply.problem(307,
-                    "Nothing has changed yet. Send the same request to Location, or number your attempts "
-                    "with 'sender' and 'attempt'.",
+      reply.problem(307, "Nothing has changed yet. Send the same request to Location.",
                     fmt::format("Location: preferences?reserved={}\r\n{}",
                                 signer.reservation_for(session, result.chosen.choice, result.chosen.version),
                                 http::no_store));
@@ -74,10 +72,10 @@ void put_choice(const edge_context& edge, const session_request& request,
   }
   if (!change.attempt) {
     change.client_known_ms = request.reply.probe_client();
-    change.may_be_old = true;
-    change.reserved_version = edge.signer.read_reservation(request.session.session, parsed.choice,
-                                                           request.http.parameter("reserved").value_or(""));
   }
+  change.may_be_old = true;
+  change.reserved_version = edge.signer.read_reservation(request.session.session, parsed.choice,
+                                                         request.http.parameter("reserved").value_or(""));
   if (!parsed.withdrawn) {
     edge.sessions.change(request.session, std::move(change), answer_with_preferences(edge, request));
     return;

@@ -14,12 +14,22 @@ constexpr int max_attempts = 12;
 
 }  // namespace
 
+std::shared_ptr<void> delivery_writer::expect(match_id match, session_id session) {
+  const place where{session.shard, match};
+  keep_marked(where);
+  return {this, [self = std::weak_ptr(self_), where](void* /*writer*/) {
+            if (const auto alive = self.lock()) {
+              (*alive)->release_mark(where);
+            }
+          }};
+}
+
 void delivery_writer::add(match_id match, session_id session, impression delivered) {
   const place where{session.shard, match};
   const auto [period, is_new] = this_period_.try_emplace(where);
   insert(period->second[session_key::of(session)], delivered);
-  if (is_new && ++unstored_periods_[where] == 1) {
-    mark(where, true);
+  if (is_new) {
+    keep_marked(where);
   }
   schedule();
 }
@@ -32,9 +42,15 @@ void delivery_writer::mark(const place& where, bool unstored) {
   send(std::move(pending));
 }
 
-void delivery_writer::on_stored(const place& where) {
-  if (--unstored_periods_.at(where) == 0) {
-    unstored_periods_.erase(where);
+void delivery_writer::keep_marked(const place& where) {
+  if (++unstored_[where] == 1) {
+    mark(where, true);
+  }
+}
+
+void delivery_writer::release_mark(const place& where) {
+  if (--unstored_.at(where) == 0) {
+    unstored_.erase(where);
     mark(where, false);
   }
 }
@@ -77,7 +93,7 @@ void delivery_writer::send(pending_batch pending) {
   ++pending.attempts;
   quorum_.call(pending.shard, pending.batch, {.on_stored = [this, pending](bool stored) {
                  if (stored && pending.has_deliveries) {
-                   on_stored({pending.shard, pending.batch.match()});
+                   release_mark({pending.shard, pending.batch.match()});
                  } else if (!stored && (!pending.has_deliveries || pending.attempts < max_attempts)) {
                    failed_.push_back(pending);
                    schedule();

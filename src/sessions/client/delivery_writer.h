@@ -2,12 +2,14 @@
 //
 // A delivery waits for one whole period first. By then a player that sends receipts has acknowledged it, so
 // the count of unacknowledged deliveries does not rise and fall with every segment.
-// Meanwhile the partition is marked, so that a count which lacks it says so (model/delivery_mark.h).
+// From its sending until then the partition is marked, so that a count which lacks it says so
+// (model/delivery_mark.h).
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
+#include <memory>
 #include <vector>
 
 #include "sessions/client/quorum_client.h"
@@ -20,6 +22,8 @@ class delivery_writer {
   delivery_writer(util::scheduler& clock, quorum_client& quorum, std::uint64_t random)
       : clock_(clock), quorum_(quorum), writer_(static_cast<std::uint32_t>(random)), timer_(clock) {}
 
+  /// As session_store::expect_delivery.
+  [[nodiscard]] std::shared_ptr<void> expect(match_id match, session_id session);
   void add(match_id match, session_id session, impression delivered);
 
  private:
@@ -33,7 +37,8 @@ class delivery_writer {
   };
 
   void mark(const place& where, bool unstored);
-  void on_stored(const place& where);
+  void keep_marked(const place& where);
+  void release_mark(const place& where);
   void schedule();
   void end_period_at(millis at_ms);
   void write_due();
@@ -43,11 +48,13 @@ class delivery_writer {
   quorum_client& quorum_;
   std::uint32_t writer_;
   std::uint64_t marks_ = 0;
-  std::map<place, int> unstored_periods_;  // none is 0, and a period that was given up on stays
+  /// Unstored periods and expected deliveries. None is 0, and a period that was given up on stays.
+  std::map<place, int> unstored_;
   deliveries this_period_;
   deliveries last_period_;
   std::vector<pending_batch> failed_;
   util::timer timer_;
+  std::shared_ptr<delivery_writer*> self_ = std::make_shared<delivery_writer*>(this);
 };
 
 }  // namespace touchline::sessions

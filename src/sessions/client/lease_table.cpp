@@ -41,8 +41,13 @@ void insert_if_room(run_list& runs, const impression& seen) {
 
 }  // namespace
 
-lease_table::lease_table(util::scheduler& clock, quorum_client& quorum)
-    : clock_(clock), quorum_(quorum), tick_timer_(clock), urgent_timer_(clock), wake_timer_(clock) {}
+lease_table::lease_table(util::scheduler& clock, quorum_client& quorum, origin_relay& relay)
+    : clock_(clock),
+      quorum_(quorum),
+      relay_(relay),
+      tick_timer_(clock),
+      urgent_timer_(clock),
+      wake_timer_(clock) {}
 
 lease_id lease_table::attach(const session_claims& session, bool just_joined) {
   const millis now_ms = clock_.now_ms();
@@ -66,7 +71,9 @@ lease_id lease_table::attach(const session_claims& session, bool just_joined) {
   taken.known = {0, session.first_choice};
   taken.valid_until_ms = just_joined ? now_ms + lease_ms : 0;
   taken.fetched_ms.reset();
-  taken.ended = false;
+  const auto ends = relayed_ends_.find(session.session.shard);
+  taken.ended = ends != relayed_ends_.end() && ends->second.contains(taken.key);
+  taken.preferences_lost = false;
   taken.horizon = 0;
   taken.asked_until_ms = taken.valid_until_ms;
   taken.in = joined;
@@ -95,6 +102,11 @@ void lease_table::detach(lease_id lease) {
   free_.push_back(lease);
 }
 
+void lease_table::note_waiting(lease_id lease) {
+  std::optional<millis>& fetched_ms = slots_[lease].fetched_ms;
+  fetched_ms = std::max(fetched_ms, std::optional(clock_.now_ms() - segment_period_ms));
+}
+
 std::optional<last_fetch> lease_table::last_fetch_of(match_id match, shard_id shard,
                                                      const session_key& key) const {
   const std::vector<lease_id> leases = leases_of(match, shard, key);
@@ -113,7 +125,7 @@ void lease_table::refresh(lease_id lease, millis margin_ms, std::function<void(b
   }
   waiters_.push_back(
       {{lease, slots_[lease].generation}, now_ms + refresh_timeout_ms, margin_ms, std::move(done)});
-  if ((valid || ended(lease)) && !wake_timer_.pending()) {
+  if ((valid || ended(lease) || preferences_lost(lease)) && !wake_timer_.pending()) {
     wake_timer_.once(0, [this] { wake_waiters(); });
   }
 }
@@ -333,8 +345,31 @@ void lease_table::renew_all(const std::shared_ptr<group>& due, millis now_ms) {
   if (now_ms - due->renewed_ms >= lease_ms) {
     metrics().lapsed_rounds.Increment();
     log::warn("leases have lapsed", {{"shard", due->shard}, {"viewers", due->members.size()}});
+    ask_for_ends(*due, now_ms);
   }
   send(std::move(batch), [due, now_ms] { due->renewed_ms = std::max(due->renewed_ms, now_ms); });
+}
+
+void lease_table::ask_for_ends(const group& lapsed, millis now_ms) {
+  const auto asked = std::make_shared<round>(begin_round(lapsed, now_ms));
+  for (const lease_id lease : lapsed.members) {
+    add_record(*asked, {lease, slots_[lease].generation}, slots_[lease].key);
+  }
+  wire::batch request;
+  request.set_match(asked->match);
+  request.set_records(std::move(asked->records));
+  request.set_idle(std::move(asked->idle));
+  request.set_query(wire::record_updates);
+  relay_.ask(asked->shard, std::move(request), [this, asked](const wire::answer& answer) {
+    for (const wire::record_update& update : answer.updates()) {
+      const slot* held =
+          update.index() < asked->leases.size() ? resolve(asked->leases[update.index()]) : nullptr;
+      if (held && update.session_ended()) {
+        relayed_ends_[asked->shard].insert(held->key);
+      }
+    }
+    learn(*asked, answer);
+  });
 }
 
 void lease_table::send(round batch, std::function<void()> on_renewed) {
@@ -354,6 +389,7 @@ void lease_table::send(round batch, std::function<void()> on_renewed) {
       on_renewed();
     }
     if (answered) {
+      relayed_ends_.erase(sent->shard);
       extend(*sent);
       send_deferred(*sent);
     }
@@ -409,8 +445,12 @@ void lease_table::learn(round& batch, const wire::answer& answer) {
 
 void lease_table::extend(const round& batch) {
   for (const lease_ref ref : batch.leases) {
-    if (slot* held = resolve(ref);
-        held && !held->ended && held->known.version >= first_sure_version(held->key, batch.emptied_mark)) {
+    slot* held = resolve(ref);
+    if (!held || held->ended) {
+      continue;
+    }
+    held->preferences_lost = held->known.version < first_sure_version(held->key, batch.emptied_mark);
+    if (!held->preferences_lost) {
       held->horizon = std::max(held->horizon, batch.horizon);
       held->valid_until_ms = std::max(held->valid_until_ms, batch.sent_ms + lease_ms);
       if (!unleased_acks_.empty() && leased(ref.lease, clock_.now_ms())) {
@@ -447,7 +487,8 @@ void lease_table::wake_waiters() {
     const millis now_ms = clock_.now_ms();
     const bool valid =
         resolve(each.of) != nullptr && leased(each.of.lease, now_ms + each.margin_ms).has_value();
-    if (valid || now_ms >= each.until_ms || !resolve(each.of) || ended(each.of.lease)) {
+    if (valid || now_ms >= each.until_ms || !resolve(each.of) || ended(each.of.lease) ||
+        preferences_lost(each.of.lease)) {
       each.done(valid);
     } else {
       waiters_.push_back(std::move(each));

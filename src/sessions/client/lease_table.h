@@ -10,6 +10,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <map>
@@ -17,6 +18,7 @@
 #include <vector>
 
 #include "model/types.h"
+#include "sessions/client/origin_relay.h"
 #include "sessions/client/quorum_client.h"
 #include "sessions/client/round_schedule.h"
 #include "sessions/model/idle_time.h"
@@ -27,11 +29,12 @@ namespace touchline::sessions {
 /// The methods are those of `session_store`.
 class lease_table {
  public:
-  lease_table(util::scheduler& clock, quorum_client& quorum);
+  lease_table(util::scheduler& clock, quorum_client& quorum, origin_relay& relay);
 
   lease_id attach(const session_claims& session, bool just_joined);
   void detach(lease_id lease);
   void note_fetch(lease_id lease) { slots_[lease].fetched_ms = clock_.now_ms(); }
+  void note_waiting(lease_id lease);
   void ask_if_hung_up(std::function<bool(lease_id)> hung_up) { hung_up_ = std::move(hung_up); }
   /// Nothing unless the session has asked this machine for a segment, and still holds a lease here.
   [[nodiscard]] std::optional<last_fetch> last_fetch_of(match_id match, shard_id shard,
@@ -42,6 +45,7 @@ class lease_table {
   }
   [[nodiscard]] preferences last_known(lease_id lease) const { return slots_[lease].known; }
   [[nodiscard]] bool ended(lease_id lease) const { return slots_[lease].ended; }
+  [[nodiscard]] bool preferences_lost(lease_id lease) const { return slots_[lease].preferences_lost; }
   void refresh(lease_id lease, millis margin_ms, std::function<void(bool)> done);
   void on_change(std::function<void(lease_id)> handler) { on_change_ = std::move(handler); }
   void acknowledge(lease_id lease, impression seen);
@@ -102,6 +106,7 @@ class lease_table {
     std::uint32_t ack_place = 0;  // among the group's acks, if the entry there is its own
     segment_number horizon = 0;   // the highest that a round which renewed it has told the replicas
     bool ended = false;
+    bool preferences_lost = false;
   };
   /// One batch on its way. The records that carry acknowledgements come first.
   struct round {
@@ -136,6 +141,7 @@ class lease_table {
   void add_record(round& batch, lease_ref ref, const session_key& key, std::span<const run> runs = {});
   round take_acks(group& from, millis now_ms);
   void renew_all(const std::shared_ptr<group>& due, millis now_ms);
+  void ask_for_ends(const group& lapsed, millis now_ms);
   static round begin_round(const group& from, millis now_ms);
   void send_deferred(round& read);
   void send(round batch, std::function<void()> on_renewed = nullptr);
@@ -147,9 +153,12 @@ class lease_table {
 
   util::scheduler& clock_;
   quorum_client& quorum_;
+  origin_relay& relay_;
   std::vector<slot> slots_;
   std::vector<lease_id> free_;
   absl::flat_hash_map<lease_id, run_list> unleased_acks_;
+  /// Kept until the shard answers again, or each new request of such a session would get plain video.
+  std::map<shard_id, absl::flat_hash_set<session_key>> relayed_ends_;
   std::map<match_id, match_groups> matches_;
   std::vector<std::shared_ptr<group>> urgent_groups_;
   std::vector<waiter> waiters_;

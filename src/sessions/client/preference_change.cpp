@@ -37,7 +37,7 @@ class preference_change : public std::enable_shared_from_this<preference_change>
   void reserve(std::uint64_t version) {
     version_ = version;
     granted_in_time_ = false;
-    session_control reservation{.reserved_version = version};
+    session_control reservation{.reserved_version = version, .attempts = {unnumbered_attempt(version)}};
     if (request_.attempt) {
       reservation.attempts = {{request_.attempt->sender, request_.attempt->number, request_id_, version}};
     }
@@ -48,9 +48,22 @@ class preference_change : public std::enable_shared_from_this<preference_change>
     const auto self = shared_from_this();
     context_.quorum.call(
         session_.session.shard, std::move(batch),
-        {.on_read = [self](bool granted) { self->granted_in_time_ = granted && self->still_wanted(); },
+        {.on_answer = [self](const wire::answer& answer) { self->note_senders(answer); },
+         .on_read = [self](bool granted) { self->granted_in_time_ = granted && self->still_wanted(); },
          .on_stored = [self](bool stored) { self->on_reserved(stored); },
          .on_conflict = [self](const wire::conflict& conflict) { self->on_conflict(conflict); }});
+  }
+
+  /// The majority that grants this reservation meets that of each earlier one.
+  void note_senders(const wire::answer& answer) {
+    if (record_reader reader(answer.records()); reader.next()) {
+      several_senders_ |= reader.value().control->attempts.size() > 1;
+    }
+  }
+
+  /// A number orders it only among its own sender's changes.
+  [[nodiscard]] bool may_undo_a_later_change() const {
+    return request_.may_be_old && (request_.attempt ? several_senders_ : version_ > 1);
   }
 
   [[nodiscard]] bool still_wanted() const {
@@ -76,7 +89,7 @@ class preference_change : public std::enable_shared_from_this<preference_change>
       done_({outcome::no_quorum});
     } else if (!granted_in_time_) {
       drop_as_late();
-    } else if (request_.may_be_old && version_ > 1) {
+    } else if (may_undo_a_later_change()) {
       done_({outcome::reserved, {version_, request_.choice}});
     } else {
       write_once_client_is_known();
@@ -117,6 +130,7 @@ class preference_change : public std::enable_shared_from_this<preference_change>
   preferences_callback done_;
   std::uint64_t version_ = 0;
   bool granted_in_time_ = false;
+  bool several_senders_ = false;
 };
 
 }  // namespace

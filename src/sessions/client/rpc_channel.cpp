@@ -35,6 +35,11 @@ rpc_channel::rpc_channel(util::scheduler& clock, rpc::transport& peers, shard_ta
   }
 }
 
+bool rpc_channel::has_heard(node_id peer, millis within_ms) const {
+  const auto found = heard_ms_.find(peer);
+  return found != heard_ms_.end() && clock_.now_ms() - found->second < within_ms;
+}
+
 void rpc_channel::send(node_id to, const wire::request& request) {
   *envelope_for(to).add_requests() = request;
 }
@@ -103,6 +108,7 @@ void rpc_channel::flush() {
 }
 
 void rpc_channel::open(node_id from, wire::envelope& envelope) {
+  heard_ms_[from] = clock_.now_ms();
   for (wire::request& request : *envelope.mutable_requests()) {
     take(from, request);
   }

@@ -46,6 +46,8 @@ class rpc_channel {
   }
 
   [[nodiscard]] rpc::transport& peers() const { return peers_; }
+  /// Something has come straight from the peer within that time.
+  [[nodiscard]] bool has_heard(node_id peer, millis within_ms) const;
 
   void send(node_id to, const wire::request& request);
   void send(node_id to, wire::reply reply);
@@ -80,6 +82,7 @@ class rpc_channel {
   absl::flat_hash_map<std::uint64_t, reply_handler> waiting_;
   std::map<node_id, outbox> outgoing_;
   absl::flat_hash_map<node_id, millis> not_before_ms_;
+  absl::flat_hash_map<node_id, millis> heard_ms_;
   util::timer flush_timer_;
   millis flush_due_ms_ = 0;
 };

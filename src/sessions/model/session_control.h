@@ -30,6 +30,11 @@ struct last_attempt {
   bool operator==(const last_attempt&) const = default;
 };
 
+/// All unnumbered changes count as one sender's, and none supersedes another.
+inline last_attempt unnumbered_attempt(std::uint64_t version) {
+  return {.version = version};
+}
+
 /// The session's part of a bill. A bill's contents never vary, and a later one replaces an earlier.
 struct billed_runs {
   std::uint32_t bill = 0;

@@ -16,7 +16,7 @@ constexpr millis recovery_wait_ms = flush_window_ms * 11 / 10;
 
 void answer_query(const partition& contents, const wire::batch& batch, const std::function<millis()>& date,
                   wire::answer& answer) {
-  if (batch.query() == wire::whole_records) {
+  if (batch.query() == wire::whole_records || batch.query() == wire::reservation) {
     answer.set_records(contents.pack_named(batch.records()));
   } else if (batch.query() == wire::stretch_counts) {
     contents.count_stretches(batch.bill(), answer);

@@ -5,7 +5,8 @@
 // from a read quorum that counts, or else from everyone, as after a restart of the whole cluster. If too few
 // of them still had their disks, it leaves a mark that says so (model/emptied_mark.h).
 //
-// No replica counts in a founding shard. Each recovers, and then tells the planner so.
+// No replica counts in a founding shard. Each recovers, for which a majority is enough, and tells the planner
+// so.
 //
 // A handover has two stages. In the first, new successors recover, which copies nearly everything while they
 // have no vote. In the second, the joint stage, each successor makes sure that a majority of the replicas has

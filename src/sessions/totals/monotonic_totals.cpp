@@ -9,7 +9,9 @@ namespace touchline::sessions {
 namespace {
 
 constexpr millis max_age_ms = 29'000;
-constexpr std::size_t rows_per_statement = 8;
+constexpr std::size_t min_rows_per_statement = 8;
+/// A node that has restarted needs every row, and two cycles must fit within `max_age_ms`.
+constexpr millis max_cycle_ms = 8000;
 
 /// The limit also undoes a time from a clock that has since been set back.
 void advance(millis& held_ms, millis given_ms, millis limit_ms) {
@@ -44,8 +46,10 @@ match_set erased_matches(const cluster::cluster_map& map) {
   return std::make_shared<const std::set<match_id>>(map.erased_matches().begin(), map.erased_matches().end());
 }
 
-bool has_turn(std::size_t index, std::size_t of_rows, std::uint64_t statements_made) {
-  return (index + statements_made * rows_per_statement) % of_rows < rows_per_statement;
+bool has_turn(std::size_t index, std::size_t of_rows, std::uint64_t statements_made, millis period_ms) {
+  const std::size_t cycle =
+      std::min<std::size_t>(max_cycle_ms / period_ms, (of_rows - 1) / min_rows_per_statement + 1);
+  return (index + statements_made) % cycle == 0;
 }
 
 void monotonic_totals::take(const wire::statement& statement, millis now_ms,

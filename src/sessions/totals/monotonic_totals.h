@@ -26,7 +26,7 @@ void omit_row(wire::statement& from, match_id match, std::uint64_t digest);
 /// A statement lists a match, omits it, or says that it has no impression. Nothing if it omits it.
 std::optional<std::uint64_t> stated_total(const wire::statement& statement, match_id match);
 /// Rows that have stopped changing take turns to be listed, for the sake of nodes that have restarted.
-bool has_turn(std::size_t index, std::size_t of_rows, std::uint64_t statements_made);
+bool has_turn(std::size_t index, std::size_t of_rows, std::uint64_t statements_made, millis period_ms);
 
 /// Shared, since an origin keeps totals for each of thousands of shards.
 using match_set = std::shared_ptr<const std::set<match_id>>;

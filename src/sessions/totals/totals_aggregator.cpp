@@ -134,7 +134,8 @@ wire::statement totals_aggregator::add_up(millis now_ms) {
   std::size_t index = 0;
   for (auto& [match, state] : matches_) {
     const bool recent = now_ms - state.changed_ms < listed_for_ms;
-    if (has_turn(index++, matches_.size(), statements_made_) || recent || !state.digest) {
+    if (has_turn(index++, matches_.size(), statements_made_, broadcast_period_ms) || recent ||
+        !state.digest) {
       const wire::row& row = (*sum.mutable_matches())[match] = row_of(match, state);
       const bool undated = row.state() == wire::counting && row.as_of_ms() == 0;
       state.digest = undated ? std::nullopt : std::optional(row_digest(match, row));

@@ -10,6 +10,8 @@
 
 namespace touchline::sessions {
 
+constexpr millis broadcast_period_ms = 400;
+
 /// Times are cluster time.
 class totals_aggregator {
  public:

@@ -37,7 +37,7 @@ wire::statement statement_of(const summaries& partitions, millis as_of_ms, std::
     wire::row row;
     *row.mutable_by_sponsor() = summary.by_sponsor();
     row.set_as_of_ms(as_of_ms);
-    if (has_turn(index++, partitions.size(), statements_made) || !closed) {
+    if (has_turn(index++, partitions.size(), statements_made, repair_period_ms) || !closed) {
       (*statement.mutable_matches())[match] = std::move(row);
     } else {
       omit_row(statement, match, row_digest(match, row));

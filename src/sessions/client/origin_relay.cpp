@@ -1,0 +1,33 @@
+#include "sessions/client/origin_relay.h"
+
+#include <utility>
+
+#include "sessions/model/quorum.h"
+#include "sessions/session_store.h"
+
+namespace touchline::sessions {
+
+void origin_relay::ask(shard_id shard, wire::batch batch,
+                       std::function<void(const wire::answer&)> on_answer) {
+  const cluster::shard_entry* entry = shards_.find(shard);
+  if (!entry || view_.origins().empty()) {
+    return;
+  }
+  const auto asked = open_.emplace(
+      open_.end(), clock_, channel_,
+      [on_answer = std::move(on_answer)](node_id, const wire::reply& reply) { on_answer(reply.answered()); });
+  asked->expiry.once(lease_ms, [this, asked] { open_.erase(asked); });
+  wire::request request;
+  request.set_id(asked->reply_to.id());
+  request.set_shard(shard);
+  *request.mutable_entry() = *entry;
+  *request.mutable_merge() = std::move(batch);
+  const node_id origin = view_.origins()[turns_[shard]++ % view_.origins().size()];
+  for (const node_id member : members_of(*entry)) {
+    if (member != view_.self() && !channel_.has_heard(member, lease_ms)) {
+      channel_.send_through(origin, member, request);
+    }
+  }
+}
+
+}  // namespace touchline::sessions
