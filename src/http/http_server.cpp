@@ -13,7 +13,6 @@
 namespace touchline::http {
 namespace {
 
-constexpr millis max_sweep_period_ms = 1000;
 /// What a slow reader may hold of the kernel's memory, beyond what is in flight. Most segments fit.
 constexpr int max_unsent_kernel_bytes = 1 << 20;
 

@@ -55,6 +55,9 @@ struct response {
   /// For respond(): runs some time after the client's host has acknowledged the last byte of the body. It
   /// never runs for HEAD, or if the connection ends before that is known. It must not use the connection.
   std::function<void()> on_delivered;
+  /// Gives the monotonic time at which the body goes out of date, which it may put off each time that it is
+  /// asked. If the network is still holding the body up then, the connection is reset.
+  std::function<millis()> expires_ms;
   /// The client's next request is read before others, most of which will only be held.
   bool read_next_promptly = false;
   traffic_class traffic = traffic_class::other;

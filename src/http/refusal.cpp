@@ -20,7 +20,7 @@ struct refusal_text {
 
 constexpr std::string_view retry_soon = "Retry-After: 1\r\n";
 
-constexpr std::array<refusal_text, 12> refusal_texts{{
+constexpr std::array<refusal_text, 13> refusal_texts{{
     {"malformed", 400,
      "This is not valid HTTP/1.1. Check the request line, Host, the other headers and the body's length."},
     {"not_tls", 400,
@@ -35,6 +35,7 @@ constexpr std::array<refusal_text, 12> refusal_texts{{
      "The body does not decompress as its Content-Encoding says. Send all of it, or leave that header out."},
     {"slow_request", 408, "The request arrived too slowly. Send it again, without pauses."},
     {"slow_reader", 408, "The answer was read too slowly. Ask again, and read it without pauses."},
+    {"out_of_date", 503, "The answer went out of date on its way. Ask again."},
     {"unanswered", 503, "This node did not find an answer in time. Ask again, or ask another node.",
      retry_soon},
     {"handler_failed", 500, "This node failed on the request, and has logged why. Ask another node."},

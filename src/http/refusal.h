@@ -17,6 +17,7 @@ enum class refusal : std::uint8_t {
   corrupt_encoding,
   slow_request,
   slow_reader,
+  out_of_date,
   unanswered,
   handler_failed,
   out_of_buffers,

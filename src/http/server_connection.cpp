@@ -27,7 +27,7 @@ millis time_earned_ms(std::size_t bytes) {
 }  // namespace
 
 server_connection::server_connection(server_context& server)
-    : server_(server), stream_(server.owner.client_poller(), *this) {}
+    : server_(server), stream_(server.owner.client_poller(), *this), expiry_timer_(server.owner) {}
 
 void server_connection::open(io::unique_fd socket, io::tls_session session, millis connected_after_ms) {
   server_.owner.client_poller().set_level(*this, session ? priority::handshakes : priority::prompt_reads);
@@ -157,6 +157,7 @@ void server_connection::close() {
   set_standby(false);
   deliveries_.report(stream_, phase_ == phase::closing);
   deliveries_ = {};
+  expires_ms_ = nullptr;
   stream_.close();
   phase_ = phase::unused;
   discard_input();
@@ -266,13 +267,15 @@ millis server_connection::time_limit_ms() const {
     case wait::hang_up:
       break;
   }
-  return hang_up_timeout_ms;
+  // After a close, nothing could stop the kernel from sending it.
+  return expires_ms_ && has_undelivered() ? limits.write_timeout_ms : hang_up_timeout_ms;
 }
 
 void server_connection::enforce_deadline(millis running_ms) {
   if (phase_ == phase::unused || lent()) {
     return;
   }
+  watch_expiry();
   deliveries_.report(stream_, phase_ == phase::closing);
   if (running_ms - waiting_since_ms_ < time_limit_ms()) {
     return;

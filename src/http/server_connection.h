@@ -35,6 +35,8 @@ using standby_hook =
     boost::intrusive::list_base_hook<boost::intrusive::tag<struct standby_tag>,
                                      boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
+constexpr millis max_sweep_period_ms = 1000;
+
 /// What the connections of one server share.
 struct server_context {
   io::loop& owner;
@@ -137,6 +139,11 @@ class server_connection final : public io::watcher,
   [[nodiscard]] bool unwritten(std::uint64_t serial) const override { return serial == serial_ && lent(); }
   void cap_pace(std::optional<double> bytes_per_ms) override;
   void response_ended();
+  [[nodiscard]] bool has_undelivered() const;
+  /// Call it once a sweep.
+  void watch_expiry();
+  /// Resets the connection if the last response has expired on its way.
+  void enforce_expiry();
 
   server_context& server_;
   io::stream stream_;
@@ -145,6 +152,8 @@ class server_connection final : public io::watcher,
   arrival_tracker arrival_;
   std::shared_ptr<body_sink> sink_;
   delivery_watch deliveries_;
+  std::function<millis()> expires_ms_;  // the last response's
+  util::timer expiry_timer_;
   std::uint64_t serial_ = 0;
   std::uint64_t serial_at_open_ = 0;     // the last of an earlier client
   millis input_after_ms_ = 0;            // what is read now came no earlier than this

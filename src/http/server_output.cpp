@@ -1,12 +1,16 @@
 // How a server_connection writes responses.
 #include <absl/container/inlined_vector.h>
 
+#include "http/refusal.h"
 #include "http/server_connection.h"
 
 namespace touchline::http {
 namespace {
 
 using piece_list = absl::InlinedVector<io::write_piece, 8>;
+
+/// A response that expires sooner than this needs a timer, since the next sweep may be too late.
+constexpr millis expiry_notice_ms = max_sweep_period_ms * 3 / 2;
 
 }  // namespace
 
@@ -18,6 +22,11 @@ void server_connection::respond(const response& whole) {
   set_standby(whole.standby);
   style_.keep_alive &= phase_ != phase::receiving;  // the rest of the body stands before the next request
   sink_ = nullptr;
+  if (!pipelined() || !expires_ms_) {  // or else an older response may still be on its way
+    expires_ms_ = whole.expires_ms;
+    expiry_timer_.stop();
+    watch_expiry();
+  }
   stream_.queue_session_ticket();
   head_buffer formatted;
   format_head(whole, style_, formatted);
@@ -73,6 +82,32 @@ void server_connection::response_ended() {
   waiting_for_ = wait::next_request;
   waiting_since_ms_ = server_.owner.running_ms();
   settle();
+}
+
+bool server_connection::has_undelivered() const {
+  // The kernel counts a FIN as a byte.
+  return stream_.queued_bytes() > 0 || io::unacknowledged_bytes(stream_.fd()).value_or(0) > 1;
+}
+
+void server_connection::watch_expiry() {
+  const millis left_ms = expires_ms_ ? expires_ms_() - now_ms() : expiry_notice_ms;
+  if (left_ms < expiry_notice_ms) {
+    expiry_timer_.once(std::max<millis>(left_ms, 1), [this] { enforce_expiry(); });
+  }
+}
+
+void server_connection::enforce_expiry() {
+  if (const millis began_ms = now_ms(); !expires_ms_ || lent() || began_ms < expires_ms_()) {
+    watch_expiry();
+    return;
+  }
+  expires_ms_ = nullptr;
+  // A player that reads only as it plays has as good as buffered the rest, and may be unable to ask again.
+  if (has_undelivered() && !io::reader_sets_pace(stream_.fd())) {
+    count_refusal(refusal::out_of_date);
+    stream_.abort();
+    close();
+  }
 }
 
 void server_connection::cap_pace(std::optional<double> bytes_per_ms) {

@@ -37,6 +37,11 @@ bool is_backlogged(int fd) {
   return info.tcpi_notsent_bytes > 0 || info.tcpi_lost > 0 || info.tcpi_retransmits > 0;
 }
 
+bool reader_sets_pace(int fd) {
+  const tcp_info info = info_of(fd);
+  return 2 * info.tcpi_rwnd_limited > info.tcpi_busy_time;
+}
+
 millis round_trip_bound_ms(int fd) {
   const tcp_info info = info_of(fd);
   return (millis{info.tcpi_rtt} + 4 * millis{info.tcpi_rttvar}) / 1000 + 1;

@@ -15,6 +15,8 @@ bool is_connecting(int fd);
 bool peer_has_closed(int fd);
 /// It holds bytes that it could not send yet, or that it is sending again.
 bool is_backlogged(int fd);
+/// For most of the time in which it has had bytes to send, the peer's program has not been taking them.
+bool reader_sets_pace(int fd);
 /// The kernel's estimate of the round trip, and four times its variation (RFC 6298), rounded up.
 millis round_trip_bound_ms(int fd);
 /// At least this long ago the kernel last got data from the peer, whether or not it has been read, or the

@@ -28,6 +28,7 @@ class simulated_connection final : public http::responder {
     millis last_byte_ms = 0;
     http::traffic_class traffic{};
     std::uint32_t viewer = 0;
+    std::function<millis()> expires_ms;
   };
 
   static constexpr millis one_way_ms = 15;
@@ -71,7 +72,8 @@ class simulated_connection final : public http::responder {
             now_ms() + one_way_ms,
             sent_ms + one_way_ms,
             whole.traffic,
-            whole.viewer};
+            whole.viewer,
+            whole.expires_ms};
     on_response();
   }
   void abort() override { ADD_FAILURE(); }

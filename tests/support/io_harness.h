@@ -87,6 +87,7 @@ class raw_client {
     return got == 0 || errno != EAGAIN;
   }
 
+  [[nodiscard]] int fd() const { return socket_.get(); }
   void finish_sending() const { shutdown(socket_.get(), SHUT_WR); }
 
   /// Closes the sending side, and waits for the server to end the connection.

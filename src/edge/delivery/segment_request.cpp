@@ -1,6 +1,7 @@
 #include "edge/delivery/segment_request.h"
 
 #include "edge/delivery/availability.h"
+#include "edge/delivery/response_expiry.h"
 #include "overlay/input/sponsors.h"
 
 namespace touchline::edge {
@@ -39,7 +40,6 @@ millis segment_request::lease_margin_ms() const {
   if (!held || held->sealed.parts().empty()) {
     return 0;
   }
-  constexpr millis change_shown_within_ms = 4000;
   const millis to_last_part_ms =
       millis{held->sealed.parts(0).duration_ms()} * (held->sealed.planned_parts() - 1);
   // Leases are renewed about once a segment period, and could not be kept fresher for a longer segment.

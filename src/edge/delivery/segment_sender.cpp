@@ -2,6 +2,7 @@
 
 #include "edge/delivery/last_part.h"
 #include "edge/delivery/request_pause.h"
+#include "edge/delivery/response_expiry.h"
 #include "overlay/input/catalogue.h"
 
 namespace touchline::edge {
@@ -40,12 +41,7 @@ std::optional<std::uint16_t> sponsor_seen(const segment_request& request, const 
 }  // namespace
 
 segment_sender::segment_sender(const edge_context& edge, load_controller& load, delivery_stats& stats)
-    : clock_(edge.clock),
-      sessions_(edge.sessions),
-      load_(load),
-      stats_(stats),
-      responses_(edge),
-      deliveries_(edge.clock, edge.sessions) {}
+    : edge_(edge), load_(load), stats_(stats), responses_(edge), deliveries_(edge.clock, edge.sessions) {}
 
 bool segment_sender::send(const segment_request& request, const render::delivery& ready) {
   const viewer_slot& viewer = *request.viewer;
@@ -53,10 +49,10 @@ bool segment_sender::send(const segment_request& request, const render::delivery
   if (refuse_missing(request, ready, seal.get())) {
     return true;
   }
-  const millis now_ms = clock_.now_ms();
-  const auto chosen = sessions_.leased(viewer.lease, now_ms + request.lease_margin_ms());
+  const millis now_ms = edge_.clock.now_ms();
+  const auto chosen = edge_.sessions.leased(viewer.lease, now_ms + request.lease_margin_ms());
   // In every track, only a lease says that the session has not ended.
-  if (!chosen && (!viewer.quorum_lost || sessions_.ended(viewer.lease))) {
+  if (!chosen && (!viewer.quorum_lost || edge_.sessions.ended(viewer.lease))) {
     return false;
   }
   if (request.is_audio()) {
@@ -96,6 +92,9 @@ void segment_sender::send_video(const segment_request& request, const render::de
   response.chain = ready.body;
   response.traffic = http::traffic_class::video;
   response.viewer = viewer.lease;
+  if (chosen) {
+    response.expires_ms = response_expiry(edge_, viewer, chosen->version, now_ms);
+  }
   if (chosen && !plain) {
     response.on_delivered =
         deliveries_.callback_for(request, {request.number, ready.variant->sponsor, chosen->version}, earns);

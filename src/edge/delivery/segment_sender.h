@@ -30,8 +30,7 @@ class segment_sender {
   void send_video(const segment_request& request, const render::delivery& ready, const feed::held_seal& seal,
                   const std::optional<sessions::preferences>& chosen, millis now_ms);
 
-  util::scheduler& clock_;
-  sessions::session_store& sessions_;
+  const edge_context& edge_;
   load_controller& load_;
   delivery_stats& stats_;
   response_builder responses_;
