@@ -1,27 +1,33 @@
 # Video is still late after a sudden squeeze, and after a long stall on slow hosts
 
-Open. Both are open. Earlier rehearsals found them.
+Partly open. Earlier rehearsals found both.
 
 ## A clear link drops to 120% of the need
 
-The window of a clear link is wide open, so the next burst overflows the queue, and TCP's time-outs double. In the simulation about 930 of 7,200
-segments are late, by up to 12 s. In `squeeze.toml` it is 700 to 3,000 of 90,000.
+**Cause.** The window of a clear link was wide open, so the next burst overflowed the queue, and TCP's time-outs doubled. In the simulation about 810 of 7,200
+segments were late, by up to 12 s.
 
-The only cure found is to pace every burst, on clear links too. These are four simulated runs each:
+**Fix.** Each burst starts with an eighth of itself, as TCP restarts after a pause. Each acknowledgement that met no queue lets seven times as much follow. A light
+burst then takes one round trip more, 81 ms where it took 51. It is left out where that is over 80 ms, where others keep a queue, and for large segments,
+whose TCP starts slowly by itself. That stage of `squeeze.toml` had 1,109 late on 0.4.0, and none with the fix, in one run each.
 
-| Every burst is spread over | Late | |
+| Variant, behind a queue of 100 ms | Simulated runs with late video | |
 |---|---|---|
-| 150 ms | 0, 6, 8 and 96 | |
-| 300 ms | 0 | No hedge and no move. But every edge is then always over its goal of 300 ms. |
-| 600 ms | 0 | The edge takes its own pace for a full link, and refuses about 130 of 900 joins. |
+| As it was | 16 of 16 | |
+| Every burst spread over 150 or 300 ms | 3 of 4, and 0 | With 300 every edge is always over its goal. |
+| An eighth, growing eightfold whatever the queue | 4 of 8 | |
+| An eighth, growing fourfold | 1 of 8 | Two round trips more |
+| A sixteenth, growing less as the queue grows | 0 of 12 | An edge that writes for 150 ms stands idle for 20. |
+| An eighth, likewise. **Kept.** | 0 of 16 | |
 
-It was not adopted: the load states, the load bound and the players' hedges all rest on that goal. `burst_mbit_s` gives the same pace where a
-link is known to vary. Starting each burst at a tenth and doubling it each round trip might cost less, and has not been tried.
+**What remains.** An eighth still overflows a short queue. Behind 20 ms, a sixteenth left about 100 late where 1,300 were, and behind 5 ms it gained nothing.
+`burst_mbit_s` covers a link that is known to vary.
 
 A link that drops under the need cannot be on time for all. At half the need, half the bytes that are due in a period cannot cross in it. Plain
 segments are no smaller, and nobody who is watching is turned out.
 
-**Test.** `shared_queue.known_issue_a_clear_link_that_drops_to_120_percent_of_the_need_makes_video_late`.
+**Tests.** `shared_queue.a_clear_link_that_drops_to_120_percent_of_the_need_makes_nobody_late`, and
+`short_queue.known_issue_a_clear_link_that_drops_to_120_percent_of_the_need_makes_video_late`.
 
 ## A stalled encoder's backlog on slow hosts
 

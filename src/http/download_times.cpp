@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
+#include <map>
 #include <vector>
 
 namespace touchline::http {
@@ -12,6 +14,10 @@ constexpr millis recent_ms = 2000;
 constexpr millis remembered_ms = 10'000;
 /// With fewer, one household's line is all of them.
 constexpr std::size_t min_connections = 3;
+/// A whole number of segments, at the usual lengths.
+constexpr millis busy_span_ms = 6000;
+/// Less can be the jitter of a path or of this host.
+constexpr millis clearly_slower_ms = 100;
 
 using times_and_bytes = std::vector<std::pair<millis, std::size_t>>;
 
@@ -31,8 +37,9 @@ millis percentile_ms(times_and_bytes& times, std::size_t percent) {
   return 0;
 }
 
+/// A line that needs half of the period is late before it has taken half as long again.
 bool much_slower(millis took_ms, millis best_ms) {
-  return 2 * took_ms > 3 * best_ms;
+  return took_ms - best_ms > std::min(best_ms / 2, 2 * clearly_slower_ms);
 }
 
 double ms_per_byte(const download_times::download& each) {
@@ -59,11 +66,46 @@ void download_times::add(records& to, const download& next, millis now_ms) {
 
 void download_times::ended(const download& whole, millis now_ms) {
   add(records_, whole, now_ms);
+  transfers_.push_back(
+      {now_ms - std::max<millis>(whole.took_ms, 1), now_ms, static_cast<double>(whole.bytes)});
+  while (now_ms - transfers_.front().ended_ms >= busy_span_ms) {
+    transfers_.pop_front();
+  }
   if (now_ms - swept_ms_ >= recent_ms) {
     swept_ms_ = now_ms;
     absl::erase_if(records_,
                    [&](const auto& each) { return now_ms - each.second.ended_ms >= remembered_ms; });
   }
+}
+
+/// The link's speed is what all downloads together reach for the fastest quarter of their bytes.
+double download_times::busy_share(millis now_ms) const {
+  std::map<millis, double> speed_changes;
+  double bytes = 0;
+  for (const transfer& each : transfers_) {
+    if (now_ms - each.ended_ms < busy_span_ms) {
+      const double speed = each.bytes / static_cast<double>(each.ended_ms - each.began_ms);
+      speed_changes[each.began_ms] += speed;
+      speed_changes[each.ended_ms] -= speed;
+      bytes += each.bytes;
+    }
+  }
+  std::multimap<double, double, std::greater<>> bytes_by_speed;
+  double speed = 0;
+  millis since_ms = now_ms;
+  for (const auto& [at_ms, change] : speed_changes) {
+    bytes_by_speed.emplace(speed, speed * static_cast<double>(at_ms - since_ms));
+    speed += change;
+    since_ms = at_ms;
+  }
+  double passed = 0;
+  for (const auto& [reached, carried] : bytes_by_speed) {
+    passed += carried;
+    if (4 * passed > bytes) {
+      return bytes / reached / busy_span_ms;
+    }
+  }
+  return 0;
 }
 
 download_stats download_times::stats(std::span<const download> under_way, millis now_ms) const {
@@ -90,17 +132,26 @@ download_stats download_times::stats(std::span<const download> under_way, millis
   recent = ended_within(recent_ms);
   times_and_bytes remembered = ended_within(remembered_ms);
   times_and_bytes at_best;
-  std::size_t slowed = 0;
+  std::size_t slower = 0;
+  double least_ms_per_byte = std::numeric_limits<double>::infinity();
   for (const auto& [connection, each] : all) {
     at_best.emplace_back(each.quickest_ms(), each.latest.bytes);
-    slowed += much_slower(each.latest.took_ms, each.quickest_ms()) ? 1 : 0;
+    slower += much_slower(each.latest.took_ms, each.quickest_ms()) ? 1 : 0;
+    least_ms_per_byte = std::min(least_ms_per_byte, ms_per_byte(each.latest));
+  }
+  times_and_bytes at_fastest = remembered;
+  for (auto& [took_ms, bytes] : at_fastest) {
+    took_ms = std::lround(least_ms_per_byte * static_cast<double>(bytes));
   }
   const millis fastest_quarter_ms = percentile_ms(remembered, 25);
+  const millis best_ms = percentile_ms(at_best, 25);
+  const bool slowed = all.size() >= min_connections && slower > 1 && much_slower(fastest_quarter_ms, best_ms);
   return {.median_ms = percentile_ms(recent, 50),
           .samples = recent.size(),
           .fastest_quarter_ms = fastest_quarter_ms,
-          .slowed = all.size() >= min_connections && slowed > 1 &&
-                    much_slower(fastest_quarter_ms, percentile_ms(at_best, 25))};
+          .slowed = slowed,
+          .at_fastest_ms = percentile_ms(at_fastest, 25),
+          .busy_share = fastest_quarter_ms - best_ms >= clearly_slower_ms ? busy_share(now_ms) : 0};
 }
 
 }  // namespace touchline::http

@@ -8,6 +8,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
+#include <deque>
 #include <span>
 
 #include "util/types.h"
@@ -21,6 +22,11 @@ struct download_stats {
   millis fastest_quarter_ms = 0;
   /// The fastest quarter have been much quicker before, and more than one connection shows it.
   bool slowed = false;
+  /// What they would take at the speed of the fastest one.
+  millis at_fastest_ms = 0;
+  /// The share of the time for which the link is busy, however many bursts a period has. 0 unless they have
+  /// clearly slowed: until then their speed is not the link's.
+  double busy_share = 0;
   std::size_t unacknowledged_bytes = 0;  // an estimate
 };
 
@@ -48,11 +54,18 @@ class download_times {
     /// What the latest would have taken at its connection's best.
     [[nodiscard]] millis quickest_ms() const;
   };
+  struct transfer {
+    millis began_ms = 0;
+    millis ended_ms = 0;
+    double bytes = 0;
+  };
   using records = absl::flat_hash_map<const void*, record>;
 
   static void add(records& to, const download& next, millis now_ms);
+  [[nodiscard]] double busy_share(millis now_ms) const;
 
   records records_;
+  std::deque<transfer> transfers_;  // every recent download, by its end
   millis swept_ms_ = 0;
 };
 

@@ -27,6 +27,12 @@ number tolerated_loss(
     {"tolerated_loss", 0.01, "of responses", 0.0001, 1,
      "With less, such a burst's window grows faster again. A short burst tolerates a quarter."});
 
+number restart_share(
+    {"restart_share", 0.125, "of a burst", 0.01, 1,
+     "What leaves before anything is heard of it. A link that has shrunk would drop the rest."});
+number max_restart_trip_ms({"max_restart_trip_ms", 80, "ms", 0, 10'000,
+                            "With a longer round trip, a burst cannot afford to wait for that."});
+
 number max_idle_loss(
     {"max_idle_loss", 0.04, "of responses", 0, 1,
      "The most loss that is blamed on viewers' own links. More means a network that others fill."});
@@ -49,6 +55,10 @@ constexpr double min_cautious_round_ms = 40;
 constexpr double missing_span = 0.04;
 /// Of responses. Less costs less than falling behind does.
 constexpr double heavy_loss = 0.25;
+/// Fewer do not fill a queue.
+constexpr double min_restart_responses = 16;
+/// Of a period. A longer burst is about to fall behind.
+constexpr double hard_pressed = 0.7;
 
 }  // namespace
 
@@ -57,12 +67,25 @@ void link_model::average::add(double sample) {
   mean += (sample - mean) / samples;
 }
 
+void link_model::expect(std::size_t clients, double bytes_each, millis period_ms) {
+  burst_bytes_ = static_cast<double>(clients) * bytes_each;
+  bytes_each_ = bytes_each;
+  period_ms_ = static_cast<double>(period_ms);
+}
+
+double link_model::newcomers_allowed(millis now_ms) const {
+  const bool just_cut = congested_ && static_cast<double>(now_ms - first_cut_ms_) < 2 * period_ms_;
+  return just_cut ? window() / 2 / std::clamp<double>(bytes_each_, 1, first_flight_bytes) : unbounded;
+}
+
 void link_model::expire(millis now_ms) {
   if (congested_ && now_ms - cut_ms_ >= window_life_ms()) {
     link_model fresh;
     fresh.window_ = std::max(fresh.window_, window_);
     fresh.sent_ = fresh.arrived_ = sent_;
-    fresh.expect(burst_bytes_, std::lround(period_ms_));
+    fresh.burst_bytes_ = burst_bytes_;
+    fresh.bytes_each_ = bytes_each_;
+    fresh.period_ms_ = period_ms_;
     *this = fresh;
   }
 }
@@ -114,6 +137,13 @@ link_model::probe link_model::probe_sent(std::size_t ahead, std::size_t stands_f
     delays_ms_ = {};
     queue_ms_ = 0;
     idle_ms_ = now_ms;
+    // Where others keep a queue, the start of a burst cannot show that the link is clear.
+    if (burst_bytes_ > 0 && idle_delay_ms_.mean < link_queue_ms() &&
+        empty_trip_ms() <= max_restart_trip_ms()) {
+      // Only first flights leave unheard, so larger responses need it less.
+      restart_ = std::max(restart_share() * burst_bytes_, min_restart_responses * bytes_each_) *
+                 std::max(bytes_each_ / first_flight_bytes, 1.0);
+    }
   }
   busy_ms_ = ahead < idle_bytes ? busy_ms_ : now_ms;
   sent_ += static_cast<double>(stands_for);
@@ -121,9 +151,10 @@ link_model::probe link_model::probe_sent(std::size_t ahead, std::size_t stands_f
           .stands_for = static_cast<double>(stands_for),
           .offset = sent_,
           .ahead = static_cast<double>(ahead),
-          .window = window_,
+          .window = window(),
           .paced = congested_,
-          .idle = idle(ahead, now_ms)};
+          .idle = idle(ahead, now_ms),
+          .restarting = restart_ < window_};
 }
 
 bool link_model::waited_for(const probe& sent) const {
@@ -171,31 +202,49 @@ void link_model::arrived(const probe& sent, millis trip_ms, millis delay_ms) {
   delays_ms_.front() = static_cast<double>(delay_ms);
   auto sorted = delays_ms_;
   std::ranges::sort(sorted);
-  queue_ms_ = std::max(sorted[sorted.size() / 2] - idle_delay_ms_.mean, 0.0);
+  const double median_ms = sorted[sorted.size() / 2];
+  queue_ms_ = std::max(median_ms - idle_delay_ms_.mean, 0.0);
+  if (median_ms > 2 * link_queue_ms()) {
+    deep_until_ms_ = sent.sent_ms + std::lround(2 * period_ms_);
+  }
 
   const double error = (target_ms() - queue_ms_) / round_ms();
   if (error >= 0) {
     grow(sent, error);
-  } else if (const double used = std::min(in_use(sent), window_); used > 0) {
+  } else if (const double used = std::min(in_use(sent), window()); used > 0) {
     const double fitting = sent.ahead * (1 + error);  // by Little's law
-    cut_to(std::max(used + (window_cut() * error * std::min(sent.stands_for, used / 2)), fitting), sent);
+    // A server that is behind gives way less than those who are not.
+    const double cut = window_cut() / std::clamp(pressure(), 1.0, 2.0);
+    cut_to(std::max(used + (cut * error * std::min(sent.stands_for, used / 2)), fitting), sent);
   }
+}
+
+bool link_model::needs_caution(const probe& sent) const {
+  const bool just_lost = static_cast<double>(sent.sent_ms - lost_ms_) <= 10 * min_cautious_round_ms;
+  return just_lost || sent.sent_ms >= deep_until_ms_ || pressure() <= hard_pressed;
 }
 
 void link_model::grow(const probe& sent, double error) {
   proven_ = std::max(proven_, sent.ahead);
+  const double slack = 1 - (queue_ms_ / target_ms());
+  if (restart_ < window_) {
+    // If the start met no queue, the whole burst may follow.
+    restart_ += ((1 / restart_share()) - 1) * sent.stands_for * std::pow(slack, 4);
+    return;
+  }
+  restart_ = unbounded;
   // A burst's first round trip finds the queue empty, however large the window is.
   if (!waited_for(sent) || static_cast<double>(sent.sent_ms - idle_ms_) < empty_trip_ms()) {
     return;
   }
   constexpr double steeply = 16;
-  const double emptiness = std::pow(1 - (queue_ms_ / target_ms()), steeply);
+  const double emptiness = std::pow(slack, steeply);
   const double rise = (window_rise() * error) + (window_rise_if_empty() * emptiness);
   // A loss takes five round trips to hear of, so a link that drops packets is approached slowly.
   const double pressed = (1 + (3 * pressure())) / 4;
   const double tolerated = (tolerated_loss() * pressed) + usual_loss();
   loss_ = std::min(loss_, tolerated);
-  const double caution = std::pow(loss_ / tolerated, 2);
+  const double caution = needs_caution(sent) ? std::pow(loss_ / tolerated, 2) : 0;
   // Where a response is larger than the window, it takes many rounds and is the only news of them.
   const double rounds =
       std::max(std::min(round_ms(), min_cautious_round_ms), sent.stands_for / pace()) / min_cautious_round_ms;
@@ -228,7 +277,9 @@ void link_model::settled(const probe& sent, bool lost) {
   if (sent.paced) {
     loss_ += ((overflowed ? 1 : 0) - loss_) * sent.stands_for / std::max(bytes_in(1), 4 * sent.stands_for);
   }
-  if (overflowed) {
+  lost_ms_ = overflowed ? std::max(lost_ms_, sent.sent_ms) : lost_ms_;
+  // A little loss at the start of a burst does not show that so small a window is too large.
+  if (overflowed && (!sent.restarting || missing_ >= heavy_loss)) {
     const double on_time = missing_ < heavy_loss ? burst_bytes_ / period_ms_ * round_ms() : 0;
     cut_to(std::max(*sent.fitting, on_time), sent);
   }
@@ -236,7 +287,9 @@ void link_model::settled(const probe& sent, bool lost) {
 
 void link_model::cut_to(double bytes, const probe& cause) {
   cut_ms_ = std::max(cut_ms_, cause.sent_ms);
-  window_ = std::clamp(bytes, min_window, window_);
+  first_cut_ms_ = congested_ ? first_cut_ms_ : cause.sent_ms;
+  window_ = std::max(std::min(bytes, window()), min_window);
+  restart_ = unbounded;
   proven_ = std::min(proven_, window_);
   congested_ = true;
 }

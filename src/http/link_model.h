@@ -8,6 +8,7 @@
 //   delay   towards the size that keeps the network's queue at its target
 //   loss    to what was delivered, for a queue too short to show as delay. It then grows with caution.
 //
+// - Each burst starts at a fraction of it, until the first acknowledgements show that the link is as it was.
 // - It grows only while responses wait for it, and what it has learnt expires by the clock.
 // - Only delay or heavy loss takes its pace under one burst a period.
 // - The longer a burst takes, the more queue and loss it puts up with. So servers on one link finish
@@ -18,8 +19,11 @@
 //   and loses one run of them, which says nothing of the link's speed.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
+#include <cstdint>
+#include <limits>
 #include <optional>
 
 #include "util/types.h"
@@ -45,14 +49,16 @@ class link_model {
     double window = 0;
     bool paced = false;
     bool idle = false;
+    bool restarting = false;
     std::optional<double> fitting;  // the window that would have been delivered, if it turns out to be lost
   };
 
-  /// A burst of this many bytes is due every `period_ms`.
-  void expect(double bytes, millis period_ms) {
-    burst_bytes_ = bytes;
-    period_ms_ = static_cast<double>(period_ms);
-  }
+  /// TCP's initial window, which it also goes back to after a pause. It steers the rest of a response itself.
+  static constexpr std::uint32_t first_flight_packets = 10;
+  static constexpr std::size_t first_flight_bytes = first_flight_packets * 1500UL;
+
+  /// That many clients are each due that many bytes every `period_ms`.
+  void expect(std::size_t clients, double bytes_each, millis period_ms);
   void waited(millis now_ms) { waited_ms_ = busy_ms_ = now_ms; }
   /// It starts afresh once nothing has cut the window for a long time.
   void expire(millis now_ms);
@@ -67,9 +73,15 @@ class link_model {
 
   /// The least queue that is heeded.
   [[nodiscard]] static double harmless_ms();
-  [[nodiscard]] double window() const { return window_; }
+  [[nodiscard]] double window() const { return std::min(window_, restart_); }
   /// In bytes a millisecond.
-  [[nodiscard]] double pace() const { return window_ / round_ms(); }
+  [[nodiscard]] double pace() const { return window() / round_ms(); }
+  /// These two leave out the start of a burst.
+  [[nodiscard]] double full_window() const { return window_; }
+  [[nodiscard]] double full_pace() const { return window_ / round_ms(); }
+  /// How many clients may be about to fetch a first segment. It has a bound only just after the first
+  /// cut, when the link is known to be narrow, and nothing has yet waited long enough to tell how narrow.
+  [[nodiscard]] double newcomers_allowed(millis now_ms) const;
   /// The window has had to be cut at some time. Until then nothing is paced.
   [[nodiscard]] bool congested() const { return congested_; }
   /// By then a response that was not lost has been acknowledged, if the window is right.
@@ -86,6 +98,8 @@ class link_model {
   [[nodiscard]] bool wants_idle_probes() const { return !idle_loss_.settled(); }
 
  private:
+  static constexpr double unbounded = std::numeric_limits<double>::infinity();
+
   [[nodiscard]] double empty_trip_ms() const;
   [[nodiscard]] double round_ms() const { return empty_trip_ms() + queue_ms_; }
   [[nodiscard]] double usual_loss() const;
@@ -100,10 +114,13 @@ class link_model {
   [[nodiscard]] double in_use(const probe& sent) const;
   /// Returns how much more is missing than is usual.
   double note_missing(const probe& sent, double missing);
+  /// Loss is the only sign of a full link, or has only just been seen.
+  [[nodiscard]] bool needs_caution(const probe& sent) const;
   void grow(const probe& sent, double error);
   void cut_to(double bytes, const probe& cause);
 
   double window_ = 4 << 20;
+  double restart_ = unbounded;  // RFC 5681's restart window, as it grows back
   bool congested_ = false;
   double proven_ = 0;  // bytes that have been in flight with no queue
   // These are offsets.
@@ -112,8 +129,12 @@ class link_model {
   double silence_from_ = 0;  // the last long run of which nothing arrived, if it was a lone one
   double silence_to_ = 0;
   double burst_bytes_ = 0;
+  double bytes_each_ = 0;
   double period_ms_ = 1;
+  millis first_cut_ms_ = 0;
   millis cut_ms_ = 0;
+  millis lost_ms_ = 0;
+  millis deep_until_ms_ = 0;  // until then the network's queue is taken to be deep enough to show as delay
   millis waited_ms_ = 0;
   millis idle_ms_ = 0;  // when it last sent while idle
   millis busy_ms_ = 0;  // when it last waited, or had more than a few responses in flight

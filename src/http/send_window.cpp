@@ -16,9 +16,8 @@ constexpr millis idle_probe_gap_ms = 200;
 util::tunable<millis> delayed_ack_ms({"delayed_ack_ms", 80, "ms", 0, 1000,
                                       "Allowed for the acknowledgement of a response that is one packet. "
                                       "Linux holds it for 40 ms and some ticks."});
-/// TCP's initial window, which it also goes back to after a pause. It steers the rest of a response itself.
-constexpr std::uint32_t first_flight_packets = 10;
-constexpr std::size_t first_flight_bytes = first_flight_packets * 1500UL;
+constexpr auto first_flight_packets = link_model::first_flight_packets;
+constexpr auto first_flight_bytes = link_model::first_flight_bytes;
 /// Its shortest time-out, doubled thrice.
 constexpr double retransmit_ms = 3000;
 /// Enough to keep the link busy through a timer of 1 ms, which can take 2.
@@ -44,7 +43,7 @@ send_window::send_window(util::scheduler& clock, std::uint32_t max_mbit_s)
       least_ms_per_byte_(max_mbit_s == 0 ? 0 : 1 / (max_mbit_s * 125.0)) {}
 
 void send_window::expect(std::size_t clients, double bytes_each, millis period_ms, millis answer_ms) {
-  model_.expect(static_cast<double>(clients) * bytes_each, period_ms);
+  model_.expect(clients, bytes_each, period_ms);
   longest_head_ms_ = static_cast<double>(answer_ms) / static_cast<double>(2 * (clients + 1));
   answer_ms_ = answer_ms;
 }
@@ -101,7 +100,7 @@ void send_window::charge_answer(std::size_t bytes, millis now_ms) {
   stats_.bytes += bytes;
   const auto size = static_cast<double>(bytes);
   const double head_ms =
-      std::min({size / model_.pace(), longest_head_ms_, static_cast<double>(answer_ms_) / 2});
+      std::min({size / model_.full_pace(), longest_head_ms_, static_cast<double>(answer_ms_) / 2});
   heads_until_ms_ = std::max(heads_until_ms_, static_cast<double>(now_ms)) + (2 * head_ms);
   paced_until_ms_ =
       std::max(paced_until_ms_, static_cast<double>(now_ms)) + std::min(size * ms_per_byte(bytes), head_ms);
@@ -189,7 +188,7 @@ bool send_window::take_spare(std::size_t bytes) {
   }
   const auto size = static_cast<double>(bytes);
   spare_until_ms_ =
-      std::max(spare_until_ms_, now_ms) + (size * std::max(1 / model_.pace(), least_ms_per_byte_));
+      std::max(spare_until_ms_, now_ms) + (size * std::max(1 / model_.full_pace(), least_ms_per_byte_));
   spare_until_ms_ = std::min(spare_until_ms_, now_ms + downloads_span_ms);
   return true;
 }

@@ -72,7 +72,8 @@ class send_window {
   [[nodiscard]] const link_stats& stats() const { return stats_; }
   /// The network or `max_mbit_s` sets the pace. Until then a wait only shows that the window has yet to grow.
   [[nodiscard]] bool link_limited() const { return model_.congested() || least_ms_per_byte_ > 0; }
-  [[nodiscard]] double window_bytes() const { return model_.window(); }
+  [[nodiscard]] double window_bytes() const { return model_.full_window(); }
+  [[nodiscard]] double newcomers_allowed() const { return model_.newcomers_allowed(clock_.now_ms()); }
   /// That segments have lately met in the network, by waiting or by being lost. 0 unless some have also had
   /// to wait for the window: until then the trouble is on viewers' own lines, for all that this server knows.
   [[nodiscard]] millis queue_ms() const;

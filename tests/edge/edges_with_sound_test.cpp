@@ -1,7 +1,7 @@
-// Three edges behind one link, whose viewers ask for sound once they have the video, as the player module
-// does.
-#include <gtest/gtest.h>
+// Three edges behind one link, which their viewers' video and sound fill to 60%.
+#include <gtest/gtest-spi.h>
 
+#include "edge/delivery/logo_queue.h"
 #include "support/simulated_tcp.h"
 
 namespace touchline::testing {
@@ -14,6 +14,7 @@ struct sending_edge {
   struct viewer {
     simulated_tcp video;
     simulated_tcp sound;
+    simulated_tcp logo;
   };
   struct response {
     std::uint32_t viewer = 0;
@@ -21,7 +22,8 @@ struct sending_edge {
     millis base_ms = 0;
   };
 
-  explicit sending_edge(util::scheduler& clock) : window(clock) {}
+  sending_edge(util::scheduler& clock, std::optional<millis> sound_ms)
+      : window(clock), logos(clock, window), sound_after_ms(sound_ms) {}
 
   void begin_burst(millis base_ms) {
     window.expect(viewers.size(), video_bytes + sound_bytes, 2000, 350);
@@ -37,36 +39,58 @@ struct sending_edge {
       simulated_tcp& to = video ? viewers[next.viewer].video : viewers[next.viewer].sound;
       const std::size_t bytes = video ? video_bytes : sound_bytes;
       window.sending(to, 0, bytes, next.traffic, next.viewer);
-      to.send(world, link, world.now_ms(), bytes, [this, next, video](double at_ms) {
-        if (video) {
-          longest_ms = std::max(longest_ms, at_ms - static_cast<double>(next.base_ms));
-          ready.push_back({next.viewer, http::traffic_class::sound, next.base_ms});
+      const auto ask_for_sound = [this, next] {
+        ready.push_back({next.viewer, http::traffic_class::sound, next.base_ms});
+      };
+      if (video && sound_after_ms) {
+        world.at(world.now_ms() + *sound_after_ms, ask_for_sound);
+      }
+      to.send(world, link, world.now_ms(), bytes, [=, this](double at_ms) {
+        late += video && at_ms - static_cast<double>(next.base_ms) >= 2300 ? 1 : 0;
+        if (video && !sound_after_ms) {
+          ask_for_sound();
+        }
+      });
+    }
+  }
+
+  void ask_for_logos(fake_world& world, bottleneck& link, const shared_bytes& logo) {
+    for (viewer& each : viewers) {
+      logos.add(logo, [&](const shared_bytes& granted) {
+        if (granted) {
+          window.sending(each.logo, 0, granted->size(), http::traffic_class::other);
+          each.logo.send(world, link, world.now_ms(), granted->size(), [](double /*at_ms*/) {});
         }
       });
     }
   }
 
   http::send_window window;
+  edge::logo_queue logos;
+  std::optional<millis>
+      sound_after_ms;  // its video has begun. Otherwise it follows it, as in the player module.
   std::deque<viewer> viewers;
   std::deque<response> ready;
-  double longest_ms = 0;
+  int late = 0;
 };
 
-using edges_with_sound = ::testing::TestWithParam<std::uint64_t>;
-INSTANTIATE_TEST_SUITE_P(seeds, edges_with_sound, ::testing::Range<std::uint64_t>(1, 9));
-
-TEST_P(edges_with_sound, none_is_starved_of_a_link_that_they_fill_to_60_percent) {
-  fake_world world(GetParam());
+/// Of 1,485 segments. Everyone asks for the logo, if there is one, once the audience has built.
+int late_segments(std::uint64_t seed, std::optional<millis> sound_after_ms,
+                  const shared_bytes& logo = nullptr) {
+  fake_world world(seed);
   bottleneck link{.mbit_s = 100, .depth_ms = 100};
   std::deque<sending_edge> edges;
   for (node_id id = 0; id < 3; ++id) {
-    edges.emplace_back(world[id]);
+    edges.emplace_back(world[id], sound_after_ms);
   }
   for (std::size_t period = 1; period <= 20; ++period) {
     for (sending_edge& each : edges) {
       each.viewers.resize(std::min<std::size_t>(3 * period, 33));
       world.at(world.now_ms() + world.between(5, 50),
                [&each, base_ms = world.now_ms()] { each.begin_burst(base_ms); });
+      if (logo && period == 14) {
+        each.ask_for_logos(world, link, logo);
+      }
     }
     for (millis ms = 0; ms < 2000; ++ms) {
       world.run_for(1);
@@ -75,9 +99,23 @@ TEST_P(edges_with_sound, none_is_starved_of_a_link_that_they_fill_to_60_percent)
       }
     }
   }
-  for (const sending_edge& each : edges) {
-    EXPECT_LT(each.longest_ms, 2300);
-  }
+  return edges[0].late + edges[1].late + edges[2].late;
+}
+
+using edges_with_sound = ::testing::TestWithParam<std::uint64_t>;
+INSTANTIATE_TEST_SUITE_P(seeds, edges_with_sound, ::testing::Range<std::uint64_t>(1, 9));
+
+TEST_P(edges_with_sound, none_is_starved_of_a_link_that_they_fill_to_60_percent) {
+  EXPECT_EQ(late_segments(GetParam(), std::nullopt), 0);
+}
+
+TEST_P(edges_with_sound, none_stays_slow_beside_an_idle_link_if_sound_is_sent_amid_its_video) {
+  EXPECT_EQ(late_segments(GetParam(), 40), 0);
+}
+
+TEST(large_logo, known_issue_everyones_request_for_it_makes_video_late_on_a_shared_link) {
+  const int late = late_segments(1, std::nullopt, share(std::string(1'000'000, 'x')));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "");
 }
 
 }  // namespace

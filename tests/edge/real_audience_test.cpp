@@ -1,6 +1,6 @@
 // Viewers of a ladder with separate sound, each with two connections over one line of its own, and what the
 // edge takes its network to cost.
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include "edge/load/network_cost.h"
 #include "support/simulated_tcp.h"
@@ -108,6 +108,20 @@ TEST_P(real_audience, sound_behind_its_own_video_on_slow_lines_is_not_taken_for_
   }
   EXPECT_EQ(seen.burst_ms, 0);
   EXPECT_LT(seen.longest_ms, 2000);
+}
+
+/// One of the five seeds in the first 30 that fail.
+class rare_real_audience : public real_audience {};
+INSTANTIATE_TEST_SUITE_P(seeds, rare_real_audience, ::testing::Values(5));
+
+TEST_P(rare_real_audience, known_issue_video_behind_its_own_sound_on_slow_lines_gives_a_false_speed) {
+  for (int step = 0; step < 5; ++step) {
+    add(30, 390'000, 5, 5);
+    play(3);
+  }
+  ASSERT_LT(seen.burst_ms, 600) << "joins stop at about 1,200";
+  ASSERT_LT(seen.longest_ms, 2000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seen.burst_ms, 0), "");
 }
 
 TEST_P(real_audience, the_wait_for_a_window_that_has_yet_to_grow_is_not_taken_for_the_links_speed) {

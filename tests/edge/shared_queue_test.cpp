@@ -64,11 +64,20 @@ TEST_P(shared_queue, a_squeeze_to_half_the_need_keeps_the_link_busy_with_video_a
   EXPECT_LT(std::max(squeezed.totals_age_ms, relieved.totals_age_ms), 5000);
 }
 
-TEST_P(shared_queue, known_issue_a_clear_link_that_drops_to_120_percent_of_the_need_makes_video_late) {
+TEST_P(shared_queue, a_clear_link_that_drops_to_120_percent_of_the_need_makes_nobody_late) {
   crowd.join(fit, 8000);
   ASSERT_EQ(crowd.run_s(14).late, 0);
   carry(1.2 * fit);
   const auto seen = crowd.run_s(16);
+  EXPECT_EQ(seen.late + seen.behind, 0) << seen;
+}
+
+TEST(short_queue, known_issue_a_clear_link_that_drops_to_120_percent_of_the_need_makes_video_late) {
+  simulated_crowd crowd({.sites = 3, .segment_bytes = segment_bytes, .queue_ms = 20});
+  crowd.join(fit, 8000);
+  ASSERT_EQ(crowd.run_s(14).late, 0);
+  crowd.servers.queue.mbit_s = crowd.mbit_s_for(1.2 * fit);
+  const auto seen = crowd.run_s(8);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seen.late, 0), "");
 }
 
@@ -82,12 +91,25 @@ TEST_P(shared_queue, a_site_that_goes_silent_while_the_network_is_at_its_limit_m
   EXPECT_GT(seen.moves, 0);
 }
 
-TEST_P(shared_queue, known_issue_a_crowd_twice_too_large_that_comes_in_one_period_makes_video_late) {
+TEST_P(shared_queue, a_crowd_twice_too_large_that_comes_in_one_period_makes_nobody_late) {
   carry(fit);
   crowd.join(2 * fit, segment_period_ms);
   const auto seen = crowd.run_s(16);
   ASSERT_GE(crowd.admitted, fit / 2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seen.late, 0), "");
+  EXPECT_EQ(seen.late, 0) << seen;
+}
+
+/// It depends on when in the period they begin to come.
+TEST(sudden_crowd, known_issue_one_that_is_twice_too_large_still_makes_video_late_at_times) {
+  std::uint64_t late = 0;
+  for (const millis phase_ms : {500, 1000, 1500}) {
+    simulated_crowd crowd({.sites = 3, .segment_bytes = segment_bytes});
+    crowd.servers.queue.mbit_s = crowd.mbit_s_for(fit);
+    crowd.servers.world.run_for(phase_ms);
+    crowd.join(2 * fit, segment_period_ms * 3 / 4);
+    late += crowd.run_s(8).late;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "");
 }
 
 TEST_P(shared_queue, known_issue_others_downloads_keep_joins_out_of_a_link_with_four_times_the_need) {

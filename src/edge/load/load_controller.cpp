@@ -86,8 +86,7 @@ millis load_controller::burst_ms() const {
 }
 
 millis load_controller::delay_ms() const {
-  return std::max(
-      {measured_ms_ + queue_ms(), burst_ms(), downloads_fill_link() ? network_.shared_download_ms() : 0});
+  return std::max({measured_ms_ + queue_ms(), burst_ms(), downloads_fill_link() ? shared_download_ms() : 0});
 }
 
 std::uint32_t load_controller::viewers_that_fit(double network_ms) const {
@@ -109,16 +108,26 @@ std::uint32_t load_controller::viewers_to_admit() const {
 }
 
 std::int64_t load_controller::link_room() const {
-  return network_.bytes_per_ms() > 0 ? std::int64_t{viewers_to_admit()} - viewers_.count() : 0;
+  const std::int64_t room =
+      network_.bytes_per_ms() > 0 ? std::int64_t{viewers_to_admit()} - viewers_.count() : 0;
+  // By its own measure alone, or two machines could keep each other full.
+  const double fill = link_fill(network_.shared_download_ms());
+  return fill > 1
+             ? std::min(room, static_cast<std::int64_t>(viewers_.watching() / fill) - viewers_.watching())
+             : room;
 }
 
 std::uint32_t load_controller::viewers_for_loop() const {
   return loop_.viewers_in(tune::max_loop_fill() * share_after_loss_);
 }
 
-bool load_controller::downloads_fill_link() const {
-  return static_cast<double>(network_.shared_download_ms()) * wanted_over_served_ >
-         link_share() * static_cast<double>(std::max(segment_ms_, segment_period_ms));
+millis load_controller::shared_download_ms() const {
+  return std::max(network_.shared_download_ms(), others_link_room_ < 0 ? network_.download_ms() : 0);
+}
+
+double load_controller::link_fill(millis download_ms) const {
+  return static_cast<double>(download_ms) * wanted_over_served_ /
+         (link_share() * static_cast<double>(std::max(segment_ms_, segment_period_ms)));
 }
 
 std::uint32_t load_controller::limit() const {
@@ -199,7 +208,8 @@ bool load_controller::joins_must_wait() const {
   constexpr double mostly = 0.75;
   return (time_to_write_ms(viewers_.arriving()) > tune::arrivals_ms() &&
           busy_.share(tune::join_wait_ms() / 2) > mostly) ||
-         time_to_carry_ms(viewers_.arriving()) > on_time_ms;
+         time_to_carry_ms(viewers_.arriving()) > on_time_ms ||
+         (network_.bytes_per_ms() == 0 && viewers_.arriving() > link_.window().newcomers_allowed());
 }
 
 millis load_controller::slowest_percent_ms() const {

@@ -47,7 +47,7 @@ class load_controller {
   [[nodiscard]] millis burst_ms() const;
   [[nodiscard]] std::uint32_t limit() const;
   /// How many more viewers its share of the network has room for, or how many too many it has. 0 unless
-  /// responses wait for the network.
+  /// responses wait for the network, or downloads show that it is full.
   [[nodiscard]] std::int64_t link_room() const;
   /// The sum of that over all other machines.
   void set_others_link_room(std::int64_t viewers) { others_link_room_ = viewers; }
@@ -86,8 +86,12 @@ class load_controller {
   [[nodiscard]] std::uint32_t viewers_to_admit() const;
   [[nodiscard]] std::uint32_t viewers_for_loop() const;
   [[nodiscard]] double link_share() const { return tune::max_link_fill() * share_after_loss_; }
-  /// They leave no room for the viewers of the sites that may be lost.
-  [[nodiscard]] bool downloads_fill_link() const;
+  /// As network_cost's. Those who came when a link was already full have never been quicker, so the word of
+  /// other machines that it is full will do as well.
+  [[nodiscard]] millis shared_download_ms() const;
+  /// Above 1, downloads that take that long leave no room for the viewers of the sites that may be lost.
+  [[nodiscard]] double link_fill(millis download_ms) const;
+  [[nodiscard]] bool downloads_fill_link() const { return link_fill(shared_download_ms()) > 1; }
   [[nodiscard]] bool more_than_fit() const;
   [[nodiscard]] millis slowest_percent_ms() const;
   void limit_backlog();

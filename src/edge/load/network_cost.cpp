@@ -43,7 +43,9 @@ void network_cost::review_downloads() {
   // Of downloads that share a link, the fastest quarter take about two thirds as long as the last.
   const http::download_stats downloads = window_.downloads();
   std::shift_right(shared_downloads_ms_.begin(), shared_downloads_ms_.end(), 1);
-  shared_downloads_ms_.front() = downloads.slowed ? downloads.fastest_quarter_ms * 3 / 2 : 0;
+  download_ms_ =
+      std::max<millis>(downloads.fastest_quarter_ms * 3 / 2, std::lround(downloads.busy_share * period_ms));
+  shared_downloads_ms_.front() = downloads.slowed ? download_ms_ : 0;
 }
 
 link_use network_cost::end_period(std::uint32_t viewers) {
@@ -75,7 +77,9 @@ link_use network_cost::end_period(std::uint32_t viewers) {
     const double each_ms = std::min(took_ms / served, period_ms / std::max(viewers, 1U));
     worst_ms_per_viewer_ = std::max(each_ms, worst_ms_per_viewer_);
   }
-  return {std::lround(leaving_ms * drain_factor_), downloads.fastest_quarter_ms, speed > 0};
+  // One fast line among slow ones that have not slowed shows that the link has room.
+  return {std::lround(leaving_ms * drain_factor_),
+          downloads.slowed ? downloads.fastest_quarter_ms : downloads.at_fastest_ms, speed > 0};
 }
 
 }  // namespace touchline::edge

@@ -14,7 +14,7 @@ namespace touchline::edge {
 /// What was sent to viewers in one segment period.
 struct link_use {
   millis busy_ms = 0;      // that the link needs to carry it
-  millis download_ms = 0;  // of the fastest quarter of viewers
+  millis download_ms = 0;  // of the fastest viewers
   bool queued = false;     // some of it waited for the link, so `busy_ms` is no guess
 };
 
@@ -37,6 +37,8 @@ class network_cost {
   /// How long a burst takes to cross the network, if even the fastest viewers have slowed. Else 0. Large
   /// segments can fill a link while none waits, since TCP then holds them in their sockets.
   [[nodiscard]] millis shared_download_ms() const { return std::ranges::max(shared_downloads_ms_); }
+  /// What that would be if the viewers' own lines are not what slows them.
+  [[nodiscard]] millis download_ms() const { return download_ms_; }
   /// Four times a period, so that joins stop before the next burst.
   void review_downloads();
 
@@ -53,6 +55,7 @@ class network_cost {
   double bytes_while_waiting_ = 0;
   double drain_factor_ = 1;
   double worst_ms_per_viewer_ = 0;
+  millis download_ms_ = 0;
   /// Of the last reviews, newest first. A share of a link varies, and whoever has been admitted stays.
   std::array<millis, 20> shared_downloads_ms_{};
 };

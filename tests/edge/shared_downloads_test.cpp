@@ -1,0 +1,94 @@
+// Large segments that fill a link while none waits in the edge, so that only their downloads show it.
+#include "edge/simulated_network.h"
+
+namespace touchline::testing {
+namespace {
+
+/// With three sites, joins stop where the link is busy for 1,230 ms of a period.
+struct shared_downloads : ::testing::Test {
+  shared_downloads() {
+    for (std::uint64_t viewer = 0; viewer < sockets.size(); ++viewer) {
+      parts.viewers.take({.session = {.random_low = viewer}}, false).requests = 1;
+    }
+  }
+
+  /// Each viewer downloads 750 KB a period in that time. They are divided among matches that are out of step.
+  void play(std::size_t periods, millis each_ms, std::size_t matches = 1) {
+    for (std::size_t burst = 0; burst < periods * matches; ++burst) {
+      for (std::size_t index = burst % matches; index < sockets.size(); index += matches) {
+        sockets.at(index).mbit_s = 6000 / static_cast<double>(each_ms);
+        machine.send(sockets.at(index), 750'000, true, [](double /*at_ms*/) {});
+      }
+      net.world.run_for(segment_period_ms / static_cast<millis>(matches));
+      if ((burst + 1) % matches == 0) {
+        load.end_period();
+      }
+    }
+  }
+  [[nodiscard]] bool full() const { return load.state() == load_state::full; }
+
+  simulated_network net{{.sites = 3, .machines = 1}};
+  simulated_edge& machine = net.edges[0];
+  const edge::edge_context& parts = machine.core.context();
+  edge::load_controller load{machine.host, machine.view, machine, parts.viewers, parts.renditions};
+  std::array<simulated_socket, 4> sockets;
+};
+
+TEST_F(shared_downloads, lines_of_twice_the_videos_rate_do_not_hide_that_they_have_slowed) {
+  play(3, 1100);
+  EXPECT_FALSE(full());
+  play(2, 1400);
+  EXPECT_TRUE(full());
+}
+
+TEST_F(shared_downloads, the_bursts_of_several_matches_add_up) {
+  play(3, 100, 4);
+  play(3, 220, 4);
+  EXPECT_FALSE(full());
+  play(3, 380, 4);
+  EXPECT_TRUE(full());
+}
+
+TEST_F(shared_downloads, one_burst_of_that_length_leaves_room) {
+  play(3, 100);
+  play(3, 380);
+  EXPECT_FALSE(full());
+}
+
+TEST_F(shared_downloads, an_edge_that_they_make_full_tells_the_others) {
+  play(3, 200);
+  EXPECT_EQ(load.link_room(), 0);
+  play(2, 1000);
+  EXPECT_LT(load.link_room(), 0);
+}
+
+TEST_F(shared_downloads, those_that_were_never_quicker_count_only_while_another_edge_says_so) {
+  play(3, 1000);
+  EXPECT_FALSE(full());
+  load.set_others_link_room(-1);
+  EXPECT_TRUE(full());
+  EXPECT_EQ(load.link_room(), 0);
+  play(2, 300);
+  EXPECT_FALSE(full());
+}
+
+TEST_F(shared_downloads, so_do_several_matches_that_have_slowed_only_a_little) {
+  play(3, 280, 4);
+  play(3, 400, 4);
+  EXPECT_FALSE(full());
+  load.set_others_link_room(-1);
+  EXPECT_TRUE(full());
+}
+
+TEST_F(shared_downloads, slow_lines_cost_no_rendition_while_one_is_fast) {
+  edge::network_cost cost(machine.window());
+  simulated_socket fast;
+  machine.send(fast, 400'000, true, [](double /*at_ms*/) {});
+  play(1, 1800);
+  EXPECT_LT(cost.end_period(5).download_ms, 300);
+  play(6, 1800);
+  EXPECT_GT(cost.end_period(4).download_ms, 1700);
+}
+
+}  // namespace
+}  // namespace touchline::testing
