@@ -24,7 +24,8 @@ from .recorder import activities, crowd, lineups, recording
 
 def judge(options: argparse.Namespace) -> bool:
     history = History(record.read(options.records), options.clock_slack_ms)
-    decided = verdict.decide(history, options.excuse_busy_host)
+    leniency = verdict.Leniency(options.excuse_busy_host, options.known_issue, tuple(options.unjudged))
+    decided = verdict.decide(history, leniency)
     print(verdict.report(history, decided))
     return not decided.violations
 
@@ -132,6 +133,8 @@ def _parser() -> argparse.ArgumentParser:
         action="store_true",
         help="do not judge slowness while the record shows that this host was overloaded",
     )
+    judging.add_argument("--known-issue", default="", metavar="RULE", help="fail unless this rule is broken")
+    judging.add_argument("--unjudged", nargs="*", default=[], metavar="RULE", help="only count these")
     parser = argparse.ArgumentParser("python3 -m independent", description=__doc__)
     commands = parser.add_subparsers(required=True)
 

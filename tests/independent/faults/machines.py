@@ -93,17 +93,18 @@ class Machines:
             self.wake(nodes)
             await asyncio.sleep(_SLICE_S * share)
 
-    async def crowd_out(self, nodes: list[Node], share: float, seconds: float) -> None:
+    async def crowd_out(self, nodes: list[Node], share: float, seconds: float, turn: int) -> None:
         """The nodes move to one core, and a real-time process takes all but that share of it."""
         cores = os.sched_getaffinity(0)
+        core = sorted(cores)[-turn % len(cores)]
 
         def pin(to: set[int]) -> None:
             for thread in (path for node in nodes for path in Path(f"/proc/{node.pid}/task").iterdir()):
                 with suppress(ProcessLookupError):
                     os.sched_setaffinity(int(thread.name), to)
 
-        pin({max(cores)})
-        command = ["taskset", "-c", max(cores), sys.executable, hog.__file__, 1 - share, seconds]
+        pin({core})
+        command = ["taskset", "-c", core, sys.executable, hog.__file__, 1 - share, seconds]
         await asyncio.to_thread(subprocess.check_call, list(map(str, command)))
         pin(cores)
 

@@ -47,7 +47,7 @@ async def the_host_is_starved(driver: Driver) -> None:
     watching = _bring_crowd(driver, crowd.SIZE // 3, crowd.ARRIVING_S + _STARVED_S + _RELIEF_S + 6)
     await asyncio.sleep(crowd.ARRIVING_S)
     began = now_ms()
-    await driver.machines.crowd_out(driver.cluster.edges, 0.4, _STARVED_S)
+    await driver.machines.crowd_out(driver.cluster.edges, 0.4, _STARVED_S, driver.day.stage.seed)
     sink(Spell("starved", "the edges share 40% of a core", began, now_ms()))
     relieved = now_ms() + 1000 * _RELIEF_S
     await watching

@@ -6,9 +6,10 @@ from ..recorder.ladder import LadderPublisher
 from ..recorder.players import PatientStockPlayer
 from ..recorder.session import Session
 from .driver import Driver, names
+from .network import Network
 
 _ON_FULL_LINK = 20
-_KBIT_S_EACH = 80  # With their bands, the rungs need 140 and 70.
+_KBIT_S_EACH = (115, 80)  # With their bands, the rungs need 140 and 70.
 _FULL_LINK_S = 40
 
 
@@ -54,8 +55,12 @@ async def encoders_are_killed(driver: Driver) -> None:
 
 async def a_link_is_full(driver: Driver) -> None:
     """More viewers come to one site, whose link is too thin for the top rung. Their delay is not judged."""
-    if not driver.machines.network:
-        return
+    if network := driver.machines.network:
+        for kbit_s_each in _KBIT_S_EACH:
+            await _fill_link(driver, network, kbit_s_each)
+
+
+async def _fill_link(driver: Driver, network: Network, kbit_s_each: int) -> None:
     day, site = driver.day, driver.site()
 
     async def watch(turn: int) -> None:
@@ -69,8 +74,8 @@ async def a_link_is_full(driver: Driver) -> None:
             player.client.close()
 
     until = now_ms() + 1000 * _FULL_LINK_S
-    async with driver.spell(f"the link of {names(site)} is full", "outage"):
-        with driver.machines.network.capped(site, _ON_FULL_LINK * _KBIT_S_EACH):
+    async with driver.spell(f"the link of {names(site)} is full at {kbit_s_each} kbit/s each", "outage"):
+        with network.capped(site, _ON_FULL_LINK * kbit_s_each):
             await asyncio.gather(*map(watch, range(_ON_FULL_LINK)))
 
 

@@ -107,7 +107,7 @@ class _Choices:
             yield Finding("preferences.not_applied", f"{where} has the overlay of other choices than {shown}")
         base = self._viewer.match.segments.get(delivery.number)
         earliest = max(where.began, base.sent if base else 0)
-        arrived = where.heard or where.ended  # The promise is about when a node starts to send.
+        arrived = where.ended
         if shown["version"] < (floor := self._floor(earliest - _GRACE_MS)):
             yield Finding("preferences.stale_segment", f"{where} has {shown}, 4 s after version {floor}")
         elif shown["version"] < (floor := self._floor(arrived - _TRANSIT_MS - _GRACE_MS)):

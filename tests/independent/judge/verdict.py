@@ -39,17 +39,29 @@ class Verdict:
     excused: Counter[str] = field(default_factory=Counter)
 
 
-def decide(history: History, excuse_busy_host: bool = False) -> Verdict:
+@dataclass(frozen=True)
+class Leniency:
+    excuse_busy_host: bool = False
+    known_issue: str = ""  # A rule that must be broken.
+    unjudged: tuple[str, ...] = ()
+
+
+def decide(history: History, leniency: Leniency) -> Verdict:
     verdict = Verdict()
-    for finding in (finding for rule in _RULES for finding in rule.judge(history)):
+    findings = [finding for rule in _RULES for finding in rule.judge(history)]
+    if leniency.known_issue and all(finding.rule != leniency.known_issue for finding in findings):
+        findings.append(Finding("known_issue.did_not_show", f"{leniency.known_issue} held"))
+    for finding in findings:
         began, ended = finding.slow or (NEVER, 0)
-        if finding.rule != "preferences.sent_stale" and history.during(
+        if finding.rule in (leniency.known_issue, *leniency.unjudged):
+            verdict.excused[f"by {finding.rule}"] += 1
+        elif finding.rule != "preferences.sent_stale" and history.during(
             "outage", began - _AFTER_OUTAGE_MS, ended
         ):
             verdict.excused["beyond the fault model"] += 1
         elif overload.must_wait(history, finding):
             verdict.excused["while the network could not carry everyone"] += 1
-        elif excuse_busy_host and history.during("busy_host", began - _AFTER_BUSY_HOST_MS, ended):
+        elif leniency.excuse_busy_host and history.during("busy_host", began - _AFTER_BUSY_HOST_MS, ended):
             verdict.excused["on a busy host"] += 1
         else:
             verdict.violations.append(finding)

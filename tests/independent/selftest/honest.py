@@ -122,7 +122,7 @@ class Record:
             )
             for number in range(6)
         ]
-        self.change(4100, 7)
+        self.changed = self.change(4100, 7)
         self.acks = self.acknowledge(12_100, ["r0v0", "r1v0", "r2v0", "r3v0", "r4v7"], [0, 1, 2, 3, 4])
         self.add("publisher", "POST", f"{MATCH}/end", 13_000, 200)
         self.totals = self.read_totals(25_000, totals(24_000, aurora=4, kestrel=1))

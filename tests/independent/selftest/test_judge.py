@@ -17,7 +17,7 @@ class Planting(unittest.TestCase):
 
     def finds(self, *rules: str, excuse_busy_host: bool = False) -> None:
         """Expects exactly these rules to be broken, and then starts afresh."""
-        decided = verdict.decide(History(self.record.entries), excuse_busy_host)
+        decided = verdict.decide(History(self.record.entries), verdict.Leniency(excuse_busy_host))
         self.assertEqual({finding.rule for finding in decided.violations}, set(rules), decided)
         self.setUp()
 

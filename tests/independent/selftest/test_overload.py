@@ -4,6 +4,8 @@ import ssl
 import unittest
 
 from ..client import Client, Silence
+from ..judge import verdict
+from ..judge.history import History
 from ..record import Exchange, Spell
 from .honest import FIRST, MATCH, SESSION, served, totals
 from .test_judge import Planting
@@ -26,7 +28,8 @@ class Overload(Planting):
         gets = self.record.gets
         for place, time in enumerate(times, len(gets) - len(times)):
             gets[place].began, gets[place].ended = gets[place - 1].ended, time
-        gets[3].heard = min(gets[3].ended, 8050)  # So that its choices are not yet out of date.
+        # So that the old choices are not yet out of date.
+        self.record.changed.ended = max(self.record.changed.ended, gets[3].ended - 4000)
         self.record.acks.began, self.record.acks.ended = times[-1] + 10, times[-1] + 20
 
     def hold(self, heard_after: int | None) -> None:
@@ -108,14 +111,26 @@ class Overload(Planting):
             "sequence.skip_or_repeat", "impressions.stale_totals", "impressions.lost", "impressions.sum"
         )
 
-    def test_old_preferences_are_judged_by_when_the_answer_began(self) -> None:
-        for heard, rules in ((8000, ()), (8500, ("preferences.sent_stale",))):
+    def test_old_preferences_are_judged_by_the_last_byte_even_in_a_squeeze(self) -> None:
+        for took, rules in ((1000, ()), (1500, ("preferences.sent_stale",))):
             self.spell("squeezed")
-            self.serves_aside(7000, 2, served(2), took=3000)
+            self.serves_aside(7000, 2, served(2), took=took)
             answer = self.record.entries[-1]
             assert isinstance(answer, Exchange)
-            answer.heard = heard
+            answer.heard = 7010
             self.finds(*rules)
+
+    def test_a_known_issue_must_show_and_hides_no_other_rule(self) -> None:
+        known = verdict.Leniency(known_issue="overload.too_few_admitted", unjudged=("overload.late",))
+        for retry_after, mbit_s, rules in (
+            ("2", 100 * _FITS_TWO, {"overload.not_tried"}),
+            ("", _FITS_TWO, {"overload.no_retry_after", "known_issue.did_not_show"}),
+        ):
+            self.setUp()
+            self.crowd(retry_after=retry_after, mbit_s=mbit_s)
+            self.arrive(12_200, 14_400)
+            decided = verdict.decide(History(self.record.entries), known)
+            self.assertEqual({finding.rule for finding in decided.violations}, rules)
 
 
 class TakingProgressForLife(unittest.IsolatedAsyncioTestCase):
