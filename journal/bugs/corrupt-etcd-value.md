@@ -23,7 +23,10 @@ fails it counts as that member's failure, so the call goes to another. The origi
 - Covering the key too: a backup that an old origin took and restored under another store would then fail.
 - etcd's own corruption check is periodic, and its alarm stops all writes.
 
-**What remains.** A value has no checksum until this build has written it. Damage to a key or a revision in etcd's file is
+**A record with no checksum that does not parse** still kept whichever origin had read it out for good. Now that read fails, and is repeated at the next member.
+If every member has the same record, as when a later release wrote it, the origin stays out, since it could otherwise give that match's name or id to another.
+
+**What remains.** A value has no checksum until this build has written it, so damage that still parses goes unseen. Damage to a key or a revision in etcd's file is
 not detected.
 
-**Tests.** `EtcdGateway.ACorruptValueIsReadFromAnotherMember` and `EtcdChecksum.ABuildWithoutItCanReadAndChangeARecord`.
+**Tests.** `EtcdGateway.ACorruptValueIsReadFromAnotherMember`, `Currency.ReturnsIfOnlyOneMembersCopyOfARecordDoesNotParse` and `EtcdChecksum.ABuildWithoutItCanReadAndChangeARecord`.

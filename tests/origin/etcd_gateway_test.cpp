@@ -109,6 +109,18 @@ TEST_F(EtcdGateway, ACorruptValueIsReadFromAnotherMember) {
   EXPECT_THAT(outcomes[1].error, ::testing::HasSubstr("corrupt"));
 }
 
+TEST_F(EtcdGateway, EachMemberCanBeAskedInTurn) {
+  for (fake_member& each : members) {
+    each.answer = [](auto, auto reply) { succeed(reply, 2); };
+  }
+  for (std::size_t calls = 1; calls <= 12; ++calls) {
+    read();
+    ASSERT_TRUE(ended(calls));
+    gateway->change_member();
+  }
+  EXPECT_TRUE(std::ranges::none_of(members, [](const fake_member& each) { return each.bodies.empty(); }));
+}
+
 TEST(EtcdChecksum, ABuildWithoutItCanReadAndChangeARecord) {
   video_head head;
   head.set_next(7);

@@ -136,6 +136,42 @@ TEST(Currency, EndsIfEtcdGoesBackInTime) {
   EXPECT_FALSE(rig.feed(0).current());
 }
 
+TEST(Currency, OutlivesOneStaleRead) {
+  three_origins rig;
+  const auto before = rig.stored;
+  ASSERT_EQ(rig.put(0, 0, 1000).status, 201);
+  rig.etcd(0).stale = before;
+  rig.world.run_for(2 * feed::origin_lease_ms);
+  ASSERT_FALSE(rig.etcd(0).stale);
+  EXPECT_TRUE(rig.feed(0).current());
+  EXPECT_EQ(rig.put(0, 1, 2000).status, 201);
+}
+
+TEST(Currency, DoesNotComeFromAStaleReadAfterAPause) {
+  three_origins rig;
+  rig.drop_commit_notices();
+  rig.world[0].pause();
+  rig.world.run_for(2000);
+  rig.etcd(0).stale = rig.stored;
+  ASSERT_EQ(rig.put(1, 0, 1000).status, 201);
+  rig.world[0].resume();
+  ASSERT_LT(rig.world.run_until([&] { return rig.feed(0).current(); }, 1000), 1000);
+  ASSERT_FALSE(rig.etcd(0).stale);
+  EXPECT_EQ(rig.feed(0).heads().front().next, 1U);
+}
+
+TEST(Currency, ReturnsIfOnlyOneMembersCopyOfARecordDoesNotParse) {
+  for (const record kind : {record::video_head, record::seal}) {
+    three_origins rig;
+    ASSERT_EQ(rig.put(0, 0, 1000).status, 201);
+    rig.kill(0);
+    rig.start(0);
+    rig.etcd(0).damaged_key = key_of(kind, three_origins::first_match);
+    ASSERT_TRUE(rig.becomes_healthy(0));
+    EXPECT_EQ(rig.feed(0).heads().front().next, 1U);
+  }
+}
+
 TEST(Currency, EndsAtARecordOfAnotherFormat) {
   three_origins rig;
   video_head later;

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "origin/etcd/etcd.h"
@@ -71,17 +72,27 @@ class fake_etcd : public origin::etcd {
   void run(const origin::transaction& work, callback done) override {
     later([this, work, done = std::move(done)] {
       origin::outcome result{.error = "etcd did not answer"};
-      if (reachable) {
+      if (reachable && stale && !work.writes() && !work.logged) {
+        result = std::exchange(stale, std::nullopt)->apply(work);
+      } else if (reachable) {
         if (runs_twice) {
           data_.apply(work);
         }
         auto applied = data_.apply(work);
+        for (auto& range : applied.reads) {
+          for (origin::key_value& entry : range) {
+            entry.value = entry.key == damaged_key ? "damaged" : entry.value;
+          }
+        }
         result = loses_answers ? result : std::move(applied);
       }
       later([done, result] { done(result); });
     });
   }
+  void change_member() override { damaged_key.clear(); }
 
+  std::optional<fake_etcd_data> stale;  // the next read that is not logged sees this
+  std::string damaged_key;              // at the member in use
   millis one_way_ms = 1;
   bool reachable = true;
   bool loses_answers = false;

@@ -1,7 +1,7 @@
-// The origins' one place of agreement. Every read and write is an etcd transaction, and linearizable.
-// A slow attempt is repeated at another member while it is still in flight, so a transaction may run twice,
-// or run although it is reported unanswered. Guard each write with a condition that the write makes false,
-// and when a condition fails, read what is there: it may be your own write.
+// The origins' one place of agreement. Every read and write is an etcd transaction, and meant to be
+// linearizable. A slow attempt is repeated at another member while it is still in flight, so a transaction
+// may run twice, or run although it is reported unanswered. Guard each write with a condition that the write
+// makes false, and when a condition fails, read what is there: it may be your own write.
 #pragma once
 
 #include <cstdint>
@@ -62,6 +62,11 @@ struct transaction {
   std::vector<key_range> reads;
   std::vector<key_range> reads_on_conflict;  // these follow `reads`, and only if a condition fails
   std::optional<required_value> guard;       // one more condition, which etcd_store sets
+  /// Even if it only reads, it takes its turn in etcd's log, at the cost of a flush. Other reads can be stale
+  /// after a member was paused (https://github.com/etcd-io/etcd/issues/20418).
+  bool logged = false;
+
+  [[nodiscard]] bool writes() const { return !puts.empty() || !erases.empty(); }
 };
 
 struct outcome {
@@ -84,6 +89,8 @@ class etcd {
 
   /// `done` runs once, never before this returns, and within about 3 s.
   virtual void run(const transaction& work, callback done) = 0;
+  /// For a `done` that finds its answer damaged: the next call goes to another member first.
+  virtual void change_member() {}
 
   /// For callers that try until they are answered.
   rpc::retry_budget& retries() { return retries_; }

@@ -66,7 +66,7 @@ void etcd_gateway::run(const transaction& work, callback done) {
   const std::uint64_t id = ++calls_made_;
   call& started = *(calls_[id] = std::make_unique<call>(loop_));
   started.body = encode_transaction(work, prefix_);
-  started.kind = work.puts.empty() && work.erases.empty() ? &member::reads : &member::writes;
+  started.kind = work.writes() || work.logged ? &member::writes : &member::reads;
   started.done = std::move(done);
   started.deadline.once(call_timeout_ms, [this, id] {
     failures_.Increment();
@@ -76,6 +76,11 @@ void etcd_gateway::run(const transaction& work, callback done) {
   });
   started.pause.once(hedge_after_ms(), [this] { send_all_due(); });
   send_if_due(id, started);
+}
+
+void etcd_gateway::change_member() {
+  const auto next = std::ranges::find(members_, preferred_, [](member& each) { return &each; }) + 1;
+  preferred_ = next == members_.end() ? &members_.front() : &*next;
 }
 
 millis etcd_gateway::hedge_after_ms() const {

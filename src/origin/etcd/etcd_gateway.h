@@ -30,6 +30,7 @@ class etcd_gateway final : public etcd {
   ~etcd_gateway() override;
 
   void run(const transaction& work, callback done) override;
+  void change_member() override;
 
  private:
   struct call;

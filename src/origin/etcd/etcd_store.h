@@ -21,6 +21,7 @@ class etcd_store final : public etcd {
              cluster::store_change on_change);
 
   void run(const transaction& work, callback done) override;
+  void change_member() override { root_.change_member(); }
   /// Why nothing can be stored although etcd answers, and the mend. Empty if all is well.
   [[nodiscard]] std::string problem() const;
   [[nodiscard]] const std::vector<etcd_member>& members() const { return members_.members(); }

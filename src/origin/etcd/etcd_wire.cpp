@@ -87,6 +87,9 @@ std::string encode_transaction(const transaction& work, const std::string& prefi
   for (const key_range& range : work.erases) {
     success.push_back({{"request_delete_range", encode_span(range, prefix)}});
   }
+  if (work.logged) {  // erasing nothing leaves the revision alone
+    success.push_back({{"request_delete_range", encode_span({.first = "never-written"}, prefix)}});
+  }
   for (const auto& [key, value] : work.puts) {
     success.push_back(
         {{"request_put", {{"key", absl::Base64Escape(prefix + key)}, {"value", absl::Base64Escape(value)}}}});

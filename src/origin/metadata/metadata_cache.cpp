@@ -30,7 +30,7 @@ metadata_cache::metadata_cache(util::scheduler& clock, rpc::transport& peers, co
 }
 
 bool metadata_cache::current() const {
-  return !unreadable_ && age_ms() < feed::origin_lease_ms;
+  return age_ms() < feed::origin_lease_ms;
 }
 
 millis metadata_cache::age_ms() const {
@@ -113,7 +113,7 @@ void metadata_cache::commit(match_id id, transaction work, etcd::callback done) 
     if (result.held) {
       broadcast_commit(work, result.at);
       for (const auto& [key, value] : work.puts) {
-        absorb({key, value, result.at});
+        absorb(key_value{key, value, result.at});
         note_write(result.at);
       }
     }
@@ -157,21 +157,40 @@ void metadata_cache::note_write(revision at) {
   }
 }
 
-/// Absorbs what the transaction read.
+/// Absorbs what the transaction read. A read that is behind, or that ends a silence, may come from a member
+/// that was paused, so it is made again through etcd's log.
 void metadata_cache::run(const transaction& work, etcd::callback done) {
-  store_.run(work, [this, known = newest_, done = std::move(done)](outcome result) {
-    gone_back_ |= result.answered() && result.at < known;
+  store_.run(work, [this, work, known = newest_, done = std::move(done)](outcome result) mutable {
+    const bool behind = result.answered() && result.at < known;
+    const bool ends_silence = result.answered() && clock_.now_ms() - answered_ms_ > 2 * poll_period_ms;
+    if ((behind || ends_silence) && !work.writes() && !work.logged) {
+      transaction again = work;
+      again.logged = true;
+      run(again, std::move(done));
+      return;
+    }
+    answered_ms_ = result.answered() ? clock_.now_ms() : answered_ms_;
+    gone_back_ |= behind;
     if (gone_back_) {
       log::error("etcd has gone back in time",
                  {{"mend", "if it was restored on purpose, restart every node"}});
       result = {.error = "etcd has gone back in time"};
     }
     newest_ = std::max(newest_, result.at);
-    for (const auto& range : result.reads) {
-      std::ranges::for_each(range, [this](const key_value& entry) { absorb(entry); });
-    }
-    done(std::move(result));
+    done(absorb(std::move(result)));
   });
+}
+
+/// A record that has no checksum may be damaged at one member alone.
+outcome metadata_cache::absorb(outcome result) {
+  for (const auto& range : result.reads) {
+    if (!std::ranges::all_of(range, [this](const key_value& entry) { return absorb(entry); })) {
+      polled_ms_ = complete_poll_ms_ = std::nullopt;
+      store_.change_member();
+      return {.error = "etcd holds a record that this release cannot read"};
+    }
+  }
+  return result;
 }
 
 void metadata_cache::load_page_of_heads(key_range rest) {
@@ -216,7 +235,9 @@ void metadata_cache::on_polled(millis sent_ms, const outcome& result) {
   }
   was_current_ = current();
   current_gauge.Set(was_current_ ? 1 : 0);
-  next_poll_.once(std::max<millis>(0, sent_ms + poll_period_ms - clock_.now_ms()), [this] { poll(); });
+  // After a failure, the poll will take two reads.
+  const millis period_ms = result.answered() ? poll_period_ms : poll_period_ms / 2;
+  next_poll_.once(std::max<millis>(0, sent_ms + period_ms - clock_.now_ms()), [this] { poll(); });
 }
 
 void metadata_cache::broadcast_commit(const transaction& work, revision at) {
@@ -237,20 +258,21 @@ void metadata_cache::broadcast_commit(const transaction& work, revision at) {
 
 void metadata_cache::on_commit_notice(const commit_notice& notice) {
   newest_ = std::max(newest_, notice.revision());
-  for (const auto& entry : notice.entries()) {
-    absorb({entry.key(), entry.value(), notice.revision()});
+  const auto absorbs = [&](const auto& entry) {
+    return absorb(key_value{entry.key(), entry.value(), notice.revision()});
+  };
+  if (!notice.entries().empty() && std::ranges::all_of(notice.entries(), absorbs)) {
     note_write(notice.revision());
   }
   settle();
 }
 
-void metadata_cache::absorb(const key_value& entry) {
+bool metadata_cache::absorb(const key_value& entry) {
   const auto key = parse_key(entry.key);
   if (!key || !matches_[key->match].absorb(*key, entry, clock_.now_ms())) {
-    unreadable_ = true;
     log::error("etcd holds a record that this release cannot read",
                {{"key", entry.key}, {"mend", "run the release that wrote it, or a later one"}});
-    return;
+    return false;
   }
   if (key->kind == record::video_head) {
     // Of the matches that have had a name, all but the newest are deleted.
@@ -258,6 +280,7 @@ void metadata_cache::absorb(const key_value& entry) {
     newest = std::max(newest, key->match);
   }
   unsettled_.insert(key->match);
+  return true;
 }
 
 /// Shows what is complete, and asks for what is not.

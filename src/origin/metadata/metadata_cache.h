@@ -71,7 +71,9 @@ class metadata_cache final : public feed::source {
   void note_write(revision at);
   void broadcast_commit(const transaction& work, revision at);
   void on_commit_notice(const commit_notice& notice);
-  void absorb(const key_value& entry);
+  /// False if this release cannot read it.
+  bool absorb(const key_value& entry);
+  outcome absorb(outcome result);
   void settle();
   void fill_seals(std::span<const match_id> ids);
   void fill(match_id id, gap lacking);
@@ -92,11 +94,11 @@ class metadata_cache final : public feed::source {
   std::set<revision> known_writes_;     // later ones, that have been absorbed whole
   bool expects_unknown_writes_ = true;  // the last read found some, as every read of a shared etcd may
   std::optional<key_range> unread_heads_ = all_heads(0);  // at the start
+  millis answered_ms_ = clock_.now_ms();                  // when etcd last gave an answer that was believed
   std::optional<millis> polled_ms_;
   std::optional<millis> complete_poll_ms_;  // the last poll all of whose seals are held
   std::optional<match_id> highest_at_edges_ = 0;
   bool gone_back_ = false;  // for good, since other users of etcd can raise its revision again
-  bool unreadable_ = false;
   bool was_current_ = false;
 
   std::vector<std::function<void(match_id)>> watchers_;

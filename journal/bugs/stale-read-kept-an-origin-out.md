@@ -1,0 +1,22 @@
+# One stale read from etcd would keep an origin out, or be believed
+
+**Found by** a tester, a model, by reading. etcd's [issue 20418](https://github.com/etcd-io/etcd/issues/20418) reports stale reads after a member is paused,
+and its mend is later than Debian's 3.4.23.
+
+**How it showed.** Only in a simulation that plays such a read. An origin that knew of a later write concluded that etcd had gone back in time, and stayed out until it was
+restarted. One that had been paused with its member vouched for a feed that lacked the newest segment.
+Real members of 3.4.23 gave no stale answer in 9,307 reads while their leader was paused 71 times.
+
+**Cause.** Origins took every read for linearizable.
+
+**Fix.** A read that is behind what the origin knows, or that ends half a second of silence, is made again through etcd's log, by erasing a key that does not exist.
+Only that answer counts. A failed poll is repeated twice as soon, which makes up for the second trip.
+
+**Options.**
+- Every read through the log: twelve flushes a second when idle, and a slow disk would stop the heartbeats.
+- The first read after a silence straight through the log: one that is passed to a dead leader is silent for seconds, and the origin learns of elections by its reads.
+
+**What remains.** A stale read with no silence before it, at an origin that has also missed the other origins' notices, is believed until the next poll, 250 ms later.
+No write can rest on it, since each is a compare-and-set.
+
+**Tests.** `Currency.OutlivesOneStaleRead` and `Currency.DoesNotComeFromAStaleReadAfterAPause`.
