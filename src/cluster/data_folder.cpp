@@ -118,6 +118,10 @@ void reassign_data_folder(const fs::path& folder, const data_owner& next) {
   }
 }
 
+bool is_data_folder(const fs::path& folder) {
+  return !labels_in(folder, owner_mark).empty();
+}
+
 void require_keeper(const fs::path& folder, const std::string& name, node_id id) {
   for (const std::string& label : labels_in(folder, keeper_mark)) {
     if (label != keeper_label(name, id)) {

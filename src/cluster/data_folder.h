@@ -17,6 +17,9 @@ namespace touchline::cluster {
 /// Sets aside whatever is not this cluster's, and says which store the rest belongs to. Throws.
 data_owner open_data_folder(const std::filesystem::path& folder, const std::string& cluster_id);
 
+/// An origin or an edge has opened it.
+bool is_data_folder(const std::filesystem::path& folder);
+
 /// Gives an opened folder to another store. None of its files may be open. Throws.
 void reassign_data_folder(const std::filesystem::path& folder, const data_owner& next);
 

@@ -310,3 +310,9 @@ class Refusals(Case):
             self.assertEqual(self.put(path, encoded()["live0.m4s"]).status, 404)
             self.assertIn(self.match + path, self.rig.origin_logs())
         self.assertEqual(self.rig.count(metric), before + 2)
+
+    def test_a_sessions_url_is_not_logged(self) -> None:
+        token = self.session.rpartition("/")[2]
+        self.rig.request("PUT", f"{self.rig.cluster.origins[0].url}/v1/s/{token}/0.m4s", b"video")
+        self.assertIn('"path":"/v1/s/', self.rig.origin_logs())
+        self.assertNotIn(token[:20], self.rig.origin_logs())

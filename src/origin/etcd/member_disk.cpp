@@ -13,6 +13,7 @@
 #include <system_error>
 #include <thread>
 
+#include "cluster/data_folder.h"
 #include "util/files.h"
 #include "util/log.h"
 
@@ -52,12 +53,30 @@ void make_private_folder(const fs::path& folder) {
   fs::permissions(folder, fs::perms::owner_all);
 }
 
+fs::path without_slash(const fs::path& folder) {
+  return (fs::absolute(folder) / "").parent_path();
+}
+
+fs::path enrolled_file(const fs::path& data_dir) {
+  return without_slash(data_dir).string() + ".enrolled";
+}
+
 bool has_log(const fs::path& data_dir) {
   return !log_files(data_dir / "member" / "wal").empty();
 }
 
 bool fits(recovery wanted, const fs::path& data_dir) {
   return has_log(data_dir) == (wanted == recovery::trust_disk);
+}
+
+/// A new member's folder has no mark until the member starts.
+bool may_be_a_members(const fs::path& data_dir) {
+  const auto is_blank = [](const fs::directory_entry& entry) {
+    const std::string name = entry.path().filename();
+    return name == "lost+found" || std::ranges::count(recovery_names, name) > 0;
+  };
+  return has_log(data_dir) || is_in_use(data_dir) || fs::exists(enrolled_file(data_dir)) ||
+         std::ranges::all_of(fs::directory_iterator(data_dir), is_blank);
 }
 
 /// etcd locks its log while it runs. A member that only waits does not.
@@ -75,6 +94,10 @@ bool runs_etcd(const fs::path& data_dir) {
 }  // namespace
 
 bool request_recovery(const fs::path& data_dir, recovery wanted) {
+  if (!may_be_a_members(data_dir) && !(wanted == recovery::empty && cluster::is_data_folder(data_dir))) {
+    throw std::runtime_error(data_dir.string() +
+                             " is no etcd member's folder; give the one that the log names");
+  }
   if (!fits(wanted, data_dir)) {
     throw std::runtime_error(data_dir.string() +
                              (has_log(data_dir) ? " holds a log; run this on a host that has lost its own"
@@ -106,7 +129,8 @@ bool is_in_use(const fs::path& data_dir) {
   return locked;
 }
 
-member_disk::member_disk(const fs::path& data_dir) : folder_((fs::absolute(data_dir) / "").parent_path()) {
+member_disk::member_disk(const fs::path& data_dir)
+    : folder_(without_slash(data_dir)), enrolled_(enrolled_file(data_dir)) {
   make_private_folder(folder_);
   lock(folder_);
   log_ = summarise_log(member_ / "wal");

@@ -58,7 +58,7 @@ class member_disk {
   std::filesystem::path folder_;
   std::filesystem::path member_ = folder_ / "member";  // etcd's own
   std::filesystem::path founding_ = folder_ / "founding";
-  std::filesystem::path enrolled_ = folder_.string() + ".enrolled";
+  std::filesystem::path enrolled_;
   log_summary log_;
 };
 

@@ -156,11 +156,18 @@ void register_metrics(const route& of) {
   confirmation_times(of);
 }
 
+/// A session's URL is a secret, and may be sent here by mistake.
+std::string_view loggable(std::string_view path) {
+  constexpr std::string_view session_prefix = "/v1/s/";
+  const std::size_t session = path.find(session_prefix);
+  return path.substr(0, max_logged_path_bytes)
+      .substr(0, session == std::string_view::npos ? session : session + session_prefix.size());
+}
+
 void record_answer(const route& by, std::string_view path, int status, std::string_view text) {
   requests_answered(by, status).Increment();
   if (status >= 400) {
-    log::warn("publishing refused",
-              {{"path", path.substr(0, max_logged_path_bytes)}, {"status", status}, {"cause", text}});
+    log::warn("publishing refused", {{"path", loggable(path)}, {"status", status}, {"cause", text}});
   }
 }
 
