@@ -23,7 +23,18 @@ returned. The change was taken out.
 
 That history is beyond the fault table, but today it costs only a wait. From all that is left, it looks the same as a power loss at the moment of the copy.
 
-**What would work.** A witness outside the origin machines must flush something before such a write is confirmed. The cheapest form found: confirm a write
+**Why no design can be safe.** [The guarantees](../../docs/guarantees.md#beyond-those-faults) say that beyond the fault table, answers stay right for as long as a copy is left.
+Take any design that confirms writes while one origin machine is down, and compare two histories that are the same until a moment T.
+
+1. At T the power is lost. Machine 1 never returns.
+2. At T machine 2 stops, and the disks of machine 0 and of the edges are copied. A write is confirmed, since only one machine is down. The power is lost, those
+   disks come back from their copies, and machine 1, which has the write, is slow to return.
+
+Every node that runs afterwards has the same disk in both, and a new boot id, so it does the same in both. To go on in the first is to give a wrong answer in the second.
+Nothing that edges or origins have seen can help, however it is recorded, since that is on those disks too. Only a counter that no restore takes back, such as a TPM's, or
+somebody's word tells them apart. `recover trust-disk` is that word. If the edges are down from T, as in the trial, one restored disk is enough.
+
+**What would narrow it,** to histories in which the edges' disks are restored as well. A witness outside the origin machines must flush something before such a write is confirmed. The cheapest form found: confirm a write
 once all three machines have flushed it, or else once a quorum of edges has flushed that one machine is being left out. Every write would then wait
 for the slowest origin disk, an origin's failover would wait for the edges' disks, and with too few edges nothing could be published. It was not built.
 

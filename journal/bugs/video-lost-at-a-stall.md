@@ -1,13 +1,23 @@
 # Video is lost at a stall in parts, at a takeover, and in a long outage
 
-Open.
+Partly open. **Found by** models, while the encoder's uploads were built and tested.
 
-**Found by** models, while the encoder's uploads were built and tested.
+**A takeover** lost the backup's segment that came when the live encoder's was due, since anything within 2.5 s of the live one's last was dropped.
+Keeping it had been thought to mean storing both encoders' video always. It is enough to keep one that comes in the last half second before the live one's
+next is due, or later. A backup that is from 0.5 s ahead to 1.5 s behind now loses and repeats nothing, where that held from 0.5 to 2.5 s behind.
+Keeping everything after the first half second would repeat a whole segment for a backup that is 0.6 s behind.
+`TimelyTakeover.LosesAndRepeatsNoPicture` is the test.
 
-No fix was tried. Each loss is the price of a time limit, and the reasons here are argued.
+**After 30 s with no origin,** `ingest` dropped segments, so that viewers would be nearer to live. But a viewer can jump to live, and nobody can get dropped
+video back. It now keeps the five minutes that the origins keep, which is 375 MB at 10 Mbit/s. `Uploader.AnOutageLosesNoSegmentThatTheOriginsWouldKeep` is the test.
 
-| Trigger | What is lost | Why the limit is there | Expected failure |
-|---|---|---|---|
-| The source stalls for 1.7 s in mid-segment | The rest of that segment | Viewers of whole segments wait for it, and must have it within 2 s. | `Parts.KnownIssueASourceThatStallsForTwoSecondsLosesNoPart` |
-| A backup takes over | Its segment that came before the live encoder was missed | To keep it, the origins would always store both encoders' video. | `Takeover.KnownIssueABackupThatIsOnTimeLosesNoPicture` |
-| No origin answers `ingest` for over 30 s | The older segments | Viewers would stay behind by the whole outage. | `Uploader.KnownIssueAnOutageOfAMinuteLosesNoSegment` |
+**A stall of 1.7 s in mid-segment** still loses the rest of that segment, and the publisher gets 409 with `parts_kept`. No fix keeps every promise. Viewers of
+whole segments must have the parts that came within 2 s, so the segment is served without the rest, and what has been served cannot change. The rest could then only
+go into another segment:
+
+| Where | Why not |
+|---|---|
+| A segment of its own, or the start of the next | It begins with no key frame, so a viewer who joins or changes rendition there cannot decode it. A numbered publisher has also used the next number. |
+| The whole segment again, after a discontinuity | Viewers would see its first parts twice. |
+
+`abandoned_after_ms` trades this loss for late video. The expected failure is `Parts.KnownIssueASourceThatStallsForTwoSecondsLosesNoPart`.

@@ -1,7 +1,6 @@
 #include "ingest/uploader.h"
 
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "http/http_server.h"
@@ -39,10 +38,10 @@ TEST(Uploader, AnOutageOf30SecondsLosesNoSegment) {
   EXPECT_EQ(arrived_after_an_outage_of(15), 15);
 }
 
-TEST(Uploader, KnownIssueAnOutageOfAMinuteLosesNoSegment) {
-  const std::size_t arrived = arrived_after_an_outage_of(30);
-  ASSERT_GE(arrived, 15);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(arrived, 30), "");
+TEST(Uploader, AnOutageLosesNoSegmentThatTheOriginsWouldKeep) {
+  EXPECT_EQ(arrived_after_an_outage_of(30), 30);
+  EXPECT_EQ(arrived_after_an_outage_of(150), 150);
+  EXPECT_EQ(arrived_after_an_outage_of(400), 152) << "five minutes, and the one that was being sent";
 }
 
 }  // namespace

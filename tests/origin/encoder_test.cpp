@@ -287,7 +287,7 @@ TEST_P(Backup, IsNeverInterleavedAndTakesOver) {
   on_time(main, 0, 9);
   on_time(backup, 0, 19);
   on_time({backup.stream == 'C' ? 'A' : 'C', 31'000}, 0, 1);  // the main one, mended, now stands by
-  const int first = static_cast<int>((main.due_ms(10) + 500 - backup.started_ms) / 2000);
+  const int first = static_cast<int>((main.due_ms(10) - 500 - backup.started_ms) / 2000);
   EXPECT_EQ(play(), names('A', 0, 9) + " | " + names(backup.stream, first, 19));
   expect_own_times(10, 15, backup.due_ms(first - 1));
   EXPECT_GE(answer_to(names(backup.stream, 4, 4)).status, 409);
@@ -327,12 +327,14 @@ TEST_F(Takeover, ByABackupWithABacklogRepeatsNothing) {
             names('A', 0, 9) + " | " + names('C', 10, 14));
 }
 
-TEST_F(Takeover, KnownIssueABackupThatIsOnTimeLosesNoPicture) {
-  const std::string played = play_with_backup([](int) { return 100; });
-  ASSERT_THAT(played, AllOf(::testing::StartsWith(names('A', 0, 9) + " | C"),
-                            ::testing::EndsWith(names('C', 11, 14))));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(played, names('A', 0, 9) + " | " + names('C', 10, 14)), "");
+class TimelyTakeover : public Takeover, public ::testing::WithParamInterface<millis> {};
+
+TEST_P(TimelyTakeover, LosesAndRepeatsNoPicture) {
+  EXPECT_EQ(play_with_backup([](int number) { return number == 0 ? 100 : GetParam(); }),
+            names('A', 0, 9) + " | " + names('C', 10, 14));
 }
+
+INSTANTIATE_TEST_SUITE_P(, TimelyTakeover, ::testing::Values(-400, 100, 700, 1400, 2400));
 
 TEST_F(Takeover, KnownIssueABackupThatIsAlwaysBehindRepeatsThePicture) {
   const std::string played = play_with_backup([](int) { return 7000; });

@@ -423,7 +423,7 @@ TEST_P(BackupLadder, StandsByAndTakesOverWhole) {
   encode({.started_ms = started_ms, .folder = "backup/", .has_master = has_master}, 24);
   auto expected = whole("HMLES", 4);
   for (std::string& track : expected) {
-    track += " | " + names(track[0], static_cast<int>((12'500 - started_ms) / 2000), 11);
+    track += " | " + names(track[0], static_cast<int>((11'500 - started_ms) / 2000), 11);
   }
   EXPECT_EQ(play(), expected);
 }

@@ -10,13 +10,14 @@
 #include <set>
 #include <string>
 
+#include "feed/follower.h"
 #include "ingest/hls_file.h"
 #include "publishing/origin_client.h"
 
 namespace touchline::ingest {
 
-/// A file that no origin has taken by then is of no use to a live viewer.
-constexpr millis max_backlog_ms = 30'000;
+/// The origins would keep no older segment.
+constexpr millis max_backlog_ms = feed::retention_ms;
 
 struct upload_options {
   std::string folder;   // /v1/matches/{match}/hls/{this encoder}/

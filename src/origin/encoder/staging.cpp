@@ -12,7 +12,7 @@ namespace {
 /// Between these, three for each track.
 constexpr int min_runs_kept = 12;
 constexpr int max_runs_kept = 4 * max_tracks;
-/// A backup's segment that comes longer than this after the live one's is kept, until the live one's next.
+/// The most picture that a takeover may lose.
 constexpr millis max_takeover_gap_ms = segment_period_ms + jitter_ms;
 /// Segments that wait for their init. Later ones are refused, so that the encoder's operator hears of it.
 constexpr int max_without_init = 8;
@@ -142,7 +142,9 @@ std::optional<drop_cause> cause_to_drop(encoder_state& state, const staged_segme
        now_ms - std::max(run->created_ms(), active->created_ms()) > track_wait_ms)) {
     run->set_standby(true);
   }
-  const bool is_covered = segment.arrived_ms() <= active->newest().arrived_ms() + max_takeover_gap_ms ||
+  // A backup's segment that comes when the live one's next is due is kept until that has come.
+  const millis covered_ms = std::min(period_ms(*active) - jitter_ms, max_takeover_gap_ms);
+  const bool is_covered = segment.arrived_ms() <= active->newest().arrived_ms() + covered_ms ||
                           is_backlog_behind(*active, *run, *span);
   return run->standby() && is_covered ? std::optional(drop_cause::standby) : std::nullopt;
 }
