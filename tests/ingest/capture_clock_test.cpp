@@ -47,6 +47,15 @@ TEST(CaptureClock, CatchesUpAfterAGapAndKeepsTheTimesBeforeIt) {
   }
 }
 
+TEST(CaptureClock, CatchesUpAfterTimestampsHaveStoodStill) {
+  capture_clock clock;
+  for (millis now_ms = 0; now_ms <= 50'000; now_ms += frame_ms) {
+    clock.observe(now_ms - std::clamp<millis>(now_ms - 10'000, 0, 32'000), now_ms);
+  }
+  EXPECT_NEAR(clock.arrival_ms(9960), 9960, 5);
+  EXPECT_NEAR(clock.arrival_ms(16'000), 48'000, 5);
+}
+
 TEST(CaptureClock, TakesNoQueueForAGap) {
   const auto stall = [](millis media_ms) {  // of 4 s, made up at a twentieth of real time
     return media_ms < 10'000 ? media_ms : std::max(media_ms, 14'000 + ((media_ms - 10'000) * 19 / 20));

@@ -22,6 +22,9 @@ constexpr millis max_backlog_ms = 10'000;
 }  // namespace
 
 void capture_clock::observe(millis media_ms, millis arrived_ms) {
+  if (std::exchange(last_media_ms_, media_ms) == media_ms) {
+    return;  // timestamps that stand still are a gap, like any other time with no new frame
+  }
   const millis offset_ms = arrived_ms - media_ms;
   if (!open_) {
     offsets_ms_[std::numeric_limits<millis>::min()] = offset_at_last_close_ms_ = last_offset_ms_ = offset_ms;

@@ -43,6 +43,7 @@ class capture_clock {
   std::optional<window> open_;
   std::deque<millis> minima_ms_;  // of the latest windows
   gap gap_;
+  std::optional<millis> last_media_ms_;
   millis last_offset_ms_ = 0;
   millis offset_at_last_close_ms_ = 0;
   bool draining_ = false;
