@@ -178,7 +178,8 @@ class Ladder(unittest.TestCase):
             )
         self.get(f"{self.session}/master.m3u8")
         chromium = {"User-Agent": "Mozilla/5.0 Chrome/156.0.0.0 Safari/537.36"}
-        self.assertEqual(variants(chromium), 3)
+        self.assertEqual(variants({}), 3)
+        self.assertEqual(variants(chromium), 6)
         self.assertEqual(variants(chromium | {"Range": "bytes=0-"}), 1)
         self.assertEqual(variants({"User-Agent": "Lavf/59.27.100"}), 1)
 

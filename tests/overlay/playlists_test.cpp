@@ -106,8 +106,16 @@ TEST(playlists, long_segments_leave_the_list_well_before_they_expire) {
     add_segment(match).set_duration_ms(15'000);
   }
   EXPECT_THAT(live_playlist(match), HasSubstr("MEDIA-SEQUENCE:19\n"));
-  EXPECT_THAT(live_playlist(match, 0, {}, max_listed_segments, match.next() - 4),
+  EXPECT_THAT(live_playlist(match, 0, {}, 30, match.next() - 4),
               HasSubstr("MEDIA-SEQUENCE:4\n"));
+}
+
+TEST(playlists, list_three_target_durations_however_long_that_is) {
+  feed::match match;
+  while (match.next() < 100) {
+    add_segment(match).set_target_duration_s(30);
+  }
+  EXPECT_THAT(live_playlist(match), HasSubstr("MEDIA-SEQUENCE:55\n"));
 }
 
 TEST(playlists, the_end_waits_for_the_last_segment) {

@@ -224,7 +224,7 @@ test("stock players show their own overlays through changes of rung, preferences
   const viewers = [
     { name: "hls.js", languages: ["en", "es"], sponsors: ["red", "green"] },
     { name: "Shaka", languages: ["es", "en"], sponsors: ["green", "blue"] },
-    // On any other commentary than its first, video.js stalls when its site dies: see docs/players.md.
+    // On any other commentary than its first, video.js stalls when its site dies. stock_players.test.js has that known issue.
     { name: "video.js", languages: ["es", "en", "es"], sponsors: ["blue", "red"] },
   ];
   for (const viewer of viewers) {

@@ -6,11 +6,17 @@ import { once } from "node:events";
 import { mkdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
+import { fileURLToPath } from "node:url";
 import { readMetadata } from "../../web/metadata.js";
-import { assertConsecutive, eventually, knownIssue, openBarePage, run, startCluster } from "./support.js";
+import { callOrigin } from "./publisher.js";
+import { PLAYERS } from "./stock_adapters.js";
+import { assertConsecutive, eventually, knownIssue, openBarePage, run, startCluster, startPatientCluster } from "./support.js";
 
 /** The encoder shows each frame two frames after it is decoded. */
 const B_FRAME_DELAY_S = 2 / 25;
+
+const guide = readFileSync(new URL("../../docs/players.md", import.meta.url), "utf8");
+const settings = [...guide.matchAll(/```js\n(.*?)```/gs)].find(([code]) => code.includes("new Hls("))[1];
 
 const ffmpeg = (...args) => run("ffmpeg", "-v", "error", ...args);
 
@@ -90,8 +96,6 @@ test("stock players", async (t) => {
 });
 
 test("hls.js through a match", async (t) => {
-  const guide = readFileSync(new URL("../../docs/players.md", import.meta.url), "utf8");
-  const settings = [...guide.matchAll(/```js\n(.*?)```/gs)].find(([code]) => code.includes("new Hls("))[1];
   const cluster = await startCluster(t, 3, "--no-feed");
   const feed = cluster.startFeed("--match", "cup", "--pitch");
   await eventually("three segments", async () => (await cluster.join("cup")).next_segment >= 2);
@@ -128,16 +132,23 @@ test("hls.js through a match", async (t) => {
     await page.waitForFunction((last) => window.played.at(-1) > last, newest);
   };
 
-  await t.test("known issue: as it comes, it plays on after a restart of each edge", async (t) => {
+  await t.test("as it comes, it plays on after a restart of each edge", async (t) => {
     const page = await start(t, "const hls = new Hls();");
     await failEachEdge(page);
-    const fatal = await page.evaluate(() => window.fatal);
-    knownIssue(() => assert.deepEqual(fatal, []));
-    assert.match(fatal[0], /LoadError/);
+    assert.deepEqual(await page.evaluate(() => window.fatal), []);
+    await playsOn(page);
+
+    await t.test("known issue: and after a second of each", async () => {
+      await failEachEdge(page);
+      const fatal = await page.evaluate(() => window.fatal);
+      knownIssue(() => assert.deepEqual(fatal, []));
+      assert.match(fatal[0], /LoadError/);
+    });
   });
 
-  await t.test("with the guide's settings, it plays on after a restart of each edge", async (t) => {
+  await t.test("with the guide's settings, it plays on after two restarts of each edge", async (t) => {
     const page = await start(t, settings);
+    await failEachEdge(page);
     await failEachEdge(page);
     await playsOn(page);
   });
@@ -150,5 +161,62 @@ test("hls.js through a match", async (t) => {
     assert.deepEqual(await page.evaluate(() => window.fatal), []);
     cluster.startFeed("--match", "cup", "--pitch");
     await playsOn(page);
+  });
+});
+
+test("stock players with a ladder and two commentaries", async (t) => {
+  const cluster = await startPatientCluster(t, 3, "--no-feed");
+  const input = join(cluster.dir, "match.mp4");
+  const recording = `-f lavfi -i testsrc=size=426x240:rate=10[out0];sine=440[out1];sine=880[out2] -t 200 -map 0
+    -preset ultrafast -pix_fmt yuv420p -metadata:s:a:0 language=eng -metadata:s:a:1 language=spa`;
+  await ffmpeg(...recording.split(/\s+/), input);
+  const catalogue = { languages: ["en", "es"], stats: ["score"], sponsors: ["aurora"] };
+  assert.ok((await callOrigin(cluster, "operator", "PUT", "cup", JSON.stringify(catalogue))).ok);
+  cluster.start("ingest", "--match", "cup", "--input", input, "--rungs", "240,180");
+  await eventually("three segments", async () => (await cluster.join("cup")).next_segment >= 2);
+
+  await t.test("with the guide's settings, hls.js returns to a rendition that has failed", async (t) => {
+    async function loseTheTop(code) {
+      const { playlist, urls } = await cluster.join("cup");
+      const page = await openBarePage(t, cluster.edges[0]);
+      await page.addScriptTag({
+        content: `${code}
+          window.player = hls;
+          hls.loadSource("${playlist}");
+          hls.attachMedia(document.querySelector("video"));`,
+      });
+      const loads = (level) => page.waitForFunction((wanted) => window.player.loadLevel === wanted, level);
+      await loads(1);
+      await page.route(`${urls[0]}/*.m4s`, (route) => route.abort());
+      await loads(0);
+      await page.unrouteAll({ behavior: "wait" });
+      return Object.assign(page, { loads });
+    }
+    const stock = await loseTheTop("const hls = new Hls();");
+    const guided = await loseTheTop(settings.replace(/(?<=errorPenaltyExpireMs: )\d+/, "5000"));
+    await guided.loads(1);
+
+    await t.test("known issue: and as it comes", async () => {
+      const level = await stock.evaluate(() => window.player.loadLevel);
+      knownIssue(() => assert.equal(level, 1));
+    });
+  });
+
+  await t.test("known issue: video.js keeps the chosen commentary when that fails at its site", async (t) => {
+    const { playlist, urls } = await cluster.join("cup");
+    const { script, start } = PLAYERS["video.js"];
+    const page = await openBarePage(t, cluster.edges[0]);
+    await page.addScriptTag({ path: fileURLToPath(new URL(`../../node_modules/${script}`, import.meta.url)) });
+    await page.evaluate(() => Object.assign(window, { errors: [], metadata: 0 }));
+    await page.evaluate(start, playlist);
+    await page.waitForFunction(() => document.querySelector("video").currentTime > 0);
+    const nextSound = (track) => page.waitForResponse(new RegExp(`/tracks/${track}/\\d+\\.m4s`));
+    const master = await (await fetch(playlist)).text();
+    const [en, es] = ["en", "es"].map((tag) => master.match(`LANGUAGE="${tag}".*/tracks/(\\d+)`)[1]);
+    await Promise.all([nextSound(es), page.evaluate(() => window.chooseLanguage("es"))]);
+    await page.route(`${urls[0]}/tracks/${es}/**`, (route) => route.abort());
+    await page.waitForEvent("requestfailed", (request) => request.url().includes(`/tracks/${es}/`));
+    const heard = (await nextSound(`(${en}|${es})`)).url().match(/tracks\/(\d+)/)[1];
+    knownIssue(() => assert.equal(heard, es));
   });
 });

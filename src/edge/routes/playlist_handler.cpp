@@ -36,9 +36,8 @@ bool is_ffmpeg(const http::request& request) {
   return request.header("User-Agent").starts_with("Lavf/");
 }
 
-/// video.js starts three target durations behind whatever the playlists say, which can be before the
-/// session's first receipt. It cannot be told from other players in a browser.
-bool may_start_too_early(const http::request& request) {
+/// The players in a browser cannot be told apart, so each gets what any of them needs.
+bool is_in_browser(const http::request& request) {
   return request.header("User-Agent").starts_with("Mozilla/");
 }
 
@@ -77,7 +76,7 @@ void playlist_handler::master(const session_request& request) {
   const feed::match& match = request.match;
   const player_quirks player{.is_ffmpeg = is_ffmpeg(request.http),
                              .takes_one_url = mistakes_fallbacks_for_rungs(request.http),
-                             .may_start_too_early = may_start_too_early(request.http)};
+                             .in_browser = is_in_browser(request.http)};
   hold_until(match, 0, std::nullopt, request.reply,
              [this, &match, player, session = request.session, reply = request.reply] {
                send_master(reply, session, match, player);
@@ -90,6 +89,14 @@ void playlist_handler::send_master(const http::response_handle& reply, const ses
   if (urls.size() > 1 && player.takes_one_url) {
     urls.resize(1);
   }
+  // hls.js shuns an entry for five minutes once it has failed, and stops when none is left.
+  if (urls.size() > 1 && player.in_browser) {
+    const auto again = urls;
+    urls.insert(urls.end(), again.begin(), again.end());
+  }
+  // video.js starts three target durations behind whatever the playlists say, which can be before the
+  // session's first receipt.
+  const segment_number first_wanted = player.in_browser ? session.first_receipt : 0;
   // Other players keep the whole ladder, and so have the top rung again as soon as the link has room.
   const auto withdrawn = [&](track_id track) {
     return player.is_ffmpeg && edge_.renditions.is_withdrawn(match, track);
@@ -97,7 +104,7 @@ void playlist_handler::send_master(const http::response_handle& reply, const ses
   reply.respond({.content_type = playlist_type,
                  .headers = http::no_store,
                  .body = overlay::master_playlist(match, urls, language_of(session, match), withdrawn,
-                                                  player.may_start_too_early ? session.first_receipt : 0)});
+                                                  first_wanted)});
 }
 
 void playlist_handler::live(const session_request& request) {
@@ -186,11 +193,11 @@ void playlist_handler::match_changed(const feed::match& match) {
 
 void playlist_handler::send(const http::response_handle& reply, const feed::match& match, track_id track,
                             bool keeps_init, extent listed) {
-  const auto count_from = [&](std::uint64_t first, std::size_t limit) -> std::size_t {
-    return first < match.next() ? std::min<std::size_t>(match.next() - first, limit) : 1;
+  const auto count_from = [&](std::uint64_t first) -> std::size_t {
+    return first < match.next() ? std::min<std::size_t>(match.next() - first, match.seals.size()) : 1;
   };
-  const std::size_t most = count_from(listed.from, overlay::max_listed_segments);
-  const std::size_t least = listed.since ? count_from(*listed.since, match.seals.size()) : 0;
+  const std::size_t most = count_from(listed.from);
+  const std::size_t least = listed.since ? count_from(*listed.since) : 0;
   shared_bytes& text = playlists_[match.info.id()][{track, keeps_init, most, least}];
   if (!text) {
     text = share(overlay::live_playlist(

@@ -27,7 +27,7 @@ class playlist_handler {
   struct player_quirks {
     bool is_ffmpeg = false;
     bool takes_one_url = false;
-    bool may_start_too_early = false;
+    bool in_browser = false;
   };
 
   void mark_stock_player(const session_request& request) const;

@@ -14,6 +14,8 @@
 namespace touchline::overlay {
 namespace {
 
+/// A stock player skips ahead once it falls off the list, and every viewer reloads all of it.
+constexpr std::size_t usual_listed_segments = 30;
 /// A segment can still be fetched for as long again after it has left the list, as HLS requires.
 constexpr millis max_listed_ms = feed::retention_ms / 2;
 /// Room for an encoder that misses two key frames.
@@ -22,8 +24,10 @@ constexpr millis late_cut_allowance_ms = 2 * segment_period_ms;
 std::size_t listed_count(const feed::match& match, track_id track, std::size_t most, std::size_t least) {
   std::size_t count = 0;
   millis listed_ms = 0;
+  const millis required_ms = millis{target_duration_s(match)} * 3000;  // RFC 8216, 6.2.2
   for (const auto& held : match.seals | std::views::reverse | std::views::take(std::max(most, least))) {
-    if ((listed_ms > max_listed_ms && count >= least) || !model::has_track(held->sealed, track)) {
+    const bool enough = listed_ms > max_listed_ms || (count >= usual_listed_segments && listed_ms >= required_ms);
+    if ((enough && count >= least) || !model::has_track(held->sealed, track)) {
       break;
     }
     ++count;

@@ -9,9 +9,6 @@
 
 namespace touchline::overlay {
 
-/// A stock player skips ahead once it falls off the list, and every viewer reloads all of it.
-constexpr std::size_t max_listed_segments = 30;
-
 /// The target duration for a match's first seal to fix, since HLS lets it neither change nor be exceeded.
 /// `variable` is true for real video, whose encoder may cut a later segment late.
 std::uint32_t choose_target_duration_s(const model::catalogue& choices, millis first_duration_ms,
@@ -27,11 +24,11 @@ std::uint64_t bits_per_s(std::size_t bytes, millis duration_ms);
 
 /// Names segments `N.m4s`, and each initialisation segment `init.mp4?v=HASH` (the seal's init_hash in hex).
 /// It starts no earlier than the track did. Where `stand_in` gives another rendition for a number, the
-/// playlist has that one's init, and adds `rendition=ID` to the names. It lists the `most` newest segments,
-/// or fewer, but no fewer than `least` if it has so many.
+/// playlist has that one's init, and adds `rendition=ID` to the names. It lists the 30 newest segments, or
+/// three target durations if that is more. It lists no more than `most`, and no fewer than `least` if it has so many.
 std::string live_playlist(const feed::match& match, track_id track = 0,
                           const std::function<track_id(segment_number)>& stand_in = {},
-                          std::size_t most = max_listed_segments, std::size_t least = 0);
+                          std::size_t most = SIZE_MAX, std::size_t least = 0);
 
 /// What viewers get for a published initialisation segment: with bands, the picture is taller. Null for null.
 shared_bytes served_init(const model::catalogue& choices, shared_bytes published);
