@@ -32,7 +32,9 @@ export class BufferedSegments {
       if (!metadata) return;
       const { segment, preferences } = metadata.viewer;
       this.#segments.set(segment, { ...this.#segments.get(segment), metadata, startS: frag.start });
-      if (preferences && preferences.version > (this.#seen?.version ?? -1)) this.#seen = preferences;
+      if (!preferences || preferences.version <= (this.#seen?.version ?? -1)) return;
+      if (this.#seen) session.dropHeld(); // a later segment may have been fetched before this one
+      this.#seen = preferences;
     });
     hls.on(Hls.Events.BACK_BUFFER_REACHED, (_, { bufferEnd }) => {
       const longestS = hls.latestLevelDetails?.targetduration ?? Infinity;

@@ -110,8 +110,8 @@ class HedgedRequest {
   #own;
   #done = new AbortController();
   #signal;
-  /** @type {Set<string>} */
-  #pending = new Set();
+  /** @type {Map<string, number>} The fallbacks that have yet to answer, and from when that is silence. */
+  #pending = new Map();
   /** @type {Set<string>} */
   #failed = new Set();
   /** From then on hedges need no budget, and a "stay" is overruled. */
@@ -229,7 +229,9 @@ class HedgedRequest {
     const url = this.#nextFallback();
     const open = this.#pending.size + Number(standby.watching);
     if (late) {
-      if (!url || this.#failed.has(url)) this.#reader.setReachable(false);
+      const isLost = (/** @type {string} */ each) =>
+        this.#failed.has(each) || now >= (this.#pending.get(each) ?? Infinity);
+      if (this.#reader.routes.fallbacks(this.#own).every(isLost)) this.#reader.setReachable(false);
       if (url) this.#hedge(url, this.#stayAt ? 2 : 1);
       this.#wakeAt(Math.min(now + this.#stallMs * 2 ** Math.min(this.#lateHedges++, 3), deadAt));
     } else if (url && !this.#stayAt && this.#reader.budget >= 1 && open < MAX_EARLY_HEDGES) {
@@ -259,7 +261,7 @@ class HedgedRequest {
     const waitMs = HEDGE_WAIT_MS + Math.max(Math.round(this.#waitEndsAt - performance.now()), 0);
     const path = this.#read.path(waitMs);
     const query = `${path.includes("?") ? "&" : "?"}hedge=${level}&from=${new URL(this.#own).host}`;
-    this.#pending.add(url);
+    this.#pending.set(url, performance.now() + waitMs + this.#stallMs);
     const answer = await this.#send(url, path + query, waitMs);
     this.#pending.delete(url);
     if (this.#signal.aborted) return;

@@ -170,20 +170,33 @@ function catchUpAfterStalls(video, hls, signal) {
 }
 
 /**
- * Turns to the commentary in this language, or else to the encoder's first. False if that must wait, because the
- * picture is from before what is listed.
+ * A class for hls.js's `audioStreamController` setting. hls.js begins a new commentary at the playhead, and skips
+ * picture if that is no longer listed. This one plays the old commentary from the buffer until the oldest that is.
+ * @param {typeof import('hls.js').default} Hls
+ */
+function soundControllerFor(Hls) {
+  const Stock = Hls.DefaultConfig.audioStreamController;
+  if (!Stock) return undefined; // the light build
+  return class extends Stock {
+    getLoadPosition() {
+      const listedFromS = this.hls.hasEnoughToStart ? this.getLevelDetails()?.fragmentStart : 0;
+      return Math.max(super.getLoadPosition(), listedFromS ?? 0);
+    }
+  };
+}
+
+/**
+ * Turns to the commentary in this language, or else to the encoder's first.
  * @param {import('hls.js').default} hls
  * @param {HTMLMediaElement} video
  * @param {string} lang
  */
 function changeCommentary(hls, video, lang) {
-  if (video.currentTime < (hls.latestLevelDetails?.fragmentStart ?? Infinity)) return false;
   const before = hls.audioTrack;
   const [first] = [...hls.audioTracks].sort((a, b) => a.url.localeCompare(b.url, "en", { numeric: true }));
   if (first && !hls.setAudioOption({ lang })) hls.setAudioOption(first);
   // Left to itself, hls.js may begin a new track at the live edge.
   if (hls.audioTrack !== before) hls.startLoad(video.currentTime);
-  return true;
 }
 
 /**
@@ -224,6 +237,7 @@ export function play({ Hls, video, session, onSegment, onError, config }) {
   /** @type {import('hls.js').default} */
   const hls = new Hls({
     ...SETTINGS,
+    audioStreamController: soundControllerFor(Hls),
     ...config,
     loader: loaderFor(
       (path, signal) => read(hls, session, path, signal),
@@ -242,11 +256,15 @@ export function play({ Hls, video, session, onSegment, onError, config }) {
   const isVisible = watchVisibility(video, acknowledgeIfVisible, stopped.signal);
   catchUpAfterStalls(video, hls, stopped.signal);
 
-  let { language } = buffered.preferences ?? {};
+  let started = false;
+  /** @type {string | undefined} Of the commentary, if that is known. */
+  let language = buffered.preferences?.language;
   const followPreferences = () => {
-    const wanted = buffered.preferences?.language;
-    if (wanted !== language && changeCommentary(hls, video, wanted)) language = wanted;
-    buffered.replaceStale();
+    // Until the first picture there is no playhead to load from, and the master may be of either language.
+    const wanted = started ? buffered.preferences?.language : undefined;
+    if (wanted && wanted !== language) changeCommentary(hls, video, wanted);
+    language = wanted;
+    if (started) buffered.replaceStale();
   };
   session.events.addEventListener("preferences", followPreferences, { signal: stopped.signal });
 
@@ -259,6 +277,7 @@ export function play({ Hls, video, session, onSegment, onError, config }) {
   };
   session.events.addEventListener("playlist", setLatency, { once: true, signal: stopped.signal });
   hls.on(Hls.Events.FRAG_CHANGED, (_, { frag }) => {
+    started = true;
     session.playing = Number(frag.sn);
     const metadata = buffered.metadataOf(session.playing);
     acknowledgeIfVisible();

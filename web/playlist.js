@@ -81,6 +81,11 @@ export class MediaPlaylist {
     return this.#entries[number - this.oldest]?.name ?? `${number}.m4s`;
   }
 
+  /** @param {number} count */
+  keepNewest(count) {
+    this.#entries = this.#entries.slice(-count);
+  }
+
   /**
    * A player jumps to the live edge once its segment has left the playlist. So segments stay listed while they are
    * needed, for as long as edges have them.

@@ -43,7 +43,7 @@ export const jsonOf = (answer) => JSON.parse(textOf(answer));
  * @param {Answer} answer
  */
 export const problemOf = (answer) =>
-  answer.headers.get("Content-Type")?.includes("json") ? jsonOf(answer) : null;
+  answer.headers.get("Content-Type")?.startsWith("application/problem+json") ? jsonOf(answer) : null;
 
 /**
  * Whether another node might do better.

@@ -174,6 +174,8 @@ export class Session {
     const playlist = this.#playlistOf(0);
     const usable = (/** @type {Answer} */ got) => got.status !== 200 || reaches(textOf(got), least);
     const answer = await this.#readPlaylist(0, least, signal, usable);
+    // A player that must skip anyway may go on from the oldest that is listed.
+    if (playlist.oldest > this.#newest + 1 && !playlist.ended) playlist.keepNewest(SEGMENTS_IN_USE + 1);
     this.#newest = playlist.newest;
     if (answer.url.startsWith(this.#routes.current)) this.#noteServer(answer.headers);
     this.#dropHeldBefore(playlist.oldest);

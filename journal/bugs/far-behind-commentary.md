@@ -1,13 +1,18 @@
-# A viewer over 270 s behind never gets the commentary of a new language
+# A viewer over 270 s behind never got the commentary of a new language
 
-Open. **Found by** a viewers tester, a model.
+**Found by** a viewers tester, a model.
 
-**How it shows.** After a pause of 280 s the overlay changes language within 20 s. The commentary does not, until the viewer goes live.
+**How it showed.** After a pause of 280 s the overlay changed language within 20 s. The commentary did not, until the viewer went live.
 
-**Cause.** The module changes commentary only when the playhead is within the playlist, which lists 270 s. The playlist moves on as fast
-as the viewer does.
+**Cause.** hls.js begins a new commentary at the playhead, and edges no longer have that. So the module waited for the playhead to be
+within the playlist, which moves on as fast as the viewer does.
 
-**Options.** Changing anyway freezes the picture: hls.js empties the sound from the playhead on, and edges no longer have what would replace it.
-Seeking to the first listed segment skips segments. hls.js has no way to change track from a later position.
+**Fix.** hls.js takes its sound controller as a setting. Ours differs in one method: it loads from no earlier than the oldest listed
+segment. The old commentary plays from the buffer until there, as the old overlay does. This relies on a protected method of hls.js 1.7.
 
-**Test.** "known issue: keeps the old commentary if it is further behind than is listed", in `tests/web/player_buffer.test.js`.
+**Options.**
+- Changing with the stock controller froze the picture. Seeking to the first listed segment would skip segments.
+- Our first try began two segments later, and emptied the buffer itself. The overlay's replacement had emptied it from one segment later, and
+  the hole between made hls.js skip four segments. hls.js empties what it must, so that code went.
+
+**Test.** "changes the commentary from the oldest that is listed…", in `tests/web/player_buffer.test.js`.

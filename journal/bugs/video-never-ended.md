@@ -26,3 +26,5 @@ the fix it showed in none of 1,051.
 **What remains.** Stock hls.js has the same race, which no playlist can prevent.
 
 **Test.** "ends, though the match ends while its last segment is entering the buffer", in `tests/web/player_buffer.test.js`.
+It failed 9 runs of 28 on two busy cores: it read the playlist's body through the browser's debugger, which can lose that of a request
+that the page has finished with. It now waits for the session's own event.

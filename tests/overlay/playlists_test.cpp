@@ -106,8 +106,7 @@ TEST(playlists, long_segments_leave_the_list_well_before_they_expire) {
     add_segment(match).set_duration_ms(15'000);
   }
   EXPECT_THAT(live_playlist(match), HasSubstr("MEDIA-SEQUENCE:19\n"));
-  EXPECT_THAT(live_playlist(match, 0, {}, 30, match.next() - 4),
-              HasSubstr("MEDIA-SEQUENCE:4\n"));
+  EXPECT_THAT(live_playlist(match, 0, {}, 30, match.next() - 4), HasSubstr("MEDIA-SEQUENCE:4\n"));
 }
 
 TEST(playlists, list_three_target_durations_however_long_that_is) {

@@ -242,6 +242,9 @@ test("receipts are given up when the service refuses them, but not when a proxy 
   await answer("a acks", { "Content-Type": "text/html" }, "Sign in to this network", 403);
   assert.deepEqual(session.toJSON().receipts, [[3, "R3"]]);
   await pass(5000);
+  await answer("a acks", { "Content-Type": "application/json" }, '{"message":"Forbidden"}', 403);
+  assert.deepEqual(session.toJSON().receipts, [[3, "R3"]]);
+  await pass(5000);
   await answer("a acks", { "Content-Type": "application/problem+json" }, "{}", 403);
   assert.deepEqual(session.toJSON().receipts, []);
 });
@@ -322,3 +325,24 @@ for (const [header, pauseMs] of [
     assert.ok(last("a 35.m4s"));
   });
 }
+
+test("it is not called cut off while a fallback is within its wait", async (t) => {
+  const { session, answer, last, pass, hedges } = scripted(t);
+  const connection = [];
+  session.onConnection = (connected) => connection.push(connected);
+  const first = session.segment(7, signal);
+  await answer("a 7.m4s", { "Touchline-Age": "0" }, "video");
+  await first;
+  // Segments of 6 s are overdue for most of their length.
+  session.segment(8, signal);
+  await pass(10);
+  for (let poll = 0; poll < 6; poll++) {
+    await pass(last("a 8.m4s").wait);
+    await answer("a 8.m4s", {});
+  }
+  while (hedges().length < 2) await pass(10);
+  await pass(last(hedges()[1]).wait + 250);
+  assert.deepEqual(connection, []);
+  await pass(5000);
+  assert.deepEqual(connection, [false]);
+});

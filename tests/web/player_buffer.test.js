@@ -4,17 +4,8 @@
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { test } from "node:test";
-import { hasEnded } from "../../web/playlist.js";
 import { callOrigin, createMatch, encode } from "./publisher.js";
-import {
-  CHOICES,
-  assertConsecutive,
-  eventually,
-  knownIssue,
-  openBarePage,
-  run,
-  startPatientCluster,
-} from "./support.js";
+import { CHOICES, assertConsecutive, eventually, openBarePage, run, startPatientCluster } from "./support.js";
 
 async function startPlaying(t, cluster, match, choices = CHOICES, prepare = () => {}) {
   const page = await openBarePage(t, cluster.edges[0]);
@@ -26,7 +17,11 @@ async function startPlaying(t, cluster, match, choices = CHOICES, prepare = () =
       const [session, played, confirmed] = [await join(options), [], []];
       session.onConfirmed = (segment) => confirmed.push(segment);
       const { hls } = play({ Hls, video, session, onSegment: ({ overlay }) => played.push(overlay) });
-      Object.assign(window, { session, video, hls, played, confirmed });
+      const heard = [];
+      hls.on(Hls.Events.FRAG_BUFFERED, (_, { frag }) => {
+        if (frag.type === "audio") heard.push(hls.audioTracks[frag.level].lang);
+      });
+      Object.assign(window, { session, video, hls, played, confirmed, heard });
     },
     { edge: cluster.edges[0].url, match, token: cluster.token, choices },
   );
@@ -49,6 +44,12 @@ async function fallsBehind(page, seconds) {
   );
 }
 
+async function changeElsewhere(page, choices) {
+  const { urls } = await page.evaluate(() => window.session.toJSON());
+  const body = JSON.stringify({ ...CHOICES, ...choices, sender: "another device", attempt: 1 });
+  assert.ok((await fetch(`${urls[0]}/preferences`, { method: "PUT", body })).ok);
+}
+
 test("the player module", async (t) => {
   const cluster = await startPatientCluster(t, 3, "--no-feed");
   const video = await encode(cluster, "video", Array(212).fill(1));
@@ -64,7 +65,7 @@ test("the player module", async (t) => {
     await page.evaluate(() => window.video.pause());
     await match.publish(segments);
     await buffers(page, segments + 1);
-    return page;
+    return Object.assign(page, { match });
   }
 
   const input = join(cluster.dir, "match.mp4");
@@ -77,12 +78,6 @@ test("the player module", async (t) => {
     assert.ok((await callOrigin(cluster, "operator", "PUT", name, JSON.stringify(catalogue))).ok);
     await cluster.join(name);
     const page = await startPlaying(t, cluster, name, { ...CHOICES, language: "es" }, prepare);
-    await page.evaluate(() => {
-      window.heard = [];
-      window.hls.on(Hls.Events.FRAG_BUFFERED, (_, { frag }) => {
-        if (frag.type === "audio") window.heard.push(window.hls.audioTracks[frag.level].lang);
-      });
-    });
     const ingest = cluster.start("ingest", "--match", name, "--input", input);
     t.after(() => ingest.kill());
     await plays(page, 1);
@@ -115,9 +110,13 @@ test("the player module", async (t) => {
     });
     await match.publish(1);
     await page.waitForFunction(() => window.calls.length === 2);
-    const ended = page.waitForResponse((response) => response.text().then(hasEnded, () => false));
-    await Promise.all([ended, match.end()]);
-    await page.evaluate(() => setTimeout(window.release, 500));
+    // The last segment is listed, so the next playlist is the one that has ended.
+    await page.evaluate(() =>
+      window.session.events.addEventListener("playlist", () => setTimeout(window.release, 500), {
+        once: true,
+      }),
+    );
+    await match.end();
     await page.waitForFunction(() => window.video.ended);
     assert.equal((await played(page)).at(-1).segment, 3);
   });
@@ -133,9 +132,7 @@ test("the player module", async (t) => {
 
     // A change from elsewhere, while it is well behind.
     await fallsBehind(page, 12);
-    const { urls } = await page.evaluate(() => window.session.toJSON());
-    const body = JSON.stringify({ ...CHOICES, language: "es", sender: "another device", attempt: 1 });
-    assert.ok((await fetch(`${urls[0]}/preferences`, { method: "PUT", body })).ok);
+    await changeElsewhere(page, { language: "es" });
     await page.evaluate(() => window.video.play());
     await page.waitForFunction(() => window.heard.at(-1) === "es");
     await plays(page, (await played(page)).at(-1).segment + 4);
@@ -170,20 +167,100 @@ test("the player module", async (t) => {
     assert.ok(pastS < 0.5, `it played ${pastS} s with no picture`);
   });
 
-  await t.test("known issue: keeps the old commentary if it is further behind than is listed", async (t) => {
-    const listLess = (page) =>
-      page.route("**/playlist.js", async (route) => {
-        const response = await route.fetch();
-        const body = (await response.text()).replace("MAX_LISTED_S = 270", "MAX_LISTED_S = 6");
-        await route.fulfill({ response, body });
+  await t.test(
+    "starts at its usual place if the language changes while the first picture loads",
+    async (t) => {
+      await plays(await withCommentaries(t, "early"), 5);
+      let release;
+      const changed = new Promise((resolve) => (release = resolve));
+      const holdPicture = (page) =>
+        page.route(/\/v1\/s\/[^/]+\/init\.mp4/, (route) =>
+          changed.then(() => route.continue()).catch(() => {}),
+        );
+      const page = await startPlaying(t, cluster, "early", CHOICES, holdPicture);
+      await page.waitForFunction(() => window.hls.inFlightFragments.main.frag);
+      await page.evaluate((choices) => window.session.setPreferences(choices), {
+        ...CHOICES,
+        language: "es",
       });
-    const page = await withCommentaries(t, "far", listLess);
-    await fallsBehind(page, 14);
-    await page.evaluate((choices) => window.session.setPreferences(choices), CHOICES);
+      release();
+      await plays(page, 0);
+      const [{ segment }] = await played(page);
+      assert.ok(segment >= 3, `it started at ${segment}`);
+      await page.waitForFunction(() => window.heard.at(-1) === "es");
+      await plays(page, segment + 2);
+      assertConsecutive((await played(page)).map(({ segment }) => segment));
+    },
+  );
+
+  await t.test(
+    "changes the commentary from the oldest that is listed, if it is further behind",
+    async (t) => {
+      const listLess = (page) =>
+        page.route("**/playlist.js", async (route) => {
+          const response = await route.fetch();
+          const body = (await response.text()).replace("MAX_LISTED_S = 270", "MAX_LISTED_S = 6");
+          await route.fulfill({ response, body });
+        });
+      const page = await withCommentaries(t, "far", listLess);
+      await fallsBehind(page, 14);
+      await page.evaluate(() => window.video.play());
+      // The second change is to a commentary that hls.js has had before, which it treats differently.
+      for (const language of ["en", "es"]) {
+        await page.evaluate((choices) => window.session.setPreferences(choices), { ...CHOICES, language });
+        await page.waitForFunction((wanted) => window.heard.at(-1) === wanted, language);
+      }
+      const newest = await page.evaluate(() => window.hls.latestLevelDetails.endSN);
+      await plays(page, newest + 1);
+      assertConsecutive((await played(page)).map(({ segment }) => segment));
+    },
+  );
+
+  await t.test("plays on if segments that it needs have expired", async (t) => {
+    const page = await pausedMatch(t, "expired", 2);
+    const { match } = page;
+    await page.route(/\/[5-9]\.m4s\?wait/, (route) =>
+      route.fulfill({ status: 410, headers: { "Access-Control-Allow-Origin": "*" } }),
+    );
+    await page.context().setOffline(true);
+    await match.publish(10);
+    await page.context().setOffline(false);
     await page.evaluate(() => window.video.play());
-    await plays(page, (await played(page)).at(-1).segment + 2);
-    const heard = await page.evaluate(() => window.heard.at(-1));
-    knownIssue(() => assert.equal(heard, "en"));
+    await eventually("a later picture", async () => {
+      await match.publish(1);
+      await page.waitForTimeout(1000);
+      return (await played(page)).at(-1).segment > 9;
+    });
+    assert.ok((await played(page)).every(({ segment }) => segment < 5 || segment > 9));
+  });
+
+  await t.test("buffers no older preferences after newer ones, though it had fetched ahead", async (t) => {
+    const page = await pausedMatch(t, "order", 2);
+    await page.evaluate(async () => {
+      const { readMetadata } = await import("/ui/metadata.js");
+      const segment = window.session.segment.bind(window.session);
+      const released = new Promise((resolve) => (window.release = resolve));
+      window.session.segment = (...args) => released.then(() => segment(...args));
+      window.versions = [];
+      window.hls.on(Hls.Events.FRAG_PARSING_METADATA, (_, { samples }) =>
+        window.versions.push(readMetadata(samples.map(({ data }) => data)).viewer.preferences.version),
+      );
+    });
+    const lists = (number) =>
+      page.waitForFunction((last) => window.hls.latestLevelDetails.endSN === last, number);
+    // The session's waits bring 4 and 7, but not those between.
+    await page.context().setOffline(true);
+    await page.match.publish(3);
+    await eventually("the edge", async () => (await cluster.join("order")).next_segment === 6);
+    await page.context().setOffline(false);
+    await lists(6);
+    await page.match.publish(1);
+    await lists(7);
+    await changeElsewhere(page, { sponsor: "kestrel" });
+    await page.waitForTimeout(4000);
+    await page.evaluate(() => window.release());
+    await buffers(page, 7.5);
+    assert.deepEqual(await page.evaluate(() => window.versions.slice(1, 4)), [1, 1, 1]);
   });
 
   await t.test("starts two segments behind the newest, where there are receipts", async (t) => {

@@ -306,3 +306,10 @@ test("the last receipts reach the one URL that is left", async (t) => {
   session.leave();
   assert.equal(await confirmed, 3);
 });
+
+test("after an outage that edges cannot make up for, it lists only the live edge", async (t) => {
+  const kept = Array.from({ length: 150 }, (_, index) => `#EXTINF:2,\n${index + 100}.m4s`);
+  const { session } = await sessionOn(t, inTurn(well, well, status(410), listing(...kept)));
+  await session.nextPlaylist(signal);
+  assert.deepEqual((await session.nextPlaylist(signal)).match(/^\d+/gm), ["247", "248", "249"]);
+});

@@ -10,7 +10,15 @@ import { fileURLToPath } from "node:url";
 import { readMetadata } from "../../web/metadata.js";
 import { callOrigin } from "./publisher.js";
 import { PLAYERS } from "./stock_adapters.js";
-import { assertConsecutive, eventually, knownIssue, openBarePage, run, startCluster, startPatientCluster } from "./support.js";
+import {
+  assertConsecutive,
+  eventually,
+  knownIssue,
+  openBarePage,
+  run,
+  startCluster,
+  startPatientCluster,
+} from "./support.js";
 
 /** The encoder shows each frame two frames after it is decoded. */
 const B_FRAME_DELAY_S = 2 / 25;
@@ -206,7 +214,9 @@ test("stock players with a ladder and two commentaries", async (t) => {
     const { playlist, urls } = await cluster.join("cup");
     const { script, start } = PLAYERS["video.js"];
     const page = await openBarePage(t, cluster.edges[0]);
-    await page.addScriptTag({ path: fileURLToPath(new URL(`../../node_modules/${script}`, import.meta.url)) });
+    await page.addScriptTag({
+      path: fileURLToPath(new URL(`../../node_modules/${script}`, import.meta.url)),
+    });
     await page.evaluate(() => Object.assign(window, { errors: [], metadata: 0 }));
     await page.evaluate(start, playlist);
     await page.waitForFunction(() => document.querySelector("video").currentTime > 0);

@@ -76,6 +76,27 @@ test("the watch page", async (t) => {
     }
   });
 
+  await t.test("keeps the sponsor's link over its band, though the screen has another shape", async (t) => {
+    const page = await openPage(t, cluster.watchLink);
+    await page.waitForSelector(".sponsor", { state: "attached" });
+    for (const size of [
+      { width: 844, height: 390 },
+      { width: 610, height: 490 },
+      { width: 1400, height: 560 },
+    ]) {
+      await page.setViewportSize(size);
+      const video = await page.locator("#video").boundingBox();
+      const link = await page.locator("#sponsor-slot").boundingBox();
+      const width = Math.min(video.width, (video.height * 16) / 9);
+      const offsets = [
+        link.x + link.width - (video.x + (video.width + width) / 2),
+        link.y + link.height - (video.y + (video.height + (width * 9) / 16) / 2),
+        link.width - width / 4,
+      ];
+      assert.ok(Math.hypot(...offsets) < 2, `off by ${offsets} at ${size.width} x ${size.height}`);
+    }
+  });
+
   await t.test("keeps markup in names as text", async (t) => {
     const [catalogue, events] = ["catalogue.json", "events.jsonl"].map((name) => join(cluster.dir, name));
     const lists = { languages: ["x-none"], stats: [`player:${MARKUP}`], sponsors: [MARKUP] };

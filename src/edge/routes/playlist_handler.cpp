@@ -101,10 +101,10 @@ void playlist_handler::send_master(const http::response_handle& reply, const ses
   const auto withdrawn = [&](track_id track) {
     return player.is_ffmpeg && edge_.renditions.is_withdrawn(match, track);
   };
-  reply.respond({.content_type = playlist_type,
-                 .headers = http::no_store,
-                 .body = overlay::master_playlist(match, urls, language_of(session, match), withdrawn,
-                                                  first_wanted)});
+  reply.respond(
+      {.content_type = playlist_type,
+       .headers = http::no_store,
+       .body = overlay::master_playlist(match, urls, language_of(session, match), withdrawn, first_wanted)});
 }
 
 void playlist_handler::live(const session_request& request) {

@@ -26,7 +26,8 @@ std::size_t listed_count(const feed::match& match, track_id track, std::size_t m
   millis listed_ms = 0;
   const millis required_ms = millis{target_duration_s(match)} * 3000;  // RFC 8216, 6.2.2
   for (const auto& held : match.seals | std::views::reverse | std::views::take(std::max(most, least))) {
-    const bool enough = listed_ms > max_listed_ms || (count >= usual_listed_segments && listed_ms >= required_ms);
+    const bool enough =
+        listed_ms > max_listed_ms || (count >= usual_listed_segments && listed_ms >= required_ms);
     if ((enough && count >= least) || !model::has_track(held->sealed, track)) {
       break;
     }

@@ -25,7 +25,8 @@ std::uint64_t bits_per_s(std::size_t bytes, millis duration_ms);
 /// Names segments `N.m4s`, and each initialisation segment `init.mp4?v=HASH` (the seal's init_hash in hex).
 /// It starts no earlier than the track did. Where `stand_in` gives another rendition for a number, the
 /// playlist has that one's init, and adds `rendition=ID` to the names. It lists the 30 newest segments, or
-/// three target durations if that is more. It lists no more than `most`, and no fewer than `least` if it has so many.
+/// three target durations if that is more. It lists no more than `most`, and no fewer than `least` if it has
+/// so many.
 std::string live_playlist(const feed::match& match, track_id track = 0,
                           const std::function<track_id(segment_number)>& stand_in = {},
                           std::size_t most = SIZE_MAX, std::size_t least = 0);
