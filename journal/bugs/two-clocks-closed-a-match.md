@@ -28,7 +28,7 @@ match closes on time if the step was wrong, and up to an hour late if it was rig
 That costs a first start nothing, since none of its matches can close sooner. After a power loss or a restore, a bill is up to 61 minutes late.
 - The hold alone would open last month's matches again for an hour. A final bill proves that its match's hour has passed, so the hold goes back no further.
 - An origin that took its time from an edge did not learn of a held step, and now does.
-- Origins told each other how long a hold had left, and did not count the message's journey. Two that were 150 ms apart prolonged each other's for ever.
+- Distant origins were thought to prolong each other's holds for ever, by the time that their messages take. The test of that passed without its fix, since what is left only shrinks.
 - Saving the time on each origin's disk would delay a bill only by the length of the outage. It was not built: a restore or a new machine has no such file, and needs this rule anyway.
 - Asking the edges helps only if they stayed up.
 

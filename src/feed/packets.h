@@ -33,9 +33,9 @@ void write_held_step(const cluster::cluster_clock& time, auto& message) {
     message.mutable_held()->set_left_ms(step->left_ms);
   }
 }
-void read_held_step(const auto& message, cluster::cluster_clock& time, millis age_ms = 0) {
+void read_held_step(const auto& message, cluster::cluster_clock& time) {
   if (message.has_held()) {
-    time.learn_of({message.held().unstepped_ms(), message.held().left_ms() - age_ms});
+    time.learn_of({message.held().unstepped_ms(), message.held().left_ms()});
   }
 }
 

@@ -87,7 +87,7 @@ void origin_clock_sync::on_reading(node_id from, const wire::clock_reading& read
   if (reading.has_cluster_ms() && !time_.now_ms()) {
     time_.add_sample(offset_of(reading.cluster_ms()));
   }
-  read_held_step(reading, time_, trip_ms);  // or distant origins would prolong each other's holds for ever
+  read_held_step(reading, time_);
   vote();
 }
 

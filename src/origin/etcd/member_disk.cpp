@@ -94,7 +94,7 @@ bool runs_etcd(const fs::path& data_dir) {
 }  // namespace
 
 bool request_recovery(const fs::path& data_dir, recovery wanted) {
-  if (!may_be_a_members(data_dir) && !(wanted == recovery::empty && cluster::is_data_folder(data_dir))) {
+  if (!may_be_a_members(data_dir) && (wanted != recovery::empty || !cluster::is_data_folder(data_dir))) {
     throw std::runtime_error(data_dir.string() +
                              " is no etcd member's folder; give the one that the log names");
   }
