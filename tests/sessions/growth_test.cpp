@@ -111,5 +111,18 @@ TEST(Growth, AnEdgesLinksAndMessagesStayAboutLevelAsSitesAreAdded) {
   EXPECT_LT(large.messages, 1.5 * small.messages);
 }
 
+TEST(Growth, ABillOfManyShardsIsWrittenWithinItsTime) {
+  sim_cluster cluster(1, {.sites = 16, .machines = 4, .few_shards = false});
+  ASSERT_LT(cluster.world.run_until([&] { return cluster.settled(); }, 20'000), 20'000);
+  ASSERT_EQ(cluster.map().shards_size(), 512);
+  for (const node_id edge : cluster.edges()) {
+    cluster[edge].media.latency_ms = 400;
+  }
+  bool written = false;
+  const auto writer =
+      cluster[cluster.origins()[0]].origin->write_bill(match, 1, [&](const auto&) { written = true; });
+  EXPECT_LT(cluster.world.run_until([&] { return written; }, 15'000), 15'000);
+}
+
 }  // namespace
 }  // namespace touchline::testing
