@@ -13,6 +13,13 @@ TEST(Table, CsvKeepsFormulasAsTextAndNumbersAsNumbers) {
             "Señor,6500000000\r\n");
 }
 
+TEST(Table, APartialBillHasNoDate) {
+  const auto totals =
+      util::json::parse(R"({"sponsors": {"a": 7}, "match": "cup", "complete_as_of": 0, "final": false})");
+  EXPECT_EQ(with_bill_columns(sponsor_table(totals), totals).to_csv(),
+            "sponsor,impressions,match,complete_as_of,final\r\na,7,cup,,false\r\n");
+}
+
 TEST(Table, TextIsAlignedAndCannotSteerATerminal) {
   const table rows{{"name", "n"}, {{"a\x1b[2J", 12}, {"b", nullptr}}};
   EXPECT_EQ(rows.to_text(), "name    n\na?[2J  12\nb       -\n");

@@ -232,6 +232,22 @@ TEST_P(delivery, short_waits_do_not_keep_a_viewer_at_a_machine_that_has_no_lease
   EXPECT_LT(net.world.now_ms() - began_ms, 500);
 }
 
+TEST_P(delivery, a_viewer_behind_live_gets_one_plain_segment_and_then_leaves_a_machine_that_has_no_lease) {
+  simulated_network& net = start({.sites = 3, .machines = 1}, 1);
+  const simulated_network::viewer& who = net.viewers.front();
+  const node_id at = who.at;
+  const segment_number number = who.next;
+  net.world.run_until([&] { return who.next > number; }, 3000);
+  net.world.run_for(1200);
+  net.edges[at].sessions.replicas_answer = false;
+  for (const int status : {200, 307}) {
+    simulated_connection& connection = by_hand.emplace_back();
+    connection.get(net.world, net.edges[at], who.token, number, "wait=3000");
+    net.world.run_until([&] { return connection.last.has_value(); }, 1000);
+    EXPECT_EQ(connection.last.value().status, status);
+  }
+}
+
 TEST_P(delivery, with_no_lease_anywhere_video_goes_on_without_preferences) {
   simulated_network& net = start({.machines = 1}, 1);
   net.edges[0].sessions.replicas_answer = false;

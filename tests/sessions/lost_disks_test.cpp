@@ -1,4 +1,6 @@
 // A loss is reported when most of a shard's disks have been emptied or corrupted, and only then.
+#include <gtest/gtest-spi.h>
+
 #include "sessions/simulated_shard.h"
 
 namespace touchline::testing {
@@ -117,6 +119,22 @@ TEST(LostDisksAndOldMaps, AnEmptiedEdgeThatFirstHearsOfAShardsFoundingIsNotTaken
     cluster.world.run_for(5000);
     EXPECT_FALSE(cluster[cluster.origins()[0]].origin->is_intact(0, 0));
   }
+}
+
+/// It has confirmed nothing, but its disk looks just like one that has been emptied.
+TEST(LostDisksAndOldMaps, KnownIssueAReplicaThatMissedAShardsFoundingIsNotTakenForALostDisk) {
+  sim_cluster cluster(1, {.sites = 3, .few_shards = false});
+  ASSERT_LT(cluster.world.run_until([&] { return cluster.settled(); }, 20'000), 20'000);
+  cluster.kill(0);
+  const node_id added = cluster.add_machine(1);
+  cluster.world.run_for(8000);
+  ASSERT_FALSE(cluster.map().shards().rbegin()->founding());
+  cluster.kill(added);
+  cluster[added].media.stored.clear();
+  cluster.start(added);
+  cluster.start(0);
+  ASSERT_LT(cluster.world.run_until([&] { return cluster.settled(); }, 60'000), 60'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster.map().emptied_epochs_size(), 0), "emptied_epochs_size");
 }
 
 }  // namespace

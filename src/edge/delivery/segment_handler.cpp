@@ -99,6 +99,10 @@ void segment_handler::hold(const session_request& request, viewer_slot& viewer, 
                              .has_wait = query.has_wait,
                              .early = early,
                              .hops = query.hops};
+  if (std::exchange(viewer.redirect_due, false) && !edge_.sessions.leased(viewer.lease, now_ms) &&
+      redirect_for_lease(held)) {
+    return;
+  }
   if (early) {
     early_.add({request.match.info.id(), number, query.part});
   }

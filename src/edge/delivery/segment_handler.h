@@ -59,6 +59,8 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer {
   [[nodiscard]] bool worth_a_204(const segment_request& request) const;
   void on_deadline(id which);
   void on_lease_timeout(id which);
+  /// False if there is no other machine to try.
+  bool redirect_for_lease(const segment_request& request);
   void on_wait_over(id which);
 
   // segment_handler_changes.cpp: held requests whose session, match, feed or place has changed.

@@ -65,12 +65,7 @@ void segment_handler::on_lease_timeout(id which) {
   const millis age_ms = request.age_ms(edge_.clock.now_ms());
   const bool no_time =
       age_ms > tune::render_deadline_ms() - tune::lease_timeout_ms() && age_ms < 2 * segment_period_ms;
-  const auto other =
-      request.hops < max_hops && !no_time ? edge_.placement.alternative(session) : std::nullopt;
-  if (other && edge_.view.knows(*other)) {
-    without_lease_.Increment();
-    admission_.redirect(request.reply, session, *other, request.track, request.number,
-                        with_part(request.part, fmt::format("hops={}", request.hops + 1)));
+  if (!no_time && redirect_for_lease(request)) {
     finish(which);
   } else if (edge_.clock.now_ms() - started_ms_ < starting_ms) {
     refuse_cut_off(which);
@@ -78,8 +73,21 @@ void segment_handler::on_lease_timeout(id which) {
     log::warn("serving without preferences, as no majority of replicas answers",
               {{"shard", session.session.shard}});
     request.viewer->quorum_lost = true;
+    request.viewer->redirect_due = no_time && request.hops == 0;
     await_lease(which);
   }
+}
+
+bool segment_handler::redirect_for_lease(const segment_request& request) {
+  const session_claims session = request.viewer->place.session;
+  const auto other = request.hops < max_hops ? edge_.placement.alternative(session) : std::nullopt;
+  if (!other || !edge_.view.knows(*other)) {
+    return false;
+  }
+  without_lease_.Increment();
+  admission_.redirect(request.reply, session, *other, request.track, request.number,
+                      with_part(request.part, fmt::format("hops={}", request.hops + 1)));
+  return true;
 }
 
 void segment_handler::on_wait_over(id which) {

@@ -29,6 +29,7 @@ struct viewer_slot {
   bool arriving = false;   // it has just joined, and its first request is expected
   bool uses_playlist = false;
   bool quorum_lost = false;    // its replicas could not be reached when last asked
+  bool redirect_due = false;   // it got plain for want of a lease, with no time to try another machine
   bool told_to_retry = false;  // its last answer was a 204 for a segment that existed
   node_id came_from = 0;       // if it is displaced
   std::optional<node_id> moving_to;
