@@ -80,6 +80,7 @@ Each bug has [an entry of its own](bugs/README.md).
 | [request-arrival](request-arrival.md) | Requests that come late, or from a client that has gone | |
 | [member-limit](member-limit.md) | Five sessions a member, without a leader | How a join reaches the member's record, by [level-mesh](level-mesh.md) |
 | [final-and-lost-totals](final-and-lost-totals.md) | Totals that are final, and totals that are lost | |
+| [session-store-leads](session-store-leads.md) | Suspicions that were no new bug | |
 | [deliveries-and-erasure](deliveries-and-erasure.md) | Counting stock players, and erasing a member | |
 
 ## Publishing

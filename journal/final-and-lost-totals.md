@@ -30,7 +30,7 @@ final bills then said 2 in all, 3 by stretch and 3 by session. They also said `f
 
 Only the origin that took a number writes under it, and it never reads a page twice, so any merge of copies is a subset of one set.
 A total for each shard then tells a replica whether it has all of that set. A later number replaces an earlier, and only the last may be stored.
-The time that a bill takes at full size has not been measured. It reads what the export below reads, 16 shards at a time, and writes it once.
+It reads what the export below reads, and writes it once: [its time at full size](bugs/large-bill-outlasted-its-time.md).
 
 ### When a stretch starts
 

@@ -122,6 +122,9 @@ void serve_impressions(sessions::accounts& accounts, const model::match_info& ma
   }
   const std::optional<std::uint64_t> lost = accounts.lost(
       match.id(), query.wants == subject::one_session ? std::optional(query.session.shard) : std::nullopt);
+  // Without the totals, this node cannot tell whether a settled match has a bill.
+  const bool may_have_bill = !query.partial && !accounts.lost(match.id(), std::nullopt) &&
+                             sessions::totals_settled(match, named_as_of_ms - unproven_ms);
   if (lost == 0 && !query.partial) {
     reply.problem(503,
                   "Most copies of a shard were lost during this match, so the answer may be too low. Add "
@@ -131,7 +134,7 @@ void serve_impressions(sessions::accounts& accounts, const model::match_info& ma
                   fmt::format("At least {} of this match's impressions were lost with every copy of their "
                               "shard, so the answer would be too low. Add partial=true for what is left.",
                               *lost));
-  } else if (!counted && !lost && query.wants != subject::one_session) {
+  } else if (!counted && !lost && (query.wants != subject::one_session || may_have_bill)) {
     answer(reply, std::nullopt);
   } else {
     const sessions::totals known = !lost ? counted.value_or(sessions::totals{}) : sessions::totals{};

@@ -145,7 +145,8 @@ table session_table(const json& page) {
 
 table with_bill_columns(table rows, const json& totals) {
   const std::time_t as_of_s = totals.at("complete_as_of").get<millis>() / 1000;
-  const std::vector<json> added{totals.at("match"), as_of_s == 0 ? "" : fmt::format("{:%FT%TZ}", fmt::gmtime(as_of_s)),
+  const std::vector<json> added{totals.at("match"),
+                                as_of_s == 0 ? "" : fmt::format("{:%FT%TZ}", fmt::gmtime(as_of_s)),
                                 totals.at("final").dump()};
   rows.heading.insert(rows.heading.end(), {"match", "complete_as_of", "final"});
   for (std::vector<json>& row : rows.rows) {

@@ -57,10 +57,10 @@ void print_totals(const ctl::cluster_file& cluster, const impressions_options& o
     fmt::print("{}", ctl::with_bill_columns(rows, totals).to_csv());
   } else {
     const std::time_t as_of_s = totals.at("complete_as_of").get<millis>() / 1000;
-    const std::string date = as_of_s == 0 ? "" : fmt::format(", complete as of {:%F %T} UTC", fmt::gmtime(as_of_s));
-    fmt::print("{}\n{} in all{}\nThe totals of match {} are {}.\n", rows.to_text(),
-               totals.at("total").dump(), date, totals.at("match").dump(),
-               totals.at("final").get<bool>() ? "final" : "not final yet");
+    const std::string date =
+        as_of_s == 0 ? "" : fmt::format(", complete as of {:%F %T} UTC", fmt::gmtime(as_of_s));
+    fmt::print("{}\n{} in all{}\nThe totals of match {} are {}.\n", rows.to_text(), totals.at("total").dump(),
+               date, totals.at("match").dump(), totals.at("final").get<bool>() ? "final" : "not final yet");
     if (totals.contains("delivered")) {
       print_deliveries(totals.at("delivered"));
     }

@@ -279,6 +279,21 @@ TEST_P(delivery, only_a_request_that_is_held_for_longer_than_a_segment_is_noted_
   EXPECT_GT(net.edges[0].sessions.noted_waiting, 0);
 }
 
+TEST_P(delivery, a_stock_player_that_reloads_its_playlist_is_noted_as_waiting_only_in_a_stall) {
+  simulated_network& net = start({.machines = 1}, 0);
+  edge::viewer_slot& player =
+      net.edges[0].core.context().viewers.take({.session = {0, 1, 2}, .match = 1}, true);
+  player.uses_playlist = true;
+  for (const bool stalled : {false, true}) {
+    net.stalled = stalled;
+    for (int reload = 0; reload < 6; ++reload) {
+      player.heard_ms = net.edges[0].host.now_ms();
+      net.run_s(1);
+    }
+    EXPECT_EQ(net.edges[0].sessions.noted_waiting > 0, stalled);
+  }
+}
+
 TEST_P(delivery, a_change_while_the_composite_is_being_made_gets_the_new_one) {
   simulated_network& net = start({.machines = 1}, 1, {.render_ms = 100});
   simulated_network::viewer& who = net.viewers.front();

@@ -5,22 +5,12 @@
 #include <gtest/gtest.h>
 
 #include "feed/simulated_feed.h"
+#include "support/recorded_reply.h"
 
 namespace touchline::edge {
 namespace {
 
-class recorded_reply final : public http::responder {
- public:
-  [[nodiscard]] bool serves(std::uint64_t /*serial*/) const override { return status == 0; }
-  [[nodiscard]] millis now_ms() const override { return 0; }
-  [[nodiscard]] millis arrived_ms() override { return 0; }
-  [[nodiscard]] millis completed_ms() override { return 0; }
-  [[nodiscard]] bool client_gone() const override { return false; }
-  [[nodiscard]] millis probe_client() override { return 0; }
-  void respond(const http::response& whole) override { status = whole.status; }
-  void abort() override {}
-
-  int status = 0;
+struct recorded_reply final : testing::recorded_reply {
   match_id found = 0;
 };
 

@@ -283,6 +283,25 @@ TEST_F(MemberLimit, ASixthJoinEarnsFromJustAfterWhatSilentReplicasHaveTaken) {
   EXPECT_EQ(sixth.first_receipt, newest + 2);
 }
 
+TEST_F(MemberLimit, AJoinThatRacesAnErasureIsEndedByItOrByTheNext) {
+  for (millis lead_ms = 0; lead_ms < 400; lead_ms += 10) {
+    SCOPED_TRACE(lead_ms);
+    ++member;
+    ASSERT_EQ(join(home, new_session()).status, admission_status::admitted);
+    const sessions::admission_request early = request_for(home, new_session());
+    const auto erase = [&](const sessions::erasure_callback& done) {
+      at(outsider()).impressions().erase_member(match, 0, member, world[home].wall_ms(), done);
+    };
+    erase([](std::optional<std::size_t> ended) { EXPECT_TRUE(ended); });
+    world.run_for(lead_ms);
+    ASSERT_EQ(await<admission_result>([&](const auto& done) { at(home).admit(early, done); }).status,
+              admission_status::admitted);
+    world.run_for(3000);
+    ASSERT_TRUE(await<std::optional<std::size_t>>(erase));
+    EXPECT_EQ(acknowledge({.session = early.session, .match = match}, newest), outcome::session_ended);
+  }
+}
+
 TEST_F(MemberLimit, AMemberWhoWasErasedWhileTheClocksWereAheadCanJoinAndBeErasedAgain) {
   const auto erase_at = [&](millis now_ms) {
     return await<std::optional<std::size_t>>(

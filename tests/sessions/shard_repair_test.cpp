@@ -173,6 +173,18 @@ TEST(ShardRepair, AnAddBesideASiteThatHearsOnlyTheOriginsKeepsTotalsComing) {
   }
 }
 
+TEST(ShardRepair, ADrainBesideASiteThatHearsOnlyTheOriginsWaitsAndStopsNoWrite) {
+  planned_cluster cluster(1, 3, 1);
+  ASSERT_TRUE(cluster.settles());
+  cluster.world.cut({2}, {0, 1});
+  cluster[0].wanted_state = cluster::draining;
+  cluster.world.run_for(30'000);
+  EXPECT_EQ(cluster.refused_at(1), 0);
+  cluster.world.heal();
+  EXPECT_TRUE(cluster.becomes([&] { return sessions::handed_over(cluster.map(), 0); }));
+  EXPECT_TRUE(cluster.counts_all_that_was_confirmed());
+}
+
 TEST(ShardRepair, AMachineThatMayHaveTheLastCopyIsWaitedForAndNotRemoved) {
   for (const std::uint32_t sites : {3, 5}) {
     SCOPED_TRACE(sites);

@@ -65,7 +65,7 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer {
 
   // segment_handler_changes.cpp: held requests whose session, match, feed or place has changed.
   void on_session_changed(sessions::lease_id lease);
-  void note_waiting_viewers();
+  void note_waiting_viewers(millis period_ms);
   /// Every request for a segment that does not exist yet. `visit` may finish it.
   void for_each_early(absl::FunctionRef<void(id, const segment_request&)> visit);
 

@@ -30,18 +30,24 @@ class admission : public std::enable_shared_from_this<admission> {
 
  private:
   [[nodiscard]] wire::batch own_entry() const {
-    return member_batch(request_.match, address_, {.open = {own_}});
+    wire::batch batch = member_batch(request_.match, address_, {.open = {own_}}, earlier_entries_);
+    add_fence(batch, address_, 0);
+    return batch;
   }
 
   std::function<void(const wire::answer&)> merge_answers() {
-    return [self = shared_from_this()](const wire::answer& answer) { merge_answer(self->seen_, answer); };
+    return [self = shared_from_this()](const wire::answer& answer) {
+      const millis fence_ms = merge_answer(self->seen_, answer);
+      self->fence_ms_ = std::max({self->fence_ms_, fence_ms, self->seen_.erased_ms});
+      self->seen_.merge({}, self->earlier_entries_);
+    };
   }
 
   std::function<void(bool)> then(void (admission::*next)()) {
     return [self = shared_from_this(), next](bool succeeded) {
       if (!succeeded) {
         self->finish(admission_status::no_quorum);
-      } else if (self->seen_.erases(self->own_)) {
+      } else if (self->fence_ms_ != 0 && self->own_.joined_ms <= self->fence_ms_) {
         self->follow_erasure();
       } else {
         (*self.*next)();
@@ -51,7 +57,8 @@ class admission : public std::enable_shared_from_this<admission> {
 
   /// The record drops a join that is dated before its erasure, which may have been by a clock that was ahead.
   void follow_erasure() {
-    own_.joined_ms = seen_.erased_ms + 1;
+    earlier_entries_.push_back(own_);
+    own_.joined_ms = fence_ms_ + 1;
     start();
   }
 
@@ -161,6 +168,8 @@ class admission : public std::enable_shared_from_this<admission> {
   member_session own_;
   std::function<void(const admission_result&)> done_;
   member_sessions seen_;
+  millis fence_ms_ = 0;
+  std::vector<member_session> earlier_entries_;  // of this join, under dates that it has given up
   std::vector<rival> rivals_;
   std::size_t pending_ends_ = 0;
   std::vector<member_session> removed_;

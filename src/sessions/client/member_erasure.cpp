@@ -1,5 +1,6 @@
 #include "sessions/client/member_erasure.h"
 
+#include <algorithm>
 #include <memory>
 
 #include "sessions/client/member_record.h"
@@ -19,25 +20,48 @@ class erasure : public std::enable_shared_from_this<erasure> {
         on_ended_(std::move(on_ended)),
         done_(std::move(done)) {}
 
-  void start() {
-    quorum_.call(address_.shard, member_batch(match_, address_, {}),
-                 {.on_answer = [self = shared_from_this()](
-                                   const wire::answer& answer) { merge_answer(self->seen_, answer); },
-                  .on_read = std::bind_front(&erasure::end_next, shared_from_this())});
-  }
+  void start() { fence(&erasure::cover_later_dates); }
 
  private:
+  void fence(void (erasure::*next)(bool)) {
+    wire::batch batch = member_batch(match_, address_, {});
+    add_fence(batch, address_, erased_ms_);
+    batch.set_flush(wire::flush_now);
+    quorum_.call(address_.shard, std::move(batch),
+                 {.on_answer = [self = shared_from_this()](
+                                   const wire::answer& answer) { merge_answer(self->seen_, answer); },
+                  .on_stored = std::bind_front(next, shared_from_this())});
+  }
+
+  /// Another node's clock may have been ahead.
+  void cover_later_dates(bool succeeded) {
+    millis latest_ms = seen_.erased_ms + 1;
+    for (const member_session& each : seen_.open) {
+      latest_ms = std::max(latest_ms, each.joined_ms);
+    }
+    if (succeeded && latest_ms > erased_ms_) {
+      erased_ms_ = latest_ms;
+      fence(&erasure::end_next);
+    } else {
+      end_next(succeeded);
+    }
+  }
+
   void end_next(bool succeeded) {
     if (!succeeded) {
       done_(std::nullopt);
-    } else if (ended_ == seen_.open.size()) {
+      return;
+    }
+    auto* const next =
+        std::ranges::find_if(seen_.open, [this](const auto& each) { return each.joined_ms <= erased_ms_; });
+    if (next == seen_.open.end()) {
       empty_record();
     } else {
-      const member_session& next = seen_.open[ended_++];
-      erased_ms_ = std::max(erased_ms_, next.joined_ms);  // its edge's clock may be ahead
+      const session_id session = next->session;
+      seen_.open.erase(next);
+      ++ended_;
       session_client(quorum_).end(
-          match_, next.session, 0,
-          [self = shared_from_this(), session = next.session](const std::optional<end_result>& result) {
+          match_, session, 0, [self = shared_from_this(), session](const std::optional<end_result>& result) {
             if (result) {
               self->on_ended_(session);
             }
@@ -47,8 +71,7 @@ class erasure : public std::enable_shared_from_this<erasure> {
   }
 
   void empty_record() {
-    wire::batch batch =
-        member_batch(match_, address_, {.erased_ms = std::max(erased_ms_, seen_.erased_ms + 1)});
+    wire::batch batch = member_batch(match_, address_, {.erased_ms = erased_ms_});
     batch.set_query(wire::no_query);
     batch.set_flush(wire::flush_now);
     quorum_.call(address_.shard, std::move(batch), {.on_stored = [self = shared_from_this()](bool stored) {

@@ -1,4 +1,8 @@
 // Reaching the record that lists a member's sessions in one match.
+//
+// An erasure first stores a *fence*, the time up to which it will drop joins, as the reserved version of a
+// record with the same key. So a join is either read by the erasure and ended, or sees the fence and is dated
+// later.
 #pragma once
 
 #include "sessions/client/batches.h"
@@ -27,11 +31,23 @@ inline wire::batch member_batch(match_id match, const session_id& address, const
   return batch;
 }
 
-inline void merge_answer(member_sessions& seen, const wire::answer& answer) {
-  record_reader reader(answer.records());
-  if (const std::optional<member_update>& held = reader.member(); reader.next() && held) {
-    seen.merge(held->added);
+/// With 0, it only asks for the fence.
+inline void add_fence(wire::batch& batch, const session_id& address, millis fence_ms) {
+  pack(*batch.mutable_records(), session_key::of(address),
+       record{.control = control_ref({.reserved_version = static_cast<std::uint64_t>(fence_ms)})});
+}
+
+/// Returns the fence, or 0.
+inline millis merge_answer(member_sessions& seen, const wire::answer& answer) {
+  millis fence_ms = 0;
+  for (record_reader reader(answer.records()); reader.next();) {
+    if (const std::optional<member_update>& held = reader.member()) {
+      seen.merge(held->added);
+    } else {
+      fence_ms = static_cast<millis>(reader.value().control->reserved_version);
+    }
   }
+  return fence_ms;
 }
 
 }  // namespace touchline::sessions

@@ -124,7 +124,7 @@ void shard_replica::advance_stage() {
   if (!has_part || !*recovery_flushed_) {
     return;
   }
-  if (!entry_.joint() || stage_->copied) {
+  if (entry_.founding() || (entry_.joint() ? stage_->copied : stage_->fenced)) {
     context_.partitions.wal().when_flushed(false, [stage = stage_] { stage->done = true; });
   } else if (stage_->fenced) {
     keep_fetching(&shard_replica::check_copied);

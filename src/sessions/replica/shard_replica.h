@@ -9,8 +9,9 @@
 // so.
 //
 // A handover has two stages. In the first, new successors recover, which copies nearly everything while they
-// have no vote. In the second, the joint stage, each successor makes sure that a majority of the replicas has
-// stored the new term, and so refuses the old ones, and then fetches once more.
+// have no vote, and each successor shows by an empty write that it can reach a majority. In the second, the
+// joint stage, each successor makes sure that a majority of the replicas has stored the new term, and so
+// refuses the old ones, and then fetches once more.
 #pragma once
 
 #include <memory>

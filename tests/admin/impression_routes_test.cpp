@@ -1,0 +1,45 @@
+// What a node answers of impressions before it has heard any totals.
+#include "admin/impression_routes.h"
+
+#include <gtest/gtest.h>
+
+#include "sessions/model/receipt_window.h"
+#include "support/recorded_reply.h"
+
+namespace touchline::admin {
+namespace {
+
+struct accounts_without_totals final : sessions::accounts {
+  [[nodiscard]] std::optional<sessions::totals> totals_of(match_id) const override { return std::nullopt; }
+  [[nodiscard]] std::optional<std::uint64_t> lost(match_id, std::optional<shard_id>) const override {
+    return std::nullopt;
+  }
+  void runs_of(match_id, sessions::bill_id, session_id,
+               std::function<void(std::optional<std::vector<sessions::impression_run>>)> done) override {
+    done(std::vector<sessions::impression_run>{});
+  }
+  void stretches_of(match_id, sessions::bill_id,
+                    std::function<void(std::optional<sessions::stretch_table>)>) override {}
+  void deliveries_of(match_id, std::function<void(std::optional<sessions::delivery_totals>)>) override {}
+  void export_page(match_id, sessions::bill_id, std::uint64_t,
+                   std::function<void(std::optional<sessions::session_page>)>) override {}
+  void revoke(match_id, session_id, std::function<void(bool)>) override {}
+  void erase_member(match_id, std::uint32_t, member_id, millis, sessions::erasure_callback) override {}
+};
+
+TEST(ImpressionRoutes, ASessionIsReadWithoutTotalsOnlyWhileItsMatchCannotHaveABill) {
+  model::match_info match;
+  match.set_ended_ms(1);
+  const auto status_at = [&](millis now_ms) {
+    accounts_without_totals accounts;
+    testing::recorded_reply reply;
+    serve_impressions(accounts, match, now_ms, 0, {.wants = impression_query::subject::one_session},
+                      {reply, 0});
+    return reply.status;
+  };
+  EXPECT_EQ(status_at(sessions::receipt_window_ms), 200);
+  EXPECT_EQ(status_at(2 * sessions::receipt_window_ms), 503);
+}
+
+}  // namespace
+}  // namespace touchline::admin
