@@ -60,7 +60,8 @@ void adaptive_limit::observe(const pressure& window, std::uint32_t viewers) {
   const auto [soonest, latest] = std::ranges::minmax(recent_, {}, &estimate::late_ms);
   const bool all_on_time = latest.late_ms <= tune::late_above_ms();
   running_late_ = running_late_ ? !all_on_time : soonest.late_ms > tune::late_above_ms();
-  takes_up_to_ = all_on_time ? within_range(median(&estimate::takes)) : 0;
+  // The lowest, since whoever has been taken stays.
+  takes_up_to_ = all_on_time ? within_range(std::ranges::min(recent_, {}, &estimate::takes).takes) : 0;
   if (running_late_) {
     bound_ = std::min(bound_, within_range(std::max(median(&estimate::on_time), served * steepest_fall)));
   } else if (latest.late_ms < tune::late_above_ms() * 2 / 3) {

@@ -168,14 +168,13 @@ TEST_P(moves, fill_a_somewhat_quicker_site_only_as_far_as_it_stays_on_time) {
   EXPECT_LT(fill_a_somewhat_quicker_site(GetParam()), 700);
 }
 
-/// These are the seeds of the first 300 that fail.
-TEST(moves_in_rare_orders, known_issue_fill_a_somewhat_quicker_site_only_as_far_as_it_stays_on_time) {
+/// With these seeds of the first 300, the median of three windows is too hopeful.
+TEST(moves_in_rare_orders, fill_a_somewhat_quicker_site_only_as_far_as_it_stays_on_time) {
   std::uint32_t fullest = 0;
   for (const std::uint64_t seed : {26, 100, 167, 175, 189, 198}) {
     fullest = std::max(fullest, fill_a_somewhat_quicker_site(seed));
   }
-  ASSERT_LT(fullest, 750) << "that would be late";
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(fullest, 700), "");
+  EXPECT_LT(fullest, 700);
 }
 
 TEST_P(moves, neither_move_nor_spill_to_a_site_that_is_only_just_on_time) {
