@@ -7,7 +7,7 @@ Partly open. Earlier rehearsals found all three. Each has a simulation, with thr
 **Cause.** A link's speed is known only once segments have waited for 300 ms, and until then nothing held joins back. The overflow then cut the windows so far that
 an edge [stayed slow beside an idle link](edge-stayed-slow-beside-an-idle-link.md).
 
-**Fix.** For two periods after the window's first cut, and until the speed is known, no more joins may be about to fetch than half of it holds. The first 30 s of
+**Fix.** For two periods after the window's first cut, and until the speed is known, no more joins may be about to fetch than half of it holds. Played at double speed,
 `load/surge.toml` had 561 late without that and the [restart of each burst](sudden-squeeze-and-long-backlog.md), and 38 with a draft of them, in one run each.
 
 | Variant | Runs of 24 with late video | Late in all | |

@@ -29,6 +29,7 @@ class simulated_connection final : public http::responder {
     http::traffic_class traffic{};
     std::uint32_t viewer = 0;
     std::function<millis()> expires_ms;
+    bool read_next_promptly = false;
   };
 
   static constexpr millis one_way_ms = 15;
@@ -73,7 +74,8 @@ class simulated_connection final : public http::responder {
             sent_ms + one_way_ms,
             whole.traffic,
             whole.viewer,
-            whole.expires_ms};
+            whole.expires_ms,
+            whole.read_next_promptly};
     on_response();
   }
   void abort() override { ADD_FAILURE(); }

@@ -9,6 +9,7 @@ void segment_handler::deliver(const render::object_key& key, render::delivery re
   // A player that does not long-poll allows a response little time, and one that asked late has little left.
   const segment_request* first = ready.waiters.empty() ? nullptr : held_.find(ready.waiters[0]);
   const bool prompt = first != nullptr && !first->early &&
+                      !first->viewer->fetches.exceeded(edge_.clock.now_ms()) &&
                       (first->has_wait ? first->pressed(edge_.clock.now_ms()) : ready.waiters.size() == 1);
   queue_.add(key.variant, std::move(ready), prompt);
 }

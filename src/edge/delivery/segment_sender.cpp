@@ -38,6 +38,20 @@ std::optional<std::uint16_t> sponsor_seen(const segment_request& request, const 
              : std::nullopt;
 }
 
+/// Sessions that fetch old segments in a loop would otherwise keep the loop from writing to anyone else.
+void respond(const segment_request& request, const feed::held_seal& seal, http::response& response,
+             millis now_ms) {
+  session_quota& fetches = request.viewer->fetches;
+  if (fetches.exceeded(now_ms)) {
+    response.read_next_promptly = false;
+  } else {
+    const millis parts =
+        request.part == 0 ? 1 : std::max<millis>({seal.sealed.planned_parts(), seal.sealed.parts_size(), 1});
+    fetches.charge(now_ms, seal.sealed.duration_ms(), request.is_audio() ? 2 * parts : parts);
+  }
+  request.reply.respond(response);
+}
+
 }  // namespace
 
 segment_sender::segment_sender(const edge_context& edge, load_controller& load, delivery_stats& stats)
@@ -60,7 +74,7 @@ bool segment_sender::send(const segment_request& request, const render::delivery
     response.chain = ready.body;
     response.traffic = http::traffic_class::sound;
     response.viewer = viewer.lease;
-    request.reply.respond(response);
+    respond(request, *seal, response, now_ms);
     return true;
   }
   const bool plain = !ready.variant;
@@ -112,7 +126,7 @@ void segment_sender::send_video(const segment_request& request, const render::de
   if (!seal.sealed.tracks().empty()) {
     responses_.add_header(response, "Touchline-Track", request.track);
   }
-  request.reply.respond(response);
+  respond(request, seal, response, now_ms);
   if (completes) {
     const bool live =
         request.early || viewer.told_to_retry ||

@@ -10,7 +10,7 @@
 #include <optional>
 #include <vector>
 
-#include "edge/delivery/composite_quota.h"
+#include "edge/delivery/session_quota.h"
 #include "model/types.h"
 #include "placement/placement_service.h"
 #include "sessions/session_store.h"
@@ -35,7 +35,8 @@ struct viewer_slot {
   std::optional<node_id> moving_to;
   millis heard_ms = 0;
   millis lease_wanted_ms = 0;  // 0 unless a segment is waiting for its lease
-  composite_quota quota;
+  session_quota quota;         // of composites that are made for it alone
+  session_quota fetches;       // beyond it, its requests go ahead of nobody's
   /// With the overlay in the picture: the segment whose first part it was last sent, and the sponsor in that
   /// part.
   std::optional<std::pair<segment_number, std::uint16_t>> bands_sent;
