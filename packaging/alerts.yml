@@ -38,6 +38,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} is unhealthy. 'touchline status' gives the cause."
 
+      - alert: TouchlineOriginLinkDown
+        expr: touchline_edges_heard_indirectly > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} hears {{ $value }} edges only through other origins. Mend its links to them."
+
       - alert: TouchlineShardsShort
         expr: quantile(0.5, touchline_short_shards) > 0
         for: 2m

@@ -1,5 +1,7 @@
 # A machine that missed a rotation came back as healthy
 
+Partly open.
+
 **Found by** an operator tester, a model.
 
 **How it showed.** A drained machine was off while `session_key` and `operator_token` were rotated with `--force`. `undrain` put it
@@ -23,8 +25,14 @@ which secret that step retired, and the node drops the old value by itself.
 An operator tester, a model, then found that `status` was green if the origin that it asked was the one that lacked a step. Each origin had
 compared the others with itself. It now goes by the newest of all three: `Status.AnOriginSeesThatItLacksTheLastStepItself`.
 
-**What is left.** A node learns of the rotation from an origin, so one that hears none still takes the retired token. To refuse every token
-then would also stop its viewers' failover during an outage of the origins. `Status.KnownIssueAnEdgeThatHearsNoOriginRefusesARetiredToken` shows it.
+**A node that hears no origin** went on taking the retired token. We read every route for what that allows. At an edge, changes already waited for an
+origin's word, but `POST /v1/backup` gave the whole ledger. It is now refused after 29 s without an origin. An origin that had also missed `mesh_key`
+heard nobody, yet could change the store. So each origin now keeps in etcd what its keys require, and reads the others'.
+`Keys.AnEdgeThatHearsNoOriginStopsGivingOutItsLedger` and `Keys.AnOriginThatHearsNoNode…` show those.
+
+**What is left.** A cut-off edge cannot tell a rotation from an outage. It still answers `/metrics`, which is needed most in an outage, and totals for
+29 s. A node also learns of a rotation up to a second after it has the feed or etcd. To wait for that would slow every start, and keep new edges out
+beside origins of 0.4.0, which never say. `Status.KnownIssueAnEdgeThatHearsNoOriginRefusesARetiredToken` shows it.
 
 **Test.** `Status.AnEdgeStandsDownOnlyForKeysThatTheOriginsRequire`, `Status.AnEdgeThatLacksOnlyAFinishRetiresThatSecretsOldValueAndServes`, and the end of
 `Keys.EachHostRunsOnWhatItsRoleNeedsAndARotationWaitsForIt`.

@@ -9,9 +9,10 @@
 **Fix.** It reads the members' health from the origins' status. It dials them only if the origins are of 0.4.0, which do not report
 it: to skip the check would make the upgrade the one restart with no guard.
 
-**What is left.** `rotate etcd` still dials the members, since it must try a certificate that no origin has yet. The manual and its
-error now say so. An origin cannot stand in: it has only the old certificate, and etcd does not say which authorities it loaded.
-`Keys.KnownIssueEtcdsAuthorityRotatesWithTheMembersPortsClosedToTheOperator` is the expected failure.
+`rotate etcd` dialled them too, to try a certificate that no origin has yet. We first thought that an origin could not stand in, since etcd does not
+say which authorities it loaded. But our own program starts etcd. It now notes a fingerprint of those files, and the origin beside it shows that as a
+metric while the member answers. The command dials a member only if its origin does not vouch for it.
+`Keys.EtcdsAuthorityRotatesWithTheMembersPortsClosedToTheOperator` shows it.
 
 An upgrade tester, a model, found that the error for origins of 0.4.0 did not name the port. It does now, and `waiting_test.cpp` checks that.
 

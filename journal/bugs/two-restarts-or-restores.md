@@ -1,7 +1,5 @@
 # Two `restart`s stopped two origins, and two `restore`s lost files
 
-Partly open.
-
 **Found by** an operator tester, a model.
 
 **How it showed.** A second `restart` found every origin healthy while the first was still reaching its host, and stopped another. A
@@ -11,7 +9,15 @@ Partly open.
 
 **Fix.** `restart` holds `restart.lock` in the operator's folder, and `restore` holds each data folder. A second is refused.
 
-**What is left.** A `restart` on another machine has another folder. That needs a lease at the origins, which was not tried.
+A `restart` on another machine has another folder, so it also takes a lease: one value in etcd, which it writes each second by compare-and-set.
+A second command watches that value. It is refused if the value changes, and takes over if it stands still for 30 s by its own clock. The holder
+writes it once more just before each node, so one that was paused and replaced stops there. A rerun from the same folder takes over at once,
+since the file lock proves that the first has gone.
 
-**Tests.** `waiting.a_second_restart_stops_no_node`, its expected failure from a copy of the folder, and
+**Limits.** Origins of 0.4.0 keep no lease, so an upgrade has none until it has restarted one. Nothing can recall a `--with` command that has begun.
+
+**Options, by reading.** A check at the origins cannot see an `ssh` that is still on its way. A lease with an expiry time would depend on cluster
+time, which can step. In the cluster map, each renewal would be sent to every edge.
+
+**Tests.** `waiting.a_second_restart_*`, `waiting.a_restart_that_was_killed_hands_over…` and
 `waiting.a_restore_leaves_alone_a_data_folder_that_another_is_writing`.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "admin/status.h"
 #include "cluster/map_json.h"
@@ -16,6 +17,10 @@ using util::json;
 constexpr millis silent_after_ms = 3 * status_period_ms;
 /// Other nodes take up to a second to connect to an origin that has restarted.
 constexpr millis warm_up_ms = silent_after_ms + 1000;
+/// So that a relayed report is here before the last direct one is too old.
+constexpr millis relay_after_ms = status_period_ms * 3 / 2;
+/// A link that is only busy, or is being made again, is no cut.
+constexpr millis cut_after_ms = 10'000;
 /// Totals are promised within 30 s.
 constexpr millis stale_totals_ms = 20'000;
 constexpr const char* last_step_problem =
@@ -56,22 +61,99 @@ void origin_status::on_report(node_id from, std::string_view bytes) {
     snapshot_wanted_ = snapshot_wanted_ || report.snapshot_wanted();
     if (view_.node(from).role() == cluster::origin) {
       required_.hear(from, report);
+      std::ranges::for_each(report.relayed(), std::bind_front(&origin_status::take_relayed, this));
+      report.clear_relayed();
     }
     reports_[from] = {clock_.running_ms(), std::move(report)};
     answer_held();
   }
 }
 
+void origin_status::take_relayed(const relayed_report& relayed) {
+  const millis at_ms = clock_.running_ms() - relayed.age_ms();
+  if (!view_.knows(relayed.edge())) {
+    return;
+  }
+  const auto [held, is_new] = reports_.try_emplace(relayed.edge());
+  // The same report can come both ways, and the direct one then stands.
+  const millis margin_ms = held->second.relayed_since_ms ? 0 : status_period_ms;
+  if (is_new || at_ms > held->second.at_ms + margin_ms) {
+    const bool continues = !is_new && recent_report(relayed.edge()) != nullptr;
+    held->second = {at_ms, relayed.report(),
+                    continues ? held->second.relayed_since_ms.value_or(at_ms) : at_ms};
+  }
+}
+
+void origin_status::add_relaying(status_report& own) const {
+  std::set<node_id> wanted;
+  for (const node_id origin : view_.origins()) {
+    if (const status_report* report = recent_report(origin)) {
+      wanted.insert(report->unheard().begin(), report->unheard().end());
+    }
+  }
+  for (node_id id = 0; view_.knows(id); ++id) {
+    if (view_.node(id).role() != cluster::edge || view_.node(id).state() == cluster::removed) {
+      continue;
+    }
+    const auto held = reports_.find(id);
+    const bool direct = held != reports_.end() && !held->second.relayed_since_ms;
+    const millis age_ms = direct ? clock_.running_ms() - held->second.at_ms : silent_after_ms;
+    if (age_ms >= relay_after_ms) {
+      own.add_unheard(id);
+    }
+    if (age_ms < silent_after_ms && wanted.contains(id)) {
+      relayed_report& relayed = *own.add_relayed();
+      relayed.set_edge(id);
+      relayed.set_age_ms(static_cast<std::uint32_t>(age_ms));
+      *relayed.mutable_report() = held->second.report;
+    }
+  }
+  const std::vector<node_id> cut = cut_from();
+  own.mutable_cut_from()->Add(cut.begin(), cut.end());
+}
+
+std::vector<node_id> origin_status::cut_from() const {
+  std::vector<node_id> edges;
+  for (const auto& [id, held] : reports_) {
+    if (held.relayed_since_ms && held.at_ms - *held.relayed_since_ms >= cut_after_ms &&
+        recent_report(id) != nullptr) {
+      edges.push_back(id);
+    }
+  }
+  return edges;
+}
+
+void origin_status::list_cuts(json& problems) const {
+  for (const node_id origin : view_.origins()) {
+    std::vector<node_id> edges = origin == view_.self() ? cut_from() : std::vector<node_id>();
+    if (const status_report* report = recent_report(origin)) {
+      edges.assign(report->cut_from().begin(), report->cut_from().end());
+    }
+    if (!edges.empty() && view_.knows(edges.front())) {
+      problems.push_back(fmt::format("{} hears {} machines only through other origins, such as {}",
+                                     view_.node(origin).name(), edges.size(),
+                                     view_.node(edges.front()).name()));
+    }
+  }
+}
+
+status_report origin_status::keys_report() const {
+  status_report said;
+  said.set_required_keys_generation(facts_.keys.required_generation);
+  said.set_finished_secret(facts_.keys.finished_secret);
+  return said;
+}
+
 void origin_status::tick() {
-  status_report own;
-  own.set_problem(own_problem());
-  own.set_keys_generation(facts_.keys.generation);
-  own.set_required_keys_generation(facts_.keys.required_generation);
-  own.set_finished_secret(facts_.keys.finished_secret);
-  facts_.report_to_origins(own.SerializeAsString());
+  status_report own = keys_report();
   if (facts_.keys.required_generation > 0) {
     sites_.announce(cluster::topic::keys, own.SerializeAsString());
   }
+  own.set_problem(own_problem());
+  own.set_keys_generation(facts_.keys.generation);
+  add_relaying(own);
+  facts_.report_to_origins(own.SerializeAsString());
+  edges_cut_.Set(own.cut_from_size());
   healthy_.Set(facts_.problem().empty() ? 1 : 0);
   short_shards_.Set(static_cast<double>(sessions::short_shards(view_.map())));
   etcd_down_.Set(static_cast<double>(std::ranges::count_if(
@@ -208,7 +290,8 @@ std::optional<std::uint32_t> origin_status::viewers_left(node_id edge, const mac
     return machine.silent ? std::optional(0U) : std::nullopt;
   }
   const std::uint64_t epoch = machine.report->epoch();  // 0 from a machine that has no map
-  const bool current = epoch == 0 || epoch >= view_.node(edge).command_epoch();
+  const bool current =
+      epoch == 0 || epoch >= std::max(view_.node(edge).command_epoch(), view_.node(edge).restart_epoch());
   return current ? std::optional(machine.report->viewers() + machine.report->lingering()) : std::nullopt;
 }
 
@@ -327,6 +410,7 @@ json origin_status::snapshot() const {
   if (machines.without_feed() > 0) {
     problems.push_back(fmt::format("{} machines lack the feed", machines.without_feed()));
   }
+  list_cuts(problems);
   for (const std::string& name : stale_totals(figures)) {
     problems.push_back(fmt::format("the totals of {} are over {} s old", name, stale_totals_ms / 1000));
   }

@@ -1,5 +1,6 @@
 // An origin's snapshot of the network, merged from the reports that edges and the other origins send each
-// second. It calls a node down only if it has been listening, and no origin has heard of that node.
+// second. It calls a node down only if it has been listening, and no origin has heard of that node. The
+// origins pass each other the reports that one of them lacks.
 #pragma once
 
 #include <functional>
@@ -47,15 +48,24 @@ class origin_status {
   [[nodiscard]] util::json snapshot() const;
   /// It has every node's report, or has waited long enough for them.
   [[nodiscard]] bool ready() const;
-  [[nodiscard]] bool missed_a_rotation() const { return required_.missed(); }
+  [[nodiscard]] bool missed_a_rotation() const { return required_.missed() || stored_keys_.missed(); }
+  /// What this origin's keys require of other nodes.
+  [[nodiscard]] status_report keys_report() const;
+  /// Takes another origin's, as etcd has it.
+  void hear_stored_keys(node_id origin, const status_report& said) { stored_keys_.hear(origin, said); }
 
  private:
   struct received_report {
     millis at_ms = 0;  // by the running clock, so that an origin which was frozen blames nobody
     status_report report;
+    std::optional<millis> relayed_since_ms;  // if it came through another origin
   };
 
   void on_report(node_id from, std::string_view bytes);
+  void take_relayed(const relayed_report& relayed);
+  void add_relaying(status_report& own) const;
+  [[nodiscard]] std::vector<node_id> cut_from() const;
+  void list_cuts(util::json& problems) const;
   void tick();
   void answer_held();
   [[nodiscard]] bool isolated() const;
@@ -83,6 +93,7 @@ class origin_status {
   millis started_ms_ = clock_.running_ms();
   std::map<node_id, received_report> reports_;
   required_keys required_{facts_.keys};
+  required_keys stored_keys_{facts_.keys};
   std::map<match_id, millis> known_since_ms_;  // by the running clock
   std::vector<http::response_handle> held_;
   bool snapshot_wanted_ = false;
@@ -90,6 +101,8 @@ class origin_status {
   prometheus::Gauge& healthy_ = util::gauge("touchline_origin_healthy", "1 while /healthz answers 200.");
   prometheus::Gauge& etcd_down_ =
       util::gauge("touchline_etcd_members_down", "Members of etcd that do not answer this origin.");
+  prometheus::Gauge& edges_cut_ = util::gauge("touchline_edges_heard_indirectly",
+                                              "Edges that this origin hears only through the others.");
   prometheus::Gauge& short_shards_ =
       util::gauge("touchline_short_shards", "Shards that are short of replicas.");
   prometheus::Gauge& stale_totals_ =

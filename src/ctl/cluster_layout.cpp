@@ -114,7 +114,7 @@ cluster_file describe(const cluster::settings_file& file, const std::filesystem:
                          .monitor_token = secrets.monitor_token,
                          .member_secret = secrets.member_secret,
                          .settings_file = file.path,
-                         .ca_file = cluster::trusted_authority(file)};
+                         .ca_file = cluster::authorities_for_commands(file)};
   describe_nodes(file, program, data_root, described);
   return described;
 }

@@ -46,6 +46,7 @@ class rotation {
         state_(secrets_.rotation_of(request_.secret)) {}
 
   void run() {
+    note_removed_nodes(cluster_);
     if (fs::exists(unfinished())) {
       const bool repeats_it = util::read_file(unfinished()) == step_and_generation();
       write_copies();
@@ -89,6 +90,7 @@ class rotation {
     if (fs::exists(cluster::host_keys_folder(settings_))) {
       cluster::write_host_keys(settings_);
     }
+    cluster::write_authorities_for_commands(settings_);
     update_cluster_json();
     fs::remove(unfinished());
   }
@@ -163,7 +165,8 @@ class rotation {
     }
     if (request_.step != rotation_step::start && !request_.force) {
       const std::string& trusted = request_.step == rotation_step::finish ? next.ca_file : live.ca_file;
-      require_tls(cluster_, true, {http::make_tls_client(trusted, next.certificate_file, next.key_file)});
+      require_members_restarted(cluster_, cluster::fingerprint_of(live),
+                                {http::make_tls_client(trusted, next.certificate_file, next.key_file)});
       require_origins_restarted(cluster_, secrets_.generation());
     }
     if (request_.step == rotation_step::start) {
@@ -176,6 +179,16 @@ class rotation {
       copy(next.ca_file, live.ca_file);
     }
     advance_state();
+  }
+
+  [[nodiscard]] std::vector<std::string> under_own_authority() const {
+    std::vector<std::string> names;
+    for (const cluster::node_section& node : settings_.nodes) {
+      if (cluster::uses_own_authority(settings_, node)) {
+        names.push_back(node.name);
+      }
+    }
+    return names;
   }
 
   void rotate_https() {
@@ -198,7 +211,7 @@ class rotation {
       cluster::issue_host_certificates(settings_, cluster::existing::replace);
     } else {
       if (!request_.force) {
-        require_tls(cluster_, false, {http::make_tls_client(next.certificate_file)});
+        require_tls(cluster_, under_own_authority(), {http::make_tls_client(next.certificate_file)});
       }
       copy(next.certificate_file, live.certificate_file);
     }

@@ -179,13 +179,29 @@ std::uint64_t maintenance::drain(const name_list& names, silent_machines silent)
         "No active machine would be left, so none was drained. Add or undrain another first");
   }
   send_command(names, "drain");
-  drained_epoch_ = request_cluster(origins_, "GET", "/v1/cluster").at("epoch");
-  await_handover(leaving, silent);
+  return await_drained(leaving, silent);
+}
+
+std::uint64_t maintenance::drain_for_restart(const name_list& machines) {
+  const util::json map = request_cluster(origins_, "GET", "/v1/cluster");
+  for (const util::json& node : map.at("nodes")) {
+    if (const std::string name = node.at("name");
+        node.at("state") == "draining" && std::ranges::count(machines, name) > 0) {
+      throw std::runtime_error(fmt::format("someone else has just drained {}; run this again", name));
+    }
+  }
+  drained_epoch_ = map.at("epoch");
+  send_command(machines, "drain-for-restart", drained_epoch_);
+  return await_drained(machines, silent_machines::awaited);
+}
+
+std::uint64_t maintenance::await_drained(const name_list& machines, silent_machines silent) {
+  await_handover(machines, silent);
   std::uint64_t viewers = 0;
   poll_until_clear(limits_.for_viewers_ms, [&] {
-    return drain_blocker(leaving, viewers).empty() && viewers == 0 ? "" : "viewers may remain";
+    return drain_blocker(machines, viewers).empty() && viewers == 0 ? "" : "viewers may remain";
   });
-  await([&] { return drain_blocker(leaving, viewers); });
+  await([&] { return drain_blocker(machines, viewers); });
   return viewers;
 }
 
@@ -262,6 +278,7 @@ std::uint64_t maintenance::remove(const name_list& names) {
   }
   const std::uint64_t viewers = drain(in_use, silent_machines::left);
   send_command(names, "remove");
+  note_removed_nodes(file_);
   await_handover(leaving, silent_machines::awaited);
   return viewers;
 }

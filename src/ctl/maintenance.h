@@ -35,9 +35,11 @@ class maintenance {
 
   /// Returns when they keep no shard. The count is of viewers who would not be moved, such as stock players.
   std::uint64_t drain(const name_list& names, silent_machines silent = silent_machines::awaited);
+  /// The same for machines that are about to be restarted. It throws if someone else has drained one.
+  std::uint64_t drain_for_restart(const name_list& machines);
   /// Returns when they are healthy and active, and every shard is whole.
   void undrain(const name_list& names);
-  /// The same, but it throws if someone else has drained one of them since this object did.
+  /// The same, after drain_for_restart(). It throws if someone else has drained one of them meanwhile.
   void undo_drain(const name_list& names);
   /// Drains them first, and gives the same count.
   std::uint64_t remove(const name_list& names);
@@ -52,6 +54,7 @@ class maintenance {
   void await_all_in_service();
 
  private:
+  std::uint64_t await_drained(const name_list& machines, silent_machines silent);
   void await_health(const name_list& machines);
   void await_service(const name_list& machines);
   void await_handover(const name_list& machines, silent_machines silent);
@@ -72,7 +75,7 @@ class maintenance {
   cluster_file origins_;  // only they answer for the map
   maintenance_limits limits_;
   http::http_client_options client_;
-  std::uint64_t drained_epoch_ = 0;  // of a map that had this object's last drain
+  std::uint64_t drained_epoch_ = 0;  // of a map in which the machines to restart were not drained
 };
 
 }  // namespace touchline::ctl

@@ -1,6 +1,7 @@
 // How commands ask a cluster: with the operator's token, at one node after another until one can answer.
 #pragma once
 
+#include <stdexcept>
 #include <string>
 #include <string_view>
 
@@ -16,6 +17,12 @@ http::http_client_options client_options_for(const cluster_file& cluster);
 
 /// For requests that only an origin can answer.
 cluster_file origins_of(cluster_file file);
+
+/// A node's answer of 4xx.
+struct refusal : std::runtime_error {
+  refusal(int code, const std::string& words) : std::runtime_error(words), status(code) {}
+  int status;
+};
 
 /// Tries the origins and then, for a GET, an edge in each of a few sites. Throws with the server's own words
 /// if the request is refused, or with what each node did if none could answer.

@@ -63,7 +63,7 @@ name_list rolling_restart::run(maintenance& cluster, const cluster_file& file) c
       break;
     }
     report(fmt::format("draining and restarting {} ({} to go)", fmt::join(batch, " "), to_go));
-    if (const std::uint64_t viewers = cluster.drain(batch); viewers > 0) {
+    if (const std::uint64_t viewers = cluster.drain_for_restart(batch); viewers > 0) {
       report(fmt::format("{} viewers would not be moved, and will use their fallbacks", viewers));
     }
     std::ranges::for_each(batch, restart);

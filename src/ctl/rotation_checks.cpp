@@ -8,7 +8,9 @@
 #include <span>
 #include <thread>
 
+#include "cluster/config/host_keys.h"
 #include "ctl/operator_client.h"
+#include "util/log.h"
 
 namespace touchline::ctl {
 namespace {
@@ -22,15 +24,19 @@ constexpr int attempts = 4;
 constexpr std::size_t max_names_shown = 10;
 constexpr std::string_view generation_metric = "touchline_keys_generation";
 
-std::vector<std::string> serving_nodes(const cluster_file& cluster) {
+std::vector<std::string> nodes_in_map(const cluster_file& cluster, bool removed) {
   const util::json map = request_cluster(origins_of(cluster), "GET", "/v1/cluster");
   std::vector<std::string> names;
   for (const util::json& node : map.at("nodes")) {
-    if (node.at("state") != "removed") {
+    if ((node.at("state") == "removed") == removed) {
       names.push_back(node.at("name"));
     }
   }
   return names;
+}
+
+std::vector<std::string> serving_nodes(const cluster_file& cluster) {
+  return nodes_in_map(cluster, false);
 }
 
 std::vector<std::string> failing(const cluster_file& cluster, std::span<const std::string> names,
@@ -79,10 +85,10 @@ http::fetched metrics_at(const cluster_file& cluster, const std::string& url,
                      client);
 }
 
-std::optional<std::uint32_t> value_of(std::string_view metric, const std::string& metrics) {
+std::optional<double> value_of(std::string_view metric, const std::string& metrics) {
   const std::string start = fmt::format("\n{} ", metric);
   const std::size_t found = metrics.find(start);
-  std::uint32_t value = 0;
+  double value = 0;
   if (found == std::string::npos ||
       std::from_chars(metrics.data() + found + start.size(), metrics.data() + metrics.size(), value).ec !=
           std::errc()) {
@@ -95,6 +101,10 @@ node_test reports(const cluster_file& cluster, std::string_view metric, std::uin
   return [&cluster, metric, value, client = client_options_for(cluster)](const node_record& node) {
     return value_of(metric, metrics_at(cluster, node.url, client).body) == value;
   };
+}
+
+bool answers(const node_record& node, std::string_view target, const http::http_client_options& client) {
+  return http::fetch(node.url, {.target = target, .timeout_ms = request_timeout_ms}, client).status != 0;
 }
 
 }  // namespace
@@ -119,14 +129,36 @@ void require_origins_restarted(const cluster_file& cluster, std::uint32_t genera
               reports(cluster, "touchline_keys_generation_at_start", generation), "restart them");
 }
 
-void require_tls(const cluster_file& cluster, bool of_etcd, const http::http_client_options& client) {
-  const auto answers = [&](const node_record& node) {
-    const char* target = of_etcd ? "/health" : "/healthz";
-    return http::fetch(node.url, {.target = target, .timeout_ms = request_timeout_ms}, client).status != 0;
+void require_members_restarted(const cluster_file& cluster, std::uint32_t keys,
+                               const http::http_client_options& client) {
+  const std::vector<std::string> members = cluster.names(process_role::etcd);
+  const node_test vouches = reports(cluster, "touchline_etcd_member_keys", keys);
+  const auto has_them = [&](const node_record& member) {
+    const std::size_t machine = std::ranges::find(members, member.name) - members.begin();
+    return vouches(cluster.node(cluster.origin_machine(machine).front())) ||
+           answers(member, "/health", client);
   };
-  require_all(cluster, of_etcd ? cluster.names(process_role::etcd) : serving_nodes(cluster), answers,
-              of_etcd ? "open their `port` to this machine, copy their keys and restart them"
-                      : "copy their keys to their hosts");
+  require_all(cluster, members, has_them, "copy their keys and restart them");
+}
+
+void require_tls(const cluster_file& cluster, std::vector<std::string> names,
+                 const http::http_client_options& client) {
+  const std::vector<std::string> serving = serving_nodes(cluster);
+  std::erase_if(names, [&](const std::string& name) { return std::ranges::count(serving, name) == 0; });
+  require_all(
+      cluster, std::move(names), [&](const node_record& node) { return answers(node, "/healthz", client); },
+      "copy their keys to their hosts");
+}
+
+void note_removed_nodes(const cluster_file& cluster) {
+  try {
+    if (std::filesystem::exists(cluster.settings_file)) {
+      cluster::write_removed_nodes(cluster::read_settings_file(cluster.settings_file),
+                                   nodes_in_map(cluster, true));
+    }
+  } catch (const std::runtime_error& error) {
+    log::warn("cannot note which machines are removed, so copy no keys to those", {{"cause", error.what()}});
+  }
 }
 
 std::vector<std::string> open_matches(const cluster_file& cluster) {

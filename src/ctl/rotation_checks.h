@@ -17,8 +17,17 @@ bool has_generation(const cluster_file& cluster, std::uint32_t generation);
 bool has_older_keys(const cluster_file& cluster, const std::string& url, std::uint32_t generation);
 /// Every origin has been restarted with these keys.
 void require_origins_restarted(const cluster_file& cluster, std::uint32_t generation);
-/// Every etcd member, or else every edge and origin that has not been removed, answers this client.
-void require_tls(const cluster_file& cluster, bool of_etcd, const http::http_client_options& client);
+/// Every etcd member runs with the keys of this cluster::fingerprint_of(), as its origin says, or else
+/// answers this client.
+void require_members_restarted(const cluster_file& cluster, std::uint32_t keys,
+                               const http::http_client_options& client);
+/// Each of these nodes answers this client, or has been removed.
+void require_tls(const cluster_file& cluster, std::vector<std::string> names,
+                 const http::http_client_options& client);
+
+/// Has the operator's folder give no more keys to hosts whose machines have all been removed. It only warns
+/// if the origins cannot be asked.
+void note_removed_nodes(const cluster_file& cluster);
 
 /// The matches whose sessions still work.
 std::vector<std::string> open_matches(const cluster_file& cluster);

@@ -83,7 +83,7 @@ class node final : viewer_link {
         playlists_(edge_),
         joins_(edge_, context.settings.sign_in.max_sessions),
         sessions_(edge_),
-        backups_(context, *session_store_),
+        backups_(context, *feed_, *session_store_),
         sign_in_(context),
         operations_(context.settings.secrets, sign_in_, session_store_->impressions(), facts(context.time)),
         router_(edge_, sign_in_,

@@ -1,9 +1,16 @@
 #include <fmt/format.h>
+#include <unistd.h>
+
+#include <array>
+#include <climits>
 
 #include "ctl/process_restart.h"
+#include "ctl/restart_lease.h"
 #include "ctl/rolling_restart.h"
 #include "main/maintenance_options.h"
+#include "util/bytes.h"
 #include "util/file_lock.h"
+#include "util/files.h"
 
 namespace touchline::cli {
 namespace {
@@ -34,25 +41,36 @@ void require_all_run_here(ctl::maintenance& cluster, const ctl::cluster_file& fi
   }
 }
 
+/// No other command that runs has this name, while this one holds the lock in that folder.
+std::string holder_name(const std::filesystem::path& lock_file) {
+  std::array<char, HOST_NAME_MAX + 1> host{};
+  gethostname(host.data(), host.size() - 1);
+  const std::uint64_t place = util::stable_hash(util::read_file("/proc/sys/kernel/random/boot_id") +
+                                                std::filesystem::canonical(lock_file).string());
+  return fmt::format("{} ({:x})", host.data(), place);
+}
+
 int run(const restart_options& options) {
   const ctl::cluster_file file = ctl::read_cluster_file(options.common.cluster);
-  const util::file_lock lock(options.common.cluster_json().parent_path() / "restart.lock", {},
-                             "another 'touchline restart' is running; wait for it");
+  const std::filesystem::path lock_file = options.common.cluster_json().parent_path() / "restart.lock";
+  const util::file_lock lock(lock_file, {}, "another 'touchline restart' is running; wait for it");
   ctl::maintenance cluster = options.common.connect();
   if (options.command.empty()) {
     require_all_run_here(cluster, file);
   }
-  const ctl::rolling_restart steps{
-      .at_once = options.at_once,
-      .restart =
-          [&](const std::string& name) {
-            if (options.command.empty()) {
-              restart_locally(options.common.cluster_json(), name);
-            } else {
-              ctl::restart_with(options.command, file.node(name));
-            }
-          },
-      .report = [](const std::string& line) { fmt::print(stderr, "{}\n", line); }};
+  const auto report = [](const std::string& line) { fmt::print(stderr, "{}\n", line); };
+  ctl::restart_lease lease(file, {.holder = holder_name(lock_file), .report = report});
+  const ctl::rolling_restart steps{.at_once = options.at_once,
+                                   .restart =
+                                       [&](const std::string& name) {
+                                         lease.confirm();
+                                         if (options.command.empty()) {
+                                           restart_locally(options.common.cluster_json(), name);
+                                         } else {
+                                           ctl::restart_with(options.command, file.node(name));
+                                         }
+                                       },
+                                   .report = report};
   if (const ctl::name_list left_out = steps.run(cluster, file); !left_out.empty()) {
     fmt::print("Restarted all but {}. Restart those yourself, and 'touchline undrain' any that is drained.\n",
                fmt::join(left_out, ", "));

@@ -5,6 +5,7 @@
 #include "ctl/operator_client.h"
 #include "main/cluster_option.h"
 #include "main/command.h"
+#include "util/file_lock.h"
 
 namespace touchline::cli {
 namespace {
@@ -58,6 +59,8 @@ void copy_revocations(const ctl::cluster_file& cluster, const std::filesystem::p
     const util::json page = ctl::request_cluster(cluster, "GET", "/v1/backup/keys/map");
     cluster::revocation_list list =
         backup::map_in(origin::decode_keys(page.at("keys").get<origin::stored_keys>())).revocations();
+    const util::file_lock lock(file.string() + ".lock", std::chrono::minutes(1),
+                               "another command is writing it");
     cluster::merge_revocations(list, cluster::read_revocations(file).value_or(cluster::revocation_list()), 0);
     cluster::write_revocations(file, list);
   } catch (const std::exception& error) {

@@ -57,9 +57,20 @@ std::deque<util::file_lock> lock_pid_files(const std::vector<ctl::node_record>& 
   return locks;
 }
 
+/// The service always gives --data-dir.
+void warn_of_unused_data_dir(const host_options& here) {
+  const cluster::settings_file file = cluster::read_settings_file(here.settings);
+  if (!here.data_dir.empty() && file.data_dir != cluster::settings_file().data_dir &&
+      here.data_dir != file.resolve(file.data_dir)) {
+    log::warn("the settings' data_dir is not used, since --data-dir replaces it",
+              {{"data_dir", file.data_dir}, {"used", here.data_dir.string()}});
+  }
+}
+
 int run(const start_options& options) {
   const ctl::stop_request stop;
   const std::vector<ctl::node_record> nodes = nodes_to_run(options);
+  warn_of_unused_data_dir(options.here);
   std::filesystem::create_directories(std::filesystem::path(nodes.front().data_dir).parent_path());
   if (!options.log_dir.empty()) {
     std::filesystem::create_directories(options.log_dir);

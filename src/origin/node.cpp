@@ -11,6 +11,8 @@
 #include "origin/ingest/requests/requests.h"
 #include "origin/ingest/routes/routes.h"
 #include "origin/lost_matches.h"
+#include "origin/restart_routes.h"
+#include "origin/stored_key_state.h"
 #include "origin/totals_finalizer.h"
 #include "origin/totals_floor.h"
 #include "placement/load_aggregator.h"
@@ -34,7 +36,8 @@ class node {
  public:
   node(const cluster::node_context& context, const cluster::peer_stores& named,
        const cluster::store_change& change_store)
-      : view_(context.view),
+      : secrets_(context.settings.secrets),
+        view_(context.view),
         time_(context.time),
         disk_writer_(context.loop, 1, "disk-writer"),
         disk_reader_(context.loop, 1, "disk-reader"),
@@ -53,6 +56,7 @@ class node {
         floor_(context.loop, context.time, etcd_, publishing_.feed(), *ledger_),
         loads_(context.loop, context.view, shipper_),
         status_(context.loop, context.time, context.view, shipper_, status_facts(context.settings.secrets)),
+        key_state_(context.loop, context.view.self(), etcd_, status_),
         map_(
             context, etcd_, shipper_, [this](cluster::cluster_map& next) { return ledger_->revise(next); },
             [this](shard_id shard, node_id machine) { return ledger_->is_intact(shard, machine); }),
@@ -80,7 +84,7 @@ class node {
       return;
     }
     if (!publishing_routes_.handle(request, reply) && !map_.handle(request, reply) &&
-        !backups_.handle(request, reply)) {
+        !backups_.handle(request, reply) && !handle_restart_lease(secrets_, etcd_, request, reply)) {
       operator_routes_.handle(request, reply);
     }
   }
@@ -164,6 +168,7 @@ class node {
     return figures;
   }
 
+  const cluster::keys& secrets_;
   const cluster::map_view& view_;
   const cluster::cluster_clock& time_;
   io::workers disk_writer_;
@@ -181,6 +186,7 @@ class node {
   totals_floor floor_;
   placement::load_aggregator loads_;
   admin::origin_status status_;
+  stored_key_state key_state_;
   cluster_routes map_;
   publishing_routes publishing_routes_;
   backup_routes backups_;

@@ -97,6 +97,7 @@ class Status : public ::testing::Test {
   cluster::keys edge_keys;
   bool origin_disk_failing = false;
   std::vector<etcd_member> members;
+  std::function<void(const std::string&)> to_other_origin = [](const std::string&) {};
   origin_status origin{world[2],
                        time,
                        view,
@@ -108,7 +109,7 @@ class Status : public ::testing::Test {
                         .current = [this] { return origin_is_current; },
                         .matches = [this] { return matches; },
                         .last_heard_ms = [this](node_id) { return heard_elsewhere_ms; },
-                        .report_to_origins = [](const std::string&) {}}};
+                        .report_to_origins = [this](const std::string& bytes) { to_other_origin(bytes); }}};
   edge_status edge{world[0], link, edge_keys, [this] { return figures; }};
 };
 
@@ -220,6 +221,50 @@ TEST_F(Status, AMachineThatAnotherOriginHearsIsNotDown) {
   EXPECT_EQ(snapshot()["sites"][1]["state"], "down");
   heard_elsewhere_ms = world[2].now_ms() - 1000;
   EXPECT_EQ(snapshot()["sites"][1]["state"], "unknown");
+}
+
+TEST_F(Status, AnOriginThatIsCutFromAnEdgeHasItsReportsFromAnotherAndBothListTheCut) {
+  wire other_link;
+  const cluster::map_view other_view{3, two_sites()};
+  const origin_status other{
+      world[3],
+      time,
+      other_view,
+      other_link,
+      {.keys = origin_keys,
+       .problem = [] { return ""; },
+       .disk_failing = [] { return false; },
+       .etcd_members = members,
+       .current = [] { return true; },
+       .matches = [this] { return matches; },
+       .last_heard_ms = [](node_id) { return std::nullopt; },
+       .report_to_origins = [this](const std::string& bytes) { link.to_origin(3, bytes); }}};
+  to_other_origin = [&](const std::string& bytes) { other_link.to_origin(2, bytes); };
+  const auto run_for_s = [&](int seconds) {
+    for (; seconds > 0; --seconds) {
+      world.run_for(1000);
+      link.to_origin(1, with_room().SerializeAsString());
+      other_link.to_origin(1, with_room().SerializeAsString());
+      other_link.to_origin(0, link.last_report);
+    }
+  };
+  run_for_s(20);
+  EXPECT_EQ(snapshot()["problems"], json::array());
+
+  link.connected = false;
+  figures.disk_failing = true;
+  run_for_s(5);
+  for (int second = 0; second < 12; ++second, run_for_s(1)) {
+    EXPECT_EQ(snapshot()["sites"][0]["viewers"], 70);
+    EXPECT_EQ(snapshot()["sites"][0]["unhealthy"].size(), 1);
+  }
+  EXPECT_THAT(snapshot()["problems"].dump(), HasSubstr("only through other origins, such as a-m0"));
+  EXPECT_EQ(other.snapshot()["problems"], snapshot()["problems"]);
+
+  link.connected = true;
+  run_for_s(3);
+  EXPECT_EQ(snapshot()["problems"], json::array());
+  EXPECT_EQ(other.snapshot()["problems"], json::array());
 }
 
 TEST_F(Status, AnOriginsTroubleIsItsOwnAndTheNetworksButNoSites) {

@@ -176,6 +176,7 @@ tests:
       - { series: 'touchline_keys_generation{node="origin0", role="origin"}', values: 3x40 }
       - { series: 'touchline_keys_generation{node="s0-m0", site="s0"}', values: 2x40 }
       - { series: 'touchline_edge_problem{node="s1-m0", site="s1"}', values: 0 1x40 }
+      - { series: 'touchline_edges_heard_indirectly{node="origin0", role="origin"}', values: 0 2x40 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20s
@@ -186,6 +187,7 @@ tests:
           - { labels: '{alertname="TouchlineEtcdAtRisk"}', value: 1 }
           - { labels: '{alertname="TouchlineShardsShort"}', value: 1 }
           - { labels: '{alertname="TouchlineKeysOld"}', value: 1 }
+          - { labels: '{alertname="TouchlineOriginLinkDown"}', value: 1 }
           - { labels: '{alertname="TouchlineEdgeUnhealthy"}', value: 1 }
 
   - name: one origin's stale totals are not the cluster's

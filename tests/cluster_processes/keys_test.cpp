@@ -1,9 +1,9 @@
 // What each host is given, and replacing every secret while viewers watch.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <list>
 
+#include "cluster/config/certificates.h"
 #include "ctl/operator_client.h"
 #include "support/live_match.h"
 #include "support/program.h"
@@ -101,24 +101,93 @@ TEST(Keys, EtcdsAuthorityRotatesOneOriginMachineAtATime) {
   EXPECT_THAT(util::read_file(cluster.dir() / "keys/etcd-ca.pem"), Not(HasSubstr(old_authority)));
 }
 
-TEST(Keys, KnownIssueEtcdsAuthorityRotatesWithTheMembersPortsClosedToTheOperator) {
+TEST(Keys, EtcdsAuthorityRotatesWithTheMembersPortsClosedToTheOperator) {
   running_cluster cluster(1, 1);
-  ASSERT_EQ(rotate(cluster.dir(), "etcd", "start").status, 0);
-  ctl::cluster_file behind_firewall = ctl::read_cluster_file(cluster.dir());
-  for (std::size_t machine = 0; machine < 3; ++machine) {
-    for (const std::string& name : cluster.file().origin_machine(machine)) {
+  const auto restart = [&](const std::vector<std::string>& names) {
+    for (const std::string& name : names) {
       cluster.restart(name);
     }
     cluster.wait_until_healthy();
-  }
-  for (ctl::node_record& node : behind_firewall.nodes) {
-    if (node.role == ctl::process_role::etcd) {
-      node.url = fmt::format("https://{}:1", node.host);
+  };
+  const auto rotate_behind_firewall = [&](const std::string& step) {
+    ctl::cluster_file file = ctl::read_cluster_file(cluster.dir());
+    for (ctl::node_record& node : file.nodes) {
+      if (node.role == ctl::process_role::etcd) {
+        node.url = fmt::format("https://{}:1", node.host);
+      }
+    }
+    ctl::write_cluster_file(cluster.dir() / "cluster.json", file);
+    return rotate(cluster.dir(), "etcd", step);
+  };
+  ASSERT_EQ(rotate_behind_firewall("start").status, 0);
+  restart(cluster.file().origin_machine(0));
+  restart(cluster.file().origin_machine(1));
+  restart({"origin2"});
+  EXPECT_THAT(rotate_behind_firewall("switch").output, HasSubstr("etcd2); copy their keys and restart them"));
+  restart(cluster.file().origin_machine(2));
+  const outcome result = rotate_behind_firewall("switch");
+  EXPECT_EQ(result.status, 0) << result.output;
+}
+
+TEST(Keys, AnOriginThatHearsNoNodeLearnsFromEtcdThatItsTokensAreRetired) {
+  running_cluster cluster(1, 1);
+  const ctl::cluster_file before = cluster.file();
+  const scratch_folder old;
+  fs::copy(cluster.dir() / "keys", old.path() / "keys");
+  fs::copy(before.settings_file, old.path());
+  cluster.kill("origin2");
+  for (const char* step : {"start", "switch", "finish"}) {
+    for (const char* secret : {"mesh_key", "operator_token"}) {
+      ASSERT_EQ(run_program({"rotate", "--cluster", cluster.dir(), secret, step, "--force"}).status, 0);
     }
   }
-  ctl::write_cluster_file(cluster.dir() / "cluster.json", behind_firewall);
-  const outcome result = rotate(cluster.dir(), "etcd", "switch");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.status, 0) << result.output, "open their `port`");
+  ASSERT_TRUE(eventually([&] {
+    return std::ranges::all_of(std::array{"origin0", "origin1", "s0-m0"}, [&](const char* node) {
+      return http("GET", cluster.url(node) + "/metrics", before.operator_token).status == 401;
+    });
+  }));
+  const ctl::child_process returned(
+      {program_with({"node", "--settings", old.path() / "touchline.toml", "--name", "origin2", "--data-dir",
+                     fs::path(before.node("origin2").data_dir).parent_path()}),
+       old.path() / "origin2.log"});
+  answer got;
+  EXPECT_TRUE(eventually([&] {
+    got = http("GET", cluster.url("origin2") + "/v1/cluster", before.operator_token);
+    return got.body.find("missed a rotation") != std::string::npos;
+  })) << "it answers "
+      << got.status;
+}
+
+TEST(Keys, AnEdgeThatHearsNoOriginStopsGivingOutItsLedger) {
+  running_cluster cluster(1, 1);
+  for (const std::string& origin : cluster.file().names(ctl::process_role::origin)) {
+    cluster.kill(origin);
+  }
+  answer got;
+  EXPECT_TRUE(eventually(
+      [&] {
+        std::this_thread::sleep_for(std::chrono::seconds(1));
+        got = http("POST", cluster.url("s0-m0") + "/v1/backup", cluster.file().operator_token);
+        return got.body.find("hears no origin") != std::string::npos;
+      },
+      60'000))
+      << "it answers " << got.status;
+}
+
+TEST(Keys, ARemovedMachinesHostIsGivenNoNewSecret) {
+  const running_cluster cluster(3, 1);
+  ASSERT_EQ(run_program({"keys", "--dir", cluster.dir()}).status, 0);
+  const auto secrets_of = [&](const std::string& node) {
+    return util::read_file(cluster.dir() / "hosts" / cluster.file().node(node).host / "keys/secrets.json");
+  };
+  const std::string kept = secrets_of("s1-m0");
+  const std::string removed = secrets_of("s2-m0");
+  ASSERT_EQ(run_program({"remove", "--cluster", cluster.dir(), "s2"}).status, 0);
+  EXPECT_TRUE(fs::remove(cluster.dir() / "removed-nodes")) << "as if that had been run elsewhere";
+  ASSERT_EQ(rotate(cluster.dir(), "member_secret", "start").status, 0);
+  ASSERT_EQ(run_program({"keys", "--dir", cluster.dir()}).status, 0);
+  EXPECT_NE(secrets_of("s1-m0"), kept);
+  EXPECT_EQ(secrets_of("s2-m0"), removed);
 }
 
 TEST(Keys, TheHttpsAuthorityRotatesWithoutARestart) {
@@ -130,6 +199,41 @@ TEST(Keys, TheHttpsAuthorityRotatesWithoutARestart) {
     EXPECT_EQ(run_program({"status", "--cluster", cluster.dir()}).status, 0);
   }
   EXPECT_THAT(util::read_file(cluster.file().ca_file), Not(HasSubstr(old_authority)));
+}
+
+TEST(Keys, TheHttpsAuthorityRotatesThoughAnEdgeIsUnderAnother) {
+  running_cluster cluster({.sites = 1, .machines = 1, .https = true});
+  cluster::settings_file settings = cluster::read_settings_file(cluster.file().settings_file);
+  cluster::node_section& edge = settings.nodes.at(0);
+  const cluster::certified_key authority = cluster::make_authority();
+  const cluster::certified_key issued = cluster::issue_certificate(authority, {edge.host});
+  util::write_file(settings.ca_file = cluster.dir() / "other-ca.pem", authority.certificate);
+  util::write_file(edge.certificate_file = cluster.dir() / "edge.pem", issued.certificate);
+  util::write_file(edge.key_file = cluster.dir() / "edge.key", issued.key);
+  util::write_file(settings.path, to_toml(settings));
+  cluster.restart("s0-m0");
+  ASSERT_EQ(run_program({"keys", "--dir", cluster.dir()}).status, 0);
+  for (const char* step : {"start", "switch", "finish"}) {
+    ASSERT_EQ(run_program({"undrain", "--cluster", cluster.dir(), "s0-m0"}).status, 0)
+        << "it asks the origins and the edge";
+    const outcome result = rotate(cluster.dir(), "https", step);
+    ASSERT_EQ(result.status, 0) << result.output;
+  }
+}
+
+TEST(Keys, AHostsCertificateComesToNameANewPublicUrl) {
+  const scratch_folder live;
+  ASSERT_EQ(
+      run_program({"init", "--dir", live.path(), "--origins", "o1,o2,o3", "--site", "london=a1"}).status, 0);
+  cluster::settings_file settings = cluster::read_settings_file(live.path() / "touchline.toml");
+  std::ranges::find(settings.nodes, "a1", &cluster::node_section::host)->public_url =
+      "https://london.example.com";
+  util::write_file(settings.path, to_toml(settings));
+  ASSERT_EQ(run_program({"keys", "--dir", live.path()}).status, 0);
+  for (const char* name : {"a1", "london.example.com"}) {
+    EXPECT_TRUE(cluster::names_host(util::read_file(live.path() / "hosts/a1/keys/https-a1.pem"), name))
+        << name;
+  }
 }
 
 TEST(Keys, ARunningFeedComesToTrustTheNewAuthority) {

@@ -1,11 +1,13 @@
 // What `add`, `restart` and `restore` wait for, refuse, and call complete.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
+#include <csignal>
 #include <future>
 
+#include "cluster/saved_revocations.h"
 #include "ctl/child_process.h"
 #include "ctl/maintenance.h"
+#include "ctl/restart_lease.h"
 #include "ctl/rolling_restart.h"
 #include "http/http_server.h"
 #include "support/io_harness.h"
@@ -117,12 +119,66 @@ TEST(waiting, a_second_restart_stops_no_node) {
   EXPECT_THAT(second_restart(cluster, cluster.dir()).output, HasSubstr("another 'touchline restart'"));
 }
 
-TEST(waiting, known_issue_a_second_restart_from_a_copy_of_the_folder_stops_no_node) {
+TEST(waiting, a_second_restart_from_a_copy_of_the_folder_stops_no_node) {
   const running_cluster cluster(2, 1);
   const scratch_folder copy;
   std::filesystem::copy(cluster.dir() / "cluster.json", copy.path());
   const std::string output = second_restart(cluster, copy.path()).output;
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(output, ::testing::Not(HasSubstr("restarting etcd0"))), "");
+  EXPECT_THAT(output, ::testing::Not(HasSubstr("restarting etcd0")));
+  EXPECT_THAT(output, HasSubstr("another 'touchline restart' is running"));
+  EXPECT_THAT(run_program({"restart", "--cluster", copy.path(), "--with", "false"}).output,
+              HasSubstr("'false' ended"));
+}
+
+TEST(waiting, a_restart_that_was_killed_hands_over_and_one_that_was_paused_stops) {
+  const running_cluster cluster(2, 1);
+  const std::filesystem::path begun = cluster.dir() / "begun";
+  const auto begin = [&](const std::string& log) {
+    std::filesystem::remove(begun);
+    auto started = std::make_unique<ctl::child_process>(ctl::child_options{
+        program_with({"restart", "--cluster", cluster.dir(), "--with",
+                      fmt::format("touch {0}; while [ -e {0} ]; do sleep 0.1; done", begun.string())}),
+        cluster.dir() / log});
+    EXPECT_TRUE(eventually([&] { return std::filesystem::exists(begun); }));
+    return started;
+  };
+  const auto killed = begin("killed.log");
+  ::kill(killed->pid(), SIGKILL);
+  killed->wait();
+  const auto paused = begin("paused.log");
+  EXPECT_THAT(util::read_file(cluster.dir() / "paused.log"), ::testing::Not(HasSubstr("earlier restart")));
+
+  ::kill(paused->pid(), SIGSTOP);
+  EXPECT_TRUE(eventually([&] {  // a renewal may have been on its way
+    try {
+      const ctl::restart_lease other(cluster.file(),
+                                     {.holder = "other", .lapses_after = std::chrono::milliseconds(500)});
+      return true;
+    } catch (const std::runtime_error&) {
+      return false;
+    }
+  }));
+  std::filesystem::remove(begun);
+  ::kill(paused->pid(), SIGCONT);
+  ASSERT_TRUE(eventually([&] { return !paused->running() || std::filesystem::exists(begun); }));
+  EXPECT_THAT(util::read_file(cluster.dir() / "paused.log"), HasSubstr("took over"));
+  EXPECT_FALSE(std::filesystem::remove(begun));
+}
+
+TEST(waiting, a_revoke_adds_to_the_list_that_another_is_writing) {
+  const running_cluster cluster(1, 1);
+  const std::filesystem::path list = cluster.dir() / cluster::revocations_file;
+  std::optional<util::file_lock> another(std::in_place, list.string() + ".lock", std::chrono::seconds(0),
+                                         "it is locked");
+  ctl::child_process revoke({program_with({"revoke", "--cluster", cluster.dir(), "--member", "alice"}),
+                             cluster.dir() / "revoke.log"});
+  eventually([&] { return !revoke.running(); }, 1500);
+  cluster::cluster_map others;
+  cluster::set_revoked(others, 7, true, 0);
+  cluster::write_revocations(list, others.revocations());
+  another.reset();
+  ASSERT_EQ(revoke.wait(), 0);
+  EXPECT_EQ(cluster::read_revocations(list).value_or(cluster::revocation_list()).size(), 2);
 }
 
 TEST(waiting, a_list_that_names_a_removed_machine_changes_no_other) {

@@ -121,6 +121,27 @@ TEST_F(keeping_the_map, three_origins_seed_one_map_and_then_leave_it_alone) {
   EXPECT_EQ(data.writes, writes);
 }
 
+TEST_F(keeping_the_map, a_restart_never_undoes_a_drain_that_followed_the_same_map_as_its_own) {
+  const auto at = [&](const char* name, map_command what, std::uint64_t follows) {
+    return command(what, map_scope::machine, name, follows);
+  };
+  const std::uint64_t seen = map().epoch();
+  EXPECT_EQ(at("n3", map_command::drain, seen), 200);
+  EXPECT_EQ(at("n3", map_command::drain_for_restart, seen), 409);
+
+  EXPECT_EQ(at("n4", map_command::drain_for_restart, seen), 200);
+  EXPECT_EQ(at("n4", map_command::drain, seen), 200);
+  EXPECT_EQ(at("n4", map_command::undrain, seen), 409);
+  EXPECT_EQ(state(4), cluster::draining);
+
+  EXPECT_EQ(at("n5", map_command::drain_for_restart, seen), 200);
+  EXPECT_EQ(at("n5", map_command::drain_for_restart, seen), 200);
+  EXPECT_EQ(state(5), cluster::draining);
+  EXPECT_EQ(at("n5", map_command::undrain, seen), 200);
+  EXPECT_EQ(at("n5", map_command::drain_for_restart, seen), 409) << "a copy that came late";
+  EXPECT_EQ(state(5), cluster::active);
+}
+
 TEST_F(keeping_the_map, an_origin_shows_its_map_only_once_etcd_has_confirmed_it) {
   const auto confirm = [&] {
     std::optional<int> status;

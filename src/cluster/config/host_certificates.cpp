@@ -10,11 +10,6 @@
 namespace touchline::cluster {
 namespace {
 
-bool uses_own_authority(const settings_file& file, const node_section& node) {
-  return file.https && node.role != process_role::etcd && node.certificate_file.empty() &&
-         file.certificate_file.empty();
-}
-
 std::filesystem::path in_keys(const settings_file& file, const std::string& name) {
   return std::filesystem::path(file.resolve(file.keys_dir)) / name;
 }
@@ -33,7 +28,36 @@ certified_key open_authority(const settings_file& file) {
   return {util::read_file(certificate_file), util::read_file(key_file)};
 }
 
+bool some_node_uses_own_authority(const settings_file& file) {
+  return std::ranges::any_of(file.nodes,
+                             [&](const node_section& node) { return uses_own_authority(file, node); });
+}
+
+/// The host's own, and those in the public URLs of its nodes.
+std::vector<std::string> names_of(const settings_file& file, const std::string& host) {
+  std::vector<std::string> names{host};
+  for (const node_section& node : file.nodes) {
+    if (node.host == host && uses_own_authority(file, node) &&
+        std::ranges::count(names, file.public_host_of(node)) == 0) {
+      names.push_back(file.public_host_of(node));
+    }
+  }
+  return names;
+}
+
+bool names_all(const std::string& certificate_file, const std::vector<std::string>& names) {
+  return std::filesystem::exists(certificate_file) &&
+         std::ranges::all_of(names, [&](const std::string& name) {
+           return names_host(util::read_file(certificate_file), name);
+         });
+}
+
 }  // namespace
+
+bool uses_own_authority(const settings_file& file, const node_section& node) {
+  return file.https && node.role != process_role::etcd && node.certificate_file.empty() &&
+         file.certificate_file.empty();
+}
 
 certificate_paths own_authority(const settings_file& file) {
   return {in_keys(file, "ca.pem"), file.resolve("ca-key.pem")};
@@ -50,21 +74,38 @@ certificate_paths certificate_of(const settings_file& file, const node_section& 
 }
 
 std::string trusted_authority(const settings_file& file) {
-  const bool own = std::ranges::any_of(
-      file.nodes, [&](const node_section& node) { return uses_own_authority(file, node); });
-  return own && file.ca_file.empty() ? own_authority(file).certificate_file : file.resolve(file.ca_file);
+  return some_node_uses_own_authority(file) && file.ca_file.empty() ? own_authority(file).certificate_file
+                                                                    : file.resolve(file.ca_file);
+}
+
+std::string authorities_for_commands(const settings_file& file) {
+  return some_node_uses_own_authority(file) && !file.ca_file.empty() ? in_keys(file, "trusted.pem").string()
+                                                                     : trusted_authority(file);
+}
+
+void write_authorities_for_commands(const settings_file& file) {
+  if (const std::string other = trusted_authority(file); authorities_for_commands(file) != other) {
+    // `ca_file` may be a path that only the hosts have.
+    util::write_file(authorities_for_commands(file),
+                     util::read_file(own_authority(file).certificate_file) +
+                         (std::filesystem::exists(other) ? util::read_file(other) : ""));
+  }
 }
 
 void issue_host_certificates(const settings_file& file, existing certificates) {
   for (const node_section& node : file.nodes) {
+    if (!uses_own_authority(file, node)) {
+      continue;
+    }
     const certificate_paths paths = certificate_of(file, node);
-    if (uses_own_authority(file, node) &&
-        (certificates == existing::replace || !std::filesystem::exists(paths.certificate_file))) {
-      const certified_key issued = issue_certificate(open_authority(file), {node.host});
+    const std::vector<std::string> names = names_of(file, node.host);
+    if (certificates == existing::replace || !names_all(paths.certificate_file, names)) {
+      const certified_key issued = issue_certificate(open_authority(file), names);
       util::write_file(paths.key_file, issued.key);
       util::write_file(paths.certificate_file, issued.certificate);
     }
   }
+  write_authorities_for_commands(file);
 }
 
 }  // namespace touchline::cluster

@@ -1,5 +1,9 @@
 #include "cluster/config/host_keys.h"
 
+#include <fmt/format.h>
+
+#include <fstream>
+#include <iterator>
 #include <map>
 #include <set>
 
@@ -12,17 +16,23 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr const char* removed_nodes_file = "removed-nodes";
+
 struct host_needs {
   std::vector<node_id> nodes;
   bool has_edge = false;
+  bool in_use = false;
   std::set<fs::path> files;
 };
 
 std::map<std::string, host_needs> needs_by_host(const settings_file& file, const fs::path& keys_dir) {
   const etcd_access etcd = own_etcd_files(keys_dir);
+  std::ifstream listed(file.resolve(removed_nodes_file));
+  const std::set<std::string> removed(std::istream_iterator<std::string>(listed), {});
   std::map<std::string, host_needs> hosts;
   for (const node_section& node : file.nodes) {
     host_needs& needs = hosts[node.host];
+    needs.in_use |= !removed.contains(node.name);
     if (node.role != process_role::etcd) {
       const certificate_paths https = certificate_of(file, node);
       needs.nodes.push_back(node.id);
@@ -35,6 +45,7 @@ std::map<std::string, host_needs> needs_by_host(const settings_file& file, const
                           file.resolve(file.etcd.certificate_file), file.resolve(file.etcd.key_file)});
     }
   }
+  std::erase_if(hosts, [](const auto& each) { return !each.second.in_use; });
   return hosts;
 }
 
@@ -42,6 +53,14 @@ std::map<std::string, host_needs> needs_by_host(const settings_file& file, const
 
 fs::path host_keys_folder(const settings_file& file) {
   return file.resolve("hosts");
+}
+
+void write_removed_nodes(const settings_file& file, const std::vector<std::string>& names) {
+  if (names.empty()) {
+    fs::remove(file.resolve(removed_nodes_file));
+  } else if (fs::exists(host_keys_folder(file))) {
+    util::write_file(file.resolve(removed_nodes_file), fmt::format("{}\n", fmt::join(names, "\n")));
+  }
 }
 
 void write_host_keys(const settings_file& file) {

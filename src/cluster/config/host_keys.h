@@ -8,7 +8,10 @@ namespace touchline::cluster {
 /// Beside the settings. It has a folder for each host, and in that the host's `keys`.
 std::filesystem::path host_keys_folder(const settings_file& file);
 
-/// Makes them all afresh from the operator's keys folder. Throws if that is itself a host's.
+/// Makes them afresh from the operator's keys folder. Throws if that is itself a host's. A host whose nodes
+/// have all been removed may have been broken into, so its folder is left as it is.
 void write_host_keys(const settings_file& file);
+/// Keeps their names for that, in `removed-nodes` beside the settings. It does nothing in a host's folder.
+void write_removed_nodes(const settings_file& file, const std::vector<std::string>& names);
 
 }  // namespace touchline::cluster

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/config/certificates.h"
+#include "util/bytes.h"
 #include "util/files.h"
 
 namespace touchline::cluster {
@@ -30,6 +31,11 @@ bool etcd_certificate_fits(const settings_file& file) {
   return std::ranges::all_of(etcd_hosts(file), [&](const std::string& host) {
     return names_host(util::read_file(certificate_file), host);
   });
+}
+
+std::uint32_t fingerprint_of(const etcd_access& files) {
+  const std::string contents = util::read_file(files.ca_file) + util::read_file(files.certificate_file);
+  return static_cast<std::uint32_t>(util::stable_hash(contents)) | 1U;
 }
 
 void issue_etcd_files(const std::filesystem::path& folder, const std::vector<std::string>& hosts) {

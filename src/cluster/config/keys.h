@@ -21,6 +21,8 @@ secrets_file read_operators_secrets(const std::filesystem::path& folder);
 
 /// Where generate_keys() puts etcd's files. It has no endpoints.
 etcd_access own_etcd_files(const std::filesystem::path& folder);
+/// Of the authorities and the certificate in those files. It fits in a metric, and is never 0. Throws.
+std::uint32_t fingerprint_of(const etcd_access& files);
 /// Those of the cluster's own etcd members.
 std::vector<std::string> etcd_hosts(const settings_file& file);
 /// Whether etcd's certificate names all of those.

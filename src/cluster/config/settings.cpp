@@ -108,8 +108,7 @@ node_settings settings_for(const settings_file& file, const std::string& node_na
   const certificate_paths certificate = certificate_of(file, node);
   settings.certificate_file = certificate.certificate_file;
   settings.key_file = certificate.key_file;
-  const std::string url = file.url_of(node);
-  settings.public_host = io::split_endpoint(url.substr(url.find("//") + 2)).host;
+  settings.public_host = file.public_host_of(node);
   settings.ca_file = trusted_authority(file);
   settings.capacity = or_else(node.capacity, file.capacity);
   settings.threads = or_else(threads, std::max(1U, static_cast<std::uint32_t>(cores)));
@@ -181,6 +180,11 @@ std::string settings_file::url_of(const node_section& node) const {
   const bool secure =
       node.role == process_role::etcd || !certificate_of(*this, node).certificate_file.empty();
   return (secure ? "https://" : "http://") + host_and_port(node.host, node.port);
+}
+
+std::string settings_file::public_host_of(const node_section& node) const {
+  const std::string url = url_of(node);
+  return io::split_endpoint(url.substr(url.find("//") + 2)).host;
 }
 
 node_settings load_node_settings(const std::filesystem::path& file, const std::string& node_name,

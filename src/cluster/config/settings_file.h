@@ -73,6 +73,7 @@ struct settings_file {
   [[nodiscard]] std::string resolve(const std::string& maybe_relative) const;
   /// Where clients reach the node.
   [[nodiscard]] std::string url_of(const node_section& node) const;
+  [[nodiscard]] std::string public_host_of(const node_section& node) const;
 };
 
 /// Throws std::runtime_error: "FILE:LINE: cause and mend".

@@ -40,7 +40,7 @@ constexpr auto top_settings = std::to_array<setting<settings_file>>({
      "A PEM certificate chain, which turns on HTTPS. It is read again when it changes."},
     {"key_file", &settings_file::key_file, "path", "The PEM private key of that certificate."},
     {"ca_file", &settings_file::ca_file, "path",
-     "The authority that commands trust for HTTPS. If empty, the cluster's own, or else the system's."},
+     "An authority that commands trust for HTTPS, beside the cluster's own and the system's."},
     {"emulate_distance", &settings_file::emulate_distance, "",
      "Delays messages between sites by half their round trip. For rehearsals only."},
 });

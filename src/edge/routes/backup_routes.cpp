@@ -2,6 +2,7 @@
 
 #include "admin/numbers.h"
 #include "admin/routes.h"
+#include "model/match_freshness.h"
 #include "util/bytes.h"
 #include "util/json.h"
 
@@ -35,6 +36,11 @@ bool backup_routes::handle(const http::request& request, const http::response_ha
 }
 
 void backup_routes::make_copy(const http::response_handle& reply) {
+  if (const std::optional<millis> heard_ms = feed_.confirmed_ms();
+      !heard_ms || clock_.now_ms() - *heard_ms > max_dated_age_ms) {
+    reply.problem(503, "This edge hears no origin, so it cannot tell whether that token has been retired.");
+    return;
+  }
   if (!sessions_.ready() || std::exchange(copying_, true)) {
     reply.problem(503, "This edge is catching up, or is making another copy. Try again.");
     return;

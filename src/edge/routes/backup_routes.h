@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "cluster/node_context.h"
+#include "feed/follower.h"
 #include "http/http_server.h"
 #include "sessions/edge_sessions.h"
 
@@ -11,8 +12,9 @@ namespace touchline::edge {
 
 class backup_routes {
  public:
-  backup_routes(const cluster::node_context& node, sessions::edge_sessions& sessions)
-      : settings_(node.settings), sessions_(sessions), expiry_(node.loop) {}
+  backup_routes(const cluster::node_context& node, const feed::follower& feed,
+                sessions::edge_sessions& sessions)
+      : settings_(node.settings), clock_(node.loop), feed_(feed), sessions_(sessions), expiry_(node.loop) {}
 
   /// Answers POST /v1/backup and GET /v1/backup/COPY/OFFSET. False if the path is not under /v1/backup.
   bool handle(const http::request& request, const http::response_handle& reply);
@@ -23,6 +25,8 @@ class backup_routes {
   void keep_copy();
 
   const cluster::node_settings& settings_;
+  const util::scheduler& clock_;
+  const feed::follower& feed_;
   sessions::edge_sessions& sessions_;
   bool copying_ = false;
   std::ifstream copy_;  // already unlinked, so that nothing is left behind

@@ -21,7 +21,10 @@ cluster_controller::edit parse_command(std::string_view path, const intact_test&
   static const std::map<std::string_view, map_scope> scopes{{"machines", map_scope::machine},
                                                             {"sites", map_scope::site}};
   static const std::map<std::string_view, map_command> commands{
-      {"drain", map_command::drain}, {"undrain", map_command::undrain}, {"remove", map_command::remove}};
+      {"drain", map_command::drain},
+      {"drain-for-restart", map_command::drain_for_restart},
+      {"undrain", map_command::undrain},
+      {"remove", map_command::remove}};
   const admin::path_parts parts = admin::split_path(path);
   if (parts.size() != 3 || !scopes.contains(parts[0]) || !commands.contains(parts[2])) {
     return nullptr;

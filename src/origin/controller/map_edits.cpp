@@ -78,7 +78,8 @@ std::optional<map_refusal> check_spared(const cluster::cluster_map& map, node_id
 
 std::optional<map_refusal> check_safe(const cluster::cluster_map& map, map_command command,
                                       const std::vector<int>& ids, const intact_test& is_intact) {
-  if (command == map_command::drain && !leaves_one_active(map, ids)) {
+  if ((command == map_command::drain || command == map_command::drain_for_restart) &&
+      !leaves_one_active(map, ids)) {
     return map_refusal{409, "No active machine would be left. Add or undrain another first."};
   }
   if (command != map_command::remove) {
@@ -101,7 +102,7 @@ std::optional<map_refusal> check_safe(const cluster::cluster_map& map, map_comma
 
 cluster::node_state state_after(map_command command, const cluster::node_entry& node) {
   if (command != map_command::undrain) {
-    return command == map_command::drain ? cluster::draining : cluster::removed;
+    return command == map_command::remove ? cluster::removed : cluster::draining;
   }
   return cluster::is_absent(node) ? cluster::dead : cluster::active;
 }
@@ -164,7 +165,8 @@ std::optional<map_refusal> apply_command(cluster::cluster_map& map, map_command 
   }
   const auto is_overtaken = [&](int id) { return map.nodes(id).command_epoch() > follows; };
   const auto would_change = [&](int id) {
-    return state_after(command, map.nodes(id)) != map.nodes(id).state();
+    return command == map_command::drain_for_restart ||
+           state_after(command, map.nodes(id)) != map.nodes(id).state();
   };
   if (std::ranges::any_of(ids, [&](int id) { return is_overtaken(id) && would_change(id); })) {
     return overtaken();
@@ -174,9 +176,10 @@ std::optional<map_refusal> apply_command(cluster::cluster_map& map, map_command 
   }
   std::erase_if(ids, is_overtaken);
   for (const int id : ids) {
-    set_condition(*map.mutable_nodes(id), state_after(command, map.nodes(id)),
-                  cluster::is_absent(map.nodes(id)));
-    map.mutable_nodes(id)->set_command_epoch(map.epoch() + 1);
+    cluster::node_entry& node = *map.mutable_nodes(id);
+    set_condition(node, state_after(command, node), cluster::is_absent(node));
+    command == map_command::drain_for_restart ? node.set_restart_epoch(map.epoch() + 1)
+                                              : node.set_command_epoch(map.epoch() + 1);
   }
   return std::nullopt;
 }

@@ -22,7 +22,8 @@ struct map_refusal {
 };
 
 enum class map_scope : std::uint8_t { machine, site };
-enum class map_command : std::uint8_t { drain, undrain, remove };
+/// A `drain_for_restart` counts as no command. So an undrain that follows the same epoch undoes only that.
+enum class map_command : std::uint8_t { drain, drain_for_restart, undrain, remove };
 
 /// As origin_sessions::is_intact.
 using intact_test = std::function<bool(shard_id, node_id)>;

@@ -8,6 +8,7 @@
 #include <system_error>
 #include <thread>
 
+#include "cluster/config/keys.h"
 #include "origin/etcd/etcd_membership.h"
 #include "origin/etcd/member_disk.h"
 #include "origin/etcd/report_server.h"
@@ -166,7 +167,7 @@ int run_etcd_member(const cluster::node_settings& settings) {
   const etcd_membership members(settings);
   const member_disk disk(settings.data_dir);
   auto words = command_line(settings, members.self(), await_safe_start(settings, members, disk));
-  disk.mark_started();
+  disk.mark_started(cluster::fingerprint_of(settings.etcd));
   std::vector<char*> argv;
   argv.reserve(words.size() + 1);
   for (std::string& word : words) {

@@ -129,6 +129,12 @@ bool is_in_use(const fs::path& data_dir) {
   return locked;
 }
 
+std::uint32_t keys_at_start(const fs::path& data_dir) {
+  std::uint32_t keys = 0;
+  std::ifstream(data_dir / "member" / stamp_name) >> keys;
+  return keys;
+}
+
 member_disk::member_disk(const fs::path& data_dir)
     : folder_(without_slash(data_dir)), enrolled_(enrolled_file(data_dir)) {
   make_private_folder(folder_);
@@ -195,9 +201,9 @@ void member_disk::mark_founding(std::uint64_t id) const {
   util::write_file(founding_, std::to_string(id));
 }
 
-void member_disk::mark_started() const {
+void member_disk::mark_started(std::uint32_t keys) const {
   make_private_folder(member_);
-  util::write_file(member_ / stamp_name, "");
+  util::write_file(member_ / stamp_name, std::to_string(keys));
   util::write_file(enrolled_, fingerprint());
 }
 

@@ -28,6 +28,9 @@ bool was_emptied_on_request(const std::filesystem::path& data_dir);
 /// A member runs on this folder, whether or not it has started etcd yet.
 bool is_in_use(const std::filesystem::path& data_dir);
 
+/// What mark_started() was last given there, or 0.
+std::uint32_t keys_at_start(const std::filesystem::path& data_dir);
+
 class member_disk {
  public:
   /// Locks the folder for as long as this process, or the etcd that replaces it, runs. Throws.
@@ -45,8 +48,8 @@ class member_disk {
   /// The same, and the origin beside it may then found an empty store.
   void mark_emptied_on_request() const;
   void mark_founding(std::uint64_t id) const;
-  /// Just before etcd starts.
-  void mark_started() const;
+  /// Just before etcd starts, with the cluster::fingerprint_of() the keys that it will load.
+  void mark_started(std::uint32_t keys = 0) const;
   /// Moves the log out of etcd's way. It is kept for good unless `working`, the others' log, continues it,
   /// and otherwise until the next one takes its place. A restore has no `working`.
   void set_log_aside(const std::optional<log_summary>& working) const;

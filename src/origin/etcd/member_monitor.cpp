@@ -51,9 +51,13 @@ void member_monitor::ask_all() {
 
 /// The read is linearizable, so only a member that has caught up with a quorum answers it.
 void member_monitor::ask(std::size_t member) {
+  const std::uint32_t keys = member == own_ && !own_folder_.empty() ? keys_at_start(own_folder_) : 0;
   http_.send(urls_.at(member),
              {.verb = "POST", .target = "/v3/kv/txn", .body = read_, .timeout_ms = timeout_ms},
-             [this, member, sent_ms = clock_.running_ms()](const http::client_response& response) {
+             [this, member, keys, sent_ms = clock_.running_ms()](const http::client_response& response) {
+               if (member == own_) {
+                 own_keys_.Set(response.status == 200 ? keys : 0);
+               }
                if (response.status == 200) {
                  std::optional<millis>& answered_ms = members_.at(member).answered_ms;
                  answered_ms = std::max(answered_ms.value_or(sent_ms), sent_ms);

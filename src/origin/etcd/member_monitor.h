@@ -9,6 +9,7 @@
 #include "cluster/config/settings.h"
 #include "http/http_client.h"
 #include "model/etcd_member.h"
+#include "util/metrics.h"
 
 namespace touchline::origin {
 
@@ -30,6 +31,10 @@ class member_monitor {
   std::vector<etcd_member> members_;
   std::size_t own_ = 0;
   std::filesystem::path own_folder_;  // empty if the etcd is not the cluster's own
+  /// For `rotate etcd`, which a firewall may keep from the members.
+  prometheus::Gauge& own_keys_ = util::gauge(
+      "touchline_etcd_member_keys",
+      "A fingerprint of the keys that this machine's etcd member started with. 0 unless it answers.");
   http::http_client http_;
   util::timer asking_;
 };
