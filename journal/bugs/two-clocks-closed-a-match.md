@@ -26,7 +26,10 @@ match closes on time if the step was wrong, and up to an hour late if it was rig
 
 **Clocks that step while every origin is down** were still believed. Now a time that comes from wall clocks alone is held in the same way, as a step from 1970.
 That costs a first start nothing, since none of its matches can close sooner. After a power loss or a restore, a bill is up to 61 minutes late.
-- The hold alone would open last month's matches again for an hour. A final bill proves that its match's hour has passed, so the hold goes back no further.
+- The hold alone would open last month's matches again for an hour. So an edge takes a match with final totals for closed, and answers 503 for one that may be
+  until it has its totals. For about half a second after the origins have read etcd, such a match can still look open, though its receipts are refused.
+- At first a final bill was taken to prove that its match's hour had passed, and the hold went back no further. A tester, a model, then ended another match while
+  all clocks were two days behind. It closed as soon as they were corrected, since by its date it was older than that bill. One match's date proves nothing of another's.
 - An origin that took its time from an edge did not learn of a held step, and now does.
 - Distant origins were thought to prolong each other's holds for ever, by the time that their messages take. The test of that passed without its fix, since what is left only shrinks.
 - Saving the time on each origin's disk would delay a bill only by the length of the outage. It was not built: a restore or a new machine has no such file, and needs this rule anyway.

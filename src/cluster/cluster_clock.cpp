@@ -33,15 +33,10 @@ void cluster_clock::learn_of(held_step step) {
     held_offset_ms_ = step.unstepped_ms - now_ms;
     held_until_ms_ = now_ms + step.left_ms;
   }
-  prove(step.unstepped_ms);
 }
 
 void cluster_clock::hold_all() {
   learn_of({.unstepped_ms = 0, .left_ms = tune::clock_step_hold_ms()});
-}
-
-void cluster_clock::prove(millis passed_ms) {
-  held_offset_ms_ = std::max(held_offset_ms_, passed_ms - local_.now_ms());
 }
 
 }  // namespace touchline::cluster

@@ -50,8 +50,6 @@ class cluster_clock {
   void learn_of(held_step step);
   /// The time has come from wall clocks alone.
   void hold_all();
-  /// This time is known to have passed, so no hold goes back further.
-  void prove(millis passed_ms);
   /// How far this machine's wall clock is ahead of cluster time.
   [[nodiscard]] std::optional<millis> wall_clock_error_ms() const {
     const std::optional<millis> time_ms = now_ms();

@@ -67,16 +67,10 @@ sessions::totals totals_in(const stored_totals& stored) {
 
 }  // namespace
 
-totals_finalizer::totals_finalizer(util::scheduler& clock, cluster::cluster_clock& time,
-                                   metadata_cache& matches, publish_queue& requests,
+totals_finalizer::totals_finalizer(util::scheduler& clock, const cluster::cluster_clock& time,
+                                   const metadata_cache& matches, publish_queue& requests,
                                    sessions::origin_sessions& sessions)
-    : clock_(clock), matches_(matches), requests_(requests), sessions_(sessions), timer_(clock) {
-  // So a start that holds the whole time does not open such a match again.
-  matches.watch([&time, &matches](match_id id) {
-    if (const video_head& head = matches.matches().at(id).video(); head.has_final_totals()) {
-      time.prove(head.info().ended_ms() + sessions::receipt_window_ms + sessions::settling_ms);
-    }
-  });
+    : clock_(clock), time_(time), matches_(matches), requests_(requests), sessions_(sessions), timer_(clock) {
   timer_.every(check_period_ms, [this] { check_matches(); });
 }
 
@@ -97,8 +91,7 @@ void totals_finalizer::check_matches() {
       sessions_.set_final(id, totals_in(head.final_totals()));
     } else if (const std::optional<sessions::totals> counted = sessions_.impressions().totals_of(id);
                !storing_ && counted &&
-               sessions::totals_settled(
-                   head.info(), counted->complete_as_of_ms - requests_.context().time.unproven_ms())) {
+               sessions::totals_settled(head.info(), counted->complete_as_of_ms - time_.unproven_ms())) {
       advance(head, *counted);
     }
   }

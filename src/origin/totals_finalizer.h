@@ -15,7 +15,7 @@ namespace touchline::origin {
 
 class totals_finalizer {
  public:
-  totals_finalizer(util::scheduler& clock, cluster::cluster_clock& time, metadata_cache& matches,
+  totals_finalizer(util::scheduler& clock, const cluster::cluster_clock& time, const metadata_cache& matches,
                    publish_queue& requests, sessions::origin_sessions& sessions);
 
  private:
@@ -32,6 +32,7 @@ class totals_finalizer {
   void begin_bill(const model::match_info& match, std::uint32_t number);
 
   util::scheduler& clock_;
+  const cluster::cluster_clock& time_;
   const metadata_cache& matches_;
   publish_queue& requests_;
   sessions::origin_sessions& sessions_;

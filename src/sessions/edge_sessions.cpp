@@ -122,6 +122,10 @@ class edge_sessions_impl final : public edge_sessions {
     admit_member(delegated_, client_, request, std::move(done));
   }
   void depart(const session_claims& session) override { announce_departure(quorum_, session); }
+  [[nodiscard]] std::optional<bool> is_final(match_id match) const override {
+    const std::optional<totals> counted = accounts_.totals_of(match);
+    return counted ? std::optional(counted->is_final) : std::nullopt;
+  }
 
   accounts& impressions() override { return accounts_; }
   void copy_disk(std::filesystem::path file, std::function<void(const store::outcome&)> done) override {

@@ -158,6 +158,9 @@ class session_store {
   virtual void admit(const admission_request& request, std::function<void(const admission_result&)> done) = 0;
   /// The viewer has left. The session can resume, but it is the first to be ended to make room.
   virtual void depart(const session_claims& session) = 0;
+
+  /// Whether the match's totals are final. Nothing while this machine has none for it.
+  [[nodiscard]] virtual std::optional<bool> is_final(match_id match) const = 0;
 };
 
 /// Names the copy of every session's runs from which final totals were added up: see totals/bill_writer.h.

@@ -70,11 +70,11 @@ class Clocks : public ::testing::Test {
         << health("origin0").body;
     EXPECT_EQ(health("origin0").status, 503);
   }
-  /// Every origin and edge goes down, and comes back with its clock ahead.
-  void lose_power(millis ahead_ms) {
+  /// Every origin and edge goes down, and comes back with its clock stepped.
+  void lose_power(millis step_ms) {
     for (const char* node : nodes) {
       cluster.kill(node);
-      cluster.step_clock(node, ahead_ms);
+      cluster.step_clock(node, step_ms);
     }
     for (const char* node : nodes) {
       cluster.restart(node);
@@ -151,21 +151,36 @@ class ShortHold : public Clocks {
  protected:
   static constexpr millis hold_ms = 10'000;
   ShortHold() : Clocks(hold_ms) {}
+
+  /// Steps the origins' clocks, and gives how long the condition then took to hold.
+  millis step_until(millis by_ms, const std::function<bool()>& condition) {
+    const millis stepped_ms = wall_ms();
+    for (const char* origin : {"origin0", "origin1", "origin2"}) {
+      cluster.step_clock(origin, by_ms);
+    }
+    EXPECT_TRUE(eventually(condition, 90'000));
+    return wall_ms() - stepped_ms;
+  }
 };
 
 TEST_F(ShortHold, AMatchClosesOnceAStepHasLastedAndAPowerLossDoesNotOpenItAgain) {
   const std::string session = cluster.join("s0-m0", "cup")["urls"][0];
   cluster.end_match("cup");
-  const millis stepped_ms = wall_ms();
-  for (const char* origin : {"origin0", "origin1", "origin2"}) {
-    cluster.step_clock(origin, 2 * hour_ms);
-  }
-  ASSERT_TRUE(eventually(
-      [&] { return cluster.operate("origin0", "/v1/matches/cup/impressions").json()["final"] == true; },
-      90'000));
-  EXPECT_GE(wall_ms() - stepped_ms, hold_ms);
-  lose_power(0);
+  const auto is_final_at = [&](const std::string& node) {
+    return cluster.operate(node, "/v1/matches/cup/impressions").json()["final"] == true;
+  };
+  EXPECT_GE(step_until(2 * hour_ms, [&] { return is_final_at("origin0"); }), hold_ms);
+
+  lose_power(-4 * hour_ms);
+  ASSERT_TRUE(eventually([&] { return is_final_at(cluster.node_at(session)); }));
   EXPECT_EQ(segment(session, 0).status, 410);
+
+  // By its date, this one will have ended long before the first.
+  cluster.create_match("replay");
+  const std::string later = cluster.join("s0-m0", "replay")["urls"][0];
+  cluster.end_match("replay");
+  EXPECT_GE(step_until(4 * hour_ms, [&] { return http("GET", later + "/preferences").status == 410; }),
+            hold_ms);
 }
 
 TEST_F(Clocks, AnEdgesClockDecidesNoExpiry) {

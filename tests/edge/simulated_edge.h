@@ -87,6 +87,7 @@ class fake_session_store final : public sessions::session_store {
   void admit(const sessions::admission_request&,
              std::function<void(const sessions::admission_result&)>) override {}
   void depart(const session_claims&) override {}
+  [[nodiscard]] std::optional<bool> is_final(match_id) const override { return false; }
 
  private:
   static constexpr millis round_ms = 40;

@@ -70,16 +70,20 @@ bool answered_if_closed(const edge_context& edge, const feed::match& match,
   if (match.as_ended().ended_ms() == 0) {
     return false;
   }
-  const std::optional<millis> now_ms = edge.time.proven_ms();
-  if (!now_ms) {
+  const auto is_closed_at = [&match](std::optional<millis> time_ms) {
+    return time_ms && sessions::receipts_closed(match.as_ended(), *time_ms);
+  };
+  // While the time is held, only its totals can tell a match that had closed before.
+  const std::optional<bool> is_final = edge.sessions.is_final(match.info.id());
+  if (is_closed_at(edge.time.proven_ms()) || is_final.value_or(false)) {
+    reply.problem(410, "The match ended over an hour ago, and its sessions have closed.");
+    return true;
+  }
+  if (!edge.time.earliest_ms() || (is_closed_at(edge.time.earliest_ms()) && !is_final.has_value())) {
     refuse_not_current(reply);
     return true;
   }
-  const bool closed = sessions::receipts_closed(match.as_ended(), *now_ms);
-  if (closed) {
-    reply.problem(410, "The match ended over an hour ago, and its sessions have closed.");
-  }
-  return closed;
+  return false;
 }
 
 }  // namespace touchline::edge
