@@ -1,5 +1,7 @@
 # With real video, edges filled a shared link past 100% in three ways
 
+Partly open.
+
 **Found by** the fourth viewers' tester, a model.
 
 **How it showed.** Three sites sent 3 Mbit/s video through one link that carries 32 viewers, and 48 came over 70 s. No segment waited in an edge, so
@@ -9,7 +11,7 @@ only downloads could show the link.
 |---|---|---|---|
 | Every join went to one site | It spilled to edges whose viewers had never been quicker, and told them nothing. | 35, and 379 of 897 | 24, and 0 |
 | Viewers had lines of 6 Mbit/s | Downloads of 1.1 s had to take half as long again, and by then the link was full. | 34, and 403 of 884 | 23, and 0 |
-| Three matches were out of step | One burst was compared with the whole period. | 36, and 338 of 921 | 29, and 0 |
+| Three matches were out of step | One burst was compared with the whole period. | 36, and 338 of 921 | 28, and 0 |
 
 **Fix.**
 1. An edge that downloads make full reports how many viewers too many it has. While the others' sum is negative, an edge takes its own slow downloads for shared.
@@ -21,5 +23,9 @@ only downloads could show the link.
 best, in place of each connection's, would call it full once its fast viewers had left.
 
 **Cost.** An edge whose fastest viewers need over 0.8 s a segment refuses joins while another edge is over its link's limit, even on another link.
+
+**What remains.** About 20 should be admitted. With several matches, two edges stopped at 22 in all, and the third took six more. Probably it had more of the link
+in one match's bursts, and took that for its speed: `shared_downloads.known_issue_an_uneven_share_of_several_matches_makes_the_link_look_emptier`.
+The independent check's `quotas` also admits over 80% of its link, with or without these fixes, and then has up to 3% of its crowd's segments late on a busy host.
 
 **Tests.** `shared_downloads.*`.

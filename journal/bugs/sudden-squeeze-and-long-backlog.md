@@ -9,7 +9,7 @@ segments were late, by up to 12 s.
 
 **Fix.** Each burst starts with an eighth of itself, as TCP restarts after a pause. Each acknowledgement that met no queue lets seven times as much follow. A light
 burst then takes one round trip more, 81 ms where it took 51. It is left out where that is over 80 ms, where others keep a queue, and for large segments,
-whose TCP starts slowly by itself. That stage of `squeeze.toml` had 1,109 late on 0.4.0, and none with the fix, in one run each.
+whose TCP starts slowly by itself. That stage of `squeeze.toml` had 1,109 late in one run of 0.4.0, and 287, 34 and 0 in three with the fix.
 
 | Variant, behind a queue of 100 ms | Simulated runs with late video | |
 |---|---|---|
@@ -17,10 +17,10 @@ whose TCP starts slowly by itself. That stage of `squeeze.toml` had 1,109 late o
 | Every burst spread over 150 or 300 ms | 3 of 4, and 0 | With 300 every edge is always over its goal. |
 | An eighth, growing eightfold whatever the queue | 4 of 8 | |
 | An eighth, growing fourfold | 1 of 8 | Two round trips more |
-| A sixteenth, growing less as the queue grows | 0 of 12 | An edge that writes for 150 ms stands idle for 20. |
+| A sixteenth, growing less as the queue grows | 0 of 12 | Three runs of that stage had none late. But an edge that writes for 150 ms stands idle for 20, and tests of that and of a squeeze to half fail. |
 | An eighth, likewise. **Kept.** | 0 of 16 | |
 
-**What remains.** An eighth still overflows a short queue. Behind 20 ms, a sixteenth left about 100 late where 1,300 were, and behind 5 ms it gained nothing.
+**What remains.** An eighth can still overflow the queue, above all a short one. Behind 20 ms, a sixteenth left about 100 late where 1,300 were, and behind 5 ms it gained nothing.
 `burst_mbit_s` covers a link that is known to vary.
 
 A link that drops under the need cannot be on time for all. At half the need, half the bytes that are due in a period cannot cross in it. Plain
