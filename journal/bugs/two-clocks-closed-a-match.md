@@ -35,6 +35,9 @@ That costs a first start nothing, since none of its matches can close sooner. Af
 - Saving the time on each origin's disk would delay a bill only by the length of the outage. It was not built: a restore or a new machine has no such file, and needs this rule anyway.
 - Asking the edges helps only if they stayed up.
 
+Only closing is held. Cluster time itself still follows three clocks that are wrong alike, since that looks the same as three that were put right.
+Token expiry and stamps follow it. The guarantees allow one origin's clock to be wrong.
+
 **Tests.** `Invariant.ABillHoldsEveryReceiptThatIsEverConfirmed`, in which no clock ever closes the match (300 seeds pass), and
 `cluster_time.it_follows_when_every_origin_is_corrected_and_not_before`, `cluster_time.a_step_forward_proves_nothing…`,
 `cluster_time.clocks_that_step_while_every_origin_is_down_prove_nothing` and the two after it, `Clocks.ThreeOriginsThatStepTwoHoursAheadCloseNoMatch`,

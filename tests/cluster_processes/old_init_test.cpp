@@ -9,9 +9,10 @@ TEST(old_init, is_unavailable_and_not_missing_while_the_origins_are_down) {
   cluster.create_match("final");
   for (segment_number number = 0; number < 12; ++number) {
     const std::string init = number == 0 ? "first init" : "second init";
-    ASSERT_EQ(
-        cluster.overwrite("PUT", "/v1/matches/final/init", cluster.file().publisher_token, init).status / 100,
-        2);
+    const std::string target = "/v1/matches/final/init";
+    const answer got = number == 1 ? cluster.overwrite("PUT", target, cluster.file().publisher_token, init)
+                                   : cluster.ask_origins("PUT", target, cluster.file().publisher_token, init);
+    ASSERT_EQ(got.status / 100, 2);
     cluster.publish_segment("final", number, "video " + std::to_string(number));
   }
   cluster.restart("s0-m0");

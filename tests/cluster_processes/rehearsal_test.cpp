@@ -286,8 +286,10 @@ TEST(Watch, SavesEachInitBeforeItsSegmentsThoughItJoinedBeforeTheFirst) {
   ASSERT_TRUE(eventually([&] { return run.output().find("session") != std::string::npos; })) << run.output();
   for (const segment_number number : {0, 1}) {
     const std::string init = fmt::format("init {} ", number);
-    ASSERT_LT(cluster.overwrite("PUT", "/v1/matches/final/init", cluster.file().publisher_token, init).status,
-              300);
+    const std::string target = "/v1/matches/final/init";
+    const answer got = number == 1 ? cluster.overwrite("PUT", target, cluster.file().publisher_token, init)
+                                   : cluster.ask_origins("PUT", target, cluster.file().publisher_token, init);
+    ASSERT_EQ(got.status / 100, 2);
     cluster.publish_segment("final", number, "video ");
   }
   EXPECT_EQ(run.status(), 0);

@@ -86,7 +86,7 @@ class Client:
         try:
             async with asyncio.timeout(patience_ms / 1000) as timeout:
                 await self._converse(exchange, url, token, upload, on_progress)
-                ordered = url.endswith("/preferences") or self._role == "operator"
+                ordered = method != "GET" and (url.endswith("/preferences") or self._role == "operator")
                 if exchange.status == 307 and ordered:  # As a browser does.
                     exchange.status = 0
                     await self._converse(

@@ -79,7 +79,7 @@ class keeping_the_map : public ::testing::Test {
   int submit(const cluster_controller::edit& change, std::optional<std::uint64_t> follows = {},
              bool wanted = true) {
     const int status = submit_once(change, follows, wanted);
-    return status == 307 ? submit_once(change, origins[0].view->map().epoch(), wanted) : status;
+    return status == 307 && !follows ? submit_once(change, origins[0].view->map().epoch(), wanted) : status;
   }
   int submit_once(cluster_controller::edit change, std::optional<std::uint64_t> follows = {},
                   bool wanted = true) {

@@ -36,6 +36,6 @@ plant_bug(attempts_are_not_ordered model/session_control.cpp "return held != att
           "a change undid")
 
 # Random faults seldom line up for this one, so it has a history of its own.
-set(cases SlowNetwork.*Forgotten)
+set(cases ALateFlush.*)
 plant_bug(roll_call_ignores_restarts client/flush_quorum.cpp "reply.incarnation() == incarnations_[from]" "true" "")
 set_tests_properties(planted_roll_call_ignores_restarts PROPERTIES PASS_REGULAR_EXPRESSION "a forgotten flush counted")

@@ -175,6 +175,7 @@ TEST_F(Accounts, PreferencesThatMayHaveBeenLostAreUnknownUntilTheNextChange) {
   const preferences lost = change(home).value();
   wipe_every_replica();
   world.run_for(8000);
+  EXPECT_EQ(read(home), std::nullopt);
   const sessions::lease_id lease = at(home).attach(viewer, false);
   const auto epoch = static_cast<std::uint32_t>(cluster.map().epoch());
   const sessions::lease_id of_later_join = at(home).attach({.session = {0, epoch, 9}, .match = match}, true);
@@ -196,6 +197,17 @@ TEST_F(Accounts, PreferencesThatMayHaveBeenLostAreUnknownUntilTheNextChange) {
   EXPECT_EQ(read(home), next);
   EXPECT_EQ(leased(home, lease), next);
   EXPECT_FALSE(at(home).preferences_lost(lease));
+}
+
+TEST_F(Accounts, AFirstDeliveryThatIsLostWithItsEdgeIsNotReadAsNone) {
+  at(home).note_delivery(match, viewer.session, {7, 0, 0});
+  world.run_for(2000);
+  restart(home);
+  world.run_for(15'000);
+  const auto counted = await<std::optional<sessions::delivery_totals>>([&](const auto& done) {
+                         at(home).impressions().deliveries_of(match, done);
+                       }).value();
+  EXPECT_TRUE(counted.incomplete || counted.by_sponsor == counts{1});
 }
 
 TEST_F(Accounts, DeliveriesSayWhenTheyLackWhatAnEdgeHoldsOrTookWithIt) {

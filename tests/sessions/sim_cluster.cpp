@@ -72,7 +72,7 @@ void sim_cluster::start(node_id id, bool stale_map) {
   const millis newest = std::ssize(maps_) - 1;
   born.view =
       std::make_unique<cluster::map_view>(id, maps_[world.between(stale_map ? oldest : newest, newest)]);
-  born.view->set_unconfirmed(born.view->map().epoch() < map().epoch());
+  born.view->set_unconfirmed(true);
   born.time = std::make_unique<cluster::cluster_clock>(world[id]);
   const sessions::session_context context{world[id],      world[id],
                                           *born.view,     *born.time,
@@ -160,7 +160,8 @@ void sim_cluster::ship_time() {
 void sim_cluster::ship_maps() {
   for (node_id id = 0; id < machines_.size(); ++id) {
     const bool reached = std::ranges::any_of(origins_, [&](node_id from) { return linked(from, id); });
-    if (reached && id != without_maps && machines_[id].view->map().epoch() < map().epoch()) {
+    const auto& view = machines_[id].view;
+    if (reached && id != without_maps && (view->unconfirmed() || view->map().epoch() < map().epoch())) {
       world[id].after(world.between(0, options_.max_map_delay_ms), [this, id, &newest = map()] {
         machines_[id].view->adopt(newest);
         machines_[id].view->set_unconfirmed(false);

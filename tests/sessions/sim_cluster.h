@@ -78,7 +78,7 @@ class sim_cluster {
 
   fake_world world;
   bool receipts_closed = false;         // for every match, as all edges see it
-  std::optional<node_id> without_maps;  // an origin that has lost etcd
+  std::optional<node_id> without_maps;  // an origin that has lost etcd, or an edge without a feed
 
  private:
   void spread(node_id from, bool upward, const std::string& bytes);

@@ -79,10 +79,16 @@ TEST_F(SlowNetwork, DisksThatTakeSecondsStillConfirmAndCount) {
   EXPECT_LT(totals_age_ms(), 15'000);
 }
 
+/// Whether an earlier receipt has made the lease cover the next one.
+class ALateFlush : public SlowNetwork, public ::testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, ALateFlush, ::testing::Bool());
+
 /// The second replica flushes, is wiped, and recovers from three that the write has yet to reach.
-TEST_F(SlowNetwork, ALateFlushCompletesNoWriteThatAReplicaHasSinceForgotten) {
-  at(home).acknowledge(lease, {4, 0, 0});  // so that the lease covers the next receipt
-  ASSERT_LT(world.run_until([&] { return !take_confirmed(home, lease).empty(); }, 4000), 4000);
+TEST_P(ALateFlush, CompletesNoWriteThatAReplicaHasSinceForgotten) {
+  if (GetParam()) {
+    at(home).acknowledge(lease, {4, 0, 0});
+    ASSERT_LT(world.run_until([&] { return !take_confirmed(home, lease).empty(); }, 4000), 4000);
+  }
   world.network.distance_ms = [this](node_id from, node_id to) {
     return from == home && to == replicas[2] ? 3000 : 0;
   };

@@ -10,8 +10,8 @@ bool recovers_with_an_unconfirmed_map(sim_cluster& cluster) {
   EXPECT_LT(cluster.world.run_until([&] { return cluster.settled(); }, 5000), 5000);
   const node_id edge = cluster.edges().front();
   cluster.kill(edge);
+  cluster.without_maps = edge;
   cluster.start(edge);
-  cluster[edge].view->set_unconfirmed(true);
   cluster.world.run_for(5000);
   return cluster[edge].edge->ready();
 }
@@ -19,7 +19,7 @@ bool recovers_with_an_unconfirmed_map(sim_cluster& cluster) {
 TEST(SoleReplica, CountsOnlyOnceItsMapIsConfirmed) {
   sim_cluster cluster(1, {.sites = 1});
   EXPECT_FALSE(recovers_with_an_unconfirmed_map(cluster));
-  cluster[cluster.edges().front()].view->set_unconfirmed(false);
+  cluster.without_maps.reset();
   EXPECT_LT(cluster.world.run_until([&] { return cluster.settled(); }, 5000), 5000);
 }
 
