@@ -155,6 +155,7 @@ TEST_F(Parts, KnownIssueOneThatEndsBeforeItsDeclaredLastPartEarnsNothing) {
   ASSERT_EQ(upload(cluster, "origin0", 1, time_ms + 1).finish(first_parts(4)).status, 201);
   receipts += receipt_of_part(1, 0);
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(receipts, ""), "");
+  EXPECT_NE(receipt_of_part(1, 3), "") << "a whole segment earns nothing either";
 }
 
 TEST_F(Parts, AQuarterEarnsNothingAfterTwoShortSegments) {

@@ -149,8 +149,8 @@ TEST_F(lower_rendition, a_part_is_judged_by_its_own_length_and_a_hinted_one_keep
   EXPECT_THAT(playlist(0), HasSubstr(R"(HINT:TYPE=PART,URI="3.m4s?part=0&rendition=3")"));
 }
 
-/// A link that is sent more than it can carry seems faster than it is, above all behind a deep queue.
-TEST_F(lower_rendition, known_issue_a_queue_with_late_viewers_costs_a_rung_whatever_the_link_seems_to_carry) {
+/// Of the periods in which a link with 10% too little makes viewers late, how many would cost no rung.
+int late_periods_that_keep_the_rung(const feed::match& match, double depth_ms) {
   constexpr std::uint32_t viewers = 60;
   int late_periods = 0;
   int rung_kept = 0;
@@ -162,7 +162,7 @@ TEST_F(lower_rendition, known_issue_a_queue_with_late_viewers_costs_a_rung_whate
     }
     for (int period = 0; period < 8; ++period) {
       if (period == 2) {
-        link.link = {.mbit_s = 2 * viewers / 1.1, .depth_ms = 2000};
+        link.link = {.mbit_s = 2 * viewers / 1.1, .depth_ms = depth_ms};
       }
       const bool late = link.run(1).longest_ms >= 2400;
       cost.segment_sent(segment_period_ms, viewers);
@@ -173,7 +173,17 @@ TEST_F(lower_rendition, known_issue_a_queue_with_late_viewers_costs_a_rung_whate
       rung_kept += late && !afresh.is_withdrawn(match, 0) ? 1 : 0;
     }
   }
-  ASSERT_GT(late_periods, 0);
+  EXPECT_GT(late_periods, 0);
+  return rung_kept;
+}
+
+TEST_F(lower_rendition, a_shallow_queue_with_late_viewers_costs_a_rung) {
+  EXPECT_EQ(late_periods_that_keep_the_rung(match, 100), 0);
+}
+
+/// A link that is sent more than it can carry seems faster than it is, above all behind a deep queue.
+TEST_F(lower_rendition, known_issue_a_queue_with_late_viewers_costs_a_rung_whatever_the_link_seems_to_carry) {
+  const int rung_kept = late_periods_that_keep_the_rung(match, 2000);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rung_kept, 0), "");
 }
 

@@ -99,6 +99,14 @@ TEST_P(shared_queue, a_crowd_twice_too_large_that_comes_in_one_period_makes_nobo
   EXPECT_EQ(seen.late, 0) << seen;
 }
 
+TEST(sudden_crowd, one_that_is_twice_too_large_makes_nobody_late_if_it_takes_15_seconds) {
+  simulated_crowd crowd({.sites = 3, .segment_bytes = segment_bytes});
+  crowd.servers.queue.mbit_s = crowd.mbit_s_for(fit);
+  crowd.join(2 * fit, 15'000);
+  EXPECT_EQ(crowd.run_s(20).late, 0);
+  EXPECT_GE(crowd.admitted, fit / 2);
+}
+
 /// It depends on when in the period they begin to come.
 TEST(sudden_crowd, known_issue_one_that_is_twice_too_large_still_makes_video_late_at_times) {
   std::uint64_t late = 0;
@@ -108,8 +116,18 @@ TEST(sudden_crowd, known_issue_one_that_is_twice_too_large_still_makes_video_lat
     crowd.servers.world.run_for(phase_ms);
     crowd.join(2 * fit, segment_period_ms * 3 / 4);
     late += crowd.run_s(8).late;
+    crowd.run_s(8);
+    EXPECT_GE(crowd.admitted, fit / 2) << phase_ms;
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "");
+}
+
+TEST_P(shared_queue, a_link_with_four_times_the_need_refuses_no_join) {
+  carry(4 * fit);
+  crowd.run_s(8);
+  crowd.join(fit, 15'000);
+  const auto seen = crowd.run_s(16);
+  EXPECT_EQ(seen.late + seen.joins_failed, 0) << seen;
 }
 
 TEST_P(shared_queue, known_issue_others_downloads_keep_joins_out_of_a_link_with_four_times_the_need) {

@@ -196,7 +196,9 @@ class WithNoProxy(Case):
         return subprocess.run([*source.split(), *options[muxer], url], stdin=subprocess.DEVNULL).returncode
 
     def another_authority(self) -> Path:
-        return self.rig.folder / "cluster/keys/etcd-ca.pem"
+        authority = self.rig.folder / "cluster/keys/etcd-ca.pem"
+        self.assertTrue(authority.is_file())
+        return authority
 
     def test_the_dash_muxer_publishes_only_to_an_origin_that_it_trusts(self) -> None:
         self.assertNotEqual(self.publish("dash", self.token, self.another_authority()), 0)
@@ -210,7 +212,12 @@ class WithNoProxy(Case):
             self.assertNotEqual(status, 0)
 
     def test_known_issue_ffmpeg_fails_when_it_is_refused(self) -> None:
-        status = self.publish("dash", "not-the-publishers-token", self.rig.folder / "certificate.pem")
+        authority = self.rig.folder / "certificate.pem"
+        status = self.publish("dash", "not-the-publishers-token", authority)
+        playlist = self.rig.request("GET", f"{self.session}/live.m3u8")
+        self.assertNotIn(b".m4s", playlist.body)
+        self.assertEqual(self.publish("dash", self.token, authority), 0)
+        self.assertEqual(len(self.watch(2)), 2)
         with self.assertRaises(AssertionError, msg="the bug is gone"):
             self.assertNotEqual(status, 0)
 

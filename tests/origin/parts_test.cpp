@@ -126,8 +126,8 @@ TEST(Parts, KnownIssueASourceThatStallsForTwoSecondsLosesNoPart) {
   rig.world.run_for(2000);
   rig.part(0, 0, 2);
   rig.part(0, 0, 3);
-  ASSERT_THAT(rig.base(0, 0), ::testing::StartsWith(first_parts(2)));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rig.base(0, 0), first_parts(planned)), "");
+  EXPECT_EQ(rig.base(0, 0), first_parts(2));
 }
 
 TEST(Parts, AnOriginThatIsStillLoadingSealsKnowsASegmentThatClosedShort) {

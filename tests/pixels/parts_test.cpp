@@ -52,6 +52,9 @@ TEST_P(splicing_parts, known_issue_a_change_in_mid_segment_waits_for_the_next_ho
   };
   const std::string unchanged = shown(before);
   ASSERT_FALSE(unchanged.empty());
+  ASSERT_TRUE(samples_in(composite_init(base.init) + render(base.chunks[0], false, after), "iw:ih:0:0") !=
+              samples_in(first, "iw:ih:0:0"))
+      << "the two look alike at a segment's start too";
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(shown(after) != unchanged), "");
 }
 
