@@ -75,7 +75,7 @@ touchline_link(touchline-transcoder PRIVATE ingest PkgConfig::transcoding)
 add_dependencies(touchline-tools touchline-transcoder)
 add_dependencies(touchline touchline-tools)
 
-touchline_tests(cluster_processes 8)
+touchline_tests(cluster_processes 8 FailingOver.* later_revocations.*_starts_last)
 foreach(name cluster_processes ctl faults)
   add_dependencies(${name}_tests touchline)
 endforeach()

@@ -32,12 +32,20 @@ function(touchline_tests name)
     add_test(NAME ${name} COMMAND ${name}_tests)
     return()
   endif()
+  # Any further arguments are patterns of tests that have the machine to themselves, before the others start.
+  list(POP_FRONT ARGN)
+  list(JOIN ARGN : serial)
   foreach(shard RANGE 1 ${ARGV1})
     math(EXPR index "${shard} - 1")
     add_test(NAME ${name}.${shard} COMMAND ${name}_tests)
     set_tests_properties(${name}.${shard} PROPERTIES COST 100
-                         ENVIRONMENT "GTEST_TOTAL_SHARDS=${ARGV1};GTEST_SHARD_INDEX=${index}")
+                         ENVIRONMENT "GTEST_TOTAL_SHARDS=${ARGV1};GTEST_SHARD_INDEX=${index}"
+                         ENVIRONMENT_MODIFICATION GTEST_FILTER=string_append:-${serial})
   endforeach()
+  if(serial)
+    add_test(NAME ${name}.serial COMMAND ${name}_tests --gtest_filter=${serial})
+    set_tests_properties(${name}.serial PROPERTIES RUN_SERIAL ON COST 300)
+  endif()
 endfunction()
 
 function(touchline_link target scope)

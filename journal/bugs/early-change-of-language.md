@@ -8,4 +8,4 @@
 **Fix.** The module follows a change only from the first picture on. It then sets the commentary even if the viewer has changed back,
 since the master may have been read in between. The viewer hears the earlier commentary for a moment.
 
-**Test.** "starts at its usual place if the language changes while the first picture loads", in `tests/web/player_buffer.test.js`.
+**Test.** "starts at its usual place if the language changes while the first picture loads", in `tests/web/player_commentary.test.js`.

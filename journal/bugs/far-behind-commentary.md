@@ -15,4 +15,4 @@ segment. The old commentary plays from the buffer until there, as the old overla
 - Our first try began two segments later, and emptied the buffer itself. The overlay's replacement had emptied it from one segment later, and
   the hole between made hls.js skip four segments. hls.js empties what it must, so that code went.
 
-**Test.** "changes the commentary from the oldest that is listed…", in `tests/web/player_buffer.test.js`.
+**Test.** "changes the commentary from the oldest that is listed…", in `tests/web/player_commentary.test.js`.

@@ -28,4 +28,4 @@ newest preferences that any segment states.
 
 **What remains.** A commentary that first appears after the viewer has started is not heard until they reload, as in stock players.
 
-**Test.** "plays the commentary in the viewer's language, and follows a change", in `tests/web/player_buffer.test.js`.
+**Test.** "plays the commentary in the viewer's language, and follows a change", in `tests/web/player_commentary.test.js`.

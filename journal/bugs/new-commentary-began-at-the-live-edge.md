@@ -13,4 +13,4 @@ begins a track whose playlist it has never read at the live edge. The earlier te
 **Wrong at first.** A test that made the change while playing passed without the fix: hls.js began at the live edge, but went back and filled the hole.
 The test now makes it during the pause, which freezes the picture, and also asserts where the track begins.
 
-**Test.** "plays on from well behind in a commentary that it has not heard yet", in `tests/web/player_buffer.test.js`.
+**Test.** "plays on from well behind in a commentary that it has not heard yet", in `tests/web/player_commentary.test.js`.

@@ -12,4 +12,4 @@ picture before it stalls.
 
 **Wrong at first.** Holding it from the very start stopped everything: hls.js appends no picture until it has seen the sound's codec.
 
-**Test.** "lets no sound play on past a picture that is late", in `tests/web/player_buffer.test.js`. Without the fix it played 2.9 s.
+**Test.** "lets no sound play on past a picture that is late", in `tests/web/player_commentary.test.js`. Without the fix it played 2.9 s.

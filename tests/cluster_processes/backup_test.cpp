@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <future>
+#include <ranges>
 
 #include "cluster/saved_revocations.h"
 #include "faults/disks.h"
@@ -112,12 +113,16 @@ class later_revocations : public backups {
   /// After the backup, alice is revoked and erased, and bob is let back in.
   void SetUp() override {
     earn_an_impression(cluster);
-    ASSERT_EQ(join_status("alice"), 201);
+    int tries = 0;  // Each may leave a session.
+    ASSERT_TRUE(eventually([&] { return ++tries, join_once("alice") == 201; }));
     ASSERT_EQ(run_program({"revoke", "--cluster", cluster.dir(), "--member", "bob"}).status, 0);
     ASSERT_EQ(back_up().status, 0);
     ASSERT_EQ(run_program({"revoke", "--cluster", cluster.dir(), "--member", "bob", "--undo"}).status, 0);
     ASSERT_EQ(run_program({"revoke", "--cluster", cluster.dir(), "--member", "alice"}).status, 0);
-    ASSERT_THAT(erase_alice(), HasSubstr("Sessions ended: 1."));
+    const std::string erased = erase_alice();
+    ASSERT_TRUE(std::ranges::any_of(std::views::iota(1, tries + 1), [&](int sessions) {
+      return erased.find(fmt::format("Sessions ended: {}.", sessions)) != std::string::npos;
+    })) << erased;
     ASSERT_TRUE(eventually([&] {
       const auto saved =
           cluster::read_revocations(cluster.file().node(survivor).data_dir + "/revocations.list");
@@ -133,13 +138,16 @@ class later_revocations : public backups {
       ASSERT_EQ(node.name == except ? "" : faults::wipe_disk(node.data_dir), "");
     }
   }
+  [[nodiscard]] int join_once(const std::string& member) const {
+    return http("POST", cluster.url("s0-m0") + "/v1/matches/final/sessions",
+                ctl::mint_member_token(cluster.file().member_secret, member), usual_choice)
+        .status;
+  }
   /// The first that is not "try again".
   [[nodiscard]] int join_status(const std::string& member) const {
     int status = 0;
     eventually([&] {
-      status = http("POST", cluster.url("s0-m0") + "/v1/matches/final/sessions",
-                    ctl::mint_member_token(cluster.file().member_secret, member), usual_choice)
-                   .status;
+      status = join_once(member);
       return status == 201 || status == 403;
     });
     return status;
@@ -206,7 +214,7 @@ TEST_F(later_revocations, come_from_one_edges_disk_into_a_new_store) {
   }
   start_every_node();
   cluster.create_match("final");
-  EXPECT_TRUE(eventually([&] { return join_status("alice") == 403; }));
+  EXPECT_EQ(join_status("alice"), 403);
   EXPECT_EQ(join_status("bob"), 201);
 }
 

@@ -17,12 +17,6 @@ std::string goal_at(millis time_ms) {
   return fmt::format(R"({{"seq":1,"time":{},"type":"goal","team":"home","player":"h9"}})", time_ms);
 }
 
-std::string receipts_in(const answer& segment) {
-  const std::string mark = R"("receipt":")";
-  const std::size_t start = segment.body.find(mark) + mark.size();
-  return util::json{{"receipts", {segment.body.substr(start, segment.body.find('"', start) - start)}}}.dump();
-}
-
 /// The first answer that is not "try again".
 answer retried(std::string_view verb, const std::string& url, std::string_view body = {},
                std::string_view token = {}, const std::string& headers = {}) {
@@ -36,6 +30,13 @@ answer retried(std::string_view verb, const std::string& url, std::string_view b
 
 answer segment(const std::string& session, segment_number number) {
   return retried("GET", fmt::format("{}/{}.m4s", session, number));
+}
+
+/// A slow host may send a plain segment, which has no receipt.
+std::string first_receipts(const std::string& session) {
+  std::string receipt;
+  EXPECT_TRUE(eventually([&] { return !(receipt = receipt_in(segment(session, 0).body)).empty(); }));
+  return util::json{{"receipts", {receipt}}}.dump();
 }
 
 class Clocks : public ::testing::Test {
@@ -112,7 +113,7 @@ TEST_F(Clocks, AnOriginSixMinutesAheadErasesNothingAndDatesNothingAhead) {
 
 TEST_F(Clocks, AMatchEndedAtAnOriginTwoHoursBehindStillTakesReceipts) {
   const std::string session = cluster.join("s0-m0", "cup")["urls"][0];
-  const std::string receipts = receipts_in(segment(session, 0));
+  const std::string receipts = first_receipts(session);
   step_origin0(-2 * hour_ms, "s behind cluster time");
   EXPECT_EQ(at_origin0("POST", "/events", goal_at(wall_ms())).status, 200);
   EXPECT_EQ(at_origin0("POST", "/end").status, 200);
@@ -123,7 +124,7 @@ TEST_F(Clocks, AMatchEndedAtAnOriginTwoHoursBehindStillTakesReceipts) {
 
 TEST_F(Clocks, ThreeOriginsThatStepTwoHoursAheadCloseNoMatch) {
   const std::string session = cluster.join("s0-m0", "cup")["urls"][0];
-  const std::string receipts = receipts_in(segment(session, 0));
+  const std::string receipts = first_receipts(session);
   cluster.end_match("cup");
   for (const char* origin : {"origin0", "origin1", "origin2"}) {
     cluster.step_clock(origin, 2 * hour_ms);
@@ -138,7 +139,7 @@ TEST_F(Clocks, ThreeOriginsThatStepTwoHoursAheadCloseNoMatch) {
 
 TEST_F(Clocks, ThatAreAllTwoHoursAheadAfterAPowerLossCloseNoMatch) {
   const std::string session = cluster.join("s0-m0", "cup")["urls"][0];
-  const std::string receipts = receipts_in(segment(session, 0));
+  const std::string receipts = first_receipts(session);
   cluster.end_match("cup");
   lose_power(2 * hour_ms);
   const auto started_ms = totals_after("origin0", wall_ms() + hour_ms).value<millis>("complete_as_of", 0);
@@ -198,7 +199,7 @@ TEST_F(Clocks, AnEdgesClockDecidesNoExpiry) {
   cluster.end_match("cup");
   cluster.restart("s1-m0");
   const std::string at_fast_edge = cluster.url("s1-m0") + std::string(http::split_url(session).target);
-  EXPECT_EQ(retried("POST", at_fast_edge + "/acks", receipts_in(segment(session, 0))).status, 200);
+  EXPECT_EQ(retried("POST", at_fast_edge + "/acks", first_receipts(session)).status, 200);
 }
 
 TEST_F(Clocks, ASegmentStampedAnHourAheadDoesNotBlockItsMatch) {

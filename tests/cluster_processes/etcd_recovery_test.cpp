@@ -55,8 +55,11 @@ class etcd_recovery : public ::testing::Test {
                      fmt::format("Touchline-Time: {}\r\n", kickoff_ms + number))
         .status;
   }
+  void await_listening(const std::string& origin) const {
+    eventually([&] { return http("GET", cluster.url(origin) + "/healthz").status != 0; });
+  }
   [[nodiscard]] int put_once() const {
-    eventually([&] { return http("GET", cluster.url("origin0") + "/healthz").status != 0; });
+    await_listening("origin0");
     return http("PUT", cluster.url("origin0") + "/v1/matches/final/segments/1",
                 cluster.file().publisher_token, "rival",
                 fmt::format("Touchline-Time: {}\r\n", kickoff_ms + 1))
@@ -72,6 +75,20 @@ class etcd_recovery : public ::testing::Test {
         return !call_etcd(cluster.url(name), "/v3/kv/range", {{"key", "AA=="}}, etcd_client()).is_null();
       })) << name;
     }
+  }
+  void replace_every_origin_machine() {
+    for (const char* name : {"origin0", "origin1", "origin2", "etcd0", "etcd1", "etcd2"}) {
+      replace_machine(name);
+    }
+    start({"etcd0", "etcd1", "etcd2", "origin0", "origin1", "origin2"});
+  }
+  void expect_no_new_store() const {
+    for (const char* origin : {"origin0", "origin1", "origin2"}) {
+      EXPECT_TRUE(asks_for(origin, "recover empty " + disk(origin)));
+    }
+    EXPECT_EQ(put_once(), 503);
+    EXPECT_THAT(http("GET", cluster.url("origin1") + "/healthz").body, HasSubstr("has run before"));
+    EXPECT_FALSE(fs::exists(disk("s0-m0") + "/set-aside"));
   }
   void restart_members_with(const char* variable, const char* value) {
     kill({"etcd0", "etcd1", "etcd2"});
@@ -140,23 +157,20 @@ TEST_F(etcd_recovery, two_replaced_machines_found_nothing_and_the_survivor_keeps
 
 TEST_F(etcd_recovery, three_replaced_machines_found_no_store_until_they_are_asked_to) {
   cluster.kill("s0-m0");
-  for (const char* name : {"origin0", "origin1", "origin2", "etcd0", "etcd1", "etcd2"}) {
-    replace_machine(name);
-  }
-  start({"etcd0", "etcd1", "etcd2", "origin0", "origin1", "origin2"});
+  replace_every_origin_machine();
   EXPECT_TRUE(asks_for("origin0", "only the edges can say"));
   start({"s0-m0"});
-  for (const char* origin : {"origin0", "origin1", "origin2"}) {
-    EXPECT_TRUE(asks_for(origin, "recover empty " + disk(origin)));
-  }
-  EXPECT_EQ(put_once(), 503);
-  EXPECT_THAT(http("GET", cluster.url("origin1") + "/healthz").body, HasSubstr("has run before"));
-  EXPECT_FALSE(fs::exists(disk("s0-m0") + "/set-aside"));
+  expect_no_new_store();
 
   ASSERT_EQ(run_program({"recover", "empty", disk("origin1")}).status, 0);
   EXPECT_TRUE(eventually([&] { return fs::exists(disk("s0-m0") + "/set-aside"); }));
   cluster.create_match("next");
   EXPECT_FALSE(fs::exists(disk("origin1") + "/recover-empty"));
+}
+
+TEST_F(etcd_recovery, three_replaced_machines_found_no_store_beside_an_edge_that_keeps_running) {
+  replace_every_origin_machine();
+  expect_no_new_store();
 }
 
 TEST_F(etcd_recovery, recover_empty_at_each_member_is_enough_when_every_origins_disk_is_emptied_too) {
@@ -234,6 +248,7 @@ TEST_F(etcd_recovery, two_rebooted_machines_wait_for_the_third_which_alone_may_h
   }
   start({"etcd0", "etcd2", "origin0", "origin2", "s0-m0"});
   EXPECT_TRUE(asks_for("etcd0", "recover trust-disk"));
+  await_listening("origin0");
   EXPECT_EQ(http("POST", cluster.url("origin0") + "/v1/matches/final/events", cluster.file().publisher_token,
                  post("rival"))
                 .status,

@@ -21,11 +21,13 @@ std::string numbered(std::string_view choice, const util::json& attempt) {
   return body.dump();
 }
 
-/// As a player does: a change that took too long is repeated.
 answer change(const watched_match& match, const std::string& edge, std::string_view body) {
-  answer got;
-  eventually([&] { return (got = put_preferences(match.url_at(edge), body)).status != 503; });
-  return got;
+  return put_preferences(match.url_at(edge), body);
+}
+
+/// A repeat finds the match gone if the first try deleted it and answered too late.
+::testing::AssertionResult deleted(const answer& got) {
+  return ::testing::AssertionResult(got.status == 204 || (got.status == 404 && got.repeated)) << got.status;
 }
 
 util::json totals_at(const watched_match& match, const std::string& node, const std::string& query = "") {
@@ -135,12 +137,12 @@ TEST(late_writes, the_deletion_of_a_match_whose_name_was_used_before_says_what_i
   };
   const std::string deletion = "/v1/matches/final?force=true";
   play();
-  ASSERT_EQ(cluster.ask_origins("DELETE", deletion, cluster.file().operator_token).status, 204);
+  ASSERT_TRUE(deleted(cluster.ask_origins("DELETE", deletion, cluster.file().operator_token)));
   play();
   EXPECT_TRUE(eventually([&] {
     return http("DELETE", cluster.url("origin0") + deletion, cluster.file().operator_token).status == 307;
   }));
-  ASSERT_EQ(cluster.overwrite("DELETE", deletion, cluster.file().operator_token).status, 204);
+  ASSERT_TRUE(deleted(cluster.overwrite("DELETE", deletion, cluster.file().operator_token)));
   play();
   EXPECT_EQ(run_program({"delete", "final", "--force", "--cluster", cluster.dir()}).status, 0);
 }
@@ -155,11 +157,11 @@ TEST(late_writes, a_creation_or_an_end_that_waited_in_a_proxy_leaves_a_later_use
     return cluster.ask_origins("POST", target, cluster.file().publisher_token);
   };
   const auto erase = [&] {
-    return cluster.overwrite("DELETE", match + "?force=true", cluster.file().operator_token).status;
+    return deleted(cluster.overwrite("DELETE", match + "?force=true", cluster.file().operator_token));
   };
   ASSERT_EQ(create(match).status / 100, 2);
   ASSERT_EQ(end(match + "/end").status, 200);
-  ASSERT_EQ(erase(), 204);
+  ASSERT_TRUE(erase());
 
   const answer creation = create(match);
   ASSERT_EQ(creation.status, 307);
@@ -168,12 +170,12 @@ TEST(late_writes, a_creation_or_an_end_that_waited_in_a_proxy_leaves_a_later_use
   ASSERT_EQ(ending.status, 307);
   cluster.publish_segment("final", 0, "it is still live");
   ASSERT_EQ(end(redirected(match + "/end", ending)).status, 200);
-  ASSERT_EQ(erase(), 204);
+  ASSERT_TRUE(erase());
 
   EXPECT_EQ(create(redirected(match, creation)).status, 409);
   EXPECT_EQ(run_program({"feed", "--cluster", cluster.dir(), "--match", "final", "--duration", "2"}).status,
             0);
-  ASSERT_EQ(erase(), 204) << "`feed` has created and ended it";
+  ASSERT_TRUE(erase()) << "`feed` has created and ended it";
 }
 
 TEST(late_writes, a_numbered_attempt_never_replaces_a_later_one) {

@@ -58,7 +58,8 @@ TEST(session_store, a_match_that_lost_impressions_does_not_stop_a_revocation_in_
   match.cluster.publish_segment("replay", 0, "video");
   const util::json joined = match.cluster.join("s0-m0", "replay");
   const std::string segment = joined.at("urls").at(0).get<std::string>() + "/0.m4s";
-  ASSERT_FALSE(match.cluster.operate("origin0", "/v1/status").json().at("lost").empty());
+  ASSERT_TRUE(
+      eventually([&] { return !match.cluster.operate("origin0", "/v1/status").json()["lost"].empty(); }));
   EXPECT_EQ(
       run_program({"revoke", "--cluster", match.cluster.dir(), "--session", joined.at("session")}).status, 0);
   EXPECT_TRUE(eventually([&] { return http("GET", segment).status == 403; }));

@@ -29,7 +29,11 @@ TEST(waiting, an_add_that_is_repeated_waits_as_the_first_did_and_undrains_nothin
   const std::string site = "lisbon=" + cluster.file().node("s0-m0").host + "@5,5";
   ASSERT_EQ(run_program({"init", "--dir", cluster.dir(), "--add", "--site", site}).status, 0);
   ASSERT_EQ(run_program({"add", "--cluster", cluster.dir(), "--no-wait"}).status, 0);
-  const outcome early = run_program({"add", "--cluster", cluster.dir(), "--timeout", "1"});
+  outcome early;
+  eventually([&] {  // On a slow host, the time may run out at an earlier step.
+    early = run_program({"add", "--cluster", cluster.dir(), "--timeout", "1"});
+    return early.status != 2 || early.output.find("is not healthy") != std::string::npos;
+  });
   EXPECT_EQ(early.status, 2);
   EXPECT_THAT(early.output, HasSubstr("is not healthy"));
 
@@ -54,8 +58,17 @@ TEST(waiting, a_rolling_restart_waits_while_an_origins_disk_fails) {
       return cluster.operate(origin, "/v1/status").body.find("Its disk is full") != std::string::npos;
     });
   }));
-  EXPECT_THAT([&] { ctl::maintenance(cluster.file(), {.timeout_ms = 5000}).await_origin_hosts(); },
-              ThrowsMessage<std::runtime_error>(HasSubstr("is not healthy")));
+  std::string refusal;
+  eventually([&] {  // On a slow host, the time may run out at an earlier step.
+    try {
+      ctl::maintenance(cluster.file(), {.timeout_ms = 5000}).await_origin_hosts();
+      refusal.clear();
+    } catch (const std::runtime_error& error) {
+      refusal = error.what();
+    }
+    return refusal.empty() || refusal.find("is not healthy") != std::string::npos;
+  });
+  EXPECT_THAT(refusal, HasSubstr("is not healthy"));
   std::filesystem::remove(segments);
   EXPECT_NO_THROW(ctl::maintenance(cluster.file(), {.timeout_ms = 30'000}).await_origin_hosts());
 }

@@ -5,6 +5,7 @@ add_test(NAME encoder.ingest COMMAND python3 -B -m unittest encoder.test_ingest)
 add_test(NAME encoder.playlists COMMAND python3 -B -m unittest encoder.test_playlists)
 add_test(NAME encoder.restore COMMAND python3 -B -m unittest encoder.test_restore)
 add_test(NAME encoder.parts COMMAND python3 -B -m unittest encoder.test_parts)
+add_test(NAME encoder.default_deadlines COMMAND python3 -B -m unittest encoder.test_default_deadlines)
 add_test(NAME encoder.rotation COMMAND python3 -B -m unittest encoder.test_rotation)
 foreach(group OwnTimes Timestamps Dropouts Pictures PartTarget)
   add_test(NAME encoder.sources.${group} COMMAND python3 -B -m unittest encoder.test_sources.${group})
@@ -14,3 +15,5 @@ get_directory_property(suites TESTS)
 set_tests_properties(${suites} PROPERTIES TIMEOUT 600 COST 100
                      WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}/tests
                      ENVIRONMENT TOUCHLINE_PROGRAM=$<TARGET_FILE:touchline>)
+# It must keep up in real time, so it has the machine to itself, before the others start.
+set_tests_properties(encoder.default_deadlines PROPERTIES RUN_SERIAL ON COST 300)

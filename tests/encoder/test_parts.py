@@ -9,7 +9,7 @@ from urllib.parse import urljoin
 
 from independent import segment
 
-from .camera import CODECS, FRAME_MS, FROM_CAMERA, Camera, frame_numbers
+from .camera import CODECS, FROM_CAMERA, Camera, frame_numbers
 from .rig import CATALOGUE, frozen, until
 from .test_ingest import Case, streams_of
 
@@ -125,15 +125,3 @@ class Faults(PatientCase):
         camera, playlist, frames = outlive_two_origins(self)
         self.assertNotIn("#EXT-X-DISCONTINUITY\n", playlist)
         self.assertEqual(sorted(set(frames)), list(camera.numbers))
-
-
-class FaultsOnTheDefaults(Case):
-    def test_no_frame_is_lost_but_from_a_segment_that_closed_short(self) -> None:
-        """Whether one does depends on the host's speed."""
-        camera, playlist, frames = outlive_two_origins(self)
-        self.assertEqual(frames, sorted(frames))
-        lengths_s = [float(each) for each in re.findall(r"EXTINF:([\d.]+)", playlist)]
-        lacking_s = sum(2 - each for each in lengths_s)
-        lost = set(camera.numbers) - set(frames)
-        print(f"{len(lost)} frames were lost, and the segments last {lengths_s}")
-        self.assertLessEqual(len(lost), round(lacking_s * 1000 / FRAME_MS))

@@ -16,10 +16,11 @@ class Quiet(http.server.SimpleHTTPRequestHandler):
 
 
 class Playlists(SourceCase):
-    def serve_folder(self, handler: type[Quiet]) -> str:
+    def serve_folder(self, handler: type[Quiet], threads: bool = False) -> str:
         """Returns its URL."""
+        kind = http.server.ThreadingHTTPServer if threads else http.server.HTTPServer
         server = self.enterContext(
-            http.server.HTTPServer(("127.0.0.1", 0), functools.partial(handler, directory=str(self.folder)))
+            kind(("127.0.0.1", 0), functools.partial(handler, directory=str(self.folder)))
         )
         threading.Thread(target=server.serve_forever, daemon=True).start()
         self.addCleanup(server.shutdown)
@@ -49,7 +50,7 @@ class Playlists(SourceCase):
                 else:
                     super().do_GET()
 
-        return self.ingest(f"{self.serve_folder(Server)}/{name}", "--end", *options)
+        return self.ingest(f"{self.serve_folder(Server, threads=True)}/{name}", "--end", *options)
 
     def test_a_recording_waits_for_its_server(self) -> None:
         self.expect_exit(self.replay("all.m3u8", 503, 4), 0)

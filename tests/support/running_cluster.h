@@ -39,6 +39,7 @@ struct answer {
   int status = 0;  // 0: none came, and `body` says why
   std::string body;
   std::map<std::string, std::string> headers;  // those in `kept_headers`, empty if absent
+  bool repeated = false;                       // so an earlier try may have taken effect
 
   /// Null if the body is not JSON.
   [[nodiscard]] util::json json() const { return util::parse_json(body).value_or(nullptr); }
@@ -88,11 +89,18 @@ inline std::string redirected(const std::string& target, const answer& redirect)
   return target.substr(0, target.rfind('/')) + redirect.headers.at("Location").substr(1);
 }
 
-/// Changes a session's preferences as a browser does. Only a change that has no number may be redirected.
+/// Changes a session's preferences as a player does, which repeats a change that took too long. Only a change
+/// that has no number may be redirected.
 inline answer put_preferences(const std::string& session_url, std::string_view body) {
-  const answer got = http("PUT", session_url + "/preferences", {}, body);
-  const bool follows = got.status == 307 && body.find(R"("attempt")") == std::string::npos;
-  return follows ? http("PUT", session_url + "/" + got.headers.at("Location"), {}, body) : got;
+  answer got;
+  eventually([&] {
+    got = http("PUT", session_url + "/preferences", {}, body);
+    if (got.status == 307 && body.find(R"("attempt")") == std::string::npos) {
+      got = http("PUT", session_url + "/" + got.headers.at("Location"), {}, body);
+    }
+    return got.status != 503;
+  });
+  return got;
 }
 
 /// Edges are s0-m0, s0-m1 and so on; the others are origin0 to origin2 and etcd0 to etcd2.
@@ -132,6 +140,7 @@ class running_cluster : private scratch_folder, public local::local_cluster {
       got = http(verb, origins[turn++ % origins.size()] + target, token, body, headers, 3000);
       return got.status != 0 && got.status != 503;
     });
+    got.repeated = turn > 1;
     return got;
   }
   /// The same for a write that could undo an earlier one, and so may be redirected.

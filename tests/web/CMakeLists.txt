@@ -1,9 +1,9 @@
 # The player module alone, and then real players (Chromium and ffmpeg) against real clusters. They need `npm ci`.
-foreach(name session patience playlist player player_buffer watch_choices watch_page watch_states watch_match match_api stock_players real_video low_latency receipts)
+foreach(name session patience playlist player player_buffer player_commentary watch_choices watch_page watch_states watch_match match_api stock_players real_video low_latency default_deadlines receipts)
   add_test(NAME web_${name} COMMAND node --test ${CMAKE_CURRENT_SOURCE_DIR}/${name}.test.js)
   set_tests_properties(web_${name} PROPERTIES ENVIRONMENT TOUCHLINE_PROGRAM=$<TARGET_FILE:touchline> TIMEOUT 400 COST 100)
 endforeach()
 # The longest starts first of those that share the machine.
 set_tests_properties(web_player PROPERTIES COST 200)
-# Its live encoder must keep up, so it has the machine to itself, before the others start.
-set_tests_properties(web_real_video PROPERTIES RUN_SERIAL ON COST 300)
+# These must keep up in real time, so each has the machine to itself, before the others start.
+set_tests_properties(web_real_video web_default_deadlines PROPERTIES RUN_SERIAL ON COST 300)

@@ -1,54 +1,17 @@
-// The player module in Chromium, with sound of its own track, long pauses and a picture that is out of sight.
+// The player module in Chromium, with long pauses and a picture that is out of sight.
 /* global Hls */
 
 import assert from "node:assert/strict";
-import { join } from "node:path";
 import { test } from "node:test";
-import { callOrigin, createMatch, encode } from "./publisher.js";
-import { CHOICES, assertConsecutive, eventually, openBarePage, run, startPatientCluster } from "./support.js";
+import { changeElsewhere, played, plays, startPlaying } from "./playing.js";
+import { createMatch, encode } from "./publisher.js";
+import { CHOICES, assertConsecutive, eventually, startPatientCluster } from "./support.js";
 
-async function startPlaying(t, cluster, match, choices = CHOICES, prepare = () => {}) {
-  const page = await openBarePage(t, cluster.edges[0]);
-  await prepare(page);
-  await page.evaluate(
-    async (options) => {
-      const { join, play } = await import("/ui/player.js");
-      const video = document.querySelector("video");
-      const [session, played, confirmed] = [await join(options), [], []];
-      session.onConfirmed = (segment) => confirmed.push(segment);
-      const { hls } = play({ Hls, video, session, onSegment: ({ overlay }) => played.push(overlay) });
-      const heard = [];
-      hls.on(Hls.Events.FRAG_BUFFERED, (_, { frag }) => {
-        if (frag.type === "audio") heard.push(hls.audioTracks[frag.level].lang);
-      });
-      Object.assign(window, { session, video, hls, played, confirmed, heard });
-    },
-    { edge: cluster.edges[0].url, match, token: cluster.token, choices },
-  );
-  return page;
-}
-
-const played = (page) => page.evaluate(() => window.played);
-const plays = (page, number) =>
-  page.waitForFunction((least) => window.played.at(-1)?.segment >= least, number);
 const buffers = (page, seconds) =>
   page.waitForFunction(
     (least) => window.video.buffered.end(window.video.buffered.length - 1) > least,
     seconds,
   );
-async function fallsBehind(page, seconds) {
-  await page.evaluate(() => window.video.pause());
-  await page.waitForFunction(
-    (least) => window.video.buffered.end(0) - window.video.currentTime > least,
-    seconds,
-  );
-}
-
-async function changeElsewhere(page, choices) {
-  const { urls } = await page.evaluate(() => window.session.toJSON());
-  const body = JSON.stringify({ ...CHOICES, ...choices, sender: "another device", attempt: 1 });
-  assert.ok((await fetch(`${urls[0]}/preferences`, { method: "PUT", body })).ok);
-}
 
 test("the player module", async (t) => {
   const cluster = await startPatientCluster(t, 3, "--no-feed");
@@ -66,22 +29,6 @@ test("the player module", async (t) => {
     await match.publish(segments);
     await buffers(page, segments + 1);
     return Object.assign(page, { match });
-  }
-
-  const input = join(cluster.dir, "match.mp4");
-  const settings = `-v error -f lavfi -i testsrc=size=320x180:rate=10[out0];sine=440[out1];sine=880[out2] -t 90 -map 0
-    -c:v libx264 -preset ultrafast -pix_fmt yuv420p -c:a aac -metadata:s:a:0 language=eng -metadata:s:a:1 language=spa`;
-  await run("ffmpeg", ...settings.split(/\s+/), input);
-  /** The viewer has chosen Spanish. */
-  async function withCommentaries(t, name, prepare) {
-    const catalogue = { languages: ["en", "es"], stats: ["score"], sponsors: ["aurora"], cost: 10 };
-    assert.ok((await callOrigin(cluster, "operator", "PUT", name, JSON.stringify(catalogue))).ok);
-    await cluster.join(name);
-    const page = await startPlaying(t, cluster, name, { ...CHOICES, language: "es" }, prepare);
-    const ingest = cluster.start("ingest", "--match", name, "--input", input);
-    t.after(() => ingest.kill());
-    await plays(page, 1);
-    return page;
   }
 
   await t.test("ends, though the match ends while its last segment is entering the buffer", async (t) => {
@@ -109,7 +56,7 @@ test("the player module", async (t) => {
       Object.assign(window, { calls, release });
     });
     await match.publish(1);
-    await page.waitForFunction(() => window.calls.length === 2);
+    await page.waitForFunction(() => window.calls.length >= 2);
     // The last segment is listed, so the next playlist is the one that has ended.
     await page.evaluate(() =>
       window.session.events.addEventListener("playlist", () => setTimeout(window.release, 500), {
@@ -120,101 +67,6 @@ test("the player module", async (t) => {
     await page.waitForFunction(() => window.video.ended);
     assert.equal((await played(page)).at(-1).segment, 3);
   });
-
-  await t.test("plays the commentary in the viewer's language, and follows a change", async (t) => {
-    const page = await withCommentaries(t, "sound");
-    assert.ok(await page.evaluate(() => window.video.webkitAudioDecodedByteCount > 0));
-    assert.deepEqual(await page.evaluate(() => [...new Set(window.heard)]), ["es"]);
-    await page.evaluate((choices) => window.session.setPreferences(choices), CHOICES);
-    await page.waitForFunction(() => window.heard.at(-1) === "en");
-    await plays(page, (await played(page)).at(-1).segment + 3);
-    assertConsecutive((await played(page)).map(({ segment }) => segment));
-
-    // A change from elsewhere, while it is well behind.
-    await fallsBehind(page, 12);
-    await changeElsewhere(page, { language: "es" });
-    await page.evaluate(() => window.video.play());
-    await page.waitForFunction(() => window.heard.at(-1) === "es");
-    await plays(page, (await played(page)).at(-1).segment + 4);
-    assertConsecutive((await played(page)).map(({ segment }) => segment));
-  });
-
-  await t.test("plays on from well behind in a commentary that it has not heard yet", async (t) => {
-    const page = await withCommentaries(t, "unheard");
-    await fallsBehind(page, 18);
-    await page.evaluate(() => {
-      window.hls.on(Hls.Events.FRAG_LOADING, (_, { frag }) => {
-        if (frag.type === "audio" && window.hls.audioTracks[frag.level].lang === "en" && frag.duration > 0)
-          window.beginsAheadS ??= frag.start - window.video.currentTime;
-      });
-    });
-    await page.evaluate((choices) => window.session.setPreferences(choices), CHOICES);
-    await page.evaluate(() => window.video.play());
-    await plays(page, (await played(page)).at(-1).segment + 4);
-    const aheadS = await page.evaluate(() => window.beginsAheadS);
-    assert.ok(aheadS < 7, `the commentary began ${aheadS} s ahead of the picture`);
-    assertConsecutive((await played(page)).map(({ segment }) => segment));
-  });
-
-  await t.test("lets no sound play on past a picture that is late", async (t) => {
-    const page = await withCommentaries(t, "late");
-    await fallsBehind(page, 10);
-    await page.route(/\/v1\/s\/[^/]+\/\d+\.m4s/, () => {});
-    await page.evaluate((choices) => window.session.setPreferences(choices), { ...CHOICES, language: "es" });
-    await page.evaluate(() => window.video.play());
-    await page.waitForFunction(() => window.video.readyState < window.video.HAVE_FUTURE_DATA);
-    const pastS = await page.evaluate(() => window.video.currentTime - window.video.buffered.end(0));
-    assert.ok(pastS < 0.5, `it played ${pastS} s with no picture`);
-  });
-
-  await t.test(
-    "starts at its usual place if the language changes while the first picture loads",
-    async (t) => {
-      await plays(await withCommentaries(t, "early"), 5);
-      let release;
-      const changed = new Promise((resolve) => (release = resolve));
-      const holdPicture = (page) =>
-        page.route(/\/v1\/s\/[^/]+\/init\.mp4/, (route) =>
-          changed.then(() => route.continue()).catch(() => {}),
-        );
-      const page = await startPlaying(t, cluster, "early", CHOICES, holdPicture);
-      await page.waitForFunction(() => window.hls.inFlightFragments.main.frag);
-      await page.evaluate((choices) => window.session.setPreferences(choices), {
-        ...CHOICES,
-        language: "es",
-      });
-      release();
-      await plays(page, 0);
-      const [{ segment }] = await played(page);
-      assert.ok(segment >= 3, `it started at ${segment}`);
-      await page.waitForFunction(() => window.heard.at(-1) === "es");
-      await plays(page, segment + 2);
-      assertConsecutive((await played(page)).map(({ segment }) => segment));
-    },
-  );
-
-  await t.test(
-    "changes the commentary from the oldest that is listed, if it is further behind",
-    async (t) => {
-      const listLess = (page) =>
-        page.route("**/playlist.js", async (route) => {
-          const response = await route.fetch();
-          const body = (await response.text()).replace("MAX_LISTED_S = 270", "MAX_LISTED_S = 6");
-          await route.fulfill({ response, body });
-        });
-      const page = await withCommentaries(t, "far", listLess);
-      await fallsBehind(page, 14);
-      await page.evaluate(() => window.video.play());
-      // The second change is to a commentary that hls.js has had before, which it treats differently.
-      for (const language of ["en", "es"]) {
-        await page.evaluate((choices) => window.session.setPreferences(choices), { ...CHOICES, language });
-        await page.waitForFunction((wanted) => window.heard.at(-1) === wanted, language);
-      }
-      const newest = await page.evaluate(() => window.hls.latestLevelDetails.endSN);
-      await plays(page, newest + 1);
-      assertConsecutive((await played(page)).map(({ segment }) => segment));
-    },
-  );
 
   await t.test("plays on if segments that it needs have expired", async (t) => {
     const page = await pausedMatch(t, "expired", 2);

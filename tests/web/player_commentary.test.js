@@ -1,0 +1,131 @@
+// The player module in Chromium, with commentaries in tracks of their own.
+/* global Hls */
+
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { test } from "node:test";
+import { changeElsewhere, played, plays, startPlaying } from "./playing.js";
+import { callOrigin } from "./publisher.js";
+import { CHOICES, assertConsecutive, run, startPatientCluster } from "./support.js";
+
+async function fallsBehind(page, seconds) {
+  await page.evaluate(() => window.video.pause());
+  await page.waitForFunction(
+    (least) => window.video.buffered.end(0) - window.video.currentTime > least,
+    seconds,
+  );
+}
+
+test("the player module", async (t) => {
+  const cluster = await startPatientCluster(t, 3, "--no-feed");
+  const input = join(cluster.dir, "match.mp4");
+  const settings = `-v error -f lavfi -i testsrc=size=320x180:rate=10[out0];sine=440[out1];sine=880[out2] -t 90 -map 0
+    -c:v libx264 -preset ultrafast -pix_fmt yuv420p -c:a aac -metadata:s:a:0 language=eng -metadata:s:a:1 language=spa`;
+  await run("ffmpeg", ...settings.split(/\s+/), input);
+  /** The viewer has chosen Spanish. */
+  async function withCommentaries(t, name, prepare) {
+    const catalogue = { languages: ["en", "es"], stats: ["score"], sponsors: ["aurora"], cost: 10 };
+    assert.ok((await callOrigin(cluster, "operator", "PUT", name, JSON.stringify(catalogue))).ok);
+    await cluster.join(name);
+    const page = await startPlaying(t, cluster, name, { ...CHOICES, language: "es" }, prepare);
+    const ingest = cluster.start("ingest", "--match", name, "--input", input);
+    t.after(() => ingest.kill());
+    await plays(page, 1);
+    return page;
+  }
+
+  await t.test("plays the commentary in the viewer's language, and follows a change", async (t) => {
+    const page = await withCommentaries(t, "sound");
+    assert.ok(await page.evaluate(() => window.video.webkitAudioDecodedByteCount > 0));
+    assert.deepEqual(await page.evaluate(() => [...new Set(window.heard)]), ["es"]);
+    await page.evaluate((choices) => window.session.setPreferences(choices), CHOICES);
+    await page.waitForFunction(() => window.heard.at(-1) === "en");
+    await plays(page, (await played(page)).at(-1).segment + 3);
+    assertConsecutive((await played(page)).map(({ segment }) => segment));
+
+    // A change from elsewhere, while it is well behind.
+    await fallsBehind(page, 12);
+    await changeElsewhere(page, { language: "es" });
+    await page.evaluate(() => window.video.play());
+    await page.waitForFunction(() => window.heard.at(-1) === "es");
+    await plays(page, (await played(page)).at(-1).segment + 4);
+    assertConsecutive((await played(page)).map(({ segment }) => segment));
+  });
+
+  await t.test("plays on from well behind in a commentary that it has not heard yet", async (t) => {
+    const page = await withCommentaries(t, "unheard");
+    await fallsBehind(page, 18);
+    await page.evaluate(() => {
+      window.hls.on(Hls.Events.FRAG_LOADING, (_, { frag }) => {
+        if (frag.type === "audio" && window.hls.audioTracks[frag.level].lang === "en" && frag.duration > 0)
+          window.beginsAheadS ??= frag.start - window.video.currentTime;
+      });
+    });
+    await page.evaluate((choices) => window.session.setPreferences(choices), CHOICES);
+    await page.evaluate(() => window.video.play());
+    await plays(page, (await played(page)).at(-1).segment + 4);
+    const aheadS = await page.evaluate(() => window.beginsAheadS);
+    assert.ok(aheadS < 7, `the commentary began ${aheadS} s ahead of the picture`);
+    assertConsecutive((await played(page)).map(({ segment }) => segment));
+  });
+
+  await t.test("lets no sound play on past a picture that is late", async (t) => {
+    const page = await withCommentaries(t, "late");
+    await fallsBehind(page, 10);
+    await page.route(/\/v1\/s\/[^/]+\/\d+\.m4s/, () => {});
+    await page.evaluate((choices) => window.session.setPreferences(choices), { ...CHOICES, language: "es" });
+    await page.evaluate(() => window.video.play());
+    await page.waitForFunction(() => window.video.readyState < window.video.HAVE_FUTURE_DATA);
+    const pastS = await page.evaluate(() => window.video.currentTime - window.video.buffered.end(0));
+    assert.ok(pastS < 0.5, `it played ${pastS} s with no picture`);
+  });
+
+  await t.test(
+    "starts at its usual place if the language changes while the first picture loads",
+    async (t) => {
+      await plays(await withCommentaries(t, "early"), 5);
+      let release;
+      const changed = new Promise((resolve) => (release = resolve));
+      const holdPicture = (page) =>
+        page.route(/\/v1\/s\/[^/]+\/init\.mp4/, (route) =>
+          changed.then(() => route.continue()).catch(() => {}),
+        );
+      const page = await startPlaying(t, cluster, "early", CHOICES, holdPicture);
+      await page.waitForFunction(() => window.hls.inFlightFragments.main.frag);
+      await page.evaluate((choices) => window.session.setPreferences(choices), {
+        ...CHOICES,
+        language: "es",
+      });
+      release();
+      await plays(page, 0);
+      const [{ segment }] = await played(page);
+      assert.ok(segment >= 3, `it started at ${segment}`);
+      await page.waitForFunction(() => window.heard.at(-1) === "es");
+      await plays(page, segment + 2);
+      assertConsecutive((await played(page)).map(({ segment }) => segment));
+    },
+  );
+
+  await t.test(
+    "changes the commentary from the oldest that is listed, if it is further behind",
+    async (t) => {
+      const listLess = (page) =>
+        page.route("**/playlist.js", async (route) => {
+          const response = await route.fetch();
+          const body = (await response.text()).replace("MAX_LISTED_S = 270", "MAX_LISTED_S = 6");
+          await route.fulfill({ response, body });
+        });
+      const page = await withCommentaries(t, "far", listLess);
+      await fallsBehind(page, 14);
+      await page.evaluate(() => window.video.play());
+      // The second change is to a commentary that hls.js has had before, which it treats differently.
+      for (const language of ["en", "es"]) {
+        await page.evaluate((choices) => window.session.setPreferences(choices), { ...CHOICES, language });
+        await page.waitForFunction((wanted) => window.heard.at(-1) === wanted, language);
+      }
+      const newest = await page.evaluate(() => window.hls.latestLevelDetails.endSN);
+      await plays(page, newest + 1);
+      assertConsecutive((await played(page)).map(({ segment }) => segment));
+    },
+  );
+});

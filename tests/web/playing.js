@@ -1,0 +1,36 @@
+// The player module on a bare page, with a record of what it plays.
+/* global Hls */
+
+import assert from "node:assert/strict";
+import { CHOICES, openBarePage } from "./support.js";
+
+export async function startPlaying(t, cluster, match, choices = CHOICES, prepare = () => {}) {
+  const page = await openBarePage(t, cluster.edges[0]);
+  await prepare(page);
+  await page.evaluate(
+    async (options) => {
+      const { join, play } = await import("/ui/player.js");
+      const video = document.querySelector("video");
+      const [session, played, confirmed] = [await join(options), [], []];
+      session.onConfirmed = (segment) => confirmed.push(segment);
+      const { hls } = play({ Hls, video, session, onSegment: ({ overlay }) => played.push(overlay) });
+      const heard = [];
+      hls.on(Hls.Events.FRAG_BUFFERED, (_, { frag }) => {
+        if (frag.type === "audio") heard.push(hls.audioTracks[frag.level].lang);
+      });
+      Object.assign(window, { session, video, hls, played, confirmed, heard });
+    },
+    { edge: cluster.edges[0].url, match, token: cluster.token, choices },
+  );
+  return page;
+}
+
+export const played = (page) => page.evaluate(() => window.played);
+export const plays = (page, number) =>
+  page.waitForFunction((least) => window.played.at(-1)?.segment >= least, number);
+
+export async function changeElsewhere(page, choices) {
+  const { urls } = await page.evaluate(() => window.session.toJSON());
+  const body = JSON.stringify({ ...CHOICES, ...choices, sender: "another device", attempt: 1 });
+  assert.ok((await fetch(`${urls[0]}/preferences`, { method: "PUT", body })).ok);
+}
