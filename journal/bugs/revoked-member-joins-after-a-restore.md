@@ -10,6 +10,9 @@ or two, or as long as the one node that had them took to start. A join was also 
 **Fix.** A restored map lists every node as awaited. The origins take one off in the same map that takes its entries. Until none is left,
 members' tokens get 503 and no edge is healthy. A join is checked again once it has the feed. `restore` no longer merges a list into the map itself.
 
+A tester of this fix, a model, found that an edge which was added after the backup was not awaited. Now a node that the map gains meanwhile is awaited too:
+`restoring.an_edge_that_only_the_settings_have…`.
+
 A node that never returns must not keep everybody out. So the origins give up on the rest after 20 s in which none was heard, not counting time
 in which no shard had a majority. What only such a node knows comes into force when it starts.
 

@@ -17,6 +17,7 @@
 #include "util/bytes.h"
 #include "util/file_lock.h"
 #include "util/files.h"
+#include "util/log.h"
 
 namespace touchline::backup {
 namespace {
@@ -89,6 +90,24 @@ void copy_durably(const fs::path& from, const fs::path& to) {
   util::write_file(to, util::read_file(from));
 }
 
+/// Release 0.4.0 copied ledgers unchecked. What is corrupt is left out, and the edge then recovers its shards
+/// from the other replicas, or reports the loss, as after any damage to its disk.
+void copy_ledger(const fs::path& from, const fs::path& to) {
+  copy_durably(from, to);
+  try {
+    store::sqlite_file(to).verify();
+  } catch (const store::file_error& error) {
+    if (!error.corrupt) {
+      throw;
+    }
+    log::warn("part of this ledger is corrupt, and is left out", {{"file", from.string()}});
+    const fs::path damaged = to.string() + ".damaged";
+    fs::rename(to, damaged);
+    store::sqlite_file fresh(to);
+    store::sqlite_file(damaged).salvage_into(fresh);
+  }
+}
+
 void write_data(const backup_folder& from, const store_contents& store, const cluster::data_owner& owner,
                 const cluster::node_settings& node, const fs::path& to) {
   if (node.role == cluster::process_role::origin) {
@@ -97,7 +116,7 @@ void write_data(const backup_folder& from, const store_contents& store, const cl
       copy_durably(from.blobs() / hash, to / "blobs-1" / hash);
     }
   } else if (fs::exists(from.edge(node.name))) {
-    copy_durably(from.edge(node.name), to / "ledger.db");
+    copy_ledger(from.edge(node.name), to / "ledger.db");
     store::sqlite_file ledger(to / "ledger.db");
     ledger.set_owner(owner.label());
     sessions::forget_members(ledger, next_segments_in(store.keys));

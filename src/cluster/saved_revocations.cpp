@@ -112,6 +112,12 @@ void await_revocations(cluster_map& map) {
   }
 }
 
+void await_added_nodes(cluster_map& map, int first) {
+  for (int id = first; id < map.nodes_size() && !map.awaited_revocations().empty(); ++id) {
+    map.add_awaited_revocations(id);
+  }
+}
+
 saved_revocations::saved_revocations(map_view& view, revocation_storage storage)
     : view_(view), known_(std::move(storage.loaded)), save_(std::move(storage.save)) {
   view.watch([this] { follow_map(); });

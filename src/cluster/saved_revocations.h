@@ -37,6 +37,8 @@ revocation_storage open_revocations(const node_context& node);
 
 /// For a map that is being restored.
 void await_revocations(cluster_map& map);
+/// Nodes that the backup lacks may have lists too. This awaits those from `first` on, if any node still is.
+void await_added_nodes(cluster_map& map, int first);
 
 class saved_revocations {
  public:

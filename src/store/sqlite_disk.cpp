@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <optional>
+#include <utility>
 
 #include "store/sqlite_file.h"
 #include "util/bytes.h"
@@ -56,14 +57,20 @@ class sqlite_disk final : public disk {
   }
 
  private:
-  /// Repairs nothing: the owner of the data must hear of any damage, from an operation of its own.
+  /// Repairs nothing: the owner of the data must hear of any damage, from its own next operation.
   outcome attempt_copy(const fs::path& file) {
     try {
       if (!file_) {
         return {health::failed, path_.string() + " is not open"};
       }
+      file_->verify();
       file_->copy_to(file);
       return {};
+    } catch (const file_error& error) {
+      if (error.corrupt) {
+        found_corrupt_ = error.what();
+      }
+      return {health::failed, error.what()};
     } catch (const std::runtime_error& error) {
       return {health::failed, error.what()};
     }
@@ -98,6 +105,9 @@ class sqlite_disk final : public disk {
       if (!file_) {
         open();
       }
+      if (!found_corrupt_.empty()) {
+        throw file_error(std::exchange(found_corrupt_, ""), true);
+      }
       operation();
       return {};
     } catch (const file_error& error) {
@@ -129,6 +139,7 @@ class sqlite_disk final : public disk {
   fs::path path_;
   file_owner claim_;
   std::optional<sqlite_file> file_;  // used by the worker alone, which stops first
+  std::string found_corrupt_;        // by a copy; likewise
   io::workers worker_;
 };
 

@@ -129,6 +129,15 @@ std::vector<item> sqlite_file::read(std::string_view prefix, fetch wanted) {
   return items;
 }
 
+void sqlite_file::verify() {
+  const statement query = prepare("SELECT key, checksum, value FROM items ORDER BY key");
+  while (step(query)) {
+    if (!intact_item(query.get())) {
+      throw file_error("a value does not match its checksum", true);
+    }
+  }
+}
+
 std::string sqlite_file::owner() {
   if (!step(prepare("SELECT 1 FROM sqlite_schema WHERE name = 'owner'"))) {
     return "";

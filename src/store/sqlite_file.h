@@ -28,6 +28,8 @@ class sqlite_file {
   /// After a failure, close the file: that is what undoes the part already applied.
   void commit(std::span<const edit> edits);
   std::vector<item> read(std::string_view prefix, fetch wanted);
+  /// Reads every value, and so throws if any is corrupt.
+  void verify();
   /// Whom the data belongs to. Empty if it has not been set.
   std::string owner();
   void set_owner(std::string_view label);

@@ -80,6 +80,26 @@ TEST_F(SqliteDisk, AnAlteredValueIsNeverReturnedAndTheRestIsSalvaged) {
   EXPECT_TRUE(exists(path.parent_path() / "test.db.damaged"));
 }
 
+TEST_F(SqliteDisk, NoCopyHasAnAlteredValueAndTheOwnerHearsOfItNext) {
+  commit({{action::put, "a", "first value"}, {action::put, "b", "second value"}});
+  std::string bytes = util::read_file(path);
+  bytes[bytes.find("first value")] = 'F';
+  util::write_file(path, bytes);
+  std::vector<health> states;
+  const auto note = [&](const outcome& given) { states.push_back(given.state); };
+  run([&](disk& opened, const auto& done) {
+    opened.commit({{action::put, "c", "x"}}, note);
+    opened.copy_to(folder.path() / "copy.db", note);
+    opened.commit({{action::put, "c", "x"}}, note);
+    opened.commit({{action::put, "c", "x"}}, note);
+    opened.copy_to(folder.path() / "copy.db", [&note, done](const outcome& given) {
+      note(given);
+      done(given);
+    });
+  });
+  EXPECT_EQ(states, (std::vector{health::good, health::failed, health::damaged, health::good, health::good}));
+}
+
 TEST_F(SqliteDisk, AFileOfGarbageIsSetAside) {
   commit({{action::put, "a", "x"}});
   util::write_file(path, std::string(20'000, 'g'));

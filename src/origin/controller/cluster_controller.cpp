@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/map_check.h"
+#include "cluster/saved_revocations.h"
 #include "origin/etcd/store_locator.h"
 #include "util/log.h"
 #include "util/metrics.h"
@@ -120,6 +121,7 @@ std::optional<std::string> cluster_controller::propose() {
                        ? map_refusal{307, ""}
                        : each.wanted.change(next, each.follows);
   }
+  cluster::await_added_nodes(next, view_.map().nodes_size());
   update_liveness(next, silence_ms_, watched);
   const bool edited = stored_at_ == 0 || stored_epoch_ < next.epoch() ||
                       next.SerializeAsString() != view_.map().SerializeAsString();
