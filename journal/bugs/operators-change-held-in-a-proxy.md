@@ -29,7 +29,7 @@ id is the upper half of its version, so a write cannot reach a later match of th
   those could have been sent while the match existed. This replaced a test of the request's age.
 - An end is redirected only if the name was used before.
 - An init is redirected if it replaces another. `Touchline-Segment` had been thought enough, but it does not order two inits for one segment, as
-  when a publisher restarts with other settings. So it spares the redirect only for the first init of that segment.
+  when a publisher restarts with other settings. So it spares the redirect only for the first init of that segment, and only under a new name.
 
 Nothing under `hls/` is redirected, so ffmpeg publishes as before. A publisher that ignores the 307 of an init has its segments served with the old one.
 

@@ -30,6 +30,7 @@ That costs a first start nothing, since none of its matches can close sooner. Af
   until it has its totals. For about half a second after the origins have read etcd, such a match can still look open, though its receipts are refused.
 - At first a final bill was taken to prove that its match's hour had passed, and the hold went back no further. A tester, a model, then ended another match while
   all clocks were two days behind. It closed as soon as they were corrected, since by its date it was older than that bill. One match's date proves nothing of another's.
+  The same tester found that this proof was lost if the origins read etcd before they agreed on the time, and final matches then took joins.
 - An origin that took its time from an edge did not learn of a held step, and now does.
 - Distant origins were thought to prolong each other's holds for ever, by the time that their messages take. The test of that passed without its fix, since what is left only shrinks.
 - Saving the time on each origin's disk would delay a bill only by the length of the outage. It was not built: a restore or a new machine has no such file, and needs this rule anyway.

@@ -191,6 +191,8 @@ TEST(LateRequests, AnOperatorsWriteThatWaitedInAProxyLeavesALaterMatchOfTheSameN
   expect_refused([&] { return correct_delay(at, "final", 100); });
   expect_refused([&] { return put_init(at, "final", "init"); });
   expect_refused([&] { return put_init(at, "final", "init", 0); });
+  ASSERT_EQ(origins.put(1, 0, origins.wall_ms()).status, 201);
+  expect_refused([&] { return put_init(at, "final", "init", 1); });
   expect_refused([&] { return end_match(at, "final"); });
   ASSERT_EQ(origins.ask(1, following(origins, version(origins), end_match(at, "final"))).status, 200);
   expect_refused([&] { return delete_match(at, "final", true); });

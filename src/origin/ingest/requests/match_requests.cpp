@@ -164,13 +164,14 @@ class init_change final : public closing {
     }
   }
 
-  /// A segment's number orders its init after those of earlier segments, but not after another of its own.
+  /// A segment's number orders its init after those of earlier segments, but not after another of its own, or
+  /// after the deletion of a match of the same name.
   bool take_turn(video_head& head, const std::optional<publish_result>& if_unchanged) {
     const segment_number next = next_number(head);
     if (!head.init().hash().empty()) {  // an encoder's, or an earlier release's, has no version
       head.mutable_edit_versions()->insert({subject::init, first_version(head)});
     }
-    if ((!for_segment_ || head.init_put_for() == next) &&
+    if ((!for_segment_ || head.init_put_for() == next || head.reuses_name()) &&
         !follows_writes(head, {subject::init}, if_unchanged)) {
       return false;
     }
