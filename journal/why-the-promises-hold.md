@@ -15,6 +15,7 @@ against all of them. [sealing](sealing.md), [preference-order](preference-order.
 | A restarted replica waits over 1 s to merge. Flushes that take longer count only once each replica has shown that it has not restarted since (a *roll call*). | A write being confirmed by a flush that has since been lost |
 | Old and new replicas vote jointly while a shard moves, and refuse requests made under an older map | A node with an old map reading or writing in the wrong place |
 | No replica votes in a new shard until the map says that it is founded | Losing a write when a replica that never came is replaced |
+| A replica that a founding or a handover left behind has no vote until the map says that it has its copy | Taking its empty disk for a lost one, or a lost one for its own |
 | A request belongs to one match's id, and an answer by name needs a copy that is confirmed recently enough | Ending, erasing or billing another match of the same name |
 | Impressions are a grow-only set (a CRDT) | Counting a retry, a failover or a repair twice |
 | Each shard reports only what a majority has flushed, and origins add one report for each shard | Totals that fall, or count a shard twice |

@@ -157,6 +157,7 @@ class origin_sessions_impl final : public origin_sessions {
     }
     census_.take(report);
     disks_[from] = {context_.clock.now_ms(), {report.intact_shards().begin(), report.intact_shards().end()}};
+    planner_.note_learned(from, {report.learned_shards().begin(), report.learned_shards().end()});
     for (const auto& [shard, term] : report.ready_terms()) {
       planner_.note_ready(shard, term, from, context_.clock.now_ms());
     }

@@ -1,6 +1,4 @@
 // A loss is reported when most of a shard's disks have been emptied or corrupted, and only then.
-#include <gtest/gtest-spi.h>
-
 #include "sessions/simulated_shard.h"
 
 namespace touchline::testing {
@@ -121,8 +119,7 @@ TEST(LostDisksAndOldMaps, AnEmptiedEdgeThatFirstHearsOfAShardsFoundingIsNotTaken
   }
 }
 
-/// It has confirmed nothing, but its disk looks just like one that has been emptied.
-TEST(LostDisksAndOldMaps, KnownIssueAReplicaThatMissedAShardsFoundingIsNotTakenForALostDisk) {
+TEST(LostDisksAndOldMaps, AReplicaThatMissedAShardsFoundingIsNotTakenForALostDisk) {
   sim_cluster cluster(1, {.sites = 3, .few_shards = false});
   ASSERT_LT(cluster.world.run_until([&] { return cluster.settled(); }, 20'000), 20'000);
   cluster.kill(0);
@@ -134,7 +131,7 @@ TEST(LostDisksAndOldMaps, KnownIssueAReplicaThatMissedAShardsFoundingIsNotTakenF
   cluster.start(added);
   cluster.start(0);
   ASSERT_LT(cluster.world.run_until([&] { return cluster.settled(); }, 60'000), 60'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster.map().emptied_epochs_size(), 0), "emptied_epochs_size");
+  EXPECT_EQ(cluster.map().emptied_epochs_size(), 0);
 }
 
 }  // namespace

@@ -55,7 +55,8 @@ std::optional<map_refusal> check_spared(const cluster::cluster_map& map, node_id
     for (const node_id id : entry.replicas()) {
       if (const cluster::node_entry& node = map.nodes(static_cast<int>(id)); !cluster::is_absent(node)) {
         present.push_back(id);
-        is_intact(shard, id) ? intact.push_back(id) : lacking.push_back(node.name());
+        is_intact(shard, id) || sessions::holds(entry.learners(), id) ? intact.push_back(id)
+                                                                      : lacking.push_back(node.name());
       }
     }
     if (!sessions::is_majority(entry.replicas(), present)) {

@@ -137,6 +137,19 @@ void handover_planner::note_ready(shard_id shard, std::uint32_t term, node_id su
   }
 }
 
+bool handover_planner::promote_learners(shard_id shard, cluster::shard_entry& entry) {
+  node_list& learners = *entry.mutable_learners();
+  const auto done = std::remove_if(learners.begin(), learners.end(), [&](node_id node) {
+    return learned_[node].contains(shard) || !is_member(entry, node);
+  });
+  if (done == learners.end()) {
+    return false;
+  }
+  learners.erase(done, learners.end());
+  entry.set_term(entry.term() + 1);
+  return true;
+}
+
 bool handover_planner::revise(cluster::cluster_map& map, millis now_ms) {
   const int shards_before = map.shards_size();
   const shard_layout plan(map);
@@ -146,6 +159,7 @@ bool handover_planner::revise(cluster::cluster_map& map, millis now_ms) {
 
   for (int shard = 0; shard < shards.size(); ++shard) {
     cluster::shard_entry& entry = shards[shard];
+    changed |= promote_learners(shard, entry);
     const millis wait_ms = plan.is_whole(entry) ? straggler_wait_ms : short_shard_straggler_wait_ms;
     if (entry.founding()) {
       changed |= replan_founding(map, entry, wanted[shard]) || advance(map, shard, now_ms - wait_ms);
@@ -187,6 +201,12 @@ bool handover_planner::advance(cluster::cluster_map& map, shard_id shard, millis
       awaited, [&](node_id node) { return holds(known.ready, node) || !running(map, node); });
   if ((!everyone && known.since_ms > overdue_since_ms) || !is_majority(awaited, known.ready)) {
     return false;
+  }
+  for (const node_id node : awaited) {
+    const bool has_had_no_vote = !is_voter(entry, node) && !holds(entry.learners(), node);
+    if (has_had_no_vote && !holds(known.ready, node)) {
+      entry.add_learners(node);
+    }
   }
   if (entry.joint()) {
     *entry.mutable_replicas() = entry.successors();

@@ -248,7 +248,8 @@ void replica_server::compare(node_id from, const wire::request& request, bool co
   wire::reply reply = vote_on(request);
   wire::page& page = *reply.mutable_compared() = differences(partitions_, request.shard(), request.compare());
   page.set_counts(counts);
-  page.set_emptied(!counts && partitions_.emptied(request.shard()));
+  page.set_emptied(!counts && partitions_.emptied(request.shard()) &&
+                   !replicas_.at(request.shard()).is_learner());
   page.set_flushed(partitions_.wal().flushed());
   context_.channel.send_bulk(from, std::move(reply));
 }

@@ -43,6 +43,9 @@ void shard_replica::tick() {
   }
   if (counts_) {
     flush_recovery();
+    if (is_learner() && *recovery_flushed_ && !stage_->learned) {
+      context_.partitions.wal().when_flushed(false, [stage = stage_] { stage->learned = true; });
+    }
     advance_stage();
   } else if (now_ms >= not_before_ms_) {
     keep_fetching(&shard_replica::check_recovered);

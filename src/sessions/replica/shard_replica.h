@@ -33,9 +33,11 @@ class shard_replica {
                 millis not_before_ms);
 
   [[nodiscard]] const cluster::shard_entry& entry() const { return entry_; }
-  [[nodiscard]] bool counts() const { return counts_ && !entry_.founding(); }
+  [[nodiscard]] bool counts() const { return counts_ && !entry_.founding() && !is_learner(); }
+  [[nodiscard]] bool is_learner() const { return holds(entry_.learners(), context_.view.self()); }
   /// It counts, and has flushed what it fetched.
   [[nodiscard]] bool recovered() const { return counts() && *recovery_flushed_; }
+  [[nodiscard]] bool ready_for_promotion() const { return stage_->learned; }
   /// It has done its part in the founding, or in the present stage of a handover.
   [[nodiscard]] bool ready_for_next_stage() const { return stage_->done; }
 
@@ -50,6 +52,7 @@ class shard_replica {
     bool fenced = false;
     bool copied = false;
     bool done = false;
+    bool learned = false;
   };
 
   void keep_fetching(void (shard_replica::*check)());

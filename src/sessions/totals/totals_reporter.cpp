@@ -173,6 +173,9 @@ void totals_reporter::report() {
     if (each.ready_for_next_stage()) {
       (*note.mutable_ready_terms())[shard] = each.entry().term();
     }
+    if (each.ready_for_promotion()) {
+      note.add_learned_shards(shard);
+    }
     if (!server_.context().partitions.emptied(shard)) {
       note.add_intact_shards(shard);
     }
