@@ -1,5 +1,7 @@
 # A response that a full link held up showed choices that were over 4 s old
 
+Partly open.
+
 **Found by** the independent check, which a model wrote. It saw this in 4 of 16 squeezes. Its rule was then eased to judge an answer's first byte.
 
 **How it showed.** The edge wrote a segment under a valid lease. TCP took 4 to 9 s to get it through the queue, and the viewer had meanwhile
@@ -7,9 +9,17 @@ changed its choices.
 
 **Cause.** A lease was checked when a response was written, and the kernel went on repeating that response for up to a minute.
 
-**Fix.** A video response expires 3.9 s after the start of the last lease that held its version. If it is unacknowledged then, the connection is
-reset, which discards what the kernel holds. A player asks again, and gets the new choices. A response whose version stands never expires while
-leases are renewed. The check's rule judges the last byte again: `overload` and `quotas` reset 4 and 1 connections, and neither broke it.
+**Fix.** Once the edge knows of a newer version, a response to a request with `wait` expires 3.9 s after the start of the last lease that held its own, but not before
+its segment's length has passed. If it is unacknowledged then, the connection is reset, which discards what the kernel holds. The player asks again, and gets the new choices.
+The check's rule judges the last byte again.
+
+**The first fix had two bugs,** which a delivery tester, a model, found on real processes.
+- A response also expired if its lease was not renewed. A displaced viewer's slot is released during a long download, so after a failover six viewers on slow lines were reset 23
+  times, with no change at all.
+- Stock players' responses expired too. ffmpeg and Chromium's own player took the short body for a whole one, and stopped for good.
+
+**What remains.** A stock player's response is never cut, nor is one whose edge has not heard of the change. Resetting only a response of which nothing has arrived might be safe
+for them, and was not tried.
 
 **Options, from reading.**
 
@@ -19,6 +29,6 @@ leases are renewed. The check's rule judges the last byte again: `overload` and 
 | Reset as soon as the change is known | Most downloads would have ended in time. |
 | Reset a client that is slow to read, too | ffmpeg reads a segment as it plays it, and does not ask again. Such a client is spared. |
 
-**Cost.** With leases renewed as usual, a download of over 1.7 s can be cut short if its viewer has just changed choices. A frozen edge resets nothing.
+**Cost.** A download that is already slower than its video can be cut short if its viewer has just changed choices. A frozen edge resets nothing.
 
 **Tests.** `expiry.*` on real sockets, and `response_expiry.*`.

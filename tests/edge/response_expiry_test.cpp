@@ -3,29 +3,60 @@
 namespace touchline::testing {
 namespace {
 
-TEST(response_expiry, is_within_4_s_of_a_change_or_of_the_last_lease_and_is_put_off_otherwise) {
-  simulated_network net({.machines = 1});
-  net.start_match(1);
-  net.join(1, 1, 0);
-  net.run_s(5);
-  simulated_network::viewer& who = net.viewers.front();
+constexpr millis never = std::numeric_limits<millis>::max();
+
+struct response_expiry : ::testing::Test {
+  response_expiry() {
+    net.start_match(1);
+    net.join(1, 1, 0);
+    net.run_s(5);
+  }
+
+  simulated_network::viewer& who() { return net.viewers.front(); }
+  std::function<millis()> fetch(const std::string& query = "wait=1000") {
+    by_hand.get(net.world, machine, who().token, who().next - 1, query);
+    net.world.run_for(100);
+    return by_hand.last.value().expires_ms;
+  }
+  void change_choice() {
+    who().session.first_choice = nth(399);
+    machine.sessions.set(who().session.session, nth(399));
+  }
+
+  simulated_network net{{.machines = 1}};
   simulated_edge& machine = net.edges[0];
   simulated_connection by_hand;
-  by_hand.get(net.world, machine, who.token, who.next - 1, "wait=1000");
+};
+
+TEST_F(response_expiry, is_within_4_s_of_the_last_lease_before_a_change) {
+  const auto expires_ms = fetch();
   net.run_s(10);
-  const std::function<millis()> expires_ms = by_hand.last.value().expires_ms;
-  ASSERT_TRUE(expires_ms);
-  EXPECT_NEAR(expires_ms() - machine.host.now_ms(), 3900, 1);
-
-  const millis renewed_ms = machine.host.now_ms() - 1000;
-  machine.sessions.leases_end_ms = renewed_ms + sessions::lease_ms;
-  EXPECT_NEAR(expires_ms(), renewed_ms + 3900, 1);
-
-  who.session.first_choice = nth(399);
-  machine.sessions.set(who.session.session, nth(399));
-  machine.sessions.leases_end_ms.reset();
+  const millis renewed_ms = machine.host.now_ms();
+  EXPECT_EQ(expires_ms(), never);
+  change_choice();
   net.run_s(6);
   EXPECT_NEAR(expires_ms(), renewed_ms + 3900, 1);
+}
+
+TEST_F(response_expiry, never_comes_to_a_download_that_keeps_up_with_the_video) {
+  const millis asked_ms = machine.host.now_ms();
+  machine.sessions.leases_end_ms = asked_ms + 200;
+  const auto expires_ms = fetch();
+  change_choice();
+  EXPECT_NEAR(expires_ms(), asked_ms + segment_period_ms + 50, 50);
+}
+
+TEST_F(response_expiry, does_not_follow_from_a_lapsed_lease_or_a_released_slot) {
+  const auto expires_ms = fetch();
+  machine.sessions.replicas_answer = false;
+  EXPECT_EQ(expires_ms(), never);
+  ASSERT_NE(machine.core.context().viewers.find(who().session.session), nullptr);
+  machine.core.context().viewers.release(*machine.core.context().viewers.find(who().session.session));
+  EXPECT_EQ(expires_ms(), never);
+}
+
+TEST_F(response_expiry, spares_a_stock_player) {
+  EXPECT_FALSE(fetch(""));
 }
 
 }  // namespace

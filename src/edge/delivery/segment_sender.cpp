@@ -106,8 +106,9 @@ void segment_sender::send_video(const segment_request& request, const render::de
   response.chain = ready.body;
   response.traffic = http::traffic_class::video;
   response.viewer = viewer.lease;
-  if (chosen) {
-    response.expires_ms = response_expiry(edge_, viewer, chosen->version, now_ms);
+  // Some stock players take a body that is cut short for a whole one, and stop for good.
+  if (chosen && request.has_wait) {
+    response.expires_ms = response_expiry(edge_, viewer, chosen->version, now_ms, seal.sealed.duration_ms());
   }
   if (chosen && !plain) {
     response.on_delivered =
