@@ -15,6 +15,7 @@ only downloads could show the link.
 
 **Fix.**
 1. An edge that downloads make full reports how many viewers too many it has. While the others' sum is negative, an edge takes its own slow downloads for shared.
+   It goes by their median. By the fastest quarter, which were newcomers' first, three runs admitted 24, 30 and 35, the last with 367 late.
 2. 200 ms more than their best counts as slowed, however long that best is.
 3. Once downloads have slowed by 100 ms, the link's speed is what they reach together for the fastest quarter of their bytes. All bytes of the last 6 s
    count against that.
@@ -22,7 +23,7 @@ only downloads could show the link.
 **Options, from reading.** The time for which any download is under way would count stock players' lone downloads, and slow lines. An edge's own
 best, in place of each connection's, would call it full once its fast viewers had left.
 
-**Cost.** An edge whose fastest viewers need over 0.8 s a segment refuses joins while another edge is over its link's limit, even on another link.
+**Cost.** An edge whose median viewer needs over 0.8 s a segment refuses joins while another edge is over its link's limit, even on another link.
 
 **What remains.** About 20 should be admitted. With several matches, two edges stopped at 22 in all, and the third took six more. Probably it had more of the link
 in one match's bursts, and took that for its speed: `shared_downloads.known_issue_an_uneven_share_of_several_matches_makes_the_link_look_emptier`.

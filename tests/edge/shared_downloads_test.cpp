@@ -81,6 +81,17 @@ TEST_F(shared_downloads, those_that_were_never_quicker_count_only_while_another_
   EXPECT_FALSE(full());
 }
 
+TEST_F(shared_downloads, newcomers_quick_first_downloads_do_not_hide_them) {
+  play(3, 1000);
+  std::array<simulated_socket, 2> newcomers;
+  for (simulated_socket& each : newcomers) {
+    machine.send(each, 750'000, true, [](double /*at_ms*/) {});
+  }
+  play(1, 1000);
+  load.set_others_link_room(-1);
+  EXPECT_TRUE(full());
+}
+
 TEST_F(shared_downloads, so_do_several_matches_that_have_slowed_only_a_little) {
   play(3, 280, 4);
   play(3, 400, 4);

@@ -46,6 +46,8 @@ void network_cost::review_downloads() {
   download_ms_ =
       std::max<millis>(downloads.fastest_quarter_ms * 3 / 2, std::lround(downloads.busy_share * period_ms));
   shared_downloads_ms_.front() = downloads.slowed ? download_ms_ : 0;
+  // Newcomers' first downloads miss the burst, and are the fastest quarter of a small audience.
+  download_ms_ = std::max(download_ms_, downloads.median_ms * 3 / 2);
 }
 
 link_use network_cost::end_period(std::uint32_t viewers) {
