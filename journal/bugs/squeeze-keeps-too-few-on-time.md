@@ -10,5 +10,5 @@ a perfect server would only just pass.
 
 **Tried.** Serving those nearest the live edge first, and a pace for 204s, came earlier and did not mend it. Starting each burst small changed nothing: 105 and 55 against 70 and 101.
 
-**Tests.** `independent.known_issue_overload` and `independent.known_issue_quotas` require this rule to be broken, and every answer to be right. They only count five other
-rules about time. On shared cores those broke by the hundred, so they are judged in the full run alone.
+**Tests.** `independent.known_issue_overload` and `independent.known_issue_quotas` require this rule to be broken, and every rule that is not about time to hold. They only count six
+about time: one is [another known issue](stale-choices-crossed-a-full-link.md), and on shared cores three of the rest broke, two by the hundred, so they are judged in the full run alone.

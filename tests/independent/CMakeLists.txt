@@ -14,3 +14,9 @@ independent_test(up unittest independent.conformance.test_up)
 independent_test(faults independent run $<TARGET_FILE:touchline> --sites 5 --machines 1 --viewers 60
                  --excuse-busy-host --cases frozen_site_wakes_after_changes_elsewhere
                  dead_sites_receipt_acknowledged_at_two_others two_neighbouring_sites_die whole_cluster_restarts)
+if(CMAKE_BUILD_TYPE STREQUAL Release)  # the cases starve a program of that speed
+  foreach(suite overload quotas)
+    independent_test(known_issue_${suite} unittest independent.conformance.test_overload.KnownIssue.test_${suite})
+    set_tests_properties(independent.known_issue_${suite} PROPERTIES PROCESSORS 2 COST 200)
+  endforeach()
+endif()
