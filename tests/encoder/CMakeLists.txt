@@ -2,7 +2,8 @@
 add_test(NAME encoder.uploads COMMAND python3 -B -m unittest encoder.test_uploads)
 add_test(NAME encoder.tracks COMMAND python3 -B -m unittest encoder.test_tracks)
 add_test(NAME encoder.ingest COMMAND python3 -B -m unittest encoder.test_ingest)
-add_test(NAME encoder.playlists COMMAND python3 -B -m unittest encoder.test_playlists)
+add_test(NAME encoder.playlists COMMAND python3 -B -m unittest encoder.test_playlists.Playlists)
+add_test(NAME encoder.read_timeout COMMAND python3 -B -m unittest encoder.test_playlists.ReadTimeout)
 add_test(NAME encoder.restore COMMAND python3 -B -m unittest encoder.test_restore)
 add_test(NAME encoder.parts COMMAND python3 -B -m unittest encoder.test_parts)
 add_test(NAME encoder.default_deadlines COMMAND python3 -B -m unittest encoder.test_default_deadlines)
@@ -15,5 +16,5 @@ get_directory_property(suites TESTS)
 set_tests_properties(${suites} PROPERTIES TIMEOUT 600 COST 100
                      WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}/tests
                      ENVIRONMENT TOUCHLINE_PROGRAM=$<TARGET_FILE:touchline>)
-# It must keep up in real time, so it has the machine to itself, before the others start.
-set_tests_properties(encoder.default_deadlines PROPERTIES RUN_SERIAL ON COST 300)
+# These must keep up in real time, so each has the machine to itself, before the others start.
+set_tests_properties(encoder.default_deadlines encoder.read_timeout PROPERTIES RUN_SERIAL ON COST 300)

@@ -15,7 +15,7 @@ class Quiet(http.server.SimpleHTTPRequestHandler):
         pass
 
 
-class Playlists(SourceCase):
+class ServedCase(SourceCase):
     def serve_folder(self, handler: type[Quiet], threads: bool = False) -> str:
         """Returns its URL."""
         kind = http.server.ThreadingHTTPServer if threads else http.server.HTTPServer
@@ -52,14 +52,8 @@ class Playlists(SourceCase):
 
         return self.ingest(f"{self.serve_folder(Server, threads=True)}/{name}", "--end", *options)
 
-    def test_a_recording_waits_for_its_server(self) -> None:
-        self.expect_exit(self.replay("all.m3u8", 503, 4), 0)
-        self.assertEqual(frame_counts(self.media()), counts(300))
 
-    def test_a_recording_that_lacks_a_segment_goes_on_to_its_end(self) -> None:
-        self.expect_exit(self.replay("all.m3u8", 404, 1), 0)
-        self.assertEqual(frame_counts(self.media())[-50:], counts(300)[-50:])
-
+class ReadTimeout(ServedCase):
     def test_a_recording_whose_server_stays_away_leaves_the_match_open(self) -> None:
         for name, status in (("all.m3u8", 503), ("all.m3u8", 404), ("all.mpd", 503)):
             with self.subTest(name=name, status=status):
@@ -67,6 +61,16 @@ class Playlists(SourceCase):
                 self.expect_exit(self.replay(name, status, 1000, "--input-option=rw_timeout=3000000"), 2)
                 until(lambda: self.published() == 4)
                 self.assertFalse(self.has_ended())
+
+
+class Playlists(ServedCase):
+    def test_a_recording_waits_for_its_server(self) -> None:
+        self.expect_exit(self.replay("all.m3u8", 503, 4), 0)
+        self.assertEqual(frame_counts(self.media()), counts(300))
+
+    def test_a_recording_that_lacks_a_segment_goes_on_to_its_end(self) -> None:
+        self.expect_exit(self.replay("all.m3u8", 404, 1), 0)
+        self.assertEqual(frame_counts(self.media())[-50:], counts(300)[-50:])
 
     def test_a_file_whose_download_stops_short_leaves_the_match_open(self) -> None:
         whole = ffmpeg(f"{PICTURE} -t 4 {H264} {TS}")
