@@ -1,6 +1,6 @@
 # Corruption of most of a shard's disks lost impressions and reported nothing
 
-**Found by** a tester of the session store's fixes, a model, by reading. A simulation and then real processes showed it.
+Partly open. **Found by** a tester of the session store's fixes, a model, by reading. A simulation and then real processes showed it.
 The fourth record tester, a model, met it too: one flipped bit at the only edge brought an old choice back.
 
 **How it showed.** An impression was confirmed by two of three replicas, and its row was then corrupted on both disks. Each edge salvaged the rest
@@ -17,5 +17,8 @@ confirmed map excuses it. Excusing none was tried, and left a newcomer that was 
 
 **Cost.** Corruption at most of a shard's replicas at once, or at the only one, voids the totals that are not final, even if the salvage saved everything.
 Comparing the salvage with the partitions in memory could tell in some cases, but not at a start, which is when corruption is usually found.
+
+**What is still open.** The tester of this fix, a model, flipped a bit in `ledger.db-wal`. SQLite takes a bad frame for the end of its log, and drops later commits with no error.
+Looking past that frame for later commits before opening the file might tell it from a torn write. That was not tried. The expected failure is `SqliteDisk.KnownIssue…`.
 
 **Tests.** `LostDisks.Corruption…` (three) and `LostDisksAndOldMaps.*`.

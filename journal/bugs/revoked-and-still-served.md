@@ -19,7 +19,7 @@ about a second of confirming leaves the revocation with the replicas alone.
 
 **Those that the member limit ends** cannot be listed: any member could then have the map rewritten twice a second, and fill its 5,000 places.
 Instead an edge whose leases have lapsed asks the silent replicas by way of an origin, each round. One replica's word that a session has ended is enough, and the
-edge remembers it until the shard answers again. It learns within about 5 s of the session's first request. Renewing leases that way would have kept
+edge remembers it until the shard answers again. A tester, a model, saw that take 7.5 s. Renewing leases that way would have kept
 viewers at an edge that can confirm none of their receipts. If no origin reaches the replicas either, nothing can tell an ended session from another, and both get plain video.
 
 **Tests.** `MemberLimit.AnEdgeThatHearsOnlyTheOriginsLearnsThatASessionHasEnded`, `Accounts.AnErasedMembersSessionsSoonLeaveEveryDisk`, `Accounts.ARevokedSessionReachesEveryMapUntilItsMatchIsFinal` and `SignIn.ARequestThatIsHeldWhenItsMemberIsRevokedIsRefused`.

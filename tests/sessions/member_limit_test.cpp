@@ -1,5 +1,6 @@
 // One member's joins, at any site and in any order, against the limit on sessions.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <map>
 #include <random>
@@ -281,6 +282,19 @@ TEST_F(MemberLimit, ASixthJoinEarnsFromJustAfterWhatSilentReplicasHaveTaken) {
   world.run_for(60'000);
   EXPECT_EQ(totals(home), counts{3}) << "up to newest + 1";
   EXPECT_EQ(sixth.first_receipt, newest + 2);
+}
+
+TEST_F(MemberLimit, KnownIssueJoinsKeepTheirOrderAfterAnErasureByClocksThatWereAhead) {
+  ASSERT_TRUE(await<std::optional<std::size_t>>([&](const auto& done) {
+    at(home).impressions().erase_member(match, 0, member, world[home].wall_ms() + 600'000, done);
+  }));
+  int refused = 0;
+  for (int joins = 0; joins < 40; ++joins) {
+    const admission_status status = join(home, new_session()).status;
+    ASSERT_NE(status, admission_status::no_quorum);
+    refused += status == admission_status::too_many ? 1 : 0;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
 }
 
 TEST_F(MemberLimit, AJoinThatRacesAnErasureIsEndedByItOrByTheNext) {

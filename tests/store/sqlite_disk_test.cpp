@@ -1,10 +1,12 @@
 #include "store/sqlite_disk.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sqlite3.h>
 
 #include <fstream>
 
+#include "store/sqlite_file.h"
 #include "support/scratch_folder.h"
 #include "util/files.h"
 
@@ -98,6 +100,20 @@ TEST_F(SqliteDisk, NoCopyHasAnAlteredValueAndTheOwnerHearsOfItNext) {
     });
   });
   EXPECT_EQ(states, (std::vector{health::good, health::failed, health::damaged, health::good, health::good}));
+}
+
+TEST_F(SqliteDisk, KnownIssueAFlippedBitInTheLogIsReportedAsDamage) {
+  const std::filesystem::path running = folder.path() / "running.db";
+  sqlite_file file(running);
+  file.commit(std::vector<edit>{{action::put, "a", "first value"}});
+  file.commit(std::vector<edit>{{action::put, "b", "second value"}});
+  std::string log = util::read_file(running.string() + "-wal");
+  log.at(log.find("first value")) = 'F';
+  std::filesystem::create_directory(path.parent_path());
+  util::write_file(path, util::read_file(running));
+  util::write_file(path.string() + "-wal", log);
+  const health found = commit({{action::put, "c", ""}}).state;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found, health::damaged), "found");
 }
 
 TEST_F(SqliteDisk, AFileOfGarbageIsSetAside) {
