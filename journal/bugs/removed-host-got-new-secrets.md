@@ -7,4 +7,7 @@
 
 **Fix.** `remove` and `rotate` copy the names of removed nodes from the map to `removed-nodes`. No command writes keys for a host that has no other node.
 
+A tester of this fix, a model, found that `keys` then skipped, in silence, a machine that a restore brings back. It cannot know whether that host is safe, so it
+and the manual now say how to release it.
+
 **Test.** `Keys.ARemovedMachinesHostIsGivenNoNewSecret`.

@@ -19,8 +19,8 @@ constexpr millis silent_after_ms = 3 * status_period_ms;
 constexpr millis warm_up_ms = silent_after_ms + 1000;
 /// So that a relayed report is here before the last direct one is too old.
 constexpr millis relay_after_ms = status_period_ms * 3 / 2;
-/// A link that is only busy, or is being made again, is no cut.
-constexpr millis cut_after_ms = 10'000;
+/// Of relayed reports. With the wait for the first, a link that is only being made again is no cut.
+constexpr millis cut_after_ms = 2 * status_period_ms;
 /// Totals are promised within 30 s.
 constexpr millis stale_totals_ms = 20'000;
 constexpr const char* last_step_problem =

@@ -57,6 +57,12 @@ Example:
     cluster::write_host_keys(file);
     ctl::record_cluster(file, *dir / "cluster.json");
     fmt::print("Copy {}/HOST/keys to each host.\n", cluster::host_keys_folder(file).string());
+    if (const std::string removed = file.resolve("removed-nodes"); std::filesystem::exists(removed)) {
+      fmt::print(
+          "Hosts with only the machines in {} got no new keys. To restore a backup that has one, delete its "
+          "line and run this again.\n",
+          removed);
+    }
     return 0;
   };
 }

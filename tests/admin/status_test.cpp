@@ -255,6 +255,7 @@ TEST_F(Status, AnOriginThatIsCutFromAnEdgeHasItsReportsFromAnotherAndBothListThe
   figures.disk_failing = true;
   run_for_s(5);
   for (int second = 0; second < 12; ++second, run_for_s(1)) {
+    EXPECT_TRUE(second < 1 || !snapshot()["problems"].empty()) << second;
     EXPECT_EQ(snapshot()["sites"][0]["viewers"], 70);
     EXPECT_EQ(snapshot()["sites"][0]["unhealthy"].size(), 1);
   }
