@@ -71,6 +71,15 @@ TEST_F(shared_downloads, an_edge_that_they_make_full_tells_the_others) {
   EXPECT_LT(load.link_room(), 0);
 }
 
+TEST_F(shared_downloads, an_edge_whose_link_goes_on_filling_spills_no_more_joins) {
+  play(3, 200);
+  play(2, 900);
+  EXPECT_TRUE(full());
+  EXPECT_FALSE(load.joins_must_wait());
+  play(2, 1100);
+  EXPECT_TRUE(load.joins_must_wait());
+}
+
 TEST_F(shared_downloads, those_that_were_never_quicker_count_only_while_another_edge_says_so) {
   play(3, 1000);
   EXPECT_FALSE(full());

@@ -206,6 +206,11 @@ bool load_controller::accepts_promptly() const {
 bool load_controller::joins_must_wait() const {
   // Some who join do not begin to watch at once. If the loop and the link have time, it is not they who wait.
   constexpr double mostly = 0.75;
+  // A link that goes on filling after joins have stopped is being filled by those that this machine spills.
+  constexpr double well_over = 1.25;
+  if (link_fill(network_.shared_download_ms()) > well_over) {
+    return true;
+  }
   return (time_to_write_ms(viewers_.arriving()) > tune::arrivals_ms() &&
           busy_.share(tune::join_wait_ms() / 2) > mostly) ||
          time_to_carry_ms(viewers_.arriving()) > on_time_ms ||
