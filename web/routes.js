@@ -198,24 +198,25 @@ export class Routes {
   /**
    * Sends a write to one URL after another, until some node gives an answer that is not its own failure. It
    * never gives up, and never moves the viewer.
-   * @param {(failures: number) => Question} question Called afresh for each attempt.
+   * @param {(conflict: boolean) => Question} question Called afresh for each attempt, and told if the last got 409.
    * @param {AbortSignal} signal
    * @returns {Promise<Answer>}
    */
   async ask(question, signal) {
     /** @type {string[]} */
     let untried = [];
+    let conflict = false;
     for (let failures = 0; ; failures++) {
       await backOff(failures, this.count, signal);
       if (untried.length === 0) untried = this.inOrder();
       // If every node seems silent, it is more likely that the viewer's own link is slow.
       const silenceMs = Math.min(SILENCE_MS * 2 ** Math.floor(failures / this.count), MAX_SILENCE_MS);
-      const { path, waitMs = 0, init } = question(failures);
+      const { path, waitMs = 0, init } = question(conflict);
       const url = untried.shift() + path;
       const answer = await attempt(url, { ...init, signal }, waitMs, silenceMs).catch(() => null);
       signal.throwIfAborted();
-      // 409: a later attempt's number has been used, so this one needs a new number.
-      if (answer && !isFailure(answer) && answer.status !== 409) return answer;
+      conflict = answer?.status === 409;
+      if (answer && !isFailure(answer) && !conflict) return answer;
     }
   }
 }

@@ -37,6 +37,8 @@ const SEGMENTS_IN_USE = 2;
 /** @param {number} track */
 const pathOf = (track) => (track === 0 ? "" : `/tracks/${track}`);
 
+const newSender = () => crypto.getRandomValues(new Uint32Array(2)).join("-");
+
 /** @param {Answer} answer */
 function insist(answer) {
   if (answer.status >= 300) throw new Refusal(answer);
@@ -129,7 +131,7 @@ export class Session {
     );
     this.#newest = joined.next_segment - 1;
     this.#receipts = new Map(joined.receipts);
-    this.#sender = joined.sender ?? crypto.getRandomValues(new Uint32Array(2)).join("-");
+    this.#sender = joined.sender ?? newSender();
     this.#attempt = joined.attempt ?? 0;
     this.#postReceiptsLater();
   }
@@ -237,7 +239,11 @@ export class Session {
    */
   setPreferences(choices) {
     const change = this.#changes.then(async () => {
-      const numbered = () => ({ ...choices, sender: this.#sender, attempt: ++this.#attempt });
+      const numbered = (/** @type {boolean} */ conflict) => {
+        // A copy of this session has used the number, and so has outdated every earlier attempt.
+        if (conflict) this.#sender = newSender();
+        return { ...choices, sender: this.#sender, attempt: ++this.#attempt };
+      };
       this.preferences = jsonOf(insist(await this.#write("PUT", "/preferences", numbered)));
       this.#changeShowsAt = performance.now() + CHANGE_MS;
       this.events.dispatchEvent(new Event("preferences"));
@@ -413,14 +419,14 @@ export class Session {
   /**
    * @param {string} method
    * @param {string} path
-   * @param {() => object} value Called afresh for each attempt.
+   * @param {(conflict: boolean) => object} value Called afresh for each attempt, and told if the last got 409.
    * @param {AbortSignal} signal
    */
   #write(method, path, value, signal = this.#left.signal) {
     const headers = { "Content-Type": "application/json" };
-    const question = () => ({
+    const question = (/** @type {boolean} */ conflict) => ({
       path,
-      init: { method, headers, body: JSON.stringify(value()) },
+      init: { method, headers, body: JSON.stringify(value(conflict)) },
       waitMs: WRITE_WAIT_MS,
     });
     return this.#routes.ask(question, signal);

@@ -196,6 +196,20 @@ test("every attempt at a change has the next number, across a reload too", async
   assert.equal(new Set(bodies.map(({ sender }) => sender)).size, 1);
 });
 
+test("a copy whose numbers another device has used is refused only once", async (t) => {
+  const used = new Map();
+  const { session, requests } = await sessionOn(t, async (response, request) => {
+    const { sender, attempt } = await json(request);
+    const rises = attempt > (used.get(sender) ?? 0);
+    if (rises) used.set(sender, attempt);
+    response.writeHead(rises ? 200 : 409).end("{}");
+  });
+  const copy = new Session(session.toJSON());
+  for (const language of ["de", "fr", "es"]) await session.setPreferences({ language });
+  await copy.setPreferences({ language: "en" });
+  assert.equal(requests.length, 5);
+});
+
 test("leaving posts every unconfirmed receipt", async (t) => {
   const posted = new EventEmitter();
   const { session } = await sessionOn(t, async (response, request) => {
