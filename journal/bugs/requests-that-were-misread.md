@@ -1,7 +1,5 @@
 # Some valid requests were misread, and some invalid ones served
 
-Partly open.
-
 **Found by** earlier trials of the pages and players, and a reading of the parser, all by models.
 
 | How it showed | Cause | Fix |
@@ -15,7 +13,9 @@ Partly open.
 **Wrong guess.** That every chunked body could wait for its first five bytes. Two tests then showed that a bad or oversized
 first chunk was no longer refused at once.
 
-**What is left.** A `GET` that must wait gets no answer if its client has shut down its sending side. Until it writes, a server
-cannot tell that from a viewer who has left. To hold those requests would spend a burst's time and link on viewers who have failed over.
+**A `GET` that must wait** got no answer if its client had shut down its sending side. Until it writes, a server cannot tell that from a viewer
+who has left. So it now writes the response's first byte, which is always `H`. A client that has left answers with a reset, and its request is dropped
+one round trip later than before. Over TLS, an end with no `close_notify` still counts as leaving. To hold every such request would spend a burst's
+time and link on viewers who have failed over, and a `100 Continue` as the probe may not be sent to HTTP/1.0. We did not measure the cost under overload.
 
-**Tests.** In `tests/http/http_server_test.cpp`, with the expected failure, `http_reader_test.cpp` and `tests/overlay/catalogue_test.cpp`.
+**Tests.** In `tests/http/http_server_test.cpp`, `http_reader_test.cpp` and `tests/overlay/catalogue_test.cpp`.

@@ -42,6 +42,7 @@ void server_connection::open(io::unique_fd socket, io::tls_session session, mill
   is_new_ = true;
   is_uploader_ = false;
   last_was_503_ = false;
+  first_byte_sent_ = false;
   read_promptly_ = true;  // it has waited to be accepted
 }
 
@@ -123,7 +124,7 @@ void server_connection::refuse(refusal reason, const http_message* head) {
     report_refusal(reason, *known);
   }
   const std::string whole = refusal_response(reason, server_.options, has_request() && style_.head_only);
-  stream_.write({std::string_view(whole)});
+  stream_.write({rest_of(whole)});
   phase_ = phase::closing;
   discard_input();
 }
@@ -196,7 +197,7 @@ void server_connection::settle() {
     settle_reading();
   } else if (phase_ == phase::closing) {
     settle_closing();
-  } else if (stream_.ended() && is_get_ && input_.empty()) {
+  } else if (stream_.ended() && is_get_ && input_.empty() && client_has_left()) {
     close();
   } else {
     wait_for(wait::handler);

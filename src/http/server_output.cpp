@@ -30,7 +30,7 @@ void server_connection::respond(const response& whole) {
   stream_.queue_session_ticket();
   head_buffer formatted;
   format_head(whole, style_, formatted);
-  const std::string_view head(formatted.data(), formatted.size());
+  const std::string_view head = rest_of({formatted.data(), formatted.size()});
   if (style_.head_only || !status_has_body(whole.status)) {
     server_.window.sending(*this, serial_, head.size(), traffic_class::other);
     stream_.write({head});
@@ -74,6 +74,20 @@ void server_connection::abort() {
   sink_ = nullptr;
   style_.keep_alive = false;
   response_ended();
+}
+
+bool server_connection::client_has_left() {
+  if (!stream_.ended_by_peer() || stream_.was_reset()) {
+    return true;
+  }
+  if (!std::exchange(first_byte_sent_, true)) {
+    stream_.write({std::string_view("H")});  // of "HTTP/1.1"
+  }
+  return stream_.write_closed();
+}
+
+std::string_view server_connection::rest_of(std::string_view head) {
+  return head.substr(std::exchange(first_byte_sent_, false) ? 1 : 0);
 }
 
 void server_connection::response_ended() {

@@ -60,6 +60,7 @@ void stream::close() {
 
 void stream::notice(std::uint32_t events) {
   status_.hung_up |= (events & hang_up_events) != 0;
+  status_.reset |= (events & EPOLLERR) != 0;
   status_.readable |= (events & (EPOLLIN | hang_up_events)) != 0;
   status_.writable |= (events & (EPOLLOUT | EPOLLHUP | EPOLLERR)) != 0;
   if (!status_.connected && (events & (EPOLLOUT | EPOLLERR)) == EPOLLOUT) {

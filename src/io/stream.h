@@ -78,6 +78,8 @@ class stream {
   [[nodiscard]] bool ended_by_peer() const;
   /// The peer has closed its end, though what it sent before may still be unread.
   [[nodiscard]] bool hung_up() const { return status_.hung_up; }
+  /// The peer no longer reads either. Of one that has closed, only a write shows that.
+  [[nodiscard]] bool was_reset() const { return status_.reset; }
   /// Nothing more can be sent.
   [[nodiscard]] bool write_closed() const { return status_.write_closed; }
   /// Why it ended, or empty if the peer simply closed.
@@ -96,6 +98,7 @@ class stream {
     bool writable = false;
     bool tls_unread = false;  // the TLS layer may hold input that the socket no longer does
     bool hung_up = false;     // the end of the input is in the socket, so a short read has not drained it
+    bool reset = false;
     bool ended = false;
     bool write_closed = false;
   };

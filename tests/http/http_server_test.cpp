@@ -92,16 +92,17 @@ TEST_F(HttpServer, RefusesARequestOfHttp11ThatHasNoHostOrTwo) {
   EXPECT_TRUE(bodies.empty());
 }
 
-/// Until it writes, the server cannot tell such a client from one that has left.
-TEST_F(HttpServer, KnownIssueAHeldGetIsAnsweredThoughItsClientHasFinishedSending) {
+TEST_F(HttpServer, AHeldGetIsAnsweredThoughItsClientHasFinishedSending) {
   start();
-  auto client = client_that_sent(get("/v1/hold", "Connection: close\r\n"));
-  ASSERT_TRUE(holds(1));
-  client.finish_sending();
-  run_until(events, [&] { return !held[0].open(); });
-  held[0].respond({.body = "video"});
-  const std::string received = client.receive_all();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(received, EndsWith("video")), "Actual: \"\"");
+  for (const char* const field : {"Connection: close\r\n", ""}) {
+    held.clear();
+    auto client = client_that_sent(get("/v1/hold", field));
+    ASSERT_TRUE(holds(1));
+    client.finish_sending();
+    client.receive_until("H");  // so the server has seen the end
+    held[0].respond({.body = "video"});
+    EXPECT_THAT(client.receive_all(), AllOf(StartsWith("HTTP/1.1 200"), EndsWith("video"))) << field;
+  }
 }
 
 TEST_F(HttpServer, RequestsThatFollowALongPollAreReadAfterAPause) {
