@@ -1,6 +1,7 @@
 """`touchline ingest` with HLS, DASH and files from a web server."""
 import functools
 import http.server
+import os
 import subprocess
 import threading
 from typing import Any
@@ -85,6 +86,31 @@ class Playlists(ServedCase):
         self.expect_exit(self.ingest(self.serve_folder(Server), "--end"), 2, "could not be read to its end")
         until(self.published)
         self.assertFalse(self.has_ended())
+
+    def test_a_file_that_is_shorter_than_it_says_leaves_the_match_open(self) -> None:
+        source = self.make("cut.mp4", f"{PICTURE} -t 8 {H264} -movflags faststart")
+        os.truncate(source, os.path.getsize(source) * 2 // 3)
+        self.expect_exit(self.ingest(source, "--end"), 2, "could not be read to its end")
+        self.assertFalse(self.has_ended())
+
+    def break_off(self, options: str) -> str:
+        """The URL of an fMP4 playlist, whose fifth segment stops midway."""
+        self.make("all.m3u8", f"{PICTURE} -t 12 {H264} -hls_list_size 0 -hls_segment_type fmp4 {options}")
+
+        class Server(Quiet):
+            def copyfile(self, source: Any, outputfile: Any) -> None:
+                whole = source.read()
+                outputfile.write(whole[: len(whole) * 2 // 3] if self.path == "/all4.m4s" else whole)
+
+        return self.serve_folder(Server) + "/all.m3u8"
+
+    def test_a_recording_that_is_lost_with_a_broken_segment_leaves_the_match_open(self) -> None:
+        self.expect_exit(self.ingest(self.break_off(""), "--end"), 2, "could not be read to its end")
+        self.assertFalse(self.has_ended())
+
+    def test_a_live_playlist_that_is_lost_with_a_broken_segment_is_given_up(self) -> None:
+        url = self.break_off("-hls_flags omit_endlist")
+        self.expect_exit(self.ingest(url, "--input-option=live_start_index=0"), 2, "a segment broke off")
 
     def test_a_live_playlist_is_never_ahead_though_it_is_polled_late(self) -> None:
         self.make("all.m3u8", f"{PICTURE} -t 20 {H264} -hls_time 4 -hls_list_size 0")

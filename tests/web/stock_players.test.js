@@ -210,15 +210,27 @@ test("stock players with a ladder and two commentaries", async (t) => {
     });
   });
 
-  await t.test("known issue: video.js keeps the chosen commentary when that fails at its site", async (t) => {
-    const { playlist, urls } = await cluster.join("cup");
+  async function openVideoJs(t, playlist) {
     const { script, start } = PLAYERS["video.js"];
     const page = await openBarePage(t, cluster.edges[0]);
-    await page.addScriptTag({
-      path: fileURLToPath(new URL(`../../node_modules/${script}`, import.meta.url)),
-    });
+    await page.addScriptTag({ path: fileURLToPath(new URL(`../../node_modules/${script}`, import.meta.url)) });
     await page.evaluate(() => Object.assign(window, { errors: [], metadata: 0 }));
     await page.evaluate(start, playlist);
+    return page;
+  }
+
+  await t.test("known issue: video.js waits for a match's first segment", async (t) => {
+    assert.ok((await callOrigin(cluster, "operator", "PUT", "later", JSON.stringify(catalogue))).ok);
+    const page = await openVideoJs(t, (await cluster.join("later")).playlist);
+    await eventually("video.js to give up", () => page.evaluate(() => window.errors.length > 0));
+    const errors = await page.evaluate(() => window.errors);
+    knownIssue(() => assert.deepEqual(errors, []));
+    assert.match(errors[0], /could not be loaded/);
+  });
+
+  await t.test("known issue: video.js keeps the chosen commentary when that fails at its site", async (t) => {
+    const { playlist, urls } = await cluster.join("cup");
+    const page = await openVideoJs(t, playlist);
     await page.waitForFunction(() => document.querySelector("video").currentTime > 0);
     const nextSound = (track) => page.waitForResponse(new RegExp(`/tracks/${track}/\\d+\\.m4s`));
     const master = await (await fetch(playlist)).text();

@@ -26,7 +26,7 @@ namespace {
 constexpr std::int64_t max_probe_us = 5'000'000;
 /// A little over the longest pause that is filled. Nothing else tells a reader that its peer has gone.
 constexpr std::int64_t default_max_silence_us = max_hole_us + 2'000'000;
-/// How much longer than its picture a whole DASH recording may say that it is.
+/// How much longer than its packets a whole recording may say that it is.
 constexpr std::int64_t max_shortfall_us = 1'000'000;
 /// The short names of ffmpeg's command line.
 const std::map<std::string, std::string> option_aliases{{"r", "framerate"},
@@ -52,7 +52,7 @@ std::int64_t parse_duration_us(const std::string& option, const std::string& val
 
 }  // namespace
 
-container::container(const input_options& input) : input_(input) {
+container::container(const input_options& input) : input_(input), read_began_us_(av_gettime_relative()) {
   avdevice_register_all();
   context_ = open(input);
   finished_playlist_ = polls() && context_->duration > 0;
@@ -62,8 +62,9 @@ container::container(const input_options& input) : input_(input) {
                     "playlist, or send it by SRT or RTMP",
                     input.shown()));
   }
-  if (is("hls") && finished_playlist_) {
+  if (is("hls")) {
     segments_.take_over(*context_, max_silence_us_);
+    context_->interrupt_callback = {[](void* self) { return static_cast<container*>(self)->is_lost() ? 1 : 0; }, this};
   }
   bytes_ = context_->pb != nullptr && !polls() ? avio_size(context_->pb) : 0;
   if (is("mpegts") && context_->pb->seekable == 0) {
@@ -161,18 +162,23 @@ bool container::is(const char* formats) const {
 
 av::packet container::read() {
   av::packet data(av_packet_alloc());
-  const std::int64_t began_us = av_gettime_relative();
+  read_began_us_ = av_gettime_relative();
   while ((result_ = av_read_frame(context_.get(), data.get())) == AVERROR(EAGAIN)) {
     av_usleep(10'000);
   }
-  waited_us_ = av_gettime_relative() - began_us;
+  waited_us_ = av_gettime_relative() - read_began_us_;
   if (result_ < 0) {
     return nullptr;
   }
   const AVStream& stream = *context_->streams[data->stream_index];
   av_packet_rescale_ts(data.get(), stream.time_base, av::microseconds);
-  if (stream.codecpar->codec_type == AVMEDIA_TYPE_VIDEO && data->pts != AV_NOPTS_VALUE) {
-    picture_end_us_ = data->pts + data->duration;
+  if (data->pts != AV_NOPTS_VALUE) {
+    const std::int64_t end_us = data->pts + data->duration;
+    packets_end_us_ = std::max(packets_end_us_, end_us);
+    if (stream.codecpar->codec_type == AVMEDIA_TYPE_VIDEO) {
+      const std::int64_t back_us = std::exchange(picture_end_us_, end_us) - end_us;
+      restarted_us_ += back_us > max_shortfall_us ? back_us : 0;
+    }
   }
   return data;
 }
@@ -193,15 +199,27 @@ int container::cause() const {
   return context_->pb != nullptr && context_->pb->error < 0 ? context_->pb->error : result_;
 }
 
-/// FFmpeg skips each segment that it cannot open, and then reports the end. Of DASH it does not tell which.
-bool container::lacks_its_end() const {
-  if (!finished_playlist_) {
-    return cause() != AVERROR_EOF && bytes_ > 0 && avio_tell(context_->pb) < bytes_;
-  }
+/// A source that has only paused is waited for.
+bool container::is_lost() const {
+  return segments_.any_broke_off() && av_gettime_relative() - read_began_us_ > max_held_picture_us;
+}
+
+bool container::is_short(std::int64_t end_us) const {
   const std::int64_t start_us = context_->start_time == AV_NOPTS_VALUE ? 0 : context_->start_time;
-  return result_ != AVERROR_EOF ||
-         (is("dash") ? picture_end_us_ - start_us < context_->duration - max_shortfall_us
-                     : segments_.last_failed());
+  return end_us + restarted_us_ - start_us < context_->duration - max_shortfall_us;
+}
+
+/// FFmpeg skips each segment that it cannot read, and then reports the end. Of DASH it does not tell which. An
+/// HLS playlist's duration may be a sum of rounded lengths, so that counts only after a fault.
+bool container::lacks_its_end() const {
+  if (finished_playlist_) {
+    return result_ != AVERROR_EOF || segments_.last_failed() ||
+           ((is("dash") || segments_.any_broke_off()) && is_short(picture_end_us_));
+  }
+  const bool states_duration = !polls() && !input_.is_always_live() && context_->duration > 0 &&
+                               context_->duration_estimation_method == AVFMT_DURATION_FROM_STREAM;
+  return (states_duration && is_short(packets_end_us_)) ||
+         (cause() != AVERROR_EOF && bytes_ > 0 && avio_tell(context_->pb) < bytes_);
 }
 
 /// FFmpeg reports a failed poll as the end. Only a playlist that has ended has a duration when it is opened.
@@ -214,6 +232,9 @@ bool container::playlist_has_ended() {
 }
 
 bool container::judge_end() {
+  if (is_lost()) {
+    throw std::runtime_error(fmt::format("no picture has come from {} since a segment broke off", input_.shown()));
+  }
   if (max_silence_us_ && (waited_us_ >= *max_silence_us_ || cause() == AVERROR(ETIMEDOUT))) {
     throw std::runtime_error(
         fmt::format("nothing has come from the input for {} s, so its connection is given up",

@@ -52,6 +52,8 @@ class container {
   void limit_silence(const input_options& input, av::dictionary& options);
   [[nodiscard]] bool is(const char* formats) const;
   [[nodiscard]] int cause() const;
+  [[nodiscard]] bool is_lost() const;
+  [[nodiscard]] bool is_short(std::int64_t end_us) const;
   [[nodiscard]] bool lacks_its_end() const;
   bool playlist_has_ended();
 
@@ -67,7 +69,10 @@ class container {
   bool finished_playlist_ = false;
   bool recording_ = false;
   int result_ = 0;  // of the last read
+  std::int64_t read_began_us_;
   std::int64_t waited_us_ = 0;
+  std::int64_t packets_end_us_ = 0;
+  std::int64_t restarted_us_ = 0;  // by how much the picture's timestamps have gone back
   std::int64_t picture_end_us_ = 0;
 };
 

@@ -29,6 +29,14 @@ bool may_pass(std::string_view url, int result) {
 void segment_opener::take_over(AVFormatContext& context, std::optional<std::int64_t> patience_us) {
   patience_us_ = patience_us;
   context.opaque = this;
+  close_ = std::exchange(context.io_close2, [](AVFormatContext* asking, AVIOContext* stream) {
+    auto& self = *static_cast<segment_opener*>(asking->opaque);
+    self.any_broke_off_ |= stream->error < 0;
+    return self.close_(asking, stream);
+  });
+  if (context.duration <= 0) {  // it is live
+    return;
+  }
   open_once_ = std::exchange(context.io_open, [](AVFormatContext* asking, AVIOContext** stream,
                                                  const char* url, int flags, AVDictionary** options) {
     return static_cast<segment_opener*>(asking->opaque)->open(asking, stream, url, flags, options);

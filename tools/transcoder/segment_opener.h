@@ -1,5 +1,6 @@
 // Opens the segments of a finished HLS playlist for FFmpeg, which would skip at once each that fails. A
-// recording can wait, so a server that is down is asked again.
+// recording can wait, so a server that is down is asked again. Of any HLS playlist, it also notes a download that
+// breaks off, which FFmpeg does not report, and after which it may never find its place in fMP4 again.
 #pragma once
 
 #include <cstdint>
@@ -14,6 +15,7 @@ class segment_opener {
   /// Once a server has been down for `patience_us`, nothing more is asked of it.
   void take_over(AVFormatContext& context, std::optional<std::int64_t> patience_us);
 
+  [[nodiscard]] bool any_broke_off() const { return any_broke_off_; }
   /// No segment has been opened since one could not be.
   [[nodiscard]] bool last_failed() const { return result_ < 0; }
 
@@ -23,7 +25,9 @@ class segment_opener {
 
   decltype(AVFormatContext::io_open) open_once_ = nullptr;
   std::optional<std::int64_t> patience_us_;
+  decltype(AVFormatContext::io_close2) close_ = nullptr;
   int result_ = 0;
+  bool any_broke_off_ = false;
   bool given_up_ = false;
 };
 
