@@ -5,7 +5,8 @@
 //   to and its response has left, so a client that does not read can queue only one.
 // - The object is reused but never freed while its server lives, and each request has a new serial number,
 //   so a stale response_handle is harmless.
-// - A client that has left abandons a held GET, but one that has only finished sending does not. Every other whole request that it sent is still handled.
+// - A client that has left abandons a held GET, but one that has only finished sending does not. Every other
+// whole request that it sent is still handled.
 // - It runs in the class `handshakes` until the client's hello is answered, in `writes` while it has output
 //   queued, in `prompt_reads` for its first request and after a write that succeeded, and otherwise in
 //   `reads`.
@@ -138,7 +139,8 @@ class server_connection final : public io::watcher,
   [[nodiscard]] std::optional<io::tcp_progress> progress(std::uint64_t serial) const override;
   [[nodiscard]] bool unwritten(std::uint64_t serial) const override { return serial == serial_ && lent(); }
   void cap_pace(std::optional<double> bytes_per_ms) override;
-  /// For a client that has finished sending. One that has left answers the response's first byte with a reset.
+  /// For a client that has finished sending. One that has left answers the response's first byte with a
+  /// reset.
   bool client_has_left();
   /// Of a response that is about to be written, the part that has not been.
   std::string_view rest_of(std::string_view head);

@@ -213,7 +213,9 @@ test("stock players with a ladder and two commentaries", async (t) => {
   async function openVideoJs(t, playlist) {
     const { script, start } = PLAYERS["video.js"];
     const page = await openBarePage(t, cluster.edges[0]);
-    await page.addScriptTag({ path: fileURLToPath(new URL(`../../node_modules/${script}`, import.meta.url)) });
+    await page.addScriptTag({
+      path: fileURLToPath(new URL(`../../node_modules/${script}`, import.meta.url)),
+    });
     await page.evaluate(() => Object.assign(window, { errors: [], metadata: 0 }));
     await page.evaluate(start, playlist);
     return page;

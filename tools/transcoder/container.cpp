@@ -64,7 +64,8 @@ container::container(const input_options& input) : input_(input), read_began_us_
   }
   if (is("hls")) {
     segments_.take_over(*context_, max_silence_us_);
-    context_->interrupt_callback = {[](void* self) { return static_cast<container*>(self)->is_lost() ? 1 : 0; }, this};
+    context_->interrupt_callback = {
+        [](void* self) { return static_cast<container*>(self)->is_lost() ? 1 : 0; }, this};
   }
   bytes_ = context_->pb != nullptr && !polls() ? avio_size(context_->pb) : 0;
   if (is("mpegts") && context_->pb->seekable == 0) {
@@ -209,8 +210,8 @@ bool container::is_short(std::int64_t end_us) const {
   return end_us + restarted_us_ - start_us < context_->duration - max_shortfall_us;
 }
 
-/// FFmpeg skips each segment that it cannot read, and then reports the end. Of DASH it does not tell which. An
-/// HLS playlist's duration may be a sum of rounded lengths, so that counts only after a fault.
+/// FFmpeg skips each segment that it cannot read, and then reports the end. Of DASH it does not tell which.
+/// An HLS playlist's duration may be a sum of rounded lengths, so that counts only after a fault.
 bool container::lacks_its_end() const {
   if (finished_playlist_) {
     return result_ != AVERROR_EOF || segments_.last_failed() ||
@@ -233,7 +234,8 @@ bool container::playlist_has_ended() {
 
 bool container::judge_end() {
   if (is_lost()) {
-    throw std::runtime_error(fmt::format("no picture has come from {} since a segment broke off", input_.shown()));
+    throw std::runtime_error(
+        fmt::format("no picture has come from {} since a segment broke off", input_.shown()));
   }
   if (max_silence_us_ && (waited_us_ >= *max_silence_us_ || cause() == AVERROR(ETIMEDOUT))) {
     throw std::runtime_error(

@@ -1,6 +1,6 @@
 // Opens the segments of a finished HLS playlist for FFmpeg, which would skip at once each that fails. A
-// recording can wait, so a server that is down is asked again. Of any HLS playlist, it also notes a download that
-// breaks off, which FFmpeg does not report, and after which it may never find its place in fMP4 again.
+// recording can wait, so a server that is down is asked again. Of any HLS playlist, it also notes a download
+// that breaks off, which FFmpeg does not report, and after which it may never find its place in fMP4 again.
 #pragma once
 
 #include <cstdint>
