@@ -23,6 +23,7 @@ An entry that is not marked open may still end with a part that remains.
 | [commands-trusted-old-files](commands-trusted-old-files.md) | Commands trusted local files that the manual lets go out of date |  |
 | [commentaries-swap-on-new-pids](commentaries-swap-on-new-pids.md) | Commentaries changed places when a live source came back on other PIDs |  |
 | [control-room-blamed-every-origin](control-room-blamed-every-origin.md) | The control room said "No origin answers" for one frozen origin, or a long token |  |
+| [copied-session-met-409s](copied-session-met-409s.md) | A second device's change waited through a run of 409s |  |
 | [corrupt-disks-looked-intact](corrupt-disks-looked-intact.md) | Corruption of most of a shard's disks lost impressions and reported nothing | Partly open |
 | [corrupt-etcd-value](corrupt-etcd-value.md) | One flipped bit at one etcd member changed the score everywhere |  |
 | [corrupt-row-in-a-backup](corrupt-row-in-a-backup.md) | One flipped bit gave a complete backup that could not be restored |  |
@@ -132,7 +133,7 @@ An entry that is not marked open may still end with a part that remains.
 | [replaced-logo-was-pruned](replaced-logo-was-pruned.md) | A replaced logo was deleted while kept segments still showed it |  |
 | [replay-assumed-segment-lengths](replay-assumed-segment-lengths.md) | `touchline feed --video` rounded or assumed its segments' lengths |  |
 | [requests-dated-by-an-earlier-one](requests-dated-by-an-earlier-one.md) | A connection's requests kept the arrival time of an earlier one |  |
-| [requests-that-were-misread](requests-that-were-misread.md) | Some valid requests were misread, and some invalid ones served | Partly open |
+| [requests-that-were-misread](requests-that-were-misread.md) | Some valid requests were misread, and some invalid ones served |  |
 | [reset-clock-refused-the-certificates](reset-clock-refused-the-certificates.md) | An origin whose clock had been reset could not use etcd |  |
 | [restart-behind-the-firewall](restart-behind-the-firewall.md) | `restart` could not run with the ports opened as the manual says |  |
 | [restart-beside-a-full-disk](restart-beside-a-full-disk.md) | `restart` took an origin down while another's disk was full |  |
@@ -156,6 +157,7 @@ An entry that is not marked open may still end with a part that remains.
 | [session-read-past-the-bill](session-read-past-the-bill.md) | A node with no totals yet gave a session's live runs, though the match had a bill |  |
 | [short-shards](short-shards.md) | Nothing said when shards were safe again, so one site's fault lost confirmed impressions |  |
 | [silent-name-server-kept-an-origin-out](silent-name-server-kept-an-origin-out.md) | While one of two name servers was silent, a restarted origin host did not rejoin |  |
+| [single-file-dash-stops-short](single-file-dash-stops-short.md) | `ingest` stops short of the end of a single-file DASH recording | Open |
 | [slow-disk-under-etcds-leader](slow-disk-under-etcds-leader.md) | One slow disk under etcd's leader made video late for every viewer |  |
 | [slow-lines-lowered-another-match](slow-lines-lowered-another-match.md) | Slow lines of one match took the top renditions from another |  |
 | [slow-logo-upload](slow-logo-upload.md) | A logo that took over 500 ms to upload was always refused |  |
@@ -191,6 +193,7 @@ An entry that is not marked open may still end with a part that remains.
 | [unknown-preferences-wait-for-plain](unknown-preferences-wait-for-plain.md) | After a loss of disks, earlier viewers waited 2 s for their first plain segment |  |
 | [video-lost-at-a-stall](video-lost-at-a-stall.md) | Video is lost at a stall in parts, at a takeover, and in a long outage | Partly open |
 | [video-never-ended](video-never-ended.md) | Now and then the player module never reached the end of a match |  |
+| [videojs-gives-up-before-the-first-segment](videojs-gives-up-before-the-first-segment.md) | video.js gives up if it is opened long before a match's first segment | Open |
 | [videojs-reverts-the-commentary](videojs-reverts-the-commentary.md) | video.js goes back to the first commentary when its site fails | Open |
 | [viewer-stayed-on-plain-at-a-cut-edge](viewer-stayed-on-plain-at-a-cut-edge.md) | A viewer a little behind live stayed on plain video at a cut-off edge, and a phone's join ended it |  |
 | [viewer-stranded-after-drain](viewer-stranded-after-drain.md) | A viewer whose first edges had been drained was stranded by one restart |  |
