@@ -186,7 +186,7 @@ An entry that is not marked open may still end with a part that remains.
 | [token-lists-misread](token-lists-misread.md) | A token with 256 sponsors as text was refused, and three other claims were misread |  |
 | [totals-dated-by-an-old-copy](totals-dated-by-an-old-copy.md) | An origin that had just got etcd back gave totals that were dated 25 days ago |  |
 | [track-names-that-count-on](track-names-that-count-on.md) | With 11 or more tracks, viewers got another language's commentary |  |
-| [two-clocks-closed-a-match](two-clocks-closed-a-match.md) | Two wrong clocks made a bill final, and later receipts were confirmed and never counted |  |
+| [two-clocks-closed-a-match](two-clocks-closed-a-match.md) | Two wrong clocks made a bill final, and later receipts were confirmed and never counted | Partly open |
 | [two-restarts-or-restores](two-restarts-or-restores.md) | Two `restart`s stopped two origins, and two `restore`s lost files |  |
 | [unchanged-write-lost-to-an-older-one](unchanged-write-lost-to-an-older-one.md) | A confirmed write that changed nothing was undone by an older, abandoned one |  |
 | [undecodable-picture-stops-publishing](undecodable-picture-stops-publishing.md) | A picture that did not decode stopped all publishing, and lost the sound |  |

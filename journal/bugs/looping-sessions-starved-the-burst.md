@@ -11,6 +11,7 @@ their 10,000 segments, and kept giving up.
 
 **Wrong guess.** That the load itself did it. In a larger run, three times as many such clients made nobody late if they were read in turn.
 
-**What remains.** A request after a playlist is always read first, so clients that fetch playlists in a loop can probably do the same. That was not tried.
+**What remains.** A request after a playlist is always read first, so clients that fetch playlists in a loop can probably do the same. In the simulation,
+clients whose requests are always read first still starve the viewers, though it does not serve real playlists.
 
-**Test.** `looping_sessions.that_could_fill_the_loop_make_nobody_late`.
+**Tests.** `looping_sessions.*`, of which one is an expected failure.

@@ -4,4 +4,6 @@ Open. **Found by** a tester, a model. An intact recording gave 5 of 6 segments a
 
 **Cause.** Not shown. FFmpeg's own `ffprobe` reported broken frames in such a recording, and then hung, so we suspect its DASH demuxer.
 
-It has no test yet.
+From a local file, `ingest` logged "Invalid NAL unit size" at the first picture, published nothing, and had not exited after 120 s.
+
+**Test.** `Playlists.test_known_issue_a_dash_recording_in_a_single_file_is_read_to_its_end`.

@@ -1,6 +1,6 @@
 # Two wrong clocks made a bill final, and later receipts were confirmed and never counted
 
-**Found by** the leads tester, a model, starting from a known gap.
+Partly open. **Found by** the leads tester, a model, starting from a known gap.
 
 **How it showed.** Two origins' clocks were two hours ahead for 12 s. A live match's `complete_as_of` was 7,199 s in the future,
 and a match that had just ended became final. Once the clocks were right again, a receipt got 200 and the final total stayed at 1.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "edge/simulated_network.h"
 
 namespace touchline::testing {
@@ -55,8 +57,13 @@ TEST_F(response_expiry, does_not_follow_from_a_lapsed_lease_or_a_released_slot) 
   EXPECT_EQ(expires_ms(), never);
 }
 
-TEST_F(response_expiry, spares_a_stock_player) {
-  EXPECT_FALSE(fetch(""));
+/// It is spared because some stock players stop for good at a reset.
+TEST_F(response_expiry, known_issue_a_stock_players_response_never_goes_out_of_date) {
+  const auto expires_ms = fetch("");
+  ASSERT_EQ(by_hand.last.value().status, 200);
+  change_choice();
+  net.run_s(6);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(expires_ms), "");
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 """`touchline ingest` with HLS, DASH and files from a web server."""
+import contextlib
 import functools
 import http.server
 import os
@@ -148,6 +149,16 @@ class Playlists(ServedCase):
         self.expect_exit(self.ingest(url, "--end", "--input-option=live_start_index=0"), 0)
         until(lambda: self.published() == 4)
         self.assertFalse(self.has_ended())
+
+    def test_known_issue_a_dash_recording_in_a_single_file_is_read_to_its_end(self) -> None:
+        self.make("one.mpd", f"{PICTURE} -t 6 {H264} -f dash -single_file 1 -seg_duration 2")
+        process = self.ingest(str(self.folder / "one.mpd"), "--end")
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(15)
+        status = process.poll()
+        self.assertIn(status, (None, 0, 2), self.log(process))
+        with self.assertRaises(AssertionError, msg="the bug is gone"):
+            self.assertEqual((status, self.has_ended()), (0, True))
 
     def test_dash_is_taken_only_once_it_has_ended(self) -> None:
         manifest = self.folder / "live.mpd"

@@ -93,12 +93,13 @@ inline std::string redirected(const std::string& target, const answer& redirect)
 /// that has no number may be redirected.
 inline answer put_preferences(const std::string& session_url, std::string_view body) {
   answer got;
+  int tries_left = 3;
   eventually([&] {
     got = http("PUT", session_url + "/preferences", {}, body);
     if (got.status == 307 && body.find(R"("attempt")") == std::string::npos) {
       got = http("PUT", session_url + "/" + got.headers.at("Location"), {}, body);
     }
-    return got.status != 503;
+    return got.status != 503 || --tries_left == 0;
   });
   return got;
 }

@@ -147,8 +147,12 @@ test("hls.js through a match", async (t) => {
     await playsOn(page);
 
     await t.test("known issue: and after a second of each", async () => {
-      await failEachEdge(page);
-      const fatal = await page.evaluate(() => window.fatal);
+      let fatal = [];
+      // A turn is wasted if it takes a late answer for the present edge's.
+      for (let round = 0; round < 2 && fatal.length === 0; round++) {
+        await failEachEdge(page);
+        fatal = await page.evaluate(() => window.fatal);
+      }
       knownIssue(() => assert.deepEqual(fatal, []));
       assert.match(fatal[0], /LoadError/);
     });
