@@ -105,7 +105,8 @@ TEST_F(Clocks, AnOriginSixMinutesAheadErasesNothingAndDatesNothingAhead) {
   EXPECT_EQ(at_origin0("POST", "/events", goal_at(wall_ms() + 5 * minute_ms)).status, 422);
   const millis stepped_ms = wall_ms();
   for (const char* node : {"origin0", "origin1", "s0-m0"}) {
-    EXPECT_LE(totals_after(node, stepped_ms)["complete_as_of"], wall_ms() + 1000) << node;
+    const millis complete_as_of = totals_after(node, stepped_ms)["complete_as_of"];
+    EXPECT_LE(complete_as_of, wall_ms() + 1000) << node;
   }
   EXPECT_EQ(segment(session, 1).status, 200);
   EXPECT_EQ(segment(session, 0).status, 200);

@@ -21,7 +21,8 @@ class OperatorsFolder : public ::testing::Test {
   OperatorsFolder() { EXPECT_EQ(init().status, 0); }
 
   [[nodiscard]] outcome init() const {
-    return run_program({"init", "--dir", live, "--origins", "o1,o2,o3", "--site", "london=a1"});
+    return run_program({"init", "--dir", live, "--port", "17600", "--origins",
+                        fmt::format("{0}1,{0}2,{0}3", network), "--site", "london=a1"});
   }
   static std::vector<std::string> rotation(const fs::path& dir, const std::string& secret,
                                            const std::string& step) {
@@ -31,6 +32,8 @@ class OperatorsFolder : public ::testing::Test {
     return util::json::parse(util::read_file(dir / "keys/secrets.json"));
   }
 
+  /// `rotate` calls the origins, so they are at addresses of this machine where nothing listens.
+  std::string network = fmt::format("127.{}.{}.", 1 + util::random_u64() % 199, util::random_u64() % 250);
   scratch_folder folder;
   fs::path live = folder.path() / "live";
 };
@@ -49,13 +52,14 @@ TEST_F(OperatorsFolder, RotationsAtOnceAreAllRecorded) {
 }
 
 TEST_F(OperatorsFolder, AStepThatStoppedHalfWayIsCompletedByItsRepeat) {
-  const fs::path in_the_way = live / "hosts/o2/keys/secrets.json.draft";
+  const fs::path in_the_way = live / "hosts" / (network + "2") / "keys/secrets.json.draft";
   for (const char* step : {"start", "switch", "finish"}) {
     fs::create_directory(in_the_way);
     ASSERT_EQ(run_program(rotation(live, "operator_token", step)).status, 2);
     fs::remove(in_the_way);
     ASSERT_EQ(run_program(rotation(live, "operator_token", step)).status, 0) << step;
-    EXPECT_EQ(secrets_in(live / "hosts/o3").at("generation"), secrets_in(live).at("generation"));
+    EXPECT_EQ(secrets_in(live / "hosts" / (network + "3")).at("generation"),
+              secrets_in(live).at("generation"));
     EXPECT_EQ(secrets_in(live).at("operator_token"), ctl::read_cluster_file(live).operator_token);
   }
   EXPECT_THAT(run_program(rotation(live, "operator_token", "finish")).output, HasSubstr("is 'start'"));
@@ -89,7 +93,7 @@ TEST_F(OperatorsFolder, InitCanBeRepeated) {
 
 TEST_F(OperatorsFolder, InitThatStoppedAfterTheKeysStartsAfresh) {
   live = folder.path() / "other";
-  const fs::path in_the_way = live / "keys/https-o2.key.draft";
+  const fs::path in_the_way = live / "keys" / ("https-" + network + "2.key.draft");
   fs::create_directories(in_the_way);
   ASSERT_EQ(init().status, 2);
   fs::remove(in_the_way);
