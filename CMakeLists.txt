@@ -76,6 +76,9 @@ add_dependencies(touchline-tools touchline-transcoder)
 add_dependencies(touchline touchline-tools)
 
 touchline_tests(cluster_processes 8 FailingOver.* later_revocations.*_starts_last)
+foreach(shard RANGE 1 8)
+  set_tests_properties(cluster_processes.${shard} PROPERTIES COST 200)  # the longest, at up to 5 minutes
+endforeach()
 foreach(name cluster_processes ctl faults)
   add_dependencies(${name}_tests touchline)
 endforeach()

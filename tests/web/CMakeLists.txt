@@ -3,7 +3,7 @@ foreach(name session patience playlist player player_buffer player_commentary wa
   add_test(NAME web_${name} COMMAND node --test ${CMAKE_CURRENT_SOURCE_DIR}/${name}.test.js)
   set_tests_properties(web_${name} PROPERTIES ENVIRONMENT TOUCHLINE_PROGRAM=$<TARGET_FILE:touchline> TIMEOUT 400 COST 100)
 endforeach()
-# The longest starts first of those that share the machine.
-set_tests_properties(web_player PROPERTIES COST 200)
+# The longest start first of those that share the machine.
+set_tests_properties(web_player web_player_commentary web_stock_players PROPERTIES COST 200)
 # These must keep up in real time, so each has the machine to itself, before the others start.
 set_tests_properties(web_real_video web_default_deadlines PROPERTIES RUN_SERIAL ON COST 300)
