@@ -6,6 +6,7 @@
 #include <optional>
 #include <utility>
 
+#include "store/commit_count.h"
 #include "store/sqlite_file.h"
 #include "util/bytes.h"
 #include "util/log.h"
@@ -36,7 +37,7 @@ class sqlite_disk final : public disk {
   void commit(std::vector<edit> edits, std::function<void(const outcome&)> done) override {
     auto result = std::make_shared<outcome>();
     worker_.run(
-        [this, result, edits = std::move(edits)] { *result = attempt([&] { file_->commit(edits); }); },
+        [this, result, edits = std::move(edits)] { *result = attempt([&] { write_commit_count(count_path(), file_->commit(edits)); }); },
         [result, done = std::move(done)] { done(*result); });
   }
 
@@ -76,9 +77,19 @@ class sqlite_disk final : public disk {
     }
   }
 
+  [[nodiscard]] fs::path count_path() const { return with_suffix(path_, "-commits"); }
+
   void open() {
     fs::create_directories(path_.parent_path());
-    const std::string label = file_.emplace(path_).owner();
+    file_.emplace(path_);
+    claim_file();
+    if (const std::uint64_t held = file_->commits(), confirmed = read_commit_count(count_path()); held < confirmed) {
+      throw file_error(fmt::format("it has {} of the {} commits that it confirmed", held, confirmed), true);
+    }
+  }
+
+  void claim_file() {
+    const std::string label = file_->owner();
     if (label == claim_.label) {
       return;
     }
@@ -98,6 +109,7 @@ class sqlite_disk final : public disk {
     if (fs::exists(with_suffix(path_, "-wal"))) {
       fs::rename(with_suffix(path_, "-wal"), with_suffix(aside, "-wal"));
     }
+    fs::remove(count_path());  // last, or a crash could leave a short file that passes for whole
   }
 
   outcome attempt(const std::function<void()>& operation) {

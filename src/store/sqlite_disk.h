@@ -1,6 +1,6 @@
 // The real disk: one SQLite file, worked by a thread of its own.
 // A corrupt file is renamed to NAME.damaged, or .damaged.2 and so on, and what is intact in it is copied to a
-// new one.
+// new one. So is a file that has fewer commits than NAME-commits says that it confirmed.
 #pragma once
 
 #include <filesystem>

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sqlite3.h>
 
+#include <algorithm>
 #include <optional>
 #include <system_error>
 
@@ -15,6 +16,7 @@ namespace {
 constexpr int format_version = 2;
 constexpr std::string_view items_columns = "(key BLOB PRIMARY KEY, checksum, value)";
 constexpr std::string_view owner_columns = "(label)";
+constexpr std::string_view commits_columns = "(count)";
 
 std::int64_t checksum(std::string_view key, std::string_view value) {
   return static_cast<std::int64_t>(util::stable_hash(value, util::stable_hash(key)));
@@ -93,21 +95,38 @@ int sqlite_file::pragma(const char* sql) {
 
 /// Every known format defines its tables in the same words.
 void sqlite_file::check_schema() {
-  const statement query = prepare("SELECT sql FROM sqlite_schema WHERE name IN ('items', 'owner')");
+  const statement query = prepare("SELECT sql FROM sqlite_schema WHERE name IN ('items', 'owner', 'commits')");
   while (step(query)) {
     if (const std::string sql = column(query.get(), 0);
-        !sql.ends_with(items_columns) && !sql.ends_with(owner_columns)) {
+        !sql.ends_with(items_columns) && !sql.ends_with(owner_columns) && !sql.ends_with(commits_columns)) {
       throw file_error("a table's definition has been altered", true);
     }
   }
 }
 
-void sqlite_file::commit(std::span<const edit> edits) {
-  execute("BEGIN");
+bool sqlite_file::has_table(std::string_view name) {
+  return step(prepare(fmt::format("SELECT 1 FROM sqlite_schema WHERE name = '{}'", name).c_str()));
+}
+
+std::uint64_t sqlite_file::commit(std::span<const edit> edits) {
+  const std::uint64_t count = commits() + 1;
+  execute(fmt::format("BEGIN; CREATE TABLE IF NOT EXISTS commits {}; DELETE FROM commits;"
+                      "INSERT INTO commits VALUES ({})",
+                      commits_columns, count)
+              .c_str());
   for (const edit& change : edits) {
     apply(change);
   }
   execute("COMMIT");
+  return count;
+}
+
+std::uint64_t sqlite_file::commits() {
+  if (!has_table("commits")) {
+    return 0;
+  }
+  const statement query = prepare("SELECT count FROM commits");
+  return step(query) ? std::max<std::int64_t>(0, sqlite3_column_int64(query.get(), 0)) : 0;
 }
 
 std::vector<item> sqlite_file::read(std::string_view prefix, fetch wanted) {
@@ -139,7 +158,7 @@ void sqlite_file::verify() {
 }
 
 std::string sqlite_file::owner() {
-  if (!step(prepare("SELECT 1 FROM sqlite_schema WHERE name = 'owner'"))) {
+  if (!has_table("owner")) {
     return "";
   }
   const statement query = prepare("SELECT label FROM owner");

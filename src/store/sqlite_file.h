@@ -1,6 +1,7 @@
 // One SQLite file of checksummed values. Every call blocks, and throws file_error if it fails.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <memory>
 #include <span>
@@ -25,8 +26,10 @@ class sqlite_file {
   /// Creates the file if need be, and locks it against other processes.
   explicit sqlite_file(const std::filesystem::path& path);
 
-  /// After a failure, close the file: that is what undoes the part already applied.
-  void commit(std::span<const edit> edits);
+  /// Returns `commits()`. After a failure, close the file: that is what undoes the part already applied.
+  std::uint64_t commit(std::span<const edit> edits);
+  /// How many calls of `commit` it holds.
+  std::uint64_t commits();
   std::vector<item> read(std::string_view prefix, fetch wanted);
   /// Reads every value, and so throws if any is corrupt.
   void verify();
@@ -48,6 +51,7 @@ class sqlite_file {
 
   int pragma(const char* sql);
   void check_schema();
+  bool has_table(std::string_view name);
   void check(int code) const;
   void execute(const char* sql);
   statement prepare(const char* sql);

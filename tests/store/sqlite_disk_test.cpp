@@ -1,6 +1,5 @@
 #include "store/sqlite_disk.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sqlite3.h>
 
@@ -60,6 +59,37 @@ class SqliteDisk : public ::testing::Test {
   std::filesystem::path path = folder.path() / "data" / "test.db";
 };
 
+/// Has the files of a disk that is still open, after its first commit and after its second.
+class SqliteDiskAfterACrash : public SqliteDisk {
+ protected:
+  SqliteDiskAfterACrash() {
+    run([&](disk& opened, const auto& done) {
+      opened.commit({{action::put, "a", "first value"}}, [this, &opened, done](const outcome& /*first*/) {
+        earlier_log = util::read_file(path.string() + "-wal");
+        earlier_count = util::read_file(path.string() + "-commits");
+        opened.commit({{action::put, "b", "second value"}}, [this, done](const outcome& second) {
+          database = util::read_file(path);
+          log = util::read_file(path.string() + "-wal");
+          count = util::read_file(path.string() + "-commits");
+          done(second);
+        });
+      });
+    });
+  }
+
+  void leave(const std::string& given_log, const std::string& given_count) const {
+    std::ofstream(path) << database;
+    std::ofstream(path.string() + "-wal") << given_log;
+    std::ofstream(path.string() + "-commits") << given_count;
+  }
+
+  std::string database;
+  std::string earlier_log;
+  std::string earlier_count;
+  std::string log;
+  std::string count;
+};
+
 TEST_F(SqliteDisk, EditsApplyInOrderAndSurviveReopening) {
   commit({{action::put, "A1", "x"},
           {action::put, "B1", "old"},
@@ -102,18 +132,66 @@ TEST_F(SqliteDisk, NoCopyHasAnAlteredValueAndTheOwnerHearsOfItNext) {
   EXPECT_EQ(states, (std::vector{health::good, health::failed, health::damaged, health::good, health::good}));
 }
 
-TEST_F(SqliteDisk, KnownIssueAFlippedBitInTheLogIsReportedAsDamage) {
-  const std::filesystem::path running = folder.path() / "running.db";
-  sqlite_file file(running);
-  file.commit(std::vector<edit>{{action::put, "a", "first value"}});
-  file.commit(std::vector<edit>{{action::put, "b", "second value"}});
-  std::string log = util::read_file(running.string() + "-wal");
-  log.at(log.find("first value")) = 'F';
-  std::filesystem::create_directory(path.parent_path());
-  util::write_file(path, util::read_file(running));
-  util::write_file(path.string() + "-wal", log);
-  const health found = commit({{action::put, "c", ""}}).state;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found, health::damaged), "found");
+TEST_F(SqliteDiskAfterACrash, AFlippedBitInTheLogIsReportedAsDamage) {
+  for (const auto& [value, left] :
+       {std::pair("first value", "!damaged= c= "), std::pair("second value", "!damaged= a=first value c= ")}) {
+    SCOPED_TRACE(value);
+    std::string flipped = log;
+    flipped.at(flipped.find(value)) ^= 1;
+    leave(flipped, count);
+    EXPECT_EQ(commit({{action::put, "c", ""}}).state, health::damaged);
+    EXPECT_EQ(commit({{action::put, "c", ""}}).state, health::good);
+    EXPECT_EQ(read(""), left);
+  }
+}
+
+TEST_F(SqliteDiskAfterACrash, ALogThatIsShortOrHasACorruptHeaderIsReportedAsDamage) {
+  for (const std::string& remains : {std::string(), earlier_log, "?" + log.substr(1)}) {
+    leave(remains, count);
+    EXPECT_NE(read("", health::damaged).find("of the 2 commits"), std::string::npos);
+  }
+}
+
+TEST_F(SqliteDiskAfterACrash, TheLossIsStillSeenIfAnotherCrashFollowsTheOpening) {
+  leave(earlier_log, count);
+  sqlite_file(path).verify();
+  read("", health::damaged);
+}
+
+TEST_F(SqliteDiskAfterACrash, ACommitThatWasNeverConfirmedMayBeTornAnywhere) {
+  for (std::size_t at = earlier_log.size(); at < log.size(); at += 4096) {
+    std::string holed = log;
+    holed[at] ^= 1;
+    for (const std::string& torn : {log.substr(0, at), holed}) {
+      leave(torn, earlier_count);
+      EXPECT_EQ(read(""), "a=first value ") << at;
+    }
+  }
+}
+
+TEST_F(SqliteDiskAfterACrash, ACountThatIsOldOrTornIsNoLoss) {
+  std::string raised = count;
+  raised[1] ^= 1;
+  for (const std::string& remains : {count, earlier_count, std::string(), std::string(count.size(), 0), raised,
+                                     count.substr(0, 8) + earlier_count.substr(8)}) {
+    leave(log, remains);
+    EXPECT_EQ(read(""), "a=first value b=second value ");
+  }
+}
+
+TEST_F(SqliteDisk, AFileFromBeforeCommitsWereCountedOpensWhole) {
+  commit({{action::put, "a", "x"}});
+  execute("DROP TABLE commits");
+  std::filesystem::remove(path.string() + "-commits");
+  EXPECT_EQ(commit({{action::put, "b", "y"}}).state, health::good);
+  EXPECT_EQ(read(""), "a=x b=y ");
+}
+
+TEST_F(SqliteDisk, TheCommitsOfAFileThatIsSetAsideAreNotMissed) {
+  commit({{action::put, "a", "x"}});
+  sqlite_file(path).set_owner("another");
+  EXPECT_EQ(read(""), "");
+  EXPECT_EQ(read(""), "");
 }
 
 TEST_F(SqliteDisk, AFileOfGarbageIsSetAside) {
