@@ -1,6 +1,5 @@
 // One member's joins, at any site and in any order, against the limit on sessions.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <map>
 #include <random>
@@ -284,7 +283,7 @@ TEST_F(MemberLimit, ASixthJoinEarnsFromJustAfterWhatSilentReplicasHaveTaken) {
   EXPECT_EQ(sixth.first_receipt, newest + 2);
 }
 
-TEST_F(MemberLimit, KnownIssueJoinsKeepTheirOrderAfterAnErasureByClocksThatWereAhead) {
+TEST_F(MemberLimit, JoinsKeepTheirOrderAfterAnErasureByClocksThatWereAhead) {
   ASSERT_TRUE(await<std::optional<std::size_t>>([&](const auto& done) {
     at(home).impressions().erase_member(match, 0, member, world[home].wall_ms() + 600'000, done);
   }));
@@ -294,7 +293,24 @@ TEST_F(MemberLimit, KnownIssueJoinsKeepTheirOrderAfterAnErasureByClocksThatWereA
     ASSERT_NE(status, admission_status::no_quorum);
     refused += status == admission_status::too_many ? 1 : 0;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
+  EXPECT_EQ(refused, 0);
+}
+
+TEST_F(MemberLimit, APhoneEndsNoTelevisionAfterAnErasureByClocksThatWereAhead) {
+  ASSERT_TRUE(await<std::optional<std::size_t>>([&](const auto& done) {
+    at(home).impressions().erase_member(match, 0, member, world[home].wall_ms() + 600'000, done);
+  }));
+  fill_the_limit();
+  watch({0, 1, 2, 3}, 4);
+  session_id phone = held[4].session;
+  for (int reloads = 0; reloads < 4; ++reloads) {
+    const session_claims next = new_session();
+    ++newest;
+    EXPECT_EQ(join(home, next).ended, ids{phone});
+    phone = next.session;
+    at(home).note_fetch(at(home).attach(next, true));
+    watch({0, 1, 2, 3}, 1);
+  }
 }
 
 TEST_F(MemberLimit, AJoinThatRacesAnErasureIsEndedByItOrByTheNext) {

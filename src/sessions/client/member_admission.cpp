@@ -31,14 +31,13 @@ class admission : public std::enable_shared_from_this<admission> {
  private:
   [[nodiscard]] wire::batch own_entry() const {
     wire::batch batch = member_batch(request_.match, address_, {.open = {own_}}, earlier_entries_);
-    add_fence(batch, address_, 0);
+    add_fence(batch, address_, {});
     return batch;
   }
 
   std::function<void(const wire::answer&)> merge_answers() {
     return [self = shared_from_this()](const wire::answer& answer) {
-      const millis fence_ms = merge_answer(self->seen_, answer);
-      self->fence_ms_ = std::max({self->fence_ms_, fence_ms, self->seen_.erased_ms});
+      self->fence_ = std::max(self->fence_, merge_answer(self->seen_, self->address_, answer));
       self->seen_.merge({}, self->earlier_entries_);
     };
   }
@@ -47,7 +46,7 @@ class admission : public std::enable_shared_from_this<admission> {
     return [self = shared_from_this(), next](bool succeeded) {
       if (!succeeded) {
         self->finish(admission_status::no_quorum);
-      } else if (self->fence_ms_ != 0 && self->own_.joined_ms <= self->fence_ms_) {
+      } else if (self->fence_.covers(self->own_.stamp())) {
         self->follow_erasure();
       } else {
         (*self.*next)();
@@ -55,10 +54,9 @@ class admission : public std::enable_shared_from_this<admission> {
     };
   }
 
-  /// The record drops a join that is dated before its erasure, which may have been by a clock that was ahead.
   void follow_erasure() {
     earlier_entries_.push_back(own_);
-    own_.joined_ms = fence_ms_ + 1;
+    own_.generation = fence_.generation_after(own_.joined_ms);
     start();
   }
 
@@ -155,7 +153,7 @@ class admission : public std::enable_shared_from_this<admission> {
       quorum_.call(
           address_.shard,
           member_batch(request_.match, address_,
-                       {.first_unclaimed = seen_.first_unclaimed, .erased_ms = seen_.erased_ms}, removed_),
+                       {.first_unclaimed = seen_.first_unclaimed, .erased = seen_.erased}, removed_),
           {.on_read = [](bool /*answered*/) {}});
     }
     done_(result);
@@ -168,8 +166,8 @@ class admission : public std::enable_shared_from_this<admission> {
   member_session own_;
   std::function<void(const admission_result&)> done_;
   member_sessions seen_;
-  millis fence_ms_ = 0;
-  std::vector<member_session> earlier_entries_;  // of this join, under dates that it has given up
+  member_stamp fence_;
+  std::vector<member_session> earlier_entries_;  // of this join, in generations that it has given up
   std::vector<rival> rivals_;
   std::size_t pending_ends_ = 0;
   std::vector<member_session> removed_;

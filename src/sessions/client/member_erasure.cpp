@@ -16,31 +16,31 @@ class erasure : public std::enable_shared_from_this<erasure> {
       : quorum_(quorum),
         match_(match),
         address_(address),
-        erased_ms_(now_ms),
+        stamp_{.time_ms = now_ms},
         on_ended_(std::move(on_ended)),
         done_(std::move(done)) {}
 
-  void start() { fence(&erasure::cover_later_dates); }
+  void start() { fence(&erasure::cover_later_stamps); }
 
  private:
   void fence(void (erasure::*next)(bool)) {
     wire::batch batch = member_batch(match_, address_, {});
-    add_fence(batch, address_, erased_ms_);
+    add_fence(batch, address_, stamp_);
     batch.set_flush(wire::flush_now);
     quorum_.call(address_.shard, std::move(batch),
                  {.on_answer = [self = shared_from_this()](
-                                   const wire::answer& answer) { merge_answer(self->seen_, answer); },
+                                   const wire::answer& answer) { merge_answer(self->seen_, self->address_, answer); },
                   .on_stored = std::bind_front(next, shared_from_this())});
   }
 
   /// Another node's clock may have been ahead.
-  void cover_later_dates(bool succeeded) {
-    millis latest_ms = seen_.erased_ms + 1;
+  void cover_later_stamps(bool succeeded) {
+    member_stamp latest{seen_.erased.generation, seen_.erased.time_ms + 1};
     for (const member_session& each : seen_.open) {
-      latest_ms = std::max(latest_ms, each.joined_ms);
+      latest = std::max(latest, each.stamp());
     }
-    if (succeeded && latest_ms > erased_ms_) {
-      erased_ms_ = latest_ms;
+    if (succeeded && latest > stamp_) {
+      stamp_ = latest;
       fence(&erasure::end_next);
     } else {
       end_next(succeeded);
@@ -53,7 +53,7 @@ class erasure : public std::enable_shared_from_this<erasure> {
       return;
     }
     auto* const next =
-        std::ranges::find_if(seen_.open, [this](const auto& each) { return each.joined_ms <= erased_ms_; });
+        std::ranges::find_if(seen_.open, [this](const auto& each) { return stamp_.covers(each.stamp()); });
     if (next == seen_.open.end()) {
       empty_record();
     } else {
@@ -71,7 +71,7 @@ class erasure : public std::enable_shared_from_this<erasure> {
   }
 
   void empty_record() {
-    wire::batch batch = member_batch(match_, address_, {.erased_ms = erased_ms_});
+    wire::batch batch = member_batch(match_, address_, {.erased = stamp_});
     batch.set_query(wire::no_query);
     batch.set_flush(wire::flush_now);
     quorum_.call(address_.shard, std::move(batch), {.on_stored = [self = shared_from_this()](bool stored) {
@@ -82,7 +82,7 @@ class erasure : public std::enable_shared_from_this<erasure> {
   quorum_client& quorum_;
   match_id match_;
   session_id address_;
-  millis erased_ms_;
+  member_stamp stamp_;
   std::function<void(session_id)> on_ended_;
   erasure_callback done_;
   member_sessions seen_;

@@ -1,8 +1,7 @@
 // Reaching the record that lists a member's sessions in one match.
 //
-// An erasure first stores a *fence*, the time up to which it will drop joins, as the reserved version of a
-// record with the same key. So a join is either read by the erasure and ended, or sees the fence and is dated
-// later.
+// An erasure first stores its stamp in a second member's record, the *fence*, which lists no sessions and so
+// drops none. A join is then either read by the erasure and ended, or sees the fence and takes a later stamp.
 #pragma once
 
 #include "sessions/client/batches.h"
@@ -31,23 +30,28 @@ inline wire::batch member_batch(match_id match, const session_id& address, const
   return batch;
 }
 
-/// With 0, it only asks for the fence.
-inline void add_fence(wire::batch& batch, const session_id& address, millis fence_ms) {
-  pack(*batch.mutable_records(), session_key::of(address),
-       record{.control = control_ref({.reserved_version = static_cast<std::uint64_t>(fence_ms)})});
+/// No address has this high half.
+inline session_key fence_key(const session_id& address) {
+  return {address.random_low, 1};
 }
 
-/// Returns the fence, or 0.
-inline millis merge_answer(member_sessions& seen, const wire::answer& answer) {
-  millis fence_ms = 0;
+/// With the zero stamp, it only asks for the fence.
+inline void add_fence(wire::batch& batch, const session_id& address, const member_stamp& erasure) {
+  pack_member(*batch.mutable_records(), fence_key(address), {.erased = erasure});
+}
+
+/// Returns the stamp of the last erasure that the replica knows to have begun.
+inline member_stamp merge_answer(member_sessions& seen, const session_id& address, const wire::answer& answer) {
+  member_stamp begun;
   for (record_reader reader(answer.records()); reader.next();) {
     if (const std::optional<member_update>& held = reader.member()) {
-      seen.merge(held->added);
-    } else {
-      fence_ms = static_cast<millis>(reader.value().control->reserved_version);
+      begun = std::max(begun, held->added.erased);
+      if (reader.key() != fence_key(address)) {
+        seen.merge(held->added);
+      }
     }
   }
-  return fence_ms;
+  return begun;
 }
 
 }  // namespace touchline::sessions

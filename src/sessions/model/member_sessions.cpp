@@ -6,15 +6,15 @@
 namespace touchline::sessions {
 
 void member_sessions::merge(const member_sessions& other, std::span<const member_session> removed) {
-  std::tie(erased_ms, first_unclaimed) =
-      std::max(std::tuple(erased_ms, first_unclaimed), std::tuple(other.erased_ms, other.first_unclaimed));
+  std::tie(erased, first_unclaimed) =
+      std::max(std::tuple(erased, first_unclaimed), std::tuple(other.erased, other.first_unclaimed));
   for (const member_session& each : other.open) {
     if (auto* const place = std::ranges::lower_bound(open, each); place == open.end() || *place != each) {
       open.insert(place, each);
     }
   }
   const auto gone = std::ranges::remove_if(open, [&](const member_session& each) {
-    return erases(each) || std::ranges::find(removed, each) != removed.end();
+    return erased.covers(each.stamp()) || std::ranges::find(removed, each) != removed.end();
   });
   open.erase(gone.begin(), gone.end());
 }

@@ -13,11 +13,36 @@
 
 namespace touchline::sessions {
 
+/// Orders a member's joins and erasures: by cluster time within a *generation*. A join that follows an erasure
+/// with a later time, as when a clock was ahead, takes the next generation. So it keeps its true time.
+struct member_stamp {
+  std::uint32_t generation = 0;
+  millis time_ms = 0;
+
+  /// In generation 0 this is the time, and it always sorts as the stamp does.
+  [[nodiscard]] std::uint64_t packed() const {
+    return std::uint64_t{generation} << time_bits | static_cast<std::uint64_t>(time_ms);
+  }
+  static member_stamp unpack(std::uint64_t packed) {
+    return {static_cast<std::uint32_t>(packed >> time_bits), static_cast<millis>(packed % (1ULL << time_bits))};
+  }
+  /// The first in which that time comes after this stamp.
+  [[nodiscard]] std::uint32_t generation_after(millis at_ms) const { return generation + (at_ms > time_ms ? 0 : 1); }
+  /// An erasure with this stamp drops that join. The zero stamp stands for no erasure.
+  [[nodiscard]] bool covers(const member_stamp& join) const { return *this != member_stamp{} && join <= *this; }
+  auto operator<=>(const member_stamp&) const = default;
+
+  static constexpr int time_bits = 44;  // until the year 2527
+};
+
 /// Ordered from oldest to newest. The order decides which session ends, never how many do.
 struct member_session {
   segment_number joined_segment = 0;
   millis joined_ms = 0;  // cluster time
   session_id session;
+  std::uint32_t generation = 0;
+
+  [[nodiscard]] member_stamp stamp() const { return {generation, joined_ms}; }
   auto operator<=>(const member_session&) const = default;
 };
 
@@ -28,15 +53,12 @@ struct member_sessions {
   member_session_list open;  // in order
   /// No session that has left `open` has an impression for this segment or a later one, or can get one.
   segment_number first_unclaimed = 0;
-  /// Cluster time of the last erasure, or 0. Nothing from before it is kept, so repair cannot bring it back.
-  millis erased_ms = 0;
+  /// Of the last erasure. Nothing that it covers is kept, so repair cannot bring it back.
+  member_stamp erased;
 
   /// Adds what `other` has, and then takes `removed` out of `open`.
   void merge(const member_sessions& other, std::span<const member_session> removed = {});
-  [[nodiscard]] bool empty() const { return open.empty() && first_unclaimed == 0 && erased_ms == 0; }
-  [[nodiscard]] bool erases(const member_session& each) const {
-    return erased_ms != 0 && each.joined_ms <= erased_ms;
-  }
+  [[nodiscard]] bool empty() const { return open.empty() && first_unclaimed == 0 && erased == member_stamp{}; }
   bool operator==(const member_sessions&) const = default;
 };
 

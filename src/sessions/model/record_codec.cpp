@@ -32,7 +32,7 @@ void pack_numbers(std::string& out, std::initializer_list<std::uint64_t> numbers
 void pack_list(std::string& out, std::span<const member_session> sessions) {
   pack_numbers(out, {sessions.size()});
   for (const member_session& each : sessions) {
-    pack_numbers(out, {each.joined_segment, static_cast<std::uint64_t>(each.joined_ms), each.session.shard});
+    pack_numbers(out, {each.joined_segment, each.stamp().packed(), each.session.shard});
     pack_key(out, session_key::of(each.session));
   }
 }
@@ -79,7 +79,7 @@ void pack(std::string& out, const session_key& key, const record& whole) {
 void pack_member(std::string& out, const session_key& key, const member_sessions& added,
                  std::span<const member_session> removed) {
   pack_key(out, key);
-  pack_numbers(out, {member_marker, static_cast<std::uint64_t>(added.erased_ms), added.first_unclaimed});
+  pack_numbers(out, {member_marker, added.erased.packed(), added.first_unclaimed});
   pack_list(out, added.open);
   pack_list(out, removed);
 }
@@ -111,10 +111,10 @@ bool record_reader::read_key(session_key& key) {
 
 bool record_reader::read_member() {
   member_update& update = member_.emplace();
-  std::uint64_t erased_ms = 0;
-  const bool whole = input_.ReadVarint64(&erased_ms) && input_.ReadVarint32(&update.added.first_unclaimed) &&
+  std::uint64_t erased = 0;
+  const bool whole = input_.ReadVarint64(&erased) && input_.ReadVarint32(&update.added.first_unclaimed) &&
                      read_list(update.added.open) && read_list(update.removed);
-  update.added.erased_ms = static_cast<millis>(erased_ms);
+  update.added.erased = member_stamp::unpack(erased);
   return whole;
 }
 
@@ -125,14 +125,15 @@ bool record_reader::read_list(member_session_list& sessions) {
   }
   for (; count > 0; --count) {
     segment_number joined_segment = 0;
-    std::uint64_t joined_ms = 0;
+    std::uint64_t stamp = 0;
     shard_id shard = 0;
     session_key key;
-    if (!input_.ReadVarint32(&joined_segment) || !input_.ReadVarint64(&joined_ms) ||
+    if (!input_.ReadVarint32(&joined_segment) || !input_.ReadVarint64(&stamp) ||
         !input_.ReadVarint32(&shard) || !read_key(key)) {
       return false;
     }
-    sessions.push_back({joined_segment, static_cast<millis>(joined_ms), {shard, key.high, key.low}});
+    const member_stamp joined = member_stamp::unpack(stamp);
+    sessions.push_back({joined_segment, joined.time_ms, {shard, key.high, key.low}, joined.generation});
   }
   return true;
 }

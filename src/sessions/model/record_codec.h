@@ -7,8 +7,8 @@
 //
 // A member's record lies among the sessions' records:
 //
-//   member  = key:12 bytes, 2^53 + 1, erased_ms, first_unclaimed, list of open, list of removed
-//   list    = number of entries, (joined_segment, joined_ms, the session's shard, its key:12 bytes)...
+//   member  = key:12 bytes, 2^53 + 1, the erasure's stamp, first_unclaimed, list of open, list of removed
+//   list    = number of entries, (joined_segment, the join's stamp, the session's shard, its key:12 bytes)...
 //
 // Numbers are varints. Format 1 is the same without `control` and `member`.
 #pragma once

@@ -38,10 +38,10 @@ std::uint64_t digest_of(const session_key& key, const member_sessions& member) {
     return 0;
   }
   std::uint64_t digest =
-      hash_words({key.low, key.high, static_cast<std::uint64_t>(member.erased_ms), member.first_unclaimed});
-  for (const auto& [joined_segment, joined_ms, session] : member.open) {
-    digest = hash_words({digest + joined_segment, static_cast<std::uint64_t>(joined_ms), session.random_low,
-                         std::uint64_t{session.shard} << 32 | session.random_high});
+      hash_words({key.low, key.high, member.erased.packed(), member.first_unclaimed});
+  for (const member_session& each : member.open) {
+    digest = hash_words({digest + each.joined_segment, each.stamp().packed(), each.session.random_low,
+                         std::uint64_t{each.session.shard} << 32 | each.session.random_high});
   }
   return digest;
 }
@@ -151,7 +151,7 @@ bool partition::merge_member(const session_key& key, const member_update& given)
   auto& bucket = members_[bucket_of(key)];
   const auto held = bucket.try_emplace(key).first;
   const std::uint64_t before = digest_of(key, held->second);
-  erasures_ += given.added.erased_ms > held->second.erased_ms ? 1 : 0;
+  erasures_ += given.added.erased > held->second.erased ? 1 : 0;
   held->second.merge(given.added, given.removed);
   const std::uint64_t after = digest_of(key, held->second);
   digests_[bucket_of(key)] += after - before;

@@ -15,7 +15,7 @@ void remove_open_sessions(partition& contents, segment_number next_segment) {
   for (record_reader reader(held); reader.next();) {
     if (const std::optional<member_update>& member = reader.member(); member && !member->added.open.empty()) {
       pack_member(removals, reader.key(),
-                  {.first_unclaimed = next_segment, .erased_ms = member->added.erased_ms},
+                  {.first_unclaimed = next_segment, .erased = member->added.erased},
                   member->added.open);
     }
   }
