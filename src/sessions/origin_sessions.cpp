@@ -203,7 +203,8 @@ class origin_sessions_impl final : public origin_sessions {
 
   void broadcast() {
     const cluster::cluster_map& map = context_.view.map();
-    if (const std::optional<millis> now_ms = context_.time.now_ms()) {
+    // Until it has heard which matches are final, its totals would show those as open.
+    if (const std::optional<millis> now_ms = context_.time.now_ms(); now_ms && played_) {
       for (const cluster::loss& loss : map.losses()) {
         aggregator_.withdraw(loss.match(), *now_ms);
       }

@@ -41,7 +41,8 @@ class origin_sessions {
   /// The match had this many impressions at this cluster time, so fewer after it mean a loss.
   virtual void expect_at_least(match_id match, std::uint64_t total, millis seen_ms) = 0;
   /// The matches that have begun, and have no final totals. A shard that loses most of its disks may have
-  /// lost impressions of these. Its totals wait for the first call.
+  /// lost impressions of these. There are no totals until the first call, which must follow `set_final` for
+  /// every match that has final ones.
   virtual void set_played(std::vector<match_id> matches) = 0;
   /// The match has been deleted. Every replica erases its sessions, even one that is down now.
   virtual void erase(match_id match) = 0;

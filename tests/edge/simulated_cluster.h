@@ -37,6 +37,7 @@ class simulated_cluster final : cluster::broadcaster {
         loads_(world[origin_], view_, *this),
         totals_(sessions::make_origin_sessions({world[origin_], world[origin_], view_, time_, world.random()},
                                                *this)) {
+    totals_->set_played({});
     world.network.distance_ms = [this](node_id from, node_id to) {
       return std::lround(cluster::round_trip_ms(view_.map(), view_.node(from).site(), view_.node(to).site()) /
                          2);

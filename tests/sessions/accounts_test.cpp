@@ -54,6 +54,38 @@ TEST_F(Accounts, FinalTotalsNeverChangeWhateverTheShardsComeToHold) {
   EXPECT_EQ(totals(home), counts{1});
 }
 
+TEST_F(Accounts, AfterAPowerLossNoNodeTakesAFinalMatchForOpen) {
+  ASSERT_TRUE(record(home, {5, 0, 0}));
+  const std::vector<match_id> billed{match, match + 1};  // the second had no impression
+  cluster.origins_have_matches = false;
+  for (const node_id node : cluster.origins()) {
+    restart(node);
+  }
+  restart_edges();
+  const auto expect_none_open = [&] {
+    std::set<node_id> mistaken;
+    for (int step = 0; step < 200; ++step) {
+      world.run_for(50);
+      for (const node_id node : {home, outsider(), cluster.origins()[1]}) {
+        for (const match_id each : billed) {
+          if (const auto counted = cluster[node].accounts().totals_of(each); counted && !counted->is_final) {
+            mistaken.insert(node);
+          }
+        }
+      }
+    }
+    EXPECT_EQ(mistaken, std::set<node_id>{});
+  };
+  expect_none_open();
+  origin(0).set_final(match, {counts{1}});
+  origin(0).set_final(match + 1, {});
+  origin(0).set_played({match + 2});
+  expect_none_open();
+  EXPECT_EQ(at(home).is_final(match), true);
+  EXPECT_EQ(at(home).is_final(match + 1), true);
+  EXPECT_EQ(at(home).is_final(match + 2), false);
+}
+
 TEST_F(Accounts, ABillNeverChangesAndIsNeverReadInPart) {
   using sessions::stretch_table;
   const auto write_bill = [&](std::size_t at_origin, std::uint32_t number) {

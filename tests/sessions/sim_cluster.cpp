@@ -82,7 +82,9 @@ void sim_cluster::start(node_id id, bool stale_map) {
         context, born, std::make_unique<fake_disk>(world, id, born.media), options_.limits);
   } else {
     born.origin = sessions::make_origin_sessions(context, born);
-    born.origin->set_played({});
+    if (origins_have_matches) {
+      born.origin->set_played({});
+    }
   }
 }
 
