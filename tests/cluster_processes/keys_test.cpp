@@ -160,18 +160,24 @@ TEST(Keys, AnOriginThatHearsNoNodeLearnsFromEtcdThatItsTokensAreRetired) {
 
 TEST(Keys, AnEdgeThatHearsNoOriginStopsGivingOutItsLedger) {
   running_cluster cluster(1, 1);
+  const std::string url = cluster.url("s0-m0") + "/v1/backup";
+  const std::string token = cluster.file().operator_token;
+  answer got;
+  ASSERT_TRUE(eventually([&] { return (got = http("POST", url, token)).status == 201; }));
+  const std::string piece = url + "/" + got.json()["copy"].get<std::string>() + "/0";
+  ASSERT_EQ(http("GET", piece, token).status, 200);
   for (const std::string& origin : cluster.file().names(ctl::process_role::origin)) {
     cluster.kill(origin);
   }
-  answer got;
   EXPECT_TRUE(eventually(
       [&] {
         std::this_thread::sleep_for(std::chrono::seconds(1));
-        got = http("POST", cluster.url("s0-m0") + "/v1/backup", cluster.file().operator_token);
+        got = http("GET", piece, token);  // which keeps the copy from expiring
         return got.body.find("hears no origin") != std::string::npos;
       },
       60'000))
       << "it answers " << got.status;
+  EXPECT_NE(http("POST", url, token).body.find("hears no origin"), std::string::npos);
 }
 
 TEST(Keys, ARemovedMachinesHostIsGivenNoNewSecret) {

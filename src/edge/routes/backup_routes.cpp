@@ -22,6 +22,11 @@ bool backup_routes::handle(const http::request& request, const http::response_ha
   if (!admin::authorise(request, reply, settings_.secrets.operator_token, "operator")) {
     return true;
   }
+  if (const std::optional<millis> heard_ms = feed_.confirmed_ms();
+      !heard_ms || clock_.now_ms() - *heard_ms > max_dated_age_ms) {
+    reply.problem(503, "This edge hears no origin, so it cannot tell whether that token has been retired.");
+    return true;
+  }
   const admin::path_parts path = admin::split_path(request.path);
   const auto offset = path.size() == 4 && path[2] == copy_id_ ? admin::parse_number(path[3]) : std::nullopt;
   if (request.verb == http::method::post && path.size() == 2) {
@@ -36,11 +41,6 @@ bool backup_routes::handle(const http::request& request, const http::response_ha
 }
 
 void backup_routes::make_copy(const http::response_handle& reply) {
-  if (const std::optional<millis> heard_ms = feed_.confirmed_ms();
-      !heard_ms || clock_.now_ms() - *heard_ms > max_dated_age_ms) {
-    reply.problem(503, "This edge hears no origin, so it cannot tell whether that token has been retired.");
-    return;
-  }
   if (!sessions_.ready() || std::exchange(copying_, true)) {
     reply.problem(503, "This edge is catching up, or is making another copy. Try again.");
     return;
