@@ -1,6 +1,6 @@
 # Corruption of most of a shard's disks lost impressions and reported nothing
 
-Partly open. **Found by** a tester of the session store's fixes, a model, by reading. A simulation and then real processes showed it.
+**Found by** a tester of the session store's fixes, a model, by reading. A simulation and then real processes showed it.
 The fourth record tester, a model, met it too: one flipped bit at the only edge brought an old choice back.
 
 **How it showed.** An impression was confirmed by two of three replicas, and its row was then corrupted on both disks. Each edge salvaged the rest
@@ -18,7 +18,15 @@ confirmed map excuses it. Excusing none was tried, and left a newcomer that was 
 **Cost.** Corruption at most of a shard's replicas at once, or at the only one, voids the totals that are not final, even if the salvage saved everything.
 Comparing the salvage with the partitions in memory could tell in some cases, but not at a start, which is when corruption is usually found.
 
-**What is still open.** The tester of this fix, a model, flipped a bit in `ledger.db-wal`. SQLite takes a bad frame for the end of its log, and drops later commits with no error.
-Looking past that frame for later commits before opening the file might tell it from a torn write. That was not tried. The expected failure is `SqliteDisk.KnownIssue…`.
+**A corrupt log.** The tester of this fix, a model, flipped a bit in `ledger.db-wal` at two crashed edges of three. SQLite takes a bad frame for the end of its log, and
+drops the commits from there on with no error. A confirmed choice and an impression were gone, and all was healthy.
 
-**Tests.** `LostDisks.Corruption…` (three) and `LostDisksAndOldMaps.*`.
+Each commit now raises a count in the ledger, and after its flush the count is written to `ledger.db-commits`, with a checksum. A ledger that opens with fewer is damaged, and is
+salvaged as above. A crash can only leave that second count low or unreadable, so it never shows a false loss. A ledger of an earlier release has neither count, and opens whole.
+The tester's script now gives 503, plain video and a reported loss, and with no flipped bit it gives everything back.
+
+- Looking past the bad frame for later commits was rejected, by reading. It misses the last commit and a log that is short or missing, and it needs a second reader of SQLite's format.
+- Flushing the count before confirming was rejected, by reading, since it doubles the flushes of every write. Its write is started at once, and not waited for. So one case is
+  left: the power fails before the count reaches the disk, and that last commit, though flushed, is corrupt. It looks the same as a commit that the power loss tore.
+
+**Tests.** `LostDisks.Corruption…` (three), `LostDisksAndOldMaps.*` and `SqliteDiskAfterACrash.*`.

@@ -37,7 +37,9 @@ class sqlite_disk final : public disk {
   void commit(std::vector<edit> edits, std::function<void(const outcome&)> done) override {
     auto result = std::make_shared<outcome>();
     worker_.run(
-        [this, result, edits = std::move(edits)] { *result = attempt([&] { write_commit_count(count_path(), file_->commit(edits)); }); },
+        [this, result, edits = std::move(edits)] {
+          *result = attempt([&] { write_commit_count(count_path(), file_->commit(edits)); });
+        },
         [result, done = std::move(done)] { done(*result); });
   }
 
@@ -83,7 +85,8 @@ class sqlite_disk final : public disk {
     fs::create_directories(path_.parent_path());
     file_.emplace(path_);
     claim_file();
-    if (const std::uint64_t held = file_->commits(), confirmed = read_commit_count(count_path()); held < confirmed) {
+    if (const std::uint64_t held = file_->commits(), confirmed = read_commit_count(count_path());
+        held < confirmed) {
       throw file_error(fmt::format("it has {} of the {} commits that it confirmed", held, confirmed), true);
     }
   }

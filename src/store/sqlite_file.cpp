@@ -95,7 +95,8 @@ int sqlite_file::pragma(const char* sql) {
 
 /// Every known format defines its tables in the same words.
 void sqlite_file::check_schema() {
-  const statement query = prepare("SELECT sql FROM sqlite_schema WHERE name IN ('items', 'owner', 'commits')");
+  const statement query =
+      prepare("SELECT sql FROM sqlite_schema WHERE name IN ('items', 'owner', 'commits')");
   while (step(query)) {
     if (const std::string sql = column(query.get(), 0);
         !sql.ends_with(items_columns) && !sql.ends_with(owner_columns) && !sql.ends_with(commits_columns)) {

@@ -78,7 +78,7 @@ class sim_cluster {
 
   fake_world world;
   bool receipts_closed = false;         // for every match, as all edges see it
-  bool origins_have_matches = true;  // as soon as they start
+  bool origins_have_matches = true;     // as soon as they start
   std::optional<node_id> without_maps;  // an origin that has lost etcd, or an edge without a feed
 
  private:

@@ -133,8 +133,8 @@ TEST_F(SqliteDisk, NoCopyHasAnAlteredValueAndTheOwnerHearsOfItNext) {
 }
 
 TEST_F(SqliteDiskAfterACrash, AFlippedBitInTheLogIsReportedAsDamage) {
-  for (const auto& [value, left] :
-       {std::pair("first value", "!damaged= c= "), std::pair("second value", "!damaged= a=first value c= ")}) {
+  for (const auto& [value, left] : {std::pair("first value", "!damaged= c= "),
+                                    std::pair("second value", "!damaged= a=first value c= ")}) {
     SCOPED_TRACE(value);
     std::string flipped = log;
     flipped.at(flipped.find(value)) ^= 1;
@@ -172,8 +172,8 @@ TEST_F(SqliteDiskAfterACrash, ACommitThatWasNeverConfirmedMayBeTornAnywhere) {
 TEST_F(SqliteDiskAfterACrash, ACountThatIsOldOrTornIsNoLoss) {
   std::string raised = count;
   raised[1] ^= 1;
-  for (const std::string& remains : {count, earlier_count, std::string(), std::string(count.size(), 0), raised,
-                                     count.substr(0, 8) + earlier_count.substr(8)}) {
+  for (const std::string& remains : {count, earlier_count, std::string(), std::string(count.size(), 0),
+                                     raised, count.substr(0, 8) + earlier_count.substr(8)}) {
     leave(log, remains);
     EXPECT_EQ(read(""), "a=first value b=second value ");
   }

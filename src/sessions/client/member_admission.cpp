@@ -150,11 +150,10 @@ class admission : public std::enable_shared_from_this<admission> {
       removed_.push_back(own_);
     }
     if (!removed_.empty()) {
-      quorum_.call(
-          address_.shard,
-          member_batch(request_.match, address_,
-                       {.first_unclaimed = seen_.first_unclaimed, .erased = seen_.erased}, removed_),
-          {.on_read = [](bool /*answered*/) {}});
+      quorum_.call(address_.shard,
+                   member_batch(request_.match, address_,
+                                {.first_unclaimed = seen_.first_unclaimed, .erased = seen_.erased}, removed_),
+                   {.on_read = [](bool /*answered*/) {}});
     }
     done_(result);
   }

@@ -27,10 +27,11 @@ class erasure : public std::enable_shared_from_this<erasure> {
     wire::batch batch = member_batch(match_, address_, {});
     add_fence(batch, address_, stamp_);
     batch.set_flush(wire::flush_now);
-    quorum_.call(address_.shard, std::move(batch),
-                 {.on_answer = [self = shared_from_this()](
-                                   const wire::answer& answer) { merge_answer(self->seen_, self->address_, answer); },
-                  .on_stored = std::bind_front(next, shared_from_this())});
+    quorum_.call(
+        address_.shard, std::move(batch),
+        {.on_answer = [self = shared_from_this()](
+                          const wire::answer& answer) { merge_answer(self->seen_, self->address_, answer); },
+         .on_stored = std::bind_front(next, shared_from_this())});
   }
 
   /// Another node's clock may have been ahead.

@@ -41,7 +41,8 @@ inline void add_fence(wire::batch& batch, const session_id& address, const membe
 }
 
 /// Returns the stamp of the last erasure that the replica knows to have begun.
-inline member_stamp merge_answer(member_sessions& seen, const session_id& address, const wire::answer& answer) {
+inline member_stamp merge_answer(member_sessions& seen, const session_id& address,
+                                 const wire::answer& answer) {
   member_stamp begun;
   for (record_reader reader(answer.records()); reader.next();) {
     if (const std::optional<member_update>& held = reader.member()) {

@@ -13,8 +13,9 @@
 
 namespace touchline::sessions {
 
-/// Orders a member's joins and erasures: by cluster time within a *generation*. A join that follows an erasure
-/// with a later time, as when a clock was ahead, takes the next generation. So it keeps its true time.
+/// Orders a member's joins and erasures: by cluster time within a *generation*. A join that follows an
+/// erasure with a later time, as when a clock was ahead, takes the next generation. So it keeps its true
+/// time.
 struct member_stamp {
   std::uint32_t generation = 0;
   millis time_ms = 0;
@@ -24,12 +25,17 @@ struct member_stamp {
     return std::uint64_t{generation} << time_bits | static_cast<std::uint64_t>(time_ms);
   }
   static member_stamp unpack(std::uint64_t packed) {
-    return {static_cast<std::uint32_t>(packed >> time_bits), static_cast<millis>(packed % (1ULL << time_bits))};
+    return {static_cast<std::uint32_t>(packed >> time_bits),
+            static_cast<millis>(packed % (1ULL << time_bits))};
   }
   /// The first in which that time comes after this stamp.
-  [[nodiscard]] std::uint32_t generation_after(millis at_ms) const { return generation + (at_ms > time_ms ? 0 : 1); }
+  [[nodiscard]] std::uint32_t generation_after(millis at_ms) const {
+    return generation + (at_ms > time_ms ? 0 : 1);
+  }
   /// An erasure with this stamp drops that join. The zero stamp stands for no erasure.
-  [[nodiscard]] bool covers(const member_stamp& join) const { return *this != member_stamp{} && join <= *this; }
+  [[nodiscard]] bool covers(const member_stamp& join) const {
+    return *this != member_stamp{} && join <= *this;
+  }
   auto operator<=>(const member_stamp&) const = default;
 
   static constexpr int time_bits = 44;  // until the year 2527
@@ -58,7 +64,9 @@ struct member_sessions {
 
   /// Adds what `other` has, and then takes `removed` out of `open`.
   void merge(const member_sessions& other, std::span<const member_session> removed = {});
-  [[nodiscard]] bool empty() const { return open.empty() && first_unclaimed == 0 && erased == member_stamp{}; }
+  [[nodiscard]] bool empty() const {
+    return open.empty() && first_unclaimed == 0 && erased == member_stamp{};
+  }
   bool operator==(const member_sessions&) const = default;
 };
 

@@ -37,8 +37,7 @@ std::uint64_t digest_of(const session_key& key, const member_sessions& member) {
   if (member.empty()) {
     return 0;
   }
-  std::uint64_t digest =
-      hash_words({key.low, key.high, member.erased.packed(), member.first_unclaimed});
+  std::uint64_t digest = hash_words({key.low, key.high, member.erased.packed(), member.first_unclaimed});
   for (const member_session& each : member.open) {
     digest = hash_words({digest + each.joined_segment, each.stamp().packed(), each.session.random_low,
                          std::uint64_t{each.session.shard} << 32 | each.session.random_high});

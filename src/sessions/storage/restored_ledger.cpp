@@ -14,8 +14,7 @@ void remove_open_sessions(partition& contents, segment_number next_segment) {
   std::string removals;
   for (record_reader reader(held); reader.next();) {
     if (const std::optional<member_update>& member = reader.member(); member && !member->added.open.empty()) {
-      pack_member(removals, reader.key(),
-                  {.first_unclaimed = next_segment, .erased = member->added.erased},
+      pack_member(removals, reader.key(), {.first_unclaimed = next_segment, .erased = member->added.erased},
                   member->added.open);
     }
   }
