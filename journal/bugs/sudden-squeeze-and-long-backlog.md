@@ -34,8 +34,26 @@ segments are no smaller, and nobody who is watching is turned out.
 Seven segments that come at once share one deadline, and cost seven periods' work. The guess was that their render deadlines were too late. But in
 the simulation nobody is late while reading and writing them takes up to 1.85 s, whatever compositing costs. At 2.2 s about 2,200 are late.
 
-Room for that would mean admitting a seventh of what a loop can carry. `load/stall-on-slow-hosts.toml` on five cores had 12,037 late before the
-changes to admission, and 15,858 after, in one run each. The flush also brings 4,000 hedges, which the simulated players do not send.
+That was with the simplest player. With the real one, a backlog that needed only 1.7 s was late too.
 
-**Tests.** `starvation.known_issue_a_long_stalls_backlog_is_late_on_slow_hosts`, and its control
+**Cause.** A viewer who is behind has its next request read first. So the first to be answered took all seven segments while others' polls lay unread for over a second. The edge still called
+itself on time, so those hedged, and each hedge cost another edge a new connection.
+
+**Fix.** For two periods after segments have come together, live players' requests are read in turn. The delay that players are told counts every segment of the backlog.
+
+| Variant: runs of 12 with late video, late in all, and hedges a run | It needs 1.7 s | It needs 1.85 s | |
+|---|---|---|---|
+| As it was | 2, 163 and 82 | 6, 1,070 and 119 | |
+| Requests are read in turn | 0, 0 and 306 | 8, 508 and 444 | |
+| That, and players are told to wait. **Kept.** | 0, 0 and 21 | 3, 270 and 57 | |
+| They are also told to wait during the stall | 0, 0 and 1 | 2, 52 and 22 | A player would be slow to notice a dead path for as long as any stall lasts. |
+
+**Wrong guess.** That telling players to wait would be enough. It changed nothing, since those who hedged had had no answer yet.
+
+**Cost.** More of such a backlog is plain: in one run 3,205 of 6,300, where 37 were.
+
+**What remains.** A backlog that needs over 2 s of a loop cannot be on time. Each segment costs one read and one write, plain or not, and a stall can be of any length. In the expected failure
+that is 2.2 s, and the 2,200 of 25,200 that are late are about that excess. Room for seven segments would mean admitting a seventh of what a loop can carry, and the eighth would still be late.
+
+**Tests.** `backlog.*`. `starvation.known_issue_a_long_stalls_backlog_is_late_on_slow_hosts`, and its control
 `starvation.a_long_stalls_backlog_is_on_time_if_the_loop_can_write_it`.

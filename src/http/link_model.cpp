@@ -57,6 +57,11 @@ constexpr double missing_span = 0.04;
 constexpr double heavy_loss = 0.25;
 /// Fewer do not fill a queue.
 constexpr double min_restart_responses = 16;
+/// By then a burst has shown the link's speed, or that nothing waits for it.
+constexpr double periods_to_measure = 2;
+/// Until then, beside others' queue, the clients may grow by this factor, and to this many in any case.
+constexpr double unmeasured_growth = 1.25;
+constexpr double min_clients_allowed = 80;
 /// Of a period. A longer burst is about to fall behind.
 constexpr double hard_pressed = 0.7;
 
@@ -74,8 +79,26 @@ void link_model::expect(std::size_t clients, double bytes_each, millis period_ms
 }
 
 double link_model::newcomers_allowed(millis now_ms) const {
-  const bool just_cut = congested_ && static_cast<double>(now_ms - first_cut_ms_) < 2 * period_ms_;
+  const bool just_cut =
+      congested_ && static_cast<double>(now_ms - first_cut_ms_) < periods_to_measure * period_ms_;
   return just_cut ? window() / 2 / std::clamp<double>(bytes_each_, 1, first_flight_bytes) : unbounded;
+}
+
+std::uint32_t link_model::clients_allowed(millis now_ms) const {
+  if (others_queue_.first_ms == 0 ||
+      static_cast<double>(now_ms - others_queue_.first_ms) >= periods_to_measure * period_ms_) {
+    return std::numeric_limits<std::uint32_t>::max();
+  }
+  return static_cast<std::uint32_t>(
+      std::max(unmeasured_growth * others_queue_.clients_at_first, min_clients_allowed));
+}
+
+void link_model::note_others_queue(const probe& sent) {
+  if (others_queue_.first_ms == 0 || sent.sent_ms - others_queue_.last_ms >= window_life_ms()) {
+    others_queue_.first_ms = sent.sent_ms;
+    others_queue_.clients_at_first = burst_bytes_ / std::max(bytes_each_, 1.0);
+  }
+  others_queue_.last_ms = std::max(others_queue_.last_ms, sent.sent_ms);
 }
 
 void link_model::expire(millis now_ms) {
@@ -86,6 +109,7 @@ void link_model::expire(millis now_ms) {
     fresh.burst_bytes_ = burst_bytes_;
     fresh.bytes_each_ = bytes_each_;
     fresh.period_ms_ = period_ms_;
+    fresh.others_queue_ = others_queue_;
     *this = fresh;
   }
 }
@@ -206,6 +230,9 @@ void link_model::arrived(const probe& sent, millis trip_ms, millis delay_ms) {
   queue_ms_ = std::max(median_ms - idle_delay_ms_.mean, 0.0);
   if (median_ms > 2 * link_queue_ms()) {
     deep_until_ms_ = sent.sent_ms + std::lround(2 * period_ms_);
+    if (idle_delay_ms_.mean > link_queue_ms()) {
+      note_others_queue(sent);
+    }
   }
 
   const double error = (target_ms() - queue_ms_) / round_ms();

@@ -82,6 +82,9 @@ class link_model {
   /// How many clients may be about to fetch a first segment. It has a bound only just after the first
   /// cut, when the link is known to be narrow, and nothing has yet waited long enough to tell how narrow.
   [[nodiscard]] double newcomers_allowed(millis now_ms) const;
+  /// How many clients it may have. It has a bound only just after a queue that is not its own has appeared.
+  /// That cuts no window, though it may be a crowd's at other servers, who then send the crowd here.
+  [[nodiscard]] std::uint32_t clients_allowed(millis now_ms) const;
   /// The window has had to be cut at some time. Until then nothing is paced.
   [[nodiscard]] bool congested() const { return congested_; }
   /// By then a response that was not lost has been acknowledged, if the window is right.
@@ -114,6 +117,7 @@ class link_model {
   [[nodiscard]] double in_use(const probe& sent) const;
   /// Returns how much more is missing than is usual.
   double note_missing(const probe& sent, double missing);
+  void note_others_queue(const probe& sent);
   /// Loss is the only sign of a full link, or has only just been seen.
   [[nodiscard]] bool needs_caution(const probe& sent) const;
   void grow(const probe& sent, double error);
@@ -132,6 +136,11 @@ class link_model {
   double bytes_each_ = 0;
   double period_ms_ = 1;
   millis first_cut_ms_ = 0;
+  struct {
+    millis first_ms = 0;
+    millis last_ms = 0;
+    double clients_at_first = 0;
+  } others_queue_;
   millis cut_ms_ = 0;
   millis lost_ms_ = 0;
   millis deep_until_ms_ = 0;  // until then the network's queue is taken to be deep enough to show as delay

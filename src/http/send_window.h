@@ -74,6 +74,7 @@ class send_window {
   [[nodiscard]] bool link_limited() const { return model_.congested() || least_ms_per_byte_ > 0; }
   [[nodiscard]] double window_bytes() const { return model_.full_window(); }
   [[nodiscard]] double newcomers_allowed() const { return model_.newcomers_allowed(clock_.now_ms()); }
+  [[nodiscard]] std::uint32_t clients_allowed() const { return model_.clients_allowed(clock_.now_ms()); }
   /// That segments have lately met in the network, by waiting or by being lost. 0 unless some have also had
   /// to wait for the window: until then the trouble is on viewers' own lines, for all that this server knows.
   [[nodiscard]] millis queue_ms() const;

@@ -107,6 +107,18 @@ TEST(sudden_crowd, one_that_is_twice_too_large_makes_nobody_late_if_it_takes_15_
   EXPECT_GE(crowd.admitted, fit / 2);
 }
 
+/// One edge takes the queue that the others' joiners make for other people's, and is sent their crowd.
+TEST(sudden_crowd, one_that_takes_two_periods_does_not_all_land_on_the_last_edge_to_notice) {
+  for (const bool nodes_in_queue : {false, true}) {
+    simulated_crowd crowd({.sites = 3, .segment_bytes = segment_bytes, .nodes_in_queue = nodes_in_queue});
+    crowd.servers.queue.mbit_s = crowd.mbit_s_for(fit);
+    crowd.join(2 * fit, 2 * segment_period_ms);
+    const auto seen = crowd.run_s(18);
+    EXPECT_EQ(seen.late + seen.behind, 0) << seen;
+    EXPECT_GE(crowd.admitted, fit / 2);
+  }
+}
+
 /// It depends on when in the period they begin to come.
 TEST(sudden_crowd, known_issue_one_that_is_twice_too_large_still_makes_video_late_at_times) {
   std::uint64_t late = 0;
@@ -143,20 +155,43 @@ TEST_P(shared_queue, known_issue_others_downloads_keep_joins_out_of_a_link_with_
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seen.joins_failed, 0), "");
 }
 
-/// Bursts take 1.8 s, and the site stops near the end of one. Not every seed shows it.
+/// Bursts take 1.8 s, and a site stops that far into one.
+std::uint64_t late_if_a_site_goes_silent(millis after_ms, std::uint64_t seed) {
+  simulated_crowd crowd({.sites = 3, .segment_bytes = segment_bytes, .nodes_in_queue = true, .seed = seed});
+  crowd.servers.queue.mbit_s = crowd.mbit_s_for(2.5 * fit);
+  crowd.join(fit, 8000);
+  crowd.run_s(14);
+  crowd.servers.queue.mbit_s = crowd.mbit_s_for(1.15 * fit);
+  crowd.run_s(20);
+  EXPECT_EQ(crowd.run_s(10).late, 0);
+  crowd.servers.world.run_for(after_ms);
+  crowd.servers.silence(0);
+  return crowd.run_s(10).late;
+}
+
+TEST(slow_bursts, a_site_that_goes_silent_in_the_middle_of_one_makes_nobody_late) {
+  EXPECT_EQ(late_if_a_site_goes_silent(1000, 1), 0);
+}
+
+TEST(slow_bursts, one_who_reaches_a_fallback_just_in_time_does_not_wait_for_what_is_spare) {
+  fake_world world(1);
+  fake_feed feed(world[0]);
+  feed.publish(1);
+  const millis base_ms = world[0].now_ms();
+  edge::viewer_slot viewer;
+  const edge::segment_request request{
+      .viewer = &viewer, .match = &feed.match(1), .wait_ends_ms = base_ms + 10'000, .has_wait = true};
+  EXPECT_TRUE(request.lost(base_ms + promised_ms - 100));
+  viewer.place.displaced = true;
+  EXPECT_FALSE(request.lost(base_ms + promised_ms - 100));
+  EXPECT_TRUE(request.lost(base_ms + promised_ms + 1));
+}
+
+/// Near the end of one. Not every seed shows it.
 TEST(slow_bursts, known_issue_a_site_that_goes_silent_during_one_makes_video_late) {
   std::uint64_t late = 0;
-  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
-    simulated_crowd crowd({.sites = 3, .segment_bytes = segment_bytes, .nodes_in_queue = true, .seed = seed});
-    crowd.servers.queue.mbit_s = crowd.mbit_s_for(2.5 * fit);
-    crowd.join(fit, 8000);
-    crowd.run_s(14);
-    crowd.servers.queue.mbit_s = crowd.mbit_s_for(1.15 * fit);
-    crowd.run_s(20);
-    ASSERT_EQ(crowd.run_s(10).late, 0);
-    crowd.servers.world.run_for(1600);
-    crowd.servers.silence(0);
-    late += crowd.run_s(10).late;
+  for (std::uint64_t seed = 1; seed <= 8 && late == 0; ++seed) {
+    late += late_if_a_site_goes_silent(1600, seed);
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "");
 }

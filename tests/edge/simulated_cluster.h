@@ -72,6 +72,15 @@ class simulated_cluster final : cluster::broadcaster {
     }
   }
 
+  /// The encoder's segments pile up for that long, and then come together.
+  void stall(millis for_ms) {
+    stalled_ = true;
+    world.at(world.now_ms() + for_ms, [this] {
+      stalled_ = false;
+      flush();
+    });
+  }
+
   /// What edge::router does for a live player's requests. A member's token is its number.
   void route(node_id at, const http::request& request, const http::response_handle& reply) {
     simulated_edge& machine = edges[at];
@@ -134,12 +143,18 @@ class simulated_cluster final : cluster::broadcaster {
     }
     world.at(world.now_ms() + 500, [this] { heartbeat(); });
   }
-  void publish() {
-    published_ms_.push_back(world.now_ms());
-    for (simulated_edge& each : edges) {
-      const millis trip_ms = world.network.distance_ms(origin_, each.view.self()) + world.between(0, 10);
-      each.host.after(trip_ms, [&each] { each.feed.publish(match); });
+  void flush() {
+    for (; !stalled_ && owed_ > 0; --owed_) {
+      published_ms_.push_back(world.now_ms());
+      for (simulated_edge& each : edges) {
+        const millis trip_ms = world.network.distance_ms(origin_, each.view.self()) + world.between(0, 10);
+        each.host.after(trip_ms, [&each] { each.feed.publish(match); });
+      }
     }
+  }
+  void publish() {
+    ++owed_;
+    flush();
     world.at(world.now_ms() + segment_period_ms, [this] { publish(); });
   }
 
@@ -164,6 +179,8 @@ class simulated_cluster final : cluster::broadcaster {
   std::deque<queued_transport> transports_;
   std::deque<disk_media> disks_;
   std::vector<millis> published_ms_;
+  int owed_ = 0;
+  bool stalled_ = false;
 
  public:
   std::deque<simulated_edge> edges;  // after all that they use

@@ -12,11 +12,13 @@ millis segment_request::age_ms(millis now_ms) const {
 }
 
 bool segment_request::lost(millis now_ms) const {
-  // The viewers who are kept settle just under this age, so it must leave time for the network.
-  const millis since_join_ms = viewer->place.displaced ? now_ms : now_ms - viewer->place.since_ms;
+  // The viewers who are kept settle just under the limit, so it must leave time for the network. One who has
+  // just failed over has spent that time, and is not given up while it has any.
+  const bool too_old = viewer->place.displaced ? age_ms(now_ms) > promised_ms
+                                               : std::min(age_ms(now_ms), now_ms - viewer->place.since_ms) >
+                                                     promised_ms - on_time_ms;
   // A stock player that has just failed over has asked this machine for no playlist, but it names no `wait`.
-  if (has_wait && !viewer->uses_playlist &&
-      std::min(age_ms(now_ms), since_join_ms) > promised_ms - on_time_ms) {
+  if (has_wait && !viewer->uses_playlist && too_old) {
     return true;
   }
   return now_ms > wait_ends_ms + answer_within_ms && reply.client_seen_to_go();

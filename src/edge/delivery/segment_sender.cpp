@@ -38,6 +38,20 @@ std::optional<std::uint16_t> sponsor_seen(const segment_request& request, const 
              : std::nullopt;
 }
 
+/// How many segments have lately come hard behind the one before, as an encoder's do after a stall.
+std::size_t backlog_of(const feed::match& match, millis now_ms) {
+  std::size_t count = 0;
+  for (std::size_t end = match.seals.size(); end > 1; --end) {
+    const feed::held_seal& held = *match.seals[end - 1];
+    if (now_ms - held.arrived_local_ms >= 2 * segment_period_ms) {
+      break;
+    }
+    const millis gap_ms = held.arrived_local_ms - match.seals[end - 2]->arrived_local_ms;
+    count += 2 * gap_ms < held.sealed.duration_ms() ? 1 : 0;
+  }
+  return count;
+}
+
 /// Sessions that fetch old segments in a loop would otherwise keep the loop from writing to anyone else.
 void respond(const segment_request& request, const feed::held_seal& seal, http::response& response,
              millis now_ms) {
@@ -127,6 +141,10 @@ void segment_sender::send_video(const segment_request& request, const render::de
   if (!seal.sealed.tracks().empty()) {
     responses_.add_header(response, "Touchline-Track", request.track);
   }
+  // In a backlog everyone is behind, and the first to be answered must not take all of it before the rest.
+  if (response.read_next_promptly && viewer.place.movable && backlog_of(*request.match, now_ms) > 0) {
+    response.read_next_promptly = false;
+  }
   respond(request, seal, response, now_ms);
   if (completes) {
     const bool live =
@@ -146,14 +164,15 @@ void segment_sender::send_nothing_yet(const http::response_handle& reply, const 
 }
 
 void segment_sender::add_load(http::response& response, const feed::match& match, segment_number wanted) {
-  if (load_.delay_ms() <= on_time_ms || match.seals.empty()) {
+  const millis delay_ms = load_.delay_ms(backlog_of(match, edge_.clock.now_ms()));
+  if (delay_ms <= on_time_ms || match.seals.empty()) {
     return;
   }
   const auto held = match.find(wanted);
   const millis base_ms = held ? held->arrived_local_ms
                               : match.seals.back()->arrived_local_ms + match.newest_seal().duration_ms();
-  responses_.add_header(response, "Touchline-Load", name_of(load_.state()));
-  responses_.add_header(response, "Touchline-Wait", load_.patience_ms(base_ms));
+  responses_.add_header(response, "Touchline-Load", name_of(std::max(load_.state(), load_state::slow)));
+  responses_.add_header(response, "Touchline-Wait", load_.patience_ms(base_ms, delay_ms));
 }
 
 }  // namespace touchline::edge

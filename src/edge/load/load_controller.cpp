@@ -85,8 +85,10 @@ millis load_controller::burst_ms() const {
   return std::max(time_to_write_ms(viewers), time_to_carry_ms(viewers)) + queue_ms();
 }
 
-millis load_controller::delay_ms() const {
-  return std::max({measured_ms_ + queue_ms(), burst_ms(), downloads_fill_link() ? shared_download_ms() : 0});
+millis load_controller::delay_ms(std::size_t backlog) const {
+  // Only the first segment's requests were read before it came.
+  const millis bursts_ms = burst_ms() * static_cast<millis>(1 + (2 * backlog));
+  return std::max({measured_ms_ + queue_ms(), bursts_ms, downloads_fill_link() ? shared_download_ms() : 0});
 }
 
 std::uint32_t load_controller::viewers_that_fit(double network_ms) const {
@@ -122,7 +124,8 @@ std::uint32_t load_controller::viewers_for_loop() const {
 }
 
 millis load_controller::shared_download_ms() const {
-  return std::max(network_.shared_download_ms(), others_link_room_ < 0 ? network_.download_ms() : 0);
+  return std::max(network_.shared_download_ms(),
+                  others_link_room_ < 0 ? network_.download_if_shared_ms() : 0);
 }
 
 double load_controller::link_fill(millis download_ms) const {
@@ -136,7 +139,8 @@ std::uint32_t load_controller::limit() const {
   const auto owed = std::clamp<std::int64_t>(-others_link_room_, 0, std::max<std::int64_t>(link_room(), 0));
   const auto fitting = static_cast<std::uint32_t>(viewers_to_admit() - owed);
   // What fits is known only once those admitted have had a burst, so a period fills a third of it at most.
-  const std::uint32_t shown = std::min({fitting, served_ + (fitting / 3) + 1, viewers_for_loop()});
+  const std::uint32_t shown =
+      std::min({fitting, served_ + (fitting / 3) + 1, viewers_for_loop(), link_.window().clients_allowed()});
   // Slow writes alone keep nobody out, until they cost an overlay.
   const bool losing_overlays =
       short_of_processor() && (clock_.now_ms() < sending_plain_until_ms_ || plain_only());
@@ -168,11 +172,7 @@ shortage load_controller::short_of() const {
   return carry_ms > write_ms ? shortage::network : shortage::processor;
 }
 
-millis load_controller::patience_ms(millis base_ms) const {
-  const millis usual_ms = delay_ms();
-  if (usual_ms <= on_time_ms) {
-    return 0;
-  }
+millis load_controller::patience_ms(millis base_ms, millis usual_ms) const {
   const millis now_ms = clock_.now_ms();
   // Those who are behind are served from what is spare, and nobody can say when that will be.
   if (usual_ms >= segment_period_ms || now_ms - base_ms >= segment_period_ms) {

@@ -42,7 +42,8 @@ class load_controller {
 
   [[nodiscard]] load_state state() const;
   [[nodiscard]] shortage short_of() const;
-  [[nodiscard]] millis delay_ms() const;
+  /// With a `backlog`, for a match of which that many more segments have come at once.
+  [[nodiscard]] millis delay_ms(std::size_t backlog = 0) const;
   /// The delay that the loop and the network alone would give.
   [[nodiscard]] millis burst_ms() const;
   [[nodiscard]] std::uint32_t limit() const;
@@ -53,8 +54,8 @@ class load_controller {
   void set_others_link_room(std::int64_t viewers) { others_link_room_ = viewers; }
   /// For a whole period it has had more viewers than it can keep within the promise.
   [[nodiscard]] bool overfull() const { return was_overfull_ && more_than_fit(); }
-  /// How long a player should wait for a segment whose base comes, or came, at that time. 0 while on time.
-  [[nodiscard]] millis patience_ms(millis base_ms) const;
+  /// How long a player should wait for a segment whose base comes, or came, at that time.
+  [[nodiscard]] millis patience_ms(millis base_ms, millis usual_ms) const;
   /// What delays this machine delays other machines' keepalives too, so it waits this much longer for them.
   [[nodiscard]] millis extra_silence_ms() const;
 

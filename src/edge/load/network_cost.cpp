@@ -40,14 +40,14 @@ double network_cost::ms_per_viewer() const {
 }
 
 void network_cost::review_downloads() {
-  // Of downloads that share a link, the fastest quarter take about two thirds as long as the last.
   const http::download_stats downloads = window_.downloads();
-  std::shift_right(shared_downloads_ms_.begin(), shared_downloads_ms_.end(), 1);
-  download_ms_ =
+  // Of downloads that share a link, the fastest quarter take about two thirds as long as the last.
+  const millis crossing_ms =
       std::max<millis>(downloads.fastest_quarter_ms * 3 / 2, std::lround(downloads.busy_share * period_ms));
-  shared_downloads_ms_.front() = downloads.slowed ? download_ms_ : 0;
+  std::shift_right(shared_downloads_ms_.begin(), shared_downloads_ms_.end(), 1);
+  shared_downloads_ms_.front() = downloads.slowed ? crossing_ms : 0;
   // Newcomers' first downloads miss the burst, and are the fastest quarter of a small audience.
-  download_ms_ = std::max(download_ms_, downloads.median_ms * 3 / 2);
+  download_if_shared_ms_ = std::max(crossing_ms, downloads.median_ms * 3 / 2);
 }
 
 link_use network_cost::end_period(std::uint32_t viewers) {

@@ -38,7 +38,7 @@ class network_cost {
   /// segments can fill a link while none waits, since TCP then holds them in their sockets.
   [[nodiscard]] millis shared_download_ms() const { return std::ranges::max(shared_downloads_ms_); }
   /// What that would be if the viewers' own lines are not what slows them.
-  [[nodiscard]] millis download_ms() const { return download_ms_; }
+  [[nodiscard]] millis download_if_shared_ms() const { return download_if_shared_ms_; }
   /// Four times a period, so that joins stop before the next burst.
   void review_downloads();
 
@@ -55,7 +55,7 @@ class network_cost {
   double bytes_while_waiting_ = 0;
   double drain_factor_ = 1;
   double worst_ms_per_viewer_ = 0;
-  millis download_ms_ = 0;
+  millis download_if_shared_ms_ = 0;
   /// Of the last reviews, newest first. A share of a link varies, and whoever has been admitted stays.
   std::array<millis, 20> shared_downloads_ms_{};
 };
