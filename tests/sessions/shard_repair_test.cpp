@@ -121,6 +121,48 @@ TEST(ShardRepair, AFullDiskDoesNotStopTheRepairOfADeadMachine) {
   EXPECT_EQ(cluster.refused_at(3), 0);
 }
 
+TEST(ShardRepair, ADrainWaitsForANewcomerThatIsSlowToCopy) {
+  planned_cluster cluster(1, 4, 1);
+  ASSERT_TRUE(cluster.settles());
+  ASSERT_EQ(cluster.refused_at(1), 0);
+  cluster[1].media.full = true;
+  cluster[3].wanted_state = cluster::draining;
+  EXPECT_FALSE(cluster.becomes([&] { return sessions::handed_over(cluster.map(), 3); }, 30'000));
+  cluster[1].media.full = false;
+  ASSERT_TRUE(cluster.becomes([&] { return sessions::handed_over(cluster.map(), 3); }));
+  cluster.kill(3);
+  cluster.kill(0);
+  EXPECT_EQ(cluster.refused_at(2), 0);
+  EXPECT_TRUE(cluster.counts_all_that_was_confirmed());
+}
+
+TEST(ShardRepair, ANewcomerThatARepairLeftBehindStaysReadyAndItsShardsAreShort) {
+  planned_cluster cluster(1, 6, 1);
+  ASSERT_TRUE(cluster.settles());
+  cluster[1].media.full = true;
+  cluster.kill(0);
+  ASSERT_TRUE(cluster.becomes([&] { return sessions::handed_over(cluster.map(), 0); }));
+  cluster.world.run_for(2000);
+  EXPECT_TRUE(cluster[1].edge->ready());
+  EXPECT_FALSE(cluster.whole());
+  cluster[1].media.full = false;
+  EXPECT_TRUE(cluster.settles());
+}
+
+TEST(ShardRepair, ACopyTakesNoRoundTripForEachOldMatch) {
+  sim_cluster cluster(1, {.sites = 4, .limits = {.close_after_ms = 1000}});
+  cluster.world.run_for(5000);
+  for (match_id old = 1; old <= 300; ++old) {
+    cluster[0].edge->record({.session = {0, 1, 2}, .match = old}, {{1, 0, 0}}, [](const auto& /*posted*/) {});
+  }
+  cluster.world.run_for(25'000);
+  const node_id leaving = cluster.map().shards(0).replicas(2);
+  cluster[leaving].wanted_state = cluster::draining;
+  cluster.world.run_for(10'000);
+  EXPECT_TRUE(sessions::handed_over(cluster.map(), leaving));
+  EXPECT_TRUE(cluster.settled());
+}
+
 TEST(ShardRepair, AFirstStartGoesOnWithoutOneEdge) {
   for (const std::uint32_t machines : {1, 2}) {
     planned_cluster cluster(1, 3, machines);

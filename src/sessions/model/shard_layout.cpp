@@ -113,7 +113,7 @@ bool shard_layout::is_whole(const cluster::shard_entry& entry) const {
   edge_count running;
   for (const node_id replica : entry.replicas()) {
     all.add(node(replica));
-    if (!cluster::is_absent(node(replica))) {
+    if (!cluster::is_absent(node(replica)) && !holds(entry.learners(), replica)) {
       running.add(node(replica));
     }
   }

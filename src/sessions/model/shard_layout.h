@@ -24,7 +24,8 @@ class shard_layout {
   /// keep the shard as safely as the network's shape promises.
   [[nodiscard]] node_set replicas_for(node_id home, std::size_t ordinal) const;
   /// The shard survives all the faults that the running machines let it survive: it has the planned number of
-  /// replicas, as far apart as planned, and no more of them are absent than must be. Otherwise it is *short*.
+  /// replicas, as far apart as planned, and no more of them are absent or learners than must be. Otherwise it
+  /// is *short*.
   [[nodiscard]] bool is_whole(const cluster::shard_entry& entry) const;
 
  private:

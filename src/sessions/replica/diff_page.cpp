@@ -1,9 +1,13 @@
 #include "sessions/replica/diff_page.h"
 
 #include <algorithm>
+#include <vector>
 
 namespace touchline::sessions {
 namespace {
+
+/// Without reading ahead, a copy would take a round trip for each match, however small.
+constexpr std::size_t partitions_read_together = 32;
 
 /// False if the page is full.
 bool add_partition(wire::page& page, std::size_t& page_bytes, match_id match, const partition& mine,
@@ -35,18 +39,26 @@ wire::page differences(partition_store& partitions, shard_id shard, const wire::
   for (const auto& [match, summary] : theirs.partitions()) {
     mine.try_emplace(match);
   }
-  wire::page page;
-  page.set_position(theirs.position());
-  std::size_t page_bytes = 0;
+  std::vector<match_id> differing;
   for (const auto& [match, summary] : mine) {
     const auto listed = theirs.partitions().find(match);
     const bool same = listed != theirs.partitions().end() && listed->second.digest() == summary.digest();
-    if (same || position_of(match, bucket_count) <= theirs.position()) {
-      continue;
+    if (!same && position_of(match, bucket_count) > theirs.position()) {
+      differing.push_back(match);
     }
+  }
+  wire::page page;
+  page.set_position(theirs.position());
+  std::size_t page_bytes = 0;
+  for (std::size_t index = 0; index < differing.size(); ++index) {
+    const match_id match = differing[index];
     const partition* contents = partitions.open({shard, match});
     if (!contents) {
       page.set_next_position(std::max(theirs.position(), position_of(match, 0)));
+      for (std::size_t ahead = index + 1;
+           ahead < std::min(differing.size(), index + partitions_read_together); ++ahead) {
+        partitions.open({shard, differing[ahead]});
+      }
       break;
     }
     if (!add_partition(page, page_bytes, match, *contents, theirs)) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/map_view.h"
 #include "sessions/model/shard_layout.h"
 
 namespace touchline::sessions {
@@ -89,6 +90,19 @@ bool replan_founding(const cluster::cluster_map& map, cluster::shard_entry& entr
   entry.mutable_replicas()->Assign(wanted.begin(), wanted.end());
   entry.set_term(entry.term() + 1);
   return true;
+}
+
+/// To go on with only the `ready` newcomers would give up a copy that another newcomer is there to replace.
+bool would_lose_a_copy(const cluster::cluster_map& map, const cluster::shard_entry& entry,
+                       const node_set& ready) {
+  const auto has_copy = [&](node_id node) {
+    return !cluster::is_absent(map.nodes(static_cast<int>(node))) &&
+           (holds(ready, node) || (is_voter(entry, node) && !holds(entry.learners(), node)));
+  };
+  const auto is_copying = [&](node_id node) { return running(map, node) && !has_copy(node); };
+  return std::ranges::any_of(entry.successors(), is_copying) &&
+         std::ranges::count_if(entry.successors(), has_copy) <
+             std::ranges::count_if(entry.replicas(), has_copy);
 }
 
 /// Starts handovers, as far as their newcomers have room.
@@ -199,7 +213,8 @@ bool handover_planner::advance(cluster::cluster_map& map, shard_id shard, millis
   const node_list& awaited = awaited_in(entry);
   const bool everyone = std::ranges::all_of(
       awaited, [&](node_id node) { return holds(known.ready, node) || !running(map, node); });
-  if ((!everyone && known.since_ms > overdue_since_ms) || !is_majority(awaited, known.ready)) {
+  if ((!everyone && known.since_ms > overdue_since_ms) || !is_majority(awaited, known.ready) ||
+      would_lose_a_copy(map, entry, known.ready)) {
     return false;
   }
   for (const node_id node : awaited) {

@@ -9,6 +9,7 @@
 //
 // A founding or a handover may go on without a newcomer, which is then a *learner*: it has no vote until it
 // has its copy. So its empty disk is known to hide no write, and is not taken for one that was lost.
+// A handover does so only if that leaves as many running copies as there were, so a drain waits.
 #pragma once
 
 #include <map>

@@ -21,6 +21,7 @@ shard_replica::shard_replica(const replica_context& context, shard_id shard, clu
     : context_(context),
       shard_(shard),
       entry_(std::move(entry)),
+      came_by_handover_(!holds(entry_.replicas(), context.view.self())),
       not_before_ms_(not_before_ms),
       warned_ms_(context.clock.now_ms()) {}
 

@@ -35,8 +35,11 @@ class shard_replica {
   [[nodiscard]] const cluster::shard_entry& entry() const { return entry_; }
   [[nodiscard]] bool counts() const { return counts_ && !entry_.founding() && !is_learner(); }
   [[nodiscard]] bool is_learner() const { return holds(entry_.learners(), context_.view.self()); }
-  /// It counts, and has flushed what it fetched.
-  [[nodiscard]] bool recovered() const { return counts() && *recovery_flushed_; }
+  /// It counts, and has flushed what it fetched. A handover's learner keeps no machine out of service, or one
+  /// slow copy of a dead machine's shards would keep all the others out.
+  [[nodiscard]] bool recovered() const {
+    return (counts() && *recovery_flushed_) || (came_by_handover_ && is_learner());
+  }
   [[nodiscard]] bool ready_for_promotion() const { return stage_->learned; }
   /// It has done its part in the founding, or in the present stage of a handover.
   [[nodiscard]] bool ready_for_next_stage() const { return stage_->done; }
@@ -68,6 +71,7 @@ class shard_replica {
   replica_context context_;
   shard_id shard_;
   cluster::shard_entry entry_;
+  bool came_by_handover_;
   millis not_before_ms_;
   millis warned_ms_;
   bool counts_ = false;
