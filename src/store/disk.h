@@ -52,6 +52,22 @@ class disk {
                     std::function<void(const outcome&, std::vector<item>)> done) = 0;
   /// Writes everything to a new file, which a real disk can be opened on. Later operations wait meanwhile.
   virtual void copy_to(std::filesystem::path file, std::function<void(const outcome&)> done) = 0;
+
+  /// A copy reads every value, so it may be what finds the disk damaged. The data's owner hears of that here.
+  void on_damage_in_copy(std::function<void(const outcome&)> handler) {
+    on_damage_in_copy_ = std::move(handler);
+  }
+
+ protected:
+  void finish_copy(const outcome& result, const std::function<void(const outcome&)>& done) const {
+    if (result.state == health::damaged && on_damage_in_copy_) {
+      on_damage_in_copy_(result);
+    }
+    done(result);
+  }
+
+ private:
+  std::function<void(const outcome&)> on_damage_in_copy_;
 };
 
 }  // namespace touchline::store

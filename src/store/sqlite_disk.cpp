@@ -56,11 +56,10 @@ class sqlite_disk final : public disk {
   void copy_to(fs::path file, std::function<void(const outcome&)> done) override {
     auto result = std::make_shared<outcome>();
     worker_.run([this, result, file = std::move(file)] { *result = attempt_copy(file); },
-                [result, done = std::move(done)] { done(*result); });
+                [this, result, done = std::move(done)] { finish_copy(*result, done); });
   }
 
  private:
-  /// Repairs nothing: the owner of the data must hear of any damage, from its own next operation.
   outcome attempt_copy(const fs::path& file) {
     try {
       if (!file_) {
@@ -70,10 +69,7 @@ class sqlite_disk final : public disk {
       file_->copy_to(file);
       return {};
     } catch (const file_error& error) {
-      if (error.corrupt) {
-        found_corrupt_ = error.what();
-      }
-      return {health::failed, error.what()};
+      return error.corrupt ? close_after(error) : outcome{health::failed, error.what()};
     } catch (const std::runtime_error& error) {
       return {health::failed, error.what()};
     }
@@ -120,20 +116,21 @@ class sqlite_disk final : public disk {
       if (!file_) {
         open();
       }
-      if (!found_corrupt_.empty()) {
-        throw file_error(std::exchange(found_corrupt_, ""), true);
-      }
       operation();
       return {};
     } catch (const file_error& error) {
-      file_.reset();
-      const std::string cause = fmt::format("{}: {}", path_.string(), error.what());
-      return error.corrupt ? outcome{health::damaged, cause + "; " + replace_file()}
-                           : outcome{health::failed, cause};
+      return close_after(error);
     } catch (const fs::filesystem_error& error) {
       file_.reset();
       return {health::failed, error.what()};
     }
+  }
+
+  outcome close_after(const file_error& error) {
+    file_.reset();
+    const std::string cause = fmt::format("{}: {}", path_.string(), error.what());
+    return error.corrupt ? outcome{health::damaged, cause + "; " + replace_file()}
+                         : outcome{health::failed, cause};
   }
 
   /// Says what became of the old file.
@@ -154,7 +151,6 @@ class sqlite_disk final : public disk {
   fs::path path_;
   file_owner claim_;
   std::optional<sqlite_file> file_;  // used by the worker alone, which stops first
-  std::string found_corrupt_;        // by a copy; likewise
   io::workers worker_;
 };
 

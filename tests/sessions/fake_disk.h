@@ -87,7 +87,9 @@ class fake_disk final : public store::disk {
   }
 
   void copy_to(std::filesystem::path /*file*/, std::function<void(const store::outcome&)> done) override {
-    node_.after(1, [done] { done({store::health::failed, "a simulated disk has no files"}); });
+    enqueue([this, done = std::move(done)] {  // it has no files, so it is as if there were no room
+      node_.after(1, [this, done, result = outcome_now(true)] { finish_copy(result, done); });
+    });
   }
 
  private:

@@ -91,6 +91,20 @@ TEST_F(LostDisks, CorruptionThatRunningEdgesFindIsReported) {
   EXPECT_EQ(lost(), 0);
 }
 
+TEST_F(LostDisks, CorruptionThatABackupFindsIsMendedWithoutWaitingForAWrite) {
+  ASSERT_TRUE(record(outsider(), {1, 0, 0}));
+  world.run_for(5000);
+  corrupt_records(replicas[0]);
+  const auto copied =
+      await<store::outcome>([&](const auto& done) { at(replicas[0]).copy_disk("copy", done); });
+  EXPECT_EQ(copied.state, store::health::damaged);
+  EXPECT_FALSE(at(replicas[0]).ready());
+  world.run_for(5000);
+  EXPECT_TRUE(at(replicas[0]).ready());
+  EXPECT_FALSE(cluster[replicas[0]].media.stored.contains(store::damage_key));
+  EXPECT_EQ(totals(outsider()), counts{1});
+}
+
 TEST_F(LostDisks, CorruptionOfOneDiskAfterAnotherIsNoLoss) {
   segment_number segment = 0;
   for (const node_id node : replicas) {

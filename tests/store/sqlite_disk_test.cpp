@@ -112,7 +112,7 @@ TEST_F(SqliteDisk, AnAlteredValueIsNeverReturnedAndTheRestIsSalvaged) {
   EXPECT_TRUE(exists(path.parent_path() / "test.db.damaged"));
 }
 
-TEST_F(SqliteDisk, NoCopyHasAnAlteredValueAndTheOwnerHearsOfItNext) {
+TEST_F(SqliteDisk, NoCopyHasAnAlteredValueAndTheOwnerHearsOfItAtOnce) {
   commit({{action::put, "a", "first value"}, {action::put, "b", "second value"}});
   std::string bytes = util::read_file(path);
   bytes[bytes.find("first value")] = 'F';
@@ -121,6 +121,7 @@ TEST_F(SqliteDisk, NoCopyHasAnAlteredValueAndTheOwnerHearsOfItNext) {
   const auto note = [&](const outcome& given) { states.push_back(given.state); };
   run([&](disk& opened, const auto& done) {
     opened.commit({{action::put, "c", "x"}}, note);
+    opened.on_damage_in_copy(note);
     opened.copy_to(folder.path() / "copy.db", note);
     opened.commit({{action::put, "c", "x"}}, note);
     opened.commit({{action::put, "c", "x"}}, note);
@@ -129,7 +130,8 @@ TEST_F(SqliteDisk, NoCopyHasAnAlteredValueAndTheOwnerHearsOfItNext) {
       done(given);
     });
   });
-  EXPECT_EQ(states, (std::vector{health::good, health::failed, health::damaged, health::good, health::good}));
+  EXPECT_EQ(states, (std::vector{health::good, health::damaged, health::damaged, health::good, health::good,
+                                 health::good}));
 }
 
 TEST_F(SqliteDiskAfterACrash, AFlippedBitInTheLogIsReportedAsDamage) {

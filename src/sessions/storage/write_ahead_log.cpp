@@ -23,7 +23,9 @@ constexpr std::size_t max_waiters = 100'000;
 }  // namespace
 
 write_ahead_log::write_ahead_log(util::scheduler& clock, store::disk& disk, std::function<void()> on_damage)
-    : clock_(clock), disk_(disk), on_damage_(std::move(on_damage)), timer_(clock) {}
+    : clock_(clock), disk_(disk), on_damage_(std::move(on_damage)), timer_(clock) {
+  disk_.on_damage_in_copy([this](const store::outcome& result) { check(result); });
+}
 
 void write_ahead_log::log(std::string key, std::string value) {
   if (next_.log_bytes > max_log_backlog_bytes) {
