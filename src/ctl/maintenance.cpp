@@ -191,7 +191,16 @@ std::uint64_t maintenance::drain_for_restart(const name_list& machines) {
     }
   }
   drained_epoch_ = map.at("epoch");
-  send_command(machines, "drain-for-restart", drained_epoch_);
+  try {
+    send_command(machines, "drain-for-restart", drained_epoch_);
+  } catch (const refusal& refused) {
+    if (refused.status != 404) {
+      throw;
+    }
+    send_command(machines, "drain", drained_epoch_);  // origins of 0.4.0 know no other kind
+    drained_epoch_ =
+        request_cluster(origins_, "GET", "/v1/cluster").at("epoch");  // its undoing must follow it
+  }
   return await_drained(machines, silent_machines::awaited);
 }
 

@@ -75,7 +75,7 @@ class maintenance {
   cluster_file origins_;  // only they answer for the map
   maintenance_limits limits_;
   http::http_client_options client_;
-  std::uint64_t drained_epoch_ = 0;  // of a map in which the machines to restart were not drained
+  std::uint64_t drained_epoch_ = 0;  // what the undoing of a drain_for_restart() follows
 };
 
 }  // namespace touchline::ctl

@@ -87,7 +87,7 @@ util::json request_cluster(const cluster_file& cluster, std::string_view verb, c
     }
     const std::string cause = parsed.is_object() ? parsed.value("detail", "") : answer.body.substr(0, 200);
     if (answer.status / 100 == 4) {
-      throw refusal(answer.status, fmt::format("{} answered {}: {}", name, answer.status, cause));
+      throw refusal(name, answer.status, fmt::format("{} answered {}: {}", name, answer.status, cause));
     }
     failures += fmt::format("\n  {}: {}", name, cause);
   }

@@ -20,7 +20,9 @@ cluster_file origins_of(cluster_file file);
 
 /// A node's answer of 4xx.
 struct refusal : std::runtime_error {
-  refusal(int code, const std::string& words) : std::runtime_error(words), status(code) {}
+  refusal(std::string from, int code, const std::string& words)
+      : std::runtime_error(words), node(std::move(from)), status(code) {}
+  std::string node;
   int status;
 };
 

@@ -48,8 +48,25 @@ void restart_lease::confirm() {
   }
 }
 
+util::json restart_lease::ask(std::string_view verb, const std::string& target, std::string_view body) const {
+  std::exception_ptr no_lease;
+  for (cluster_file left = origins_;;) {
+    try {
+      return request_cluster(left, verb, target, body);
+    } catch (const refusal& refused) {
+      std::erase_if(left.nodes, [&](const node_record& node) { return node.name == refused.node; });
+      if (refused.status != 404 || left.nodes.empty()) {
+        throw;
+      }
+      no_lease = std::current_exception();
+    } catch (const std::runtime_error&) {
+      std::rethrow_exception(no_lease && !acquired_ ? no_lease : std::current_exception());
+    }
+  }
+}
+
 void restart_lease::acquire() {
-  util::json lease = request_cluster(origins_, "GET", route);
+  util::json lease = ask("GET", route);
   const auto is_anothers = [&] {
     const std::string holder = lease.at("holder");
     return !holder.empty() && holder != options_.holder;
@@ -60,7 +77,7 @@ void restart_lease::acquire() {
     const util::json first_seen = lease.at("version");
     while (lease.at("version") == first_seen && std::chrono::steady_clock::now() < lapsed) {
       std::this_thread::sleep_for(poll_period);
-      lease = request_cluster(origins_, "GET", route);
+      lease = ask("GET", route);
     }
     if (is_anothers() && lease.at("version") != first_seen) {
       throw std::runtime_error(fmt::format("another 'touchline restart' is running, from {}; wait for it",
@@ -90,8 +107,7 @@ void restart_lease::renew_until(const std::stop_token& stop) {
 
 bool restart_lease::write(const std::string& holder) {
   for (;;) {
-    const util::json lease =
-        request_cluster(origins_, "PUT", fmt::format("{}?after={}", route, version_), holder);
+    const util::json lease = ask("PUT", fmt::format("{}?after={}", route, version_), holder);
     const bool written = lease.at("written");
     if (!written && lease.at("holder") != options_.holder) {
       return false;

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "ctl/cluster_file.h"
+#include "util/json.h"
 
 namespace touchline::ctl {
 
@@ -29,10 +30,15 @@ class restart_lease {
   restart_lease& operator=(const restart_lease&) = delete;
   ~restart_lease();
 
-  /// Call it just before a node is stopped. Throws if another has taken the lease since this one did.
+  /// Call it just before a node is drained or stopped. Throws if another has taken the lease since this one
+  /// did.
   void confirm();
 
  private:
+  /// Passes over origins of 0.4.0. It throws their 404 if no other answers, but once the lease has been
+  /// acquired, only if there is no other.
+  [[nodiscard]] util::json ask(std::string_view verb, const std::string& target,
+                               std::string_view body = {}) const;
   void acquire();
   void renew_until(const std::stop_token& stop);
   /// False if the lease is another's.

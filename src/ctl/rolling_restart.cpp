@@ -37,6 +37,7 @@ name_list rolling_restart::run(maintenance& cluster, const cluster_file& file) c
   std::ranges::copy(file.names(process_role::origin), std::back_inserter(origin_nodes));
   for (const std::string& name : origin_nodes) {
     cluster.await_origin_hosts();
+    confirm_lease();
     report(fmt::format("restarting {}", name));
     restart(name);
     cluster.await_origin_hosts();
@@ -62,11 +63,15 @@ name_list rolling_restart::run(maintenance& cluster, const cluster_file& file) c
     if (batch.empty()) {
       break;
     }
+    confirm_lease();
     report(fmt::format("draining and restarting {} ({} to go)", fmt::join(batch, " "), to_go));
     if (const std::uint64_t viewers = cluster.drain_for_restart(batch); viewers > 0) {
       report(fmt::format("{} viewers would not be moved, and will use their fallbacks", viewers));
     }
-    std::ranges::for_each(batch, restart);
+    for (const std::string& name : batch) {
+      confirm_lease();
+      restart(name);
+    }
     cluster.undo_drain(batch);
     restarted.insert(batch.begin(), batch.end());
   }

@@ -9,6 +9,8 @@ namespace touchline::ctl {
 
 struct rolling_restart {
   std::size_t at_once = 0;  // edges; 0 is a tenth of them
+  /// Throws if another restart has taken over. It is called before each node is drained or stopped.
+  std::function<void()> confirm_lease = [] {};
   /// Returns once the old process has gone and the new one has been started.
   std::function<void(const std::string& name)> restart;
   std::function<void(const std::string& line)> report;

@@ -61,9 +61,9 @@ int run(const restart_options& options) {
   const auto report = [](const std::string& line) { fmt::print(stderr, "{}\n", line); };
   ctl::restart_lease lease(file, {.holder = holder_name(lock_file), .report = report});
   const ctl::rolling_restart steps{.at_once = options.at_once,
+                                   .confirm_lease = [&] { lease.confirm(); },
                                    .restart =
                                        [&](const std::string& name) {
-                                         lease.confirm();
                                          if (options.command.empty()) {
                                            restart_locally(options.common.cluster_json(), name);
                                          } else {

@@ -1,0 +1,123 @@
+// `touchline restart` against origins that only record what they are told.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <future>
+#include <list>
+
+#include "ctl/restart_lease.h"
+#include "ctl/rolling_restart.h"
+#include "http/http_server.h"
+#include "support/io_harness.h"
+
+namespace touchline::ctl {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using util::json;
+
+enum class release : std::uint8_t { v0_4, current };
+
+class Restart : public ::testing::Test {
+ protected:
+  void add_origin(release of) {
+    const http::http_server& server =
+        servers.emplace_back(loop, http::http_server_options{.listen = "127.0.0.1:0"},
+                             [this, of](const http::request& request, const http::response_handle& reply) {
+                               answer(of, request, reply);
+                             });
+    file.nodes.push_back({.name = fmt::format("origin{}", servers.size()),
+                          .role = process_role::origin,
+                          .url = fmt::format("http://127.0.0.1:{}", server.port())});
+  }
+  void answer(release of, const http::request& request, const http::response_handle& reply) {
+    const std::string path(request.path);
+    if (of == release::v0_4 && (path == "/v1/restart" || path.ends_with("drain-for-restart"))) {
+      reply.problem(404, "There is no such route.");
+    } else if (path == "/v1/restart") {
+      if (request.verb == http::method::put) {
+        holder = request.body;
+      }
+      reply.json(200, util::dump({{"holder", holder}, {"version", 1}, {"written", true}}));
+    } else if (path == "/v1/cluster") {
+      json nodes = json::array();
+      for (const char* name : {"a", "b"}) {
+        nodes.push_back({{"name", name},
+                         {"role", "edge"},
+                         {"site", "s"},
+                         {"state", "active"},
+                         {"shards", 0},
+                         {"url", file.nodes.front().url}});
+      }
+      reply.json(200, util::dump({{"epoch", commands.size()}, {"sites", json::array()}, {"nodes", nodes}}));
+    } else if (of == release::v0_4 && request.verb == http::method::post &&
+               request.parameter("after") != std::to_string(commands.size())) {
+      reply.problem(409, "A later command has overtaken this one.");
+    } else {
+      if (request.verb == http::method::post) {
+        commands.push_back(path.substr(std::string_view("/v1/cluster/machines/").size()));
+      }
+      reply.json(200, R"({"network": {}, "origins": [], "sites": [{"drained": ["a", "b"]}]})");
+    }
+  }
+  void serve_during(const std::function<void()>& command) {
+    auto done = std::async(std::launch::async, command);
+    while (done.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {
+      harness::run_for(loop, 10);
+    }
+    done.get();
+  }
+  void restart(const std::function<void()>& confirm_lease) {
+    for (const char* name : {"a", "b"}) {
+      file.nodes.push_back({.name = name, .role = process_role::edge});
+    }
+    serve_during([&] {
+      maintenance cluster(file, {});
+      rolling_restart{.confirm_lease = confirm_lease,
+                      .restart = [this](const std::string& name) { restarted.push_back(name); },
+                      .report = [](const std::string&) {}}
+          .run(cluster, file);
+    });
+  }
+
+  io::loop loop;
+  std::list<http::http_server> servers;
+  cluster_file file;
+  std::string holder;
+  name_list commands;
+  name_list restarted;
+};
+
+TEST_F(Restart, OneThatHasLostItsLeaseDrainsNothing) {
+  add_origin(release::current);
+  const auto lost_after_the_origin = [this] {
+    if (!restarted.empty()) {
+      throw std::runtime_error("another took over");
+    }
+  };
+  EXPECT_THROW(restart(lost_after_the_origin), std::runtime_error);
+  EXPECT_THAT(restarted, ElementsAre("origin1"));
+  EXPECT_THAT(commands, IsEmpty());
+}
+
+TEST_F(Restart, ItDrainsThroughOriginsThatStayAtTheEarlierRelease) {
+  add_origin(release::v0_4);
+  restart([] {});
+  EXPECT_THAT(restarted, ElementsAre("origin1", "a", "b"));
+  EXPECT_THAT(commands, ElementsAre("a/drain", "a/undrain", "b/drain", "b/undrain"));
+}
+
+TEST_F(Restart, TheLeaseIsTakenAtWhicheverOriginKeepsOne) {
+  std::optional<restart_lease> lease;
+  add_origin(release::v0_4);
+  serve_during([&] { restart_lease(file, {.holder = "first"}).confirm(); });
+  add_origin(release::current);
+  serve_during([&] { lease.emplace(file, restart_lease::options{.holder = "second"}); });
+  EXPECT_EQ(holder, "second");
+  serve_during([&] { lease.reset(); });
+  EXPECT_EQ(holder, "");
+}
+
+}  // namespace
+}  // namespace touchline::ctl
