@@ -62,6 +62,13 @@ cluster::data_owner backup_folder::verify() const {
       throw std::runtime_error(fmt::format("{} is damaged; copy the backup again", (path / name).string()));
     }
   }
+  for (const fs::directory_entry& entry : fs::directory_iterator(edges(), unreadable)) {
+    if (entry.path() == edge(entry.path().stem()) &&
+        !manifest.at("files").contains(entry.path().lexically_relative(path).string())) {
+      throw std::runtime_error(fmt::format(
+          "{} is of another backup; delete it, or copy this one to an empty folder", entry.path().string()));
+    }
+  }
   return {manifest.at("cluster_id"),
           std::stoull(manifest.at("restored_store").get<std::string>(), nullptr, 16)};
 }

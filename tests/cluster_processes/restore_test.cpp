@@ -1,6 +1,7 @@
 // Restoring a backup that does not fit: one with a corrupt row, or from before an edge was added.
 #include <gmock/gmock.h>
 
+#include "backup/backup_folder.h"
 #include "backup/store_contents.h"
 #include "sessions/storage/disk_keys.h"
 #include "store/sqlite_file.h"
@@ -11,6 +12,18 @@ namespace touchline::testing {
 namespace {
 
 using ::testing::HasSubstr;
+
+TEST(backup_folder, a_ledger_that_the_manifest_lacks_is_refused) {
+  const scratch_folder scratch;
+  const backup::backup_folder folder{scratch.path()};
+  std::filesystem::create_directory(folder.edges());
+  util::write_file(folder.edge("s0-m0"), "listed");
+  folder.write_manifest({"cluster", 1});
+  util::write_file(folder.edges() / "notes.txt", "no edge reads this");
+  EXPECT_EQ(folder.verify().cluster_id, "cluster");
+  util::write_file(folder.edge("s1-m0"), "left by a later backup");
+  EXPECT_THROW(static_cast<void>(folder.verify()), std::runtime_error);
+}
 
 class restoring : public ::testing::Test {
  protected:
