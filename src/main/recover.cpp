@@ -1,6 +1,7 @@
 // `touchline recover`: the operator's word to an etcd member that cannot tell whether it is safe to start.
 #include <fmt/format.h>
 
+#include "cluster/data_folder.h"
 #include "main/command.h"
 #include "origin/etcd/member_disk.h"
 
@@ -37,9 +38,14 @@ action declare(CLI::App& app) {
 Example:
   sudo touchline recover trust-disk /var/lib/touchline/etcd0)");
   return [options] {
-    fmt::print("{}\n", origin::request_recovery(options->data_dir, recoveries().at(options->how))
-                           ? "The node acts on this now if it is waiting, or else when it next starts."
-                           : "The member already runs etcd, so there is nothing to recover.");
+    if (!origin::request_recovery(options->data_dir, recoveries().at(options->how))) {
+      fmt::print("The member already runs etcd, so there is nothing to recover.\n");
+      return 0;
+    }
+    fmt::print("The node acts on this now if it is waiting{}.\n",
+               cluster::is_data_folder(options->data_dir)
+                   ? ". If it is stopped, run this again once its log asks"
+                   : ", or else when it next starts");
     if (recoveries().at(options->how) != origin::recovery::trust_disk) {
       fmt::print(
           "Revocations come back from any origin or edge that still has its disk. If none has, make them "

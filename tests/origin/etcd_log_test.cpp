@@ -6,6 +6,7 @@
 #include "cluster/data_folder.h"
 #include "origin/etcd/member_disk.h"
 #include "support/scratch_folder.h"
+#include "util/files.h"
 
 namespace touchline::origin {
 namespace {
@@ -31,8 +32,16 @@ TEST(recover, refuses_a_folder_in_which_nothing_would_read_its_request) {
   EXPECT_THROW(request_recovery(nodes.path(), recovery::follow_survivor), std::runtime_error);
   EXPECT_THROW(request_recovery(origin, recovery::follow_survivor), std::runtime_error);
   EXPECT_TRUE(request_recovery(origin, recovery::empty));
+  util::write_file(origin / "ledger.db", "");
+  EXPECT_THROW(request_recovery(origin, recovery::empty), std::runtime_error) << "it is an edge's";
+  for (const recovery wanted : {recovery::empty, recovery::follow_survivor}) {
+    EXPECT_THROW(request_recovery(member, wanted), std::runtime_error) << "as on a new host, before a start";
+  }
+  EXPECT_TRUE(fs::is_empty(member));
+  const member_disk waiting(member);
   EXPECT_TRUE(request_recovery(member, recovery::empty));
   EXPECT_TRUE(request_recovery(member, recovery::empty));
+  EXPECT_EQ(waiting.take_recovery(), recovery::empty);
 }
 
 }  // namespace

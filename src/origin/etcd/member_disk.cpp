@@ -69,14 +69,13 @@ bool fits(recovery wanted, const fs::path& data_dir) {
   return has_log(data_dir) == (wanted == recovery::trust_disk);
 }
 
-/// A new member's folder has no mark until the member starts.
-bool may_be_a_members(const fs::path& data_dir) {
-  const auto is_blank = [](const fs::directory_entry& entry) {
-    const std::string name = entry.path().filename();
-    return name == "lost+found" || std::ranges::count(recovery_names, name) > 0;
-  };
-  return has_log(data_dir) || is_in_use(data_dir) || fs::exists(enrolled_file(data_dir)) ||
-         std::ranges::all_of(fs::directory_iterator(data_dir), is_blank);
+/// A new member's folder is like any empty one until the member starts.
+bool is_a_members(const fs::path& data_dir) {
+  return has_log(data_dir) || is_in_use(data_dir) || fs::exists(enrolled_file(data_dir));
+}
+
+bool is_an_origins(const fs::path& data_dir) {
+  return cluster::is_data_folder(data_dir) && !fs::exists(data_dir / "ledger.db");
 }
 
 /// etcd locks its log while it runs. A member that only waits does not.
@@ -94,9 +93,10 @@ bool runs_etcd(const fs::path& data_dir) {
 }  // namespace
 
 bool request_recovery(const fs::path& data_dir, recovery wanted) {
-  if (!may_be_a_members(data_dir) && (wanted != recovery::empty || !cluster::is_data_folder(data_dir))) {
-    throw std::runtime_error(data_dir.string() +
-                             " is no etcd member's folder; give the one that the log names");
+  if (!is_a_members(data_dir) && (wanted != recovery::empty || !is_an_origins(data_dir))) {
+    throw std::runtime_error(
+        data_dir.string() +
+        " is no etcd member's folder; start this host's nodes, and give the one that the log names");
   }
   if (!fits(wanted, data_dir)) {
     throw std::runtime_error(data_dir.string() +
