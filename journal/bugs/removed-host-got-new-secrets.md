@@ -8,6 +8,10 @@
 **Fix.** `remove` and `rotate` copy the names of removed nodes from the map to `removed-nodes`. No command writes keys for a host that has no other node.
 
 A tester of this fix, a model, found that `keys` then skipped, in silence, a machine that a restore brings back. It cannot know whether that host is safe, so it
-and the manual now say how to release it.
+names the host and says how to release it. That tester's script then showed that the machine got no keys on a new host either. The list now has each machine with
+its host, since it is the host that may have been broken into.
 
-**Test.** `Keys.ARemovedMachinesHostIsGivenNoNewSecret`.
+Another tester, a model, restored a backup from before the removal. The next `rotate` copied that map's empty list over the file, and gave the host
+the new `session_key`. Commands now only add to the list.
+
+**Test.** `Keys.ARemovedMachinesHostIsGivenNoNewSecret` and `Init.KeysLeavesOutARemovedMachinesHost…`.

@@ -6,7 +6,7 @@
 |---|---|---|
 | Two `revoke`s at once could leave the operator's list short or damaged. | Both read it and wrote one draft. They now take a lock. | `waiting.a_revoke_adds_to_the_list…` |
 | With the first origin silent, `revoke --session` took 42 s. | Each request waited 6 s for it. A command now asks such an origin last. | `OperatorClient.*` |
-| The service ignored `data_dir` in silence. | To obey it now would move clusters off their data. The manual and the log say so. | None |
+| The service ignored `data_dir` in silence. | Its sandbox allows no other folder, and to obey it now would move clusters off their data. A first start is refused, and a host that has data goes on with a warning. | `Init.TheServiceRefusesADataDir…` |
 
 Four more leads needed no change.
 - `status` did not blame the links after a live match was restored, in four restores of six edges.

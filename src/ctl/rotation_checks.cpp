@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "cluster/config/host_keys.h"
+#include "cluster/config/secrets.h"
 #include "ctl/operator_client.h"
 #include "util/log.h"
 
@@ -121,7 +122,8 @@ bool has_generation(const cluster_file& cluster, std::uint32_t generation) {
 
 bool has_older_keys(const cluster_file& cluster, const std::string& url, std::uint32_t generation) {
   const http::fetched metrics = metrics_at(cluster, url, client_options_for(cluster));
-  return metrics.status == 401 || value_of(generation_metric, metrics.body).value_or(generation) < generation;
+  return metrics.status == 401 || metrics.body.find(cluster::retired_keys_problem) != std::string::npos ||
+         value_of(generation_metric, metrics.body).value_or(generation) < generation;
 }
 
 void require_origins_restarted(const cluster_file& cluster, std::uint32_t generation) {
@@ -153,8 +155,8 @@ void require_tls(const cluster_file& cluster, std::vector<std::string> names,
 void note_removed_nodes(const cluster_file& cluster) {
   try {
     if (std::filesystem::exists(cluster.settings_file)) {
-      cluster::write_removed_nodes(cluster::read_settings_file(cluster.settings_file),
-                                   nodes_in_map(cluster, true));
+      cluster::add_removed_nodes(cluster::read_settings_file(cluster.settings_file),
+                                 nodes_in_map(cluster, true));
     }
   } catch (const std::runtime_error& error) {
     log::warn("cannot note which machines are removed, so copy no keys to those", {{"cause", error.what()}});

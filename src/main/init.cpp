@@ -167,8 +167,9 @@ void declare_new_cluster_options(CLI::App& app, init_options& options, CLI::Opti
            app.add_option("--threads", file.threads, "Threads of one edge (its share of the host's cores)"),
            app.add_option("--burst-mbit-s", file.burst_mbit_s,
                           "Caps the pace of an edge's responses (it finds its own)"),
-           app.add_option("--data-dir", file.data_dir,
-                          "Where every host stores data (data, beside the settings)"),
+           app.add_option(
+               "--data-dir", file.data_dir,
+               "Where hosts store data, if they do not run the service (data, beside the settings)"),
            app.add_option("--listen", file.listen,
                           "The address to listen on (every interface, unless all hosts are loopback)"),
            app.add_option("--certificate", file.certificate_file,

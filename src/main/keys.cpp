@@ -54,14 +54,14 @@ Example:
     const cluster::settings_file file = cluster::read_settings_file(*dir / cluster::settings_file_name);
     cluster::issue_host_certificates(file);
     follow_origin_hosts(file);
-    cluster::write_host_keys(file);
+    const std::vector<std::string> left_out = cluster::write_host_keys(file);
     ctl::record_cluster(file, *dir / "cluster.json");
     fmt::print("Copy {}/HOST/keys to each host.\n", cluster::host_keys_folder(file).string());
-    if (const std::string removed = file.resolve("removed-nodes"); std::filesystem::exists(removed)) {
+    if (!left_out.empty()) {
       fmt::print(
-          "Hosts with only the machines in {} got no new keys. To restore a backup that has one, delete its "
-          "line and run this again.\n",
-          removed);
+          "{} got no new keys, having only the machines in {}. To restore a backup that has one, give it "
+          "another host or delete its line, and run this again.\n",
+          fmt::join(left_out, ", "), file.resolve("removed-nodes"));
     }
     return 0;
   };

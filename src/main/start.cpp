@@ -21,6 +21,7 @@ struct start_options {
   std::vector<std::string> only;
   std::filesystem::path log_dir;
   bool no_restart = false;
+  bool as_service = false;
 };
 
 std::vector<ctl::node_record> nodes_to_run(const start_options& options) {
@@ -57,20 +58,32 @@ std::deque<util::file_lock> lock_pid_files(const std::vector<ctl::node_record>& 
   return locks;
 }
 
-/// The service always gives --data-dir.
-void warn_of_unused_data_dir(const host_options& here) {
+/// The service can write nowhere but in its --data-dir. One that has data there goes on, as 0.4.0 did.
+void check_data_dir(const host_options& here, const std::vector<ctl::node_record>& nodes) {
   const cluster::settings_file file = cluster::read_settings_file(here.settings);
-  if (!here.data_dir.empty() && file.data_dir != cluster::settings_file().data_dir &&
-      here.data_dir != file.resolve(file.data_dir)) {
-    log::warn("the settings' data_dir is not used, since --data-dir replaces it",
-              {{"data_dir", file.data_dir}, {"used", here.data_dir.string()}});
+  std::error_code missing;
+  if (file.data_dir == cluster::settings_file().data_dir ||
+      std::filesystem::equivalent(here.data_dir, file.resolve(file.data_dir), missing) ||
+      (here.data_dir / "") == (std::filesystem::path(file.resolve(file.data_dir)) / "")) {
+    return;
   }
+  if (std::ranges::none_of(nodes, [](const auto& node) { return std::filesystem::exists(node.data_dir); })) {
+    throw std::runtime_error(
+        fmt::format("the service stores data only in {0}, but data_dir is '{1}'; delete that line from {2}, "
+                    "and mount the "
+                    "disk that you want at {0}",
+                    here.data_dir.string(), file.data_dir, here.settings.string()));
+  }
+  log::warn("the settings' data_dir is not used, since the service already has data elsewhere",
+            {{"data_dir", file.data_dir}, {"used", here.data_dir.string()}});
 }
 
 int run(const start_options& options) {
   const ctl::stop_request stop;
   const std::vector<ctl::node_record> nodes = nodes_to_run(options);
-  warn_of_unused_data_dir(options.here);
+  if (options.as_service) {
+    check_data_dir(options.here, nodes);
+  }
   std::filesystem::create_directories(std::filesystem::path(nodes.front().data_dir).parent_path());
   if (!options.log_dir.empty()) {
     std::filesystem::create_directories(options.log_dir);
@@ -103,6 +116,9 @@ action declare(CLI::App& app) {
   app.add_option("--only", options->only, "Only these nodes or sites")->delimiter(',');
   app.add_option("--log-dir", options->log_dir, "One log a node here, in place of standard error");
   app.add_flag("--no-restart", options->no_restart, "Leave a node dead if it ends");
+  app.add_flag("--as-service", options->as_service,
+               "Refuse a first start if the settings name another data_dir")
+      ->needs("--data-dir");
   app.footer(
       R"(It stays in the foreground, restarts a node that ends, and stops them all on SIGINT or SIGTERM.
 

@@ -5,6 +5,7 @@
 #include <fstream>
 #include <list>
 
+#include "cluster/config/host_keys.h"
 #include "ctl/process_restart.h"
 #include "support/program.h"
 #include "support/running_cluster.h"
@@ -104,6 +105,51 @@ TEST(Init, RefusesAHostWithAMajorityAndListensOnIpv6ForIpv6Hosts) {
   init.emplace_back("--shared-hosts");
   ASSERT_EQ(run_program(init).status, 0);
   EXPECT_EQ(cluster::read_settings_file(folder.path() / "touchline.toml").listen, "::");
+}
+
+TEST(Init, TheServiceRefusesADataDirThatItCannotUseUnlessItHasDataAlready) {
+  const scratch_folder folder;
+  const std::string host = fmt::format("127.{}.{}.1", 1 + util::random_u64() % 199, util::random_u64() % 250);
+  ASSERT_EQ(run_program({"init", "--dir", folder.path(), "--port", "17900", "--origins",
+                         fmt::format("{0},{0},{0}", host), "--site", "london=" + host, "--data-dir",
+                         folder.path() / "wanted"})
+                .status,
+            0);
+  EXPECT_THAT(util::read_file(TOUCHLINE_SOURCE_DIR "/packaging/touchline.service.in"),
+              HasSubstr("touchline start --as-service "));
+  const auto service_says = [&](const std::string& data_dir, const std::string& words) {
+    const fs::path log = folder.path() / "service.log";
+    util::write_file(log, "");
+    const child_process service(
+        {program_with({"start", "--as-service", "--settings", folder.path() / "touchline.toml", "--data-dir",
+                       folder.path() / data_dir, "--only", "london"}),
+         log});
+    EXPECT_TRUE(eventually([&] { return util::read_file(log).find(words) != std::string::npos; })) << words;
+    return util::read_file(log);
+  };
+  service_says("state", "the service stores data only in");
+  EXPECT_FALSE(fs::exists(folder.path() / "state"));
+  fs::create_directories(folder.path() / "state/london-m0");
+  EXPECT_THAT(service_says("state", "node started"), HasSubstr("data_dir is not used"));
+  EXPECT_THAT(service_says("wanted/", "node started"), ::testing::Not(HasSubstr("data_dir is not used")));
+}
+
+TEST(Init, KeysLeavesOutARemovedMachinesHostButNotTheOneThatReplacesIt) {
+  const scratch_folder folder;
+  ASSERT_EQ(run_program({"init", "--dir", folder.path(), "--origins", "127.9.0.1,127.9.0.2,127.9.0.3",
+                         "--site", "london=127.9.0.4,127.9.0.5"})
+                .status,
+            0);
+  cluster::settings_file settings = cluster::read_settings_file(folder.path() / "touchline.toml");
+  cluster::add_removed_nodes(settings, {"london-m0"});
+  cluster::add_removed_nodes(settings, {});  // as by the map of an earlier backup
+  cluster::add_removed_nodes(settings, {"london-m1"});
+  EXPECT_THAT(run_program({"keys", "--dir", folder.path()}).output,
+              HasSubstr("127.9.0.4, 127.9.0.5 got no new keys"));
+  settings.nodes.at(0).host = "127.9.0.6";
+  util::write_file(settings.path, to_toml(settings));
+  EXPECT_THAT(run_program({"keys", "--dir", folder.path()}).output, HasSubstr("\n127.9.0.5 got no new keys"));
+  EXPECT_TRUE(fs::exists(folder.path() / "hosts/127.9.0.6/keys/secrets.json"));
 }
 
 TEST(Init, ItsHostsEachStartTheirNodesAndStartRestartsOne) {

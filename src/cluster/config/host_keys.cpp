@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <fstream>
-#include <iterator>
 #include <map>
 #include <set>
 
@@ -18,6 +18,17 @@ namespace fs = std::filesystem;
 
 constexpr const char* removed_nodes_file = "removed-nodes";
 
+using names_and_hosts = std::set<std::pair<std::string, std::string>>;
+
+names_and_hosts read_removed_nodes(const settings_file& file) {
+  std::ifstream listed(file.resolve(removed_nodes_file));
+  names_and_hosts removed;
+  for (std::string name, host; listed >> name >> host;) {
+    removed.emplace(name, host);
+  }
+  return removed;
+}
+
 struct host_needs {
   std::vector<node_id> nodes;
   bool has_edge = false;
@@ -27,12 +38,11 @@ struct host_needs {
 
 std::map<std::string, host_needs> needs_by_host(const settings_file& file, const fs::path& keys_dir) {
   const etcd_access etcd = own_etcd_files(keys_dir);
-  std::ifstream listed(file.resolve(removed_nodes_file));
-  const std::set<std::string> removed(std::istream_iterator<std::string>(listed), {});
+  const names_and_hosts removed = read_removed_nodes(file);
   std::map<std::string, host_needs> hosts;
   for (const node_section& node : file.nodes) {
     host_needs& needs = hosts[node.host];
-    needs.in_use |= !removed.contains(node.name);
+    needs.in_use |= !removed.contains({node.name, node.host});
     if (node.role != process_role::etcd) {
       const certificate_paths https = certificate_of(file, node);
       needs.nodes.push_back(node.id);
@@ -45,7 +55,6 @@ std::map<std::string, host_needs> needs_by_host(const settings_file& file, const
                           file.resolve(file.etcd.certificate_file), file.resolve(file.etcd.key_file)});
     }
   }
-  std::erase_if(hosts, [](const auto& each) { return !each.second.in_use; });
   return hosts;
 }
 
@@ -55,18 +64,32 @@ fs::path host_keys_folder(const settings_file& file) {
   return file.resolve("hosts");
 }
 
-void write_removed_nodes(const settings_file& file, const std::vector<std::string>& names) {
-  if (names.empty()) {
-    fs::remove(file.resolve(removed_nodes_file));
-  } else if (fs::exists(host_keys_folder(file))) {
-    util::write_file(file.resolve(removed_nodes_file), fmt::format("{}\n", fmt::join(names, "\n")));
+void add_removed_nodes(const settings_file& file, const std::vector<std::string>& names) {
+  if (names.empty() || !fs::exists(host_keys_folder(file))) {
+    return;
   }
+  names_and_hosts removed = read_removed_nodes(file);
+  for (const node_section& node : file.nodes) {
+    if (std::ranges::count(names, node.name) > 0) {
+      removed.emplace(node.name, node.host);
+    }
+  }
+  std::string lines;
+  for (const auto& [name, host] : removed) {
+    lines += fmt::format("{} {}\n", name, host);
+  }
+  util::write_file(file.resolve(removed_nodes_file), lines);
 }
 
-void write_host_keys(const settings_file& file) {
+std::vector<std::string> write_host_keys(const settings_file& file) {
   const fs::path keys_dir = file.resolve(file.keys_dir);
   const secrets_file secrets = read_operators_secrets(keys_dir);
+  std::vector<std::string> left_out;
   for (const auto& [host, needs] : needs_by_host(file, keys_dir)) {
+    if (!needs.in_use) {
+      left_out.push_back(host);
+      continue;
+    }
     const fs::path folder = host_keys_folder(file) / host / "keys";
     make_keys_folder(folder);
     for (const fs::path& each : needs.files) {
@@ -77,6 +100,7 @@ void write_host_keys(const settings_file& file) {
     }
     secrets.for_host(folder, needs.nodes, needs.has_edge).write();
   }
+  return left_out;
 }
 
 }  // namespace touchline::cluster

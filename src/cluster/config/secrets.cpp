@@ -12,6 +12,10 @@ bool accepted_tokens::accepts(std::string_view token) const {
   });
 }
 
+bool accepted_tokens::is_old_value(std::string_view token) const {
+  return switched && digests.size() > 1 && util::same_secret(util::sha256(token), digests.back());
+}
+
 void keys::drop_old_value(std::string_view secret) {
   const auto drop_if = [secret](std::string_view name, auto& values) {
     if (name == secret && values.size() > 1) {

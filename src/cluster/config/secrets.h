@@ -10,11 +10,16 @@
 
 namespace touchline::cluster {
 
+constexpr std::string_view retired_keys_problem =
+    "This node has missed a rotation of the keys. Copy its host's keys folder to it again.";
+
 /// A bearer token as its SHA-256 digests, which are enough to check it and not enough to present it.
 struct accepted_tokens {
   std::vector<std::string> digests;
+  bool switched = false;  // the second digest is the old value, which the next step retires
 
   [[nodiscard]] bool accepts(std::string_view token) const;
+  [[nodiscard]] bool is_old_value(std::string_view token) const;
 };
 
 /// In each list, the value to sign with comes first.
