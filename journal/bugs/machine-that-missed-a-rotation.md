@@ -30,9 +30,18 @@ origin's word, but `POST /v1/backup` gave the whole ledger. It is now refused af
 heard nobody, yet could change the store. So each origin now keeps in etcd what its keys require, and reads the others'.
 `Keys.AnEdgeThatHearsNoOriginStopsGivingOutItsLedger` and `Keys.AnOriginThatHearsNoNode…` show those.
 
-**What is left.** A cut-off edge cannot tell a rotation from an outage. It still answers `/metrics`, which is needed most in an outage, and totals for
-29 s. A node also learns of a rotation up to a second after it has the feed or etcd. To wait for that would slow every start, and keep new edges out
-beside origins of 0.4.0, which never say. `Status.KnownIssueAnEdgeThatHearsNoOriginRefusesARetiredToken` shows it.
+**Metrics and totals** still took the retired token, in two cases that we have since closed.
+- A node that knew that it had missed a rotation kept `/metrics` open to its old tokens. It now refuses them there too, so Prometheus reports it as down.
+- Without `--force`, a node can miss only the `finish`, and then knows which value is the old one. It now takes that value only within 5 s of an origin's
+  word, or of a read of etcd. The new value always works, so an outage costs nothing to a client that has it.
 
-**Test.** `Status.AnEdgeStandsDownOnlyForKeysThatTheOriginsRequire`, `Status.AnEdgeThatLacksOnlyAFinishRetiresThatSecretsOldValueAndServes`, and the end of
+**What is left** needs `--force`. An edge that was passed over, and is cut off, has the same keys and hears the same silence as in an outage with no
+rotation. So it can refuse the retired token only by refusing every token in every outage, when metrics are needed most. It answers `/metrics`, and totals
+for 29 s. Such a node also learns of the rotation up to a second after it has the feed or etcd. To wait for that would slow every start, and keep new edges out
+beside origins of 0.4.0, which never say. `Status.KnownIssueAnEdgeThatHearsNoOriginRefusesATokenThatWasRetiredByForce` shows it.
+
+We also weighed having the origins announce their tokens' digests, so that a stale node could serve metrics to the new token. Any edge that relays them
+could then name its own operator's token to the others.
+
+**Test.** `Status.AnEdgeThatHearsNoOriginRefusesARetiredToken`, `RequiredKeys.*`, `Status.AnEdgeStandsDownOnlyForKeysThatTheOriginsRequire`, `Status.AnEdgeThatLacksOnlyAFinishRetiresThatSecretsOldValueAndServes`, and the end of
 `Keys.EachHostRunsOnWhatItsRoleNeedsAndARotationWaitsForIt`.

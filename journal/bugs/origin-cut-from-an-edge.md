@@ -9,6 +9,7 @@ A `drain` of such a machine ran into its time-out, though another origin listed 
 
 **Fix.** Each origin names the edges whose reports it lacks, and the others pass those on with their age. A cut that lasts about 5 s is listed under
 `problems` at every origin, and has an alert. Our first version waited over 10 s, and failed the tester's check after 7 s.
+Our second waited for exactly two periods of reports, so that a report a millisecond early added a second.
 
 **Options, by reading.** If commands asked all three, the control room would still be wrong, and no one origin need hear every edge.
 

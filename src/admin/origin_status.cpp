@@ -19,8 +19,9 @@ constexpr millis silent_after_ms = 3 * status_period_ms;
 constexpr millis warm_up_ms = silent_after_ms + 1000;
 /// So that a relayed report is here before the last direct one is too old.
 constexpr millis relay_after_ms = status_period_ms * 3 / 2;
-/// Of relayed reports. With the wait for the first, a link that is only being made again is no cut.
-constexpr millis cut_after_ms = 2 * status_period_ms;
+/// Three relayed reports, whatever their jitter. With the wait for the first, a link that is only being made
+/// again is no cut.
+constexpr millis cut_after_ms = status_period_ms * 3 / 2;
 /// Totals are promised within 30 s.
 constexpr millis stale_totals_ms = 20'000;
 constexpr const char* last_step_problem =
@@ -146,7 +147,7 @@ status_report origin_status::keys_report() const {
 
 void origin_status::tick() {
   status_report own = keys_report();
-  if (facts_.keys.required_generation > 0) {
+  if (facts_.keys.generation > 0) {
     sites_.announce(cluster::topic::keys, own.SerializeAsString());
   }
   own.set_problem(own_problem());

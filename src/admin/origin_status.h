@@ -48,11 +48,14 @@ class origin_status {
   [[nodiscard]] util::json snapshot() const;
   /// It has every node's report, or has waited long enough for them.
   [[nodiscard]] bool ready() const;
-  [[nodiscard]] bool missed_a_rotation() const { return required_.missed() || stored_keys_.missed(); }
+  [[nodiscard]] bool missed_a_rotation() const { return required_.missed(); }
+  [[nodiscard]] const required_keys& required() const { return required_; }
   /// What this origin's keys require of other nodes.
   [[nodiscard]] status_report keys_report() const;
-  /// Takes another origin's, as etcd has it.
-  void hear_stored_keys(node_id origin, const status_report& said) { stored_keys_.hear(origin, said); }
+  /// Takes an origin's, as etcd has it.
+  void hear_stored_keys(node_id origin, const status_report& said) {
+    required_.hear(origin, said, required_keys::source::store);
+  }
 
  private:
   struct received_report {
@@ -92,8 +95,7 @@ class origin_status {
   origin_facts facts_;
   millis started_ms_ = clock_.running_ms();
   std::map<node_id, received_report> reports_;
-  required_keys required_{facts_.keys};
-  required_keys stored_keys_{facts_.keys};
+  required_keys required_{clock_, facts_.keys};
   std::map<match_id, millis> known_since_ms_;  // by the running clock
   std::vector<http::response_handle> held_;
   bool snapshot_wanted_ = false;

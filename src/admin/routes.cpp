@@ -10,6 +10,7 @@
 #include "model/session_text.h"
 #include "overlay/input/catalogue.h"
 #include "overlay/input/sponsors.h"
+#include "sessions/model/record.h"
 #include "util/json.h"
 #include "util/metrics.h"
 
@@ -66,12 +67,13 @@ bool authorise_read(const http::request& request, const http::response_handle& r
          authorise(request, reply, secrets.operator_token, "operator or monitor");
 }
 
-bool refuse_tokens(const http::request& request, const http::response_handle& reply) {
-  if (request.bearer().empty() || request.path == "/metrics") {
-    return false;
+bool refuse_doubtful_token(const http::request& request, const http::response_handle& reply,
+                           const required_keys& keys) {
+  const std::string_view doubt = keys.doubt_about(request.bearer());
+  if (!doubt.empty()) {
+    reply.problem(503, doubt);
   }
-  reply.problem(503, retired_keys_problem);
-  return true;
+  return !doubt.empty();
 }
 
 void routes::handle_write(const http::request& request, const path_parts& path,
@@ -165,7 +167,7 @@ void routes::revoke(const http::request& request, const path_parts& path,
   if (!authorise(request, reply, secrets_.operator_token, "operator")) {
     return;
   }
-  if (!session) {
+  if (!session || sessions::session_key::of(*session).is_reserved()) {
     reply.problem(400, "That is not a session. Use the 32 hex digits that the join gave as 'session'.");
     return;
   }

@@ -18,6 +18,8 @@
 
 namespace touchline::admin {
 
+class required_keys;
+
 using path_parts = absl::InlinedVector<std::string_view, 6>;
 /// The parts of a path between its slashes: "/v1/matches/final" gives three.
 path_parts split_path(std::string_view path);
@@ -29,9 +31,9 @@ bool authorise(const http::request& request, const http::response_handle& reply,
 bool authorise_read(const http::request& request, const http::response_handle& reply,
                     const cluster::keys& secrets);
 
-/// For a node that has missed a rotation: answers 503 and returns true if the request carries a token, which
-/// the node cannot judge. Its metrics stay readable, since they say which keys it has.
-bool refuse_tokens(const http::request& request, const http::response_handle& reply);
+/// Answers 503 and returns true if the request carries a token that the node's keys may be too old to judge.
+bool refuse_doubtful_token(const http::request& request, const http::response_handle& reply,
+                           const required_keys& keys);
 
 /// What the routes need to know of the node that serves them.
 struct node_facts {

@@ -122,7 +122,7 @@ struct edge_status::state {
   cluster::gossip& gossip;
   cluster::keys& keys;
   std::function<edge_figures()> figures;
-  required_keys required{keys};
+  required_keys required{clock, keys};
   prometheus::Gauge& has_problem =
       util::gauge("touchline_edge_problem", "1 while the status lists this machine as unhealthy.");
   util::timer reporting{clock};
@@ -153,8 +153,8 @@ void edge_status::record_wait(millis wait_ms) {
   state_->waits.record(wait_ms);
 }
 
-bool edge_status::missed_a_rotation() const {
-  return state_->required.missed();
+const required_keys& edge_status::required() const {
+  return state_->required;
 }
 
 void edge_status::serve(http::response_handle reply) {

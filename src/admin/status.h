@@ -51,7 +51,8 @@ class edge_status {
 
   /// How long a held request waited, from its base reaching the site to its answer. One increment.
   void record_wait(millis wait_ms);
-  [[nodiscard]] bool missed_a_rotation() const;
+  [[nodiscard]] bool missed_a_rotation() const { return required().missed(); }
+  [[nodiscard]] const required_keys& required() const;
   /// GET /v1/status, after the operator's token has been checked. It may hold the request for a few seconds.
   void serve(http::response_handle reply);
 

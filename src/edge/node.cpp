@@ -46,7 +46,7 @@ class node final : viewer_link {
   explicit node(const cluster::node_context& context)
       : server_(context.loop, server_options(context.settings),
                 [this](const http::request& request, http::response_handle reply) {
-                  if (status_.missed_a_rotation() && refuse_what_keys_decide(request, reply)) {
+                  if (refuse_what_keys_decide(request, reply)) {
                     return;
                   }
                   if (!backups_.handle(request, reply)) {
@@ -113,12 +113,14 @@ class node final : viewer_link {
 
   /// Viewers whose URLs this node can still read keep their video.
   bool refuse_what_keys_decide(const http::request& request, const http::response_handle& reply) {
-    const admin::path_parts path = admin::split_path(request.path);
-    if (path.size() >= 3 && path[1] == "s" && !signer_.read_token(path[2])) {
-      reply.problem(503, admin::retired_keys_problem);
-      return true;
+    if (status_.missed_a_rotation()) {
+      const admin::path_parts path = admin::split_path(request.path);
+      if (path.size() >= 3 && path[1] == "s" && !signer_.read_token(path[2])) {
+        reply.problem(503, admin::retired_keys_problem);
+        return true;
+      }
     }
-    return admin::refuse_tokens(request, reply);
+    return admin::refuse_doubtful_token(request, reply, status_.required());
   }
 
   admin::node_facts facts(const cluster::cluster_clock& time) {

@@ -73,14 +73,14 @@ class node {
              .key_file = context.settings.key_file,
              .certificate_use = {context.settings.public_host, context.settings.ca_file}},
             [this](const http::request& request, http::response_handle reply) { handle(request, reply); }) {
-    publishing_routes_.attach(server_, [this] { return status_.missed_a_rotation(); });
+    publishing_routes_.attach(server_, status_.required());
   }
 
  private:
   using match_user = std::function<void(const model::match_info&)>;
 
   void handle(const http::request& request, const http::response_handle& reply) {
-    if (status_.missed_a_rotation() && admin::refuse_tokens(request, reply)) {
+    if (admin::refuse_doubtful_token(request, reply, status_.required())) {
       return;
     }
     if (!publishing_routes_.handle(request, reply) && !map_.handle(request, reply) &&

@@ -33,6 +33,8 @@ void stored_key_state::exchange() {
 
 void stored_key_state::take(const outcome& result) {
   own_ = {.key = std::string(folder) + std::to_string(self_)};
+  status_.hear_stored_keys(self_,
+                           status_.keys_report());  // so that a store with no other origin's counts as heard
   for (const key_value& stored : result.reads.at(0)) {
     const std::optional<std::uint64_t> origin = admin::parse_number(stored.key.substr(folder.size()));
     if (origin == self_) {

@@ -77,6 +77,9 @@ class Status : public ::testing::Test {
     next.mutable_nodes(static_cast<int>(node))->set_state(state);
     view.adopt(next);
   }
+  [[nodiscard]] bool edge_takes(std::string_view token) const {
+    return edge.required().doubt_about(token).empty() && edge_keys.operator_token.accepts(token);
+  }
   static status_report with_room() {
     status_report report;
     report.set_capacity(100);
@@ -242,7 +245,7 @@ TEST_F(Status, AnOriginThatIsCutFromAnEdgeHasItsReportsFromAnotherAndBothListThe
   to_other_origin = [&](const std::string& bytes) { other_link.to_origin(2, bytes); };
   const auto run_for_s = [&](int seconds) {
     for (; seconds > 0; --seconds) {
-      world.run_for(1000);
+      world.run_for(999);  // as by an edge whose clock is a little fast
       link.to_origin(1, with_room().SerializeAsString());
       other_link.to_origin(1, with_room().SerializeAsString());
       other_link.to_origin(0, link.last_report);
@@ -253,9 +256,9 @@ TEST_F(Status, AnOriginThatIsCutFromAnEdgeHasItsReportsFromAnotherAndBothListThe
 
   link.connected = false;
   figures.disk_failing = true;
-  run_for_s(5);
+  run_for_s(4);
   for (int second = 0; second < 12; ++second, run_for_s(1)) {
-    EXPECT_TRUE(second < 1 || !snapshot()["problems"].empty()) << second;
+    EXPECT_FALSE(snapshot()["problems"].empty()) << second;
     EXPECT_EQ(snapshot()["sites"][0]["viewers"], 70);
     EXPECT_EQ(snapshot()["sites"][0]["unhealthy"].size(), 1);
   }
@@ -398,17 +401,31 @@ TEST_F(Status, AnEdgeThatLacksOnlyAFinishRetiresThatSecretsOldValueAndServes) {
   EXPECT_FALSE(edge.missed_a_rotation());
 }
 
-TEST_F(Status, KnownIssueAnEdgeThatHearsNoOriginRefusesARetiredToken) {
-  edge_keys = {.generation = 2, .operator_token = {{util::sha256("new"), util::sha256("old")}}};
+TEST_F(Status, AnEdgeThatHearsNoOriginRefusesARetiredToken) {
+  edge_keys = {.generation = 2, .operator_token = {{util::sha256("new"), util::sha256("old")}, true}};
+  origin_keys = {.generation = 1};
+  EXPECT_FALSE(edge_takes("old")) << "it has only just started";
   run_with_all(2);
+  EXPECT_TRUE(edge_takes("old")) << "though the origins lack the switch";
   link.connected = false;
   origin_keys = {.generation = 3, .required_generation = 2, .finished_secret = "operator_token"};
-  const auto takes_it = [&] { return !edge.missed_a_rotation() && edge_keys.operator_token.accepts("old"); };
+  for (const bool connected : {false, true}) {
+    link.connected = connected;
+    run_with_all(5);
+    EXPECT_FALSE(edge_takes("old"));
+    EXPECT_TRUE(edge_takes("new"));
+  }
+}
+
+TEST_F(Status, KnownIssueAnEdgeThatHearsNoOriginRefusesATokenThatWasRetiredByForce) {
+  edge_keys = {.operator_token = {{util::sha256("old")}}};
+  link.connected = false;
+  origin_keys = {.generation = 3, .required_generation = 2, .finished_secret = "operator_token"};
   run_with_all(600);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(takes_it()), "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(edge_takes("old")), "");
   link.connected = true;
   run_with_all(2);
-  EXPECT_FALSE(takes_it());
+  EXPECT_FALSE(edge_takes("old"));
 }
 
 TEST_F(Status, ADrainedSiteThatIsStoppedIsNoFault) {

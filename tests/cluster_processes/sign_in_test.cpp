@@ -80,6 +80,10 @@ TEST(SignIn, AnOperatorRevokesASessionOrAMemberAndWhatWasCountedStays) {
       http("DELETE", cluster.url("s1-m0") + "/v1/matches/final/sessions/" + id, cluster.file().monitor_token)
           .status,
       401);
+  for (const char* reserved : {"000000000000000000000000", "0badc0de0000000000000003"}) {
+    EXPECT_EQ(revoke({"--session", id.substr(0, 8) + reserved}), 2)
+        << "the shard's own records have such keys";
+  }
   ASSERT_EQ(revoke({"--session", id}), 0);
   EXPECT_TRUE(eventually([&] { return status_of(first) == 403; }));
   EXPECT_EQ(status_of(first, 1), 403);

@@ -114,8 +114,11 @@ std::vector<std::string> secrets_file::values(const std::string& name) const {
 }
 
 accepted_tokens secrets_file::tokens(const std::string& name) const {
-  return {is_operators_copy() ? converted(values(name), util::sha256)
-                              : converted(at_or_null(stored_, "token_digests", name), key_from)};
+  if (is_operators_copy()) {
+    return {converted(values(name), util::sha256), rotation_of(name).contains("previous")};
+  }
+  return {converted(at_or_null(stored_, "token_digests", name), key_from),
+          at_or_null(stored_, "switched", name) == true};
 }
 
 std::vector<rpc::link_keys> secrets_file::link_keys_of(node_id node) const {
@@ -166,6 +169,7 @@ secrets_file secrets_file::for_host(const std::filesystem::path& folder, std::sp
             {"link_keys", json::object()}};
   for (const char* name : token_names) {
     copy["token_digests"][name] = converted(tokens(name).digests, util::to_hex);
+    copy["switched"][name] = tokens(name).switched;
   }
   for (const auto& [name, needed] : {std::pair("member_secret", !nodes.empty()), {"session_key", has_edge}}) {
     if (needed) {

@@ -20,6 +20,8 @@ struct session_key {
   std::uint32_t high = 0;
 
   static session_key of(const session_id& id) { return {id.random_low, id.random_high}; }
+  /// Such keys hold a partition's own records: its bill and its marks.
+  [[nodiscard]] constexpr bool is_reserved() const { return low < 256; }
   bool operator==(const session_key&) const = default;
   template <class H>
   friend H AbslHashValue(H state, const session_key& key) {

@@ -218,10 +218,9 @@ publishing_routes::publishing_routes(const cluster::keys& secrets, publish_queue
   register_metrics(listing_route);
 }
 
-void publishing_routes::attach(http::http_server& server, std::function<bool()> keys_retired) {
-  server.on_head([this, keys_retired = std::move(keys_retired)](const http::request& request,
-                                                                const http::response_handle& reply) {
-    return keys_retired() && admin::refuse_tokens(request, reply) ? nullptr : check_head(request, reply);
+void publishing_routes::attach(http::http_server& server, const admin::required_keys& keys) {
+  server.on_head([this, &keys](const http::request& request, const http::response_handle& reply) {
+    return admin::refuse_doubtful_token(request, reply, keys) ? nullptr : check_head(request, reply);
   });
   server.on_refusal([](const http::request& request, int status, std::string_view detail) {
     if (const route* wanted = route_of(request, admin::split_path(request.path))) {

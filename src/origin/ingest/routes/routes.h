@@ -4,6 +4,7 @@
 
 #include <string_view>
 
+#include "admin/required_keys.h"
 #include "cluster/config/settings.h"
 #include "http/http_server.h"
 #include "origin/ingest/queue/publish_queue.h"
@@ -18,8 +19,7 @@ class publishing_routes {
   publishing_routes(const cluster::keys& secrets, publish_queue& queue);
 
   /// Has the server check each token before it keeps any of a body, and report its own refusals.
-  /// No token is taken while `keys_retired` holds.
-  void attach(http::http_server& server, std::function<bool()> keys_retired);
+  void attach(http::http_server& server, const admin::required_keys& keys);
   /// False if the request is not one of publishing.
   bool handle(const http::request& request, const http::response_handle& reply);
 
