@@ -15,8 +15,10 @@ gave up on a batch.
 It now stands from the sending.
 
 **What is still open.** An edge that dies before its first mark reaches any replica leaves no trace. That takes a death within a round trip of its first
-response for the shard after a pause, or during a cut that began up to 3 s before it. Only holding that response until a majority has flushed the mark would close this.
-It would make video wait for disks, for the sake of an estimate, and was not built.
+response for the shard after a pause, or during a cut that began up to 3 s before it. Two ways to close it were worked out by reading, and neither was tried:
+- Hold that response until a majority has flushed the mark. Video would wait for disks, for the sake of an estimate.
+- Keep the mark for as long as a viewer has a place, send it with each lease round, and give a joiner no lease before its first round. No response would then leave
+  before a read quorum has the mark. `incomplete` would last 30 s after a viewer vanishes, and for good if an edge died with only idle places.
 
 **Options, by reading.** Writing each delivery at once would cost a write for each segment sent, for a figure that is no part of a bill. Having the origins
 note which edges restarted would blame matches that such an edge never served, and miss a batch that was given up on.

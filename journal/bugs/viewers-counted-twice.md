@@ -10,7 +10,8 @@ was not working then, which is the very one that the viewer had left. That one k
 **Fix.** It remembers those places for a minute, and tells the machine once that has been back for 2.5 s.
 
 **What is still open.** Until then the viewer counts twice. The old place is real for that long, since the viewer may go back to it. Leaving it out of the count would take
-a further message for each viewer in the middle of a failover, and was not built. The expected failure is `moves.known_issue_count_nobody_twice…`.
+a further message for each viewer in the middle of a failover, and was not built. It would only shorten the error: the status adds up
+reports that were made at different moments, so a viewer who moves between two of them is still in both. The expected failure is `moves.known_issue_count_nobody_twice…`.
 
 **Options.** Counting only those who have fetched lately would leave out stock players on long segments. Having replicas compare the edges' lease rounds
 was built, and worked in simulation. It was dropped when its test on real processes showed that places were already being released.
