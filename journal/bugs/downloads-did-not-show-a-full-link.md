@@ -25,6 +25,8 @@ only downloads could show the link.
 **Options, from reading.** The time for which any download is under way would count stock players' lone downloads, and slow lines. An edge's own
 best, in place of each connection's, would call it full once its fast viewers had left.
 
+The limit cannot replace that last rule. An edge at its limit still sends joins on, and the edges that take them have measured nothing.
+
 **Cost.** An edge whose median viewer needs over 0.8 s a segment refuses joins while another edge is over its link's limit, even on another link.
 
 **What remains.** About 20 should be admitted. With several matches, two edges stopped at 22 in all, and the third took four to six more. Probably it had more of the link

@@ -1,4 +1,4 @@
-# Sessions that fetched old segments in a loop stopped everyone's video
+# Sessions that fetched old segments or playlists in a loop stopped everyone's video
 
 Partly open. It was argued from the code, and a developer, a model, then showed it in simulation. It has not been run on real processes.
 
@@ -11,7 +11,20 @@ their 10,000 segments, and kept giving up.
 
 **Wrong guess.** That the load itself did it. In a larger run, three times as many such clients made nobody late if they were read in turn.
 
-**What remains.** A request after a playlist is always read first, so clients that fetch playlists in a loop can probably do the same. In the simulation,
-clients whose requests are always read first still starve the viewers, though it does not serve real playlists.
+## Playlists, and new connections
 
-**Tests.** `looping_sessions.*`, of which one is an expected failure.
+A request after a playlist is always read first. With real playlists in the simulation, 250 such sessions left the viewers 750 of their 10,000 segments. And sessions that
+looped over segments in turn still went ahead of new connections: 152 joiners were admitted beside them, and none got any video.
+
+**Fix.** `request_throttle` answers a session that is over its allowance only in time that nothing else wants. It refuses nothing. The allowance of playlists is six for a segment, or for a part, and four at once.
+
+| Variant | The viewers' segments, of 10,000 | |
+|---|---|---|
+| Playlists beyond an allowance are read in turn, with 48 at once | 703 | The simplest players give up during the first burst, and their new connections are never served. |
+| With 6 at once | 1,860 | |
+| With none at once | 10,000 | A player that reloads video and sound together would lose its precedence. |
+| They are answered from what is spare. **Kept.** | 10,000 | |
+
+**What remains.** The spare time that such sessions take still counts as the viewers' cost, so an edge whose loop they fill refuses joins. Leaving that time out of the cost was not tried.
+
+**Tests.** `looping_sessions.*`. `known_issue_the_spare_time_that_they_take_keeps_joiners_out` is the expected failure, and `an_edge_without_them_has_room_for_joiners` its control.

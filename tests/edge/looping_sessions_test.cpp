@@ -1,65 +1,121 @@
-// Sessions that fetch old segments as fast as they are answered, beside viewers at the live edge.
+// Sessions that fetch old segments or playlists as fast as they are answered, beside viewers at the live edge.
 #include <gtest/gtest-spi.h>
 
+#include "edge/routes/request_throttle.h"
 #include "edge/simulated_network.h"
 
 namespace touchline::testing {
 namespace {
 
+using route = std::function<void(const edge::session_request&)>;
+
 /// It names no `wait`, as a stock player does not.
 class looping_client {
  public:
-  looping_client(simulated_network& net, const simulated_network::viewer& who, bool always_read_first)
-      : net_(net), who_(who), always_read_first_(always_read_first) {
+  looping_client(simulated_network& net, const simulated_network::viewer& who, route fetch)
+      : net_(net), who_(who), fetch_(std::move(fetch)) {
     connection_.on_response = [this] {
+      served += connection_.last.value().status == 200 ? 1 : 0;
       net_.world.at(connection_.last.value().last_byte_ms + simulated_connection::one_way_ms,
                     [this] { ask(); });
     };
     ask();
   }
 
+  int served = 0;
+
  private:
   void ask() {
     simulated_edge& machine = net_.edges[0];
-    const bool promptly = always_read_first_ || !connection_.last || connection_.last->read_next_promptly;
-    const auto number = static_cast<segment_number>(who_.next - net_.world.between(2, 20));
+    const bool promptly = !connection_.last || connection_.last->read_next_promptly;
     connection_.last.reset();
     machine.enqueue(promptly ? input::prompt_request : input::request,
-                    [this, &machine, number, reply = connection_.open(machine)] {
-                      machine.core.segments().get({{}, reply, who_.session, machine.feed.match(1)}, number);
+                    [this, &machine, reply = connection_.open(machine)] {
+                      fetch_({{.query = "movable=1"}, reply, who_.session, machine.feed.match(1)});
                     });
   }
 
   simulated_network& net_;
   const simulated_network::viewer& who_;
-  bool always_read_first_;
+  route fetch_;
   simulated_connection connection_;
 };
 
-auto beside_looping_clients(bool always_read_first) {
-  simulated_network net({.machines = 1});
-  net.set_costs({.read_us = 160, .write_us = 192, .render_ms = 0.4, .connection_us = 320, .overlay_us = 80});
-  net.start_match(1);
-  net.join(1, 1000, 10'000);
-  net.run_s(50);
-  std::deque<looping_client> looping;
-  for (std::size_t index = 0; index < 250; ++index) {
-    looping.emplace_back(net, net.viewers[index], always_read_first);
+struct looping_sessions : ::testing::Test {
+  looping_sessions() {
+    net.set_costs({.read_us = 160, .write_us = 192, .render_ms = 0.4, .connection_us = 320, .overlay_us = 80});
+    net.start_match(1);
+    net.join(1, 1000, 10'000);
+    net.run_s(50);
   }
-  return net.run_s(20);
+  void loop_over(const route& fetch) {
+    for (std::size_t index = 0; index < 250; ++index) {
+      looping.emplace_back(net, net.viewers[index], fetch);
+    }
+  }
+  void expect_all_on_time() {
+    const auto seen = net.run_s(20);
+    EXPECT_EQ(seen.own + seen.plain, 10 * 1000);
+    EXPECT_EQ(seen.late, 0);
+  }
+  /// Of 200 who come in 2 s.
+  std::size_t joiners_admitted() {
+    net.run_s(30);
+    net.join(1, 200, 2000);
+    net.run_s(10);
+    return net.viewers.size() - 1000;
+  }
+
+  simulated_network net{{.machines = 1}};
+  simulated_edge& machine = net.edges[0];
+  edge::playlist_handler handler{machine.core.context()};
+  edge::request_throttle throttle{machine.core.context(), handler, machine.core.segments()};
+  route playlists = std::bind_front(&edge::request_throttle::playlist, &throttle);
+  route old_segments = [this](const edge::session_request& request) {
+    throttle.segment(request, request.match.next() - net.world.between(2, 20));
+  };
+  std::deque<looping_client> looping;
+  std::deque<simulated_connection> connections;
+};
+
+TEST_F(looping_sessions, that_could_fill_the_loop_make_nobody_late) {
+  loop_over(old_segments);
+  expect_all_on_time();
 }
 
-TEST(looping_sessions, that_could_fill_the_loop_make_nobody_late) {
-  const auto seen = beside_looping_clients(false);
-  EXPECT_EQ(seen.own + seen.plain, 10 * 1000);
-  EXPECT_EQ(seen.late, 0);
+TEST_F(looping_sessions, that_could_fill_it_with_playlists_make_nobody_late_and_are_still_answered) {
+  loop_over(playlists);
+  expect_all_on_time();
+  EXPECT_GT(std::ranges::min_element(looping, {}, &looping_client::served)->served, 100);
 }
 
-/// As every request is that follows a playlist.
-TEST(looping_sessions, known_issue_whose_requests_are_always_read_first_starve_the_others) {
-  const auto seen = beside_looping_clients(true);
-  ASSERT_GT(seen.own + seen.plain, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seen.own + seen.plain - seen.late, 10 * 1000), "");
+TEST_F(looping_sessions, do_not_keep_those_who_are_admitted_from_connecting) {
+  loop_over(old_segments);
+  const std::size_t admitted = joiners_admitted();
+  EXPECT_GT(admitted, 100);
+  EXPECT_EQ(net.seen.abandoned + net.seen.late, 0);
+  const auto seen = net.run_s(4);
+  EXPECT_EQ(seen.own + seen.plain, 2 * (1000 + admitted));
+}
+
+TEST_F(looping_sessions, an_edge_without_them_has_room_for_joiners) {
+  EXPECT_EQ(joiners_admitted(), 200);
+}
+
+TEST_F(looping_sessions, known_issue_the_spare_time_that_they_take_keeps_joiners_out) {
+  loop_over(playlists);
+  const std::size_t admitted = joiners_admitted();
+  ASSERT_EQ(net.seen.late, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(admitted, 200), "");
+}
+
+TEST_F(looping_sessions, a_player_that_reloads_three_playlists_twice_a_segment_never_waits) {
+  for (int asked = 1; asked <= 30; ++asked) {
+    simulated_connection& connection = connections.emplace_back();
+    throttle.playlist({{.query = "movable=1"}, connection.open(machine), net.viewers[0].session, machine.feed.match(1)});
+    ASSERT_TRUE(connection.last) << asked;
+    net.run_s(asked % 3 == 0 ? 1 : 0);
+  }
 }
 
 }  // namespace

@@ -147,7 +147,7 @@ void router::segment(session_request request, std::string_view name) {
     edge_.renditions.requested(request.match, request.track, *served,
                                request.http.parameter("part").has_value());
     request.track = *served;
-    to_.segments.get(request, *number);
+    throttle_.segment(request, *number);
   } else {
     refuse_once_confirmed(edge_, request.reply, 400,
                           "'rendition' is 'any', or the number of a track. Use the names in the playlist.",
@@ -177,7 +177,7 @@ void router::dispatch(const session_request& request, std::string_view resource)
   } else if (verb == get && resource.ends_with(segment_suffix)) {
     segment(request, resource.substr(0, resource.size() - segment_suffix.size()));
   } else if (verb == get && resource == "live.m3u8") {
-    to_.playlists.live(request);
+    throttle_.playlist(request);
   } else if (verb == get && resource == "master.m3u8") {
     to_.playlists.master(request);
   } else if (verb == get && resource == "init.mp4") {

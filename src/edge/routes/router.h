@@ -8,6 +8,7 @@
 #include "edge/routes/join_handler.h"
 #include "edge/routes/lingering_players.h"
 #include "edge/routes/playlist_handler.h"
+#include "edge/routes/request_throttle.h"
 #include "edge/routes/session_gate.h"
 #include "edge/routes/session_routes.h"
 
@@ -43,6 +44,7 @@ class router {
   auth::sign_in& members_;
   handlers to_;
   session_gate gate_;
+  request_throttle throttle_{edge_, to_.playlists, to_.segments};
   lingering_players lingering_{edge_};
 };
 

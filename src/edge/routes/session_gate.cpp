@@ -1,36 +1,9 @@
 #include "edge/routes/session_gate.h"
 
 #include "edge/routes/join_handler.h"
+#include "edge/routes/kept_request.h"
 
 namespace touchline::edge {
-namespace {
-
-/// A request that outlasts its handler's call.
-class kept_request {
- public:
-  explicit kept_request(const http::request& from) : copy_(from) {
-    for (const http::http_field& field : from.fields) {
-      fields_.push_back({keep(field.name), keep(field.value)});
-    }
-    copy_.path = keep(from.path);
-    copy_.query = keep(from.query);
-    copy_.body = keep(from.body);
-    copy_.fields = fields_;
-  }
-  kept_request(const kept_request&) = delete;
-  kept_request& operator=(const kept_request&) = delete;
-
-  [[nodiscard]] const http::request& get() const { return copy_; }
-
- private:
-  std::string_view keep(std::string_view text) { return texts_.emplace_back(text); }
-
-  std::deque<std::string> texts_;
-  std::vector<http::http_field> fields_;
-  http::request copy_;
-};
-
-}  // namespace
 
 session_gate::session_gate(const edge_context& edge) : edge_(edge), sweep_(edge.clock) {
   sweep_.every(sessions::lease_ms, [this] {
@@ -70,15 +43,15 @@ void session_gate::ask_replicas(const session_request& request, const handler& n
   edge_.sessions.refresh(
       lease, 0,
       [this, lease, next, until_ms = edge_.clock.now_ms() + sessions::lease_ms,
-       kept = std::make_shared<kept_request>(request.http), reply = request.reply, session = request.session,
-       &match = request.match, track = request.track](bool /*renewed*/) {
+       kept = std::make_shared<kept_request>(request)](bool /*renewed*/) {
+        const session_request again = kept->get();
         const bool ended = edge_.sessions.ended(lease);
         edge_.sessions.detach(lease);
-        verdicts_[session.session] = {until_ms, ended};
+        verdicts_[again.session.session] = {until_ms, ended};
         if (ended) {
-          refuse_ended(reply);
-        } else if (reply.open()) {
-          next({kept->get(), reply, session, match, track});
+          refuse_ended(again.reply);
+        } else if (again.reply.open()) {
+          next(again);
         }
       });
 }

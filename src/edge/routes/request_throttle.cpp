@@ -1,0 +1,77 @@
+#include "edge/routes/request_throttle.h"
+
+#include <algorithm>
+
+namespace touchline::edge {
+namespace {
+
+/// The playlists of video, sound and subtitles, each twice for a segment of the usual length.
+constexpr double reloads_a_second = 3 * 2 * 1000.0 / segment_period_ms;
+constexpr std::uint32_t reloads_at_once = 4;
+
+/// Parts and short segments each change the playlists.
+double changes_a_period(const model::seal& newest) {
+  const millis duration_ms = newest.duration_ms() > 0 ? newest.duration_ms() : segment_period_ms;
+  return std::max(std::max(newest.parts_size(), 1) * static_cast<double>(segment_period_ms) /
+                      static_cast<double>(duration_ms),
+                  1.0);
+}
+
+}  // namespace
+
+request_throttle::request_throttle(const edge_context& edge, playlist_handler& playlists,
+                                   segment_handler& segments)
+    : edge_(edge),
+      playlists_(playlists),
+      segments_(segments),
+      turn_(edge.clock, util::priority::upkeep),
+      sweep_(edge.clock) {
+  sweep_.every(segment_period_ms, [this] {
+    absl::erase_if(reloads_, [now_ms = edge_.clock.now_ms()](const auto& each) {
+      return each.second.available(now_ms) == reloads_at_once;
+    });
+  });
+}
+
+void request_throttle::playlist(const session_request& request) {
+  const millis now_ms = edge_.clock.now_ms();
+  util::token_bucket& allowance =
+      reloads_.try_emplace(request.session.session, reloads_a_second, reloads_at_once, now_ms).first->second;
+  if (allowance.available(now_ms) == 0) {
+    defer(request, std::bind_front(&playlist_handler::live, &playlists_));
+    return;
+  }
+  allowance.add(-1 / changes_a_period(request.match.newest_seal()), now_ms);
+  playlists_.live(request);
+}
+
+void request_throttle::segment(const session_request& request, std::uint64_t number) {
+  const viewer_slot* viewer =
+      number < request.match.next() ? edge_.viewers.find(request.session.session) : nullptr;
+  if (viewer != nullptr && viewer->fetches.exceeded(edge_.clock.now_ms())) {
+    defer(request, [this, number](const session_request& again) { segments_.get(again, number); });
+  } else {
+    segments_.get(request, number);
+  }
+}
+
+void request_throttle::defer(const session_request& request, handler answer) {
+  waiting_.emplace_back(request, std::move(answer));
+  if (!turn_.pending()) {
+    turn_.once(0, [this] { answer_some(); });
+  }
+}
+
+void request_throttle::answer_some() {
+  const millis until_ms = edge_.clock.now_ms() + (util::priority_arbiter::slice_us / 1000);
+  for (; !waiting_.empty() && edge_.clock.now_ms() < until_ms; waiting_.pop_front()) {
+    if (const session_request next = waiting_.front().request.get(); next.reply.open()) {
+      waiting_.front().answer(next);
+    }
+  }
+  if (!waiting_.empty()) {
+    turn_.once(0, [this] { answer_some(); });
+  }
+}
+
+}  // namespace touchline::edge

@@ -1,0 +1,50 @@
+// Keeps sessions that fetch playlists or old segments in a loop from taking the event loop from everyone else.
+//
+// Their requests are read ahead of the writes, and of new connections. So a session that asks far more often
+// than a player needs to is answered only in time that nothing else wants. It is never refused, and an edge
+// that has time answers it at once.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <functional>
+
+#include "edge/delivery/segment_handler.h"
+#include "edge/routes/kept_request.h"
+#include "edge/routes/playlist_handler.h"
+#include "util/token_bucket.h"
+
+namespace touchline::edge {
+
+class request_throttle {
+ public:
+  request_throttle(const edge_context& edge, playlist_handler& playlists, segment_handler& segments);
+
+  /// These hand the request to its handler, now or later.
+  void playlist(const session_request& request);
+  void segment(const session_request& request, std::uint64_t number);
+
+ private:
+  using handler = std::function<void(const session_request&)>;
+  struct deferred {
+    deferred(const session_request& kept, handler next) : request(kept), answer(std::move(next)) {}
+
+    kept_request request;
+    handler answer;
+  };
+
+  void defer(const session_request& request, handler answer);
+  void answer_some();
+
+  edge_context edge_;
+  playlist_handler& playlists_;
+  segment_handler& segments_;
+  /// Not in the viewers' slots, as a playlist needs none. A full one is forgotten.
+  absl::flat_hash_map<session_id, util::token_bucket> reloads_;
+  std::deque<deferred> waiting_;
+  util::timer turn_;
+  util::timer sweep_;
+};
+
+}  // namespace touchline::edge
