@@ -7,8 +7,8 @@ change that starts each burst small.
 
 | Send window | Looks that said `slow`, of 228 | Head of the answer, at the viewer: median | Slowest 1% | Late |
 |---|---|---|---|---|
-| As it is. It was never cut. | 90 | 190 ms | 683 ms | 0 |
+| As it is | 90 | 190 ms | 683 ms | 0 |
 | 64 MB from the start, so that nothing waits for it | 38 | 189 ms | 643 ms | 0 |
 
 So the word is true, and viewers wait about as long without the window. No look blamed the network. The count swings because most bursts end near 300 ms. Earlier runs had 13, 20 and 74 with that change, and 19 without it.
-The change does not apply to segments of this size.
+By reading, segments of this size do not start small.

@@ -1,5 +1,7 @@
 # Edges admitted viewers until their processor was full, so a lost site made video late
 
+Partly open.
+
 **Found by** the overload tester, a model. An earlier rehearsal of the final had shown the first case.
 
 **How it showed.** The hosts had a tenth or a twentieth of a core.
@@ -28,3 +30,25 @@ after the worst allowed loss. The accept queue is shortened only once callers ha
 
 **Tests.** `starvation.joins_leave_the_loop_room_for_a_lost_site_whatever_the_capacity_and_however_cheap_a_write_is` and
 `starvation.a_lost_sites_viewers_are_not_turned_away_by_a_machine_that_is_only_slow`.
+
+## On a busy host
+
+The first case was still late on a host that was busy with other work, and right on an idle one. The rehearsal lets an edge run for 2 ms in 20, so on busy cores it gets less than a tenth.
+The kernel's scheduling counters show what each surviving edge got in the 8 s after the kill. Runs in one row were side by side.
+
+| The host's load, on 32 cores | An edge's share of a core | Late after the kill, of 9,000 offered | Beside it |
+|---|---|---|---|
+| 35 | Not measured | 976 | 4,005 with only 4,500 offered |
+| 42; 52 | 8.6 to 9.3%; 7.6 to 7.9% | 2,988; 459 | 53; 1,159 with `max_loop_fill=0.55` |
+| 19 | 10.5% | 82 | 0 with 4,500 offered |
+| 11; 21; 31 | 10.2 to 11.7% | 0; 250; 274 | 0 in all three with `max_loop_fill=0.55` |
+
+So the thousands are the host's: it took processor from viewers who had been admitted, and the controls were late too. The same holds for [an edge that loses its processor](slowed-edge-went-on-compositing.md).
+At a load of 32 that had 1,430 late, and its control with cheap overlays 5,465. At 16, with 9.4 to 10% of a core, both had none.
+
+**What remains.** The hundreds are the product's. The lost site's viewers need new connections all at once, those wait behind the ones of the crowd that was refused, and the viewers hedge meanwhile. An edge cannot tell the two
+apart before it has paid for the handshake. The simulation shows it too: about 220 late with 2,400 offered and 840 admitted, and none with 900 who all get in.
+
+**Tried.** Joins that stop at 55% of the loop, and not 70%. It mended the three runs above, but four simulations of healthy surges and slow hosts then refused up to 2,700 joins that fit.
+
+**Tests.** `lost_site.known_issue_its_viewers_connect_late_while_a_refused_crowd_keeps_dialling`, and its control in the same file.

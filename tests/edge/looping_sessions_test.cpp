@@ -1,4 +1,5 @@
-// Sessions that fetch old segments or playlists as fast as they are answered, beside viewers at the live edge.
+// Sessions that fetch old segments or playlists as fast as they are answered, beside viewers at the live
+// edge.
 #include <gtest/gtest-spi.h>
 
 #include "edge/routes/request_throttle.h"
@@ -43,7 +44,8 @@ class looping_client {
 
 struct looping_sessions : ::testing::Test {
   looping_sessions() {
-    net.set_costs({.read_us = 160, .write_us = 192, .render_ms = 0.4, .connection_us = 320, .overlay_us = 80});
+    net.set_costs(
+        {.read_us = 160, .write_us = 192, .render_ms = 0.4, .connection_us = 320, .overlay_us = 80});
     net.start_match(1);
     net.join(1, 1000, 10'000);
     net.run_s(50);
@@ -112,7 +114,8 @@ TEST_F(looping_sessions, known_issue_the_spare_time_that_they_take_keeps_joiners
 TEST_F(looping_sessions, a_player_that_reloads_three_playlists_twice_a_segment_never_waits) {
   for (int asked = 1; asked <= 30; ++asked) {
     simulated_connection& connection = connections.emplace_back();
-    throttle.playlist({{.query = "movable=1"}, connection.open(machine), net.viewers[0].session, machine.feed.match(1)});
+    throttle.playlist(
+        {{.query = "movable=1"}, connection.open(machine), net.viewers[0].session, machine.feed.match(1)});
     ASSERT_TRUE(connection.last) << asked;
     net.run_s(asked % 3 == 0 ? 1 : 0);
   }

@@ -1,4 +1,5 @@
-// Keeps sessions that fetch playlists or old segments in a loop from taking the event loop from everyone else.
+// Keeps sessions that fetch playlists or old segments in a loop from taking the event loop from everyone
+// else.
 //
 // Their requests are read ahead of the writes, and of new connections. So a session that asks far more often
 // than a player needs to is answered only in time that nothing else wants. It is never refused, and an edge
