@@ -16,5 +16,5 @@ metric while the member answers. The command dials a member only if its origin d
 
 An upgrade tester, a model, found that the error for origins of 0.4.0 did not name the port. It does now, and `waiting_test.cpp` checks that.
 
-**Test.** `maintenance.a_rolling_restart_stops_no_origin_host_while_an_etcd_member_is_away` covers the check through the origins. No
-test in the repository has a firewall.
+**Test.** `maintenance.a_rolling_restart_stops_no_origin_host_while_an_etcd_member_is_away` covers the check through the origins. `Restart.ItNeedsNoAddressOfAnEtcdMember`
+shows that no member is asked.

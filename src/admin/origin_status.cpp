@@ -309,17 +309,22 @@ json origin_status::describe_site(site_id id, const std::vector<int>& shards,
     summary.add(machine);
     network.add(machine);
     const std::string& name = view_.node(edge).name();
+    const bool holds_deliveries = machine.report != nullptr && machine.report->holds_deliveries();
     if (!machine.drained) {
       if (machine.silent) {
         silent.push_back(name);
       } else if (!machine.problem.empty()) {
         unhealthy.push_back({{"name", name}, {"problem", machine.problem}});
       }
-    } else if (const auto viewers = viewers_left(edge, machine); shards.at(edge) == 0 && viewers == 0U) {
+    } else if (const auto viewers = viewers_left(edge, machine);
+               shards.at(edge) == 0 && viewers == 0U && !holds_deliveries) {
       drained.push_back(name);
     } else {
       draining.push_back(
           {{"name", name}, {"shards", shards.at(edge)}, {"viewers", viewers ? json(*viewers) : json()}});
+      if (holds_deliveries) {
+        draining.back()["holds_deliveries"] = true;
+      }
     }
   }
   const auto& sites = view_.map().sites();

@@ -40,6 +40,7 @@ struct edge_figures {
   std::uint64_t epoch = 0;      // of its map
   bool store_ready = true;      // see sessions/edge_sessions.h
   bool disk_failing = false;
+  bool holds_deliveries = false;
 };
 
 class edge_status {

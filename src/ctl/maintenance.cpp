@@ -131,23 +131,25 @@ void maintenance::send_command(const name_list& names, std::string_view what,
   }
 }
 
-std::string maintenance::drain_blocker(const name_list& machines, std::uint64_t& viewers) {
+std::string maintenance::drain_blocker(const name_list& machines, leftovers& left) {
   const util::json status = request_cluster(origins_, "GET", "/v1/status");
   std::map<std::string, util::json> viewers_at;
+  left = {};
   for (const util::json& site : status.at("sites")) {
     for (const util::json& name : site.at("drained")) {
       viewers_at[name] = 0;
     }
     for (const util::json& machine : site.value("draining", util::json::array())) {
       viewers_at[machine.at("name")] = machine.at("viewers");
+      left.deliveries |= machine.value("holds_deliveries", false) &&
+                         std::ranges::count(machines, machine.at("name").get<std::string>()) > 0;
     }
   }
-  viewers = 0;
   for (const std::string& name : machines) {
     if (viewers_at[name].is_null()) {
       return fmt::format("the origins cannot tell whether {} has viewers", name);
     }
-    viewers += viewers_at[name].get<std::uint64_t>();
+    left.viewers += viewers_at[name].get<std::uint64_t>();
   }
   return "";
 }
@@ -206,12 +208,17 @@ std::uint64_t maintenance::drain_for_restart(const name_list& machines) {
 
 std::uint64_t maintenance::await_drained(const name_list& machines, silent_machines silent) {
   await_handover(machines, silent);
-  std::uint64_t viewers = 0;
+  leftovers left;
   poll_until_clear(limits_.for_viewers_ms, [&] {
-    return drain_blocker(machines, viewers).empty() && viewers == 0 ? "" : "viewers may remain";
+    return drain_blocker(machines, left).empty() && left.viewers == 0 ? "" : "viewers may remain";
   });
-  await([&] { return drain_blocker(machines, viewers); });
-  return viewers;
+  // Viewers who stay go on adding to them, and a machine that reaches no replica can never store them.
+  poll_until_clear(limits_.for_deliveries_ms, [&] {
+    return drain_blocker(machines, left).empty() && left.viewers == 0 && left.deliveries ? "deliveries remain"
+                                                                                         : "";
+  });
+  await([&] { return drain_blocker(machines, left); });
+  return left.viewers;
 }
 
 void maintenance::require_keys(const util::json& entry, std::uint32_t generation) const {

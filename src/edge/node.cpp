@@ -12,6 +12,7 @@
 #include "io/processor_time.h"
 #include "render/match_compositor.h"
 #include "render/thread_executor.h"
+#include "sessions/edge_metrics.h"
 #include "sessions/edge_sessions.h"
 #include "util/bytes.h"
 #include "util/log.h"
@@ -170,7 +171,8 @@ class node final : viewer_link {
             .lingering = router_.lingering(),
             .epoch = edge_.view.map().epoch(),
             .store_ready = session_store_->ready(),
-            .disk_failing = session_store_->disk_failing()};
+            .disk_failing = session_store_->disk_failing(),
+            .holds_deliveries = sessions::metrics().pending_deliveries.Value() > 0};
   }
 
   millis feed_lag_ms_ = 0;

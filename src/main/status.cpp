@@ -55,9 +55,10 @@ void print_machines(const json& site) {
     fmt::print("{}: NOT HEALTHY. {}\n", machine.value("name", ""), machine.value("problem", ""));
   }
   for (const json& machine : site.value("draining", json::array())) {
-    fmt::print("draining: {}, with {} shards and {} viewers left\n", machine.value("name", ""),
+    fmt::print("draining: {}, with {} shards and {} viewers left{}\n", machine.value("name", ""),
                machine.value("shards", 0),
-               machine.at("viewers").is_null() ? "unknown" : machine.at("viewers").dump());
+               machine.at("viewers").is_null() ? "unknown" : machine.at("viewers").dump(),
+               machine.value("holds_deliveries", false) ? ", and deliveries to store" : "");
   }
 }
 

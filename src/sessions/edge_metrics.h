@@ -20,6 +20,9 @@ struct edge_metrics {
                     "Rounds sent after the leases of a shard's viewers had lapsed.");
   prometheus::Counter& late_changes = dropped_changes("late");
   prometheus::Counter& superseded_changes = dropped_changes("superseded");
+  prometheus::Gauge& pending_deliveries =
+      util::gauge("touchline_ledger_pending_deliveries",
+                  "Writes for `delivered` that this machine has yet to store. A drain waits for 0.");
 
   prometheus::Gauge& open_partitions =
       util::gauge("touchline_ledger_open_books", "Partitions (one match of one shard) held in memory.");

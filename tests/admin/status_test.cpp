@@ -461,6 +461,10 @@ TEST_F(Status, AMachineIsDrainedOnlyOnceItHasNoShardAndNobodyUsesIt) {
   view.adopt(next);
   figures = {.viewers = 2, .lingering = 1, .epoch = 3};
   EXPECT_EQ(lists(), draining(0, 3));
+  figures = {.epoch = 3, .holds_deliveries = true};
+  json holding = draining(0, 0);
+  holding[0][0]["holds_deliveries"] = true;
+  EXPECT_EQ(lists(), holding);
   figures = {.epoch = 1};
   EXPECT_EQ(lists(), draining(0, nullptr)) << "it has not heard of the drain";
   figures = {.epoch = 3};

@@ -58,7 +58,14 @@ class Restart : public ::testing::Test {
       if (request.verb == http::method::post) {
         commands.push_back(path.substr(std::string_view("/v1/cluster/machines/").size()));
       }
-      reply.json(200, R"({"network": {}, "origins": [], "sites": [{"drained": ["a", "b"]}]})");
+      json status = json::parse(R"({"network": {}, "origins": [], "sites": [{"drained": ["a", "b"]}]})");
+      status["etcd"] = json::parse(R"([{"name": "etcd0", "state": "ok", "answered_ms_ago": 0}])");
+      if (path == "/v1/status" && reports_with_deliveries > 0) {
+        --reports_with_deliveries;
+        status["sites"] = json::parse(
+            R"([{"drained": [], "draining": [{"name": "a", "viewers": 0, "holds_deliveries": true}]}])");
+      }
+      reply.json(200, util::dump(status));
     }
   }
   void serve_during(const std::function<void()>& command) {
@@ -85,6 +92,7 @@ class Restart : public ::testing::Test {
   std::list<http::http_server> servers;
   cluster_file file;
   std::string holder;
+  int reports_with_deliveries = 0;
   name_list commands;
   name_list restarted;
 };
@@ -106,6 +114,19 @@ TEST_F(Restart, ItDrainsThroughOriginsThatStayAtTheEarlierRelease) {
   restart([] {});
   EXPECT_THAT(restarted, ElementsAre("origin1", "a", "b"));
   EXPECT_THAT(commands, ElementsAre("a/drain", "a/undrain", "b/drain", "b/undrain"));
+}
+
+TEST_F(Restart, ItNeedsNoAddressOfAnEtcdMember) {
+  add_origin(release::current);
+  file.nodes.push_back({.name = "etcd0", .role = process_role::etcd});
+  EXPECT_NO_THROW(serve_during([&] { maintenance(file, {.timeout_ms = 0}).await_origin_hosts(); }));
+}
+
+TEST_F(Restart, ADrainWaitsUntilTheMachineHasStoredItsDeliveries) {
+  add_origin(release::current);
+  reports_with_deliveries = 5;
+  serve_during([&] { maintenance(file, {}).drain({"a"}); });
+  EXPECT_EQ(reports_with_deliveries, 0);
 }
 
 TEST_F(Restart, TheLeaseIsTakenAtWhicheverOriginKeepsOne) {

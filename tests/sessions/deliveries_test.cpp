@@ -1,6 +1,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "sessions/edge_metrics.h"
 #include "sessions/model/record_codec.h"
 #include "sessions/simulated_shard.h"
 #include "sessions/storage/partition.h"
@@ -83,6 +84,25 @@ TEST_F(delivery_writing, known_issue_is_incomplete_if_an_edge_is_cut_off_before_
   cluster.kill(outsider());
   const bool said_so = incomplete();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(said_so), "said_so");
+}
+
+TEST_F(delivery_writing, loses_nothing_if_an_edge_stops_as_soon_as_it_holds_none) {
+  const node_id edge = outsider();
+  const auto holds_some = [before = metrics().pending_deliveries.Value()] {
+    return metrics().pending_deliveries.Value() > before;
+  };
+  std::shared_ptr<void> expected = at(edge).expect_delivery(testing::match, viewer.session);
+  world.run_for(2000);
+  EXPECT_TRUE(holds_some());
+  at(edge).note_delivery(testing::match, viewer.session, {0, 0});
+  expected.reset();
+  EXPECT_LT(world.run_until([&] { return !holds_some(); }, 20'000), 12'000);
+  cluster.kill(edge);
+  world.run_for(5000);
+  const auto counted = await<std::optional<delivery_totals>>(
+      [&](const auto& done) { cluster[home].accounts().deliveries_of(testing::match, done); });
+  EXPECT_FALSE(counted.value().by_sponsor.empty());
+  EXPECT_FALSE(counted.value().incomplete);
 }
 
 TEST_F(delivery_writing, takes_no_longer_after_a_freeze) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "sessions/edge_metrics.h"
 #include "sessions/model/delivery_mark.h"
 #include "util/log.h"
 
@@ -39,10 +40,12 @@ void delivery_writer::mark(const place& where, bool unstored) {
   pending.batch.set_match(where.second);
   pending.batch.set_flush(wire::flush_soon);
   pack_delivery_mark(*pending.batch.mutable_records(), writer_, ++marks_, unstored);
+  metrics().pending_deliveries.Increment();
   send(std::move(pending));
 }
 
 void delivery_writer::keep_marked(const place& where) {
+  metrics().pending_deliveries.Increment();
   if (++unstored_[where] == 1) {
     mark(where, true);
   }
@@ -53,6 +56,7 @@ void delivery_writer::release_mark(const place& where) {
     unstored_.erase(where);
     mark(where, false);
   }
+  metrics().pending_deliveries.Decrement();
 }
 
 void delivery_writer::schedule() {
@@ -97,9 +101,12 @@ void delivery_writer::send(pending_batch pending) {
                  } else if (!stored && (!pending.has_deliveries || pending.attempts < max_attempts)) {
                    failed_.push_back(pending);
                    schedule();
-                 } else if (!stored) {
-                   log::warn("deliveries may not be counted, as no majority of replicas stored them",
-                             {{"shard", pending.shard}});
+                 } else {
+                   metrics().pending_deliveries.Decrement();
+                   if (!stored) {
+                     log::warn("deliveries may not be counted, as no majority of replicas stored them",
+                               {{"shard", pending.shard}});
+                   }
                  }
                }});
 }
