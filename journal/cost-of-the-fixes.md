@@ -11,5 +11,17 @@ Release 0.4.0 (6bad770) and 96eb213 ran in turn, three times each, on a VM of 32
 | CPU for a join, on all edges | 1,557 to 1,616 µs | 1,461 to 1,515 µs |
 
 None of these moved by more than hosts differ. The search for viewers a core gave 5,000, 5,000 and 5,936 with the fixes. For 0.4.0 it ran out of the 240 s that it
-was given, so the two were not compared. The benchmark has one site, so its edges have no lost site to leave room for. On three or six sites, a host that
+was given, so the two were not compared.
+
+We repeated the search with more time, and with the later fixes of 9e8119e, again in turn on such a VM:
+
+| `touchline_bench --only touchline_https --trials 4` | 0.4.0 | With the fixes |
+|---|---|---|
+| First pair | 5,793 | 5,486 |
+| Second pair | 5,784 | 5,605 |
+| Third pair, when the host kept the VM waiting most | 5,000 | 4,839 |
+
+The fixes were 3 to 5% lower in each pair, which is within the search's own step of 6%. Fixes after that commit were not timed.
+
+The benchmark has one site, so its edges have no lost site to leave room for. On three or six sites, a host that
 is short of processor [admits about a third fewer](bugs/no-processor-left-for-a-lost-site.md).
