@@ -43,8 +43,10 @@ The kernel's scheduling counters show what each surviving edge got in the 8 s af
 | 19 | 10.5% | 82 | 0 with 4,500 offered |
 | 11; 21; 31 | 10.2 to 11.7% | 0; 250; 274 | 0 in all three with `max_loop_fill=0.55` |
 
-So the thousands are the host's: it took processor from viewers who had been admitted, and the controls were late too. The same holds for [an edge that loses its processor](slowed-edge-went-on-compositing.md).
-At a load of 32 that had 1,430 late, and its control with cheap overlays 5,465. At 16, with 9.4 to 10% of a core, both had none.
+So the thousands are the host's: it took processor from viewers who had been admitted, and the controls were late too.
+
+For [an edge that loses its processor](slowed-edge-went-on-compositing.md) the cause is less sure. At a load of 32 it had 1,430 late, and its control with cheap overlays 5,465, so plain did not fit either. At 16 both had none.
+At 40, three runs had none. At 43 to 47, three had 1,168 to 3,239, although the edges got 9 to 15% of a core: their loops also waited for one for 11 to 16% of the time. One more, begun at a load of 6, had 2,219, with no control beside it.
 
 **What remains.** The hundreds are the product's. The lost site's viewers need new connections all at once, those wait behind the ones of the crowd that was refused, and the viewers hedge meanwhile. An edge cannot tell the two
 apart before it has paid for the handshake. The simulation shows it too: about 220 late with 2,400 offered and 840 admitted, and none with 900 who all get in.
