@@ -31,12 +31,23 @@ id is the upper half of its version, so a write cannot reach a later match of th
 - An init is redirected if it replaces another. `Touchline-Segment` had been thought enough, but it does not order two inits for one segment, as
   when a publisher restarts with other settings. So it spares the redirect only for the first init of that segment, and only under a new name.
 
-Nothing under `hls/` is redirected, so ffmpeg publishes as before. A publisher that ignores the 307 of an init has its segments served with the old one.
+A publisher that ignores the 307 of an init has its segments served with the old one.
 
-**What remains.** A segment or an event has its number, but nothing says which match of that name it is for. One that waits through a deletion and a
-new creation enters the new match, if its number is next there. Own times must rise, which keeps most segments out, but not the first. A redirect would send
-every segment of such a match twice, and ffmpeg follows none. `LateRequests.KnownIssueAnEventThatWaitedInAProxyStaysOutOfALaterMatchOfTheSameName` shows it.
+**Segments and events** came last. Their numbers do not say which match of a name they are for, so one that waited through a deletion and a new creation
+entered the new match. But each has a stamp, which the origins take only up to 10 s ahead. The tombstone records when the match was deleted, or where its video
+ended if that is later. A request stamped over 10 s after that was not sent to the old match, and is taken as before. Any other follows the rule above. Under `hls/`
+the stamp is `Touchline-Captured`, which `ingest` sends. An upload in parts used to drop its `after`, and now keeps it.
 
-**Tests.** `LateRequests.NoWriteThatWaitedInAProxyUndoesALaterOne` and `NoInitThatWaitedInAProxyReplacesALaterOne` (seeded), `ACreationFollowsOnlyTheLatestDeletion`,
+| Option | Why not |
+|---|---|
+| Redirect everything under a reused name | Every segment is sent twice, and a released event feed never works under that name. Now it does, from 10 s after the deletion. |
+| No allowance of 10 s | An event from a clock that is ahead gets in. |
+| Refuse what the old match had stored | It misses a request that was never repeated, and refuses a file that is played again. |
+
+**What remains.** ffmpeg by itself states no time, follows no redirect and starts every run at the same timestamps. Its held init and first segment are, byte for byte, what it
+sends when it is started again on the same source. So the origins cannot refuse one and take the other. `ReusedName.KnownIssueASegmentWithNoCaptureTimeStaysOutOfTheLaterMatch` shows it.
+
+**Tests.** `LateRequests.NoWriteThatWaitedInAProxyUndoesALaterOne`, `NoInitThatWaitedInAProxyReplacesALaterOne` and
+`NoSegmentOrEventThatWaitedInAProxyEntersALaterMatchOfTheSameName` (seeded), `ReusedName.TakesOnlyWhatWasFilmedSinceTheDeletion`, `ACreationFollowsOnlyTheLatestDeletion`,
 `late_writes.an_operators_change_that_waited_in_a_proxy_never_undoes_a_later_one`, `a_creation_or_an_end_that_waited_in_a_proxy_leaves_a_later_use_of_the_name_alone`
 and `keeping_the_map.a_change_that_names_no_epoch_is_redirected_only_if_it_could_undo_another`.

@@ -5,6 +5,7 @@
 #include <future>
 
 #include "cluster_processes/watched_match.h"
+#include "support/parts.h"
 #include "support/program.h"
 
 namespace touchline::testing {
@@ -159,6 +160,10 @@ TEST(late_writes, a_creation_or_an_end_that_waited_in_a_proxy_leaves_a_later_use
   const auto erase = [&] {
     return deleted(cluster.overwrite("DELETE", match + "?force=true", cluster.file().operator_token));
   };
+  const std::string old_time = fmt::format("Touchline-Time: {}\r\n", wall_ms());
+  const auto put_old = [&](const std::string& target, const std::string& headers) {
+    return cluster.ask_origins("PUT", target, cluster.file().publisher_token, first_parts(2), old_time + headers);
+  };
   ASSERT_EQ(create(match).status / 100, 2);
   ASSERT_EQ(end(match + "/end").status, 200);
   ASSERT_TRUE(erase());
@@ -168,7 +173,11 @@ TEST(late_writes, a_creation_or_an_end_that_waited_in_a_proxy_leaves_a_later_use
   ASSERT_EQ(create(redirected(match, creation)).status / 100, 2);
   const answer ending = end(match + "/end");
   ASSERT_EQ(ending.status, 307);
-  cluster.publish_segment("final", 0, "it is still live");
+  const std::string segment = match + "/segments/0";
+  EXPECT_EQ(put_old(segment, "").status, 307);
+  const answer in_parts = put_old(segment, "Touchline-Parts: 2\r\n");
+  ASSERT_EQ(in_parts.status, 307);
+  EXPECT_EQ(put_old(redirected(segment, in_parts), "Touchline-Parts: 2\r\n").status / 100, 2) << "it is still live";
   ASSERT_EQ(end(redirected(match + "/end", ending)).status, 200);
   ASSERT_TRUE(erase());
 

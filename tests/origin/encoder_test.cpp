@@ -5,6 +5,7 @@
 #include <random>
 
 #include "origin/encoder/status.h"
+#include "origin/ingest/requests/match_admin_requests.h"
 #include "origin/ingest/uploads/encoder_requests.h"
 #include "support/ffmpeg.h"
 #include "three_origins.h"
@@ -351,6 +352,33 @@ TEST_F(Encoder, KnownIssueTwoEncodersThatAreAlikeOnOneUrlCanBeSpliced) {
   const std::string played = play();
   ASSERT_THAT(played, ::testing::StartsWith(names('A', 0, 3)));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(played, "A0 A1 A2 A3 | A5 A6"), "");
+}
+
+/// The match is deleted and created again at 3 s, while the first uploads of `main` wait in a proxy.
+class ReusedName : public Encoder {
+ protected:
+  void SetUp() override {
+    rig.world.run_for(3000);
+    ASSERT_EQ(rig.end(0).status, 200);
+    ASSERT_EQ(rig.ask(0, delete_match(rig.at(0), "final", true)).status, 204);
+    ASSERT_EQ(rig.overwrite(0, [this] { return create_match(rig.at(0), "final", {}); }).status, 201);
+    init_at(4000, main);
+  }
+};
+
+TEST_F(ReusedName, TakesOnlyWhatWasFilmedSinceTheDeletion) {
+  captured_at(4100, 0, 0);
+  captured_at(6000, 2, 4000);
+  captured_at(8000, 3, 6000);
+  EXPECT_EQ(play(20'000), "A2 A3");
+  EXPECT_EQ(answer_to("A0").status, 307);
+}
+
+TEST_F(ReusedName, KnownIssueASegmentWithNoCaptureTimeStaysOutOfTheLaterMatch) {
+  segment_at(4100, main, 0);
+  const std::string played = play(20'000);
+  ASSERT_THAT(played, ::testing::AnyOf("", "A0"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(played, ""), "");
 }
 
 TEST_F(Encoder, AudioThatComesFirstGivesWayToThePicture) {

@@ -1,5 +1,5 @@
 // Writes that were held back, by the network or in an origin, while their senders went on elsewhere.
-#include <gtest/gtest-spi.h>
+#include <span>
 
 #include "origin/ingest/requests/match_admin_requests.h"
 #include "origin/ingest/requests/sponsor_requests.h"
@@ -201,14 +201,64 @@ TEST(LateRequests, AnOperatorsWriteThatWaitedInAProxyLeavesALaterMatchOfTheSameN
   expect_refused([&] { return create_match(at, "final", {}); });
 }
 
-TEST(LateRequests, KnownIssueAnEventThatWaitedInAProxyStaysOutOfALaterMatchOfTheSameName) {
+/// A match's publishers lose requests in a proxy, with any stamp that the origins would take. Those come out
+/// at any time in a later match of the same name, whose own publishers follow redirects.
+void publish_through_a_slow_proxy(three_origins& origins) {
+  testing::fake_world& world = origins.world;
+  const auto any_origin = [&] { return static_cast<node_id>(world.between(0, 2)); };
+  std::vector<std::function<submission(const publish_queue&)>> held;
+  for (int use = 0; use < 3; ++use) {
+    const std::size_t earlier = held.size();
+    const std::string text = std::to_string(use);
+    const millis step_ms = world.between(1, 9000);  // its video may get far ahead of the clock
+    millis time_ms = origins.wall_ms() + world.between(-5000, 10'000);
+    for (std::uint64_t number = 0; number < 4; ++number, time_ms += step_ms) {
+      const std::string event = note(number + 1, origins.wall_ms() + world.between(-5000, 10'000), text);
+      held.emplace_back([=](const publish_queue& at) { return post_events(at, "final", event); });
+      held.emplace_back([=](const publish_queue& at) { return put_segment(at, "final", number, time_ms, text); });
+      for (std::size_t index = 0; index < earlier; ++index) {
+        const node_id id = any_origin();
+        ASSERT_GE(origins.ask(id, held[index](origins.at(id))).status, 300);
+      }
+      for (const auto& own : std::span(held).last(2)) {
+        const node_id id = any_origin();
+        while (origins.overwrite(id, [&] { return own(origins.at(id)); }).status == 422) {
+          world.run_for(500);
+        }
+        world.run_for(300);
+      }
+      const match_metadata& match = *origins.feed(0).match("final");
+      ASSERT_EQ(match.stored_through(), number + 1);
+      ASSERT_EQ(match.video().next(), number + 1);
+    }
+    delete_final(origins, any_origin());
+    world.run_for(world.between(0, 1) * world.between(0, 20'000));
+    ASSERT_EQ(create_again(origins, any_origin()).status, 201);
+    world.run_for(300);
+  }
+}
+
+TEST(LateRequests, NoSegmentOrEventThatWaitedInAProxyEntersALaterMatchOfTheSameName) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    three_origins origins(seed);
+    origins.etcd(0).runs_twice = seed % 3 == 0;
+    if (seed % 2 == 0) {
+      origins.drop_commit_notices();
+    }
+    ASSERT_NO_FATAL_FAILURE(publish_through_a_slow_proxy(origins)) << "seed " << seed;
+  }
+}
+
+TEST(LateRequests, ASegmentOrAnEventThatIsTooNewForTheDeletedMatchIsNotRedirected) {
   three_origins origins;
-  const std::string held = note(1, origins.wall_ms());
-  ASSERT_EQ(origins.post(1, held).status, 200);
+  const std::uint64_t old = version(origins);
   delete_final(origins, 1);
+  origins.world.run_for(11'000);
   ASSERT_EQ(create_again(origins, 1).status, 201);
-  origins.post(1, held);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(origins.feed(1).match("final")->stored_through(), 0U), "");
+  const std::string events = note(1, origins.wall_ms() - 60'000) + note(2, origins.wall_ms());
+  EXPECT_EQ(origins.ask(1, following(origins, old, post_events(origins.at(1), "final", events))).status, 409);
+  EXPECT_EQ(origins.post(1, events).status, 200);
+  EXPECT_EQ(origins.put(1, 0, origins.wall_ms()).status, 201);
 }
 
 TEST(LateRequests, ACreationFollowsOnlyTheLatestDeletion) {

@@ -163,7 +163,7 @@ class multiplex_rig : public three_origins {
          [=, this](std::string_view body, const arrived_parts& arrived) {
            return upload_segment(at(id), match, label, std::string(body), arrived);
          }},
-        world[id].now_ms(),
+        {.began_ms = world[id].now_ms()},
         [&from, index](const publish_result& result) { from.answers.try_emplace(index, result); });
   }
 };

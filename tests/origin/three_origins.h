@@ -138,7 +138,8 @@ class three_origins {
   publish_result end(node_id id) { return ask(id, end_match(at(id), "final")); }
 
   model::seal seal(node_id id, segment_number number) {
-    const auto found = feed(id).find(first_match, number);
+    const match_metadata* match = feed(id).match("final");
+    const auto found = feed(id).find(match != nullptr ? match->id() : first_match, number);
     EXPECT_TRUE(found) << "origin " << id << " lacks segment " << number;
     return found ? *found : model::seal();
   }

@@ -146,9 +146,9 @@ class running_cluster : private scratch_folder, public local::local_cluster {
   }
   /// The same for a write that could undo an earlier one, and so may be redirected.
   [[nodiscard]] answer overwrite(std::string_view verb, const std::string& target, std::string_view token,
-                                 std::string_view body = {}) const {
-    const answer got = ask_origins(verb, target, token, body);
-    return got.status == 307 ? ask_origins(verb, redirected(target, got), token, body) : got;
+                                 std::string_view body = {}, const std::string& headers = {}) const {
+    const answer got = ask_origins(verb, target, token, body, headers);
+    return got.status == 307 ? ask_origins(verb, redirected(target, got), token, body, headers) : got;
   }
 
   void create_match(std::string_view match, std::string_view catalogue = small_catalogue) const {
@@ -157,11 +157,10 @@ class running_cluster : private scratch_folder, public local::local_cluster {
   }
   void publish_segment(std::string_view match, segment_number number, std::string_view bytes,
                        millis own_time_ms = wall_ms()) const {
-    insist(ask_origins("PUT", fmt::format("/v1/matches/{}/segments/{}", match, number),
-                       file().publisher_token, bytes, fmt::format("Touchline-Time: {}\r\n", own_time_ms)));
+    write_by_name(match, "PUT", fmt::format("/segments/{}", number), file().publisher_token, bytes, fmt::format("Touchline-Time: {}\r\n", own_time_ms));
   }
   void publish_events(std::string_view match, std::string_view lines) const {
-    insist(ask_origins("POST", fmt::format("/v1/matches/{}/events", match), file().publisher_token, lines));
+    write_by_name(match, "POST", "/events", file().publisher_token, lines);
   }
   void end_match(std::string_view match) const {
     write_by_name(match, "POST", "/end", file().publisher_token, {});
@@ -200,10 +199,9 @@ class running_cluster : private scratch_folder, public local::local_cluster {
   }
   /// It may be redirected only if the name has been used before.
   void write_by_name(std::string_view match, std::string_view verb, std::string_view path,
-                     std::string_view token, std::string_view body) const {
+                     std::string_view token, std::string_view body, const std::string& headers = {}) const {
     const std::string target = fmt::format("/v1/matches/{}{}", match, path);
-    insist(std::ranges::count(created_, match) > 1 ? overwrite(verb, target, token, body)
-                                                   : ask_origins(verb, target, token, body));
+    insist(std::ranges::count(created_, match) > 1 ? overwrite(verb, target, token, body, headers) : ask_origins(verb, target, token, body, headers));
   }
 
   mutable std::vector<std::string> created_;

@@ -200,6 +200,10 @@ bool operation::follows_deletion(const video_head& tombstone) {
   return follows(deleted_version(tombstone), deleted_version(tombstone), std::nullopt);
 }
 
+bool operation::follows_namesake(const video_head& head, millis earliest_ms) {
+  return (!source_.after && earliest_ms > head.name_used_until_ms()) || follows_writes(head, {}, std::nullopt);
+}
+
 bool operation::follows(std::uint64_t written, std::uint64_t version,
                         const std::optional<publish_result>& if_unchanged) {
   if (source_.after > version) {

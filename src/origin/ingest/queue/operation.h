@@ -108,6 +108,9 @@ class operation : public std::enable_shared_from_this<operation> {
                   const std::optional<publish_result>& if_unchanged);
   /// The same for a creation, which would undo the deletion of the last match of its name.
   bool follows_deletion(const video_head& tombstone);
+  /// The same for a new segment or event, whose number does not say which match of this name it is for. One
+  /// whose date shows that it was not sent before `earliest_ms` may be too new for any earlier match.
+  bool follows_namesake(const video_head& head, millis earliest_ms);
   /// True if the bytes are already safe. Otherwise it starts to make them so.
   bool secure(const blob& item);
   /// The page, or null if it is being read.

@@ -1,6 +1,9 @@
 // A batch of events takes its place in the feed by one compare-and-set, however large it is.
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <ranges>
+
 #include "origin/ingest/requests/requests.h"
 #include "origin/metadata/fingerprints.h"
 #include "overlay/input/events.h"
@@ -138,6 +141,10 @@ class event_post final : public operation {
     added.set_count(static_cast<std::uint64_t>(added.list().events_size()));
     if (added.count() == 0) {
       answer_if_fresh(stored(match.stored_through()));
+      return;
+    }
+    const millis newest_ms = std::ranges::max(added.list().events() | std::views::transform(&stored_event::time_ms));
+    if (!follows_namesake(match.video(), newest_ms - max_lead_ms)) {
       return;
     }
     if (match.event_bytes() > max_backlog_bytes) {

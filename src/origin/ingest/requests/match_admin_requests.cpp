@@ -1,5 +1,6 @@
 #include "origin/ingest/requests/match_admin_requests.h"
 
+#include <algorithm>
 #include <limits>
 
 #include "origin/ingest/seals/seal_draft.h"
@@ -67,6 +68,9 @@ class deletion final : public operation {
     tombstone.mutable_info()->clear_stretch_starts_ms();
     tombstone.mutable_info()->set_deleted(true);
     sign_edit(tombstone, subject::deletion);
+    const previous_segment& last = match.video().previous();
+    tombstone.set_name_used_until_ms(
+        std::max({cluster_time_ms(), last.time_ms() + last.duration_ms(), match.video().name_used_until_ms()}));
     tombstone.set_next(match.video().next());
     transaction work = retire(match, std::move(tombstone));
     work.erases.push_back(

@@ -52,7 +52,11 @@ class creation final : public operation {
     head.set_format(stored_format);
     head.set_created_by(signature());
     head.set_created_ms(cluster_time_ms());
-    head.set_reuses_name(deleted != nullptr);
+    if (deleted != nullptr) {
+      const millis until_ms = deleted->video().name_used_until_ms();  // a lost match has none
+      head.set_reuses_name(true);
+      head.set_name_used_until_ms(until_ms != 0 ? until_ms : cluster_time_ms());
+    }
     head.mutable_info()->set_id(id);
     head.mutable_info()->set_name(match_name());
     head.mutable_info()->set_shard_count(static_cast<std::uint32_t>(context().view.map().shards_size()));

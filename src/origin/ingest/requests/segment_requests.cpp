@@ -43,7 +43,7 @@ class numbered_upload : public sealing {
                             "Give it in Unix milliseconds, and check the publisher's clock.",
                             time_ms_ - cluster_time_ms(), max_lead_ms)});
     } else {
-      return true;
+      return follows_namesake(head, time_ms_ - max_lead_ms);
     }
     return false;
   }

@@ -162,7 +162,7 @@ parsed_request read_encoder_request(const publish_queue& at, const http::request
 }
 
 std::shared_ptr<http::body_sink> stream_encoder_file(publish_queue& at, const http::request& request,
-                                                     const admin::path_parts& path, millis began_ms,
+                                                     const admin::path_parts& path, const request_source& source,
                                                      operation::callback respond) {
   if (!is_under_hls(path) || request.verb == http::method::get || request.verb == http::method::del) {
     return nullptr;
@@ -175,7 +175,7 @@ std::shared_ptr<http::body_sink> stream_encoder_file(publish_queue& at, const ht
   return make_part_sink(
       at, label->planned_parts,
       {std::bind_front(read_part, std::cref(at), *label), std::bind_front(read_file, std::cref(at), *label)},
-      began_ms, std::move(respond));
+      source, std::move(respond));
 }
 
 parsed_request read_delay_request(const publish_queue& at, const http::request& request,

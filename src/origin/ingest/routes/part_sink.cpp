@@ -14,11 +14,11 @@ namespace {
 /// so a segment that comes all at once costs one seal.
 class part_sink final : public http::body_sink, public std::enable_shared_from_this<part_sink> {
  public:
-  part_sink(publish_queue& queue, std::uint32_t planned, part_requests requests, millis began_ms,
+  part_sink(publish_queue& queue, std::uint32_t planned, part_requests requests, const request_source& source,
             operation::callback respond)
       : queue_(queue),
         requests_(std::move(requests)),
-        began_ms_(began_ms),
+        source_(source),
         respond_(std::move(respond)),
         arrived_{planned},
         next_part_(queue.context().clock) {}
@@ -60,7 +60,7 @@ class part_sink final : public http::body_sink, public std::enable_shared_from_t
 
   void on_sealed(const publish_result& result) {
     sealing_ = false;
-    if (result.status < 400) {
+    if (result.status < 300) {
       queue_.context().clock.after(0, [self = shared_from_this()] { self->seal_next_part(); });
     } else if (respond_) {
       std::exchange(respond_, nullptr)(result);
@@ -69,7 +69,8 @@ class part_sink final : public http::body_sink, public std::enable_shared_from_t
 
   void submit(parsed_request parsed, operation::callback done) {
     if (auto* job = std::get_if<submission>(&parsed)) {
-      job->source = {.arrived_ms = queue_.context().clock.now_ms(), .began_ms = began_ms_};
+      job->source = source_;
+      job->source->arrived_ms = queue_.context().clock.now_ms();
       queue_.submit(std::move(*job), std::move(done));
     } else {
       done(std::get<publish_result>(parsed));
@@ -78,7 +79,7 @@ class part_sink final : public http::body_sink, public std::enable_shared_from_t
 
   publish_queue& queue_;
   part_requests requests_;
-  millis began_ms_;
+  request_source source_;
   operation::callback respond_;  // null once there is nothing more to do
   std::string body_;
   std::size_t taken_bytes_ = 0;
@@ -101,9 +102,9 @@ std::variant<std::uint32_t, publish_result> read_planned_parts(const http::reque
 }
 
 std::shared_ptr<http::body_sink> make_part_sink(publish_queue& queue, std::uint32_t planned,
-                                                part_requests requests, millis began_ms,
+                                                part_requests requests, const request_source& source,
                                                 operation::callback respond) {
-  return std::make_shared<part_sink>(queue, planned, std::move(requests), began_ms, std::move(respond));
+  return std::make_shared<part_sink>(queue, planned, std::move(requests), source, std::move(respond));
 }
 
 }  // namespace touchline::origin

@@ -24,9 +24,9 @@ struct part_requests {
   std::function<parsed_request(std::string_view body, const arrived_parts&)> whole;
 };
 
-/// `began_ms` is when the upload began to arrive. `respond` runs at most once.
+/// `source` is that of the upload's head. `respond` runs at most once.
 std::shared_ptr<http::body_sink> make_part_sink(publish_queue& queue, std::uint32_t planned,
-                                                part_requests requests, millis began_ms,
+                                                part_requests requests, const request_source& source,
                                                 operation::callback respond);
 
 }  // namespace touchline::origin

@@ -195,6 +195,14 @@ operation::callback responder(const route& by, const http::request& request,
   };
 }
 
+request_source source_of(const write_order& order, const http::response_handle& reply, millis arrived_ms) {
+  return {.arrived_ms = arrived_ms,
+          .client_gone = [reply] { return reply.client_gone(); },
+          .probe_client = [reply] { return reply.probe_client(); },
+          .began_ms = reply.open() ? std::optional(reply.arrived_ms()) : std::nullopt,
+          .after = order.after()};
+}
+
 bool authorise(const cluster::keys& secrets, const route& wanted, const http::request& request,
                const http::response_handle& reply) {
   if (wanted.sender == role::operator_or_monitor) {
@@ -234,10 +242,11 @@ std::shared_ptr<http::body_sink> publishing_routes::check_head(const http::reque
                                                                const http::response_handle& reply) const {
   const path_parts path = admin::split_path(request.path);
   if (const route* wanted = route_of(request, path)) {
+    const write_order order(request);
     if (authorise(secrets_, *wanted, request, reply) &&
-        (wanted->read == read_segment || wanted == &encoder_route)) {
+        (wanted == &encoder_route || (wanted->read == read_segment && order.check(reply)))) {
       const auto stream = wanted == &encoder_route ? stream_encoder_file : stream_segment;
-      return stream(queue_, request, path, reply.arrived_ms(),
+      return stream(queue_, request, path, source_of(order, reply, reply.arrived_ms()),
                     responder(*wanted, request, reply, queue_.context().clock));
     }
   } else if (!secrets_.publisher_token.accepts(request.bearer())) {
@@ -262,9 +271,7 @@ bool publishing_routes::handle(const http::request& request, const http::respons
   if (auto* job = std::get_if<submission>(&parsed)) {
     // A segment's own time is reckoned from its last byte.
     const millis arrived_ms = wanted == &encoder_route ? reply.completed_ms() : reply.arrived_ms();
-    job->source = {reply.open() ? arrived_ms : clock.now_ms(), [reply] { return reply.client_gone(); },
-                   [reply] { return reply.probe_client(); },
-                   reply.open() ? std::optional(reply.arrived_ms()) : std::nullopt, order.after()};
+    job->source = source_of(order, reply, reply.open() ? arrived_ms : clock.now_ms());
     queue_.submit(std::move(*job), respond);
   } else {
     respond(std::get<publish_result>(parsed));

@@ -68,7 +68,7 @@ parsed_request read_segment(const publish_queue& at, const http::request& reques
 }
 
 std::shared_ptr<http::body_sink> stream_segment(publish_queue& at, const http::request& request,
-                                                const admin::path_parts& path, millis began_ms,
+                                                const admin::path_parts& path, const request_source& source,
                                                 operation::callback respond) {
   const auto read = read_label(request, path);
   const auto* label = std::get_if<numbered_label>(&read);
@@ -78,7 +78,7 @@ std::shared_ptr<http::body_sink> stream_segment(publish_queue& at, const http::r
   return make_part_sink(
       at, label->planned_parts,
       {std::bind_front(read_part, std::cref(at), *label), std::bind_front(read_body, std::cref(at), *label)},
-      began_ms, std::move(respond));
+      source, std::move(respond));
 }
 
 }  // namespace touchline::origin

@@ -14,7 +14,7 @@ parsed_request read_segment(const publish_queue& at, const http::request& reques
 
 /// For one whose head has come. Null unless it is a well-formed upload in parts. `respond` runs at most once.
 std::shared_ptr<http::body_sink> stream_segment(publish_queue& at, const http::request& request,
-                                                const admin::path_parts& path, millis began_ms,
+                                                const admin::path_parts& path, const request_source& source,
                                                 operation::callback respond);
 
 }  // namespace touchline::origin

@@ -76,6 +76,11 @@ class media_upload : public encoder_request {
     return !init_path_.empty() && std::ranges::count(state.inits(), init_path_, &encoder_init::path) == 0;
   }
 
+  /// Without a capture time nothing can tell, and ffmpeg follows no redirect.
+  bool is_for_this_match(const video_head& head) {
+    return !segment_.has_captured_ms() || follows_namesake(head, segment_.captured_ms());
+  }
+
   dropped_segments stage(video_head& head) {
     adopt_init_in_force(head, segment_);
     encoder::add_left_out(*head.mutable_encoders(), left_out_);
@@ -133,7 +138,7 @@ class segment_upload final : public media_upload {
       return;
     } else if (const encoder_run* original = second_copy_of(stored)) {
       answer(outcome_of_repeat(match, *original));
-    } else if (stored.staged_size() < encoder::max_staged_segments || has_room_once_settled(match.video())) {
+    } else if (is_for_this_match(match.video()) && (stored.staged_size() < encoder::max_staged_segments || has_room_once_settled(match.video()))) {
       keep(match);
     }
   }
@@ -217,6 +222,9 @@ class part_upload final : public media_upload {
     if (arrived().parts.size() > 1 || match.video().info().ended_ms() != 0 ||
         lacks_named_init(match.video().encoders())) {
       return false;
+    }
+    if (!is_for_this_match(match.video())) {
+      return true;
     }
     video_head head = match.video();
     const dropped_segments dropped = stage(head);
