@@ -20,4 +20,4 @@ starts reads the heads 128 at a time, since 45 MB of them had already taken the 
 would break their totals and pages at edges.
 
 **Tests.** `Season.AnOriginThatStartsReadsTheHeadsAPageAtATime`, `listing.reaches_an_empty_edge_whatever_its_size`, `holds_only_what_the_edge_lacks` and
-`seals_are_sent_in_packets_of_bounded_size`.
+`seals_are_sent_in_packets_of_bounded_size`. `long_season.no_message_grows_with_it_and_a_small_gap_costs_little` is seeded, with faults.

@@ -3,6 +3,7 @@
 
 #include "feed/match_listing.h"
 #include "feed/simulated_feed.h"
+#include "feed/update_builder.h"
 
 namespace touchline::feed {
 namespace {
@@ -188,6 +189,97 @@ TEST_F(listing, a_missed_segment_is_asked_for_however_many_heartbeats_come) {
   }
   EXPECT_EQ(cluster.edge(edge).find(quiet)->next(), 1);
 }
+
+/// Matches of all sizes come and go, while edges are cut off and nodes restart. The parameter is the seed.
+class long_season : public ::testing::TestWithParam<std::uint64_t> {
+ protected:
+  long_season() {
+    world.filter = [this](node_id, node_id, rpc::channel, std::string_view bytes) {
+      largest_message = std::max(largest_message, bytes.size());
+      sent_bytes += bytes.size();
+      return bytes.size() <= max_message_bytes;
+    };
+  }
+
+  std::string filler() { return std::string(world.between(0, 1 << 20), 'x'); }
+
+  void add_matches() {
+    for (auto count = world.between(1, 16); count > 0; --count) {
+      match_head& head = cluster.agreed.matches.emplace_back();
+      head.info.set_id(static_cast<match_id>(cluster.agreed.matches.size()));
+      head.info.mutable_choices()->add_sponsors(filler());
+    }
+    cluster.create("small");
+  }
+  void move_a_match_on() {
+    const auto match = static_cast<match_id>(world.between(1, std::ssize(cluster.agreed.matches)));
+    match_head& head = cluster.agreed.matches.at(match - 1);
+    if (head.info.ended_ms() != 0) {
+      head.info.set_deleted(true);
+      cluster.end(match);
+    } else if (world.between(0, 1) == 0) {
+      cluster.end(match);
+    } else {
+      for (auto count = world.between(1, 40); count > 0; --count) {
+        cluster.publish(match);
+        auto& stored = cluster.agreed.seals.at({match, head.next - 1});
+        model::seal large = *stored;
+        large.set_figures(filler());
+        stored = std::make_shared<const model::seal>(large);
+      }
+    }
+  }
+  void cause_a_fault() {
+    const auto node = static_cast<node_id>(world.between(0, cluster.edges.back()));
+    world.heal();
+    if (world.between(0, 1) == 0) {
+      world.isolate({node});
+    } else {
+      cluster.kill(node);
+      cluster.start(node);
+    }
+  }
+  void expect_all_to_catch_up() {
+    world.heal();
+    world.run_for(10'000);
+    ASSERT_TRUE(cluster.all_current(cluster.edges));
+    for (const node_id edge : cluster.edges) {
+      for (const match_head& head : cluster.agreed.matches) {
+        const auto held = cluster.edge(edge).find(head.info.id());
+        ASSERT_NE(held, nullptr);
+        EXPECT_EQ(listing_stage(held->info), listing_stage(head.info)) << head.info.id();
+        EXPECT_TRUE(head.info.ended_ms() != 0 || held->next() == head.next) << head.info.id();
+      }
+    }
+  }
+
+  static constexpr std::size_t max_message_bytes = 16U << 20;  // the mesh drops a larger one
+  simulated_feed cluster{2, 2, GetParam()};
+  testing::fake_world& world = cluster.world;
+  std::size_t largest_message = 0;
+  std::size_t sent_bytes = 0;
+};
+
+TEST_P(long_season, no_message_grows_with_it_and_a_small_gap_costs_little) {
+  for (int round = 0; round < 6; ++round) {
+    cause_a_fault();
+    add_matches();
+    move_a_match_on();
+    move_a_match_on();
+    world.run_for(world.between(0, 2000));
+  }
+  ASSERT_NO_FATAL_FAILURE(expect_all_to_catch_up());
+  EXPECT_LE(largest_message, max_message_bytes / 4);
+
+  world.isolate({cluster.edges.at(world.between(0, 3))});
+  sent_bytes = 0;
+  cluster.end(cluster.create("last"));
+  world.run_for(1000);
+  expect_all_to_catch_up();
+  EXPECT_LT(sent_bytes, 1U << 20);
+}
+
+INSTANTIATE_TEST_SUITE_P(seeds, long_season, ::testing::Range<std::uint64_t>(1, 7));
 
 }  // namespace
 }  // namespace touchline::feed
