@@ -123,13 +123,33 @@ hls_playlist files_of(xmlNode* representation, xmlNode* adaptation_set) {
   return files;
 }
 
+std::unique_ptr<xmlDoc, decltype(&xmlFreeDoc)> parse(std::string_view text) {
+  return {xmlReadMemory(text.data(), static_cast<int>(text.size()), nullptr, nullptr,
+                        XML_PARSE_NONET | XML_PARSE_NOERROR | XML_PARSE_NOWARNING),
+          xmlFreeDoc};
+}
+
 }  // namespace
 
+segment_list_features read_segment_lists(std::string_view text) {
+  const auto document = parse(text);
+  segment_list_features found;
+  for (xmlNode* period : children(xmlDocGetRootElement(document.get()), "Period")) {
+    for (xmlNode* set : children(period, "AdaptationSet")) {
+      for (xmlNode* representation : children(set, "Representation")) {
+        for (xmlNode* owner : {representation, set, period}) {
+          xmlNode* list = last_child(owner, "SegmentList");
+          found.byte_ranges |= !attribute(last_child(list, "SegmentURL"), "mediaRange").empty();
+          found.start_number |= number_attribute(list, "startNumber", 0) != 0;
+        }
+      }
+    }
+  }
+  return found;
+}
+
 std::optional<std::vector<dash_representation>> read_manifest(std::string_view text) {
-  const std::unique_ptr<xmlDoc, decltype(&xmlFreeDoc)> document(
-      xmlReadMemory(text.data(), static_cast<int>(text.size()), nullptr, nullptr,
-                    XML_PARSE_NONET | XML_PARSE_NOERROR | XML_PARSE_NOWARNING),
-      xmlFreeDoc);
+  const auto document = parse(text);
   xmlNode* root = xmlDocGetRootElement(document.get());
   if (root == nullptr || xmlStrEqual(root->name, xml_text("MPD")) == 0 || document->intSubset != nullptr) {
     return std::nullopt;

@@ -1,8 +1,8 @@
 """`touchline ingest` with HLS, DASH and files from a web server."""
-import contextlib
 import functools
 import http.server
 import os
+import re
 import subprocess
 import threading
 from typing import Any
@@ -150,15 +150,20 @@ class Playlists(ServedCase):
         until(lambda: self.published() == 4)
         self.assertFalse(self.has_ended())
 
-    def test_known_issue_a_dash_recording_in_a_single_file_is_read_to_its_end(self) -> None:
-        self.make("one.mpd", f"{PICTURE} -t 6 {H264} -f dash -single_file 1 -seg_duration 2")
-        process = self.ingest(str(self.folder / "one.mpd"), "--end")
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            process.wait(15)
-        status = process.poll()
-        self.assertIn(status, (None, 0, 2), self.log(process))
-        with self.assertRaises(AssertionError, msg="the bug is gone"):
-            self.assertEqual((status, self.has_ended()), (0, True))
+    def test_dash_that_ffmpeg_misreads_is_refused_and_plays_once_mended_as_the_message_says(self) -> None:
+        for option, message, mend in (
+            ("-single_file 1", "Delete its SegmentList", "(?s)<SegmentList.*</SegmentList>"),
+            ("-use_template 0", "has a startNumber", 'startNumber="1"'),
+        ):
+            with self.subTest(option):
+                self.new_match()
+                self.make("one.mpd", f"{PICTURE} -t 4 {H264} -f dash {option} -seg_duration 2 -y")
+                manifest = self.folder / "one.mpd"
+                self.expect_exit(self.ingest(str(manifest), "--end"), 2, message)
+                self.assertEqual(self.published(), 0)
+                manifest.write_text(re.sub(mend, "", manifest.read_text()))
+                self.expect_exit(self.ingest(str(manifest), "--end"), 0)
+                self.assertEqual(frame_counts(self.media()), counts(100))
 
     def test_dash_is_taken_only_once_it_has_ended(self) -> None:
         manifest = self.folder / "live.mpd"

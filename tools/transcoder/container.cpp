@@ -17,6 +17,7 @@ extern "C" {
 #include <utility>
 
 #include "ingest/source_timeline.h"
+#include "media/dash_manifest.h"
 #include "util/log.h"
 
 namespace touchline::ingest {
@@ -56,11 +57,8 @@ container::container(const input_options& input) : input_(input), read_began_us_
   avdevice_register_all();
   context_ = open(input);
   finished_playlist_ = polls() && context_->duration > 0;
-  if (is("dash") && !finished_playlist_) {
-    throw std::runtime_error(
-        fmt::format("{} is live DASH, of which FFmpeg repeats and skips segments. Give the source's HLS "
-                    "playlist, or send it by SRT or RTMP",
-                    input.shown()));
+  if (is("dash")) {
+    check_dash();
   }
   if (is("hls")) {
     segments_.take_over(*context_, max_silence_us_);
@@ -139,6 +137,40 @@ av::input container::open(const input_options& input) {
     throw std::runtime_error(fmt::format("{} has no input option '{}'", input.shown(), unknown->key));
   }
   return context;
+}
+
+/// FFmpeg has read it once, and keeps no copy.
+std::string container::read_manifest() {
+  av::dictionary options;
+  read_options(input_, options);
+  limit_silence(input_, options);
+  AVIOContext* opened = nullptr;
+  const std::string what = fmt::format("read {} again", input_.shown());
+  av::check(avio_open2(&opened, context_->url, AVIO_FLAG_READ, nullptr, options.get()), what);
+  const std::unique_ptr<AVIOContext, av::freed_by<avio_closep>> stream(opened);
+  std::string text;
+  for (int byte = avio_r8(opened); avio_feof(opened) == 0; byte = avio_r8(opened)) {
+    text += static_cast<char>(byte);
+  }
+  av::check(opened->error, what);
+  return text;
+}
+
+/// Refuses what FFmpeg would misread.
+void container::check_dash() {
+  const auto refuse = [this](std::string_view cause) {
+    throw std::runtime_error(fmt::format("{} {}", input_.shown(), cause));
+  };
+  if (!finished_playlist_) {
+    refuse("is live DASH, of which FFmpeg repeats and skips segments. Give the source's HLS playlist, or send it by SRT or RTMP");
+  }
+  const media::segment_list_features lists = media::read_segment_lists(read_manifest());
+  if (lists.byte_ranges && (lists.start_number || !input_.scheme().starts_with("http"))) {
+    refuse("lists byte ranges of a single file, which FFmpeg misreads. Delete its SegmentList elements, and each file is read whole");
+  }
+  if (lists.start_number) {
+    refuse("has a startNumber in a SegmentList, and FFmpeg would skip that many segments. Delete that attribute");
+  }
 }
 
 void container::limit_silence(const input_options& input, av::dictionary& options) {

@@ -49,6 +49,8 @@ class container {
  private:
   av::input open(const input_options& input);
   const AVInputFormat* read_options(const input_options& input, av::dictionary& options);
+  std::string read_manifest();
+  void check_dash();
   void limit_silence(const input_options& input, av::dictionary& options);
   [[nodiscard]] bool is(const char* formats) const;
   [[nodiscard]] int cause() const;
