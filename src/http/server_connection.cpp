@@ -82,6 +82,10 @@ void server_connection::on_ready(std::uint32_t events) {
   settle();
 }
 
+std::string server_connection::client_host() const {
+  return io::peer_host(stream_.fd());
+}
+
 bool server_connection::client_gone() const {
   return client_seen_to_go() || io::peer_has_closed(stream_.fd());
 }

@@ -78,6 +78,7 @@ class server_connection final : public io::watcher,
   [[nodiscard]] millis completed_ms() override { return arrival_.last_bytes_ms(stream_.fd(), now_ms()); }
   [[nodiscard]] millis hello_unread_ms() const override { return arrival_.hello_unread_ms(); }
   [[nodiscard]] bool pipelined() const override { return arrival_.pipelined(); }
+  [[nodiscard]] std::string client_host() const override;
   [[nodiscard]] bool client_gone() const override;
   [[nodiscard]] bool client_seen_to_go() const override;
   [[nodiscard]] millis probe_client() override;

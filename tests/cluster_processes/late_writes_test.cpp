@@ -162,7 +162,8 @@ TEST(late_writes, a_creation_or_an_end_that_waited_in_a_proxy_leaves_a_later_use
   };
   const std::string old_time = fmt::format("Touchline-Time: {}\r\n", wall_ms());
   const auto put_old = [&](const std::string& target, const std::string& headers) {
-    return cluster.ask_origins("PUT", target, cluster.file().publisher_token, first_parts(2), old_time + headers);
+    return cluster.ask_origins("PUT", target, cluster.file().publisher_token, first_parts(2),
+                               old_time + headers);
   };
   ASSERT_EQ(create(match).status / 100, 2);
   ASSERT_EQ(end(match + "/end").status, 200);
@@ -177,7 +178,8 @@ TEST(late_writes, a_creation_or_an_end_that_waited_in_a_proxy_leaves_a_later_use
   EXPECT_EQ(put_old(segment, "").status, 307);
   const answer in_parts = put_old(segment, "Touchline-Parts: 2\r\n");
   ASSERT_EQ(in_parts.status, 307);
-  EXPECT_EQ(put_old(redirected(segment, in_parts), "Touchline-Parts: 2\r\n").status / 100, 2) << "it is still live";
+  EXPECT_EQ(put_old(redirected(segment, in_parts), "Touchline-Parts: 2\r\n").status / 100, 2)
+      << "it is still live";
   ASSERT_EQ(end(redirected(match + "/end", ending)).status, 200);
   ASSERT_TRUE(erase());
 

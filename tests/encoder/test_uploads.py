@@ -6,6 +6,7 @@ import subprocess
 import tempfile
 import time
 import unittest
+from collections.abc import Callable
 from contextlib import closing
 from pathlib import Path
 
@@ -167,6 +168,38 @@ class Delivery(Case):
         firsts = [frame_numbers(init + each.base)[0] for init, each in zip(self.inits, segments)]
         self.assertEqual(firsts[:3], list(main.numbers[::50]))
         self.assertEqual(firsts[3:], list(range(firsts[3], 1350, 50)))
+
+    def race_alike_encoders(self, put: Callable[[str, str, bytes], None]) -> None:
+        """The backup overtakes with its second segment. `put` takes a host, a file and its bytes."""
+        live, backup = "127.0.0.2", "127.0.0.3"
+        for name, hosts in (
+            ("init.mp4", (live, backup)),
+            ("live0.m4s", (live, backup)),
+            ("live1.m4s", (backup, live)),
+        ):
+            time.sleep(2 if name == "live1.m4s" else 0)
+            for host in hosts:
+                body = encoded()[name]
+                put(
+                    host,
+                    name,
+                    body[:-1] + bytes([body[-1] ^ 1]) if host == backup and "m4s" in name else body,
+                )
+        self.expect_files(2)
+
+    def test_alike_encoders_on_two_hosts_are_not_spliced(self) -> None:
+        def put(host: str, name: str, body: bytes) -> None:
+            with closing(self.rig.connect(self.url(), source=host)) as connection:
+                self.rig.send(connection, "PUT", self.url(f"/hls/{name}"), body, self.token)
+                connection.getresponse().read()
+
+        self.race_alike_encoders(put)
+
+    def test_alike_encoders_that_one_proxy_names_are_not_spliced(self) -> None:
+        def put(host: str, name: str, body: bytes) -> None:
+            self.rig.request("PUT", self.url(f"/hls/{name}"), body, self.token, {"X-Forwarded-For": host})
+
+        self.race_alike_encoders(put)
 
 
 class WithNoProxy(Case):

@@ -245,7 +245,7 @@ class long_season : public ::testing::TestWithParam<std::uint64_t> {
     ASSERT_TRUE(cluster.all_current(cluster.edges));
     for (const node_id edge : cluster.edges) {
       for (const match_head& head : cluster.agreed.matches) {
-        const auto held = cluster.edge(edge).find(head.info.id());
+        const auto* held = cluster.edge(edge).find(head.info.id());
         ASSERT_NE(held, nullptr);
         EXPECT_EQ(listing_stage(held->info), listing_stage(head.info)) << head.info.id();
         EXPECT_TRUE(head.info.ended_ms() != 0 || held->next() == head.next) << head.info.id();

@@ -40,6 +40,7 @@ struct encoder_process {
   std::string init_path = "init.mp4";
   std::optional<millis> delay_ms;
   bool resends_init = false;
+  std::string host;
 
   [[nodiscard]] millis due_ms(int number) const { return started_ms + millis{2000} * (number + 1); }
 };
@@ -60,8 +61,11 @@ class Encoder : public ::testing::Test {
   }
   void segment_at(millis at_ms, const encoder_process& from, int number) {
     upload_at(at_ms, names(from.stream, number, number), [from, number](const publish_queue& at) {
-      return upload_segment(at, "final", {fmt::format("{}{}.m4s", from.prefix, number), from.delay_ms},
-                            stream(from.stream).segments.at(number));
+      submission job =
+          upload_segment(at, "final", {fmt::format("{}{}.m4s", from.prefix, number), from.delay_ms},
+                         stream(from.stream).segments.at(number));
+      job.source = {.arrived_ms = at.context().clock.now_ms(), .client_host = from.host};
+      return job;
     });
     if (from.resends_init) {
       init_at(at_ms + 2, from);
@@ -343,7 +347,51 @@ TEST_F(Takeover, KnownIssueABackupThatIsAlwaysBehindRepeatsThePicture) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(played, names('A', 0, 9) + " | " + names('C', 10, 14)), "");
 }
 
-TEST_F(Encoder, KnownIssueTwoEncodersThatAreAlikeOnOneUrlCanBeSpliced) {
+class AlikeEncoders : public Encoder, public ::testing::WithParamInterface<unsigned> {};
+
+TEST_P(AlikeEncoders, OnTwoHostsAreNeverSplicedHoweverTheirUploadsRace) {
+  std::mt19937 random(GetParam());
+  const encoder_process twin{.stream = 'B', .started_ms = 100, .host = "192.0.2.2"};
+  main.host = "192.0.2.1";
+  on_time(main, 0, 0);
+  on_time(twin, 0, 0);
+  const int lost = 2 + static_cast<int>(random() % 6);
+  for (int number = 1; number < 12; ++number) {
+    if (number != lost) {
+      segment_at(main.due_ms(number) + static_cast<millis>(random() % 300), main, number);
+    }
+    segment_at(main.due_ms(number) + static_cast<millis>(random() % 300), twin, number);
+  }
+  EXPECT_EQ(play(), names('A', 0, lost - 1) + " | " + names('A', lost + 1, 11));
+}
+
+TEST_P(AlikeEncoders, BehindAProxyWithTwoAddressesAreStillToldApartByTheirTimes) {
+  std::mt19937 random(GetParam());
+  for (int number = 0; number < 12; ++number) {
+    for (encoder_process each : {main, encoder_process{'B', 700}}) {
+      each.host = fmt::format("192.0.2.{}", random() % 2);
+      on_time(each, number, number);
+    }
+  }
+  EXPECT_EQ(play(0), names('A', 0, 11));
+}
+
+INSTANTIATE_TEST_SUITE_P(, AlikeEncoders, ::testing::Range(0U, 20U));
+
+TEST_F(Encoder, ThatMovesToAnotherAddressCarriesOn) {
+  on_time({.host = "192.0.2.1"}, 0, 4);
+  on_time({.host = "192.0.2.2"}, 5, 9);
+  EXPECT_EQ(play(), names('A', 0, 9));
+}
+
+TEST_F(Encoder, ThatMovesToItsBackupsProxyIsNotTakenForTheBackup) {
+  on_time({.host = "192.0.2.1"}, 0, 4);
+  on_time({.host = "192.0.2.2"}, 5, 9);
+  on_time({.stream = 'B', .started_ms = 700, .host = "192.0.2.2"}, 0, 9);
+  EXPECT_EQ(play(0), names('A', 0, 9));
+}
+
+TEST_F(Encoder, KnownIssueTwoEncodersThatAreAlikeOnOneUrlAndHostCanBeSpliced) {
   on_time(main, 0, 3);
   on_time(main, 5, 6);
   on_time({'B', 100}, 0, 3);

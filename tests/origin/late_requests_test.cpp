@@ -50,6 +50,11 @@ publish_result create_again(three_origins& origins, node_id id) {
   return origins.overwrite(id, [&] { return create_match(origins.at(id), "final", {}); });
 }
 
+publish_result put_first_segment(three_origins& origins, node_id id) {
+  return origins.overwrite(
+      id, [&] { return put_segment(origins.at(id), "final", 0, origins.wall_ms(), "video"); });
+}
+
 submission sponsor(three_origins& origins, node_id id, const std::string& name,
                    std::optional<std::string> details = R"({"text":"Drink it"})") {
   return following(origins, version(origins),
@@ -62,9 +67,10 @@ TEST(LateRequests, AnOldMatchIsNotRetiredByItsName) {
   submission stale = retire_match(origins.at(0), origins.feed(0).match("final")->video().info());
   delete_final(origins, 1);
   ASSERT_EQ(create_again(origins, 1).status, 201);
-  ASSERT_EQ(origins.put(1, 0, origins.wall_ms()).status, 201);
+  ASSERT_EQ(put_first_segment(origins, 1).status, 201);
   origins.ask(0, std::move(stale));
-  EXPECT_EQ(origins.post(0, note(1, origins.wall_ms())).status, 200);
+  const auto post = [&] { return post_events(origins.at(0), "final", note(1, origins.wall_ms())); };
+  EXPECT_EQ(origins.overwrite(0, post).status, 200);
   EXPECT_FALSE(origins.feed(0).match("final")->video().retired());
 }
 
@@ -191,7 +197,7 @@ TEST(LateRequests, AnOperatorsWriteThatWaitedInAProxyLeavesALaterMatchOfTheSameN
   expect_refused([&] { return correct_delay(at, "final", 100); });
   expect_refused([&] { return put_init(at, "final", "init"); });
   expect_refused([&] { return put_init(at, "final", "init", 0); });
-  ASSERT_EQ(origins.put(1, 0, origins.wall_ms()).status, 201);
+  ASSERT_EQ(put_first_segment(origins, 1).status, 201);
   expect_refused([&] { return put_init(at, "final", "init", 1); });
   expect_refused([&] { return end_match(at, "final"); });
   ASSERT_EQ(origins.ask(1, following(origins, version(origins), end_match(at, "final"))).status, 200);
@@ -215,7 +221,8 @@ void publish_through_a_slow_proxy(three_origins& origins) {
     for (std::uint64_t number = 0; number < 4; ++number, time_ms += step_ms) {
       const std::string event = note(number + 1, origins.wall_ms() + world.between(-5000, 10'000), text);
       held.emplace_back([=](const publish_queue& at) { return post_events(at, "final", event); });
-      held.emplace_back([=](const publish_queue& at) { return put_segment(at, "final", number, time_ms, text); });
+      held.emplace_back(
+          [=](const publish_queue& at) { return put_segment(at, "final", number, time_ms, text); });
       for (std::size_t index = 0; index < earlier; ++index) {
         const node_id id = any_origin();
         ASSERT_GE(origins.ask(id, held[index](origins.at(id))).status, 300);

@@ -43,7 +43,9 @@ TEST(Season, ADeletedMatchsNameStartsAfreshEvenAtAnOriginThatWasNotTold) {
   rig.drop_commit_notices();
   ASSERT_EQ(remove(rig, 0, true), 204);
   ASSERT_EQ(rig.overwrite(0, [&] { return create_match(rig.at(0), "final", {}); }).status, 201);
-  EXPECT_EQ(rig.overwrite(2, [&] { return put_segment(rig.at(2), "final", 0, kickoff_ms, "video"); }).status, 201) << "the same bytes, but no repeat";
+  EXPECT_EQ(rig.overwrite(2, [&] { return put_segment(rig.at(2), "final", 0, kickoff_ms, "video"); }).status,
+            201)
+      << "the same bytes, but no repeat";
   rig.wipe(1);
   rig.start(1);
   ASSERT_TRUE(rig.becomes_healthy(1));

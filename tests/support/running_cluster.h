@@ -157,7 +157,8 @@ class running_cluster : private scratch_folder, public local::local_cluster {
   }
   void publish_segment(std::string_view match, segment_number number, std::string_view bytes,
                        millis own_time_ms = wall_ms()) const {
-    write_by_name(match, "PUT", fmt::format("/segments/{}", number), file().publisher_token, bytes, fmt::format("Touchline-Time: {}\r\n", own_time_ms));
+    write_by_name(match, "PUT", fmt::format("/segments/{}", number), file().publisher_token, bytes,
+                  fmt::format("Touchline-Time: {}\r\n", own_time_ms));
   }
   void publish_events(std::string_view match, std::string_view lines) const {
     write_by_name(match, "POST", "/events", file().publisher_token, lines);
@@ -201,7 +202,8 @@ class running_cluster : private scratch_folder, public local::local_cluster {
   void write_by_name(std::string_view match, std::string_view verb, std::string_view path,
                      std::string_view token, std::string_view body, const std::string& headers = {}) const {
     const std::string target = fmt::format("/v1/matches/{}{}", match, path);
-    insist(std::ranges::count(created_, match) > 1 ? overwrite(verb, target, token, body, headers) : ask_origins(verb, target, token, body, headers));
+    insist(std::ranges::count(created_, match) > 1 ? overwrite(verb, target, token, body, headers)
+                                                   : ask_origins(verb, target, token, body, headers));
   }
 
   mutable std::vector<std::string> created_;

@@ -162,14 +162,20 @@ void container::check_dash() {
     throw std::runtime_error(fmt::format("{} {}", input_.shown(), cause));
   };
   if (!finished_playlist_) {
-    refuse("is live DASH, of which FFmpeg repeats and skips segments. Give the source's HLS playlist, or send it by SRT or RTMP");
+    refuse(
+        "is live DASH, of which FFmpeg repeats and skips segments. Give the source's HLS playlist, or send "
+        "it by SRT or RTMP");
   }
   const media::segment_list_features lists = media::read_segment_lists(read_manifest());
   if (lists.byte_ranges && (lists.start_number || !input_.scheme().starts_with("http"))) {
-    refuse("lists byte ranges of a single file, which FFmpeg misreads. Delete its SegmentList elements, and each file is read whole");
+    refuse(
+        "lists byte ranges of a single file, which FFmpeg misreads. Delete its SegmentList elements, and "
+        "each file is read whole");
   }
   if (lists.start_number) {
-    refuse("has a startNumber in a SegmentList, and FFmpeg would skip that many segments. Delete that attribute");
+    refuse(
+        "has a startNumber in a SegmentList, and FFmpeg would skip that many segments. Delete that "
+        "attribute");
   }
 }
 

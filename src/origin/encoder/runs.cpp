@@ -22,6 +22,7 @@ constexpr millis max_lead_ms = 20'000;
 // What speaks against a run, in the unit of a second's difference in transit time, or a doubling of the size.
 constexpr double hole_cost = 1.5;
 constexpr double other_name_cost = 2;
+constexpr double other_sender_cost = 4;
 /// Of two encoders that are alike and in step, the active one is the one whose segments come first.
 constexpr double twin_cost = 0.15;
 
@@ -82,6 +83,16 @@ bool may_be_of(const encoder_state& state, const encoder_run& run, const staged_
   return has_expected_name(run, segment) || counts_on(run.newest().path(), segment.path(), fragments);
 }
 
+/// What speaks against a run, if it and its rival have each only ever come from one address, and the segment
+/// comes from the rival's. An encoder can move to the other's proxy, so not if it is too early to be the
+/// rival's.
+double sender_cost(const encoder_run& run, const encoder_run& rival, const staged_segment& segment) {
+  const auto span = span_of(segment, rival.init());
+  const bool is_rivals = !rival.sender().empty() && segment.sender() == rival.sender() && span &&
+                         transit_ms(*span) >= rival.anchor_ms() - jitter_ms;
+  return is_rivals && !run.sender().empty() && run.sender() != rival.sender() ? other_sender_cost : 0;
+}
+
 /// Lower is likelier. Nothing if the run cannot take the segment.
 std::optional<double> cost_of_joining(const encoder_run& run, const staged_segment& segment, bool listed) {
   const auto span = span_of(segment, run.init());
@@ -116,7 +127,8 @@ encoder_run* likeliest_run(encoder_state& state, const staged_segment& segment, 
     if (cost && active != nullptr && active != &run && active->init().hash() == run.init().hash()) {
       *cost += twin_cost;
     }
-    if (cost && (best == nullptr || *cost < best_cost)) {
+    if (cost && (best == nullptr ||
+                 *cost + sender_cost(run, *best, segment) < best_cost + sender_cost(*best, run, segment))) {
       best = &run;
       best_cost = *cost;
     }
@@ -163,6 +175,7 @@ void join(encoder_state& state, encoder_run& run, staged_segment& segment, const
   if (segment.has_captured_ms() && run.newest().id() == segment.id()) {
     note_capture(run, span, segment.captured_ms());
   }
+  run.set_sender(run.spans().empty() || run.sender() == segment.sender() ? segment.sender() : "");
   run.set_heard_ms(now_ms);
   auto& spans = *run.mutable_spans();
   *spans.Add() = span;

@@ -201,7 +201,8 @@ bool operation::follows_deletion(const video_head& tombstone) {
 }
 
 bool operation::follows_namesake(const video_head& head, millis earliest_ms) {
-  return (!source_.after && earliest_ms > head.name_used_until_ms()) || follows_writes(head, {}, std::nullopt);
+  return (!source_.after && earliest_ms > head.name_used_until_ms()) ||
+         follows_writes(head, {}, std::nullopt);
 }
 
 bool operation::follows(std::uint64_t written, std::uint64_t version,

@@ -143,7 +143,8 @@ class event_post final : public operation {
       answer_if_fresh(stored(match.stored_through()));
       return;
     }
-    const millis newest_ms = std::ranges::max(added.list().events() | std::views::transform(&stored_event::time_ms));
+    const millis newest_ms =
+        std::ranges::max(added.list().events() | std::views::transform(&stored_event::time_ms));
     if (!follows_namesake(match.video(), newest_ms - max_lead_ms)) {
       return;
     }

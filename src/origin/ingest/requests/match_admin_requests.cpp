@@ -69,8 +69,8 @@ class deletion final : public operation {
     tombstone.mutable_info()->set_deleted(true);
     sign_edit(tombstone, subject::deletion);
     const previous_segment& last = match.video().previous();
-    tombstone.set_name_used_until_ms(
-        std::max({cluster_time_ms(), last.time_ms() + last.duration_ms(), match.video().name_used_until_ms()}));
+    tombstone.set_name_used_until_ms(std::max(
+        {cluster_time_ms(), last.time_ms() + last.duration_ms(), match.video().name_used_until_ms()}));
     tombstone.set_next(match.video().next());
     transaction work = retire(match, std::move(tombstone));
     work.erases.push_back(

@@ -162,7 +162,8 @@ parsed_request read_encoder_request(const publish_queue& at, const http::request
 }
 
 std::shared_ptr<http::body_sink> stream_encoder_file(publish_queue& at, const http::request& request,
-                                                     const admin::path_parts& path, const request_source& source,
+                                                     const admin::path_parts& path,
+                                                     const request_source& source,
                                                      operation::callback respond) {
   if (!is_under_hls(path) || request.verb == http::method::get || request.verb == http::method::del) {
     return nullptr;

@@ -19,7 +19,8 @@ parsed_request read_encoder_request(const publish_queue& at, const http::request
                                     const admin::path_parts& path);
 /// For one whose head has come. Null unless it is a well-formed upload in parts. `respond` runs at most once.
 std::shared_ptr<http::body_sink> stream_encoder_file(publish_queue& at, const http::request& request,
-                                                     const admin::path_parts& path, const request_source& source,
+                                                     const admin::path_parts& path,
+                                                     const request_source& source,
                                                      operation::callback respond);
 parsed_request read_delay_request(const publish_queue& at, const http::request& request,
                                   const admin::path_parts& path);

@@ -14,11 +14,11 @@ namespace {
 /// so a segment that comes all at once costs one seal.
 class part_sink final : public http::body_sink, public std::enable_shared_from_this<part_sink> {
  public:
-  part_sink(publish_queue& queue, std::uint32_t planned, part_requests requests, const request_source& source,
+  part_sink(publish_queue& queue, std::uint32_t planned, part_requests requests, request_source source,
             operation::callback respond)
       : queue_(queue),
         requests_(std::move(requests)),
-        source_(source),
+        source_(std::move(source)),
         respond_(std::move(respond)),
         arrived_{planned},
         next_part_(queue.context().clock) {}

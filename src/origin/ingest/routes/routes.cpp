@@ -27,6 +27,7 @@ using admin::path_parts;
 using http::method;
 
 constexpr std::size_t max_name_bytes = 64;
+constexpr std::size_t max_address_bytes = 64;
 constexpr std::size_t max_logged_path_bytes = 160;
 
 std::string match_of(const path_parts& path) {
@@ -195,12 +196,22 @@ operation::callback responder(const route& by, const http::request& request,
   };
 }
 
-request_source source_of(const write_order& order, const http::response_handle& reply, millis arrived_ms) {
+/// It only tells encoders apart, so a proxy is taken at its word.
+std::string client_host(const http::request& request, const http::response_handle& reply) {
+  const std::string_view forwarded = request.header("X-Forwarded-For");
+  return forwarded.empty()
+             ? reply.client_host()
+             : std::string(forwarded.substr(0, std::min(forwarded.find(','), max_address_bytes)));
+}
+
+request_source source_of(const http::request& request, const http::response_handle& reply,
+                         millis arrived_ms) {
   return {.arrived_ms = arrived_ms,
           .client_gone = [reply] { return reply.client_gone(); },
           .probe_client = [reply] { return reply.probe_client(); },
           .began_ms = reply.open() ? std::optional(reply.arrived_ms()) : std::nullopt,
-          .after = order.after()};
+          .after = write_order(request).after(),
+          .client_host = client_host(request, reply)};
 }
 
 bool authorise(const cluster::keys& secrets, const route& wanted, const http::request& request,
@@ -242,11 +253,10 @@ std::shared_ptr<http::body_sink> publishing_routes::check_head(const http::reque
                                                                const http::response_handle& reply) const {
   const path_parts path = admin::split_path(request.path);
   if (const route* wanted = route_of(request, path)) {
-    const write_order order(request);
     if (authorise(secrets_, *wanted, request, reply) &&
-        (wanted == &encoder_route || (wanted->read == read_segment && order.check(reply)))) {
+        (wanted == &encoder_route || (wanted->read == read_segment && write_order(request).check(reply)))) {
       const auto stream = wanted == &encoder_route ? stream_encoder_file : stream_segment;
-      return stream(queue_, request, path, source_of(order, reply, reply.arrived_ms()),
+      return stream(queue_, request, path, source_of(request, reply, reply.arrived_ms()),
                     responder(*wanted, request, reply, queue_.context().clock));
     }
   } else if (!secrets_.publisher_token.accepts(request.bearer())) {
@@ -261,8 +271,7 @@ bool publishing_routes::handle(const http::request& request, const http::respons
   if (wanted == nullptr || !authorise(secrets_, *wanted, request, reply)) {
     return wanted != nullptr;
   }
-  const write_order order(request);
-  if (wanted != &encoder_route && !order.check(reply)) {
+  if (wanted != &encoder_route && !write_order(request).check(reply)) {
     return true;
   }
   const util::scheduler& clock = queue_.context().clock;
@@ -271,7 +280,7 @@ bool publishing_routes::handle(const http::request& request, const http::respons
   if (auto* job = std::get_if<submission>(&parsed)) {
     // A segment's own time is reckoned from its last byte.
     const millis arrived_ms = wanted == &encoder_route ? reply.completed_ms() : reply.arrived_ms();
-    job->source = source_of(order, reply, reply.open() ? arrived_ms : clock.now_ms());
+    job->source = source_of(request, reply, reply.open() ? arrived_ms : clock.now_ms());
     queue_.submit(std::move(*job), respond);
   } else {
     respond(std::get<publish_result>(parsed));

@@ -85,6 +85,7 @@ class media_upload : public encoder_request {
     adopt_init_in_force(head, segment_);
     encoder::add_left_out(*head.mutable_encoders(), left_out_);
     segment_.set_arrived_ms(arrived_ms());
+    segment_.set_sender(client_host());
     segment_.set_staged_ms(cluster_time_ms());
     *head.mutable_encoders()->add_staged() = segment_;
     return settle(head);
@@ -138,7 +139,8 @@ class segment_upload final : public media_upload {
       return;
     } else if (const encoder_run* original = second_copy_of(stored)) {
       answer(outcome_of_repeat(match, *original));
-    } else if (is_for_this_match(match.video()) && (stored.staged_size() < encoder::max_staged_segments || has_room_once_settled(match.video()))) {
+    } else if (is_for_this_match(match.video()) && (stored.staged_size() < encoder::max_staged_segments ||
+                                                    has_room_once_settled(match.video()))) {
       keep(match);
     }
   }
