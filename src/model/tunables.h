@@ -52,7 +52,7 @@ inline duration wait_grace_ms({"wait_grace_ms", answer_within_ms - 100, "ms", 0,
                                "as much and serves nobody."});
 inline duration lease_timeout_ms(
     {"lease_timeout_ms", 400, "ms", 50, 2000,
-     "A viewer whose replicas have not answered in this time is redirected, or else gets plain."});
+     "A viewer whose replicas have not answered in this time is redirected, if it can be."});
 
 // The scheduler and the cache.
 inline ratio batch_ms({"batch_ms", 3, "ms", 0.1, 100,

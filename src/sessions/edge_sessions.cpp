@@ -78,11 +78,13 @@ class edge_sessions_impl final : public edge_sessions {
   [[nodiscard]] std::optional<preferences> leased(lease_id lease, millis now_ms) const override {
     return leases_.leased(lease, now_ms);
   }
+  [[nodiscard]] millis lease_ends_ms(lease_id lease) const override { return leases_.lease_ends_ms(lease); }
   [[nodiscard]] preferences last_known(lease_id lease) const override { return leases_.last_known(lease); }
   [[nodiscard]] bool ended(lease_id lease) const override { return leases_.ended(lease); }
   [[nodiscard]] bool preferences_lost(lease_id lease) const override {
     return leases_.preferences_lost(lease);
   }
+  [[nodiscard]] bool replicas_silent(lease_id lease) const override { return leases_.replicas_silent(lease); }
   void refresh(lease_id lease, millis margin_ms, std::function<void(bool)> done) override {
     leases_.refresh(lease, margin_ms, std::move(done));
   }

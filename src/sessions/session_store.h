@@ -120,12 +120,17 @@ class session_store {
 
   /// The preferences, if they may be written into a segment at this instant. Called once a viewer a segment.
   [[nodiscard]] virtual std::optional<preferences> leased(lease_id lease, millis now_ms) const = 0;
+  /// From then on leased() has no answer, unless the lease is renewed.
+  [[nodiscard]] virtual millis lease_ends_ms(lease_id lease) const = 0;
   /// The newest known here, lease or no lease: good for predicting demand and nothing else.
   [[nodiscard]] virtual preferences last_known(lease_id lease) const = 0;
   /// The session has been ended, so leased() has no answer for good.
   [[nodiscard]] virtual bool ended(lease_id lease) const = 0;
   /// The replicas answer, but may have lost its choice. No machine has a lease for it until it chooses again.
   [[nodiscard]] virtual bool preferences_lost(lease_id lease) const = 0;
+  /// Too many of its replicas have sent this machine nothing for 2 s since it asked. Until then they may only
+  /// be slow.
+  [[nodiscard]] virtual bool replicas_silent(lease_id lease) const = 0;
   /// Asks the replicas if need be, with others. True as soon as leased() has an answer for `margin_ms` from
   /// then; false after 400 ms.
   virtual void refresh(lease_id lease, millis margin_ms, std::function<void(bool)> done) = 0;

@@ -1,6 +1,7 @@
 // The edge's request path under load and faults. Most cases are runs that once failed: see journal/.
 #include <gmock/gmock.h>
 
+#include "edge/routes/playlist_handler.h"
 #include "edge/simulated_network.h"
 
 namespace touchline::testing {
@@ -258,6 +259,18 @@ TEST_P(delivery, with_no_lease_anywhere_video_goes_on_without_preferences) {
   EXPECT_THAT(connection.last->viewer_box, HasSubstr(R"("preferences":null)"));
 }
 
+TEST_P(delivery, replicas_that_are_heard_and_give_no_lease_hold_up_one_segment_and_no_more) {
+  simulated_network& net = start({.machines = 1}, 1);
+  net.edges[0].sessions.replicas_answer = false;
+  net.edges[0].sessions.replicas_heard = true;
+  const auto first = net.run_s(4);
+  EXPECT_GT(first.plain, 0);
+  EXPECT_NEAR(first.longest_ms, promised_ms + 200, 250);
+  const auto seen = net.run_s(6);
+  EXPECT_EQ(seen.plain, 3);
+  EXPECT_LT(seen.longest_ms, 100);
+}
+
 TEST_P(delivery, a_viewer_whose_preferences_were_lost_gets_plain_at_once_where_it_is) {
   simulated_network& net = start({.sites = 3, .machines = 1}, 1);
   for (simulated_edge& each : net.edges) {
@@ -281,13 +294,14 @@ TEST_P(delivery, only_a_request_that_is_held_for_longer_than_a_segment_is_noted_
 
 TEST_P(delivery, a_stock_player_that_reloads_its_playlist_is_noted_as_waiting_only_in_a_stall) {
   simulated_network& net = start({.machines = 1}, 0);
-  edge::viewer_slot& player =
-      net.edges[0].core.context().viewers.take({.session = {0, 1, 2}, .match = 1}, true);
-  player.uses_playlist = true;
+  simulated_edge& machine = net.edges[0];
+  const session_claims session{.session = {0, 1, 2}, .match = 1};
+  machine.core.context().viewers.take(session, true);
+  edge::playlist_handler playlists(machine.core.context());
   for (const bool stalled : {false, true}) {
     net.stalled = stalled;
     for (int reload = 0; reload < 6; ++reload) {
-      player.heard_ms = net.edges[0].host.now_ms();
+      playlists.live({{}, by_hand.emplace_back().open(machine), session, machine.feed.match(1)});
       net.run_s(1);
     }
     EXPECT_EQ(net.edges[0].sessions.noted_waiting > 0, stalled);

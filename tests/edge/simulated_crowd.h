@@ -13,6 +13,7 @@ class simulated_crowd {
   struct counts {
     std::uint64_t segments = 0;
     std::uint64_t plain = 0;
+    std::uint64_t without_preferences = 0;
     std::uint64_t late = 0;    // beyond the promise
     std::uint64_t behind = 0;  // viewers who, at the end, lack a segment that will be
     std::uint64_t joins_failed = 0;
@@ -108,6 +109,7 @@ class simulated_crowd {
       counts& seen = crowd_.seen_;
       ++seen.segments;
       seen.plain += got.box->receipt.empty() ? 1 : 0;
+      seen.without_preferences += got.box->preferences ? 0 : 1;
       seen.late += waited_ms() > promised_ms ? 1 : 0;
       seen.moves += std::exchange(origin_, got.origin) != got.origin ? 1 : 0;
       seen.longest_ms = std::max(seen.longest_ms, waited_ms());

@@ -37,6 +37,7 @@ class fake_session_store final : public sessions::session_store {
   }
 
   bool replicas_answer = true;
+  bool replicas_heard = false;  // although they do not answer
   bool all_ended = false;
   bool all_lost = false;
   std::size_t noted_waiting = 0;
@@ -61,11 +62,17 @@ class fake_session_store final : public sessions::session_store {
                ? std::optional(leases_[lease].known)
                : std::nullopt;
   }
+  [[nodiscard]] millis lease_ends_ms(sessions::lease_id) const override {
+    return leases_end_ms ? *leases_end_ms + 1 : clock_.now_ms() + sessions::lease_ms;
+  }
   [[nodiscard]] sessions::preferences last_known(sessions::lease_id lease) const override {
     return leases_[lease].known;
   }
   [[nodiscard]] bool ended(sessions::lease_id) const override { return all_ended; }
   [[nodiscard]] bool preferences_lost(sessions::lease_id) const override { return all_lost; }
+  [[nodiscard]] bool replicas_silent(sessions::lease_id) const override {
+    return !replicas_answer && !replicas_heard;
+  }
   void refresh(sessions::lease_id, millis, std::function<void(bool)> done) override {
     clock_.after(replicas_answer ? round_ms : 400, [this, done = std::move(done)] {
       leases_end_ms.reset();

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <limits>
-#include <ranges>
 
 namespace touchline::edge {
 namespace {
@@ -30,15 +29,9 @@ millis response_expiry::operator()() {
 }
 
 void response_expiry::extend(sessions::lease_id lease, millis now_ms) {
-  const auto holds_at = [&](millis at_ms) {
-    const auto chosen = edge_->sessions.leased(lease, at_ms);
-    return chosen && chosen->version == version_;
-  };
-  if (holds_at(now_ms)) {
-    const auto ahead = std::views::iota(now_ms, now_ms + sessions::lease_ms + 1);
-    // The last is left out of the search, so there is always an answer.
-    const millis ends_ms = *std::ranges::partition_point(ahead.begin(), ahead.end() - 1, holds_at);
-    expires_ms_ = std::max(expires_ms_, ends_ms - sessions::lease_ms + change_shown_within_ms - transit_ms);
+  if (const auto chosen = edge_->sessions.leased(lease, now_ms); chosen && chosen->version == version_) {
+    const millis began_ms = edge_->sessions.lease_ends_ms(lease) - sessions::lease_ms;
+    expires_ms_ = std::max(expires_ms_, began_ms + change_shown_within_ms - transit_ms);
   }
 }
 

@@ -24,7 +24,7 @@ segment_handler::segment_handler(const edge_context& edge, const render::render_
       queue_(edge.clock, link, load, *this),
       started_ms_(edge.clock.now_ms()),
       waiting_sweep_(edge.clock) {
-  waiting_sweep_.every(waiting_sweep_ms, [this] { note_waiting_viewers(waiting_sweep_ms); });
+  waiting_sweep_.every(waiting_sweep_ms, [this] { note_waiting_viewers(); });
   edge_.sessions.on_change([this](sessions::lease_id lease) { on_session_changed(lease); });
   edge_.sessions.ask_if_hung_up([this](sessions::lease_id lease) {
     const viewer_slot* viewer = edge_.viewers.find_by_lease(lease);
@@ -132,8 +132,8 @@ void segment_handler::advance(id which) {
 void segment_handler::await_lease(id which) {
   segment_request& request = *held_.find(which);
   viewer_slot& viewer = *request.viewer;
-  viewer.quorum_lost |= edge_.sessions.preferences_lost(viewer.lease);
-  if (viewer.quorum_lost && !edge_.outage.cut_off()) {
+  if (goes_without_lease(viewer)) {
+    viewer.quorum_lost = true;
     if (request.is_audio()) {
       await_object(which);
     } else {
@@ -148,9 +148,14 @@ void segment_handler::await_lease(id which) {
   }
   request.now = step::await_lease;
   held_.set_deadline(which, edge_.clock.now_ms());
-  edge_.sessions.refresh(viewer.lease, request.lease_margin_ms(), [this, which](bool renewed) {
+  ask_for_lease(which);
+}
+
+void segment_handler::ask_for_lease(id which) {
+  const segment_request& request = *held_.find(which);
+  edge_.sessions.refresh(request.viewer->lease, request.lease_margin_ms(), [this, which](bool /*renewed*/) {
     const segment_request* still = held_.find(which);
-    if (still != nullptr && still->now == step::await_lease && (renewed || needs_no_lease(*still->viewer))) {
+    if (still != nullptr && still->now == step::await_lease && lease_settled(*still)) {
       still->viewer->lease_wanted_ms = 0;
       held_.set_deadline(which, still->wait_ends_ms);
       advance(which);
@@ -158,9 +163,14 @@ void segment_handler::await_lease(id which) {
   });
 }
 
-bool segment_handler::needs_no_lease(const viewer_slot& viewer) const {
-  return edge_.sessions.ended(viewer.lease) ||
-         (edge_.sessions.preferences_lost(viewer.lease) && !edge_.outage.cut_off());
+bool segment_handler::goes_without_lease(const viewer_slot& viewer) const {
+  return (viewer.quorum_lost || edge_.sessions.preferences_lost(viewer.lease)) && !edge_.outage.cut_off();
+}
+
+bool segment_handler::lease_settled(const segment_request& request) const {
+  const viewer_slot& viewer = *request.viewer;
+  return edge_.sessions.leased(viewer.lease, edge_.clock.now_ms() + request.lease_margin_ms()) ||
+         edge_.sessions.ended(viewer.lease) || goes_without_lease(viewer);
 }
 
 void segment_handler::await_object(id which) {

@@ -37,7 +37,10 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer {
             const segment_query& query);
   void advance(id which);
   void await_lease(id which);
-  [[nodiscard]] bool needs_no_lease(const viewer_slot& viewer) const;
+  void ask_for_lease(id which);
+  /// No machine is expected to get a lease for it, so it is served here without preferences.
+  [[nodiscard]] bool goes_without_lease(const viewer_slot& viewer) const;
+  [[nodiscard]] bool lease_settled(const segment_request& request) const;
   void await_object(id which);
   void refuse_cut_off(id which);
   void finish(id which);
@@ -65,7 +68,7 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer {
 
   // segment_handler_changes.cpp: held requests whose session, match, feed or place has changed.
   void on_session_changed(sessions::lease_id lease);
-  void note_waiting_viewers(millis period_ms);
+  void note_waiting_viewers();
   /// Every request for a segment that does not exist yet. `visit` may finish it.
   void for_each_early(absl::FunctionRef<void(id, const segment_request&)> visit);
 

@@ -45,16 +45,8 @@ void segment_handler::feed_changed() {
   }
 }
 
-void segment_handler::note_waiting_viewers(millis period_ms) {
+void segment_handler::note_waiting_viewers() {
   const millis now_ms = edge_.clock.now_ms();
-  // A stock player holds no request for a late segment, but reloads its playlist.
-  for (const viewer_slot* viewer : edge_.viewers.stock_players_heard(now_ms - period_ms)) {
-    if (const feed::match* match = edge_.feed.find(viewer->place.session.match);
-        match != nullptr && !match->seals.empty() &&
-        now_ms - match->seals.back()->arrived_local_ms > match->newest_seal().duration_ms() + period_ms) {
-      edge_.sessions.note_waiting(viewer->lease);
-    }
-  }
   for_each_early([this, now_ms](id /*which*/, const segment_request& request) {
     if (now_ms - request.arrived_ms > segment_period_ms && !request.reply.client_seen_to_go()) {
       edge_.sessions.note_waiting(request.viewer->lease);

@@ -35,11 +35,13 @@ void segment_handler::on_deadline(id which) {
     // What makes this machine slow also delays its replicas' answers, and they would do no better.
     const millis timeout_ms = request.viewer->lease_wanted_ms + tune::lease_timeout_ms() +
                               (load_.state() == load_state::on_time ? 0 : load_.delay_ms());
-    if (edge_.sessions.leased(request.viewer->lease, now_ms + request.lease_margin_ms()) ||
-        needs_no_lease(*request.viewer)) {
+    if (lease_settled(request)) {
       advance(which);
     } else if (now_ms >= timeout_ms || edge_.outage.cut_off()) {
       on_lease_timeout(which);
+      if (held_.parked(which) && request.now == step::await_lease) {
+        until_ms = std::min(until_ms, now_ms + tune::lease_timeout_ms());
+      }
     } else {
       until_ms = std::min(until_ms, timeout_ms);
     }
@@ -61,14 +63,20 @@ void segment_handler::on_lease_timeout(id which) {
     refuse_cut_off(which);
     return;
   }
-  // A viewer at the live edge now needs video more than another try. Much later it is behind anyway.
+  // Replicas that are heard from are taken to be only slow, for as long as video may be delayed.
+  const bool outage = edge_.sessions.replicas_silent(request.viewer->lease) ||
+                      edge_.clock.now_ms() - request.viewer->lease_wanted_ms >= promised_ms;
+  // In an outage, a viewer at the live edge now needs video more than another try. Much later it is behind
+  // anyway.
   const millis age_ms = request.age_ms(edge_.clock.now_ms());
-  const bool no_time =
-      age_ms > tune::render_deadline_ms() - tune::lease_timeout_ms() && age_ms < 2 * segment_period_ms;
+  const bool no_time = outage && age_ms > tune::render_deadline_ms() - tune::lease_timeout_ms() &&
+                       age_ms < 2 * segment_period_ms;
   if (!no_time && redirect_for_lease(request)) {
     finish(which);
   } else if (edge_.clock.now_ms() - started_ms_ < starting_ms) {
     refuse_cut_off(which);
+  } else if (!outage) {
+    ask_for_lease(which);
   } else {
     log::warn("serving without preferences, as no majority of replicas answers",
               {{"shard", session.session.shard}});

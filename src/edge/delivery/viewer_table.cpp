@@ -82,16 +82,6 @@ void viewer_table::for_each(const std::function<bool(const placement::viewer_slo
   }
 }
 
-std::vector<const viewer_slot*> viewer_table::stock_players_heard(millis since_ms) const {
-  std::vector<const viewer_slot*> found;
-  for (const viewer_slot& each : all_) {
-    if (each.taken && each.uses_playlist && each.heard_ms >= since_ms) {
-      found.push_back(&each);
-    }
-  }
-  return found;
-}
-
 void viewer_table::release_silent() {
   const millis now_ms = clock_.now_ms();
   quiet_ = 0;

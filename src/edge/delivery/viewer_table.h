@@ -64,8 +64,6 @@ class viewer_table {
   /// Those who joined in the last second or two, and have not asked for a segment yet.
   [[nodiscard]] std::uint32_t arriving() const { return arriving_; }
   void for_each(const std::function<bool(const placement::viewer_slot&)>& visit) const;
-  /// The stock players that have asked for anything since then.
-  [[nodiscard]] std::vector<const viewer_slot*> stock_players_heard(millis since_ms) const;
   /// How many there are, by the site that got their join.
   [[nodiscard]] const std::map<site_id, std::uint32_t>& by_nearest_site() const { return by_nearest_site_; }
 

@@ -22,6 +22,12 @@ bool satisfied(const feed::match& match, std::uint64_t until_segment, std::optio
          match.info.ended_ms() != 0;
 }
 
+bool is_stalled(const feed::match& match, millis now_ms) {
+  constexpr millis jitter_ms = 1000;
+  return !match.seals.empty() &&
+         now_ms - match.seals.back()->arrived_local_ms > match.newest_seal().duration_ms() + jitter_ms;
+}
+
 bool uses_init(const feed::match& match, track_id track, const std::string& hash) {
   return !hash.empty() && std::ranges::any_of(match.seals, [&](const auto& held) {
     // A playlist may name another rendition's.
@@ -58,6 +64,10 @@ void playlist_handler::mark_stock_player(const session_request& request) const {
     viewer->uses_playlist = true;
     viewer->place.movable = false;
     viewer->heard_ms = edge_.clock.now_ms();
+    // It holds no request for a late segment, but reloads its playlist.
+    if (is_stalled(request.match, viewer->heard_ms)) {
+      edge_.sessions.note_waiting(viewer->lease);
+    }
   }
 }
 

@@ -43,9 +43,11 @@ class lease_table {
     const slot& held = slots_[lease];
     return now_ms < held.valid_until_ms ? std::optional(held.known) : std::nullopt;
   }
+  [[nodiscard]] millis lease_ends_ms(lease_id lease) const { return slots_[lease].valid_until_ms; }
   [[nodiscard]] preferences last_known(lease_id lease) const { return slots_[lease].known; }
   [[nodiscard]] bool ended(lease_id lease) const { return slots_[lease].ended; }
   [[nodiscard]] bool preferences_lost(lease_id lease) const { return slots_[lease].preferences_lost; }
+  [[nodiscard]] bool replicas_silent(lease_id lease) const { return quorum_.silent(slots_[lease].in->shard); }
   void refresh(lease_id lease, millis margin_ms, std::function<void(bool)> done);
   void on_change(std::function<void(lease_id)> handler) { on_change_ = std::move(handler); }
   void acknowledge(lease_id lease, impression seen);

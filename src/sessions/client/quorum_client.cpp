@@ -2,12 +2,16 @@
 
 #include <utility>
 
+#include "model/tunables.h"
+
 namespace touchline::sessions {
 namespace {
 
 constexpr millis sweep_ms = 50;
 /// About the longest round trip, and the time in which a broken link is made again.
 constexpr millis retry_after_ms = 200;
+/// One that takes longer could not renew a lease in time for the next segment.
+constexpr millis silent_after_ms = segment_period_ms;
 constexpr std::size_t max_open_calls = 50'000;
 
 void finish(std::function<void(bool)>& handler, bool success) {
@@ -35,6 +39,20 @@ void quorum_client::call(shard_id shard, wire::batch batch, call_handlers handle
   if (!sweep_timer_.pending()) {
     sweep_timer_.every(sweep_ms, [this] { sweep(); });
   }
+}
+
+bool quorum_client::silent(shard_id shard) const {
+  const cluster::shard_entry* entry = shards_.find(shard);
+  if (!entry) {
+    return true;
+  }
+  node_set in_reach;
+  for (const node_id member : members_of(*entry)) {
+    if (channel_.unanswered_ms(member) < silent_after_ms) {
+      include(in_reach, member);
+    }
+  }
+  return !is_read_quorum(*entry, in_reach);
 }
 
 void quorum_client::attempt(call_ref call) {

@@ -37,6 +37,8 @@ class quorum_client {
   virtual ~quorum_client() = default;
 
   virtual void call(shard_id shard, wire::batch batch, call_handlers handlers);
+  /// So many of its members have been silent for so long that the rest are no read quorum.
+  [[nodiscard]] bool silent(shard_id shard) const;
 
  protected:
   void count_failure() { failures_.Increment(); }

@@ -40,7 +40,13 @@ bool rpc_channel::has_heard(node_id peer, millis within_ms) const {
   return found != heard_ms_.end() && clock_.now_ms() - found->second < within_ms;
 }
 
+millis rpc_channel::unanswered_ms(node_id peer) const {
+  const auto found = asked_running_ms_.find(peer);
+  return found != asked_running_ms_.end() ? clock_.running_ms() - found->second : 0;
+}
+
 void rpc_channel::send(node_id to, const wire::request& request) {
+  asked_running_ms_.try_emplace(to, clock_.running_ms());
   *envelope_for(to).add_requests() = request;
 }
 
@@ -109,6 +115,7 @@ void rpc_channel::flush() {
 
 void rpc_channel::open(node_id from, wire::envelope& envelope) {
   heard_ms_[from] = clock_.now_ms();
+  asked_running_ms_.erase(from);
   for (wire::request& request : *envelope.mutable_requests()) {
     take(from, request);
   }

@@ -48,6 +48,9 @@ class rpc_channel {
   [[nodiscard]] rpc::transport& peers() const { return peers_; }
   /// Something has come straight from the peer within that time.
   [[nodiscard]] bool has_heard(node_id peer, millis within_ms) const;
+  /// Since the first request that went straight to the peer after it was last heard, less this machine's own
+  /// stalls. 0 if there is none.
+  [[nodiscard]] millis unanswered_ms(node_id peer) const;
 
   void send(node_id to, const wire::request& request);
   void send(node_id to, wire::reply reply);
@@ -83,6 +86,7 @@ class rpc_channel {
   std::map<node_id, outbox> outgoing_;
   absl::flat_hash_map<node_id, millis> not_before_ms_;
   absl::flat_hash_map<node_id, millis> heard_ms_;
+  absl::flat_hash_map<node_id, millis> asked_running_ms_;  // of peers that have not been heard since
   util::timer flush_timer_;
   millis flush_due_ms_ = 0;
 };
