@@ -18,8 +18,18 @@ The check's rule judges the last byte again.
   times, with no change at all.
 - Stock players' responses expired too. ffmpeg and Chromium's own player took the short body for a whole one, and stopped for good.
 
-**What remains.** A stock player's response is never cut, nor is one whose edge has not heard of the change. Resetting only a response of which nothing has arrived might be safe
-for them, and was not tried.
+**What remains.** A stock player's response is never cut, nor is one whose edge has not heard of the change.
+
+We reset one of six segments under ffmpeg 5.1, from a stand-in server, three times at each point:
+
+| Reset | ffmpeg |
+|---|---|
+| Before any byte | Asks again, and has all 300 frames |
+| After the head | Does not ask again, and has 250 |
+| In the middle of the body | Does not ask again, and has 100 to 250 |
+
+So once the head has left, the edge can give ffmpeg only the old choices or a hole. Resetting only what is wholly unacknowledged should be no safer, since on a full link the head
+may be in the queue ahead of the reset. A reset for players that fetch by script, which can ask again, was not tried.
 
 **Options, from reading.**
 
