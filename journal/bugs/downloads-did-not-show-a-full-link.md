@@ -28,6 +28,7 @@ best, in place of each connection's, would call it full once its fast viewers ha
 The limit cannot replace that last rule. An edge at its limit still sends joins on, and the edges that take them have measured nothing.
 
 **Cost.** An edge whose median viewer needs over 0.8 s a segment refuses joins while another edge is over its link's limit, even on another link.
+[That is now narrower](a-few-slow-lines-closed-the-network.md).
 
 **What remains.** About 20 should be admitted. With several matches, two edges stopped at 22 in all, and the third took four to six more. Probably it had more of the link
 in one match's bursts, and took that for its speed: `shared_downloads.known_issue_an_uneven_share_of_several_matches_makes_the_link_look_emptier`.

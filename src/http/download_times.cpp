@@ -4,6 +4,7 @@
 #include <cmath>
 #include <limits>
 #include <map>
+#include <tuple>
 #include <vector>
 
 namespace touchline::http {
@@ -13,7 +14,7 @@ constexpr millis recent_ms = 2000;
 /// Longer than a segment, or between two bursts only those who are still downloading would count.
 constexpr millis remembered_ms = 10'000;
 /// With fewer, one household's line is all of them.
-constexpr std::size_t min_connections = 3;
+constexpr std::size_t min_viewers = 3;
 /// A whole number of segments, at the usual lengths.
 constexpr millis busy_span_ms = 6000;
 /// Less can be the jitter of a path or of this host.
@@ -61,7 +62,22 @@ void download_times::add(records& to, const download& next, millis now_ms) {
   }
   const bool comparable = same_client && !smaller && next.bytes <= 2 * known.latest.bytes;
   known = {next, now_ms, comparable ? std::min(known.best_ms, next.took_ms) : next.took_ms,
-           comparable ? std::min(known.best_ms_per_byte, ms_per_byte(next)) : ms_per_byte(next)};
+           comparable ? std::min(known.best_ms_per_byte, ms_per_byte(next)) : ms_per_byte(next), !same_client};
+}
+
+void download_times::keep_latest_of_each_viewer(records& all) {
+  const auto rank = [](const record& each) {
+    return std::tuple(each.ended_ms, each.latest.took_ms, each.latest.offset);
+  };
+  absl::flat_hash_map<std::uint32_t, record> latest;
+  for (const auto& [connection, each] : all) {
+    record& known = latest.try_emplace(each.latest.viewer, each).first->second;
+    known = rank(each) > rank(known) ? each : known;
+  }
+  absl::erase_if(all, [&](const auto& each) {
+    const std::uint32_t viewer = each.second.latest.viewer;
+    return viewer != 0 && latest.at(viewer).latest.connection != each.first;
+  });
 }
 
 void download_times::ended(const download& whole, millis now_ms) {
@@ -129,13 +145,18 @@ download_stats download_times::stats(std::span<const download> under_way, millis
       add(all, each, now_ms);
     }
   }
+  keep_latest_of_each_viewer(all);
   recent = ended_within(recent_ms);
   times_and_bytes remembered = ended_within(remembered_ms);
   times_and_bytes at_best;
+  times_and_bytes settled;
   std::size_t slower = 0;
   double least_ms_per_byte = std::numeric_limits<double>::infinity();
   for (const auto& [connection, each] : all) {
     at_best.emplace_back(each.quickest_ms(), each.latest.bytes);
+    if (!each.first) {
+      settled.emplace_back(each.latest.took_ms, each.latest.bytes);
+    }
     slower += much_slower(each.latest.took_ms, each.quickest_ms()) ? 1 : 0;
     least_ms_per_byte = std::min(least_ms_per_byte, ms_per_byte(each.latest));
   }
@@ -145,10 +166,11 @@ download_stats download_times::stats(std::span<const download> under_way, millis
   }
   const millis fastest_quarter_ms = percentile_ms(remembered, 25);
   const millis best_ms = percentile_ms(at_best, 25);
-  const bool slowed = all.size() >= min_connections && slower > 1 && much_slower(fastest_quarter_ms, best_ms);
+  const bool slowed = all.size() >= min_viewers && slower > 1 && much_slower(fastest_quarter_ms, best_ms);
   return {.median_ms = percentile_ms(recent, 50),
           .samples = recent.size(),
           .fastest_quarter_ms = fastest_quarter_ms,
+          .settled_quarter_ms = settled.empty() ? std::nullopt : std::optional(percentile_ms(settled, 25)),
           .slowed = slowed,
           .at_fastest_ms = percentile_ms(at_fastest, 25),
           .busy_share = fastest_quarter_ms - best_ms >= clearly_slower_ms ? busy_share(now_ms) : 0};

@@ -2,13 +2,14 @@
 // acknowledged all of one. A link that they share makes even the fastest of them slower than they have been.
 // Viewers' own lines, however slow or unsteady, do not.
 //
-// Each connection counts once, with its latest download, and for its bytes so that sound does not hide video.
+// Each viewer counts once, with the latest download of any of its connections, and for its bytes so that sound does not hide video.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <span>
 
 #include "util/types.h"
@@ -18,9 +19,11 @@ namespace touchline::http {
 struct download_stats {
   millis median_ms = 0;  // of the last 2 s
   std::size_t samples = 0;
-  /// The fastest quarter of connections take no longer than this.
+  /// The fastest quarter of viewers take no longer than this.
   millis fastest_quarter_ms = 0;
-  /// The fastest quarter have been much quicker before, and more than one connection shows it.
+  /// The same without any connection's first download. Nothing if there are no others.
+  std::optional<millis> settled_quarter_ms;
+  /// The fastest quarter have been much quicker before, and more than one viewer shows it.
   bool slowed = false;
   /// What they would take at the speed of the fastest one.
   millis at_fastest_ms = 0;
@@ -37,6 +40,7 @@ class download_times {
     std::uint64_t offset = 0;  // among its connection's bytes, which start again with each client
     std::size_t bytes = 0;
     millis took_ms = 0;
+    std::uint32_t viewer = 0;  // 0 if it is not known
   };
 
   void ended(const download& whole, millis now_ms);
@@ -50,6 +54,7 @@ class download_times {
     // At about that size. Round trips take as long for fewer bytes, so neither says enough alone.
     millis best_ms = 0;
     double best_ms_per_byte = 0;
+    bool first = true;
 
     /// What the latest would have taken at its connection's best.
     [[nodiscard]] millis quickest_ms() const;
@@ -62,6 +67,8 @@ class download_times {
   using records = absl::flat_hash_map<const void*, record>;
 
   static void add(records& to, const download& next, millis now_ms);
+  /// A browser spreads its downloads over several connections, which share one line.
+  static void keep_latest_of_each_viewer(records& all);
   [[nodiscard]] double busy_share(millis now_ms) const;
 
   records records_;

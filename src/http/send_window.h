@@ -106,7 +106,7 @@ class send_window {
     bool settled = false;
 
     [[nodiscard]] download_times::download download(millis now_ms) const {
-      return {to, before.acknowledged_bytes, bytes, now_ms - sent_ms};
+      return {to, before.acknowledged_bytes, bytes, now_ms - sent_ms, viewer};
     }
   };
 

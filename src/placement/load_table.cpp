@@ -121,16 +121,21 @@ void load_table::publish() {
   if (rounds_ % rounds_per_report == 0 && reports_for_site()) {
     notes_.tell_origins(cluster::topic::placement, to_wire(of_own_site()).SerializeAsString());
   }
-  admission_.set_others_link_room(link_room() - own.link_room);
+  pass_on_link_room(own);
   ++rounds_;
 }
 
-std::int64_t load_table::link_room() const {
-  std::int64_t sum = of_own_site().link_room;
+void load_table::pass_on_link_room(const load& own) {
+  const load here = of_own_site();
+  std::int64_t room = here.link_room - own.link_room;
+  std::uint32_t on_full_links = room < 0 ? here.viewers - std::min(own.viewers, here.viewers) : 0;
   for (const auto& [site, about] : sites_) {
-    sum += site != map_.own_site() && within(about.heard_ms, hint_life_ms) ? about.known.link_room : 0;
+    if (site != map_.own_site() && within(about.heard_ms, hint_life_ms)) {
+      room += about.known.link_room;
+      on_full_links += about.known.link_room < 0 ? about.known.viewers : 0;
+    }
   }
-  return sum;
+  admission_.set_others_link_room(room, on_full_links);
 }
 
 bool load_table::reports_for_site() const {

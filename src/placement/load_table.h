@@ -50,8 +50,7 @@ class load_table {
   };
 
   void publish();
-  /// Of all machines.
-  [[nodiscard]] std::int64_t link_room() const;
+  void pass_on_link_room(const load& own);
   [[nodiscard]] bool reports_for_site() const;
   void read_broadcast(std::string_view bytes);
   void watch_for_faults();

@@ -83,7 +83,7 @@ TEST_F(shared_downloads, an_edge_whose_link_goes_on_filling_spills_no_more_joins
 TEST_F(shared_downloads, those_that_were_never_quicker_count_only_while_another_edge_says_so) {
   play(3, 1000);
   EXPECT_FALSE(full());
-  load.set_others_link_room(-1);
+  load.set_others_link_room(-1, 4);
   EXPECT_TRUE(full());
   EXPECT_EQ(load.link_room(), 0);
   play(2, 300);
@@ -97,15 +97,56 @@ TEST_F(shared_downloads, newcomers_quick_first_downloads_do_not_hide_them) {
     machine.send(each, 750'000, true, [](double /*at_ms*/) {});
   }
   play(1, 1000);
-  load.set_others_link_room(-1);
+  load.set_others_link_room(-1, 4);
   EXPECT_TRUE(full());
+}
+
+TEST_F(shared_downloads, a_few_viewers_elsewhere_do_not_speak_for_many_here) {
+  play(3, 1000);
+  load.set_others_link_room(-1, 1);
+  EXPECT_FALSE(full());
+}
+
+TEST_F(shared_downloads, fast_viewers_here_show_that_the_full_link_is_another) {
+  std::array<simulated_socket, 2> fast;
+  for (int period = 0; period < 3; ++period) {
+    for (simulated_socket& each : fast) {
+      each.mbit_s = 100;
+      machine.send(each, 750'000, true, [](double /*at_ms*/) {});
+    }
+    play(1, 1000);
+  }
+  load.set_others_link_room(-1, 4);
+  EXPECT_FALSE(full());
+}
+
+/// No link is shared here, but downloads cannot show that.
+TEST_F(shared_downloads, known_issue_the_own_lines_of_all_of_a_few_viewers_slow_at_once) {
+  play(3, 100);
+  ASSERT_FALSE(full());
+  play(2, 1300);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(full()), "");
+}
+
+TEST(download_times, one_viewers_connections_are_one_line) {
+  const auto slowed = [](std::array<std::uint32_t, 3> viewers) {
+    http::download_times times;
+    for (const millis took_ms : {100, 1500}) {
+      for (const std::uint32_t& viewer : viewers) {
+        times.ended({&viewer, static_cast<std::uint64_t>(took_ms), 750'000, took_ms, viewer}, 2000 + took_ms);
+      }
+    }
+    return times.stats({}, 4000).slowed;
+  };
+  EXPECT_TRUE(slowed({1, 2, 3}));
+  EXPECT_FALSE(slowed({1, 1, 1}));
 }
 
 TEST_F(shared_downloads, so_do_several_matches_that_have_slowed_only_a_little) {
   play(3, 280, 4);
   play(3, 400, 4);
   EXPECT_FALSE(full());
-  load.set_others_link_room(-1);
+  load.set_others_link_room(-1, 4);
   EXPECT_TRUE(full());
 }
 

@@ -87,7 +87,7 @@ bool segment_sender::send(const segment_request& request, const render::delivery
     http::response response = responses_.audio(viewer);
     response.chain = ready.body;
     response.traffic = http::traffic_class::sound;
-    response.viewer = viewer.lease;
+    response.viewer = viewer.lease + 1;  // 0 is nobody in particular
     respond(request, *seal, response, now_ms);
     return true;
   }
@@ -119,7 +119,7 @@ void segment_sender::send_video(const segment_request& request, const render::de
       responses_.segment(viewer, *request.match, seal, chosen, earns ? sponsor : std::nullopt, request.part);
   response.chain = ready.body;
   response.traffic = http::traffic_class::video;
-  response.viewer = viewer.lease;
+  response.viewer = viewer.lease + 1;
   // Some stock players take a body that is cut short for a whole one, and stop for good.
   if (chosen && request.has_wait) {
     response.expires_ms = response_expiry(edge_, viewer, chosen->version, now_ms, seal.sealed.duration_ms());

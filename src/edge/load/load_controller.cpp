@@ -124,8 +124,9 @@ std::uint32_t load_controller::viewers_for_loop() const {
 }
 
 millis load_controller::shared_download_ms() const {
-  return std::max(network_.shared_download_ms(),
-                  others_link_room_ < 0 ? network_.download_if_shared_ms() : 0);
+  // A few lines can slow by themselves. Machines that share a link do not have quite as many viewers each.
+  const bool believed = others_link_room_ < 0 && 2 * others_on_full_links_ >= viewers_.watching();
+  return std::max(network_.shared_download_ms(), believed ? network_.download_if_shared_ms() : 0);
 }
 
 double load_controller::link_fill(millis download_ms) const {

@@ -50,8 +50,11 @@ class load_controller {
   /// How many more viewers its share of the network has room for, or how many too many it has. 0 unless
   /// responses wait for the network, or downloads show that it is full.
   [[nodiscard]] std::int64_t link_room() const;
-  /// The sum of that over all other machines.
-  void set_others_link_room(std::int64_t viewers) { others_link_room_ = viewers; }
+  /// The sum of that over all other machines, and all viewers of those that have too many.
+  void set_others_link_room(std::int64_t viewers, std::uint32_t on_full_links) {
+    others_link_room_ = viewers;
+    others_on_full_links_ = on_full_links;
+  }
   /// For a whole period it has had more viewers than it can keep within the promise.
   [[nodiscard]] bool overfull() const { return was_overfull_ && more_than_fit(); }
   /// How long a player should wait for a segment whose base comes, or came, at that time.
@@ -88,7 +91,7 @@ class load_controller {
   [[nodiscard]] std::uint32_t viewers_for_loop() const;
   [[nodiscard]] double link_share() const { return tune::max_link_fill() * share_after_loss_; }
   /// As network_cost's. Those who came when a link was already full have never been quicker, so the word of
-  /// other machines that it is full will do as well.
+  /// other machines that it is full will do as well, unless they speak for far fewer viewers.
   [[nodiscard]] millis shared_download_ms() const;
   /// Above 1, downloads that take that long leave no room for the viewers of the sites that may be lost.
   [[nodiscard]] double link_fill(millis download_ms) const;
@@ -122,6 +125,7 @@ class load_controller {
   load_state reported_ = load_state::on_time;
 
   std::int64_t others_link_room_ = 0;
+  std::uint32_t others_on_full_links_ = 0;
   millis sending_plain_until_ms_ = 0;
   millis backlog_limited_ms_ = 0;
 

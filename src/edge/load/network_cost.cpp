@@ -42,12 +42,15 @@ double network_cost::ms_per_viewer() const {
 void network_cost::review_downloads() {
   const http::download_stats downloads = window_.downloads();
   // Of downloads that share a link, the fastest quarter take about two thirds as long as the last.
+  const auto last_ms = [](millis fastest_quarter_ms) { return fastest_quarter_ms * 3 / 2; };
   const millis crossing_ms =
-      std::max<millis>(downloads.fastest_quarter_ms * 3 / 2, std::lround(downloads.busy_share * period_ms));
+      std::max<millis>(last_ms(downloads.fastest_quarter_ms), std::lround(downloads.busy_share * period_ms));
   std::shift_right(shared_downloads_ms_.begin(), shared_downloads_ms_.end(), 1);
   shared_downloads_ms_.front() = downloads.slowed ? crossing_ms : 0;
-  // Newcomers' first downloads miss the burst, and are the fastest quarter of a small audience.
-  download_if_shared_ms_ = std::max(crossing_ms, downloads.median_ms * 3 / 2);
+  // Newcomers' first downloads miss the burst, and are the fastest quarter of a small audience. But a
+  // median far behind the other viewers' fastest quarter is that of slow lines.
+  const millis median_ms = std::min(downloads.median_ms, last_ms(downloads.settled_quarter_ms.value_or(downloads.median_ms)));
+  download_if_shared_ms_ = std::max(crossing_ms, last_ms(median_ms));
 }
 
 link_use network_cost::end_period(std::uint32_t viewers) {
