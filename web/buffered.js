@@ -3,7 +3,7 @@
 
 import { readMetadata } from "./metadata.js";
 
-/** What is left in the buffer meanwhile. It outlasts a failover. */
+/** What is left in the buffer beyond the time that a download takes. It outlasts a failover. */
 const KEPT_S = 3;
 
 export class BufferedSegments {
@@ -33,7 +33,7 @@ export class BufferedSegments {
       const { segment, preferences } = metadata.viewer;
       this.#segments.set(segment, { ...this.#segments.get(segment), metadata, startS: frag.start });
       if (!preferences || preferences.version <= (this.#seen?.version ?? -1)) return;
-      if (this.#seen) session.dropHeld(); // a later segment may have been fetched before this one
+      session.requireVersion(preferences.version); // a later segment may have been fetched before this one
       this.#seen = preferences;
     });
     hls.on(Hls.Events.BACK_BUFFER_REACHED, (_, { bufferEnd }) => {
@@ -70,8 +70,9 @@ export class BufferedSegments {
   replaceStale() {
     const version = this.preferences?.version ?? 0;
     const listedFrom = this.#hls.latestLevelDetails?.startSN ?? Infinity;
+    const keptUntilS = this.#video.currentTime + KEPT_S + this.#session.refetchS;
     const ahead = [...this.#segments].filter(
-      ([number, { startS }]) => number > listedFrom && startS > this.#video.currentTime + KEPT_S,
+      ([number, { startS }]) => number > listedFrom && startS > keptUntilS,
     );
     const stale = ahead.filter(
       ([, { metadata, taken }]) =>
@@ -82,7 +83,7 @@ export class BufferedSegments {
     for (const [number, { startS, taken }] of ahead) {
       if (startS >= startOffset && !taken) this.#segments.delete(number);
     }
-    this.#session.dropHeld();
+    this.#session.requireVersion(version);
     this.#hls.trigger(this.#Hls.Events.BUFFER_FLUSHING, { startOffset, endOffset: Infinity, type: null });
   }
 }

@@ -62,6 +62,8 @@
 
 const HEADER_BYTES = 10;
 const UTF_8 = 3;
+const EMSG_FIXED_BYTES = 32;
+const VIEWER_FRAME = "touchline.viewer";
 
 /**
  * The UTF-8 TXXX frames of an ID3v2.4 tag, as descriptions and values.
@@ -86,13 +88,27 @@ export function textFrames(tag) {
 }
 
 /**
+ * The version of the preferences that a segment shows: null if it shows none, and 0 if it does not say.
+ * @param {Uint8Array} segment It begins with the viewer's `emsg` box.
+ * @returns {number | null}
+ */
+export function versionShownBy(segment) {
+  if (new TextDecoder().decode(segment.subarray(4, 8)) !== "emsg") return 0;
+  const box = segment.subarray(0, new DataView(segment.buffer, segment.byteOffset).getUint32(0));
+  // The tag follows the scheme and the value, which each end with a zero.
+  const tag = box.subarray(box.indexOf(0, box.indexOf(0, EMSG_FIXED_BYTES) + 1) + 1);
+  const viewer = textFrames(tag).find(([description]) => description === VIEWER_FRAME)?.[1];
+  return viewer ? (JSON.parse(viewer).preferences?.version ?? null) : 0;
+}
+
+/**
  * Null unless both of Touchline's boxes are there. They come first, so an encoder's own cannot replace them.
  * @param {Uint8Array[]} tags One segment's, in order.
  * @returns {Metadata | null}
  */
 export function readMetadata(tags) {
   const frames = tags.flatMap(textFrames);
-  const [viewer, overlay] = ["touchline.viewer", "touchline.overlay"].map(
+  const [viewer, overlay] = [VIEWER_FRAME, "touchline.overlay"].map(
     (wanted) => frames.find(([description]) => description === wanted)?.[1],
   );
   return viewer && overlay ? { viewer: JSON.parse(viewer), overlay: JSON.parse(overlay) } : null;

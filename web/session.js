@@ -3,12 +3,14 @@
 // because a held playlist request cannot tell a frozen site from a late encoder.
 
 import { HedgedReader } from "./hedging.js";
+import { versionShownBy } from "./metadata.js";
 import { MediaPlaylist, reaches, topRenditionOf, urlsIn } from "./playlist.js";
 import { Refusal, Routes, attempt, jsonOf, problemOf, sleep, textOf } from "./routes.js";
 import { Timeouts } from "./timeouts.js";
 
 /**
  * @typedef {import('./routes.js').Answer} Answer
+ * @typedef {Answer & {endedAt: number}} Held
  * @typedef {{language: string, stats: string, sponsor: string}} Choices
  * @typedef {Choices & {version: number}} Preferences
  * @typedef {{session: string, next_segment: number, urls: string[], sites?: string[], preferences: Preferences}} Joined
@@ -104,10 +106,14 @@ export class Session {
   #servedBy = "";
   /** @type {string | null} */
   #load = null;
-  /** @type {Map<number, Answer>} What the waits brought, until the player gets that far. */
+  /** @type {Map<number, Held>} What the waits brought, until the player gets that far. */
   #held = new Map();
-  /** From then on, every segment that begins to arrive has the last confirmed preferences. */
+  /** The player takes nothing that was fetched ahead of it with older preferences. */
+  #leastVersion = 0;
+  /** From then on, every segment that begins to arrive has the newest preferences that the service has. */
   #changeShowsAt = 0;
+  /** From the head of the last live segment to its end. */
+  #downloadMs = 0;
   /** @type {Map<number, string>} Unconfirmed receipts, by segment. */
   #receipts;
   /** With the attempt's number, it keeps a change that was held up from replacing a later one. */
@@ -155,6 +161,11 @@ export class Session {
   /** The mean length of the listed segments. NaN if there are none. */
   get segmentS() {
     return this.#playlistOf(0).meanS;
+  }
+
+  /** How long it takes to fetch a segment again, while the next live one has half of the line. */
+  get refetchS() {
+    return 2 * Math.min(this.#downloadMs / 1000, this.segmentS || 0);
   }
 
   /**
@@ -227,9 +238,14 @@ export class Session {
     return insist(await this.#read(`${pathOf(track)}/${name}`, signal)).body;
   }
 
-  /** Has every segment that was fetched ahead of the player fetched again. */
-  dropHeld() {
-    this.#held.clear();
+  /**
+   * Has each segment that was fetched ahead of the player fetched again, if it shows older preferences.
+   * @param {number} version
+   */
+  requireVersion(version) {
+    if (version <= this.#leastVersion) return;
+    this.#leastVersion = version;
+    this.#changeShowsAt = performance.now() + CHANGE_MS;
   }
 
   /**
@@ -288,13 +304,14 @@ export class Session {
   }
 
   /**
-   * @param {Answer} held
+   * @param {Held} held
    * @param {string} name The segment's, in the playlist.
    */
-  #isAsGoodAsNew({ headers, beganAt }, name) {
+  #isAsGoodAsNew({ headers, body, beganAt, endedAt }, name) {
     const listed = new URLSearchParams(name.split("?")[1]).get("rendition") ?? "0";
-    // One that the player takes at once is no older than what a second request would bring.
-    const current = beganAt > this.#changeShowsAt || performance.now() - beganAt < POLL_MS;
+    // One that the player takes at once is as if it had asked for it itself.
+    const own = performance.now() - endedAt < POLL_MS ? 0 : (this.preferences?.version ?? 0);
+    const current = beganAt > this.#changeShowsAt || (versionShownBy(body) ?? Infinity) >= Math.max(own, this.#leastVersion);
     return current && (headers.get("Touchline-Track") ?? "0") === listed;
   }
 
@@ -318,8 +335,11 @@ export class Session {
       signal,
       MAX_PLAYLIST_AGE_MS,
     );
-    if (segment.status === 200) this.#held.set(number, segment);
-    else if (segment.status !== 410) insist(segment);
+    if (segment.status === 200) {
+      const endedAt = performance.now();
+      this.#downloadMs = endedAt - segment.beganAt;
+      this.#held.set(number, { ...segment, endedAt });
+    } else if (segment.status !== 410) insist(segment);
     return segment.status === 200;
   }
 

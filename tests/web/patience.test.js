@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { webcrypto } from "node:crypto";
 import { test } from "node:test";
 import { setImmediate as turn } from "node:timers/promises";
+import { BufferedSegments } from "../../web/buffered.js";
 import { Session, join } from "../../web/session.js";
 
 globalThis.crypto ??= webcrypto; // Debian 12 has Node.js 18, where it is not yet global.
@@ -249,6 +250,39 @@ test("receipts are given up when the service refuses them, but not when a proxy 
   assert.deepEqual(session.toJSON().receipts, []);
 });
 
+/** Below 128, ID3 and MP4 write a size alike, and in ASCII. */
+const size = (bytes) => `\0\0\0${String.fromCharCode(bytes)}`;
+
+function tagOf(name, value) {
+  const text = `\x03touchline.${name}\0${JSON.stringify(value)}`;
+  return `ID3\x04\0\0${size(text.length + 10)}TXXX${size(text.length)}\0\0${text}`;
+}
+
+function segmentShowing(version) {
+  const tag = tagOf("viewer", { preferences: { version } });
+  const box = `emsg\x01${"\0".repeat(23)}scheme\0\0${tag}`;
+  return size(box.length + 4) + box;
+}
+
+for (const [version, again] of [
+  [1, true],
+  [2, false],
+]) {
+  test(`just after version 2, a held segment of ${version} is ${again ? "" : "not "}fetched again`, async (t) => {
+    const { session, requests, answer, pass } = scripted(t);
+    session.setPreferences({});
+    await answer("a preferences", {}, '{"version":2}');
+    const playlist = session.nextPlaylist(signal);
+    await answer("a 7.m4s", {}, segmentShowing(version));
+    await answer("a live.m3u8", {}, "7.m4s\n");
+    await playlist;
+    await pass(1000);
+    session.segment(7, signal);
+    await pass(10);
+    assert.equal(requests.filter(({ name }) => name === "a 7.m4s").length, again ? 2 : 1);
+  });
+}
+
 /** Lists 30 segments of 2 s. */
 const playlistFrom = (first) =>
   `#EXT-X-MEDIA-SEQUENCE:${first}\n${Array.from({ length: 30 }, (_, index) => `#EXTINF:2,\n${first + index}.m4s\n`).join("")}`;
@@ -346,3 +380,38 @@ test("it is not called cut off while a fallback is within its wait", async (t) =
   await pass(5000);
   assert.deepEqual(connection, [false]);
 });
+
+for (const [downloadMs, flushedFromS] of [
+  [0, 6],
+  [4000, 12],
+]) {
+  test(`with downloads of ${downloadMs} ms, a change empties the buffer from ${flushedFromS} s`, async (t) => {
+    const { session, last, answer, pass } = scripted(t);
+    const playlist = session.nextPlaylist(signal);
+    await pass(10);
+    let chunks = downloadMs / 100;
+    const read = () =>
+      new Promise((resolve) => setTimeout(() => resolve({ value: chunks-- > 0 && new Uint8Array(1) }), 100));
+    last("a 7.m4s").resolve({ status: 200, headers: new Headers(), url: "", body: { getReader: () => ({ read }) } });
+    await pass(downloadMs + 150);
+    await answer("a live.m3u8", {}, "#EXTINF:6,\n7.m4s\n");
+    await playlist;
+
+    const [handlers, flushed] = [{}, []];
+    const hls = {
+      latestLevelDetails: { startSN: 0 },
+      on: (event, handler) => (handlers[event] = handler),
+      trigger: (_, { startOffset }) => flushed.push(startOffset),
+    };
+    const Hls = { Events: { FRAG_PARSING_METADATA: "metadata" } };
+    const buffered = new BufferedSegments(Hls, hls, { currentTime: 0 }, session);
+    for (const segment of [1, 2]) {
+      const tags = [tagOf("viewer", { segment, preferences: { version: 1 } }), tagOf("overlay", {})];
+      const samples = tags.map((tag) => ({ data: new TextEncoder().encode(tag) }));
+      handlers.metadata("", { frag: { start: 6 * segment }, samples });
+    }
+    session.preferences = { version: 2 };
+    buffered.replaceStale();
+    assert.deepEqual(flushed, [flushedFromS]);
+  });
+}
