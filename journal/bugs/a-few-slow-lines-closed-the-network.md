@@ -15,7 +15,8 @@ other edge said that it had too many viewers. And a browser's three connections 
 2. An edge heeds the word of others only if they have at least half as many viewers as it has. Sites already report their viewers, so no message changed.
 3. The median counts only up to 1.5 times the fastest quarter of the downloads that are not a connection's first. On a shared link it is never further behind.
 
-The tester's case now has 0 of 60 refused.
+The tester's case now has 0 of 60 refused. On a shared link that carries 32, joins at one site admitted 19, and modest lines 24. Three matches out of step admitted
+28, 28, 28 and 26, against 30, 26 and 29 without this fix. No segment was late in those runs.
 
 **Options, from reading.** Going back to the fastest quarter lets newcomers' first downloads hide a full link again. Having idle edges report
 spare room would offset the excess of edges that do share their link.

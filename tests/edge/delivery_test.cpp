@@ -58,6 +58,28 @@ TEST_P(delivery, a_wait_ends_in_time_although_the_base_is_still_being_fetched) {
   }
 }
 
+TEST_P(delivery, closed_requests_give_up_their_places_under_a_sessions_limit) {
+  simulated_network& net = start({}, 1);
+  const simulated_network::viewer& who = net.viewers.front();
+  const auto ask_ahead = [&](const std::string& query) -> simulated_connection& {
+    by_hand.emplace_back().get(net.world, net.edges[who.at], who.token, who.next + 2, query);
+    return by_hand.back();
+  };
+  for (int asked = 0; asked < 32; ++asked) {
+    ask_ahead("wait=20000");
+  }
+  net.world.run_for(100);
+  ASSERT_EQ(by_hand.back().last.value().status, 429);
+  for (simulated_connection& each : by_hand) {
+    each.hung_up = true;
+  }
+  net.world.run_for(1100);
+  EXPECT_EQ(std::ranges::count_if(by_hand, [](const auto& each) { return !each.last; }), 0);
+  const simulated_connection& next = ask_ahead("wait=100");
+  net.world.run_for(500);
+  EXPECT_EQ(next.last.value().status, 204);
+}
+
 TEST_P(delivery, eight_matches_at_other_phases_cost_the_main_one_nothing) {
   simulated_network& net = start({}, 1200);
   for (match_id match = 2; match <= 9; ++match) {

@@ -53,6 +53,7 @@ class simulated_connection final : public http::responder {
   }
 
   std::uint64_t serial = 0;
+  bool hung_up = false;
   millis sending_ms = 0;  // from a request's first byte to its last
   std::optional<answer> last;
   std::function<void()> on_response = [] {};
@@ -61,7 +62,7 @@ class simulated_connection final : public http::responder {
   [[nodiscard]] millis now_ms() const override { return at_->host.now_ms(); }
   millis arrived_ms() override { return arrived_ms_ - sending_ms; }
   millis completed_ms() override { return arrived_ms_; }
-  [[nodiscard]] bool client_gone() const override { return false; }
+  [[nodiscard]] bool client_gone() const override { return hung_up; }
   [[nodiscard]] millis probe_client() override { return now_ms(); }
   void respond(const http::response& whole) override {
     const millis sent_ms = at_->send(socket_, whole.body_bytes() + 200, !whole.chain.empty());

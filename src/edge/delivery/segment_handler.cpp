@@ -8,7 +8,6 @@
 namespace touchline::edge {
 namespace {
 
-constexpr std::uint16_t max_requests_a_session = 32;
 constexpr millis waiting_sweep_ms = 1000;
 
 }  // namespace

@@ -29,6 +29,8 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer {
   [[nodiscard]] const render::render_cache& cache() const { return cache_; }
 
  private:
+  static constexpr std::uint16_t max_requests_a_session = 32;
+
   using id = util::wait_id;
   using step = segment_request::step;
 

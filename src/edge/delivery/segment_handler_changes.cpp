@@ -47,9 +47,14 @@ void segment_handler::feed_changed() {
 
 void segment_handler::note_waiting_viewers() {
   const millis now_ms = edge_.clock.now_ms();
-  for_each_early([this, now_ms](id /*which*/, const segment_request& request) {
-    if (now_ms - request.arrived_ms > segment_period_ms && !request.reply.client_seen_to_go()) {
+  for_each_early([this, now_ms](id which, const segment_request& request) {
+    const bool gone = request.reply.client_seen_to_go();
+    if (!gone && now_ms - request.arrived_ms > segment_period_ms) {
       edge_.sessions.note_waiting(request.viewer->lease);
+    }
+    // A client that has closed only its own half still reads, so it keeps its place until that is needed.
+    if (gone && request.viewer->requests >= max_requests_a_session) {
+      queue_.add_expired(which);
     }
   });
 }
