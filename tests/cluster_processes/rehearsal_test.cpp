@@ -21,6 +21,7 @@ class program_run : scratch_folder {
       : child_({with_program(std::move(words)), path() / "output"}) {}
 
   void interrupt() { child_.signal(SIGINT); }
+  void signal(int number) { child_.signal(number); }
   int status() { return child_.wait(); }
   [[nodiscard]] std::string output() const { return util::read_file(path() / "output"); }
   [[nodiscard]] util::json report() const {
@@ -275,6 +276,30 @@ TEST(Watch, PrintsEachOverlaySavesTheVideoAndIsCounted) {
   EXPECT_THAT(run.output(), HasSubstr(R"("language":"es")"));
   EXPECT_THAT(run.output(), HasSubstr("2 segments watched, 2 impressions confirmed"));
   EXPECT_EQ(util::read_file(video), "first second");
+}
+
+TEST(Watch, GoesOnFromTheLiveEdgeWhenItsNextSegmentIsTooOld) {
+  const running_cluster cluster(1, 1);
+  cluster.create_match("final");
+  constexpr segment_number newest = 160;
+  const millis began_ms = wall_ms() - (2000 * millis{newest});
+  cluster.publish_segment("final", 0, "video", began_ms);
+  ASSERT_TRUE(cluster.join("s0-m0", "final").contains("session"));
+  program_run run({"watch", "--cluster", cluster.dir()});
+  ASSERT_TRUE(eventually([&] { return run.output().find(R"({"segment":0,)") != std::string::npos; }))
+      << run.output();
+  run.signal(SIGSTOP);
+  for (segment_number number = 1; number <= newest; ++number) {
+    cluster.publish_segment("final", number, "video", began_ms + (2000 * millis{number}));
+  }
+  EXPECT_TRUE(eventually([&] { return cluster.join("s0-m0", "final").at("next_segment") == newest; }));
+  run.signal(SIGCONT);
+
+  EXPECT_TRUE(eventually([&] { return run.output().find(R"({"segment":160,)") != std::string::npos; }))
+      << run.output();
+  EXPECT_THAT(run.output(), HasSubstr("is too old, so the video goes on from"));
+  run.interrupt();
+  EXPECT_EQ(run.status(), 0);
 }
 
 TEST(Watch, SavesEachInitBeforeItsSegmentsThoughItJoinedBeforeTheFirst) {

@@ -90,6 +90,13 @@ class console final : public player::viewer_observer {
   }
 
   std::string read(std::string_view origin, std::string_view name) {
+    if (std::optional<std::string> body = try_read(origin, name)) {
+      return std::move(*body);
+    }
+    throw std::runtime_error(fmt::format("no edge gave {}, so the saved video ends here", name));
+  }
+
+  std::optional<std::string> try_read(std::string_view origin, std::string_view name) {
     const std::string target = fmt::format("{}/{}", viewer_.session().path(), name);
     const player::routes& urls = viewer_.session().urls();
     for (std::size_t tried = 0; tried <= urls.count(); ++tried, origin = urls.after(origin)) {
@@ -98,7 +105,7 @@ class console final : public player::viewer_observer {
         return std::move(answer.body);
       }
     }
-    throw std::runtime_error(fmt::format("no edge gave {}, so the saved video ends here", name));
+    return std::nullopt;
   }
 
   void join_failed(int status, std::string_view detail) override {
@@ -134,8 +141,14 @@ class console final : public player::viewer_observer {
 
   void undelivered(segment_number number, int status, std::string_view origin) override {
     if (status == 410) {
-      fmt::print(stderr, "segment {} is past the end of the match, or too old\n", number);
-      leave();
+      const auto listed = player::read_playlist(try_read(origin, "live.m3u8?movable=1").value_or(""));
+      if (listed && !listed->ended && listed->end > number + 1) {
+        fmt::print(stderr, "segment {} is too old, so the video goes on from {}\n", number, listed->end - 1);
+        viewer_.skip_to(listed->end - 1);
+      } else {
+        fmt::print(stderr, "segment {} is past the end of the match, or too old\n", number);
+        leave();
+      }
     } else if (player::is_final_refusal(status)) {
       failure_ = fmt::format("segment {} got {}: the session has been ended or revoked", number, status);
       loop_.stop();

@@ -280,7 +280,12 @@ void viewer::take_failure(const http::client_response& response) {
   const int status = response.status;
   std::unique_ptr<edge_connection> old = std::move(connection_);
   disconnect();
-  observer_.undelivered(next_, status, origin);
+  const segment_number asked = next_;
+  observer_.undelivered(asked, status, origin);
+  if (next_ != asked) {
+    retry();
+    return;
+  }
   if (is_final_refusal(status)) {
     stage_ = stage::ended;
     hedger_.close();

@@ -1,6 +1,6 @@
 // A player. It joins, and asks for each segment once it has the one before and any Touchline-Pause is over.
 // On an error it asks the next URL for the same number; what it does on silence depends on its kind.
-// Invariant: numbers are asked for in order, each until it is delivered. A viewer must outlive the running of
+// Invariant: numbers are asked for in order, each until it is delivered or skipped. A viewer must outlive the running of
 // its group's loop; leave() frees its connection.
 #pragma once
 
@@ -47,6 +47,8 @@ class viewer : private hedger::owner {
     track_ = track;
     takes_any_rendition_ = true;
   }
+  /// For the observer, when it is told that a segment is too old. The viewer then goes on from this one.
+  void skip_to(segment_number next) { next_ = next; }
   /// As if the network had dropped the connection.
   void lose_connection();
   /// From the next request on, for this long, it either does not read the answer or does not ask.
