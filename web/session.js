@@ -311,7 +311,9 @@ export class Session {
     const listed = new URLSearchParams(name.split("?")[1]).get("rendition") ?? "0";
     // One that the player takes at once is as if it had asked for it itself.
     const own = performance.now() - endedAt < POLL_MS ? 0 : (this.preferences?.version ?? 0);
-    const current = beganAt > this.#changeShowsAt || (versionShownBy(body) ?? Infinity) >= Math.max(own, this.#leastVersion);
+    const current =
+      beganAt > this.#changeShowsAt ||
+      (versionShownBy(body) ?? Infinity) >= Math.max(own, this.#leastVersion);
     return current && (headers.get("Touchline-Track") ?? "0") === listed;
   }
 

@@ -2,7 +2,7 @@
 
 Partly open.
 
-**Found by** the eighth round's viewers' tester, a model.
+**Found by** a later viewers' tester, a model.
 
 **How it showed.** The lines of a quiet edge's three viewers slowed to 1.5 times the bit rate. Two other edges had 16 viewers each, 10 of them on
 lines of about twice the bit rate. No link had a limit, yet 55 of 60 joins at those two got 503. One browser alone at an edge did the same.

@@ -62,7 +62,8 @@ void download_times::add(records& to, const download& next, millis now_ms) {
   }
   const bool comparable = same_client && !smaller && next.bytes <= 2 * known.latest.bytes;
   known = {next, now_ms, comparable ? std::min(known.best_ms, next.took_ms) : next.took_ms,
-           comparable ? std::min(known.best_ms_per_byte, ms_per_byte(next)) : ms_per_byte(next), !same_client};
+           comparable ? std::min(known.best_ms_per_byte, ms_per_byte(next)) : ms_per_byte(next),
+           !same_client};
 }
 
 void download_times::keep_latest_of_each_viewer(records& all) {

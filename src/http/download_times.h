@@ -2,7 +2,8 @@
 // acknowledged all of one. A link that they share makes even the fastest of them slower than they have been.
 // Viewers' own lines, however slow or unsteady, do not.
 //
-// Each viewer counts once, with the latest download of any of its connections, and for its bytes so that sound does not hide video.
+// Each viewer counts once, with the latest download of any of its connections, and for its bytes so that
+// sound does not hide video.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

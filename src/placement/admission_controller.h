@@ -36,7 +36,9 @@ class admission_controller {
   /// shards.
   std::optional<session_id> admit(const admission_request& viewer, need wanted);
 
-  void set_others_link_room(std::int64_t viewers, std::uint32_t on_full_links) { machine_.set_others_link_room(viewers, on_full_links); }
+  void set_others_link_room(std::int64_t viewers, std::uint32_t on_full_links) {
+    machine_.set_others_link_room(viewers, on_full_links);
+  }
 
   [[nodiscard]] load own_load() const;
   [[nodiscard]] const adaptive_limit& bounds() const { return bounds_; }

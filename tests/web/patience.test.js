@@ -392,7 +392,12 @@ for (const [downloadMs, flushedFromS] of [
     let chunks = downloadMs / 100;
     const read = () =>
       new Promise((resolve) => setTimeout(() => resolve({ value: chunks-- > 0 && new Uint8Array(1) }), 100));
-    last("a 7.m4s").resolve({ status: 200, headers: new Headers(), url: "", body: { getReader: () => ({ read }) } });
+    last("a 7.m4s").resolve({
+      status: 200,
+      headers: new Headers(),
+      url: "",
+      body: { getReader: () => ({ read }) },
+    });
     await pass(downloadMs + 150);
     await answer("a live.m3u8", {}, "#EXTINF:6,\n7.m4s\n");
     await playlist;

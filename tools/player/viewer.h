@@ -1,7 +1,7 @@
 // A player. It joins, and asks for each segment once it has the one before and any Touchline-Pause is over.
 // On an error it asks the next URL for the same number; what it does on silence depends on its kind.
-// Invariant: numbers are asked for in order, each until it is delivered or skipped. A viewer must outlive the running of
-// its group's loop; leave() frees its connection.
+// Invariant: numbers are asked for in order, each until it is delivered or skipped. A viewer must outlive the
+// running of its group's loop; leave() frees its connection.
 #pragma once
 
 #include <cstdint>

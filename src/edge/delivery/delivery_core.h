@@ -49,7 +49,9 @@ class delivery_core final : placement::viewer_host {
     return load_.state() == load_state::full && load_.short_of() == shortage::network;
   }
   [[nodiscard]] std::int64_t link_room() const override { return load_.link_room(); }
-  void set_others_link_room(std::int64_t viewers, std::uint32_t on_full_links) override { load_.set_others_link_room(viewers, on_full_links); }
+  void set_others_link_room(std::int64_t viewers, std::uint32_t on_full_links) override {
+    load_.set_others_link_room(viewers, on_full_links);
+  }
   [[nodiscard]] bool joins_must_wait() const override { return load_.joins_must_wait(); }
   [[nodiscard]] bool accepts_promptly() const override { return load_.accepts_promptly(); }
   placement::pressure take_window() override;

@@ -49,7 +49,8 @@ void network_cost::review_downloads() {
   shared_downloads_ms_.front() = downloads.slowed ? crossing_ms : 0;
   // Newcomers' first downloads miss the burst, and are the fastest quarter of a small audience. But a
   // median far behind the other viewers' fastest quarter is that of slow lines.
-  const millis median_ms = std::min(downloads.median_ms, last_ms(downloads.settled_quarter_ms.value_or(downloads.median_ms)));
+  const millis median_ms =
+      std::min(downloads.median_ms, last_ms(downloads.settled_quarter_ms.value_or(downloads.median_ms)));
   download_if_shared_ms_ = std::max(crossing_ms, last_ms(median_ms));
 }
 
