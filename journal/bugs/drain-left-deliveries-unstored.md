@@ -7,10 +7,13 @@
 **Cause.** An edge gathers deliveries for about 10 s before it writes them. `drain` waited only for shards and viewers.
 
 **Fix.** An edge counts the deliveries and marks that it has yet to store, in `touchline_ledger_pending_deliveries`, and reports whether there are any. The status does not list it as `drained` until then, and `drain`, `remove` and
-`restart` wait. They go on after 30 s, since a machine that reaches no replica can never store them, and the figure then says that it is incomplete.
+`restart` wait. They fail at their timeout if it cannot store them. To stop the machine gives them up.
+
+**Wrong at first.** The commands went on after 30 s, since a machine that reaches no replica can never store them. The tester of the fix, a model, cut an edge from the other edges:
+`drain` called it safe to stop, and `delivered` was 368 of 384. With the cut mended before the stop, it was exact. So that wait is now like the one for shards.
 
 **Cost.** About 10 s for each drain during such a match.
 
 **Options, by reading.** A write at SIGTERM would miss a host that is switched off. Writing at once while draining would count deliveries whose receipts are still on their way.
 
-**Tests.** `delivery_writing.loses_nothing_if…`, `Status.AMachineIsDrainedOnlyOnce…` and `Restart.ADrainWaitsUntil…`.
+**Tests.** `delivery_writing.loses_nothing_if…`, `Status.AMachineIsDrainedOnlyOnce…`, `Restart.ADrainWaitsUntil…` and `Restart.ADrainFailsIf…`.

@@ -16,5 +16,7 @@ and a television never counted as watching. With a limit of 2, 8 of 8 television
 at which a replica of 0.4.0 stops reading a batch.
 
 **Cost.** After such an erasure, each of that member's joins to that match takes one more flush.
+An edge of 0.4.0 reads a later generation as a time centuries ahead. The tester of this fix, a model, showed that a member who is erased twice during the upgrade, once beside a join,
+then gets 503 at every edge that has yet to be upgraded (12 of 12 joins). So the upgrade's steps rule out erasures. No test covers that.
 
 **Tests.** `MemberLimit.AMemberWhoWasErasedWhileTheClocksWereAheadCanJoinAndBeErasedAgain`, and the two named `MemberLimit.…AfterAnErasureByClocksThatWereAhead`.

@@ -131,25 +131,28 @@ void maintenance::send_command(const name_list& names, std::string_view what,
   }
 }
 
-std::string maintenance::drain_blocker(const name_list& machines, leftovers& left) {
+std::string maintenance::drain_blocker(const name_list& machines, std::uint64_t& viewers) {
   const util::json status = request_cluster(origins_, "GET", "/v1/status");
-  std::map<std::string, util::json> viewers_at;
-  left = {};
+  std::map<std::string, util::json> left_at;
   for (const util::json& site : status.at("sites")) {
     for (const util::json& name : site.at("drained")) {
-      viewers_at[name] = 0;
+      left_at[name] = {{"viewers", 0}};
     }
     for (const util::json& machine : site.value("draining", util::json::array())) {
-      viewers_at[machine.at("name")] = machine.at("viewers");
-      left.deliveries |= machine.value("holds_deliveries", false) &&
-                         std::ranges::count(machines, machine.at("name").get<std::string>()) > 0;
+      left_at[machine.at("name")] = machine;
     }
   }
+  viewers = 0;
   for (const std::string& name : machines) {
-    if (viewers_at[name].is_null()) {
+    util::json& left = left_at[name];
+    if (left["viewers"].is_null()) {
       return fmt::format("the origins cannot tell whether {} has viewers", name);
     }
-    left.viewers += viewers_at[name].get<std::uint64_t>();
+    // Viewers who stay go on adding to them.
+    if (left["viewers"] == 0 && left.value("holds_deliveries", false)) {
+      return fmt::format("{} has deliveries to store (mend its links, or stop it to give them up)", name);
+    }
+    viewers += left["viewers"].get<std::uint64_t>();
   }
   return "";
 }
@@ -208,17 +211,12 @@ std::uint64_t maintenance::drain_for_restart(const name_list& machines) {
 
 std::uint64_t maintenance::await_drained(const name_list& machines, silent_machines silent) {
   await_handover(machines, silent);
-  leftovers left;
+  std::uint64_t viewers = 0;
   poll_until_clear(limits_.for_viewers_ms, [&] {
-    return drain_blocker(machines, left).empty() && left.viewers == 0 ? "" : "viewers may remain";
+    return drain_blocker(machines, viewers).empty() && viewers == 0 ? "" : "viewers may remain";
   });
-  // Viewers who stay go on adding to them, and a machine that reaches no replica can never store them.
-  poll_until_clear(limits_.for_deliveries_ms, [&] {
-    return drain_blocker(machines, left).empty() && left.viewers == 0 && left.deliveries ? "deliveries remain"
-                                                                                         : "";
-  });
-  await([&] { return drain_blocker(machines, left); });
-  return left.viewers;
+  await([&] { return drain_blocker(machines, viewers); });
+  return viewers;
 }
 
 void maintenance::require_keys(const util::json& entry, std::uint32_t generation) const {

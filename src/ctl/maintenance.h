@@ -16,9 +16,8 @@ namespace touchline::ctl {
 using name_list = std::vector<std::string>;
 
 struct maintenance_limits {
-  millis timeout_ms = 300'000;        // for each wait
-  millis for_viewers_ms = 45'000;     // longer than the 30 s after which a silent viewer's place is freed
-  millis for_deliveries_ms = 30'000;  // an edge gathers them for 10 s
+  millis timeout_ms = 300'000;     // for each wait
+  millis for_viewers_ms = 45'000;  // longer than the 30 s after which a silent viewer's place is freed
 };
 
 class maintenance {
@@ -55,11 +54,6 @@ class maintenance {
   void await_all_in_service();
 
  private:
-  struct leftovers {
-    std::uint64_t viewers = 0;
-    bool deliveries = false;  // some are not stored
-  };
-
   std::uint64_t await_drained(const name_list& machines, silent_machines silent);
   void await_health(const name_list& machines);
   void await_service(const name_list& machines);
@@ -71,8 +65,8 @@ class maintenance {
   void require_keys(const util::json& entry, std::uint32_t generation) const;
   std::string etcd_blocker(const util::json& status, millis within_ms);
   std::vector<util::json> entries(const name_list& machines);
-  /// Sets `left` to what these drained machines still have. If it cannot, it says why.
-  std::string drain_blocker(const name_list& machines, leftovers& left);
+  /// Sets `viewers` to those of these drained machines. If it cannot, it says why.
+  std::string drain_blocker(const name_list& machines, std::uint64_t& viewers);
   /// Polls until `blocker` gives empty text. Gives the last blocker if time runs out.
   static std::string poll_until_clear(millis limit_ms, const std::function<std::string()>& blocker);
   void await(const std::function<std::string()>& blocker) const;

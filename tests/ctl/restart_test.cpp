@@ -129,6 +129,13 @@ TEST_F(Restart, ADrainWaitsUntilTheMachineHasStoredItsDeliveries) {
   EXPECT_EQ(reports_with_deliveries, 0);
 }
 
+TEST_F(Restart, ADrainFailsIfTheMachineCannotStoreItsDeliveries) {
+  add_origin(release::current);
+  reports_with_deliveries = 1'000'000;
+  EXPECT_THAT([&] { serve_during([&] { maintenance(file, {.timeout_ms = 0, .for_viewers_ms = 0}).drain({"a"}); }); },
+              testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("a has deliveries")));
+}
+
 TEST_F(Restart, TheLeaseIsTakenAtWhicheverOriginKeepsOne) {
   std::optional<restart_lease> lease;
   add_origin(release::v0_4);

@@ -105,6 +105,24 @@ TEST_F(delivery_writing, loses_nothing_if_an_edge_stops_as_soon_as_it_holds_none
   EXPECT_FALSE(counted.value().incomplete);
 }
 
+TEST_F(delivery_writing, loses_nothing_however_long_an_edge_is_cut_off) {
+  const node_id edge = outsider();
+  const double held_before = metrics().pending_deliveries.Value();
+  world.isolate({edge});
+  for (segment_number number = 0; number < 10; ++number) {
+    at(edge).note_delivery(testing::match, viewer.session, {number, 0});
+    world.run_for(2000);
+  }
+  world.run_for(300'000);
+  world.heal();
+  world.run_for(20'000);
+  EXPECT_EQ(metrics().pending_deliveries.Value(), held_before);
+  const auto counted = await<std::optional<delivery_totals>>(
+      [&](const auto& done) { cluster[home].accounts().deliveries_of(testing::match, done); });
+  EXPECT_EQ(counted.value().by_sponsor, std::vector<std::uint64_t>{10});
+  EXPECT_FALSE(counted.value().incomplete);
+}
+
 TEST_F(delivery_writing, takes_no_longer_after_a_freeze) {
   const node_id edge = outsider();
   at(edge).note_delivery(testing::match, viewer.session, {0, 0});

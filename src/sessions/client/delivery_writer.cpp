@@ -5,13 +5,18 @@
 
 #include "sessions/edge_metrics.h"
 #include "sessions/model/delivery_mark.h"
-#include "util/log.h"
 
 namespace touchline::sessions {
 namespace {
 
 constexpr millis period_ms = 5000;
-constexpr int max_attempts = 12;
+
+wire::batch batch_for(match_id match) {
+  wire::batch batch;
+  batch.set_match(match);
+  batch.set_flush(wire::flush_soon);
+  return batch;
+}
 
 }  // namespace
 
@@ -36,12 +41,21 @@ void delivery_writer::add(match_id match, session_id session, impression deliver
 }
 
 void delivery_writer::mark(const place& where, bool unstored) {
-  pending_batch pending{.shard = where.first};
-  pending.batch.set_match(where.second);
-  pending.batch.set_flush(wire::flush_soon);
-  pack_delivery_mark(*pending.batch.mutable_records(), writer_, ++marks_, unstored);
+  wire::batch batch = batch_for(where.second);
+  pack_delivery_mark(*batch.mutable_records(), writer_, ++marks_, unstored);
   metrics().pending_deliveries.Increment();
-  send(std::move(pending));
+  send_mark({where.first, std::move(batch)});
+}
+
+void delivery_writer::send_mark(const pending_mark& pending) {
+  quorum_.call(pending.shard, pending.batch, {.on_stored = [this, pending](bool stored) {
+                 if (stored) {
+                   metrics().pending_deliveries.Decrement();
+                 } else {
+                   failed_marks_.push_back(pending);
+                   schedule();
+                 }
+               }});
 }
 
 void delivery_writer::keep_marked(const place& where) {
@@ -74,41 +88,44 @@ void delivery_writer::end_period_at(millis at_ms) {
 }
 
 void delivery_writer::write_due() {
-  for (pending_batch& each : std::exchange(failed_, {})) {
-    send(std::move(each));
+  for (const pending_mark& each : std::exchange(failed_marks_, {})) {
+    send_mark(each);
   }
-  for (const auto& [where, sessions] : std::exchange(last_period_, std::exchange(this_period_, {}))) {
-    pending_batch pending{.shard = where.first, .has_deliveries = true};
-    pending.batch.set_match(where.second);
-    pending.batch.set_from_viewers(true);
-    pending.batch.set_flush(wire::flush_soon);
-    for (const auto& [key, runs] : sessions) {
-      pack(*pending.batch.mutable_records(), key,
-           record{.control = control_ref({.delivered = {runs.begin(), runs.end()}})});
-    }
-    send(std::move(pending));
+  for (auto& [where, sessions] : std::exchange(last_period_, std::exchange(this_period_, {}))) {
+    write(where, std::move(sessions));
   }
-  if (last_period_.empty()) {
+  if (last_period_.empty() && failed_marks_.empty()) {
     timer_.stop();
   }
 }
 
-void delivery_writer::send(pending_batch pending) {
-  ++pending.attempts;
-  quorum_.call(pending.shard, pending.batch, {.on_stored = [this, pending](bool stored) {
-                 if (stored && pending.has_deliveries) {
-                   release_mark({pending.shard, pending.batch.match()});
-                 } else if (!stored && (!pending.has_deliveries || pending.attempts < max_attempts)) {
-                   failed_.push_back(pending);
-                   schedule();
+void delivery_writer::write(const place& where, runs_by_session sessions) {
+  wire::batch batch = batch_for(where.second);
+  batch.set_from_viewers(true);
+  for (const auto& [key, runs] : sessions) {
+    pack(*batch.mutable_records(), key, record{.control = control_ref({.delivered = {runs.begin(), runs.end()}})});
+  }
+  quorum_.call(where.first, std::move(batch),
+               {.on_stored = [this, where, sent = std::move(sessions)](bool stored) {
+                 if (stored) {
+                   release_mark(where);
                  } else {
-                   metrics().pending_deliveries.Decrement();
-                   if (!stored) {
-                     log::warn("deliveries may not be counted, as no majority of replicas stored them",
-                               {{"shard", pending.shard}});
-                   }
+                   write_with_next(where, sent);
                  }
                }});
+}
+
+/// So an outage of any length leaves a run or two for each session, and no backlog of batches.
+void delivery_writer::write_with_next(const place& where, const runs_by_session& sessions) {
+  const auto [next, is_new] = last_period_.try_emplace(where);
+  for (const auto& [key, runs] : sessions) {
+    run_list& kept = next->second[key];
+    kept = united(kept, runs);
+  }
+  if (!is_new) {
+    release_mark(where);  // two periods have become one
+  }
+  schedule();
 }
 
 }  // namespace touchline::sessions

@@ -28,31 +28,32 @@ class delivery_writer {
 
  private:
   using place = std::pair<shard_id, match_id>;
-  using deliveries = std::map<place, absl::flat_hash_map<session_key, run_list>>;
-  struct pending_batch {
+  using runs_by_session = absl::flat_hash_map<session_key, run_list>;
+  using deliveries = std::map<place, runs_by_session>;
+  struct pending_mark {
     shard_id shard = 0;
     wire::batch batch;
-    bool has_deliveries = false;  // or else only a mark
-    int attempts = 0;
   };
 
   void mark(const place& where, bool unstored);
+  void send_mark(const pending_mark& pending);
   void keep_marked(const place& where);
   void release_mark(const place& where);
   void schedule();
   void end_period_at(millis at_ms);
   void write_due();
-  void send(pending_batch pending);
+  void write(const place& where, runs_by_session sessions);
+  void write_with_next(const place& where, const runs_by_session& sessions);
 
   util::scheduler& clock_;
   quorum_client& quorum_;
   std::uint32_t writer_;
   std::uint64_t marks_ = 0;
-  /// Unstored periods and expected deliveries. None is 0, and a period that was given up on stays.
+  /// Unstored periods and expected deliveries. None is 0.
   std::map<place, int> unstored_;
   deliveries this_period_;
   deliveries last_period_;
-  std::vector<pending_batch> failed_;
+  std::vector<pending_mark> failed_marks_;
   util::timer timer_;
   std::shared_ptr<delivery_writer*> self_ = std::make_shared<delivery_writer*>(this);
 };
