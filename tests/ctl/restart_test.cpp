@@ -132,8 +132,9 @@ TEST_F(Restart, ADrainWaitsUntilTheMachineHasStoredItsDeliveries) {
 TEST_F(Restart, ADrainFailsIfTheMachineCannotStoreItsDeliveries) {
   add_origin(release::current);
   reports_with_deliveries = 1'000'000;
-  EXPECT_THAT([&] { serve_during([&] { maintenance(file, {.timeout_ms = 0, .for_viewers_ms = 0}).drain({"a"}); }); },
-              testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("a has deliveries")));
+  EXPECT_THAT(
+      [&] { serve_during([&] { maintenance(file, {.timeout_ms = 0, .for_viewers_ms = 0}).drain({"a"}); }); },
+      testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("a has deliveries")));
 }
 
 TEST_F(Restart, TheLeaseIsTakenAtWhicheverOriginKeepsOne) {

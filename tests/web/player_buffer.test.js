@@ -103,7 +103,10 @@ test("the player module", async (t) => {
     // The session's waits bring 4 and 7, but not those between.
     await page.context().setOffline(true);
     await page.match.publish(3);
-    await eventually("the edge", async () => (await cluster.join("order")).next_segment === 6);
+    for (const url of await page.evaluate(() => window.session.toJSON().urls)) {
+      const playlist = async () => (await fetch(`${url}/live.m3u8?movable=1`)).text();
+      await eventually("each of its edges", async () => /^6\.m4s/m.test(await playlist()));
+    }
     await page.context().setOffline(false);
     await lists(6);
     await page.match.publish(1);

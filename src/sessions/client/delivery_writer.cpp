@@ -103,7 +103,8 @@ void delivery_writer::write(const place& where, runs_by_session sessions) {
   wire::batch batch = batch_for(where.second);
   batch.set_from_viewers(true);
   for (const auto& [key, runs] : sessions) {
-    pack(*batch.mutable_records(), key, record{.control = control_ref({.delivered = {runs.begin(), runs.end()}})});
+    pack(*batch.mutable_records(), key,
+         record{.control = control_ref({.delivered = {runs.begin(), runs.end()}})});
   }
   quorum_.call(where.first, std::move(batch),
                {.on_stored = [this, where, sent = std::move(sessions)](bool stored) {
