@@ -1,6 +1,6 @@
 # Sessions that fetched old segments or playlists in a loop stopped everyone's video
 
-Partly open. It was argued from the code, and a developer, a model, then showed it in simulation. It has not been run on real processes.
+Partly open. It was argued from the code, and a developer, a model, then showed it in simulation.
 
 **How it showed.** An edge had 1,000 viewers, and 250 of their sessions also fetched old segments as fast as they were answered. The viewers got 2,010 of
 their 10,000 segments, and kept giving up.
@@ -27,4 +27,16 @@ looped over segments in turn still went ahead of new connections: 152 joiners we
 
 **What remains.** The spare time that such sessions take still counts as the viewers' cost, so an edge whose loop they fill refuses joins. Leaving that time out of the cost was not tried.
 
-**Tests.** `looping_sessions.*`. `known_issue_the_spare_time_that_they_take_keeps_joiners_out` is the expected failure, and `an_edge_without_them_has_room_for_joiners` its control.
+The tester of the fix, a model, ran it on real processes, at an edge with 4,000 viewers on a quarter of a core. 400 loops over an old segment did no harm. The rest is not fixed:
+
+| Sessions that loop over `live.m3u8` | Late, of about 60,000 | Plain |
+|---|---|---|
+| None, four runs | 0 | 0 to 9% |
+| 1,000 | 0, and 6,370 with a player catching up too | 69 and 74% |
+| 2,000 | 0 and 134 | 60 and 63% |
+| 3,500 | 3,141 and 3,848 | 62 and 63% |
+
+By reading, nothing bounds the sum of the allowances, and a player that catches up waits in one queue with the loops: it once waited 8 s.
+Loops over `master.m3u8` or `POST /acks` are not throttled, and kept 6 to 9 of 10 joins out with no video late.
+
+**Tests.** `looping_sessions.*`. `known_issue_the_spare_time_that_they_take_keeps_joiners_out` and `known_issue_enough_of_them…` are the expected failures. `an_edge_without_them_has_room_for_joiners` and the case of 250 sessions are their controls.

@@ -50,8 +50,8 @@ struct looping_sessions : ::testing::Test {
     net.join(1, 1000, 10'000);
     net.run_s(50);
   }
-  void loop_over(const route& fetch) {
-    for (std::size_t index = 0; index < 250; ++index) {
+  void loop_over(const route& fetch, std::size_t sessions = 250) {
+    for (std::size_t index = 0; index < sessions; ++index) {
       looping.emplace_back(net, net.viewers[index], fetch);
     }
   }
@@ -109,6 +109,13 @@ TEST_F(looping_sessions, known_issue_the_spare_time_that_they_take_keeps_joiners
   const std::size_t admitted = joiners_admitted();
   ASSERT_EQ(net.seen.late, 0);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(admitted, 200), "");
+}
+
+TEST_F(looping_sessions, known_issue_enough_of_them_fill_the_loop_within_their_allowances) {
+  loop_over(playlists, 1000);
+  const auto seen = net.run_s(20);
+  ASSERT_GT(seen.own + seen.plain, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seen.own + seen.plain - seen.late, 10 * 1000), "seen.late");
 }
 
 TEST_F(looping_sessions, a_player_that_reloads_three_playlists_twice_a_segment_never_waits) {
