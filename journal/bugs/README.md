@@ -5,9 +5,11 @@ An entry that is not marked open may still end with a part that remains.
 
 | Entry | Bug | State |
 |---|---|---|
+| [a-change-stalled-the-module](a-change-stalled-the-module.md) | On a modest line, a change of preferences stopped the picture |  |
+| [a-few-slow-lines-closed-the-network](a-few-slow-lines-closed-the-network.md) | Three viewers' own lines made every site refuse joins | Partly open |
 | [add-beside-a-cut-stopped-totals](add-beside-a-cut-stopped-totals.md) | An `add` while one site was cut from the other edges stopped every match's totals |  |
 | [alerts-that-could-not-fire](alerts-that-could-not-fire.md) | Two alerts stayed quiet in the trouble that they are for |  |
-| [alike-encoders-are-spliced](alike-encoders-are-spliced.md) | Two alike encoders on one URL can be spliced | Open |
+| [alike-encoders-are-spliced](alike-encoders-are-spliced.md) | Two alike encoders on one URL can be spliced | Partly open |
 | [back-from-an-outage-far-behind](back-from-an-outage-far-behind.md) | A viewer who was back after five minutes offline skipped, and was still 270 s behind |  |
 | [backup-across-the-final-bill](backup-across-the-final-bill.md) | A backup during which a match became final could never export that bill |  |
 | [backup-named-an-erased-member](backup-named-an-erased-member.md) | A backup made after an erasure still tied the member to her sessions |  |
@@ -18,16 +20,19 @@ An entry that is not marked open may still end with a part that remains.
 | [changed-site-ignored](changed-site-ignored.md) | A changed `site` was ignored in silence, so one site's fault took most of a shard |  |
 | [changing-delay-moved-own-times-later](changing-delay-moved-own-times-later.md) | Under `hls/`, a delay that stepped, grew or drained put goals before their picture |  |
 | [closed-match-reopened](closed-match-reopened.md) | After a power loss, edges reopened a closed match |  |
+| [closed-requests-kept-their-places](closed-requests-kept-their-places.md) | Closed requests counted towards a session's limit |  |
 | [command-replaced-by-the-edges-map](command-replaced-by-the-edges-map.md) | After etcd went back in time, the edges' newer map replaced a confirmed revocation |  |
 | [commands-at-once](commands-at-once.md) | Two commands at once corrupted the secrets, or a pid file |  |
 | [commands-trusted-old-files](commands-trusted-old-files.md) | Commands trusted local files that the manual lets go out of date |  |
 | [commentaries-swap-on-new-pids](commentaries-swap-on-new-pids.md) | Commentaries changed places when a live source came back on other PIDs |  |
 | [control-room-blamed-every-origin](control-room-blamed-every-origin.md) | The control room said "No origin answers" for one frozen origin, or a long token |  |
 | [copied-session-met-409s](copied-session-met-409s.md) | A second device's change waited through a run of 409s |  |
-| [corrupt-disks-looked-intact](corrupt-disks-looked-intact.md) | Corruption of most of a shard's disks lost impressions and reported nothing | Partly open |
+| [corrupt-disks-looked-intact](corrupt-disks-looked-intact.md) | Corruption of most of a shard's disks lost impressions and reported nothing |  |
 | [corrupt-etcd-value](corrupt-etcd-value.md) | One flipped bit at one etcd member changed the score everywhere |  |
 | [corrupt-row-in-a-backup](corrupt-row-in-a-backup.md) | One flipped bit gave a complete backup that could not be restored |  |
+| [corruption-waited-for-the-next-match](corruption-waited-for-the-next-match.md) | Corruption that a backup found was not mended until the next match |  |
 | [creation-confirmed-for-a-deleted-match](creation-confirmed-for-a-deleted-match.md) | A match's creation was confirmed, and the match did not exist |  |
+| [cut-off-edge-served-an-old-copy](cut-off-edge-served-an-old-copy.md) | A cut-off edge went on serving a copy of its ledger |  |
 | [cut-off-origin-gave-its-old-map](cut-off-origin-gave-its-old-map.md) | With the first origin cut off, `drain`, `undrain` and `add` failed, and `status` called a machine in use drained |  |
 | [cut-off-television-was-ended](cut-off-television-was-ended.md) | A phone's join ended a television whose edge had just been cut off |  |
 | [dead-link-holds-ingest](dead-link-holds-ingest.md) | A source whose link died held `touchline ingest` for good |  |
@@ -36,6 +41,8 @@ An entry that is not marked open may still end with a part that remains.
 | [distant-backup-never-ended](distant-backup-never-ended.md) | A backup from far away never ended, or outlasted etcd's history |  |
 | [downloads-did-not-show-a-full-link](downloads-did-not-show-a-full-link.md) | With real video, edges filled a shared link past 100% in three ways | Partly open |
 | [drain-beside-a-cut-stopped-writes](drain-beside-a-cut-stopped-writes.md) | Draining one site of three, while another was cut from the edges, stopped every write |  |
+| [drain-ended-before-the-copy](drain-ended-before-the-copy.md) | With a season of matches, a drain made every edge unhealthy, and ended before the copies did |  |
+| [drain-left-deliveries-unstored](drain-left-deliveries-unstored.md) | A machine that `drain` called safe to stop took its newest deliveries with it |  |
 | [drained-edge-kept-a-revocation](drained-edge-kept-a-revocation.md) | A session that was revoked at a drained edge was not listed in the map |  |
 | [drained-edge-sent-viewers-back](drained-edge-sent-viewers-back.md) | A drained edge sent viewers back to the site that they could not reach |  |
 | [drained-edge-sent-viewers-to-a-frozen-one](drained-edge-sent-viewers-to-a-frozen-one.md) | A drained edge sent viewers to a frozen machine for 20 s |  |
@@ -43,8 +50,9 @@ An entry that is not marked open may still end with a part that remains.
 | [dropped-link-ends-the-match](dropped-link-ends-the-match.md) | With `--end`, a dropped link ended the match for good |  |
 | [early-change-of-language](early-change-of-language.md) | A change of language while the first picture loaded gave no picture, or one 30 s behind |  |
 | [edge-stayed-slow-beside-an-idle-link](edge-stayed-slow-beside-an-idle-link.md) | With real video on a shared link, one edge stayed slow while the link was idle | Partly open |
+| [edges-called-themselves-slow-with-nobody-late](edges-called-themselves-slow-with-nobody-late.md) | Edges called themselves slow with nobody late |  |
 | [ends-of-a-recording](ends-of-a-recording.md) | `touchline ingest` published other ends of a recording than the right ones |  |
-| [erased-member-locked-out-by-a-clock](erased-member-locked-out-by-a-clock.md) | A member who was erased while the clocks were ahead could not join again | Partly open |
+| [erased-member-locked-out-by-a-clock](erased-member-locked-out-by-a-clock.md) | A member who was erased while the clocks were ahead could not join again |  |
 | [erasures-stop-backups](erasures-stop-backups.md) | Erasures made a slow backup fail |  |
 | [export-to-a-full-disk](export-to-a-full-disk.md) | An export to a full disk exited 0 |  |
 | [failed-poll-ended-the-match](failed-poll-ended-the-match.md) | One failed poll of a live playlist ended the match for good |  |
@@ -78,7 +86,8 @@ An entry that is not marked open may still end with a part that remains.
 | [listing-grew-without-bound](listing-grew-without-bound.md) | A season of kept matches stopped the feed, and then the whole cluster |  |
 | [live-dash-repeated-video](live-dash-repeated-video.md) | From live DASH, `touchline ingest` repeated video and showed goals early |  |
 | [logos-held-up-video](logos-held-up-video.md) | Requests for a logo could stop all video at an edge | Partly open |
-| [looping-sessions-starved-the-burst](looping-sessions-starved-the-burst.md) | Sessions that fetched old segments in a loop stopped everyone's video | Partly open |
+| [long-cut-dropped-deliveries](long-cut-dropped-deliveries.md) | An edge that was cut off for a minute dropped its deliveries |  |
+| [looping-sessions-starved-the-burst](looping-sessions-starved-the-burst.md) | Sessions that fetched old segments or playlists in a loop stopped everyone's video | Partly open |
 | [lost-disks-went-unreported](lost-disks-went-unreported.md) | A shard lost most of its disks, and the totals said 0 of 5 with nothing reported |  |
 | [lost-end-hid-a-later-one](lost-end-hid-a-later-one.md) | An end that etcd had lost kept edges from learning of a later match's end |  |
 | [lost-end-stopped-every-edge](lost-end-stopped-every-edge.md) | After etcd went back to before a match's end, no restarted edge ever served again |  |
@@ -94,7 +103,7 @@ An entry that is not marked open may still end with a part that remains.
 | [module-played-no-sound](module-played-no-sound.md) | The player module played every `ingest` match with no sound |  |
 | [needless-recover-lay-in-wait](needless-recover-lay-in-wait.md) | A `recover` that was not needed lay in wait, and the next restore never started |  |
 | [new-commentary-began-at-the-live-edge](new-commentary-began-at-the-live-edge.md) | A viewer who was behind live, and chose a language not yet heard, was frozen |  |
-| [no-processor-left-for-a-lost-site](no-processor-left-for-a-lost-site.md) | Edges admitted viewers until their processor was full, so a lost site made video late |  |
+| [no-processor-left-for-a-lost-site](no-processor-left-for-a-lost-site.md) | Edges admitted viewers until their processor was full, so a lost site made video late | Partly open |
 | [official-taken-for-a-player](official-taken-for-a-player.md) | A referee with a numeric id was taken for the player with that number |  |
 | [old-match-retired-its-namesake](old-match-retired-its-namesake.md) | Work meant for a deleted match was done to a later match of the same name |  |
 | [old-revocations-tie-in-a-restore](old-revocations-tie-in-a-restore.md) | Restoring a backup of 0.4.0 undid that release's later revocations |  |
@@ -118,6 +127,7 @@ An entry that is not marked open may still end with a part that remains.
 | [proxy-refusal-cleared-receipts](proxy-refusal-cleared-receipts.md) | A proxy's refusal made the module drop every receipt |  |
 | [public-certificate-broke-commands](public-certificate-broke-commands.md) | A public certificate on the edges broke `backup`, `undrain` and `watch` |  |
 | [quicker-site-took-too-many](quicker-site-took-too-many.md) | A somewhat quicker site took 1% more viewers than its margin allows |  |
+| [rare-collapses-in-earlier-rehearsals](rare-collapses-in-earlier-rehearsals.md) | Rare results of earlier rehearsals whose causes were not shown |  |
 | [receipts-part-is-a-guess](receipts-part-is-a-guess.md) | In parts, a segment of an unusual length earns nothing, or earns early | Open |
 | [recover-took-any-folder](recover-took-any-folder.md) | `recover` took a folder that was no member's, and said that it had worked |  |
 | [recovery-waited-for-an-absent-machine](recovery-waited-for-an-absent-machine.md) | Shards waited for a machine that would never come, and `remove` could not excuse it |  |
@@ -142,6 +152,7 @@ An entry that is not marked open may still end with a part that remains.
 | [restart-undid-a-drain](restart-undid-a-drain.md) | `restart` put back a machine that an operator had just drained |  |
 | [restarted-edge-blamed-its-links](restarted-edge-blamed-its-links.md) | An edge that started during a pause was unhealthy until the next segment |  |
 | [restarting-backup-evicts-the-live-encoder](restarting-backup-evicts-the-live-encoder.md) | A backup that kept restarting cost the live encoder a segment, and then its languages |  |
+| [restore-took-another-backups-ledger](restore-took-another-backups-ledger.md) | A restore took a ledger that was no part of its backup |  |
 | [restore-undoes-a-revocation](restore-undoes-a-revocation.md) | A restore undid later revocations and erasures |  |
 | [restored-twice](restored-twice.md) | After a second restore of one backup, another match's URL played and its receipt was billed |  |
 | [resumed-replay-shows-next-goal-at-once](resumed-replay-shows-next-goal-at-once.md) | `touchline feed`, run again after Ctrl-C, showed the next goal at once |  |
@@ -149,6 +160,7 @@ An entry that is not marked open may still end with a part that remains.
 | [revoke-ended-nothing](revoke-ended-nothing.md) | `revoke --session` said "ended" and ended nothing |  |
 | [revoked-and-still-served](revoked-and-still-served.md) | Revoked viewers were served by a cut-off edge, and through requests that were already held |  |
 | [revoked-member-joins-after-a-restore](revoked-member-joins-after-a-restore.md) | A revoked member could join just as a restored cluster started |  |
+| [revoking-zeros-closed-a-shard](revoking-zeros-closed-a-shard.md) | Revoking a session id of zeros stopped a whole shard earning |  |
 | [rolled-back-sole-replica](rolled-back-sole-replica.md) | An edge whose disk went back to when it was the only replica confirmed changes alone |  |
 | [rotation-to-a-two-line-token](rotation-to-a-two-line-token.md) | `rotate` took a token that no request can carry |  |
 | [rtmp-stream-key-not-checked](rtmp-stream-key-not-checked.md) | `ingest --listen` put a caller with the wrong RTMP stream key on air |  |
@@ -157,10 +169,11 @@ An entry that is not marked open may still end with a part that remains.
 | [session-read-past-the-bill](session-read-past-the-bill.md) | A node with no totals yet gave a session's live runs, though the match had a bill |  |
 | [short-shards](short-shards.md) | Nothing said when shards were safe again, so one site's fault lost confirmed impressions |  |
 | [silent-name-server-kept-an-origin-out](silent-name-server-kept-an-origin-out.md) | While one of two name servers was silent, a restarted origin host did not rejoin |  |
-| [single-file-dash-stops-short](single-file-dash-stops-short.md) | `ingest` stops short of the end of a single-file DASH recording | Open |
+| [single-file-dash-stops-short](single-file-dash-stops-short.md) | `ingest` hung on a single-file DASH recording, or lost a segment of it |  |
 | [slow-disk-under-etcds-leader](slow-disk-under-etcds-leader.md) | One slow disk under etcd's leader made video late for every viewer |  |
 | [slow-lines-lowered-another-match](slow-lines-lowered-another-match.md) | Slow lines of one match took the top renditions from another |  |
 | [slow-logo-upload](slow-logo-upload.md) | A logo that took over 500 ms to upload was always refused |  |
+| [slow-replicas-cost-the-preferences](slow-replicas-cost-the-preferences.md) | Replicas that were only slow were taken for an outage |  |
 | [slow-upload-sent-three-times](slow-upload-sent-three-times.md) | `touchline ingest` sent each slow upload to all three origins, and lost video on an uplink with room |  |
 | [slowed-edge-went-on-compositing](slowed-edge-went-on-compositing.md) | An edge that lost its processor went on compositing while its viewers gave up |  |
 | [small-faults-of-commands](small-faults-of-commands.md) | Small faults of the commands |  |
@@ -187,7 +200,7 @@ An entry that is not marked open may still end with a part that remains.
 | [token-lists-misread](token-lists-misread.md) | A token with 256 sponsors as text was refused, and three other claims were misread |  |
 | [totals-dated-by-an-old-copy](totals-dated-by-an-old-copy.md) | An origin that had just got etcd back gave totals that were dated 25 days ago |  |
 | [track-names-that-count-on](track-names-that-count-on.md) | With 11 or more tracks, viewers got another language's commentary |  |
-| [two-clocks-closed-a-match](two-clocks-closed-a-match.md) | Two wrong clocks made a bill final, and later receipts were confirmed and never counted | Partly open |
+| [two-clocks-closed-a-match](two-clocks-closed-a-match.md) | Two wrong clocks made a bill final, and later receipts were confirmed and never counted |  |
 | [two-restarts-or-restores](two-restarts-or-restores.md) | Two `restart`s stopped two origins, and two `restore`s lost files |  |
 | [unchanged-write-lost-to-an-older-one](unchanged-write-lost-to-an-older-one.md) | A confirmed write that changed nothing was undone by an older, abandoned one |  |
 | [undecodable-picture-stops-publishing](undecodable-picture-stops-publishing.md) | A picture that did not decode stopped all publishing, and lost the sound |  |
@@ -202,6 +215,7 @@ An entry that is not marked open may still end with a part that remains.
 | [viewers-sent-into-a-crowd](viewers-sent-into-a-crowd.md) | Viewers were sent to an edge whose accept queue a crowd had filled |  |
 | [wait-outlasted-by-a-fetch](wait-outlasted-by-a-fetch.md) | A request whose base was still being fetched got no answer at the end of its `wait` |  |
 | [warm-up-stayed-in-the-figures](warm-up-stayed-in-the-figures.md) | The warm-up stayed in the figures if the kick-off joined the feed over 5 s late |  |
+| [watch-left-at-an-old-segment](watch-left-at-an-old-segment.md) | `watch` left a live match when its next segment was too old |  |
 | [watch-page-misstated-choices](watch-page-misstated-choices.md) | The watch page's pickers and messages disagreed with the service |  |
 | [watch-page-shut-out-tokens](watch-page-shut-out-tokens.md) | The watch page shut out members whose `sponsors` claim was `*`, or had a namespace |  |
 | [watch-saved-no-init](watch-saved-no-init.md) | `touchline watch --output` saved a file that nothing could play |  |
