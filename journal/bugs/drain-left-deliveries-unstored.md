@@ -12,6 +12,8 @@
 **Wrong at first.** The commands went on after 30 s, since a machine that reaches no replica can never store them. The tester of the fix, a model, cut an edge from the other edges:
 `drain` called it safe to stop, and `delivered` was 368 of 384. With the cut mended before the stop, it was exact. So that wait is now like the one for shards.
 
+**Limit.** The origins cannot tell an edge that is cut from everyone from a dead one, which must be drainable. A later tester, a model, drained and stopped such an edge: `delivered` was 132 of 144, and marked `incomplete`.
+
 **Cost.** About 10 s for each drain during such a match.
 
 **Options, by reading.** A write at SIGTERM would miss a host that is switched off. Writing at once while draining would count deliveries whose receipts are still on their way.

@@ -21,4 +21,8 @@ Until then it redirects the viewer if it can, and otherwise goes on waiting.
 
 **Cost.** While replicas take over a second, a viewer who fails over can be late. If they are heard and give no lease, one segment is.
 
-**Tests.** `slow_replicas.*`, and `delivery.replicas_that_are_heard_and_give_no_lease_hold_up_one_segment_and_no_more`.
+A checker, a model, measured that: with round trips of 1.4 s, 12 of 60 viewers had one segment 3.4 to 3.6 s after its upload. That is a known issue.
+
+Beyond the fault model, a tester, a model, froze two edges of three. The third redirected its viewers to the frozen ones, and they had no video for 20 to 23 s. With 0.4.0 it was 21 s.
+
+**Tests.** `slow_replicas.*`, of which one is that expected failure, and `delivery.replicas_that_are_heard_and_give_no_lease_hold_up_one_segment_and_no_more`.

@@ -1,4 +1,6 @@
 // The real player and session client, with replicas that are slow or out of reach.
+#include <gtest/gtest-spi.h>
+
 #include "edge/simulated_crowd.h"
 
 namespace touchline::testing {
@@ -29,12 +31,14 @@ TEST_P(slow_replicas, do_not_cost_a_viewer_who_fails_over_its_preferences) {
   EXPECT_EQ(seen.late + seen.behind, 0) << seen;
 }
 
-TEST_P(slow_replicas, that_take_over_a_second_may_cost_time_but_not_the_preferences) {
+TEST_P(slow_replicas, known_issue_that_take_over_a_second_make_video_late_but_keep_the_preferences) {
   answer_in(1400);
   crowd.servers.silence(0);
   const auto seen = crowd.run_s(20);
   EXPECT_EQ(seen.without_preferences, 0);
   EXPECT_GE(seen.segments, 8 * audience) << seen;
+  EXPECT_LT(seen.longest_ms, 2 * segment_period_ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seen.late, 0), "seen.late");
 }
 
 TEST_P(slow_replicas, that_never_answer_cost_the_preferences_and_not_the_video) {
