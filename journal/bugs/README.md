@@ -104,9 +104,8 @@ An entry that is not marked open may still end with a part that remains.
 | [module-played-no-sound](module-played-no-sound.md) | The player module played every `ingest` match with no sound |  |
 | [needless-recover-lay-in-wait](needless-recover-lay-in-wait.md) | A `recover` that was not needed lay in wait, and the next restore never started |  |
 | [new-commentary-began-at-the-live-edge](new-commentary-began-at-the-live-edge.md) | A viewer who was behind live, and chose a language not yet heard, was frozen |  |
-| [new-init-in-an-hls-source](new-init-in-an-hls-source.md) | A new `EXT-X-MAP` in a source made `ingest` publish garbage |  |
+| [new-init-in-an-hls-source](new-init-in-an-hls-source.md) | A new init in an HLS source makes ingest publish garbage | Open |
 | [no-processor-left-for-a-lost-site](no-processor-left-for-a-lost-site.md) | Edges admitted viewers until their processor was full, so a lost site made video late | Partly open |
-| [no-seeking-in-fmp4-playlists](no-seeking-in-fmp4-playlists.md) | `ss` and `stream_loop` fail with an HLS recording in fMP4 | Open |
 | [official-taken-for-a-player](official-taken-for-a-player.md) | A referee with a numeric id was taken for the player with that number |  |
 | [old-match-retired-its-namesake](old-match-retired-its-namesake.md) | Work meant for a deleted match was done to a later match of the same name |  |
 | [old-revocations-tie-in-a-restore](old-revocations-tie-in-a-restore.md) | Restoring a backup of 0.4.0 undid that release's later revocations |  |
@@ -143,7 +142,7 @@ An entry that is not marked open may still end with a part that remains.
 | [reload-ended-the-television](reload-ended-the-television.md) | At the member limit, a phone that reloaded ended the television about half the time |  |
 | [remove-gave-up-the-last-copy](remove-gave-up-the-last-copy.md) | `remove` gave up a machine that had the last copy of a shard |  |
 | [removed-host-got-new-secrets](removed-host-got-new-secrets.md) | `rotate` wrote the new secrets for a removed host |  |
-| [renumbered-hls-source-hangs-ingest](renumbered-hls-source-hangs-ingest.md) | `ingest` hung when a live playlist was numbered anew |  |
+| [renumbered-hls-source-hangs-ingest](renumbered-hls-source-hangs-ingest.md) | A live HLS source that numbers its segments anew hangs ingest | Open |
 | [repeated-add-did-not-wait](repeated-add-did-not-wait.md) | A repeated `add` exited with 0 before the machine served |  |
 | [replaced-logo-was-pruned](replaced-logo-was-pruned.md) | A replaced logo was deleted while kept segments still showed it |  |
 | [replay-assumed-segment-lengths](replay-assumed-segment-lengths.md) | `touchline feed --video` rounded or assumed its segments' lengths |  |
@@ -225,5 +224,6 @@ An entry that is not marked open may still end with a part that remains.
 | [watch-page-misstated-choices](watch-page-misstated-choices.md) | The watch page's pickers and messages disagreed with the service |  |
 | [watch-page-shut-out-tokens](watch-page-shut-out-tokens.md) | The watch page shut out members whose `sponsors` claim was `*`, or had a namespace |  |
 | [watch-saved-no-init](watch-saved-no-init.md) | `touchline watch --output` saved a file that nothing could play |  |
+| [whole-files-taken-for-cut-short](whole-files-taken-for-cut-short.md) | ingest takes some whole files for cut short | Open |
 | [window-cut-with-a-small-real-audience](window-cut-with-a-small-real-audience.md) | With a few dozen viewers of real video and sound, an edge took its link for full |  |
 | [wrong-id-erased-shards](wrong-id-erased-shards.md) | One start with a section missing from the settings made edges erase their shards |  |

@@ -40,15 +40,3 @@ for 30 s is interrupted. A file must reach the duration that its container state
 segment whole before FFmpeg sees it would lose no video, but changes how live frames are dated. We had no time to try it.
 
 **Tests.** `test_a_file_that_is_shorter…` and `…that_is_lost_with_a_broken_segment…`, in the same file.
-
-## That fix took whole files for cut short
-
-**Found by** the tester of viewers, a model. An MP4 or Matroska file whose timestamps start late, an AVI with no sound, and an MP4 with a long chapter
-were published whole, and then gave exit status 2.
-
-**Cause.** We took every duration for a length, but in MP4 and Matroska it is the time of the end. It also counts chapters. The AVI's packets have only decoding times.
-
-**Fix.** A file is whole if its packets end at its duration, or last as long as its picture and sound are said to. Decoding times stand in for missing ones.
-The tester's 35 files all end their match. A file that starts late, and is cut within 1 s of the time that equals its length, still passes for whole.
-
-**Tests.** `test_a_whole_file_ends_the_match…`, and more formats in `test_a_file_that_is_shorter…`.

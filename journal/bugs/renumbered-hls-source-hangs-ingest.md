@@ -1,13 +1,14 @@
-# `ingest` hung when a live playlist was numbered anew
+# A live HLS source that numbers its segments anew hangs ingest
 
-**Found by** the tester of viewers, a model. After the source's encoder restarted from segment 0, `ingest` neither published nor exited in 180 s.
+Open. It has no test.
 
-**Cause.** FFmpeg waits for its old next number, and its polls succeed.
+**Found by** a tester of clients and encoders, a model.
 
-**Fix.** While no packet comes, `playlist_watch` reads the playlist every 10 s. Once that has moved twice, `ingest` exits with 2, for its supervisor.
+**How it showed.** The source's ffmpeg was restarted. `ingest` published nothing for 180 s and did not exit, so no supervisor would restart it.
 
-**Options,** by reasoning. A limit on every read would repeat a paused source's last segments at each restart. A number that goes back once may be a stale cache's.
+**Cause.** FFmpeg waits for the next number of the old sequence.
 
-**Not covered.** A restart while the input is still being probed.
+**Tried.** Commit adf89d3 polls the playlist while FFmpeg waits, and gives up once it has moved twice. With the tester's script, `ingest` exited with 2. But in the commit's own test,
+with a playlist that goes from 900 to 0, it had not exited after 120 s. We did not find out why, and reverted it.
 
-**Test.** `test_a_live_playlist_is_given_up_if_it_is_lost_but_not_if_it_pauses`, in `tests/encoder/test_playlists.py`.
+**Wrong guess.** That the polls began too late, after the probing of the streams. To begin them earlier changed nothing.

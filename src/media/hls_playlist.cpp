@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <array>
-#include <cstdlib>
 #include <utility>
 
 #include "media/language.h"
@@ -77,15 +76,12 @@ hls_playlist read_playlist(std::string_view text) {
     } else if (line.starts_with("#EXT-X-MAP:")) {
       playlist.init_uri = attribute(line, "URI");
       playlist.segment_uris.clear();
-    } else if (line.starts_with("#EXT-X-MEDIA-SEQUENCE:")) {
-      playlist.next_number = std::strtoull(line.c_str() + line.find(':') + 1, nullptr, 10);
     } else if (line.starts_with("#EXTINF:")) {
       awaits_segment = true;
     } else if (line == "#EXT-X-ENDLIST") {
       playlist.ended = true;
     } else if (awaits_segment && is_uri) {
       playlist.segment_uris.push_back(line);
-      ++playlist.next_number;
       awaits_segment = false;
     }
   }

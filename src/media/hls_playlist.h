@@ -1,7 +1,6 @@
 // What an encoder's own HLS playlist says about its files.
 #pragma once
 
-#include <cstdint>
 #include <set>
 #include <string>
 #include <string_view>
@@ -19,7 +18,6 @@ struct hls_playlist {
       renditions;        // of a master playlist: its variants and their alternatives, in order
   std::string init_uri;  // of the last EXT-X-MAP
   std::vector<std::string> segment_uris;  // those that follow it
-  std::uint64_t next_number = 0;          // the media sequence number of the segment that is to come
   bool ended = false;
   bool encrypted = false;
   std::set<std::string> left_out;  // what it has that viewers' playlists will not, in our own words

@@ -18,5 +18,3 @@ set_tests_properties(${suites} PROPERTIES TIMEOUT 600 COST 100
                      ENVIRONMENT TOUCHLINE_PROGRAM=$<TARGET_FILE:touchline>)
 # These must keep up in real time, so each has the machine to itself, before the others start.
 set_tests_properties(encoder.default_deadlines encoder.read_timeout PROPERTIES RUN_SERIAL ON COST 300)
-# The longest starts first of those that share the machine.
-set_tests_properties(encoder.playlists PROPERTIES COST 200)

@@ -4,7 +4,6 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <array>
 #include <stdexcept>
 
@@ -32,13 +31,6 @@ void log_line(void* object, int level, const char* format, va_list arguments) {
 void free_byte_stream(AVIOContext** stream) {
   av_free((*stream)->buffer);
   avio_context_free(stream);
-}
-
-std::string read_bytes(AVIOContext& stream, std::size_t count) {
-  std::string bytes(count, '\0');
-  bytes.resize(std::max(
-      avio_read(&stream, reinterpret_cast<std::uint8_t*>(bytes.data()), static_cast<int>(count)), 0));
-  return bytes;
 }
 
 std::string describe(int error) {

@@ -43,9 +43,6 @@ byte_stream read_through(Source& source) {
       nullptr, nullptr));
 }
 
-/// Fewer at the end, or after an error.
-std::string read_bytes(AVIOContext& stream, std::size_t count);
-
 constexpr AVRational microseconds{1, 1'000'000};
 
 std::string describe(int error);

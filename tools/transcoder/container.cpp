@@ -12,10 +12,8 @@ extern "C" {
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cstdlib>
 #include <filesystem>
 #include <map>
-#include <span>
 #include <utility>
 
 #include "ingest/source_timeline.h"
@@ -57,15 +55,15 @@ std::int64_t parse_duration_us(const std::string& option, const std::string& val
 
 container::container(const input_options& input) : input_(input), read_began_us_(av_gettime_relative()) {
   avdevice_register_all();
-  context_ = open(input, &segments_);
+  context_ = open(input);
   finished_playlist_ = polls() && context_->duration > 0;
   if (is("dash")) {
     check_dash();
   }
   if (is("hls")) {
-    segments_.start(*context_, max_silence_us_);
+    segments_.take_over(*context_, max_silence_us_);
     context_->interrupt_callback = {
-        [](void* self) { return static_cast<container*>(self)->gives_up() ? 1 : 0; }, this};
+        [](void* self) { return static_cast<container*>(self)->is_lost() ? 1 : 0; }, this};
   }
   bytes_ = context_->pb != nullptr && !polls() ? avio_size(context_->pb) : 0;
   if (is("mpegts") && context_->pb->seekable == 0) {
@@ -74,9 +72,6 @@ container::container(const input_options& input) : input_(input), read_began_us_
   }
   mapped_streams_ = static_cast<int>(context_->nb_streams);
   av::check(avformat_find_stream_info(context_.get(), nullptr), "find the streams of " + input.shown());
-  if (is("hls") && !finished_playlist_) {
-    playlist_watch_.emplace([this] { return read_manifest(segments_.playlist_url()); });
-  }
   const bool has_end =
       context_->duration > 0 && context_->duration_estimation_method != AVFMT_DURATION_FROM_BITRATE;
   recording_ =
@@ -110,7 +105,7 @@ const AVInputFormat* container::read_options(const input_options& input, av::dic
   return format;
 }
 
-av::input container::open(const input_options& input, segment_opener* opener) {
+av::input container::open(const input_options& input) {
   av::dictionary options;
   options.set("analyzeduration", std::to_string(max_probe_us));
   const bool takes_rtmp_calls = input.listen && input.scheme() == "rtmp";
@@ -130,9 +125,6 @@ av::input container::open(const input_options& input, segment_opener* opener) {
   }
   AVFormatContext* opened = avformat_alloc_context();
   opened->pb = flv;
-  if (opener != nullptr) {
-    opener->take_over(*opened);
-  }
   if (const int error = avformat_open_input(&opened, location_of(input).c_str(), format, options.get());
       error < 0) {
     throw std::runtime_error(fmt::format("ffmpeg cannot read {}: {}.{}", input.shown(), av::describe(error),
@@ -148,13 +140,13 @@ av::input container::open(const input_options& input, segment_opener* opener) {
 }
 
 /// FFmpeg has read it once, and keeps no copy.
-std::string container::read_manifest(const std::string& url) {
+std::string container::read_manifest() {
   av::dictionary options;
   read_options(input_, options);
   limit_silence(input_, options);
   AVIOContext* opened = nullptr;
   const std::string what = fmt::format("read {} again", input_.shown());
-  av::check(avio_open2(&opened, url.c_str(), AVIO_FLAG_READ, nullptr, options.get()), what);
+  av::check(avio_open2(&opened, context_->url, AVIO_FLAG_READ, nullptr, options.get()), what);
   const std::unique_ptr<AVIOContext, av::freed_by<avio_closep>> stream(opened);
   std::string text;
   for (int byte = avio_r8(opened); avio_feof(opened) == 0; byte = avio_r8(opened)) {
@@ -174,7 +166,7 @@ void container::check_dash() {
         "is live DASH, of which FFmpeg repeats and skips segments. Give the source's HLS playlist, or send "
         "it by SRT or RTMP");
   }
-  const media::segment_list_features lists = media::read_segment_lists(read_manifest(context_->url));
+  const media::segment_list_features lists = media::read_segment_lists(read_manifest());
   if (lists.byte_ranges && (lists.start_number || !input_.scheme().starts_with("http"))) {
     refuse(
         "lists byte ranges of a single file, which FFmpeg misreads. Delete its SegmentList elements, and "
@@ -219,12 +211,8 @@ av::packet container::read() {
   }
   const AVStream& stream = *context_->streams[data->stream_index];
   av_packet_rescale_ts(data.get(), stream.time_base, av::microseconds);
-  if (is("hls")) {
-    data->flags &= ~AV_PKT_FLAG_DISCARD;  // which FFmpeg sets throughout an fMP4 segment whose times go back
-  }
-  if (const std::int64_t stamp_us = data->pts != AV_NOPTS_VALUE ? data->pts : data->dts;
-      stamp_us != AV_NOPTS_VALUE) {
-    const std::int64_t end_us = stamp_us + data->duration;
+  if (data->pts != AV_NOPTS_VALUE) {
+    const std::int64_t end_us = data->pts + data->duration;
     packets_end_us_ = std::max(packets_end_us_, end_us);
     if (stream.codecpar->codec_type == AVMEDIA_TYPE_VIDEO) {
       const std::int64_t back_us = std::exchange(picture_end_us_, end_us) - end_us;
@@ -250,49 +238,14 @@ int container::cause() const {
   return context_->pb != nullptr && context_->pb->error < 0 ? context_->pb->error : result_;
 }
 
-/// Empty for a source that has only paused, which is waited for.
-std::string_view container::why_lost() const {
-  if (segments_.settings_changed()) {
-    return "has a new EXT-X-MAP with other encoder settings, which FFmpeg cannot follow. It can in MPEG-TS "
-           "segments";
-  }
-  if (segments_.any_broke_off() && av_gettime_relative() - read_began_us_ > max_held_picture_us) {
-    return "has given no picture since a segment broke off";
-  }
-  if (playlist_watch_ && playlist_watch_->is_left_behind()) {
-    return "lists new segments that FFmpeg does not read, as when a restarted encoder numbers them anew";
-  }
-  return "";
+/// A source that has only paused is waited for.
+bool container::is_lost() const {
+  return segments_.any_broke_off() && av_gettime_relative() - read_began_us_ > max_held_picture_us;
 }
 
-/// FFmpeg asks this while it waits.
-bool container::gives_up() {
-  if (playlist_watch_) {
-    playlist_watch_->check(read_began_us_);
-  }
-  return !why_lost().empty();
-}
-
-bool container::is_short(std::int64_t end_us, std::int64_t length_us) const {
+bool container::is_short(std::int64_t end_us) const {
   const std::int64_t start_us = context_->start_time == AV_NOPTS_VALUE ? 0 : context_->start_time;
-  return end_us + restarted_us_ - start_us < length_us - max_shortfall_us;
-}
-
-/// A file's duration is its length in some formats, and the time of its end in others. It may also count
-/// chapters, which have no packets.
-bool container::is_shorter_than_it_says() const {
-  std::int64_t length_us = 0;
-  for (const AVStream* stream : std::span(context_->streams, context_->nb_streams)) {
-    const AVMediaType type = stream->codecpar->codec_type;
-    if ((type == AVMEDIA_TYPE_VIDEO || type == AVMEDIA_TYPE_AUDIO) &&
-        (stream->disposition & AV_DISPOSITION_ATTACHED_PIC) == 0) {
-      length_us = std::max(length_us, stream->duration > 0 ? av_rescale_q(stream->duration, stream->time_base,
-                                                                          av::microseconds)
-                                                           : context_->duration);
-    }
-  }
-  return std::abs(packets_end_us_ - context_->duration) > max_shortfall_us &&
-         is_short(packets_end_us_, std::min(length_us, context_->duration));
+  return end_us + restarted_us_ - start_us < context_->duration - max_shortfall_us;
 }
 
 /// FFmpeg skips each segment that it cannot read, and then reports the end. Of DASH it does not tell which.
@@ -300,11 +253,11 @@ bool container::is_shorter_than_it_says() const {
 bool container::lacks_its_end() const {
   if (finished_playlist_) {
     return result_ != AVERROR_EOF || segments_.last_failed() ||
-           ((is("dash") || segments_.any_broke_off()) && is_short(picture_end_us_, context_->duration));
+           ((is("dash") || segments_.any_broke_off()) && is_short(picture_end_us_));
   }
   const bool states_duration = !polls() && !input_.is_always_live() && context_->duration > 0 &&
                                context_->duration_estimation_method == AVFMT_DURATION_FROM_STREAM;
-  return (states_duration && is_shorter_than_it_says()) ||
+  return (states_duration && is_short(packets_end_us_)) ||
          (cause() != AVERROR_EOF && bytes_ > 0 && avio_tell(context_->pb) < bytes_);
 }
 
@@ -318,8 +271,9 @@ bool container::playlist_has_ended() {
 }
 
 bool container::judge_end() {
-  if (const std::string_view why = why_lost(); !why.empty()) {
-    throw std::runtime_error(fmt::format("{} {}", input_.shown(), why));
+  if (is_lost()) {
+    throw std::runtime_error(
+        fmt::format("no picture has come from {} since a segment broke off", input_.shown()));
   }
   if (max_silence_us_ && (waited_us_ >= *max_silence_us_ || cause() == AVERROR(ETIMEDOUT))) {
     throw std::runtime_error(

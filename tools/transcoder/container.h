@@ -8,7 +8,6 @@
 #include "ingest/input.h"
 #include "transcoder/av.h"
 #include "transcoder/codec_watch.h"
-#include "transcoder/playlist_watch.h"
 #include "transcoder/rtmp_listener.h"
 #include "transcoder/segment_opener.h"
 
@@ -42,25 +41,21 @@ class container {
   av::packet read();
   /// If a codec has changed, finds the streams anew and gives the former ones.
   av::input start_afresh();
-  [[nodiscard]] bool can_loop() const {
-    return result_ == AVERROR_EOF && why_lost().empty() && !lacks_its_end();
-  }
+  [[nodiscard]] bool can_loop() const { return result_ == AVERROR_EOF && !lacks_its_end(); }
   /// Whether a connection broke or a poll failed. Throws if the connection has been silent for so long that
-  /// it must be dead, if a recording could not be read to its end, or if FFmpeg cannot follow a playlist.
+  /// it must be dead, or if a recording could not be read to its end.
   bool judge_end();
 
  private:
-  av::input open(const input_options& input, segment_opener* opener = nullptr);
+  av::input open(const input_options& input);
   const AVInputFormat* read_options(const input_options& input, av::dictionary& options);
-  std::string read_manifest(const std::string& url);
+  std::string read_manifest();
   void check_dash();
   void limit_silence(const input_options& input, av::dictionary& options);
   [[nodiscard]] bool is(const char* formats) const;
   [[nodiscard]] int cause() const;
-  [[nodiscard]] std::string_view why_lost() const;
-  bool gives_up();
-  [[nodiscard]] bool is_short(std::int64_t end_us, std::int64_t length_us) const;
-  [[nodiscard]] bool is_shorter_than_it_says() const;
+  [[nodiscard]] bool is_lost() const;
+  [[nodiscard]] bool is_short(std::int64_t end_us) const;
   [[nodiscard]] bool lacks_its_end() const;
   bool playlist_has_ended();
 
@@ -70,7 +65,6 @@ class container {
   std::optional<rtmp_listener> rtmp_listener_;
   std::optional<codec_watch> codec_watch_;  // of live MPEG-TS
   segment_opener segments_;
-  std::optional<playlist_watch> playlist_watch_;  // of live HLS
   av::input context_;
   std::int64_t bytes_ = 0;  // positive for a file
   int mapped_streams_ = 0;

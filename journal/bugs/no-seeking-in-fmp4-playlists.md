@@ -1,7 +1,0 @@
-# `ss` and `stream_loop` fail with an HLS recording in fMP4
-
-Open. **Found by** a developer, a model, while checking another fix. With `ss`, no picture is decoded. With `stream_loop`, it plays once. 0.4.0 does the same.
-
-**Cause,** not traced: FFmpeg's MP4 demuxer seems to lose its place when the playlist seeks. No fix has been tried.
-
-**Test.** `test_known_issue_a_recording_in_fmp4_segments_loops`, in `tests/encoder/test_playlists.py`.
