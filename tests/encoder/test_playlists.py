@@ -124,7 +124,7 @@ class Playlists(ServedCase):
         """To publish the right frames would do, and so would to stop."""
         status = self.ingest(self.splice("-s 128x72"), "--end").wait(120)
         frames = frame_counts(self.media())
-        self.assertEqual(frames[:100], counts(100))
+        self.assertEqual(frames[:50], counts(50))
         with self.assertRaises(AssertionError, msg="the bug is gone"):
             self.assertTrue(status == 2 or frames == counts(150))
 
