@@ -75,6 +75,7 @@ An entry that is not marked open may still end with a part that remains.
 | [interrupted-commands](interrupted-commands.md) | Interrupted commands could not be run again |  |
 | [join-slipped-past-an-erasure](join-slipped-past-an-erasure.md) | A join that raced its member's erasure stayed live, and was on no record |  |
 | [joins-ended-each-other](joins-ended-each-other.md) | Two joins at the member limit ended each other, and a third session too |  |
+| [joins-refused-once-on-clear-links](joins-refused-once-on-clear-links.md) | Joins were refused once with real video on clear links | Open |
 | [json-bodies-froze-an-edge](json-bodies-froze-an-edge.md) | A small JSON body held an edge's loop for half a second |  |
 | [kept-matches-delayed-totals](kept-matches-delayed-totals.md) | With a season of matches kept, totals got 503 for most of a minute after a restart |  |
 | [large-bill-outlasted-its-time](large-bill-outlasted-its-time.md) | At full size the final bill took longer than its 15 s |  |
@@ -106,6 +107,7 @@ An entry that is not marked open may still end with a part that remains.
 | [new-commentary-began-at-the-live-edge](new-commentary-began-at-the-live-edge.md) | A viewer who was behind live, and chose a language not yet heard, was frozen |  |
 | [new-init-in-an-hls-source](new-init-in-an-hls-source.md) | A new init in an HLS source makes ingest publish garbage | Open |
 | [no-processor-left-for-a-lost-site](no-processor-left-for-a-lost-site.md) | Edges admitted viewers until their processor was full, so a lost site made video late | Partly open |
+| [no-seeking-in-fmp4-playlists](no-seeking-in-fmp4-playlists.md) | `ss` and `stream_loop` fail with an HLS recording in fMP4 | Open |
 | [official-taken-for-a-player](official-taken-for-a-player.md) | A referee with a numeric id was taken for the player with that number |  |
 | [old-match-retired-its-namesake](old-match-retired-its-namesake.md) | Work meant for a deleted match was done to a later match of the same name |  |
 | [old-revocations-tie-in-a-restore](old-revocations-tie-in-a-restore.md) | Restoring a backup of 0.4.0 undid that release's later revocations |  |
