@@ -37,16 +37,25 @@ std::string language_in(std::string_view mdhd) {
   return canonical_language(code);
 }
 
+model::track_kind kind_of(std::string_view hdlr) {
+  const std::string_view handler = field_reader(hdlr).skip(8).rest().substr(0, 4);
+  if (handler == "vide" || handler == "soun") {
+    return handler == "vide" ? model::video_track : model::audio_track;
+  }
+  return handler == "text" || handler == "subt" || handler == "sbtl" ? model::subtitle_track
+                                                                     : model::data_track;
+}
+
 init_info read_track(std::string_view trak) {
   init_info track;
   track.track_id = field_after_dates(find_box(trak, {"tkhd"}));
   track.timescale = field_after_dates(find_box(trak, {"mdia", "mdhd"}));
   track.language = language_in(find_box(trak, {"mdia", "mdhd"}));
-  track.video = field_reader(find_box(trak, {"mdia", "hdlr"})).skip(8).rest().starts_with("vide");
+  track.kind = kind_of(find_box(trak, {"mdia", "hdlr"}));
   std::string_view entries = field_reader(find_box(trak, {"mdia", "minf", "stbl", "stsd"})).skip(8).rest();
   if (const auto entry = take_box(entries)) {
     track.codecs = codec_string(*entry);
-    if (track.video) {
+    if (track.kind == model::video_track) {
       field_reader fields(entry->content);
       track.width = static_cast<std::uint16_t>(fields.skip(24).number(2));
       track.height = static_cast<std::uint16_t>(fields.number(2));
@@ -94,6 +103,12 @@ class fragment_reader {
   }
 
  private:
+  struct sample_defaults {
+    std::uint64_t duration = 0;
+    std::uint64_t size = 0;
+    std::uint64_t flags = 0;
+  };
+
   void read_traf(std::string_view traf) {
     field_reader header(find_box(traf, {"tfhd"}));
     const std::uint64_t flags = header.skip(1).number(3);
@@ -108,43 +123,53 @@ class fragment_reader {
     }
     found_.absolute_offsets = found_.absolute_offsets || (flags & has_base_offset) != 0;
     header.skip(width_if(flags & has_base_offset, 8) + width_if(flags & has_description_index));
-    const std::uint64_t default_duration = header.number(width_if(flags & has_default_duration));
-    const std::uint64_t default_size = header.number(width_if(flags & has_default_size));
-    note_flags(*track, header.number(width_if(flags & has_default_flags)));
+    const sample_defaults defaults{.duration = header.number(width_if(flags & has_default_duration)),
+                                   .size = header.number(width_if(flags & has_default_size)),
+                                   .flags = header.number(width_if(flags & has_default_flags))};
+    note_flags(*track, defaults.flags);
     if (is_empty(*track)) {
       field_reader start(find_box(traf, {"tfdt"}));
       const bool wide = start.number(1) == 1;
       track->decode_time = start.skip(3).number(wide ? 8 : 4);
       damaged_ = damaged_ || start.overran();
     }
-    for_each_box(traf, "trun",
-                 [&](std::string_view trun) { read_trun(trun, default_duration, default_size, *track); });
+    for_each_box(traf, "trun", [&](std::string_view trun) { read_trun(trun, defaults, *track); });
   }
 
-  void read_trun(std::string_view trun, std::uint64_t default_duration, std::uint64_t default_size,
-                 track_samples& track) {
+  void read_trun(std::string_view trun, const sample_defaults& defaults, track_samples& track) {
     field_reader fields(trun);
     const std::uint64_t flags = fields.skip(1).number(3);
     const std::uint64_t samples = fields.u32();
-    fields.skip(width_if(flags & has_data_offset) + width_if(flags & has_first_flags));
+    fields.skip(width_if(flags & has_data_offset));
+    const std::uint64_t first_flags = (flags & has_first_flags) != 0 ? fields.u32() : defaults.flags;
     const bool first_run = is_empty(track);
     const bool has_entries =
         (flags & (has_durations | has_sizes | has_sample_flags | has_composition_offsets)) != 0;
     const std::uint64_t entries = has_entries ? samples : std::min<std::uint64_t>(samples, 1);
     for (std::uint64_t index = 0; index < entries && !fields.overran(); ++index) {
+      const std::uint64_t decode_time =
+          track.decode_time + track.duration + ((flags & has_durations) == 0 ? index * defaults.duration : 0);
       track.duration += fields.number(width_if(flags & has_durations));
       track.bytes += fields.number(width_if(flags & has_sizes));
-      note_flags(track, fields.number(width_if(flags & has_sample_flags)));
+      const std::uint64_t own_flags = fields.number(width_if(flags & has_sample_flags));
+      note_flags(track, own_flags);
       const auto offset = static_cast<std::int32_t>(fields.number(width_if(flags & has_composition_offsets)));
       if (first_run && index == 0) {
         track.presentation_time = track.decode_time + static_cast<std::uint64_t>(std::max(offset, 0));
+        track.starts_with_key_frame =
+            (((flags & has_sample_flags) != 0 ? own_flags : first_flags) & is_non_sync) == 0;
+        track.independent = track.starts_with_key_frame;
+      } else if (decode_time > track.decode_time &&
+                 static_cast<std::int64_t>(decode_time + static_cast<std::uint64_t>(offset) -
+                                           track.presentation_time) < 0) {
+        track.independent = false;
       }
     }
     track.samples += samples;
-    track.bytes += (flags & has_sizes) == 0 ? samples * default_size : 0;
+    track.bytes += (flags & has_sizes) == 0 ? samples * defaults.size : 0;
     if ((flags & has_durations) == 0) {
-      track.duration += samples * default_duration;
-      track.untimed_samples += default_duration == 0 ? samples : 0;
+      track.duration += samples * defaults.duration;
+      track.untimed_samples += defaults.duration == 0 ? samples : 0;
     }
     damaged_ = damaged_ || fields.overran();
   }
@@ -170,7 +195,8 @@ std::optional<init_info> read_init(std::string_view bytes) {
     if (std::ranges::count(codecs, track.codecs) == 0 && track_ids.size() <= max_tracks) {
       codecs.push_back(track.codecs);
     }
-    if (track.timescale != 0 && (!chosen || (track.video && !chosen->video))) {
+    if (track.timescale != 0 &&
+        (!chosen || (track.kind == model::video_track && chosen->kind != model::video_track))) {
       chosen = std::move(track);
     }
   });
@@ -210,7 +236,9 @@ std::optional<segment_timing> timing_of(const track_samples& samples, const init
   return segment_timing{.decode_time = samples.decode_time,
                         .presentation_time = samples.presentation_time,
                         .duration = duration,
-                        .duration_ms = to_millis(duration, init.timescale)};
+                        .duration_ms = to_millis(duration, init.timescale),
+                        .samples = samples.samples,
+                        .independent = samples.independent};
 }
 
 std::optional<segment_timing> read_segment(std::string_view bytes, const init_info& init) {

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "model/match.pb.h"
 #include "util/types.h"
 
 namespace touchline::media {
@@ -23,7 +24,7 @@ struct init_info {
   std::uint16_t width = 0;
   std::uint16_t height = 0;
   std::string codecs;  // RFC 6381, of every track; empty if any is unknown
-  bool video = false;
+  model::track_kind kind = model::audio_track;
   std::vector<std::uint32_t> track_ids;  // of every track
   std::string language;                  // a canonical tag, or empty
 };
@@ -42,6 +43,8 @@ struct segment_timing {
   std::uint64_t presentation_time = 0;  // of the first frame: the seal's media_time
   std::uint64_t duration = 0;
   millis duration_ms = 0;
+  std::uint64_t samples = 0;
+  bool independent = false;  // as in track_samples
 };
 
 /// One track's samples in a media segment, as far as they can be read without the initialisation segment.
@@ -55,6 +58,8 @@ struct track_samples {
   bool has_delta_frames = false;      // audio has none
   std::uint64_t samples = 0;
   std::uint64_t bytes = 0;  // of the samples whose size the segment gives
+  bool starts_with_key_frame = false;
+  bool independent = false;  // it does, and shows no frame before that one, as an open GOP would
 };
 
 struct fragments {

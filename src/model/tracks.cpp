@@ -4,12 +4,17 @@
 
 namespace touchline::model {
 
+std::uint64_t bits_per_s(std::size_t bytes, millis duration_ms) {
+  const auto over_ms = static_cast<std::uint64_t>(std::max<millis>(duration_ms, 1000));
+  return (bytes * 8000 + over_ms - 1) / over_ms;
+}
+
 bool has_track(const seal& sealed, track_id id) {
   return id == 0 || id < sealed.tracks_size();
 }
 
 bool is_separate_audio(const seal& sealed, track_id id) {
-  return id != 0 && has_track(sealed, id) && !sealed.tracks(id).video();
+  return id != 0 && has_track(sealed, id) && is_audio(sealed.tracks(id));
 }
 
 std::vector<std::string> base_hashes(const seal& sealed, track_id id) {

@@ -10,6 +10,19 @@
 
 namespace touchline::model {
 
+/// These two are for anything that has a track_kind.
+template <class Described>
+bool is_video(const Described& one) {
+  return one.kind() == video_track;
+}
+template <class Described>
+bool is_audio(const Described& one) {
+  return one.kind() == audio_track;
+}
+
+/// A segment's bit rate. A very short one is mostly its key frame, so it is spread over a second.
+std::uint64_t bits_per_s(std::size_t bytes, millis duration_ms);
+
 /// Whether the seal knows the track, with or without media for it.
 bool has_track(const seal& sealed, track_id id);
 

@@ -56,7 +56,7 @@ std::uint32_t width_for_height(std::uint32_t height) {
 }
 
 std::string composite_init(std::string_view base_init) {
-  if (const auto info = media::read_init(base_init); info && !info->video) {
+  if (const auto info = media::read_init(base_init); info && info->kind != model::video_track) {
     return std::string(base_init);
   }
   const media::h264::sequence_parameters base = media::h264::read_avc_track(base_init).stream.sequence;

@@ -6,8 +6,8 @@
 #include <ranges>
 
 #include "http/simulated_link.h"
-#include "overlay/hls/master_playlist.h"
-#include "overlay/hls/playlists.h"
+#include "manifest/master_playlist.h"
+#include "manifest/playlists.h"
 #include "support/simulated_tcp.h"
 
 namespace touchline::edge {
@@ -35,7 +35,7 @@ struct lower_rendition : ::testing::Test {
     }
     for (const auto& [height, kbit_s] : {std::pair(720, 2000), {0, 100}, {180, 500}, {360, 1000}}) {
       model::track& track = *sealed.add_tracks();
-      track.set_video(height != 0);
+      track.set_kind(height != 0 ? model::video_track : model::audio_track);
       track.set_height(height);
       track.set_width(height * 16 / 9);
       track.set_peak_bits_per_s(std::uint64_t{1000} * kbit_s);
@@ -59,8 +59,8 @@ struct lower_rendition : ::testing::Test {
   }
 
   std::string playlist(track_id track) {
-    return overlay::live_playlist(match, track,
-                                  [&](segment_number number) { return cap.track_for(match, number, track); });
+    return manifest::live_playlist(
+        match, track, [&](segment_number number) { return cap.track_for(match, number, track); });
   }
 
   int parts = 0;
@@ -134,7 +134,7 @@ TEST_F(lower_rendition, a_playlist_names_what_stands_in_with_its_init_and_only_g
               HasSubstr(R"(v=41" 0.m4s 1.m4s 2.m4s #EXT-X-MAP:URI="init.mp4?v=44" 3.m4s?rendition=3 4)"));
   EXPECT_THAT(names, HasSubstr(R"(14.m4s?rendition=3 #EXT-X-MAP:URI="init.mp4?v=41" 15.m4s 16.m4s)"));
   for (const track_id untouched : {1, 2, 3}) {
-    EXPECT_EQ(playlist(untouched), overlay::live_playlist(match, untouched));
+    EXPECT_EQ(playlist(untouched), manifest::live_playlist(match, untouched));
   }
 }
 
@@ -189,7 +189,7 @@ TEST_F(lower_rendition, known_issue_a_queue_with_late_viewers_costs_a_rung_whate
 
 TEST_F(lower_rendition, a_master_playlist_can_leave_out_what_is_withdrawn) {
   play(1, 190);
-  const std::string master = overlay::master_playlist(
+  const std::string master = manifest::master_playlist(
       match, {"http://edge/s"}, {}, [&](track_id track) { return cap.is_withdrawn(match, track); });
   EXPECT_THAT(master, Not(HasSubstr("x720")));
   EXPECT_THAT(master, ::testing::AllOf(HasSubstr("x360"), HasSubstr("x180"), HasSubstr("TYPE=AUDIO")));

@@ -16,7 +16,7 @@ struct separate_sound : ::testing::Test {
       auto held = std::make_shared<feed::held_seal>(*edge.feed.match(1).seals.back());
       for (const track_id id : {picture, commentary}) {
         model::track& track = *held->sealed.add_tracks();
-        track.set_video(id == picture);
+        track.set_kind(id == picture ? model::video_track : model::audio_track);
         track.mutable_media()->add_hashes("base");
       }
       edge.feed.match(1).seals.back() = held;

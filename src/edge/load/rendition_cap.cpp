@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "model/tracks.h"
 #include "model/tunables.h"
 #include "util/log.h"
 
@@ -25,7 +26,7 @@ double link_fill(const link_use& link, double length_ms) {
 }
 
 bool is_rung(const model::track& each) {
-  return each.video() && !each.absent();
+  return model::is_video(each) && !each.absent();
 }
 
 /// The video tracks, highest first.

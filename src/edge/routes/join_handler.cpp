@@ -6,8 +6,8 @@
 #include "edge/delivery/availability.h"
 #include "edge/delivery/response_builder.h"
 #include "edge/routes/match_lookup.h"
+#include "manifest/targets.h"
 #include "model/session_text.h"
-#include "overlay/hls/playlists.h"
 #include "overlay/input/catalogue.h"
 #include "util/bytes.h"
 #include "util/json.h"
@@ -175,7 +175,7 @@ void join_handler::admit(const pending_join& join) {
                         .newest = newest(*match),
                         .first_receipt = newest(*match) - std::min(newest(*match), max_receipts_before_join),
                         .now_ms = *now_ms,
-                        .segment_ms = overlay::usual_segment_ms(*match)},
+                        .segment_ms = manifest::usual_segment_ms(*match)},
                        std::bind_front(&join_handler::conclude, this, join));
 }
 

@@ -5,10 +5,10 @@
 #include "admin/numbers.h"
 #include "edge/delivery/availability.h"
 #include "edge/routes/match_lookup.h"
+#include "manifest/master_playlist.h"
+#include "manifest/part_tags.h"
+#include "manifest/playlists.h"
 #include "model/tracks.h"
-#include "overlay/hls/master_playlist.h"
-#include "overlay/hls/part_tags.h"
-#include "overlay/hls/playlists.h"
 #include "util/bytes.h"
 
 namespace touchline::edge {
@@ -18,7 +18,7 @@ constexpr std::string_view playlist_type = "application/vnd.apple.mpegurl";
 constexpr std::size_t max_blocked = 50'000;
 
 bool satisfied(const feed::match& match, std::uint64_t until_segment, std::optional<std::uint64_t> part) {
-  return (part ? overlay::lists_part(match, until_segment, *part) : until_segment < match.next()) ||
+  return (part ? manifest::lists_part(match, until_segment, *part) : until_segment < match.next()) ||
          match.info.ended_ms() != 0;
 }
 
@@ -114,7 +114,7 @@ void playlist_handler::send_master(const http::response_handle& reply, const ses
   reply.respond(
       {.content_type = playlist_type,
        .headers = http::no_store,
-       .body = overlay::master_playlist(match, urls, language_of(session, match), withdrawn, first_wanted)});
+       .body = manifest::master_playlist(match, urls, language_of(session, match), withdrawn, first_wanted)});
 }
 
 void playlist_handler::live(const session_request& request) {
@@ -171,7 +171,7 @@ void playlist_handler::init(const session_request& request) {
     if (bytes) {
       reply.respond({.content_type = "video/mp4",
                      .headers = http::no_store,
-                     .tail = overlay::served_init(match.info.choices(), std::move(bytes))});
+                     .tail = manifest::served_init(match.info.choices(), std::move(bytes))});
     } else {
       reply.problem(503, "This machine could not get that initialisation segment. Ask the next URL.");
     }
@@ -210,7 +210,7 @@ void playlist_handler::send(const http::response_handle& reply, const feed::matc
   const std::size_t least = listed.since ? count_from(*listed.since) : 0;
   shared_bytes& text = playlists_[match.info.id()][{track, keeps_init, most, least}];
   if (!text) {
-    text = share(overlay::live_playlist(
+    text = share(manifest::live_playlist(
         match, track,
         [&](segment_number number) {
           return keeps_init ? track : edge_.renditions.track_for(match, number, track);

@@ -61,7 +61,7 @@ std::string take_parameter_set(field_reader& fields, std::uint64_t count_mask) {
 avc_track read_avc_track(std::string_view init) {
   const auto info = read_init(init);
   avc_track track{.configuration = std::string(locate(init).configuration)};
-  require(info && info->video, "it is not fragmented MP4 with one video track");
+  require(info && info->kind == model::video_track, "it is not fragmented MP4 with one video track");
   track.id = info->track_id;
   field_reader fields(track.configuration);
   require((fields.skip(4).number(1) & 3) == 3, "its NAL units do not have 4-byte lengths");

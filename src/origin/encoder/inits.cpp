@@ -40,7 +40,7 @@ encoder_init describe_init(std::string hash, const media::init_info& info) {
   init.set_track_id(info.track_id);
   init.set_timescale(info.timescale);
   init.set_default_sample_duration(info.default_sample_duration);
-  init.set_video(info.video);
+  init.set_kind(info.kind);
   init.set_codecs(info.codecs);
   init.set_width(info.width);
   init.set_height(info.height);
@@ -128,7 +128,7 @@ void claim_resent_init(encoder_state& state, encoder_run& run) {
 const encoder_init* unclaimed_init_before(const encoder_state& state, const encoder_run& run,
                                           const staged_segment& segment) {
   return find_in(state.inits(), [&](const encoder_init& init) {
-    return !init.used() && init.hash() != run.init().hash() && init.video() == run.init().video() &&
+    return !init.used() && init.hash() != run.init().hash() && init.kind() == run.init().kind() &&
            folder_of(init.path()) == folder_of(run.init().path()) &&
            init.arrived_ms() >= run.sealed().arrived_ms() && init.arrived_ms() <= segment.arrived_ms() &&
            timing_of(segment, init);

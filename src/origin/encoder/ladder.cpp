@@ -49,8 +49,8 @@ bool is_new_rendition(const std::vector<encoder_run*>& ladder, const encoder_run
 /// With no master playlist, a run that lies nearer to a backup's picture than to the leader is the backup's.
 bool is_nearer_a_backup(const encoder_state& state, const encoder_run& leader, const encoder_run& run) {
   return std::ranges::any_of(state.runs(), [&](const encoder_run& other) {
-    const bool is_backup =
-        run.init().video() ? other.init().hash() == leader.init().hash() : other.init().video();
+    const bool is_backup = model::is_video(run.init()) ? other.init().hash() == leader.init().hash()
+                                                       : model::is_video(other.init());
     return is_backup && !in_active_ladder(state, other) && keeps_step(other, run, track_wait_ms) &&
            distance(other, run) < distance(leader, run);
   });
@@ -94,7 +94,7 @@ bool belongs(encoder_state& state, const encoder_run& leader, const encoder_run&
   }
   return is_declared_with(state, leader, run) ||
          (keeps_step(run, leader, track_wait_ms) &&
-          (!run.init().video() || share_a_master(state, leader, run).has_value() ||
+          (!model::is_video(run.init()) || share_a_master(state, leader, run).has_value() ||
            is_new_rendition(ladder, leader, run)));
 }
 
@@ -104,7 +104,7 @@ void choose_first_leader(encoder_state& state) {
   millis best_start_ms = 0;
   for (const encoder_run* run : active_ladder(state)) {
     const std::vector<queued_segment> queue = staged_in(state, *run);
-    if (!queue.empty() && !is_separate_audio(state, run->init()) &&
+    if (!queue.empty() && can_lead(state, run->init()) &&
         (best == nullptr ||
          (!run->joined_midway() && queue.front().span.start_ms() < best_start_ms - media::max_hole_ms))) {
       best = run;
@@ -143,7 +143,7 @@ std::vector<encoder_run*> active_ladder(encoder_state& state) {
   std::ranges::sort(runs, {}, [&state](const encoder_run* run) {
     const auto entries = master_entries(state, run->init());
     return std::tuple(
-        !run->init().video(),
+        !model::is_video(run->init()),
         entries.empty() ? std::numeric_limits<std::uint32_t>::max() : entries.front()->position(),
         run->init().arrived_ms(), run->id());
   });
@@ -190,7 +190,7 @@ void choose_leader(encoder_state& state, millis now_ms) {
     return;
   }
   for (encoder_run* run : active_ladder(state)) {
-    const staged_segment* next = is_separate_audio(state, run->init()) ? nullptr : next_of(*run);
+    const staged_segment* next = !can_lead(state, run->init()) ? nullptr : next_of(*run);
     if (next != nullptr && (leader->ended() || now_ms - next->staged_ms() >= tune::late_track_ms())) {
       *run->mutable_sealed() = leader->sealed();
       state.set_active_run(run->id());
@@ -224,7 +224,7 @@ bool is_behind(const media_span& span, millis start_ms) {
 
 millis cut_tolerance_ms(const encoder_run& run) {
   constexpr std::uint64_t longest_sound_frame = 1536;  // AC-3's, in samples
-  return run.init().video()
+  return model::is_video(run.init())
              ? media::max_hole_ms
              : std::min(media::to_millis(longest_sound_frame, run.init().timescale()), media::max_hole_ms);
 }

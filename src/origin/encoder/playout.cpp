@@ -36,7 +36,8 @@ bool may_start(const encoder_run& run, const run_queue& queue, millis now_ms) {
     return false;
   }
   // Sound is cut by the clock, but its picture only at a key frame, and may bring its init no sooner.
-  if (!run.init().video() && !run.ended() && now_ms - run.created_ms() < max_segment_ms + reorder_window_ms) {
+  if (!model::is_video(run.init()) && !run.ended() &&
+      now_ms - run.created_ms() < max_segment_ms + reorder_window_ms) {
     return false;
   }
   // An encoder's first track can end before its others have started.
@@ -105,7 +106,7 @@ std::optional<due_segment> take_due_segment(encoder_state& state, millis now_ms)
 bool has_segments_to_seal(const encoder_state& state) {
   return std::ranges::any_of(state.staged(), [&state](const staged_segment& each) {
     const encoder_run* run = find_run(state, each.run());
-    return run != nullptr ? !is_separate_audio(state, run->init()) : each.awaits_listing();
+    return run != nullptr ? can_lead(state, run->init()) : each.awaits_listing();
   });
 }
 

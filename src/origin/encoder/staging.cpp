@@ -80,13 +80,11 @@ void choose_active_run(encoder_state& state, millis now_ms) {
   }
   const std::vector<encoder_run*> ladder = active_ladder(state);
   const bool ladder_lives = std::ranges::any_of(ladder, [&](const encoder_run* run) {
-    return !is_separate_audio(state, run->init()) &&
-           (has_staged(state, run->id()) || !has_stopped(*run, now_ms));
+    return can_lead(state, run->init()) && (has_staged(state, run->id()) || !has_stopped(*run, now_ms));
   });
   for (const staged_segment& segment : state.staged()) {
     encoder_run* run = find_run(state, segment.run());
-    if (run != nullptr && !is_separate_audio(state, run->init()) &&
-        (!ladder_lives || in_active_ladder(state, *run)) &&
+    if (run != nullptr && can_lead(state, run->init()) && (!ladder_lives || in_active_ladder(state, *run)) &&
         (vacant || may_take_over(*active, *run, now_ms - segment.staged_ms()))) {
       run->set_joined_midway(run->joined_midway() || run->standby() || ladder_lives);
       for (encoder_run* before : ladder) {
@@ -107,8 +105,7 @@ std::optional<drop_cause> cause_to_drop_track(const encoder_state& state, const 
       is_passed(run, span, leader->sealed().end_ms())) {
     return drop_cause::too_late;
   }
-  if (is_separate_audio(state, run.init()) &&
-      now_ms - segment.staged_ms() > 2 * period_ms(run) + reorder_window_ms &&
+  if (!can_lead(state, run.init()) && now_ms - segment.staged_ms() > 2 * period_ms(run) + reorder_window_ms &&
       (leader == nullptr || !has_staged(state, leader->id()))) {
     return drop_cause::no_video;
   }
@@ -194,6 +191,9 @@ staged_segment describe_segment(std::string hash, std::string_view bytes) {
     track.set_untimed_samples(samples.untimed_samples);
     track.set_has_delta_frames(samples.has_delta_frames);
     track.set_bytes(samples.bytes);
+    track.set_samples(samples.samples);
+    track.set_independent(samples.independent);
+    track.set_starts_with_delta_frame(!samples.starts_with_key_frame);
   }
   return segment;
 }
@@ -217,7 +217,7 @@ std::vector<dropped_segment> settle(encoder_state& state, millis now_ms) {
   forget_false_replays(state);
   forget_old_runs(state, now_ms);
   if (const encoder_run* active = find_run(state, state.active_run());
-      active != nullptr && is_separate_audio(state, active->init())) {
+      active != nullptr && !can_lead(state, active->init())) {
     state.clear_active_run();
   }
   std::vector<dropped_segment> dropped;

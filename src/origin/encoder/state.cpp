@@ -27,14 +27,16 @@ std::optional<media::segment_timing> timing_of(const staged_segment& segment, co
       segment.tracks(), [&init](const encoder_track& each) { return each.track_id() == init.track_id(); });
   if (track == nullptr || std::ranges::any_of(segment.tracks(), is_foreign) ||
       (track->timescale() != 0 && track->timescale() != init.timescale()) ||
-      (track->has_delta_frames() && !init.video())) {
+      (track->has_delta_frames() && !model::is_video(init))) {
     return std::nullopt;
   }
   return media::timing_of(
       {.decode_time = track->decode_time() + init.late_start(),
        .presentation_time = track->presentation_time() + init.late_start(),
        .duration = track->duration(),
-       .untimed_samples = track->untimed_samples()},
+       .untimed_samples = track->untimed_samples(),
+       .samples = track->samples(),
+       .independent = track->independent()},
       {.timescale = init.timescale(), .default_sample_duration = init.default_sample_duration()});
 }
 
@@ -62,8 +64,8 @@ std::vector<queued_segment> staged_in(const encoder_state& state, const encoder_
   return queue;
 }
 
-bool is_separate_audio(const encoder_state& state, const encoder_init& init) {
-  return !init.video() && std::ranges::any_of(state.inits(), &encoder_init::video);
+bool can_lead(const encoder_state& state, const encoder_init& init) {
+  return model::is_video(init) || std::ranges::none_of(state.inits(), model::is_video<encoder_init>);
 }
 
 bool adjoins(const media_span& earlier, const media_span& later) {

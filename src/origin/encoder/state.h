@@ -22,6 +22,7 @@
 #include <vector>
 
 #include "media/fmp4.h"
+#include "model/tracks.h"
 #include "origin/encoder.pb.h"
 
 namespace touchline::origin::encoder {
@@ -122,8 +123,8 @@ struct queued_segment {
 /// In media order.
 std::vector<queued_segment> staged_in(const encoder_state& state, const encoder_run& run);
 
-/// Whether this init is of sound alone, in a match that has pictures.
-bool is_separate_audio(const encoder_state& state, const encoder_init& init);
+/// Whether a run with this init can set a ladder's pace. Sound can only in a match that has no pictures.
+bool can_lead(const encoder_state& state, const encoder_init& init);
 
 /// Whether `later` starts where `earlier` ends.
 bool adjoins(const media_span& earlier, const media_span& later);

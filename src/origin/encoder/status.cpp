@@ -24,7 +24,7 @@ encoder_status encoder_status_of(const video_head& head) {
                  ? encoder::folder_of(other->init().path()) == encoder::folder_of(run.init().path())
                  : std::abs(other->anchor_ms() - run.anchor_ms()) <= media::max_hole_ms;
     };
-    if (run.standby() && !encoder::is_separate_audio(state, run.init()) &&
+    if (run.standby() && encoder::can_lead(state, run.init()) &&
         !encoder::has_stopped(run, active->heard_ms()) &&
         std::ranges::none_of(standbys, is_of_same_encoder)) {
       standbys.push_back(&run);

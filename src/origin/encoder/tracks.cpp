@@ -9,7 +9,6 @@
 #include "origin/encoder/inits.h"
 #include "origin/encoder/ladder.h"
 #include "origin/encoder/listings.h"
-#include "overlay/hls/playlists.h"
 #include "util/bytes.h"
 
 namespace touchline::origin::encoder {
@@ -95,7 +94,7 @@ std::vector<queued_segment> share_of(const encoder_state& state, const supplier&
 
 model::track describe(const encoder_state& state, const encoder_init& init) {
   model::track track;
-  track.set_video(init.video());
+  track.set_kind(init.kind());
   track.set_codecs(init.codecs());
   track.set_width(init.width());
   track.set_height(init.height());
@@ -109,8 +108,8 @@ model::track describe(const encoder_state& state, const encoder_init& init) {
 }
 
 bool alike(const model::track& a, const model::track& b) {
-  return a.video() == b.video() &&
-         (a.video() ? a.width() == b.width() && a.height() == b.height() : a.language() == b.language());
+  return a.kind() == b.kind() && (model::is_video(a) ? a.width() == b.width() && a.height() == b.height()
+                                                     : a.language() == b.language());
 }
 
 /// Players know a track by its index, so a new encoder's runs take over the likest tracks of the last one's.
@@ -123,8 +122,8 @@ void assign_tracks(encoder_state& state, const std::vector<supplier>& suppliers)
     return known.init_path() == init.path() && is_alike(known, init);
   };
   const rule can_serve = [&](const published_track& known, const encoder_init& init) {
-    return &known == &state.tracks(0) ||
-           (known.track().video() == init.video() && (init.video() || known.track().language().empty()));
+    return &known == &state.tracks(0) || (known.track().kind() == init.kind() &&
+                                          (model::is_video(init) || known.track().language().empty()));
   };
   const auto give = [](published_track& known, const supplier& from) {
     known.set_run(from.run->id());
@@ -138,14 +137,14 @@ void assign_tracks(encoder_state& state, const std::vector<supplier>& suppliers)
     return supplier_of(suppliers, known) == nullptr;
   };
   if (const encoder_run* first = state.tracks().empty() ? nullptr : find_run(state, state.tracks(0).run());
-      first != nullptr && is_separate_audio(state, first->init())) {
+      first != nullptr && !can_lead(state, first->init())) {
     state.mutable_tracks(0)->clear_run();
   }
   for (const rule& suits : {is_same, is_alike, can_serve}) {
     for (const supplier& from : suppliers | std::views::filter(lacks_track)) {
       if (published_track* known = find_in(*state.mutable_tracks(), [&](const published_track& each) {
             return is_free(each) && suits(each, from.init()) &&
-                   (&each != &state.tracks(0) || !is_separate_audio(state, from.init()));
+                   (&each != &state.tracks(0) || can_lead(state, from.init()));
           })) {
         give(*known, from);
       }
@@ -196,15 +195,16 @@ void fill(encoder_state& state, model::track& track, const supplier& from,
     }
   }
   track.set_peak_bits_per_s(std::max(before.peak_bits_per_s() * (before.width() == track.width() ? 1 : 0),
-                                     overlay::bits_per_s(bytes, media.duration_ms())));
+                                     model::bits_per_s(bytes, media.duration_ms())));
 }
 
 /// The next lower rendition, or else the next higher. For sound, the first that has some.
 const model::track* lender_for(const std::vector<model::track>& tracks, const model::track& needy) {
   const auto unfitness = [&needy](const model::track& each) {
     const auto over = static_cast<std::int64_t>(each.peak_bits_per_s() - needy.peak_bits_per_s());
-    return std::tuple(each.media().hashes().empty() || each.substituted() || each.video() != needy.video(),
-                      !alike(each, needy), needy.video() && over > 0, needy.video() ? std::abs(over) : 0);
+    return std::tuple(each.media().hashes().empty() || each.substituted() || each.kind() != needy.kind(),
+                      !alike(each, needy), model::is_video(needy) && over > 0,
+                      model::is_video(needy) ? std::abs(over) : 0);
   };
   const model::track& best = *std::ranges::min_element(tracks, {}, unfitness);
   return std::get<0>(unfitness(best)) ? nullptr : &best;
@@ -304,7 +304,7 @@ track_set take_tracks(encoder_state& state, const queued_segment& led) {
     if (from != nullptr) {
       share = share_of(state, *from, led);
     }
-    if (!share.empty() && from->init().video()) {
+    if (!share.empty() && model::is_video(from->init())) {
       set.start_ms = std::min(set.start_ms, share.front().span.start_ms());
     }
   }
@@ -370,7 +370,7 @@ std::vector<model::track> extend_tracks(encoder_state& state, const staged_segme
     if (!media.hashes().empty() && !track.substituted()) {
       const std::size_t bytes = bytes_of(grown, media.id_in_multiplex());
       track.set_peak_bits_per_s(
-          std::max(track.peak_bits_per_s(), overlay::bits_per_s(bytes, media.duration_ms())));
+          std::max(track.peak_bits_per_s(), model::bits_per_s(bytes, media.duration_ms())));
     }
     tracks.push_back(track);
   }

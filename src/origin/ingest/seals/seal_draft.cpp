@@ -6,11 +6,11 @@
 #include <stdexcept>
 
 #include "feed/follower.h"
+#include "manifest/targets.h"
+#include "model/tracks.h"
 #include "origin/encoder/listings.h"
 #include "origin/metadata/fingerprints.h"
 #include "origin/metadata/stretch_times.h"
-#include "overlay/hls/part_tags.h"
-#include "overlay/hls/playlists.h"
 #include "overlay/match/timed_figures.h"
 
 namespace touchline::origin {
@@ -52,12 +52,12 @@ model::seal make_seal(const video_head& head, const seal_facts& facts, const eve
   sealed.set_media_time(place.timing ? place.timing->presentation_time
                                      : static_cast<std::uint64_t>(place.time_ms));
   sealed.set_peak_bits_per_s(std::max(head.previous().peak_bits_per_s(),
-                                      overlay::bits_per_s(facts.segment.bytes, sealed.duration_ms())));
+                                      model::bits_per_s(facts.segment.bytes, sealed.duration_ms())));
   sealed.set_target_duration_s(head.previous().target_duration_s() != 0
                                    ? head.previous().target_duration_s()
-                                   : overlay::choose_target_duration_s(head.info().choices(),
-                                                                       sealed.duration_ms(),
-                                                                       place.timing.has_value()));
+                                   : manifest::choose_target_duration_s(head.info().choices(),
+                                                                        sealed.duration_ms(),
+                                                                        place.timing.has_value()));
   sealed.mutable_tracks()->Assign(facts.segment.tracks.begin(), facts.segment.tracks.end());
   *sealed.mutable_sponsors() =
       head.has_open() ? head.open().sponsors() : head.info().choices().sponsor_records();
@@ -66,7 +66,7 @@ model::seal make_seal(const video_head& head, const seal_facts& facts, const eve
   sealed.set_date_offset_ms(date_offset_ms(head, sealed));
   sealed.set_part_target_ms(head.previous().part_target_ms() != 0 || facts.segment.opens || !place.timing
                                 ? head.previous().part_target_ms()
-                                : overlay::choose_part_target_ms(sealed));
+                                : manifest::choose_part_target_ms(sealed));
   sealed.set_caption_channels(head.previous().caption_channels() | place.caption_channels);
   return sealed;
 }
@@ -154,7 +154,7 @@ transaction seal_next(const match_metadata& match, video_head head, const seal_f
 
   transaction work;
   head.set_snapshot(applied.snapshot);
-  if (!overlay::parts_fit_target(sealed)) {
+  if (!manifest::parts_fit_target(sealed)) {
     encoder::add_left_out(*head.mutable_encoders(), {"parts longer than the match's first"});
   }
   if (facts.segment.opens) {

@@ -101,8 +101,7 @@ bool encoder_request::all_take_bands(const match_metadata& match, const encoder_
                                      const encoder::track_set& tracks) {
   return std::ranges::all_of(tracks.taken, [&](const encoder::taken_segment& taken) {
     const encoder_run& run = *encoder::find_run(state, taken.segment.run());
-    return encoder::is_separate_audio(state, run.init()) ||
-           taken.segment.verified_init() == run.init().hash() ||
+    return !encoder::can_lead(state, run.init()) || taken.segment.verified_init() == run.init().hash() ||
            takes_bands(match, {run.init().hash(), encoder::is_multiplex(run), {taken.segment.hash()}},
                        [&](const publish_result& refusal) { unstage(match, taken.segment, refusal); });
   });

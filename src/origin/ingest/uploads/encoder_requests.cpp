@@ -1,5 +1,6 @@
 #include "origin/ingest/uploads/encoder_requests.h"
 
+#include "manifest/playlists.h"
 #include "media/codecs.h"
 #include "media/late_start.h"
 #include "media/multiplex.h"
@@ -7,7 +8,6 @@
 #include "origin/encoder/inits.h"
 #include "origin/encoder/listings.h"
 #include "origin/ingest/uploads/encoder_request.h"
-#include "overlay/hls/playlists.h"
 #include "pixels/verification.h"
 #include "util/json.h"
 
@@ -50,7 +50,7 @@ class init_upload final : public encoder_request {
       if (!members_.empty() && init.members_size() < init.track_ids_size()) {
         encoder::add_left_out(*head.mutable_encoders(), {"tracks that are neither video nor sound"});
       }
-      if (next_number(head) == 0 && !encoder::is_separate_audio(head.encoders(), init)) {
+      if (next_number(head) == 0 && encoder::can_lead(head.encoders(), init)) {
         put_in_force(head, init);  // for viewers who join before the first segment
       }
       const dropped_segments dropped = settle(head);
@@ -67,8 +67,9 @@ class init_upload final : public encoder_request {
       if (!info || !media::read_init(*init_.bytes)) {
         return "This initialisation segment describes no track. Give ffmpeg -hls_segment_type fmp4.";
       }
-      if (auto unfit =
-              choices.pixels() && info->video ? pixels::check_init(*each.init.bytes) : std::nullopt) {
+      if (auto unfit = choices.pixels() && info->kind == model::video_track
+                           ? pixels::check_init(*each.init.bytes)
+                           : std::nullopt) {
         return unfit;
       }
     }
@@ -80,7 +81,7 @@ class init_upload final : public encoder_request {
     const auto as_served = [&choices](const blob& init) {
       return encoder::describe_init(
           init.hash,
-          media::read_init(*overlay::served_init(choices, init.bytes)).value_or(media::init_info{}));
+          media::read_init(*manifest::served_init(choices, init.bytes)).value_or(media::init_info{}));
     };
     encoder_init init =
         members_.empty()
@@ -96,7 +97,7 @@ class init_upload final : public encoder_request {
       encoder_init& track = *init.add_members() = as_served(each.init);
       track.set_track_id(each.id);
       track.clear_track_ids();
-      if (!track.video() && language != label_.languages.end()) {
+      if (model::is_audio(track) && language != label_.languages.end()) {
         track.set_language(language->empty() ? track.language() : *language);
         ++language;
       }

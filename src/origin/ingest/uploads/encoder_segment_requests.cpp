@@ -24,11 +24,12 @@ void adopt_init_in_force(video_head& head, const staged_segment& segment) {
   if (in_force.timescale() == 0 || std::ranges::any_of(head.encoders().inits(), has_it)) {
     return;
   }
-  const media::init_info info{
-      .track_id = in_force.track_id(),
-      .timescale = in_force.timescale(),
-      .default_sample_duration = in_force.default_sample_duration(),
-      .video = std::ranges::any_of(segment.tracks(), &encoder_track::has_delta_frames)};
+  const media::init_info info{.track_id = in_force.track_id(),
+                              .timescale = in_force.timescale(),
+                              .default_sample_duration = in_force.default_sample_duration(),
+                              .kind = std::ranges::any_of(segment.tracks(), &encoder_track::has_delta_frames)
+                                          ? model::video_track
+                                          : model::audio_track};
   encoder::add_init(*head.mutable_encoders(), encoder::describe_init(in_force.hash(), info));
 }
 
@@ -96,7 +97,8 @@ class media_upload : public encoder_request {
   bool fits_its_run(const match_metadata& match, encoder_state& state) {
     const auto own = std::ranges::find(*state.mutable_staged(), signature(), &staged_segment::id);
     const encoder_run* run = encoder::find_run(state, own->run());
-    if (run == nullptr || run->init_guessed() || run->init().hash().empty() || !run->init().video() ||
+    if (run == nullptr || run->init_guessed() || run->init().hash().empty() ||
+        !model::is_video(run->init()) ||
         (!run->has_sealed() && run->spans_size() == 1 && encoder::shares_folder(state, own->path()))) {
       return true;
     }

@@ -8,7 +8,7 @@
 
 #include "feed/follower.h"
 
-namespace touchline::overlay {
+namespace touchline::manifest {
 
 /// Each URL is a session's, with no trailing slash, and the first is preferred. The commentary nearest to
 /// `language` is the default. Renditions that are `withdrawn` are left out. Where a player that ignores
@@ -18,4 +18,4 @@ std::string master_playlist(const feed::match& match, const std::vector<std::str
                             const std::function<bool(track_id)>& withdrawn = {},
                             segment_number first_wanted = 0);
 
-}  // namespace touchline::overlay
+}  // namespace touchline::manifest

@@ -1,11 +1,12 @@
-#include "overlay/hls/playlists.h"
+#include "manifest/playlists.h"
 
 #include <gmock/gmock.h>
 
-#include "overlay/hls/master_playlist.h"
+#include "manifest/master_playlist.h"
+#include "manifest/targets.h"
 #include "util/files.h"
 
-namespace touchline::overlay {
+namespace touchline::manifest {
 namespace {
 
 using ::testing::EndsWith;
@@ -142,7 +143,7 @@ http://b/v1/s/T/live.m3u8
 model::track& add_track(model::seal& sealed, std::uint32_t height, std::uint64_t bits_per_s,
                         const char* language = "") {
   model::track& track = *sealed.add_tracks();
-  track.set_video(height != 0);
+  track.set_kind(height != 0 ? model::video_track : model::audio_track);
   track.set_width(height * 16 / 9);
   track.set_height(height);
   track.set_codecs(height != 0 ? "avc1.64001f" : "mp4a.40.2");
@@ -203,7 +204,7 @@ TEST(playlists, each_track_of_a_multiplex_lists_its_parts_and_reports_on_the_oth
   sealed.set_init_hash("\x01");
   for (const std::uint32_t id : {1, 2, 3}) {
     model::track& track = *sealed.add_tracks();
-    track.set_video(id < 3);
+    track.set_kind(id < 3 ? model::video_track : model::audio_track);
     track.mutable_media()->add_hashes("base");
     track.mutable_media()->set_id_in_multiplex(id);
   }
@@ -234,4 +235,4 @@ TEST(playlists, each_track_of_a_multiplex_lists_its_parts_and_reports_on_the_oth
 }
 
 }  // namespace
-}  // namespace touchline::overlay
+}  // namespace touchline::manifest

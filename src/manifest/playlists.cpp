@@ -1,4 +1,4 @@
-#include "overlay/hls/playlists.h"
+#include "manifest/playlists.h"
 
 #include <absl/time/time.h>
 #include <fmt/format.h>
@@ -6,20 +6,19 @@
 #include <algorithm>
 #include <ranges>
 
+#include "manifest/part_tags.h"
+#include "manifest/targets.h"
 #include "model/tracks.h"
-#include "overlay/hls/part_tags.h"
 #include "pixels/layout.h"
 #include "util/bytes.h"
 
-namespace touchline::overlay {
+namespace touchline::manifest {
 namespace {
 
 /// A stock player skips ahead once it falls off the list, and every viewer reloads all of it.
 constexpr std::size_t usual_listed_segments = 30;
 /// A segment can still be fetched for as long again after it has left the list, as HLS requires.
 constexpr millis max_listed_ms = feed::retention_ms / 2;
-/// Room for an encoder that misses two key frames.
-constexpr millis late_cut_allowance_ms = 2 * segment_period_ms;
 
 std::size_t listed_count(const feed::match& match, track_id track, std::size_t most, std::size_t least) {
   std::size_t count = 0;
@@ -84,34 +83,6 @@ std::string part_timing(const feed::match& match) {
 
 }  // namespace
 
-std::uint32_t choose_target_duration_s(const model::catalogue& choices, millis first_duration_ms,
-                                       bool variable) {
-  const millis allowance_ms = variable && choices.max_segment_s() == 0 ? late_cut_allowance_ms : 0;
-  const millis longest_ms = std::max(first_duration_ms, segment_period_ms) + allowance_ms;
-  return std::max(choices.max_segment_s(), static_cast<std::uint32_t>((longest_ms + 500) / 1000));
-}
-
-std::uint32_t target_duration_s(const feed::match& match) {
-  const model::seal& newest = match.newest_seal();
-  return newest.target_duration_s() != 0
-             ? newest.target_duration_s()
-             : choose_target_duration_s(match.info.choices(), newest.duration_ms(),
-                                        !newest.init_hash().empty());
-}
-
-millis usual_segment_ms(const feed::match& match) {
-  millis longest_ms = match.seals.empty() ? segment_period_ms : 1;
-  for (const auto& held : match.seals | std::views::reverse | std::views::take(3)) {
-    longest_ms = std::max<millis>(longest_ms, held->sealed.duration_ms());
-  }
-  return longest_ms;
-}
-
-std::uint64_t bits_per_s(std::size_t bytes, millis duration_ms) {
-  const auto over_ms = static_cast<std::uint64_t>(std::max<millis>(duration_ms, 1000));
-  return (bytes * 8000 + over_ms - 1) / over_ms;
-}
-
 std::string live_playlist(const feed::match& match, track_id track,
                           const std::function<track_id(segment_number)>& stand_in, std::size_t most,
                           std::size_t least) {
@@ -153,4 +124,4 @@ shared_bytes served_init(const model::catalogue& choices, shared_bytes published
   return published && choices.pixels() ? share(pixels::composite_init(*published)) : std::move(published);
 }
 
-}  // namespace touchline::overlay
+}  // namespace touchline::manifest

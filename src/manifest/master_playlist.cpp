@@ -1,4 +1,4 @@
-#include "overlay/hls/master_playlist.h"
+#include "manifest/master_playlist.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
@@ -8,13 +8,14 @@
 #include <algorithm>
 #include <ranges>
 
+#include "manifest/part_tags.h"
+#include "manifest/playlists.h"
+#include "manifest/targets.h"
 #include "media/fmp4.h"
 #include "model/tracks.h"
-#include "overlay/hls/part_tags.h"
-#include "overlay/hls/playlists.h"
 #include "pixels/layout.h"
 
-namespace touchline::overlay {
+namespace touchline::manifest {
 namespace {
 
 /// Both emsg boxes, with the largest stats layer.
@@ -138,7 +139,7 @@ std::string attributes_of(const model::track& variant, const ladder& tracks, mil
   std::string text = fmt::format("BANDWIDTH={}", variant.peak_bits_per_s() == 0
                                                      ? unmeasured_bits_per_s
                                                      : variant.peak_bits_per_s() + audio_bits_per_s +
-                                                           bits_per_s(metadata_bytes, period_ms));
+                                                           model::bits_per_s(metadata_bytes, period_ms));
   if (const std::string codecs = codecs_of(variant, tracks); !codecs.empty()) {
     text += fmt::format(",CODECS=\"{}\"", codecs);
   }
@@ -183,4 +184,4 @@ std::string master_playlist(const feed::match& match, const std::vector<std::str
   return text;
 }
 
-}  // namespace touchline::overlay
+}  // namespace touchline::manifest

@@ -7,20 +7,7 @@
 
 #include "feed/follower.h"
 
-namespace touchline::overlay {
-
-/// The target duration for a match's first seal to fix, since HLS lets it neither change nor be exceeded.
-/// `variable` is true for real video, whose encoder may cut a later segment late.
-std::uint32_t choose_target_duration_s(const model::catalogue& choices, millis first_duration_ms,
-                                       bool variable);
-
-std::uint32_t target_duration_s(const feed::match& match);
-
-/// The longest of the last few segments, since one may have been cut short.
-millis usual_segment_ms(const feed::match& match);
-
-/// A segment's bit rate. A very short one is mostly its key frame, so it is spread over a second.
-std::uint64_t bits_per_s(std::size_t bytes, millis duration_ms);
+namespace touchline::manifest {
 
 /// Names segments `N.m4s`, and each initialisation segment `init.mp4?v=HASH` (the seal's init_hash in hex).
 /// It starts no earlier than the track did. Where `stand_in` gives another rendition for a number, the
@@ -34,4 +21,4 @@ std::string live_playlist(const feed::match& match, track_id track = 0,
 /// What viewers get for a published initialisation segment: with bands, the picture is taller. Null for null.
 shared_bytes served_init(const model::catalogue& choices, shared_bytes published);
 
-}  // namespace touchline::overlay
+}  // namespace touchline::manifest

@@ -1,59 +1,22 @@
-#include "overlay/hls/part_tags.h"
+#include "manifest/part_tags.h"
 
 #include <fmt/format.h>
 
 #include <algorithm>
 
+#include "manifest/targets.h"
 #include "model/tracks.h"
 
-namespace touchline::overlay {
+namespace touchline::manifest {
 namespace {
 
 /// A player at the live edge is three parts behind it, and starts at a segment's first.
 constexpr segment_number segments_with_parts = 3;
-/// One frame of AAC, by which a part's sound can outlast its picture.
-constexpr millis sound_frame_ms = 24;
-
-/// Of any track.
-millis longest_part_ms(const model::seal& sealed) {
-  std::int64_t longest_us = 0;
-  for (const model::part& part : sealed.parts()) {
-    for (track_id id = 0; model::has_track(sealed, id); ++id) {
-      longest_us = std::max(longest_us, model::duration_us(part, model::id_in_multiplex(sealed, id)));
-    }
-  }
-  return (longest_us + 999) / 1000;
-}
 
 }  // namespace
 
 std::string listed_track::parameter(char separator) const {
   return served == wanted ? "" : fmt::format("{}rendition={}", separator, served);
-}
-
-bool is_low_latency(const feed::match& match) {
-  const model::seal& newest = match.newest_seal();
-  return !newest.parts().empty() && !newest.init_hash().empty() && parts_fit_target(newest) &&
-         (match.open_parts() == 0 || parts_fit_target(match.open->sealed));
-}
-
-std::uint32_t choose_part_target_ms(const model::seal& sealed) {
-  millis target_ms = longest_part_ms(sealed);
-  for (const model::part& part : sealed.parts()) {
-    // Room for an encoder that cuts a frame late, while its usual parts stay over the 85% that HLS asks for.
-    const millis usual_ms = part.duration_ms();
-    target_ms = std::max(target_ms, usual_ms + std::max(usual_ms / 10, sound_frame_ms));
-  }
-  return static_cast<std::uint32_t>(target_ms);
-}
-
-bool parts_fit_target(const model::seal& sealed) {
-  return sealed.part_target_ms() == 0 || longest_part_ms(sealed) <= sealed.part_target_ms();
-}
-
-millis part_target_ms(const feed::match& match) {
-  const model::seal& newest = match.newest_seal();
-  return newest.part_target_ms() != 0 ? newest.part_target_ms() : choose_part_target_ms(newest);
 }
 
 void append_parts(std::string& text, const feed::match& match, const model::seal& sealed,
@@ -99,4 +62,4 @@ bool lists_part(const feed::match& match, std::uint64_t number, std::uint64_t in
          std::cmp_less(index, match.newest_seal().parts_size());
 }
 
-}  // namespace touchline::overlay
+}  // namespace touchline::manifest

@@ -6,7 +6,7 @@
 
 #include "feed/follower.h"
 
-namespace touchline::overlay {
+namespace touchline::manifest {
 
 /// A playlist's own track, and the one that it lists for some segment.
 struct listed_track {
@@ -16,16 +16,6 @@ struct listed_track {
   /// For the end of a name, after that separator. Empty if the two are the same.
   [[nodiscard]] std::string parameter(char separator) const;
 };
-
-/// Whether the playlist lists parts.
-bool is_low_latency(const feed::match& match);
-
-/// For a match's first segment in parts to fix, since HLS lets it neither change nor be exceeded. 0 if it is
-/// whole.
-std::uint32_t choose_part_target_ms(const model::seal& sealed);
-/// A playlist can list no others.
-bool parts_fit_target(const model::seal& sealed);
-millis part_target_ms(const feed::match& match);
 
 /// Names each of the segment's parts `N.m4s?part=INDEX`, if it is near enough to the live edge to list them.
 void append_parts(std::string& text, const feed::match& match, const model::seal& sealed, listed_track track);
@@ -37,4 +27,4 @@ void append_rendition_reports(std::string& text, const feed::match& match, track
 /// Whether the playlist has that part or something later. A part past a segment's last is the next's first.
 bool lists_part(const feed::match& match, std::uint64_t number, std::uint64_t index);
 
-}  // namespace touchline::overlay
+}  // namespace touchline::manifest
