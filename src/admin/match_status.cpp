@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "model/timeline.h"
+
 namespace touchline::admin {
 namespace {
 
@@ -33,7 +35,7 @@ util::json match_figures::to_json(millis now_ms) const {
                    {"state", match_state_names.at(static_cast<std::size_t>(state(now_ms)))}};
   if (newest && !ended) {
     shown["newest_age_ms"] = std::max<millis>(now_ms - newest->sealed_ms(), 0);
-    shown["discontinuities"] = newest->discontinuities();
+    shown["discontinuities"] = model::discontinuities(*newest);
   }
   if (lag_ms && !ended) {
     shown["lag_ms"] = *lag_ms;

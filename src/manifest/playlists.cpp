@@ -8,6 +8,7 @@
 
 #include "manifest/part_tags.h"
 #include "manifest/targets.h"
+#include "model/timeline.h"
 #include "model/tracks.h"
 #include "pixels/layout.h"
 #include "util/bytes.h"
@@ -46,7 +47,7 @@ void append_segment(std::string& text, const feed::match& match, const entry& ne
   const model::seal* previous = before.sealed;
   const track_id track = next.track.served;
   auto out = std::back_inserter(text);
-  if (previous != nullptr && sealed.discontinuities() != previous->discontinuities()) {
+  if (previous != nullptr && model::discontinuities(sealed) != model::discontinuities(*previous)) {
     text += "#EXT-X-DISCONTINUITY\n";
   }
   const std::string& init = model::init_hash(sealed, track);
@@ -92,7 +93,7 @@ std::string live_playlist(const feed::match& match, track_id track,
   std::string text = fmt::format(
       "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:{}\n#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES{}\n"
       "#EXT-X-MEDIA-SEQUENCE:{}\n#EXT-X-DISCONTINUITY-SEQUENCE:{}\n",
-      target_duration_s(match), part_timing(match), first.number(), first.discontinuities());
+      target_duration_s(match), part_timing(match), first.number(), model::discontinuities(first));
   if (first.init_hash().empty() && match.newest_init) {
     text += "#EXT-X-MAP:URI=\"init.mp4\"\n";  // it was published after these segments
   }

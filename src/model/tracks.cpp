@@ -58,6 +58,7 @@ seal seal_of_track(const seal& sealed, track_id id) {
     one.set_duration_ms(media.duration_ms());
     one.set_timescale(media.timescale());
     one.set_media_time(media.media_time());
+    *one.mutable_retimings() = media.retimings();
     one.set_peak_bits_per_s(sealed.tracks(id).peak_bits_per_s());
   }
   return one;

@@ -8,6 +8,7 @@
 
 #include "media/emsg.h"
 #include "media/parts.h"
+#include "model/timeline.h"
 #include "overlay/descriptors.h"
 #include "util/bytes.h"
 
@@ -25,7 +26,7 @@ media::emsg_timing timing_of(const model::seal& sealed, box_kind kind, int part 
     offset_ms += sealed.parts(before).duration_ms();
   }
   return {.timescale = sealed.timescale(),
-          .presentation_time = sealed.media_time() + ticks(offset_ms),
+          .presentation_time = model::presentation_time(sealed) + ticks(offset_ms),
           .duration = static_cast<std::uint32_t>(
               ticks(part == 0 ? sealed.duration_ms() : sealed.parts(part - 1).duration_ms())),
           .id = (static_cast<std::uint32_t>(part) << part_shift) + (sealed.number() * 2) +

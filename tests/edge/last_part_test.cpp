@@ -10,7 +10,7 @@ struct last_part : ::testing::Test {
   [[nodiscard]] model::seal next_seal(int parts) const {
     model::seal sealed;
     sealed.set_number(match.next());
-    sealed.set_discontinuities(discontinuities);
+    sealed.set_source_discontinuities(discontinuities);
     sealed.set_planned_parts(declared);
     sealed.set_duration_ms(parts * part_ms);
     while (sealed.parts_size() < parts) {

@@ -32,7 +32,7 @@ TEST(playlists, a_restarted_encoder_gives_a_discontinuity_and_its_own_init) {
   add_segment(match).set_duration_ms(3520);
   model::seal& restarted = add_segment(match);
   restarted.set_init_hash("\x02");
-  restarted.set_discontinuities(1);
+  restarted.set_source_discontinuities(1);
   match.info.set_ended_ms(1);
   match.info.set_segment_count(3);
   EXPECT_EQ(live_playlist(match), R"(#EXTM3U
@@ -60,7 +60,7 @@ TEST(playlists, a_restarted_encoder_gives_a_discontinuity_and_its_own_init) {
 TEST(playlists, a_discontinuity_that_slides_out_is_counted_in_the_sequence) {
   feed::match match;
   add_segment(match);
-  add_segment(match).set_discontinuities(1);
+  add_segment(match).set_source_discontinuities(1);
   while (match.next() < 30) {
     add_segment(match);
   }

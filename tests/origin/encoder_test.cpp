@@ -98,7 +98,8 @@ class Encoder : public ::testing::Test {
     std::string text;
     for (segment_number number = 0; number < head().next(); ++number) {
       const model::seal sealed = rig.seal(0, number);
-      const bool broken = number > 0 && sealed.discontinuities() != rig.seal(0, number - 1).discontinuities();
+      const bool broken =
+          number > 0 && sealed.source_discontinuities() != rig.seal(0, number - 1).source_discontinuities();
       text += fmt::format("{}{}{}", number == 0 ? "" : " ", broken ? "| " : "", label_of(sealed));
     }
     return text;

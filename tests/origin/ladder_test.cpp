@@ -158,7 +158,8 @@ class Ladder : public ::testing::Test {
     std::vector<std::string> tracks;
     for (segment_number number = 0; number < head().next(); ++number) {
       const model::seal sealed = rig.seal(0, number);
-      const bool broken = number > 0 && sealed.discontinuities() != rig.seal(0, number - 1).discontinuities();
+      const bool broken =
+          number > 0 && sealed.source_discontinuities() != rig.seal(0, number - 1).source_discontinuities();
       tracks.resize(std::max(sealed.tracks_size(), 1));
       for (std::size_t id = 0; id < tracks.size(); ++id) {
         tracks[id] += fmt::format("{}{}{}", tracks[id].empty() ? "" : " ", broken ? "| " : "",

@@ -98,7 +98,8 @@ class multiplex_rig : public three_origins {
     std::string text;
     for (segment_number number = 0; number < head().next(); ++number) {
       const model::seal each = sealed(number);
-      const bool broken = number > 0 && each.discontinuities() != sealed(number - 1).discontinuities();
+      const bool broken =
+          number > 0 && each.source_discontinuities() != sealed(number - 1).source_discontinuities();
       const auto [name, index] = source_of(each, names);
       text += fmt::format("{}{}{}{}{}", number == 0 ? "" : " ", broken ? "| " : "", name, index,
                           each.parts_size() == planned ? "" : fmt::format("/{}", each.parts_size()));
@@ -120,9 +121,9 @@ class multiplex_rig : public three_origins {
 
   void record(const model::seal& seen) {
     model::seal& before = shown.try_emplace(seen.number(), seen).first->second;
-    EXPECT_EQ(
-        std::tuple(seen.time_ms(), seen.feed_seq(), seen.discontinuities(), seen.tracks_size()),
-        std::tuple(before.time_ms(), before.feed_seq(), before.discontinuities(), before.tracks_size()));
+    EXPECT_EQ(std::tuple(seen.time_ms(), seen.feed_seq(), seen.source_discontinuities(), seen.tracks_size()),
+              std::tuple(before.time_ms(), before.feed_seq(), before.source_discontinuities(),
+                         before.tracks_size()));
     for (int index = 0; index < std::min(before.parts_size(), seen.parts_size()); ++index) {
       EXPECT_EQ(seen.parts(index).hash(), before.parts(index).hash());
     }
@@ -335,7 +336,8 @@ TEST_P(StruckMultiplex, NothingShownIsReplacedOrRepeatedOrDatedLate) {
     const millis before_ms = number == 0 ? 0 : rig.sealed(number - 1).time_ms();
     const millis filmed_ms = rig.encoders.at(name - 'A').started_ms + (index * segment_period_ms);
     EXPECT_LE(closed.time_ms(), std::max(filmed_ms, before_ms + 1));
-    const bool marked = number > 0 && closed.discontinuities() != rig.sealed(number - 1).discontinuities();
+    const bool marked =
+        number > 0 && closed.source_discontinuities() != rig.sealed(number - 1).source_discontinuities();
     EXPECT_TRUE(marked || number == 0 || std::pair(name, index) == carries_on) << rig.describe("AB");
     carries_on = {closed.parts_size() == planned ? name : '?', index + 1};
   }

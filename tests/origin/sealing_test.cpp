@@ -107,7 +107,7 @@ TEST(Sealing, ANewInitIsADiscontinuity) {
   for (segment_number number = 0; number < 4; ++number) {
     rig.overwrite(0, [&] { return put_init(rig.at(0), "final", number < 2 ? "small" : "large"); });
     rig.put(0, number, 1000 + number);
-    EXPECT_EQ(rig.seal(0, number).discontinuities(), number < 2 ? 0U : 1U);
+    EXPECT_EQ(rig.seal(0, number).source_discontinuities(), number < 2 ? 0U : 1U);
   }
   EXPECT_EQ(rig.feed(0).heads().front().init_revision, 2U);
 }

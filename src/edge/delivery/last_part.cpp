@@ -25,7 +25,7 @@ bool reaches_usual_length(const feed::match& match, const model::seal& sealed, i
       break;
     }
     // One that a discontinuity follows was broken off, and says nothing of where the encoder ends them.
-    if (earlier.discontinuities() == later->discontinuities()) {
+    if (earlier.source_discontinuities() == later->source_discontinuities()) {
       (earlier.parts_size() <= parts ? in_no_longer : in_longer) += earlier.parts_size();
     }
     later = &earlier;

@@ -6,10 +6,11 @@ namespace touchline::origin {
 
 encoder_status encoder_status_of(const video_head& head) {
   const encoder_state& state = head.encoders();
-  encoder_status status{.waiting_segments = static_cast<std::uint32_t>(
-                            std::ranges::count(state.staged(), false, &staged_segment::duplicate)),
-                        .discontinuities = head.previous().discontinuities(),
-                        .left_out = {state.left_out().begin(), state.left_out().end()}};
+  encoder_status status{
+      .waiting_segments =
+          static_cast<std::uint32_t>(std::ranges::count(state.staged(), false, &staged_segment::duplicate)),
+      .discontinuities = head.previous().source_discontinuities() - head.previous().bridged_discontinuities(),
+      .left_out = {state.left_out().begin(), state.left_out().end()}};
   const encoder_run* active = encoder::find_run(state, state.active_run());
   if (active == nullptr) {
     return status;

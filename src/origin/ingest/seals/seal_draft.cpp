@@ -26,7 +26,7 @@ constexpr segment_number max_kept_seals = 4096;
 millis date_offset_ms(const video_head& head, const model::seal& sealed) {
   const previous_segment& previous = head.previous();
   if (sealed.planned_parts() == 0 || head.encoders().sealed_run() == 0 || head.next() == 0 ||
-      sealed.discontinuities() != previous.discontinuities()) {
+      sealed.source_discontinuities() != previous.source_discontinuities()) {
     return 0;
   }
   return previous.time_ms() + previous.date_offset_ms() + previous.duration_ms() - sealed.time_ms();
@@ -42,9 +42,9 @@ model::seal make_seal(const video_head& head, const seal_facts& facts, const eve
   sealed.set_figures(applied.figures);
   sealed.set_base_hash(facts.segment.hash);
   sealed.set_init_hash(head.init().hash());
-  sealed.set_discontinuities(head.has_open()
-                                 ? head.open().discontinuities()
-                                 : head.previous().discontinuities() + (place.break_cause.empty() ? 0 : 1));
+  sealed.set_source_discontinuities(head.has_open() ? head.open().source_discontinuities()
+                                                    : head.previous().source_discontinuities() +
+                                                          (place.break_cause.empty() ? 0 : 1));
   sealed.set_sealed_ms(facts.now_ms);
   sealed.set_duration_ms(
       static_cast<std::uint32_t>(place.timing ? place.timing->duration_ms : segment_period_ms));
@@ -82,7 +82,7 @@ previous_segment as_previous(const model::seal& sealed, const segment_position& 
   previous.set_base_hash(sealed.base_hash());
   previous.set_init_hash(sealed.init_hash());
   previous.set_duration_ms(sealed.duration_ms());
-  previous.set_discontinuities(sealed.discontinuities());
+  previous.set_source_discontinuities(sealed.source_discontinuities());
   previous.set_peak_bits_per_s(sealed.peak_bits_per_s());
   previous.set_target_duration_s(sealed.target_duration_s());
   if (place.timing) {
