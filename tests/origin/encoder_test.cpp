@@ -310,14 +310,15 @@ INSTANTIATE_TEST_SUITE_P(, Backup,
 class Takeover : public Encoder {
  protected:
   /// The live encoder dies after segment 9. The backup states its capture times.
-  std::string play_with_backup(const std::function<millis(int)>& lateness_ms) {
+  std::string play_with_backup(const std::function<millis(int)>& lateness_ms, millis clock_error_ms = 0) {
     on_time(main, 0, 9);
     init_at(1000, {'C', 0, "", "backup/init.mp4"});
     for (int number = 0; number < 15; ++number) {
       upload_at(main.due_ms(number) + lateness_ms(number), "", [=, this](const publish_queue& at) {
-        return upload_segment(at, "final",
-                              {fmt::format("backup/{}.m4s", number), {}, began_ms + (millis{2000} * number)},
-                              stream('C').segments.at(number));
+        return upload_segment(
+            at, "final",
+            {fmt::format("backup/{}.m4s", number), {}, began_ms + clock_error_ms + (millis{2000} * number)},
+            stream('C').segments.at(number));
       });
     }
     return play();
@@ -342,10 +343,23 @@ TEST_P(TimelyTakeover, LosesAndRepeatsNoPicture) {
 
 INSTANTIATE_TEST_SUITE_P(, TimelyTakeover, ::testing::Values(-400, 100, 700, 1400, 2400));
 
-TEST_F(Takeover, KnownIssueABackupThatIsAlwaysBehindRepeatsThePicture) {
-  const std::string played = play_with_backup([](int) { return 7000; });
-  ASSERT_THAT(played, ::testing::StartsWith(names('A', 0, 9) + " | C"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(played, names('A', 0, 9) + " | " + names('C', 10, 14)), "");
+class LateTakeover : public Takeover, public ::testing::WithParamInterface<millis> {};
+
+TEST_P(LateTakeover, ByABackupThatIsAlwaysBehindRepeatsNoPicture) {
+  EXPECT_EQ(play_with_backup([](int) { return GetParam(); }), names('A', 0, 9) + " | " + names('C', 10, 14));
+}
+
+TEST_P(LateTakeover, ByABackupThatStatesItsDelayRepeatsNoPicture) {
+  on_time(main, 0, 9);
+  on_time({'C', GetParam(), "backup/live", "backup/init.mp4", GetParam() + 350}, 0, 14);
+  EXPECT_EQ(play(), names('A', 0, 9) + " | " + names('C', 10, 14));
+}
+
+INSTANTIATE_TEST_SUITE_P(, LateTakeover, ::testing::Values(1600, 3000, 7000, 15'000));
+
+TEST_F(Takeover, ByABackupWhoseClockIsAnHourSlowLosesNoPicture) {
+  EXPECT_EQ(play_with_backup([](int) { return 100; }, -3'600'000),
+            names('A', 0, 9) + " | " + names('C', 10, 14));
 }
 
 class AlikeEncoders : public Encoder, public ::testing::WithParamInterface<unsigned> {};

@@ -92,6 +92,22 @@ millis own_time_ms(const encoder_state& state, const encoder_run& run, const que
                    due.segment->has_captured_ms() ? captured_ms(state, run, *due.segment) : stated_ms});
 }
 
+bool was_filmed_by(const encoder_state& state, const encoder_run& live, const encoder_run& backup,
+                   const queued_segment& offered, millis rest_ms) {
+  if (!backup.has_capture_offset_ms() && !backup.has_delay_ms()) {
+    return false;
+  }
+  const auto end_ms = [&state](const encoder_run& run, const queued_segment& each) {
+    return own_time_ms(state, run, each) + duration_ms(each.span);
+  };
+  // Without capture times, lag may be a pause, after which the picture is new.
+  const millis ahead_ms = end_ms(backup, offered) + (backup.has_capture_offset_ms() ? 0 : backup.lag_ms()) -
+                          end_ms(live, {&live.newest(), newest_span(live)});
+  // Viewers wait for as long as the backup is behind, so a clock that is far out is not believed.
+  const millis behind_ms = offered.span.arrived_ms() - newest_span(live).arrived_ms() - ahead_ms;
+  return ahead_ms <= rest_ms && behind_ms <= max_stall_ms;
+}
+
 void correct_delay(encoder_state& state, millis corrected_ms) {
   state.set_delay_ms(corrected_ms);
   for (encoder_run* run : active_ladder(state)) {

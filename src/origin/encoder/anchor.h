@@ -21,6 +21,11 @@ millis delay_ms(const encoder_state& state, const encoder_run& run);
 /// Capture times count only if they are earlier, so a fast clock at the encoder cannot bring events forward.
 millis own_time_ms(const encoder_state& state, const encoder_run& run, const queued_segment& due);
 
+/// Whether `live` has brought the picture of a backup's segment, but for at most `rest_ms` at its end. That
+/// goes by when each says that it was filmed, so a backup that states nothing is never known to be behind.
+bool was_filmed_by(const encoder_state& state, const encoder_run& live, const encoder_run& backup,
+                   const queued_segment& offered, millis rest_ms);
+
 /// The operator says that the picture now takes this long, lag included.
 void correct_delay(encoder_state& state, millis corrected_ms);
 

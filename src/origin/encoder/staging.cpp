@@ -2,6 +2,7 @@
 
 #include "media/captions.h"
 #include "model/types.h"
+#include "origin/encoder/anchor.h"
 #include "origin/encoder/inits.h"
 #include "origin/encoder/ladder.h"
 #include "origin/encoder/runs.h"
@@ -142,7 +143,8 @@ std::optional<drop_cause> cause_to_drop(encoder_state& state, const staged_segme
   // A backup's segment that comes when the live one's next is due is kept until that has come.
   const millis covered_ms = std::min(period_ms(*active) - jitter_ms, max_takeover_gap_ms);
   const bool is_covered = segment.arrived_ms() <= active->newest().arrived_ms() + covered_ms ||
-                          is_backlog_behind(*active, *run, *span);
+                          is_backlog_behind(*active, *run, *span) ||
+                          was_filmed_by(state, *active, *run, {&segment, *span}, covered_ms);
   return run->standby() && is_covered ? std::optional(drop_cause::standby) : std::nullopt;
 }
 
