@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
+#include <bit>
 
 namespace touchline::media {
 namespace {
@@ -92,10 +94,27 @@ constexpr std::array<codec, 11> codecs{{{"avc1", visual_entry_bytes, "avcC", avc
                                         {"av01", visual_entry_bytes, "av1C", av1_parameters},
                                         {"vp09", visual_entry_bytes, "vpcC", vp9_parameters},
                                         {"mp4a", audio_entry_bytes, "esds", mpeg4_audio_parameters},
-                                        {"ac-3"},
-                                        {"ec-3"},
-                                        {"Opus"},
-                                        {"fLaC"}}};
+                                        {"ac-3", audio_entry_bytes},
+                                        {"ec-3", audio_entry_bytes},
+                                        {"Opus", audio_entry_bytes},
+                                        {"fLaC", audio_entry_bytes}}};
+
+/// The first two bytes of an AudioSpecificConfig (ISO 14496-3, 1.6.2.1), or 0 if it is not of AAC.
+std::uint32_t aac_configuration(std::string_view esds) {
+  field_reader fields(esds);
+  const std::string type = mpeg4_audio_parameters(fields);
+  if ((type != "40.2" && type != "40.5" && type != "40.29") || fields.overran()) {
+    return 0;
+  }
+  return static_cast<std::uint32_t>(
+      field_reader(esds).skip(esds.size() - fields.rest().size() - 2).number(2));
+}
+
+/// By `acmod` and then `lfeon` (ETSI TS 102 366, 4.4.2).
+std::uint32_t dolby_channels(std::uint64_t four_bits) {
+  constexpr std::array<std::uint32_t, 8> full_channels{2, 1, 2, 3, 3, 4, 4, 5};
+  return full_channels.at(four_bits >> 1 & 7) + (four_bits & 1);
+}
 
 }  // namespace
 
@@ -106,14 +125,57 @@ std::uint32_t aac_channels(std::string_view init, std::uint32_t timescale) {
       field_reader(find_box(init, {"moov", "trak", "mdia", "minf", "stbl", "stsd"})).skip(8).rest();
   const std::string_view esds =
       find_box(field_reader(find_box(entries, {"mp4a"})).skip(audio_entry_bytes).rest(), {"esds"});
-  field_reader fields(esds);
-  if (mpeg4_audio_parameters(fields) != "40.2" || fields.overran()) {
+  constexpr std::uint32_t low_complexity = 2;
+  const std::uint32_t bits = aac_configuration(esds);
+  if (bits >> 11 != low_complexity) {
     return 0;
   }
-  // It has stopped after the first two bytes of the AudioSpecificConfig.
-  const std::uint64_t bits = field_reader(esds).skip(esds.size() - fields.rest().size() - 2).number(2);
   const std::size_t rate = bits >> 7 & 0xf;
   return rate < sample_rates.size() && sample_rates.at(rate) == timescale ? bits >> 3 & 0xf : 0;
+}
+
+std::string_view children_of(const box& sample_entry) {
+  const auto* known = std::ranges::find(codecs, sample_entry.type, &codec::entry_type);
+  return known == codecs.end() ? "" : field_reader(sample_entry.content).skip(known->entry_bytes).rest();
+}
+
+// The entry's own field is often left at 2, so the codec's configuration comes first.
+std::uint32_t channel_count(const box& sample_entry) {
+  constexpr std::array<std::uint32_t, 16> aac_layouts{0, 1, 2, 3, 4, 5, 6, 8, 0, 0, 0, 7, 8, 24, 8, 0};
+  constexpr std::uint32_t parametric_stereo = 29;
+  constexpr std::uint64_t locations_of_pairs = 0b110011100;
+  const std::string_view children = children_of(sample_entry);
+  if (const std::uint32_t bits = aac_configuration(find_box(children, {"esds"})); bits != 0) {
+    return bits >> 11 == parametric_stereo ? 2 : aac_layouts.at(bits >> 3 & 0xf);
+  }
+  if (sample_entry.type == "ac-3") {
+    return dolby_channels(field_reader(find_box(children, {"dac3"})).number(3) >> 10);
+  }
+  if (sample_entry.type == "ec-3") {
+    field_reader fields(find_box(children, {"dec3"}));
+    const std::uint64_t first = fields.skip(2).number(3);
+    const std::uint64_t more = (first >> 1 & 0xf) == 0 ? 0 : (first & 1) << 8 | fields.number(1);
+    return dolby_channels(first >> 8) + std::popcount(more) + std::popcount(more & locations_of_pairs);
+  }
+  if (sample_entry.type == "Opus") {
+    return static_cast<std::uint32_t>(field_reader(find_box(children, {"dOps"})).skip(1).number(1));
+  }
+  return children.empty() ? 0
+                          : static_cast<std::uint32_t>(field_reader(sample_entry.content).skip(16).number(2));
+}
+
+model::video_range range_of(const box& sample_entry) {
+  constexpr std::uint64_t pq_transfer = 16;  // ITU-T H.273
+  constexpr std::uint64_t hlg_transfer = 18;
+  const std::string_view colr = find_box(children_of(sample_entry), {"colr"});
+  switch (colr.starts_with("ncl") ? field_reader(colr).skip(6).number(2) : 0) {
+    case pq_transfer:
+      return model::pq_range;
+    case hlg_transfer:
+      return model::hlg_range;
+    default:
+      return model::sdr_range;
+  }
 }
 
 std::string codec_string(const box& sample_entry) {
@@ -124,8 +186,7 @@ std::string codec_string(const box& sample_entry) {
     if (known.parameters == nullptr) {
       return std::string(known.entry_type);
     }
-    const std::string_view children = field_reader(sample_entry.content).skip(known.entry_bytes).rest();
-    field_reader fields(find_box(children, {known.configuration_type}));
+    field_reader fields(find_box(children_of(sample_entry), {known.configuration_type}));
     const std::string parameters = known.parameters(fields);
     return parameters.empty() || fields.overran() ? "" : fmt::format("{}.{}", known.entry_type, parameters);
   }

@@ -1,16 +1,26 @@
-// The names that a playlist's CODECS attribute gives to sample entries (RFC 6381).
+// What a sample entry says of its codec.
 #pragma once
 
 #include <cstdint>
 #include <string>
 
 #include "media/boxes.h"
+#include "model/match.pb.h"
 
 namespace touchline::media {
 
-/// Of one entry of an `stsd` box. Letters, digits, '.' and '-' only; empty if the codec is unknown or its
-/// configuration is damaged.
+/// The name of one entry of an `stsd` box (RFC 6381). Letters, digits, '.' and '-' only; empty if the codec
+/// is unknown or its configuration is damaged.
 std::string codec_string(const box& sample_entry);
+
+/// The boxes that follow its fixed fields. Empty if the codec is unknown.
+std::string_view children_of(const box& sample_entry);
+
+/// Of sound. 0 if the codec is unknown.
+std::uint32_t channel_count(const box& sample_entry);
+
+/// By its `colr` box.
+model::video_range range_of(const box& sample_entry);
 
 /// Of an initialisation segment whose first track is AAC-LC, with its sample rate for a timescale. Otherwise
 /// 0.

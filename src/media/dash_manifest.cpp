@@ -5,55 +5,28 @@
 #include <fmt/format.h>
 #include <libxml/parser.h>
 
+#include <algorithm>
 #include <deque>
 #include <memory>
 
-#include "media/language.h"
+#include "media/dash_listing.h"
+#include "media/xml.h"
 
 namespace touchline::media {
 namespace {
 
+using xml::attribute;
+using xml::children;
+using xml::last_child;
+using xml::number_attribute;
+
 constexpr std::size_t max_representations = 64;
 constexpr std::uint64_t max_segments = 8;
-constexpr std::size_t max_template_bytes = 512;
 
 struct segment_position {
   std::uint64_t number = 0;
   std::uint64_t time = 0;
 };
-
-const xmlChar* xml_text(const char* text) {
-  return reinterpret_cast<const xmlChar*>(text);
-}
-
-/// None if `parent` is null.
-std::vector<xmlNode*> children(xmlNode* parent, const char* name) {
-  std::vector<xmlNode*> found;
-  for (xmlNode* child = xmlFirstElementChild(parent); child != nullptr;
-       child = xmlNextElementSibling(child)) {
-    if (xmlStrEqual(child->name, xml_text(name)) != 0) {
-      found.push_back(child);
-    }
-  }
-  return found;
-}
-
-xmlNode* last_child(xmlNode* parent, const char* name) {
-  const std::vector<xmlNode*> found = children(parent, name);
-  return found.empty() ? nullptr : found.back();
-}
-
-std::string attribute(const xmlNode* node, const char* name) {
-  const std::unique_ptr<xmlChar, xmlFreeFunc> value(xmlGetProp(node, xml_text(name)), xmlFree);
-  return value ? std::string(
-                     std::string_view(reinterpret_cast<char*>(value.get())).substr(0, max_template_bytes))
-               : std::string();
-}
-
-std::uint64_t number_attribute(const xmlNode* node, const char* name, std::uint64_t otherwise) {
-  std::uint64_t number = 0;
-  return absl::SimpleAtoi(attribute(node, name), &number) ? number : otherwise;
-}
 
 /// Fills in `$Number%05d$` and its like (ISO 23009-1, 5.3.9.4.4).
 std::string expand(const std::string& pattern, const xmlNode* representation, segment_position at) {
@@ -151,16 +124,25 @@ segment_list_features read_segment_lists(std::string_view text) {
 std::optional<std::vector<dash_representation>> read_manifest(std::string_view text) {
   const auto document = parse(text);
   xmlNode* root = xmlDocGetRootElement(document.get());
-  if (root == nullptr || xmlStrEqual(root->name, xml_text("MPD")) == 0 || document->intSubset != nullptr) {
+  if (!xml::is_named(root, "MPD") || document->intSubset != nullptr) {
     return std::nullopt;
   }
   std::vector<dash_representation> found;
   for (xmlNode* set : children(last_child(root, "Period"), "AdaptationSet")) {
     for (xmlNode* representation : children(set, "Representation")) {
       if (found.size() < max_representations) {
-        found.push_back({canonical_language(attribute(set, "lang")), files_of(representation, set)});
+        found.push_back({read_listing(representation), files_of(representation, set)});
         found.back().files.ended = attribute(root, "type") != "dynamic";
       }
+    }
+  }
+  std::vector<track_listing*> all;
+  std::ranges::transform(found, std::back_inserter(all),
+                         [](dash_representation& each) { return &each.listed; });
+  leave_out_other_pictures(all);
+  for (auto& [listed, files] : found) {
+    if (!listed.left_out_as.empty()) {
+      files.left_out.insert(listed.left_out_as);
     }
   }
   return found;

@@ -8,8 +8,8 @@
 namespace touchline::media {
 
 struct dash_representation {
-  std::string language;  // a canonical tag, or empty
-  hls_playlist files;    // only the newest few segments; or the first, if the timeline has none
+  track_listing listed;
+  hls_playlist files;  // only the newest few segments; or the first, if the timeline has none
 };
 
 /// Those of the last period, in order. Nothing if the text is not a manifest.

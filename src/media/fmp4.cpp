@@ -161,7 +161,7 @@ class fragment_reader {
         track.independent = track.starts_with_key_frame;
       } else if (decode_time > track.decode_time &&
                  static_cast<std::int64_t>(decode_time + static_cast<std::uint64_t>(offset) -
-                                           track.presentation_time) < 0) {
+                                           track.presentation_time) <= 0) {
         track.independent = false;
       }
     }
@@ -189,14 +189,16 @@ std::optional<init_info> read_init(std::string_view bytes) {
   std::optional<init_info> chosen;
   std::vector<std::string> codecs;
   std::vector<std::uint32_t> track_ids;
+  const auto rank = [](const init_info& each) {
+    return std::pair(each.kind != model::video_track, each.kind != model::audio_track);
+  };
   for_each_box(moov, "trak", [&](std::string_view trak) {
     init_info track = read_track(trak);
     track_ids.push_back(track.track_id);
     if (std::ranges::count(codecs, track.codecs) == 0 && track_ids.size() <= max_tracks) {
       codecs.push_back(track.codecs);
     }
-    if (track.timescale != 0 &&
-        (!chosen || (track.kind == model::video_track && chosen->kind != model::video_track))) {
+    if (track.timescale != 0 && (!chosen || rank(track) < rank(*chosen))) {
       chosen = std::move(track);
     }
   });

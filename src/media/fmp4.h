@@ -16,7 +16,7 @@ namespace touchline::media {
 /// Of one file. One with more is taken for damaged.
 constexpr std::size_t max_tracks = 32;
 
-/// An initialisation segment, described by its first video track, or else its first track.
+/// An initialisation segment, described by its first video track, or else of sound, or else of any kind.
 struct init_info {
   std::uint32_t track_id = 0;
   std::uint32_t timescale = 0;  // ticks a second; never 0
@@ -59,7 +59,7 @@ struct track_samples {
   std::uint64_t samples = 0;
   std::uint64_t bytes = 0;  // of the samples whose size the segment gives
   bool starts_with_key_frame = false;
-  bool independent = false;  // it does, and shows no frame before that one, as an open GOP would
+  bool independent = false;  // it does, and shows every other frame after that one, unlike an open GOP
 };
 
 struct fragments {

@@ -5,21 +5,11 @@
 
 #include <algorithm>
 #include <array>
-#include <utility>
 
-#include "media/language.h"
+#include "media/hls_attributes.h"
 
 namespace touchline::media {
 namespace {
-
-constexpr std::size_t max_renditions = 64;
-
-/// Of a quoted attribute.
-std::string attribute(std::string_view line, const std::string& name) {
-  const std::size_t at = std::min(line.find(':' + name + "=\""), line.find(',' + name + "=\""));
-  const std::string_view value = at == std::string_view::npos ? "" : line.substr(at + name.size() + 3);
-  return std::string(value.substr(0, value.find('"')));
-}
 
 struct dropped_tag {
   std::string_view start;
@@ -28,14 +18,12 @@ struct dropped_tag {
 };
 
 /// The first that fits counts.
-constexpr std::array<dropped_tag, 9> dropped_tags{{{"#EXT-X-CUE", "", "SCTE-35 cues"},
+constexpr std::array<dropped_tag, 7> dropped_tags{{{"#EXT-X-CUE", "", "SCTE-35 cues"},
                                                    {"#EXT-X-SCTE35", "", "SCTE-35 cues"},
                                                    {"#EXT-OATCLS-SCTE35", "", "SCTE-35 cues"},
                                                    {"#EXT-X-SPLICEPOINT-SCTE35", "", "SCTE-35 cues"},
                                                    {"#EXT-X-DATERANGE", "SCTE35-", "SCTE-35 cues"},
                                                    {"#EXT-X-DATERANGE", "", "date ranges"},
-                                                   {"#EXT-X-MEDIA:", "TYPE=SUBTITLES", "subtitles"},
-                                                   {"#EXT-X-I-FRAME-STREAM-INF", "", "I-frame playlists"},
                                                    {"#EXT-X-SESSION-DATA", "", "session data"}}};
 
 void note_dropped_tag(std::string_view line, hls_playlist& playlist) {
@@ -55,33 +43,31 @@ void note_dropped_tag(std::string_view line, hls_playlist& playlist) {
 hls_playlist read_playlist(std::string_view text) {
   hls_playlist playlist;
   bool awaits_segment = false;
-  bool awaits_variant = false;
-  // ffmpeg lists a commentary twice: as an alternative, and then as a variant.
-  const auto add_rendition = [&listed = playlist.renditions](hls_rendition rendition) {
-    if (listed.size() < max_renditions &&
-        std::ranges::count(listed, rendition.uri, &hls_rendition::uri) == 0) {
-      listed.push_back(std::move(rendition));
-    }
-  };
-  for (const absl::string_view raw : absl::StrSplit(absl::string_view(text.data(), text.size()), '\n')) {
-    const std::string line(absl::StripAsciiWhitespace(raw));
-    const bool is_uri = !line.empty() && line.front() != '#';
+  std::vector<std::string_view> lines;
+  for (const absl::string_view raw :
+       absl::StrSplit(absl::string_view(text.data(), text.size()), '\n', absl::SkipWhitespace())) {
+    const absl::string_view line = absl::StripAsciiWhitespace(raw);
+    lines.emplace_back(line.data(), line.size());
+  }
+  playlist.renditions = read_renditions(lines);
+  for (const hls_rendition& each : playlist.renditions) {
+    playlist.left_out.insert(each.listed.left_out_as);
+  }
+  playlist.left_out.erase("");
+  for (const std::string_view line : lines) {
     note_dropped_tag(line, playlist);
-    if (line.starts_with("#EXT-X-STREAM-INF:")) {
-      awaits_variant = true;
-    } else if (line.starts_with("#EXT-X-MEDIA:") && !attribute(line, "URI").empty()) {
-      add_rendition({attribute(line, "URI"), canonical_language(attribute(line, "LANGUAGE"))});
-    } else if (is_uri && std::exchange(awaits_variant, false)) {
-      add_rendition({.uri = line});
+    if (line == "#EXT-X-I-FRAMES-ONLY" || line == "#EXT-X-IMAGES-ONLY") {
+      playlist.left_out_as = line == "#EXT-X-IMAGES-ONLY" ? "thumbnails" : "I-frame playlists";
+      playlist.left_out.insert(playlist.left_out_as);
     } else if (line.starts_with("#EXT-X-MAP:")) {
-      playlist.init_uri = attribute(line, "URI");
+      playlist.init_uri = attribute_of(line, "URI");
       playlist.segment_uris.clear();
     } else if (line.starts_with("#EXTINF:")) {
       awaits_segment = true;
     } else if (line == "#EXT-X-ENDLIST") {
       playlist.ended = true;
-    } else if (awaits_segment && is_uri) {
-      playlist.segment_uris.push_back(line);
+    } else if (awaits_segment && !line.starts_with('#')) {
+      playlist.segment_uris.emplace_back(line);
       awaits_segment = false;
     }
   }

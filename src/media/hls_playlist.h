@@ -6,21 +6,18 @@
 #include <string_view>
 #include <vector>
 
+#include "media/hls_master.h"
+
 namespace touchline::media {
 
-struct hls_rendition {
-  std::string uri;
-  std::string language;  // a canonical tag, or empty
-};
-
 struct hls_playlist {
-  std::vector<hls_rendition>
-      renditions;        // of a master playlist: its variants and their alternatives, in order
-  std::string init_uri;  // of the last EXT-X-MAP
+  std::vector<hls_rendition> renditions;  // of a master playlist
+  std::string init_uri;                   // of the last EXT-X-MAP
   std::vector<std::string> segment_uris;  // those that follow it
   bool ended = false;
   bool encrypted = false;
   std::set<std::string> left_out;  // what it has that viewers' playlists will not, in our own words
+  std::string left_out_as;         // if that goes for all of its segments
 };
 
 hls_playlist read_playlist(std::string_view text);

@@ -1,8 +1,55 @@
 #include "model/tracks.h"
 
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 
 namespace touchline::model {
+namespace {
+
+/// A profile stays where it decides which devices can play, as ten bits do.
+std::string family_of(const std::string& codec) {
+  std::vector<std::string> fields = absl::StrSplit(codec, '.');
+  fields.resize(4);
+  const std::string& type = fields[0];
+  if (type == "avc1" || type == "avc3") {
+    const std::string profile = fields[1].substr(0, 2);
+    return "avc." + std::max<std::string>(profile, "64");  // High covers those below it
+  }
+  if (type == "hvc1" || type == "hev1") {
+    return "hevc." + fields[1];
+  }
+  if (type == "av01" || type == "vp09") {
+    return type + '.' + fields[1] + '.' + fields[3];
+  }
+  return codec == "mp4a.40.2" || codec == "mp4a.40.5" || codec == "mp4a.40.29" ? "aac" : codec;
+}
+
+}  // namespace
+
+std::string codec_family(const track& one) {
+  std::vector<std::string> codecs = absl::StrSplit(one.codecs(), ',');
+  std::ranges::transform(codecs, codecs.begin(), family_of);
+  std::ranges::sort(codecs);
+  return absl::StrJoin(codecs, ",");
+}
+
+bool same_format(const track& a, const track& b) {
+  return a.kind() == b.kind() && a.range() == b.range() &&
+         (a.codecs() == b.codecs() || codec_family(a) == codec_family(b));
+}
+
+bool are_like(const track& a, const track& b) {
+  return same_format(a, b) && a.role() == b.role() && is_for_accessibility(a) == is_for_accessibility(b);
+}
+
+bool is_for_accessibility(const track& one) {
+  return is_audio(one) && (one.role() == description_role || one.role() == intelligibility_role ||
+                           std::ranges::any_of(one.characteristics(), [](const std::string& tag) {
+                             return tag.starts_with("public.accessibility.");
+                           }));
+}
 
 std::uint64_t bits_per_s(std::size_t bytes, millis duration_ms) {
   const auto over_ms = static_cast<std::uint64_t>(std::max<millis>(duration_ms, 1000));
@@ -31,7 +78,8 @@ std::uint32_t id_in_multiplex(const seal& sealed, track_id id) {
 }
 
 bool is_gap(const seal& sealed, track_id id, int part) {
-  if (id != 0 && (!has_track(sealed, id) || sealed.tracks(id).media().hashes().empty())) {
+  if (id == 0 ? !sealed.tracks().empty() && sealed.tracks(0).absent()
+              : !has_track(sealed, id) || sealed.tracks(id).media().hashes().empty()) {
     return true;
   }
   const std::uint32_t wanted = id_in_multiplex(sealed, id);

@@ -20,6 +20,18 @@ bool is_audio(const Described& one) {
   return one.kind() == audio_track;
 }
 
+/// Its codecs, less whatever may differ between the renditions that one decoder moves among.
+std::string codec_family(const track& one);
+
+/// Whether a player of one can decode and show the other: they agree in kind, codec family and range.
+bool same_format(const track& a, const track& b);
+
+/// Whether they also serve the same purpose, so that one can stand in for the other.
+bool are_like(const track& a, const track& b);
+
+/// Whether it is for those who cannot see or hear well. Nobody gets such a track without asking for it.
+bool is_for_accessibility(const track& one);
+
 /// A segment's bit rate. A very short one is mostly its key frame, so it is spread over a second.
 std::uint64_t bits_per_s(std::size_t bytes, millis duration_ms);
 
@@ -36,6 +48,7 @@ std::vector<std::string> base_hashes(const seal& sealed, track_id id);
 std::uint32_t id_in_multiplex(const seal& sealed, track_id id);
 
 /// Whether there is nothing for the track to play in that part, counted from 1, or in the segment for 0.
+/// While track 0 is absent, its media are of a track unlike it, and only serve as the seal's base.
 bool is_gap(const seal& sealed, track_id id, int part = 0);
 
 /// For how long one track plays in the part, or is silent if that is a gap.

@@ -6,8 +6,7 @@
 #include <ranges>
 
 #include "http/simulated_link.h"
-#include "manifest/master_playlist.h"
-#include "manifest/playlists.h"
+#include "manifest/hls.h"
 #include "support/simulated_tcp.h"
 
 namespace touchline::edge {
@@ -37,6 +36,7 @@ struct lower_rendition : ::testing::Test {
       model::track& track = *sealed.add_tracks();
       track.set_kind(height != 0 ? model::video_track : model::audio_track);
       track.set_height(height);
+      track.set_codecs(height == hevc_height ? "hvc1.1.6.L63.90" : "");
       track.set_width(height * 16 / 9);
       track.set_peak_bits_per_s(std::uint64_t{1000} * kbit_s);
       track.mutable_media()->add_hashes("base");
@@ -59,11 +59,12 @@ struct lower_rendition : ::testing::Test {
   }
 
   std::string playlist(track_id track) {
-    return manifest::live_playlist(
-        match, track, [&](segment_number number) { return cap.track_for(match, number, track); });
+    const auto stand_in = [&](segment_number number) { return cap.track_for(match, number, track); };
+    return manifest::media_playlist(manifest::list_segments(match, {track, stand_in}));
   }
 
   int parts = 0;
+  std::optional<int> hevc_height;
   feed::match match;
   rendition_cap cap;
   track_id served = 0;
@@ -134,7 +135,7 @@ TEST_F(lower_rendition, a_playlist_names_what_stands_in_with_its_init_and_only_g
               HasSubstr(R"(v=41" 0.m4s 1.m4s 2.m4s #EXT-X-MAP:URI="init.mp4?v=44" 3.m4s?rendition=3 4)"));
   EXPECT_THAT(names, HasSubstr(R"(14.m4s?rendition=3 #EXT-X-MAP:URI="init.mp4?v=41" 15.m4s 16.m4s)"));
   for (const track_id untouched : {1, 2, 3}) {
-    EXPECT_EQ(playlist(untouched), manifest::live_playlist(match, untouched));
+    EXPECT_EQ(playlist(untouched), manifest::media_playlist(manifest::list_segments(match, {untouched})));
   }
 }
 
@@ -187,10 +188,19 @@ TEST_F(lower_rendition, known_issue_a_queue_with_late_viewers_costs_a_rung_whate
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rung_kept, 0), "");
 }
 
+TEST_F(lower_rendition, is_never_one_of_another_codec) {
+  hevc_height = 360;
+  play(2, 190);
+  EXPECT_EQ(served, 2);
+  play(20, 2000);
+  EXPECT_EQ(cap.track_for(match, match.next(), 3), 3);
+}
+
 TEST_F(lower_rendition, a_master_playlist_can_leave_out_what_is_withdrawn) {
   play(1, 190);
-  const std::string master = manifest::master_playlist(
-      match, {"http://edge/s"}, {}, [&](track_id track) { return cap.is_withdrawn(match, track); });
+  const auto withdrawn = [&](track_id track) { return cap.is_withdrawn(match, track); };
+  const std::string master = manifest::master_playlist(manifest::present(match, {.withdrawn = withdrawn}),
+                                                       {.sessions = {"http://edge/s"}});
   EXPECT_THAT(master, Not(HasSubstr("x720")));
   EXPECT_THAT(master, ::testing::AllOf(HasSubstr("x360"), HasSubstr("x180"), HasSubstr("TYPE=AUDIO")));
 }

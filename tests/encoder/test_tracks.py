@@ -129,6 +129,21 @@ class Ladder(unittest.TestCase):
             answer = self.rig.request("GET", f"{self.session}/0.m4s?rendition={name}")
             self.assertEqual((answer.status, answer.headers.get("Touchline-Track")), (status, served))
 
+    def expect_the_chosen_commentary_by_default(self) -> None:
+        def defaults(session: str) -> list[str]:
+            command = f"ffprobe -v error -select_streams a -show_streams -of json {session}/master.m3u8"
+            streams = json.loads(subprocess.check_output(command.split()))["streams"]
+            return [each["tags"]["language"] for each in streams if each["disposition"]["default"]]
+
+        self.assertEqual(defaults(self.session), ["es"])
+        chosen = json.loads(self.get(f"{self.session}/preferences"))
+        del chosen["version"]
+        change = chosen | {"language": "en", "sender": "test", "attempt": 1}
+        self.assertEqual(self.rig.request("PUT", f"{self.session}/preferences", change).status, 200)
+        self.rig.request("DELETE", self.session)
+        for session in self.joined["urls"]:
+            self.assertEqual(defaults(session), ["en"])
+
     def probe(self, video: bytes, only: str = "") -> str:
         command = f"ffprobe -v error {only} -show_streams -of json -".split()
         (stream,) = json.loads(subprocess.run(command, input=video, capture_output=True).stdout)["streams"]
@@ -148,6 +163,7 @@ class Ladder(unittest.TestCase):
         self.publish(HLS, "stream_%v.m3u8")
         self.expect_every_track()
         self.expect_other_renditions_by_name()
+        self.expect_the_chosen_commentary_by_default()
 
     def test_hls_in_several_folders_with_short_segments(self) -> None:
         self.publish("-g 25 " + HLS.replace("-hls_time 2", "-hls_time 1"), "%v/live.m3u8", SECONDS)
@@ -181,7 +197,9 @@ class Ladder(unittest.TestCase):
         self.assertEqual(variants({}), 3)
         self.assertEqual(variants(chromium), 6)
         self.assertEqual(variants(chromium | {"Range": "bytes=0-"}), 1)
-        self.assertEqual(variants({"User-Agent": "Lavf/59.27.100"}), 1)
+        for agent in "Lavf/59.27.100", "libmpv", "VLC/3.0.21 LibVLC/3.0.21", "GStreamer souphttpsrc 1.22.0":
+            self.assertEqual(variants({"User-Agent": agent}), 1)
+        self.assertEqual(self.rig.request("GET", f"{self.session}/live.m3u8?_HLS_part=1").status, 400)
 
     def test_a_session_that_has_ended_is_refused_on_every_route_at_every_edge(self) -> None:
         rig, token = self.rig, self.rig.cluster.operator_token

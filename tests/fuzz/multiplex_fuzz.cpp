@@ -33,7 +33,8 @@ void fuzz_one(std::string_view input) {
   for (const media::separate_init& each : inits) {
     require(each.bytes.size() <= input.size());
     if (const auto info = media::read_init(each.bytes)) {
-      require(info->track_ids == std::vector{media::separate_track_id} && info->video == each.video);
+      require(info->track_ids == std::vector{media::separate_track_id} &&
+              (info->kind == touchline::model::video_track) == each.video);
     }
     check_samples(input, each.id_in_multiplex);
   }

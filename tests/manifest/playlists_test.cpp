@@ -1,8 +1,6 @@
-#include "manifest/playlists.h"
-
 #include <gmock/gmock.h>
 
-#include "manifest/master_playlist.h"
+#include "manifest/hls.h"
 #include "manifest/targets.h"
 #include "util/files.h"
 
@@ -12,6 +10,15 @@ namespace {
 using ::testing::EndsWith;
 using ::testing::HasSubstr;
 using ::testing::Not;
+
+std::string live_playlist(const feed::match& match, const listing_options& options = {}) {
+  return media_playlist(list_segments(match, options));
+}
+
+std::string master_of(const feed::match& match, std::string_view language = {},
+                      const playlist_urls& urls = {{"a"}}) {
+  return master_playlist(present(match, {language}), urls);
+}
 
 model::seal& add_segment(feed::match& match) {
   auto held = std::make_shared<feed::held_seal>();
@@ -107,7 +114,8 @@ TEST(playlists, long_segments_leave_the_list_well_before_they_expire) {
     add_segment(match).set_duration_ms(15'000);
   }
   EXPECT_THAT(live_playlist(match), HasSubstr("MEDIA-SEQUENCE:19\n"));
-  EXPECT_THAT(live_playlist(match, 0, {}, 30, match.next() - 4), HasSubstr("MEDIA-SEQUENCE:4\n"));
+  EXPECT_THAT(live_playlist(match, {.most = 30, .least = match.next() - 10}),
+              HasSubstr("MEDIA-SEQUENCE:10\n"));
 }
 
 TEST(playlists, list_three_target_durations_however_long_that_is) {
@@ -131,7 +139,7 @@ TEST(playlists, the_end_waits_for_the_last_segment) {
 TEST(playlists, the_master_has_one_like_variant_for_each_url) {
   feed::match match;
   match.newest_init = share(util::read_file(TOUCHLINE_SOURCE_DIR "/tests/media/sample/init.mp4"));
-  EXPECT_EQ(master_playlist(match, {"http://a/v1/s/T", "http://b/v1/s/T"}), R"(#EXTM3U
+  EXPECT_EQ(master_of(match, "", {.sessions = {"http://a/v1/s/T", "http://b/v1/s/T"}}), R"(#EXTM3U
 #EXT-X-VERSION:6
 #EXT-X-STREAM-INF:BANDWIDTH=1000000,CODECS="avc1.64000a,mp4a.40.2",RESOLUTION=64x36
 http://a/v1/s/T/live.m3u8
@@ -153,17 +161,30 @@ model::track& add_track(model::seal& sealed, std::uint32_t height, std::uint64_t
   return track;
 }
 
-TEST(playlists, start_at_the_first_wanted_segment_but_have_three) {
+TEST(playlists, can_start_at_a_given_segment) {
   feed::match match;
   for (int count = 0; count < 12; ++count) {
     add_segment(match).set_target_duration_s(6);
   }
-  const auto master = [&](segment_number first) { return master_playlist(match, {"a"}, {}, {}, first); };
-  EXPECT_THAT(master(6), HasSubstr("a/live.m3u8?from=6\n"));
-  EXPECT_THAT(master(12), HasSubstr("a/live.m3u8?from=9\n"));
-  EXPECT_THAT(live_playlist(match, 0, {}, 6), HasSubstr("MEDIA-SEQUENCE:6\n"));
+  EXPECT_THAT(master_of(match, "", {{"a"}, 6}), HasSubstr("a/live.m3u8?from=6\n"));
+  EXPECT_THAT(live_playlist(match, {.most = 6}), HasSubstr("MEDIA-SEQUENCE:6\n"));
+}
+
+TEST(playlists, say_where_to_start_in_the_media_playlist_and_only_while_live) {
+  feed::match match;
+  add_segment(match);
+  EXPECT_THAT(master_of(match), Not(HasSubstr("EXT-X-START")));
+  EXPECT_THAT(live_playlist(match), HasSubstr("\n#EXT-X-START:TIME-OFFSET=-6\n"));
   match.info.set_ended_ms(1);
-  EXPECT_THAT(master(6), HasSubstr("a/live.m3u8\n"));
+  EXPECT_THAT(live_playlist(match), Not(HasSubstr("EXT-X-START")));
+}
+
+TEST(playlists, list_nothing_that_has_passed_retention_though_its_seal_is_held) {
+  feed::match match;
+  while (match.next() < 156) {
+    add_segment(match);
+  }
+  EXPECT_THAT(live_playlist(match, {.least = 156}), HasSubstr("MEDIA-SEQUENCE:5\n"));
 }
 
 TEST(playlists, the_master_repeats_the_ladder_for_each_url_and_prefers_the_viewers_language) {
@@ -173,9 +194,8 @@ TEST(playlists, the_master_repeats_the_ladder_for_each_url_and_prefers_the_viewe
   add_track(sealed, 360, 800'000).set_absent(true);
   add_track(sealed, 0, 100'000, "pt-PT");
   add_track(sealed, 0, 64'000, "pt-BR");
-  EXPECT_EQ(master_playlist(match, {"a", "b"}, "pt-br"), R"(#EXTM3U
+  EXPECT_EQ(master_of(match, "pt-br", {.sessions = {"a", "b"}}), R"(#EXTM3U
 #EXT-X-VERSION:6
-#EXT-X-START:TIME-OFFSET=-6
 #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio-1",NAME="pt-BR",LANGUAGE="pt-BR",DEFAULT=YES,AUTOSELECT=YES,URI="a/tracks/3/live.m3u8"
 #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio-1",NAME="pt-PT",LANGUAGE="pt-PT",DEFAULT=NO,AUTOSELECT=YES,URI="a/tracks/2/live.m3u8"
 #EXT-X-STREAM-INF:BANDWIDTH=3112288,CODECS="avc1.64001f,mp4a.40.2",RESOLUTION=1280x720,AUDIO="audio-1"
@@ -185,7 +205,7 @@ a/live.m3u8
 #EXT-X-STREAM-INF:BANDWIDTH=3112288,CODECS="avc1.64001f,mp4a.40.2",RESOLUTION=1280x720,AUDIO="audio-2"
 b/live.m3u8
 )");
-  EXPECT_THAT(master_playlist(match, {"a"}, "fr"), HasSubstr(R"("pt-PT",DEFAULT=YES)"));
+  EXPECT_THAT(master_of(match, "fr"), HasSubstr(R"("pt-PT",DEFAULT=YES)"));
 }
 
 TEST(playlists, a_track_is_listed_from_its_first_seal_and_marks_a_gap) {
@@ -194,7 +214,7 @@ TEST(playlists, a_track_is_listed_from_its_first_seal_and_marks_a_gap) {
   model::seal& sealed = add_segment(match);
   add_track(sealed, 720, 1);
   add_track(sealed, 0, 1);
-  EXPECT_THAT(live_playlist(match, 1),
+  EXPECT_THAT(live_playlist(match, {1}),
               HasSubstr("SEQUENCE:1\n#EXT-X-DISCONTINUITY-SEQUENCE:0\n#EXT-X-GAP\n"));
 }
 
@@ -225,7 +245,7 @@ TEST(playlists, each_track_of_a_multiplex_lists_its_parts_and_reports_on_the_oth
 #EXT-X-RENDITION-REPORT:URI="tracks/1/live.m3u8",LAST-MSN=1,LAST-PART=1
 #EXT-X-RENDITION-REPORT:URI="tracks/2/live.m3u8",LAST-MSN=1,LAST-PART=1
 )"));
-  EXPECT_THAT(live_playlist(match, 2),
+  EXPECT_THAT(live_playlist(match, {2}),
               EndsWith(R"(#EXT-X-PART:DURATION=0.405333,URI="1.m4s?part=0",INDEPENDENT=YES
 #EXT-X-PART:DURATION=0.400,URI="1.m4s?part=1",GAP=YES
 #EXT-X-PRELOAD-HINT:TYPE=PART,URI="1.m4s?part=2"

@@ -17,7 +17,8 @@ using ::testing::ElementsAre;
 
 /// H, M and L are pictures from high to low, and D is one whose segments last 2.2 s. X and Y have
 /// segments of 6 s, and V starts 1.9 s late. G has a key frame every 1.92 s, so ffmpeg's first segment of
-/// each 48 s has two. E, F and S are sound, as are the letters from a to o.
+/// each 48 s has two. E, F and S are sound, as are the letters from a to o. Z is H in HEVC, T has one frame
+/// in 2 s, and Q is sound in AC-3.
 testing::hls_output encode_stream(char name) {
   const auto picture = [](std::string_view source, double segment_s = 2) {
     return testing::encode_hls_every(
@@ -46,6 +47,14 @@ testing::hls_output encode_stream(char name) {
       return picture("-itsoffset 1.9 -i testsrc=size=64x36:rate=10");
     case 'G':
       return picture("-i testsrc=size=32x18:rate=25", 1.92);
+    case 'Z':
+      return testing::encode_hls(
+          "-f lavfi -i testsrc=size=256x144:rate=5 -t 24 -c:v libx265 -preset ultrafast -tune zerolatency "
+          "-pix_fmt yuv420p -forced-idr 1 -x265-params log-level=error:pools=1");
+    case 'T':
+      return picture("-i testsrc=size=256x144:rate=0.5");
+    case 'Q':
+      return testing::encode_hls("-f lavfi -i sine=r=48000 -t 24 -c:a ac3");
     case 'E':
       return sound(440);
     case 'S':
@@ -86,6 +95,8 @@ struct ladder_encoder {
   std::function<std::optional<millis>(char, int)> lateness_ms = [](char, int) { return 0; };
   /// The same for playlists and inits.
   std::function<millis()> other_lateness_ms = [] { return 0; };
+  /// Tags for its master playlist, up to their URI, in place of the usual ones.
+  std::map<char, std::string> tags;
 
   [[nodiscard]] std::string file(std::size_t track, int number) const {
     const std::string name = fmt::format("live_{}{}", track, number);
@@ -135,7 +146,11 @@ class Ladder : public ::testing::Test {
     for (std::size_t track = 0; track < from.streams.size(); ++track) {
       encode_track(from, track, seconds);
       const char name = from.streams[track];
-      master += name == 'E' || name == 'F' || name == 'S' || name >= 'a'
+      if (from.tags.contains(name)) {
+        master += fmt::format("{},URI=\"live_{}.m3u8\"\n", from.tags.at(name), track);
+        continue;
+      }
+      master += name == 'E' || name == 'Q' || name == 'F' || name == 'S' || name >= 'a'
                     ? fmt::format("#EXT-X-MEDIA:LANGUAGE=\"{}\",URI=\"live_{}.m3u8\"\n",
                                   name == 'E' ? "ENG" : "ger", track)
                     : fmt::format("#EXT-X-STREAM-INF:BANDWIDTH=1\nlive_{}.m3u8\n", track);
@@ -279,6 +294,65 @@ TEST_F(Ladder, ALostSegmentOfAnyTrackStopsNone) {
   encode(main, 14);
   EXPECT_THAT(play(), ElementsAre("H0 M1 H2 H3 H4 H5 H6", "L0 M1 M2 M3 M4 M5 M6", "L0 L1 L2 L3 M4 L5 L6",
                                   "E0 E1 E2 E3 E4 E5 S6", "S0 S1 S2 E3 S4 S5 S6"));
+}
+
+/// Segment n of the stream at place n is lost.
+auto losing(std::string_view names_by_number) {
+  return [names_by_number](char name, int number) {
+    return names_by_number.at(number) == name ? std::nullopt : std::optional<millis>(0);
+  };
+}
+
+constexpr const char* described =
+    R"(#EXT-X-MEDIA:TYPE=AUDIO,LANGUAGE="en",CHARACTERISTICS="public.accessibility.describes-video")";
+
+TEST_F(Ladder, ATrackStandsInOnlyWithinItsCodec) {
+  encode({.streams = "HZLQE", .lateness_ms = losing("..H.Z.E.Q.")}, 20);
+  EXPECT_THAT(play(),
+              ElementsAre("H0 H1 L2 " + names('H', 3, 9), "Z0 Z1 Z2 Z3 - " + names('Z', 5, 9),
+                          names('L', 0, 9), names('Q', 0, 7) + " - Q9", names('E', 0, 5) + " - E7 E8 E9"));
+}
+
+TEST_F(Ladder, TheFirstTrackHasGapsWhileOnlyAnotherCodecComes) {
+  encode({.streams = "HZ", .lateness_ms = losing("...HHHHH...")}, 22);
+  play();
+  int gaps = 0;
+  for (segment_number number = 0; number < head().next(); ++number) {
+    const model::seal sealed = rig.seal(0, number);
+    gaps += model::is_gap(sealed, 0) ? 1 : 0;
+    EXPECT_EQ(label_of(sealed, 0).front(), model::is_gap(sealed, 0) ? 'Z' : 'H');
+  }
+  EXPECT_GE(gaps, 3);
+  EXPECT_EQ(label_of(rig.seal(0, head().next() - 1), 0), "H10");
+}
+
+TEST_F(Ladder, AnAudioDescriptionDoesNotStandInForTheCommentary) {
+  encode({.streams = "HSE", .lateness_ms = losing("..E.."), .tags = {{'S', described}}}, 10);
+  EXPECT_EQ(play().at(2), "E0 E1 - E3 E4");
+  EXPECT_EQ(rig.seal(0, 4).tracks(1).role(), model::description_role);
+}
+
+TEST_F(Ladder, ARestartInAnotherOrderSwapsNoCodecsOrRoles) {
+  const std::map<char, std::string> tags{{'S', described}, {'Q', R"(#EXT-X-MEDIA:LANGUAGE="en")"}};
+  encode({.streams = "HZESQ", .folder = "first/", .tags = tags}, 6);
+  encode({.streams = "ZHQSE", .started_ms = 7000, .folder = "second/", .tags = tags}, 10);
+  auto expected = whole("HZESQ", 2);
+  for (std::string& track : expected) {
+    track += " | " + names(track[0], 0, 4);
+  }
+  EXPECT_EQ(play(), expected);
+}
+
+TEST_F(Ladder, TrickPlayAndOtherAnglesAreLeftOutAndListed) {
+  encode({.streams = "TMHE",
+          .lateness_ms = losing("....T..M......................"),
+          .tags = {{'T', "#EXT-X-I-FRAME-STREAM-INF:BANDWIDTH=1"}, {'M', "#EXT-X-MEDIA:TYPE=VIDEO"}}},
+         50);
+  EXPECT_EQ(play(), whole("HE", 24));
+  EXPECT_NEAR(sealed_ms(7), 16'030, 100);
+  EXPECT_THAT(encoder_status_of(head()).left_out,
+              ElementsAre("I-frame playlists", "other camera angles or versions of the picture"));
+  EXPECT_EQ(encoder_status_of(head()).standby_encoders, 0U);
 }
 
 TEST_F(Ladder, ALoneCommentaryThatIsLostIsSilentMeanwhile) {

@@ -34,6 +34,18 @@ std::string take_bytes(AVIOContext* memory) {
   return copy;
 }
 
+/// For a multiplex's `btrt` boxes. A segment may also spend the encoder's buffer, which holds one second, and
+/// Apple's players allow it a quarter over the stated peak. The HLS muxer ignores this, and adds a tenth to
+/// the mean in its master playlist.
+void state_rates(AVStream& stream, const rung& which, const ladder& plan) {
+  auto* rates = reinterpret_cast<AVCPBProperties*>(
+      av_stream_new_side_data(&stream, AV_PKT_DATA_CPB_PROPERTIES, sizeof(AVCPBProperties)));
+  av::check(rates == nullptr ? AVERROR(ENOMEM) : 0, "describe a track");
+  const std::int64_t mean = std::int64_t{which.kbit_s} * 1000;
+  const std::int64_t most = mean + av_rescale(mean, AV_TIME_BASE, plan.start_us(1));
+  *rates = {.max_bitrate = std::max(mean, most * 4 / 5), .avg_bitrate = mean, .buffer_size = mean};
+}
+
 std::string variants_of(const ladder& plan) {
   std::vector<std::string> variants;
   variants.reserve(plan.rungs.size() + plan.languages.size());
@@ -90,6 +102,7 @@ void muxer::add_rung(const rung& which, const AVFrame& first) {
   encoder->gop_size = static_cast<int>(plan_.segment_frames);
   encoder->bit_rate = encoder->rc_max_rate = encoder->rc_buffer_size = which.kbit_s * 1000;
   add_track(std::move(encoder), options);
+  state_rates(*context_->streams[context_->nb_streams - 1], which, plan_);
 }
 
 void muxer::add_commentary() {

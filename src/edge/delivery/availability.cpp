@@ -6,21 +6,9 @@
 #include <ranges>
 
 #include "edge/edge_context.h"
+#include "feed/retention.h"
 
 namespace touchline::edge {
-namespace {
-
-/// The media from the start of a held segment to the start of the newest.
-millis media_behind_ms(const feed::match& match, std::uint64_t number) {
-  millis behind_ms = 0;
-  for (const auto& held :
-       match.seals | std::views::reverse | std::views::take(match.next() - number) | std::views::drop(1)) {
-    behind_ms += held->sealed.duration_ms();
-  }
-  return behind_ms;
-}
-
-}  // namespace
 
 availability availability_of(const feed::match& match, std::uint64_t number, bool current) {
   constexpr segment_number max_ahead = 3;
@@ -30,7 +18,7 @@ availability availability_of(const feed::match& match, std::uint64_t number, boo
   }
   if (number < match.next()) {
     const auto held = match.find(number);
-    if (held && media_behind_ms(match, number) <= feed::retention_ms) {
+    if (held && feed::retained_count(match, match.next() - number) == match.next() - number) {
       return availability::present;
     }
     return held || current ? availability::too_old : availability::unknown;

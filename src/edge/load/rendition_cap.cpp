@@ -29,11 +29,12 @@ bool is_rung(const model::track& each) {
   return model::is_video(each) && !each.absent();
 }
 
-/// The video tracks, highest first.
-absl::InlinedVector<track_id, 8> ladder_of(const model::seal& sealed) {
+/// The renditions that can stand in for this one, and itself, highest first.
+absl::InlinedVector<track_id, 8> ladder_of(const model::seal& sealed, track_id wanted) {
   absl::InlinedVector<track_id, 8> rungs;
   for (track_id id = 0; std::cmp_less(id, sealed.tracks_size()); ++id) {
-    if (is_rung(sealed.tracks(id))) {
+    if (is_rung(sealed.tracks(id)) && model::has_track(sealed, wanted) &&
+        model::are_like(sealed.tracks(id), sealed.tracks(wanted))) {
       rungs.push_back(id);
     }
   }
@@ -47,7 +48,7 @@ track_id stand_in(const model::seal& sealed, track_id wanted, std::size_t withdr
   if (withdrawn == 0) {
     return wanted;
   }
-  const auto rungs = ladder_of(sealed);
+  const auto rungs = ladder_of(sealed, wanted);
   const auto rank = static_cast<std::size_t>(std::ranges::find(rungs, wanted) - rungs.begin());
   return rank == rungs.size() ? wanted : rungs[std::clamp(withdrawn, rank, rungs.size() - 1)];
 }

@@ -17,8 +17,6 @@ namespace {
 
 constexpr millis heartbeat_allowance_ms = 400;
 constexpr millis review_every_ms = 50;
-/// A stock player starts three segments behind the newest. Anything much older was never on this screen.
-constexpr segment_number max_receipts_before_join = 5;
 
 prometheus::Counter& join_counter(const char* outcome) {
   return util::counter("touchline_join_requests_total", "Valid joins that this machine was asked for.",

@@ -4,10 +4,11 @@
 
 #include "admin/numbers.h"
 #include "edge/delivery/availability.h"
+#include "edge/routes/join_handler.h"
 #include "edge/routes/match_lookup.h"
-#include "manifest/master_playlist.h"
-#include "manifest/part_tags.h"
-#include "manifest/playlists.h"
+#include "manifest/hls.h"
+#include "manifest/targets.h"
+#include "media/track_details.h"
 #include "model/tracks.h"
 #include "util/bytes.h"
 
@@ -37,22 +38,16 @@ bool uses_init(const feed::match& match, track_id track, const std::string& hash
   });
 }
 
-/// ffmpeg keeps the rendition that it starts with, and ignores any later EXT-X-MAP.
-bool is_ffmpeg(const http::request& request) {
-  return request.header("User-Agent").starts_with("Lavf/");
-}
-
-/// The players in a browser cannot be told apart, so each gets what any of them needs.
-bool is_in_browser(const http::request& request) {
-  return request.header("User-Agent").starts_with("Mozilla/");
-}
-
-/// ffmpeg and Chromium's own <video> never fail over. They take every variant for a rung, and would use other
-/// sites with nothing wrong. No form of playlist stops that and still lets video.js fail over.
-bool mistakes_fallbacks_for_rungs(const http::request& request) {
-  const std::string_view agent = request.header("User-Agent");
-  const bool from_media_element = !request.header("Range").empty();  // scripts ask for a playlist whole
-  return is_ffmpeg(request) || (from_media_element && agent.find("Chrome/") != std::string_view::npos);
+/// video.js starts three target durations behind whatever the playlists say. Where that is before the
+/// session's first receipt, its playlists begin there, and grow. Otherwise this is 0.
+segment_number first_listed_for_script(const feed::match& match, const session_claims& session) {
+  constexpr segment_number earning = max_receipts_before_join + 1;
+  const bool starts_too_early = match.info.ended_ms() == 0 && !manifest::is_low_latency(match) &&
+                                3 * millis{manifest::target_duration_s(match)} >
+                                    (earning * manifest::usual_segment_ms(match) + 500) / 1000;
+  return starts_too_early
+             ? std::min(session.first_receipt, match.next() - std::min<segment_number>(match.next(), 3))
+             : 0;
 }
 
 }  // namespace
@@ -71,30 +66,36 @@ void playlist_handler::mark_stock_player(const session_request& request) const {
   }
 }
 
-std::string_view playlist_handler::language_of(const session_claims& session,
-                                               const feed::match& match) const {
+void playlist_handler::find_choice(const session_claims& session, const feed::match& match,
+                                   std::function<void(combination)> done) const {
   const viewer_slot* viewer = edge_.viewers.find(session.session);
-  const combination choice =
+  const combination known =
       viewer != nullptr ? edge_.sessions.last_known(viewer->lease).choice : session.first_choice;
-  const auto& languages = match.info.choices().languages();
-  return choice.language < languages.size() ? languages[choice.language] : std::string_view();
+  if ((viewer != nullptr && edge_.sessions.leased(viewer->lease, edge_.clock.now_ms())) ||
+      !manifest::has_choice_of_sound(match)) {
+    done(known);
+    return;
+  }
+  edge_.sessions.read(session, [known, done = std::move(done)](const sessions::preferences_result& now) {
+    done(now.status == sessions::outcome::confirmed ? now.chosen.choice : known);
+  });
 }
 
 // A player reads its master only once, and only a seal says which tracks there are.
 void playlist_handler::master(const session_request& request) {
   mark_stock_player(request);
   const feed::match& match = request.match;
-  const player_quirks player{.is_ffmpeg = is_ffmpeg(request.http),
-                             .takes_one_url = mistakes_fallbacks_for_rungs(request.http),
-                             .in_browser = is_in_browser(request.http)};
-  hold_until(match, 0, std::nullopt, request.reply,
-             [this, &match, player, session = request.session, reply = request.reply] {
-               send_master(reply, session, match, player);
-             });
+  hold_until(
+      match, 0, std::nullopt, request.reply,
+      [this, &match, player = quirks_of(request.http), session = request.session, reply = request.reply] {
+        find_choice(session, match, [=, this, &match](combination choice) {
+          send_master(reply, session, match, player, choice);
+        });
+      });
 }
 
 void playlist_handler::send_master(const http::response_handle& reply, const session_claims& session,
-                                   const feed::match& match, player_quirks player) {
+                                   const feed::match& match, player_quirks player, combination choice) {
   auto urls = edge_.urls.on(session, edge_.placement.route(session, edge_.view.self()));
   if (urls.size() > 1 && player.takes_one_url) {
     urls.resize(1);
@@ -104,26 +105,37 @@ void playlist_handler::send_master(const http::response_handle& reply, const ses
     const auto again = urls;
     urls.insert(urls.end(), again.begin(), again.end());
   }
-  // video.js starts three target durations behind whatever the playlists say, which can be before the
-  // session's first receipt.
-  const segment_number first_wanted = player.in_browser ? session.first_receipt : 0;
   // Other players keep the whole ladder, and so have the top rung again as soon as the link has room.
   const auto withdrawn = [&](track_id track) {
-    return player.is_ffmpeg && edge_.renditions.is_withdrawn(match, track);
+    return player.keeps_init && edge_.renditions.is_withdrawn(match, track);
   };
-  reply.respond(
-      {.content_type = playlist_type,
-       .headers = http::no_store,
-       .body = manifest::master_playlist(match, urls, language_of(session, match), withdrawn, first_wanted)});
+  const auto& languages = match.info.choices().languages();
+  const manifest::presentation offered = manifest::present(
+      match,
+      {choice.language < languages.size() ? languages[choice.language] : std::string_view(), withdrawn});
+  const manifest::playlist_urls listed{.sessions = std::move(urls),
+                                       .from = player.in_page ? first_listed_for_script(match, session) : 0,
+                                       .marks_alternatives = player.reads_default_from_init};
+  reply.respond({.content_type = playlist_type,
+                 .headers = http::no_store,
+                 .body = manifest::master_playlist(offered, listed)});
 }
 
 void playlist_handler::live(const session_request& request) {
   mark_stock_player(request);
   const auto wanted = admin::parse_number(request.http.parameter("_HLS_msn").value_or("0"));
   const auto part = admin::parse_number(request.http.parameter("_HLS_part").value_or(""));
-  const extent listed{.from = admin::parse_number(request.http.parameter("from").value_or("0")).value_or(0),
-                      .since = admin::parse_number(request.http.parameter("since").value_or(""))};
+  const form listed{.track = request.track,
+                    .keeps_init = quirks_of(request.http).keeps_init,
+                    .alternative = request.http.parameter("alternative") == "1",
+                    .from = admin::parse_number(request.http.parameter("from").value_or("0")).value_or(0),
+                    .since = admin::parse_number(request.http.parameter("since").value_or(""))};
   const feed::match& match = request.match;
+  if (request.http.parameter("_HLS_part") && !request.http.parameter("_HLS_msn")) {
+    request.reply.problem(400,
+                          "'_HLS_part' needs '_HLS_msn', the number of the segment that it is a part of.");
+    return;
+  }
   if (edge_.outage.cut_off()) {  // its playlist could be behind one that the player has seen elsewhere
     refuse_not_current(request.reply);
     return;
@@ -139,8 +151,7 @@ void playlist_handler::live(const session_request& request) {
     return;
   }
   hold_until(match, *wanted, part, request.reply,
-             [this, &match, listed, reply = request.reply, track = request.track,
-              keeps_init = is_ffmpeg(request.http)] { send(reply, match, track, keeps_init, listed); });
+             [this, &match, listed, reply = request.reply] { send(reply, match, listed); });
 }
 
 void playlist_handler::hold_until(const feed::match& match, std::uint64_t segment,
@@ -167,11 +178,13 @@ void playlist_handler::hold_until(const feed::match& match, std::uint64_t segmen
 }
 
 void playlist_handler::init(const session_request& request) {
-  const auto answer = [reply = request.reply, &match = request.match](shared_bytes bytes) {
+  const auto answer = [reply = request.reply, &match = request.match,
+                       alternative = request.http.parameter("alternative") == "1"](shared_bytes bytes) {
     if (bytes) {
+      bytes = manifest::served_init(match.info.choices(), std::move(bytes));
       reply.respond({.content_type = "video/mp4",
                      .headers = http::no_store,
-                     .tail = manifest::served_init(match.info.choices(), std::move(bytes))});
+                     .tail = alternative ? share(media::as_alternative(*bytes)) : bytes});
     } else {
       reply.problem(503, "This machine could not get that initialisation segment. Ask the next URL.");
     }
@@ -201,21 +214,21 @@ void playlist_handler::match_changed(const feed::match& match) {
   playlists_.erase(match.info.id());
 }
 
-void playlist_handler::send(const http::response_handle& reply, const feed::match& match, track_id track,
-                            bool keeps_init, extent listed) {
+void playlist_handler::send(const http::response_handle& reply, const feed::match& match,
+                            const form& wanted) {
   const auto count_from = [&](std::uint64_t first) -> std::size_t {
     return first < match.next() ? std::min<std::size_t>(match.next() - first, match.seals.size()) : 1;
   };
-  const std::size_t most = count_from(listed.from);
-  const std::size_t least = listed.since ? count_from(*listed.since) : 0;
-  shared_bytes& text = playlists_[match.info.id()][{track, keeps_init, most, least}];
+  const std::size_t most = count_from(wanted.from);
+  const std::size_t least = wanted.since ? count_from(*wanted.since) : 0;
+  shared_bytes& text =
+      playlists_[match.info.id()][{wanted.track, wanted.keeps_init, wanted.alternative, most, least}];
   if (!text) {
-    text = share(manifest::live_playlist(
-        match, track,
-        [&](segment_number number) {
-          return keeps_init ? track : edge_.renditions.track_for(match, number, track);
-        },
-        most, least));
+    const auto stand_in = [&](segment_number number) {
+      return wanted.keeps_init ? wanted.track : edge_.renditions.track_for(match, number, wanted.track);
+    };
+    text = share(manifest::media_playlist(
+        manifest::list_segments(match, {wanted.track, stand_in, most, least}), wanted.alternative));
   }
   const cluster::node_entry& self = edge_.view.node(edge_.view.self());
   const std::string headers =

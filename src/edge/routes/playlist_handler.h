@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "edge/edge_context.h"
+#include "edge/routes/player_quirks.h"
 #include "model/types.h"
 
 namespace touchline::edge {
@@ -18,16 +19,13 @@ class playlist_handler {
   void match_changed(const feed::match& match);
 
  private:
-  /// Which segments a request wants listed.
-  struct extent {
+  /// Which media playlist a request wants.
+  struct form {
+    track_id track = 0;
+    bool keeps_init = false;
+    bool alternative = false;
     std::uint64_t from = 0;              // none before this one
     std::optional<std::uint64_t> since;  // all from this one, as far as they are kept
-  };
-
-  struct player_quirks {
-    bool is_ffmpeg = false;
-    bool takes_one_url = false;
-    bool in_browser = false;
   };
 
   void mark_stock_player(const session_request& request) const;
@@ -35,16 +33,17 @@ class playlist_handler {
   void hold_until(const feed::match& match, std::uint64_t segment, std::optional<std::uint64_t> part,
                   const http::response_handle& reply, std::function<void()> answer);
   void send_master(const http::response_handle& reply, const session_claims& session,
-                   const feed::match& match, player_quirks player);
-  void send(const http::response_handle& reply, const feed::match& match, track_id track, bool keeps_init,
-            extent listed);
-  [[nodiscard]] std::string_view language_of(const session_claims& session, const feed::match& match) const;
+                   const feed::match& match, player_quirks player, combination choice);
+  void send(const http::response_handle& reply, const feed::match& match, const form& wanted);
+  /// Gives the viewer's present choice, or the last that is known here if its replicas do not answer.
+  void find_choice(const session_claims& session, const feed::match& match,
+                   std::function<void(combination)> done) const;
 
   edge_context edge_;
-  /// Every viewer of a match gets the same text, by track, by whether its player keeps its first init, and by
-  /// its greatest and least length.
-  absl::flat_hash_map<match_id,
-                      absl::flat_hash_map<std::tuple<track_id, bool, std::size_t, std::size_t>, shared_bytes>>
+  /// Every viewer of a match gets the same text, by the first three members of its form, and by its greatest
+  /// and least length.
+  absl::flat_hash_map<
+      match_id, absl::flat_hash_map<std::tuple<track_id, bool, bool, std::size_t, std::size_t>, shared_bytes>>
       playlists_;
 };
 

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "model/tunables.h"
+#include "origin/encoder/description.h"
 #include "origin/encoder/listings.h"
 
 namespace touchline::origin::encoder {
@@ -98,13 +99,32 @@ bool belongs(encoder_state& state, const encoder_run& leader, const encoder_run&
            is_new_rendition(ladder, leader, run)));
 }
 
+/// Track 0 plays the leader's segment when it has none, so the leader is of its like. If the ladder has none
+/// such, track 0 is about to become the ladder's first.
+std::vector<encoder_run*> possible_leaders(encoder_state& state) {
+  std::vector<encoder_run*> runs = active_ladder(state);
+  std::erase_if(runs, [&state](const encoder_run* run) { return !can_lead(state, run->init()); });
+  if (runs.size() < 2) {
+    return runs;
+  }
+  model::track first = state.tracks().empty() ? model::track() : state.tracks(0).track();
+  const auto is_unlike = [&](const encoder_run* run) {
+    return !model::are_like(describe_track(state, run->init()), first);
+  };
+  if (state.tracks().empty() || std::ranges::all_of(runs, is_unlike)) {
+    first = describe_track(state, runs.front()->init());
+  }
+  std::erase_if(runs, is_unlike);
+  return runs;
+}
+
 /// Before its first seal a ladder is led by its first video track, unless another has an earlier segment.
 void choose_first_leader(encoder_state& state) {
   const encoder_run* best = nullptr;
   millis best_start_ms = 0;
-  for (const encoder_run* run : active_ladder(state)) {
+  for (const encoder_run* run : possible_leaders(state)) {
     const std::vector<queued_segment> queue = staged_in(state, *run);
-    if (!queue.empty() && can_lead(state, run->init()) &&
+    if (!queue.empty() &&
         (best == nullptr ||
          (!run->joined_midway() && queue.front().span.start_ms() < best_start_ms - media::max_hole_ms))) {
       best = run;
@@ -136,7 +156,7 @@ bool is_in_use(const encoder_state& state, const std::string& init_path, millis 
 std::vector<encoder_run*> active_ladder(encoder_state& state) {
   std::vector<encoder_run*> runs;
   for (encoder_run& run : *state.mutable_runs()) {
-    if (in_active_ladder(state, run)) {
+    if (in_active_ladder(state, run) && is_carried(state, run.init())) {
       runs.push_back(&run);
     }
   }
@@ -189,8 +209,8 @@ void choose_leader(encoder_state& state, millis now_ms) {
   if (next_of(*leader) != nullptr) {
     return;
   }
-  for (encoder_run* run : active_ladder(state)) {
-    const staged_segment* next = !can_lead(state, run->init()) ? nullptr : next_of(*run);
+  for (encoder_run* run : possible_leaders(state)) {
+    const staged_segment* next = next_of(*run);
     if (next != nullptr && (leader->ended() || now_ms - next->staged_ms() >= tune::late_track_ms())) {
       *run->mutable_sealed() = leader->sealed();
       state.set_active_run(run->id());

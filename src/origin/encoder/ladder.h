@@ -1,5 +1,5 @@
 // Which runs are tracks of one encoder. The active run leads its ladder: it sets the pace, and each of its
-// segments makes one seal. The others follow. When the leader's segment does not come, another video track
+// segments makes one seal. The others follow. When the leader's segment does not come, another like it
 // leads, and viewers see no break.
 #pragma once
 
@@ -12,7 +12,8 @@ namespace touchline::origin::encoder {
 /// True for the leader too.
 bool in_active_ladder(const encoder_state& state, const encoder_run& run);
 
-/// Its runs in the encoder's order: by its master playlist, or else as their inits arrived. Video is first.
+/// Its runs that are carried, in the encoder's order: by its master playlist, or else as their inits arrived.
+/// Video is first.
 std::vector<encoder_run*> active_ladder(encoder_state& state);
 
 /// Viewers get it, or it is a backup's that is still coming. Nothing that it needs may be forgotten.

@@ -48,11 +48,15 @@ bool edit_playlist(encoder_state& state, std::string_view path, millis now_ms, c
 }
 
 bool add_rendition(encoder_state& state, std::string_view master_path, std::string_view path,
-                   std::size_t position, const std::string& language, millis now_ms) {
+                   std::size_t position, const media::track_listing& listed, millis now_ms) {
   return edit_playlist(state, path, now_ms, [&](encoder_playlist& playlist) {
     playlist.set_master_path(std::string(master_path));
     playlist.set_position(static_cast<std::uint32_t>(position));
-    playlist.set_language(language);
+    playlist.set_language(listed.track.language());
+    *playlist.mutable_details() = listed.track;
+    playlist.mutable_details()->clear_language();
+    playlist.set_rates_include_sound(listed.rates_include_sound);
+    playlist.set_left_out_as(listed.left_out_as);
   });
 }
 
@@ -147,16 +151,18 @@ bool add_playlist(encoder_state& state, std::string_view path, const media::hls_
                   millis arrived_ms) {
   bool changed = add_left_out(state, playlist.left_out);
   for (std::size_t index = 0; index < playlist.renditions.size(); ++index) {
-    const auto& [uri, language] = playlist.renditions[index];
-    changed |= add_rendition(state, path, resolve(path, uri), index, language, arrived_ms);
+    const auto& [uri, listed] = playlist.renditions[index];
+    changed |= add_rendition(state, path, resolve(path, uri), index, listed, arrived_ms);
   }
   const auto& uris = playlist.segment_uris;
   if (uris.empty()) {
     return changed;
   }
   const std::string init_path = resolve(path, playlist.init_uri);
-  changed |= edit_playlist(state, path, arrived_ms,
-                           [&](encoder_playlist& known) { known.set_init_path(init_path); });
+  changed |= edit_playlist(state, path, arrived_ms, [&](encoder_playlist& known) {
+    known.set_init_path(init_path);
+    known.set_content_left_out_as(playlist.left_out_as);
+  });
   std::vector<std::string> paths;
   for (const std::string& uri :
        uris | std::views::drop(uris.size() - std::min(uris.size(), max_examined_segments))) {
@@ -181,8 +187,14 @@ bool add_manifest(encoder_state& state, std::string_view path,
   bool changed = false;
   for (std::size_t index = 0; index < manifest.size(); ++index) {
     const std::string part = fmt::format("{}#{}", path, index);
-    changed |= add_rendition(state, path, part, index, manifest[index].language, arrived_ms);
+    changed |= add_rendition(state, path, part, index, manifest[index].listed, arrived_ms);
     changed |= add_playlist(state, part, manifest[index].files, arrived_ms);
+    // A restarted encoder may list fewer tracks, and what it said of this one before is then void.
+    const std::string init_path = resolve(path, manifest[index].files.init_uri);
+    erase_from(*state.mutable_playlists(), [&](const encoder_playlist& each) {
+      return each.master_path() == path && each.position() >= manifest.size() &&
+             each.init_path() == init_path;
+    });
   }
   return changed;
 }
@@ -237,6 +249,7 @@ std::vector<const encoder_playlist*> master_entries(const encoder_state& state, 
       entries.push_back(&playlist);
     }
   }
+  std::ranges::stable_sort(entries, {}, &encoder_playlist::left_out_as);
   return entries;
 }
 

@@ -26,7 +26,7 @@ bool shares_folder(const encoder_state& state, std::string_view path);
 /// Whether `to` is `from` with one number in it raised by `step`. That predicts what a playlist will say.
 bool counts_on(std::string_view from, std::string_view to, std::int64_t step);
 
-/// The entries of master playlists for the track with this init.
+/// The entries of master playlists for the track with this init. Any that leave it out come last.
 std::vector<const encoder_playlist*> master_entries(const encoder_state& state, const encoder_init& init);
 
 }  // namespace touchline::origin::encoder

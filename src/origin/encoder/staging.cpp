@@ -3,6 +3,7 @@
 #include "media/captions.h"
 #include "model/types.h"
 #include "origin/encoder/anchor.h"
+#include "origin/encoder/description.h"
 #include "origin/encoder/inits.h"
 #include "origin/encoder/ladder.h"
 #include "origin/encoder/runs.h"
@@ -151,6 +152,12 @@ std::optional<drop_cause> cause_to_drop(encoder_state& state, const staged_segme
 void drop_unwanted(encoder_state& state, millis now_ms, std::vector<dropped_segment>& dropped) {
   int without_init = 0;
   erase_from(*state.mutable_staged(), [&](const staged_segment& segment) {
+    // `left_out` already says why. It is kept for a moment, as a restarted encoder's playlist may say
+    // otherwise.
+    if (const encoder_run* run = find_run(state, segment.run());
+        run != nullptr && !is_carried(state, run->init())) {
+      return now_ms - segment.staged_ms() > track_wait_ms;
+    }
     std::optional<drop_cause> cause;
     if (segment.run() != 0) {
       cause = cause_to_drop(state, segment, now_ms);

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "model/types.h"
+#include "origin/encoder/description.h"
 #include "origin/metadata/fingerprints.h"
 
 namespace touchline::origin::encoder {
@@ -65,7 +66,8 @@ std::vector<queued_segment> staged_in(const encoder_state& state, const encoder_
 }
 
 bool can_lead(const encoder_state& state, const encoder_init& init) {
-  return model::is_video(init) || std::ranges::none_of(state.inits(), model::is_video<encoder_init>);
+  return (model::is_video(init) || std::ranges::none_of(state.inits(), model::is_video<encoder_init>)) &&
+         is_carried(state, init);
 }
 
 bool adjoins(const media_span& earlier, const media_span& later) {

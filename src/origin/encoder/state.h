@@ -3,6 +3,7 @@
 // backup. This folder sorts them out, as plain functions of `encoder_state` and the time:
 //
 //   listings  what the encoders' own playlists say
+//   description  what each track is, and whether viewers get it
 //   inits     which initialisation segment a segment was made with
 //   runs      which start of which encoder it came from
 //   anchor    when its first frame was filmed

@@ -4,8 +4,10 @@
 #include <tuple>
 
 #include "media/silence.h"
+#include "media/track_details.h"
 #include "model/tracks.h"
 #include "model/tunables.h"
+#include "origin/encoder/description.h"
 #include "origin/encoder/inits.h"
 #include "origin/encoder/ladder.h"
 #include "origin/encoder/listings.h"
@@ -92,38 +94,38 @@ std::vector<queued_segment> share_of(const encoder_state& state, const supplier&
              : std::vector<queued_segment>{};
 }
 
-model::track describe(const encoder_state& state, const encoder_init& init) {
-  model::track track;
-  track.set_kind(init.kind());
-  track.set_codecs(init.codecs());
-  track.set_width(init.width());
-  track.set_height(init.height());
-  track.set_language(init.language());
-  for (const encoder_playlist* entry : master_entries(state, init)) {
-    if (!entry->language().empty()) {
-      track.set_language(entry->language());
-    }
-  }
-  return track;
+/// Its picture size, or its language and channels.
+bool same_variety(const model::track& a, const model::track& b) {
+  return model::is_video(a) ? a.width() == b.width() && a.height() == b.height()
+                            : a.language() == b.language() && a.channels() == b.channels();
 }
 
-bool alike(const model::track& a, const model::track& b) {
-  return a.kind() == b.kind() && (model::is_video(a) ? a.width() == b.width() && a.height() == b.height()
-                                                     : a.language() == b.language());
+/// Whether those who chose `chosen` can play `other`, and would rather have it than nothing.
+bool is_better_than_nothing(const model::track& chosen, const model::track& other) {
+  return model::are_like(chosen, other) ||
+         (model::same_format(chosen, other) && !model::is_for_accessibility(other));
 }
 
 /// Players know a track by its index, so a new encoder's runs take over the likest tracks of the last one's.
 void assign_tracks(encoder_state& state, const std::vector<supplier>& suppliers) {
   using rule = std::function<bool(const published_track&, const encoder_init&)>;
   const rule is_alike = [&](const published_track& known, const encoder_init& init) {
-    return alike(known.track(), describe(state, init));
+    const model::track offered = describe_track(state, init);
+    return model::are_like(known.track(), offered) && same_variety(known.track(), offered);
+  };
+  const rule is_namesake = [&](const published_track& known, const encoder_init& init) {
+    return is_alike(known, init) && known.track().name() == describe_track(state, init).name();
   };
   const rule is_same = [&](const published_track& known, const encoder_init& init) {
-    return known.init_path() == init.path() && is_alike(known, init);
+    return known.init_path() == init.path() && is_namesake(known, init);
   };
+  // Encoders differ in which of their ordinary commentaries they call the main one.
   const rule can_serve = [&](const published_track& known, const encoder_init& init) {
-    return &known == &state.tracks(0) || (known.track().kind() == init.kind() &&
-                                          (model::is_video(init) || known.track().language().empty()));
+    const model::track& chosen = known.track();
+    const model::track offered = describe_track(state, init);
+    return is_better_than_nothing(chosen, offered) &&
+           model::is_for_accessibility(chosen) == model::is_for_accessibility(offered) &&
+           (model::is_video(chosen) || chosen.language().empty() || chosen.language() == offered.language());
   };
   const auto give = [](published_track& known, const supplier& from) {
     known.set_run(from.run->id());
@@ -136,31 +138,31 @@ void assign_tracks(encoder_state& state, const std::vector<supplier>& suppliers)
   const auto is_free = [&suppliers](const published_track& known) {
     return supplier_of(suppliers, known) == nullptr;
   };
-  if (const encoder_run* first = state.tracks().empty() ? nullptr : find_run(state, state.tracks(0).run());
-      first != nullptr && !can_lead(state, first->init())) {
-    state.mutable_tracks(0)->clear_run();
-  }
-  for (const rule& suits : {is_same, is_alike, can_serve}) {
+  for (const rule& suits : {is_same, is_namesake, is_alike, can_serve}) {
     for (const supplier& from : suppliers | std::views::filter(lacks_track)) {
       if (published_track* known = find_in(*state.mutable_tracks(), [&](const published_track& each) {
-            return is_free(each) && suits(each, from.init()) &&
-                   (&each != &state.tracks(0) || can_lead(state, from.init()));
+            return is_free(each) && suits(each, from.init());
           })) {
         give(*known, from);
       }
     }
   }
+  // Track 0 is never left without a run that can lead, even if it must change its format for one.
+  published_track& first = state.tracks().empty() ? *state.add_tracks() : *state.mutable_tracks(0);
+  if (is_free(first) || !can_lead(state, supplier_of(suppliers, first)->init())) {
+    const supplier* like = find_in(suppliers, [&](const supplier& each) {
+      return model::is_video(each.init()) && can_serve(first, each.init());
+    });
+    const supplier& from = like != nullptr ? *like : suppliers.front();
+    for (published_track& known : *state.mutable_tracks()) {
+      known.set_run(from.supplies(known) ? 0 : known.run());
+    }
+    give(first, from);
+  }
   for (const supplier& from : suppliers | std::views::filter(lacks_track)) {
     give(state.tracks_size() < 2 * max_tracks ? *state.add_tracks()
                                               : *find_in(*state.mutable_tracks(), is_free),
          from);
-  }
-  // Track 0 is never left without a run.
-  if (is_free(state.tracks(0))) {
-    for (published_track& known : *state.mutable_tracks()) {
-      known.set_run(suppliers.front().supplies(known) ? 0 : known.run());
-    }
-    give(*state.mutable_tracks(0), suppliers.front());
   }
 }
 
@@ -173,16 +175,21 @@ void fill(encoder_state& state, model::track& track, const supplier& from,
       init != nullptr && init->path() == run.init().path() && !is_multiplex(run) && init->members().empty()) {
     claim_init(state, run, *init);
   }
-  const model::track before = std::exchange(track, describe(state, from.init()));
+  const model::track before = std::exchange(track, describe_track(state, from.init()));
+  const bool carries_on =
+      before.has_media() && model::same_format(before, track) && before.width() == track.width();
+  track.set_frames_per_1000_s(carries_on ? before.frames_per_1000_s() : 0);
+  track.set_independent(!carries_on || before.independent());
   model::track_media& media = *track.mutable_media();
   media.set_init_hash(from.init().hash());
   media.set_timescale(from.init().timescale());
   media.set_id_in_multiplex(from.id_in_multiplex());
   std::size_t bytes = 0;
   for (const auto& [segment, span] : share) {
+    const media::segment_timing timing = timing_of(*segment, from.init()).value_or(media::segment_timing{});
+    media::add_measures(track, timing, from.init().timescale());
     if (media.hashes().empty()) {
-      media.set_media_time(
-          timing_of(*segment, from.init()).value_or(media::segment_timing{}).presentation_time);
+      media.set_media_time(timing.presentation_time);
       media.set_offset_ms(static_cast<std::int32_t>(span.start_ms() - set.start_ms));
     }
     media.add_hashes(segment->hash());
@@ -194,24 +201,33 @@ void fill(encoder_state& state, model::track& track, const supplier& from,
       run.set_sealed_sequence(segment->last_sequence());
     }
   }
-  track.set_peak_bits_per_s(std::max(before.peak_bits_per_s() * (before.width() == track.width() ? 1 : 0),
-                                     model::bits_per_s(bytes, media.duration_ms())));
+  track.set_peak_bits_per_s(
+      std::max(carries_on ? before.peak_bits_per_s() : 0, model::bits_per_s(bytes, media.duration_ms())));
 }
 
-/// The next lower rendition, or else the next higher. For sound, the first that has some.
-const model::track* lender_for(const std::vector<model::track>& tracks, const model::track& needy) {
-  const auto unfitness = [&needy](const model::track& each) {
-    const auto over = static_cast<std::int64_t>(each.peak_bits_per_s() - needy.peak_bits_per_s());
-    return std::tuple(each.media().hashes().empty() || each.substituted() || each.kind() != needy.kind(),
-                      !alike(each, needy), model::is_video(needy) && over > 0,
-                      model::is_video(needy) ? std::abs(over) : 0);
+/// Of those that `may_lend` allows, the next lower rendition, or else the next higher. For sound, one in the
+/// same language, or else the first.
+const model::track* lender_for(const std::vector<model::track>& tracks, const model::track& needy,
+                               bool (*may_lend)(const model::track& needy, const model::track& other)) {
+  const auto unfitness = [&](const model::track& each) {
+    const auto over = model::is_video(needy)
+                          ? static_cast<std::int64_t>(each.peak_bits_per_s() - needy.peak_bits_per_s())
+                          : 0;
+    return std::tuple(each.media().hashes().empty() || each.substituted() || !may_lend(needy, each),
+                      !same_variety(each, needy), each.language() != needy.language(), over > 0,
+                      std::abs(over));
   };
   const model::track& best = *std::ranges::min_element(tracks, {}, unfitness);
   return std::get<0>(unfitness(best)) ? nullptr : &best;
 }
 
+bool is_twin(const model::track& a, const model::track& b) {
+  return model::are_like(a, b) && a.channels() == b.channels();
+}
+
 void borrow(track_set& set, std::size_t id, const model::track& lender) {
   *set.tracks[id].mutable_media() = lender.media();
+  set.tracks[id].set_substituted(true);
   for (std::size_t from = 0; from < set.tracks.size(); ++from) {
     if (&set.tracks[from] == &lender) {
       set.late_starts[id] = set.late_starts[from];
@@ -253,12 +269,13 @@ void fill_gaps(const encoder_state& state, const std::vector<supplier>& supplier
     const published_track& known = state.tracks(static_cast<int>(id));
     const supplier* from = supplier_of(suppliers, known);
     set.late_starts[id] = 0;
-    if (const model::track* lender = lender_for(set.tracks, track)) {
+    if (const model::track* lender = lender_for(set.tracks, track, is_twin)) {
       borrow(set, id, *lender);
-      track.set_substituted(true);
     } else if (id != 0 && from != nullptr && from->member < 0 &&
                fill_with_silence(*track.mutable_media(), known.track().media(), from->init(), led, set)) {
       track.set_substituted(true);
+    } else if (const model::track* other = lender_for(set.tracks, track, is_better_than_nothing)) {
+      borrow(set, id, *other);
     } else {
       track.mutable_media()->set_duration_ms(static_cast<std::uint32_t>(duration_ms(led)));
     }
@@ -327,9 +344,12 @@ track_set take_tracks(encoder_state& state, const queued_segment& led) {
   }
   fill_gaps(state, suppliers, led.span, set);
   if (set.tracks[0].media().hashes_size() != 1) {
-    borrow(set, 0, *find_in(set.tracks, [&led](const model::track& each) {
-             return std::ranges::count(each.media().hashes(), led.segment->hash()) > 0;
-           }));
+    // A seal must have a base. Viewers of track 0 are not given one that is unlike it.
+    const model::track& base = *find_in(set.tracks, [&led](const model::track& each) {
+      return std::ranges::count(each.media().hashes(), led.segment->hash()) > 0 && !each.substituted();
+    });
+    borrow(set, 0, base);
+    set.tracks[0].set_absent(!is_better_than_nothing(set.tracks[0], base));
   }
   set.first = *find_in(set.taken, [&set](const taken_segment& each) {
     return each.segment.hash() == set.tracks[0].media().hashes(0) &&

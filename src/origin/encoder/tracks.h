@@ -2,8 +2,8 @@
 //
 // A follower gives the segments that end by the time the leader's does, and at least one. That is usually
 // exactly one, but an encoder cuts sound by the clock and pictures by key frames, and the two drift apart.
-// A track whose segment has not come in time borrows another's, or is silent, so that no viewer misses the
-// number.
+// A track whose segment has not come in time borrows that of its like, or is silent, so that no viewer misses
+// the number.
 #pragma once
 
 #include <vector>

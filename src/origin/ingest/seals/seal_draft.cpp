@@ -7,6 +7,7 @@
 
 #include "feed/follower.h"
 #include "manifest/targets.h"
+#include "media/track_details.h"
 #include "model/tracks.h"
 #include "origin/encoder/listings.h"
 #include "origin/metadata/fingerprints.h"
@@ -30,6 +31,17 @@ millis date_offset_ms(const video_head& head, const model::seal& sealed) {
     return 0;
   }
   return previous.time_ms() + previous.date_offset_ms() + previous.duration_ms() - sealed.time_ms();
+}
+
+/// Of a numbered segment, nothing is known of those before it, so it is not called independent.
+model::track sole_track_of(const video_head& head, const media::segment_timing& timing) {
+  model::track track;
+  if (head.encoders().tracks_size() == 1) {
+    track = head.encoders().tracks(0).track();
+    track.clear_media();
+  }
+  media::add_measures(track, timing, head.init().timescale());
+  return track;
 }
 
 model::seal make_seal(const video_head& head, const seal_facts& facts, const event_applier::result& applied) {
@@ -59,6 +71,9 @@ model::seal make_seal(const video_head& head, const seal_facts& facts, const eve
                                                                         sealed.duration_ms(),
                                                                         place.timing.has_value()));
   sealed.mutable_tracks()->Assign(facts.segment.tracks.begin(), facts.segment.tracks.end());
+  if (sealed.tracks().empty() && place.timing) {
+    *sealed.mutable_sole_track() = sole_track_of(head, *place.timing);
+  }
   *sealed.mutable_sponsors() =
       head.has_open() ? head.open().sponsors() : head.info().choices().sponsor_records();
   sealed.mutable_parts()->Add(facts.segment.parts.begin(), facts.segment.parts.end());

@@ -1,9 +1,10 @@
 #include "origin/ingest/uploads/encoder_requests.h"
 
-#include "manifest/playlists.h"
+#include "manifest/presentation.h"
 #include "media/codecs.h"
 #include "media/late_start.h"
 #include "media/multiplex.h"
+#include "media/track_details.h"
 #include "origin/encoder/anchor.h"
 #include "origin/encoder/inits.h"
 #include "origin/encoder/listings.h"
@@ -47,7 +48,10 @@ class init_upload final : public encoder_request {
                std::ranges::all_of(members_, [this](const member& each) { return secure(each.init); })) {
       const encoder_init init = describe(head.info().choices());
       encoder::add_init(*head.mutable_encoders(), init);
-      if (!members_.empty() && init.members_size() < init.track_ids_size()) {
+      if (init.kind() == model::subtitle_track) {
+        encoder::add_left_out(*head.mutable_encoders(), {"subtitles"});
+      } else if (init.kind() == model::data_track ||
+                 (!members_.empty() && init.members_size() < init.track_ids_size())) {
         encoder::add_left_out(*head.mutable_encoders(), {"tracks that are neither video nor sound"});
       }
       if (next_number(head) == 0 && encoder::can_lead(head.encoders(), init)) {
@@ -79,9 +83,11 @@ class init_upload final : public encoder_request {
   /// Pictures have the size at which viewers get them.
   [[nodiscard]] encoder_init describe(const model::catalogue& choices) const {
     const auto as_served = [&choices](const blob& init) {
-      return encoder::describe_init(
+      encoder_init described = encoder::describe_init(
           init.hash,
           media::read_init(*manifest::served_init(choices, init.bytes)).value_or(media::init_info{}));
+      *described.mutable_details() = media::track_details(*init.bytes);
+      return described;
     };
     encoder_init init =
         members_.empty()

@@ -1,0 +1,24 @@
+// What the player behind a request needs of its playlists, where that differs from what HLS asks for.
+#pragma once
+
+#include "http/messages.h"
+
+namespace touchline::edge {
+
+struct player_quirks {
+  /// It keeps the rendition that it starts with, and ignores any later EXT-X-MAP.
+  bool keeps_init = false;
+  /// It takes every commentary whose init is enabled for a default, whatever the master says.
+  bool reads_default_from_init = false;
+  /// It never fails over. It takes every variant for a rung, and would use other sites with nothing wrong. No
+  /// form of playlist stops that and still lets video.js fail over.
+  bool takes_one_url = false;
+  /// The players in a browser cannot be told apart, so each gets what any of them needs.
+  bool in_browser = false;
+  /// It is a page's script, and not the browser's or the television's own player.
+  bool in_page = false;
+};
+
+player_quirks quirks_of(const http::request& request);
+
+}  // namespace touchline::edge

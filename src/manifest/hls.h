@@ -1,0 +1,27 @@
+// Prints a presentation and its lists of segments as HLS playlists.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "manifest/presentation.h"
+#include "manifest/segment_list.h"
+
+namespace touchline::manifest {
+
+struct playlist_urls {
+  /// Each is a session's, with no trailing slash, and the first is preferred. All tracks are listed for each.
+  std::vector<std::string> sessions;
+  /// Unless it is 0, the media playlists are asked to list nothing before it.
+  segment_number from = 0;
+  /// Commentaries other than the default are asked for with `alternative=1`.
+  bool marks_alternatives = false;
+};
+
+std::string master_playlist(const presentation& offered, const playlist_urls& urls);
+
+/// Names are relative: `N.m4s`, `N.m4s?part=INDEX` and `init.mp4?v=HASH`. Those of a stand-in's segments also
+/// have `rendition=ID`, and those of an alternative's inits `alternative=1`.
+std::string media_playlist(const segment_list& list, bool alternative = false);
+
+}  // namespace touchline::manifest

@@ -1,0 +1,155 @@
+// The master playlist.
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "manifest/hls.h"
+#include "media/track_listing.h"
+#include "model/tracks.h"
+
+namespace touchline::manifest {
+namespace {
+
+/// An attribute with its comma, or nothing for an empty value.
+std::string quoted_attribute(std::string_view name, std::string_view value) {
+  return value.empty() ? "" : fmt::format(",{}=\"{}\"", name, value);
+}
+
+/// The media playlists on one machine.
+struct route {
+  const playlist_urls& urls;
+  std::size_t index = 0;
+
+  [[nodiscard]] std::string url_of(track_id id, bool alternative = false) const {
+    std::string query = urls.from == 0 ? "" : fmt::format("&from={}", urls.from);
+    query += alternative && urls.marks_alternatives ? "&alternative=1" : "";
+    return fmt::format("{}{}/live.m3u8{}", urls.sessions[index], id == 0 ? "" : fmt::format("/tracks/{}", id),
+                       query.empty() ? "" : query.replace(0, 1, "?"));
+  }
+};
+
+/// No two in a group may have the same.
+std::string name_of(const model::track& track, std::set<std::string>& taken) {
+  std::string label = track.language().empty() ? "Commentary" : track.language();
+  if (const std::string_view role = media::label_of(track.role()); !role.empty()) {
+    label = track.language().empty() ? std::string(role) : fmt::format("{} ({})", label, role);
+  }
+  label = track.name().empty() ? label : track.name();
+  std::string name = label;
+  for (int count = 2; !taken.insert(name).second; ++count) {
+    name = fmt::format("{} {}", label, count);
+  }
+  return name;
+}
+
+std::string characteristics_of(const model::track& track) {
+  std::vector<std::string> tags(track.characteristics().begin(), track.characteristics().end());
+  if (const std::string_view of_role = media::characteristic_of(track.role()); !of_role.empty()) {
+    tags.emplace(tags.begin(), of_role);
+  }
+  return absl::StrJoin(tags, ",");
+}
+
+void append_commentaries(std::string& text, const sound_set& set, const std::string& group, const route& at) {
+  std::set<std::string> names;
+  std::set<std::pair<std::string, std::string>> automatic;  // a player must be able to tell these apart
+  for (const auto& [id, track, is_default] : set.commentaries) {
+    const std::string characteristics = characteristics_of(track);
+    const bool suits_some_device = is_default || track.role() == model::main_role ||
+                                   track.role() == model::dub_role || model::is_for_accessibility(track);
+    const bool autoselect = suits_some_device && automatic.emplace(track.language(), characteristics).second;
+    text += fmt::format(
+        "#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"{}\",NAME=\"{}\"{},DEFAULT={},AUTOSELECT={}{}{}{}\n", group,
+        name_of(track, names), quoted_attribute("LANGUAGE", track.language()), is_default ? "YES" : "NO",
+        autoselect ? "YES" : "NO", quoted_attribute("CHARACTERISTICS", characteristics),
+        quoted_attribute("CHANNELS", track.channels() == 0 ? "" : std::to_string(track.channels())),
+        quoted_attribute("URI", id ? at.url_of(*id, !is_default) : ""));
+  }
+}
+
+void append_captions(std::string& text, std::uint32_t channels) {
+  for (int channel = 1; channel <= 4; ++channel) {
+    if ((channels >> (channel - 1) & 1) != 0) {
+      text += fmt::format(
+          "#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID=\"captions\",NAME=\"CC{0}\",INSTREAM-ID=\"CC{0}\"\n",
+          channel);
+    }
+  }
+}
+
+/// Those of a variant and of all that may be played with it. Empty if any is unknown.
+std::string codecs_of(const model::track& variant, const sound_set& sound) {
+  std::vector<std::string> codecs = absl::StrSplit(variant.codecs(), ',');
+  for (const commentary& each : sound.commentaries) {
+    if (each.id && std::ranges::count(codecs, each.track.codecs()) == 0) {
+      codecs.push_back(each.track.codecs());
+    }
+  }
+  return std::ranges::count(codecs, "") == 0 ? absl::StrJoin(codecs, ",") : "";
+}
+
+std::string attributes_of(const rendition& variant, const sound_set& sound) {
+  const auto& [id, track, rates] = variant;
+  std::string text = fmt::format("BANDWIDTH={}", rates.peak + sound.rates.peak);
+  if (rates.mean != 0) {
+    text += fmt::format(",AVERAGE-BANDWIDTH={}", rates.mean + sound.rates.mean);
+  }
+  text += quoted_attribute("CODECS", codecs_of(track, sound));
+  if (track.width() != 0) {
+    text += fmt::format(",RESOLUTION={}x{}", track.width(), track.height());
+  }
+  if (const std::uint32_t frames = track.frames_per_1000_s(); frames != 0 && model::is_video(track)) {
+    text += fmt::format(",FRAME-RATE={}.{:03}", frames / 1000, frames % 1000);
+  }
+  return text;
+}
+
+const char* range_of(const model::track& track) {
+  switch (track.range()) {
+    case model::pq_range:
+      return ",VIDEO-RANGE=PQ";
+    case model::hlg_range:
+      return ",VIDEO-RANGE=HLG";
+    default:
+      return ",VIDEO-RANGE=SDR";
+  }
+}
+
+void append_variants(std::string& text, const presentation& offered, const sound_set& sound,
+                     const std::string& group, const route& at) {
+  const bool has_hdr = std::ranges::any_of(
+      offered.renditions, [](const rendition& each) { return each.track.range() != model::sdr_range; });
+  for (const rendition& each : offered.renditions) {
+    text += fmt::format("#EXT-X-STREAM-INF:{}{}{}{}\n{}\n", attributes_of(each, sound),
+                        has_hdr ? range_of(each.track) : "",
+                        quoted_attribute("CLOSED-CAPTIONS", offered.caption_channels == 0 ? "" : "captions"),
+                        quoted_attribute("AUDIO", group), at.url_of(each.id));
+  }
+}
+
+}  // namespace
+
+std::string master_playlist(const presentation& offered, const playlist_urls& urls) {
+  std::string text = "#EXTM3U\n#EXT-X-VERSION:6\n";
+  if (std::ranges::all_of(offered.renditions, &model::track::independent, &rendition::track)) {
+    text += "#EXT-X-INDEPENDENT-SEGMENTS\n";
+  }
+  append_captions(text, offered.caption_channels);
+  for (route at{urls}; at.index < urls.sessions.size(); ++at.index) {
+    if (offered.sounds.empty()) {
+      append_variants(text, offered, {}, "", at);
+    }
+    for (std::size_t set = 0; set < offered.sounds.size(); ++set) {
+      const std::string group =
+          fmt::format("audio-{}{}", at.index + 1, set == 0 ? "" : fmt::format("-{}", set + 1));
+      append_commentaries(text, offered.sounds[set], group, at);
+      append_variants(text, offered, offered.sounds[set], group, at);
+    }
+  }
+  return text;
+}
+
+}  // namespace touchline::manifest

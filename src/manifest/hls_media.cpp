@@ -1,0 +1,110 @@
+// A media playlist. A player that does not know the tags of low-latency HLS plays the whole segments.
+#include <absl/time/time.h>
+#include <fmt/format.h>
+
+#include "manifest/hls.h"
+#include "util/bytes.h"
+
+namespace touchline::manifest {
+namespace {
+
+class playlist_writer {
+ public:
+  playlist_writer(const segment_list& list, bool alternative) : list_(list), alternative_(alternative) {}
+
+  std::string write() && {
+    write_head();
+    const listed_segment* previous = nullptr;
+    for (const listed_segment& segment : list_.segments) {
+      write_segment(segment, std::exchange(previous, &segment));
+    }
+    if (list_.edge) {
+      write_edge(*list_.edge);
+    }
+    text_ += list_.ended ? "#EXT-X-ENDLIST\n" : "";
+    return std::move(text_);
+  }
+
+ private:
+  template <class... Arguments>
+  void print(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    fmt::format_to(std::back_inserter(text_), format, std::forward<Arguments>(arguments)...);
+  }
+
+  /// For the end of a name, after that separator.
+  [[nodiscard]] std::string rendition_parameter(track_id served, char separator) const {
+    return served == list_.track ? "" : fmt::format("{}rendition={}", separator, served);
+  }
+
+  void write_head() {
+    print("#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:{}\n#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES",
+          list_.target_duration_s);
+    const millis start_behind_s = (list_.start_behind_ms + 500) / 1000;
+    if (list_.part_target_ms) {
+      // HLS recommends holding back three parts.
+      const double target_s = static_cast<double>(*list_.part_target_ms) / 1000;
+      print(",PART-HOLD-BACK={:.3f}\n#EXT-X-PART-INF:PART-TARGET={:.3f}", 3 * target_s, target_s);
+    } else if (!list_.ended && start_behind_s < 3 * millis{list_.target_duration_s}) {
+      // Left to itself a player starts three target durations behind. FFmpeg refuses a master with this tag.
+      print("\n#EXT-X-START:TIME-OFFSET=-{}", start_behind_s);
+    }
+    const listed_segment first = list_.segments.empty() ? listed_segment{} : list_.segments.front();
+    print("\n#EXT-X-MEDIA-SEQUENCE:{}\n#EXT-X-DISCONTINUITY-SEQUENCE:{}\n", first.number,
+          first.discontinuities);
+    text_ += list_.init_came_late ? "#EXT-X-MAP:URI=\"init.mp4\"\n" : "";
+  }
+
+  void write_segment(const listed_segment& segment, const listed_segment* previous) {
+    if (previous != nullptr && segment.discontinuities != previous->discontinuities) {
+      text_ += "#EXT-X-DISCONTINUITY\n";
+    }
+    if (!segment.init_hash.empty() && (previous == nullptr || segment.init_hash != previous->init_hash)) {
+      print("#EXT-X-MAP:URI=\"init.mp4?v={}{}\"\n", util::to_hex(segment.init_hash),
+            alternative_ ? "&alternative=1" : "");
+    }
+    text_ += segment.gap ? "#EXT-X-GAP\n" : "";
+    print(
+        "#EXT-X-PROGRAM-DATE-TIME:{}\n",
+        absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromUnixMillis(segment.date_ms), absl::UTCTimeZone()));
+    write_parts(segment);
+    if (!segment.open) {
+      print("#EXTINF:{}.{:03},\n{}.m4s{}\n", segment.duration_ms / 1000, segment.duration_ms % 1000,
+            segment.number, rendition_parameter(segment.served, '?'));
+    }
+  }
+
+  void write_parts(const listed_segment& segment) {
+    for (std::size_t index = 0; index < segment.parts.size(); ++index) {
+      // Shaka adds these up, and drops a part that is a millisecond from where it expects it.
+      const auto [length_us, gap] = segment.parts[index];
+      // Any part of sound could be called independent, but hls.js stalls if it starts a commentary in
+      // mid-segment.
+      print("#EXT-X-PART:DURATION={:.{}f},URI=\"{}.m4s?part={}{}\"{}{}\n",
+            static_cast<double>(length_us) / 1e6, length_us % 1000 == 0 ? 3 : 6, segment.number, index,
+            rendition_parameter(segment.served, '&'), index == 0 ? ",INDEPENDENT=YES" : "",
+            gap ? ",GAP=YES" : "");
+    }
+  }
+
+  void write_edge(const live_edge& edge) {
+    print("#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"{}.m4s?part={}{}\"\n", edge.next.number, edge.next.index,
+          rendition_parameter(edge.next_served, '&'));
+    for (const track_id id : edge.other_tracks) {
+      print("#EXT-X-RENDITION-REPORT:URI=\"{}{}live.m3u8\",LAST-MSN={},LAST-PART={}\n",
+            list_.track == 0 ? "" : "../../", id == 0 ? "" : fmt::format("tracks/{}/", id),
+            edge.newest.number, edge.newest.index);
+    }
+  }
+
+  const segment_list& list_;
+  bool alternative_;
+  std::string text_;
+};
+
+}  // namespace
+
+std::string media_playlist(const segment_list& list, bool alternative) {
+  return playlist_writer(list, alternative).write();
+}
+
+}  // namespace touchline::manifest

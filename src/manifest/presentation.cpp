@@ -1,0 +1,166 @@
+#include "manifest/presentation.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "manifest/targets.h"
+#include "media/fmp4.h"
+#include "media/track_details.h"
+#include "model/tracks.h"
+#include "pixels/layout.h"
+
+namespace touchline::manifest {
+namespace {
+
+/// Both emsg boxes, with the largest stats layer.
+constexpr std::size_t metadata_bytes = std::size_t{3} << 10;
+/// A manifest must have a figure even before there is a segment to measure.
+constexpr std::uint64_t unmeasured_bits_per_s = 1'000'000;
+
+/// A player is told only once, perhaps while the match is still a card that takes no bits.
+bit_rates rates_of(const model::track& track) {
+  const std::uint64_t peak = std::max(track.peak_bits_per_s(), track.stated_peak_bits_per_s());
+  return {peak, std::min(peak, track.stated_mean_bits_per_s())};
+}
+
+model::track sole_track_of(const feed::match& match) {
+  model::track track;
+  const shared_bytes served = served_init(match.info.choices(), match.newest_init);
+  if (const auto init = served ? media::read_init(*served) : std::nullopt) {
+    track = media::track_details(*served);
+    track.MergeFrom(match.newest_seal().sole_track());
+    track.set_kind(init->kind);
+    track.set_codecs(init->codecs);
+    track.set_width(init->width);
+    track.set_height(init->height);
+  }
+  track.set_peak_bits_per_s(match.newest_seal().peak_bits_per_s());
+  return track;
+}
+
+rendition with_overlay(const feed::match& match, track_id id, const model::track& track) {
+  const bit_rates own = rates_of(track);
+  const std::uint64_t overlay =
+      model::bits_per_s(metadata_bytes, usual_segment_ms(match)) +
+      (match.info.choices().pixels()
+           ? pixels::band_bits_per_s(track.width(), match.newest_seal().duration_ms())
+           : 0);
+  return {
+      id,
+      track,
+      {own.peak == 0 ? unmeasured_bits_per_s : own.peak + overlay, own.mean == 0 ? 0 : own.mean + overlay}};
+}
+
+bool has_own_sound(const model::track& track) {
+  return model::is_audio(track) || track.codecs().find(',') != std::string::npos;
+}
+
+std::vector<commentary> commentaries_in(const model::seal& sealed) {
+  std::vector<commentary> found;
+  for (track_id id = 0; model::has_track(sealed, id); ++id) {
+    if (model::is_separate_audio(sealed, id) && !sealed.tracks(id).absent()) {
+      found.push_back({id, sealed.tracks(id)});
+    }
+  }
+  // Once any sound is listed, players ignore sound that is not.
+  const auto replaces_own_sound = [&sealed](const commentary& each) {
+    const std::string& language = sealed.tracks(0).language();
+    return each.track.role() == model::main_role && !model::is_for_accessibility(each.track) &&
+           (language.empty() || language == each.track.language());
+  };
+  if (!found.empty() && has_own_sound(sealed.tracks(0)) && std::ranges::none_of(found, replaces_own_sound)) {
+    found.emplace(found.begin())->track.set_language(sealed.tracks(0).language());
+  }
+  return found;
+}
+
+/// 2 for the same tag, 1 for the same language in another region or script, and otherwise 0.
+int likeness(std::string_view a, std::string_view b) {
+  const auto same = [](std::string_view x, std::string_view y) {
+    return !x.empty() && std::ranges::equal(x, y, {}, absl::ascii_tolower, absl::ascii_tolower);
+  };
+  const auto primary = [](std::string_view tag) { return tag.substr(0, tag.find_first_of("-_")); };
+  return static_cast<int>(same(a, b)) + static_cast<int>(same(primary(a), primary(b)));
+}
+
+/// Shaka plays the first that is listed, whichever is marked as the default. hls.js takes the first of a
+/// language that it is told to change to.
+void sort_by_fitness(std::vector<commentary>& commentaries, std::string_view language) {
+  std::ranges::stable_sort(commentaries, {}, [language](const commentary& each) {
+    return std::tuple(model::is_for_accessibility(each.track), -likeness(each.track.language(), language),
+                      !each.track.preferred(), each.track.role());
+  });
+}
+
+/// In any codec.
+bool has_equivalent(const sound_set& set, const commentary& wanted) {
+  return std::ranges::any_of(set.commentaries, [&wanted](const commentary& each) {
+    return each.track.language() == wanted.track.language() && each.track.role() == wanted.track.role();
+  });
+}
+
+sound_set set_of(const std::vector<commentary>& commentaries, const std::string& family) {
+  sound_set set;
+  for (const commentary& each : commentaries) {
+    if (!each.id || model::codec_family(each.track) == family) {
+      const auto [peak, mean] = rates_of(set.commentaries.emplace_back(each).track);
+      set.rates = {std::max(set.rates.peak, peak), std::max(set.rates.mean, mean == 0 ? peak : mean)};
+    }
+  }
+  set.commentaries.front().is_default = has_equivalent(set, commentaries.front());
+  return set;
+}
+
+std::vector<sound_set> sounds_of(const model::seal& sealed, std::string_view language) {
+  std::vector<commentary> commentaries = commentaries_in(sealed);
+  sort_by_fitness(commentaries, language);
+  std::vector<std::string> families;
+  for (const commentary& each : commentaries) {
+    if (std::string family = model::codec_family(each.track);
+        each.id && std::ranges::count(families, family) == 0) {
+      families.insert(family == "aac" ? families.begin() : families.end(), family);
+    }
+  }
+  std::vector<sound_set> sets;
+  for (const std::string& family : families) {
+    sound_set set = set_of(commentaries, family);
+    // A player that prefers this codec would give up the viewer's commentary for it.
+    const auto is_new = [&sets](const commentary& each) {
+      return sets.empty() || !has_equivalent(sets.front(), each);
+    };
+    if (set.commentaries.front().is_default || std::ranges::any_of(set.commentaries, is_new)) {
+      sets.push_back(std::move(set));
+    }
+  }
+  return sets;
+}
+
+}  // namespace
+
+presentation present(const feed::match& match, const viewer_wishes& viewer) {
+  const model::seal& newest = match.newest_seal();
+  presentation offered{.sounds = sounds_of(newest, viewer.language),
+                       .caption_channels = newest.caption_channels()};
+  if (newest.tracks().empty()) {
+    offered.renditions.push_back(with_overlay(match, 0, sole_track_of(match)));
+  }
+  for (track_id id = 0; std::cmp_less(id, newest.tracks_size()); ++id) {
+    const model::track& track = newest.tracks(id);
+    if ((id == 0 || model::is_video(track)) && !track.absent() &&
+        !(viewer.withdrawn && viewer.withdrawn(id))) {
+      offered.renditions.push_back(with_overlay(match, id, track));
+    }
+  }
+  return offered;
+}
+
+bool has_choice_of_sound(const feed::match& match) {
+  return commentaries_in(match.newest_seal()).size() > 1;
+}
+
+shared_bytes served_init(const model::catalogue& choices, shared_bytes published) {
+  return published && choices.pixels() ? share(pixels::composite_init(*published)) : std::move(published);
+}
+
+}  // namespace touchline::manifest

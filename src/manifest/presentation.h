@@ -1,0 +1,59 @@
+// The tracks that a viewer is offered, in the terms of no particular manifest format. Every choice of what to
+// offer is made here, so that a format has only to print it.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "feed/follower.h"
+
+namespace touchline::manifest {
+
+struct bit_rates {
+  std::uint64_t peak = 0;
+  std::uint64_t mean = 0;  // 0 if the encoder states none
+};
+
+/// A track that carries the overlay: a picture, or the first track of a match that has only sound.
+struct rendition {
+  track_id id = 0;
+  model::track track;
+  bit_rates rates;  // as viewers get it, with the overlay
+};
+
+struct commentary {
+  std::optional<track_id> id;  // nothing for the sound in the renditions' own files
+  model::track track;
+  bool is_default = false;
+};
+
+/// Commentaries in one codec. A device that lacks the codec passes over the set, and still has the others.
+struct sound_set {
+  std::vector<commentary> commentaries;  // any default is first
+  bit_rates rates;                       // of the heaviest
+};
+
+struct presentation {
+  std::vector<rendition> renditions;
+  std::vector<sound_set> sounds;  // any of AAC is first, since every device has that
+  std::uint32_t caption_channels = 0;
+};
+
+struct viewer_wishes {
+  /// The nearest commentary to it is the default, or else the encoder's own choice.
+  std::string_view language;
+  /// Renditions to leave out.
+  std::function<bool(track_id)> withdrawn;
+};
+
+presentation present(const feed::match& match, const viewer_wishes& viewer = {});
+
+/// Whether viewers' languages can make a difference to it.
+bool has_choice_of_sound(const feed::match& match);
+
+/// What viewers get for a published initialisation segment: with bands, the picture is taller. Null for null.
+shared_bytes served_init(const model::catalogue& choices, shared_bytes published);
+
+}  // namespace touchline::manifest

@@ -1,0 +1,107 @@
+#include "manifest/segment_list.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "feed/retention.h"
+#include "manifest/targets.h"
+#include "model/timeline.h"
+#include "model/tracks.h"
+
+namespace touchline::manifest {
+namespace {
+
+/// A stock player skips ahead once it falls off the list, and every viewer reloads all of it.
+constexpr std::size_t usual_listed_segments = 30;
+/// A segment can still be fetched for as long again after it has left the list, as HLS requires.
+constexpr millis max_listed_ms = feed::retention_ms / 2;
+/// A player at the live edge is three parts behind it, and starts at a segment's first.
+constexpr segment_number segments_with_parts = 3;
+
+std::size_t listed_count(const feed::match& match, const listing_options& options) {
+  std::size_t count = 0;
+  millis listed_ms = 0;
+  const millis required_ms = millis{target_duration_s(match)} * 3000;  // RFC 8216, 6.2.2
+  const std::size_t most = feed::retained_count(match, std::max(options.most, options.least));
+  for (const auto& held : match.seals | std::views::reverse | std::views::take(most)) {
+    const bool enough =
+        listed_ms > max_listed_ms || (count >= usual_listed_segments && listed_ms >= required_ms);
+    if ((enough && count >= options.least) || !model::has_track(held->sealed, options.track)) {
+      break;
+    }
+    ++count;
+    listed_ms += held->sealed.duration_ms();
+  }
+  return count;
+}
+
+listed_segment describe(const feed::match& match, const model::seal& sealed, track_id track) {
+  const model::track_media* media = sealed.tracks().empty() ? nullptr : &sealed.tracks(track).media();
+  listed_segment listed{
+      .number = sealed.number(),
+      .served = track,
+      .init_hash = model::init_hash(sealed, track),
+      .discontinuities = model::discontinuities(sealed),
+      .date_ms = sealed.time_ms() + sealed.date_offset_ms() + (media != nullptr ? media->offset_ms() : 0),
+      .duration_ms = media != nullptr ? media->duration_ms() : sealed.duration_ms(),
+      .gap = model::is_gap(sealed, track),
+      .open = sealed.number() == match.next()};
+  if (sealed.number() + segments_with_parts >= match.next() && is_low_latency(match) &&
+      parts_fit_target(sealed)) {
+    for (int index = 0; index < sealed.parts_size(); ++index) {
+      listed.parts.push_back({model::duration_us(sealed.parts(index), model::id_in_multiplex(sealed, track)),
+                              model::is_gap(sealed, track, index + 1)});
+    }
+  }
+  return listed;
+}
+
+live_edge edge_of(const feed::match& match, track_id own, track_id next_served) {
+  const model::seal& latest = match.open_parts() > 0 ? match.open->sealed : match.newest_seal();
+  live_edge edge{{latest.number(), latest.parts_size() - 1}, {match.next(), match.open_parts()}, next_served};
+  for (track_id id = 0; std::cmp_less(id, latest.tracks_size()); ++id) {
+    if (id != own && !latest.tracks(id).absent()) {
+      edge.other_tracks.push_back(id);
+    }
+  }
+  return edge;
+}
+
+}  // namespace
+
+segment_list list_segments(const feed::match& match, const listing_options& options) {
+  segment_list list{.track = options.track,
+                    .target_duration_s = target_duration_s(match),
+                    .start_behind_ms = 3 * std::max<millis>(usual_segment_ms(match), 1000)};
+  const auto track_at = [&options](segment_number number) {
+    return options.stand_in ? options.stand_in(number) : options.track;
+  };
+  for (const auto& held : match.seals | std::views::drop(match.seals.size() - listed_count(match, options))) {
+    list.segments.push_back(describe(match, held->sealed, track_at(held->sealed.number())));
+  }
+  list.init_came_late =
+      match.newest_init && (list.segments.empty() || list.segments.front().init_hash.empty());
+  // A node can hear of the end before it holds the last segments.
+  list.ended =
+      match.info.ended_ms() != 0 && (match.seals.empty() || match.next() >= match.info.segment_count());
+  if (is_low_latency(match)) {
+    list.part_target_ms = part_target_ms(match);
+  }
+  if (list.part_target_ms && !list.ended) {
+    if (match.open_parts() > 0 && model::has_track(match.open->sealed, options.track)) {
+      list.segments.push_back(describe(match, match.open->sealed, track_at(match.next())));
+    }
+    list.edge = edge_of(match, options.track, track_at(match.next()));
+  }
+  return list;
+}
+
+bool lists_part(const feed::match& match, std::uint64_t number, std::uint64_t index) {
+  if (number >= match.next()) {
+    return number == match.next() && std::cmp_less(index, match.open_parts());
+  }
+  return number + 1 < match.next() || !is_low_latency(match) || match.open_parts() > 0 ||
+         std::cmp_less(index, match.newest_seal().parts_size());
+}
+
+}  // namespace touchline::manifest

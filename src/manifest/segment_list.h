@@ -1,0 +1,71 @@
+// The segments of one track that a player is told of, in the terms of no particular manifest format. It is a
+// function of the seals alone, so a player can change node between two reloads. Only a node whose link is
+// full lists anything else: a lower rendition.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "feed/follower.h"
+
+namespace touchline::manifest {
+
+struct listed_part {
+  std::int64_t duration_us = 0;
+  bool gap = false;
+};
+
+struct listed_segment {
+  segment_number number = 0;
+  track_id served = 0;  // the list's own track, or the rendition that stands in for it
+  std::string init_hash;
+  std::uint32_t discontinuities = 0;  // up to and including it
+  millis date_ms = 0;
+  std::uint32_t duration_ms = 0;
+  bool gap = false;
+  bool open = false;               // only some of its parts have come
+  std::vector<listed_part> parts;  // only near the live edge
+};
+
+struct part_position {
+  segment_number number = 0;
+  int index = 0;
+};
+
+/// Of a match that is still being published in parts.
+struct live_edge {
+  part_position newest;  // which is the same for every track
+  part_position next;
+  track_id next_served = 0;
+  std::vector<track_id> other_tracks;
+};
+
+struct segment_list {
+  track_id track = 0;
+  std::uint32_t target_duration_s = 0;
+  std::optional<millis> part_target_ms;
+  millis start_behind_ms = 0;   // how far from the end a player of whole segments had best start
+  bool init_came_late = false;  // the first segment names none, and takes the one in force
+  std::vector<listed_segment> segments;
+  std::optional<live_edge> edge;
+  bool ended = false;
+};
+
+struct listing_options {
+  track_id track = 0;
+  /// The rendition to list for a number.
+  std::function<track_id(segment_number)> stand_in;
+  std::size_t most = SIZE_MAX;
+  std::size_t least = 0;
+};
+
+/// The 30 newest segments, or three target durations if that is more. It starts no earlier than the track
+/// did, and lists nothing that has passed retention.
+segment_list list_segments(const feed::match& match, const listing_options& options = {});
+
+/// Whether the list has that part or something later. A part past a segment's last is the next's first.
+bool lists_part(const feed::match& match, std::uint64_t number, std::uint64_t index);
+
+}  // namespace touchline::manifest

@@ -1,0 +1,19 @@
+// The tracks that an encoder's own master playlist lists.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "media/track_listing.h"
+
+namespace touchline::media {
+
+struct hls_rendition {
+  std::string uri;
+  track_listing listed;
+};
+
+/// Its variants and their alternatives in order, once each, and then any playlists of I-frames or images.
+std::vector<hls_rendition> read_renditions(const std::vector<std::string_view>& lines);
+
+}  // namespace touchline::media
