@@ -30,7 +30,8 @@ std::uint64_t file_limit() {
   return files.rlim_cur;
 }
 
-http::http_server_options server_options(const cluster::node_settings& settings) {
+http::http_server_options server_options(const cluster::node_settings& settings,
+                                         const cluster::cluster_clock& time) {
   return {.listen = settings.listen,
           .max_connections = file_limit() - std::min(files_for_peers_and_disk, file_limit() / 2),
           .max_body_bytes = max_body_bytes,
@@ -39,13 +40,14 @@ http::http_server_options server_options(const cluster::node_settings& settings)
           .certificate_file = settings.certificate_file,
           .key_file = settings.key_file,
           .certificate_use = {settings.public_host, settings.ca_file},
-          .ticket_secrets = [&settings] { return settings.secrets.session_keys; }};
+          .ticket_secrets = [&settings] { return settings.secrets.session_keys; },
+          .time_ms = [&time] { return time.now_ms(); }};
 }
 
 class node final : viewer_link {
  public:
   explicit node(const cluster::node_context& context)
-      : server_(context.loop, server_options(context.settings),
+      : server_(context.loop, server_options(context.settings, context.time),
                 [this](const http::request& request, http::response_handle reply) {
                   if (refuse_what_keys_decide(request, reply)) {
                     return;

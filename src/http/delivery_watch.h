@@ -1,42 +1,47 @@
-// Finds out which of a connection's responses have reached the client's host whole. A response that asks for
-// that costs about one system call, and any other costs none.
+// Follows the pieces of one response until the client's host has acknowledged them. A whole response is one
+// piece. Each is known by its place in the stream, so whatever else is in the socket makes no difference.
+// Only a piece that has `on_delivered` or `expires_ms` is followed, and any other costs nothing.
 #pragma once
 
-#include <functional>
-#include <vector>
+#include <absl/container/inlined_vector.h>
 
-#include "io/socket.h"
+#include <functional>
+#include <limits>
+
 #include "io/stream.h"
 
 namespace touchline::http {
 
 class delivery_watch {
  public:
-  /// For the response that is about to be written.
-  void add(std::function<void()> on_delivered) { waiting_.push_back(std::move(on_delivered)); }
+  static constexpr millis never = std::numeric_limits<millis>::max();
 
-  /// Call it after each write. A stream that fails drops its queue, so later an empty one proves nothing.
-  void note_written(const io::stream& stream) {
-    if (in_kernel_ < waiting_.size() && stream.queued_bytes() == 0 && !stream.write_closed()) {
-      in_kernel_ = waiting_.size();
-    }
-  }
+  /// For the piece that is about to be written.
+  void add(const std::function<void()>& on_delivered, const std::function<millis()>& expires_ms);
+  /// That piece is the last that the stream was given.
+  void note_written(const io::stream& stream);
+  /// Call it whenever the stream has sent more.
+  void note_progress(const io::stream& stream);
+  /// Reports and forgets the pieces that lie within so many bytes of the wire.
+  void note_acknowledged(std::uint64_t wire_bytes);
 
-  /// `finished` says that a FIN has been sent, which the kernel counts as a byte.
-  void report(const io::stream& stream, bool finished) {
-    const auto left = in_kernel_ == 0 ? std::nullopt : io::unacknowledged_bytes(stream.fd());
-    if (!left || *left > (finished ? 1 : 0)) {
-      return;
-    }
-    for (; in_kernel_ > 0; --in_kernel_) {
-      waiting_.front()();
-      waiting_.erase(waiting_.begin());
-    }
-  }
+  [[nodiscard]] bool empty() const { return pieces_.empty(); }
+  [[nodiscard]] bool has_reports_due() const;
+  /// The earliest of the pieces', as they last gave it.
+  [[nodiscard]] millis expiry_ms() const;
+  void renew_expiry();
+  void waive_expiry();
 
  private:
-  std::vector<std::function<void()>> waiting_;
-  std::size_t in_kernel_ = 0;  // so many of the first have been handed to the socket whole
+  struct piece {
+    std::function<void()> on_delivered;
+    std::function<millis()> expires_ms;
+    millis expiry_ms = never;
+    io::output_mark end;
+  };
+
+  absl::InlinedVector<piece, 1> pieces_;  // in the stream's order
+  bool newest_unwritten_ = false;
 };
 
 }  // namespace touchline::http

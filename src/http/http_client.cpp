@@ -25,13 +25,17 @@ class http_client::pool {
     }
   }
 
-  void send(std::string_view origin, const client_request& request, http_connection::callback done) {
+  void send(std::string_view origin, const client_request& request, http_connection::callback done,
+            http_connection::callback on_piece) {
     const auto connection = take(origin);
-    connection->send(request, [this, connection, origin = std::string(origin),
-                               done = std::move(done)](const client_response& response) {
-      give_back(origin, connection);
-      done(response);
-    });
+    connection->send(
+        request,
+        [this, connection, origin = std::string(origin),
+         done = std::move(done)](const client_response& response) {
+          give_back(origin, connection);
+          done(response);
+        },
+        std::move(on_piece));
   }
 
  private:
@@ -89,9 +93,9 @@ http_client::http_client(io::loop& owner, http_client_options options)
 
 http_client::~http_client() = default;
 
-void http_client::send(std::string_view origin, const client_request& request,
-                       http_connection::callback done) {
-  pool_->send(origin, request, std::move(done));
+void http_client::send(std::string_view origin, const client_request& request, http_connection::callback done,
+                       http_connection::callback on_piece) {
+  pool_->send(origin, request, std::move(done), std::move(on_piece));
 }
 
 std::shared_ptr<io::tls_client> make_tls_client(const std::string& ca_file,

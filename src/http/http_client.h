@@ -69,7 +69,9 @@ class http_connection {
   http_connection(io::loop& owner, std::string_view origin, const http_client_options& options = {});
   ~http_connection();
 
-  void send(const client_request& request, callback done);
+  /// With `on_piece`, the body is not gathered. That gets the head, and then the body as it comes, cut
+  /// anywhere, and `done` gets only what came with the end. It has the same freedom as `done`.
+  void send(const client_request& request, callback done, callback on_piece = nullptr);
   /// More of a chunked request's body. It does nothing once the callback has run.
   void send_chunk(std::string_view bytes, bool last);
   /// Drops the connection. A pending callback never runs.
@@ -99,7 +101,8 @@ class http_client {
   explicit http_client(io::loop& owner, http_client_options options = {});
   ~http_client();
 
-  void send(std::string_view origin, const client_request& request, http_connection::callback done);
+  void send(std::string_view origin, const client_request& request, http_connection::callback done,
+            http_connection::callback on_piece = nullptr);
 
  private:
   class pool;

@@ -26,6 +26,10 @@ const io::tls_client& system_trust() {
   return client;
 }
 
+client_response response_from(const http_message& head, std::string_view body) {
+  return {.status = head.status, .body = body, .fields = {head.fields.data(), head.fields.size()}};
+}
+
 }  // namespace
 
 /// Whatever runs the callback does nothing after it, since the callback may destroy this object.
@@ -41,11 +45,13 @@ class http_connection::state final : public io::watcher {
     loop_.cancel(redial_);
   }
 
-  void send(const client_request& request, callback done) {
+  void send(const client_request& request, callback done, callback on_piece) {
     if (busy()) {
       close();
     }
     done_ = std::move(done);
+    on_piece_ = on_piece ? std::make_shared<callback>(std::move(on_piece)) : nullptr;
+    head_given_ = false;
     first_input_ms_ = 0;
     last_input_ms_ = 0;
     no_body_ = request.verb == "HEAD";
@@ -77,6 +83,7 @@ class http_connection::state final : public io::watcher {
     loop_.cancel(deadline_);
     loop_.cancel(redial_);
     done_ = nullptr;
+    on_piece_ = nullptr;
     dialer_.cancel();
     stream_.close();
     reader_ = {};
@@ -199,6 +206,9 @@ class http_connection::state final : public io::watcher {
       finish(response, input.empty());
     } else if (outcome != read_outcome::incomplete) {
       fail("the answer is not HTTP, or is too large");
+    } else if (const std::optional<std::string> piece = take_piece()) {
+      input_ = input;
+      give_piece(*piece);
     } else if (stream_.ended()) {
       const std::string failure = stream_.failure();
       fail(failure.empty() ? "the server closed the connection" : failure);
@@ -207,16 +217,32 @@ class http_connection::state final : public io::watcher {
     }
   }
 
+  std::optional<std::string> take_piece() {
+    if (!on_piece_ || reader_.unfinished() == nullptr) {
+      return std::nullopt;
+    }
+    std::string piece = reader_.take_body();
+    return std::exchange(head_given_, true) && piece.empty() ? std::nullopt : std::optional(std::move(piece));
+  }
+
+  void give_piece(std::string_view piece) {
+    if (stream_.ended()) {
+      stream_.revisit();  // to fail
+    }
+    const http_reader<false> keeps_head = reader_;
+    const std::shared_ptr<callback> on_piece = on_piece_;
+    (*on_piece)(response_from(*keeps_head.unfinished(), piece));
+  }
+
   void finish(const http_message& response, bool nothing_follows) {
     const callback done = std::exchange(done_, nullptr);
+    on_piece_ = nullptr;
     loop_.cancel(deadline_);
     if (!response.keep_alive || !nothing_follows || uploading_ || stream_.ended() ||
         stream_.queued_bytes() > 0) {
       close();
     }
-    done({.status = response.status,
-          .body = response.body,
-          .fields = {response.fields.data(), response.fields.size()}});
+    done(response_from(response, response.body));
   }
 
   void fail(std::string_view cause) {
@@ -243,10 +269,12 @@ class http_connection::state final : public io::watcher {
   std::vector<shared_bytes> chunks_;  // of the request, in case it must dial again
   bool uploading_ = false;
   callback done_;
+  std::shared_ptr<callback> on_piece_;
   io::loop::timer_id deadline_ = 0;
   io::loop::timer_id redial_ = 0;
   millis first_input_ms_ = 0;
   millis last_input_ms_ = 0;
+  bool head_given_ = false;
   bool no_body_ = false;
   bool paused_ = false;
 };
@@ -274,8 +302,8 @@ http_connection::http_connection(io::loop& owner, std::string_view origin, const
 
 http_connection::~http_connection() = default;
 
-void http_connection::send(const client_request& request, callback done) {
-  state_->send(request, std::move(done));
+void http_connection::send(const client_request& request, callback done, callback on_piece) {
+  state_->send(request, std::move(done), std::move(on_piece));
 }
 
 void http_connection::send_chunk(std::string_view bytes, bool last) {

@@ -54,6 +54,7 @@ struct http_server::state {
       io::set_option(listener.fd(), IPPROTO_TCP, TCP_QUICKACK, 0);
     }
     register_refusal_metrics();
+    update_date();
     sweeper.every(sweep_period_ms(context.options), [this] { sweep(); });
   }
 
@@ -77,18 +78,26 @@ struct http_server::state {
   void reject(const io::unique_fd& socket) const {
     count_refusal(refusal::out_of_connections);
     if (!tls) {
-      const std::string whole = refusal_response(refusal::out_of_connections, context.options);
+      const std::string whole =
+          refusal_response(refusal::out_of_connections, context.options, context.date_line);
       const std::span<char> discarded = context.owner.read_buffer();
       recv(socket.get(), discarded.data(), discarded.size(), 0);
       send(socket.get(), whole.data(), whole.size(), MSG_NOSIGNAL);
     }
   }
 
+  void update_date() {
+    const std::optional<millis> given_ms = context.options.time_ms ? context.options.time_ms() : std::nullopt;
+    context.date_line = format_date_line(given_ms.value_or(context.owner.wall_ms()));
+  }
+
   /// One pass over the connections costs less than a timer for each request.
   void sweep() {
+    update_date();
+    const millis now_ms = context.owner.now_ms();
     const millis running_ms = context.owner.running_ms();
     for (server_connection& connection : connections) {
-      connection.enforce_deadline(running_ms);
+      connection.sweep(now_ms, running_ms);
     }
     const download_stats drained = context.window.downloads();
     connections_gauge.Set(static_cast<double>(context.open_connections));

@@ -1,7 +1,7 @@
 // An HTTP/1.1 server made for holding many requests and answering them all at once.
 // It deals with OPTIONS, HEAD, Expect, chunked and compressed bodies, CORS under /v1, `no-store` on errors,
-// and every limit. A Range gets the whole response, since a viewer's segment can differ from one request to
-// the next and parts would not fit together.
+// `Date` and every limit. A Range gets the whole response, since a viewer's segment can differ from one
+// request to the next and parts would not fit together.
 #pragma once
 
 #include <cstdint>
@@ -39,7 +39,7 @@ struct http_server_options {
   /// These four leave out the time in which the process is stalled.
   millis idle_timeout_ms = 60'000;     // between requests
   millis request_timeout_ms = 10'000;  // to send a request; a body gets a second more for each 64 KB sent
-  millis hold_timeout_ms = 120'000;    // for the handler to respond
+  millis hold_timeout_ms = 120'000;    // for the handler to respond, or a body's source to go on
   millis write_timeout_ms = 30'000;    // how far a client may fall behind reading 64 KB a second
   /// Above 1, whole responses that have shared buffers are written by this many threads.
   std::size_t write_threads = 1;
@@ -52,6 +52,8 @@ struct http_server_options {
   /// Servers that share one resume each other's TLS sessions. It is asked every second: see
   /// io::ticket_secrets.
   std::function<std::vector<std::string>()> ticket_secrets;
+  /// Unix time, for `Date`. It is asked every second. While it has no answer, the host's clock is used.
+  std::function<std::optional<millis>()> time_ms;
 };
 
 enum class deferred : std::uint8_t {

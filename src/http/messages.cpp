@@ -49,11 +49,7 @@ std::string_view request::bearer() const {
 }
 
 std::size_t response::body_bytes() const {
-  std::size_t total = body.size() + (tail ? tail->size() : 0);
-  for (const shared_bytes& buffer : chain) {
-    total += buffer->size();
-  }
-  return total;
+  return body.size() + (tail ? tail->size() : 0) + size_of(chain);
 }
 
 }  // namespace touchline::http

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -42,7 +43,18 @@ constexpr std::string_view no_store = "Cache-Control: no-store\r\n";
 /// Buffers that many responses hold at once. Their bytes are never copied, except to encrypt them.
 using buffer_chain = std::span<const shared_bytes>;
 
-/// The body is `body`, then `tail`, then `chain`. The views need last only for the call that sends them.
+inline std::size_t size_of(buffer_chain buffers) {
+  std::size_t total = 0;
+  for (const shared_bytes& buffer : buffers) {
+    total += buffer->size();
+  }
+  return total;
+}
+
+class body_source;
+
+/// The body is `body`, then `tail`, then `chain`, then whatever `source` gives. The views need last only for
+/// the call that sends them.
 struct response {
   int status = 200;
   std::string_view content_type;
@@ -50,14 +62,20 @@ struct response {
   std::string_view body;     // copied if the socket cannot take it at once
   shared_bytes tail;
   buffer_chain chain;
+  /// For a body whose length is not known yet: see body_source.h. `on_delivered` and `expires_ms` are then
+  /// those of the bytes above, and each later piece has its own.
+  std::shared_ptr<body_source> source;
   /// The client only keeps this connection in reserve, so it is closed if another caller needs its place.
   bool standby = false;
   /// For respond(): runs some time after the client's host has acknowledged the last byte of the body. It
   /// never runs for HEAD, or if the connection ends before that is known. It must not use the connection.
   std::function<void()> on_delivered;
-  /// Gives the monotonic time at which the body goes out of date, which it may put off each time that it is
-  /// asked. If the network is still holding the body up then, the connection is reset.
+  /// Gives the monotonic time at which the body goes out of date. If the network is still holding the body up
+  /// then, the connection is reset. It is asked at the start. If the body has not arrived, it is asked again
+  /// 0.5 to 1.5 s before that time, and at it, and may put it off.
   std::function<millis()> expires_ms;
+  /// The client cannot survive half a body, so this one no longer expires once its first byte has arrived.
+  bool finish_once_begun = false;
   /// The client's next request is read before others, most of which will only be held.
   bool read_next_promptly = false;
   traffic_class traffic = traffic_class::other;

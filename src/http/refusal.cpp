@@ -88,12 +88,13 @@ std::string detail_of(refusal reason, const http_server_options& limits) {
                      fmt::arg("body", limits.max_body_bytes));
 }
 
-std::string refusal_response(refusal reason, const http_server_options& limits, bool head_only) {
+std::string refusal_response(refusal reason, const http_server_options& limits, std::string_view date_line,
+                             bool head_only) {
   const refusal_text& text = text_of(reason);
   const std::string body = problem_body(text.status, detail_of(reason, limits), util::json::object());
   head_buffer head;
   format_head({.status = text.status, .content_type = problem_type, .headers = text.headers, .body = body},
-              {}, head);
+              {}, date_line, head);
   return fmt::to_string(head) + (head_only ? "" : body);
 }
 

@@ -32,6 +32,7 @@ void count_abandoned();
 int status_of(refusal reason);
 std::string detail_of(refusal reason, const http_server_options& limits);
 /// The whole response.
-std::string refusal_response(refusal reason, const http_server_options& limits, bool head_only = false);
+std::string refusal_response(refusal reason, const http_server_options& limits, std::string_view date_line,
+                             bool head_only = false);
 
 }  // namespace touchline::http

@@ -1,5 +1,6 @@
 #include "http/response_handle.h"
 
+#include "http/body_source.h"
 #include "http/refusal.h"
 #include "http/response_head.h"
 #include "util/json.h"
@@ -86,6 +87,8 @@ bool response_handle::drop_if_abandoned() const {
 void response_handle::respond(const response& whole) const {
   if (open()) {
     responder_->respond(whole);
+  } else if (whole.source) {
+    whole.source->stop();
   }
 }
 

@@ -8,7 +8,7 @@
 
 namespace touchline::http {
 
-/// What stands behind a response_handle: a connection of the server, or a simulated client. Each function is
+/// What stands behind a response_handle: an exchange of the server, or a simulated client. Each function is
 /// that of the handle, and is called only while serves() is true of the handle's serial number.
 class responder {
  public:
@@ -32,7 +32,7 @@ class responder {
 };
 
 /// A cheap, copyable handle on one request and its response. It must not outlive its server.
-/// Once the response is complete, or the client has gone, calls that would send do nothing.
+/// Once the response has been given, or the client has gone, calls that would send do nothing.
 class response_handle {
  public:
   /// One that is not open.
@@ -78,7 +78,7 @@ class response_handle {
   /// Others like it will follow, and none is in a hurry to be read: see read_gatherer.h.
   void hold_as_long_poll() const;
 
-  /// A whole response. A status of 400 or more gets `no-store`, unless the headers have a Cache-Control.
+  /// A status of 400 or more gets `no-store`, unless the headers have a Cache-Control.
   void respond(const response& whole) const;
   void json(int status, std::string_view body, std::string_view headers = {}) const;
   /// RFC 9457. `detail` names the cause and the mend. `expected`, if given, becomes a member of that name.

@@ -1,5 +1,7 @@
 #include "http/response_head.h"
 
+#include <fmt/chrono.h>
+
 #include <boost/beast/http/status.hpp>
 
 #include "util/json.h"
@@ -52,13 +54,20 @@ bool status_has_body(int status) {
   return status != 204 && status != 304;
 }
 
-void format_head(const response& content, response_style style, head_buffer& into) {
-  append(into,
-         {"HTTP/1.1 ", digits(fmt::format_int(content.status)), " ", reason_phrase(content.status), "\r\n"});
+std::string format_date_line(millis unix_ms) {
+  return fmt::format("Date: {:%a, %d %b %Y %H:%M:%S} GMT\r\n", fmt::gmtime(unix_ms / 1000));
+}
+
+void format_head(const response& content, response_style style, std::string_view date_line,
+                 head_buffer& into) {
+  append(into, {"HTTP/1.1 ", digits(fmt::format_int(content.status)), " ", reason_phrase(content.status),
+                "\r\n", date_line});
   if (!content.content_type.empty()) {
     append(into, {"Content-Type: ", content.content_type, "\r\n"});
   }
-  if (status_has_body(content.status)) {
+  if (status_has_body(content.status) && content.source) {
+    append(into, {style.chunks ? "Transfer-Encoding: chunked\r\n" : ""});
+  } else if (status_has_body(content.status)) {
     append(into, {"Content-Length: ", digits(fmt::format_int(content.body_bytes())), "\r\n"});
   }
   // A cache may keep a 404 or a 410 that does not forbid it, and serve it after the segment has appeared.

@@ -17,11 +17,15 @@ struct response_style {
   bool cors = true;
   bool head_only = false;
   bool keep_alive = false;
+  bool chunks = false;  // are understood; if not, only the connection's end can end a streamed body
 };
 
 using head_buffer = fmt::basic_memory_buffer<char, 1024>;
 
-void format_head(const response& content, response_style style, head_buffer& into);
+/// The `Date` header, with its CRLF.
+std::string format_date_line(millis unix_ms);
+void format_head(const response& content, response_style style, std::string_view date_line,
+                 head_buffer& into);
 bool status_has_body(int status);
 
 constexpr std::string_view problem_type = "application/problem+json";

@@ -76,7 +76,7 @@ bool send_window::video_under_way(std::uint32_t viewer) const {
       return false;
     }
     const auto seen = each.to->progress(each.serial);
-    return seen && seen->acknowledged_bytes - each.before.acknowledged_bytes < each.bytes;
+    return seen && each.acknowledged_in(*seen) < each.bytes;
   });
 }
 
@@ -126,7 +126,9 @@ void send_window::sending(connection& to, std::uint64_t serial, std::size_t byte
   if (!before) {
     return;
   }
-  const bool teaches = !has_own_trouble(to, *before, now_ms);
+  const std::uint64_t start = std::max(to.wire_bytes(), before->acknowledged_bytes);
+  const bool teaches =
+      !has_own_trouble(to, *before, now_ms) && start - before->acknowledged_bytes <= before->packet_bytes;
   // The next one will do, unless this is so large that the window must hear of it.
   if (!teaches && bytes <= first_flight_bytes) {
     return;
@@ -140,6 +142,7 @@ void send_window::sending(connection& to, std::uint64_t serial, std::size_t byte
        .bytes = bytes,
        .stands_for = stands_for,
        .offset = sent_,
+       .start = start,
        .before = *before,
        .sample = teaches ? std::optional(model_.probe_sent(ahead_bytes, stands_for, now_ms)) : std::nullopt,
        .trip_ms = trip_ms_,
@@ -226,7 +229,7 @@ bool send_window::follow(probe& each, millis now_ms) {
   if (!seen || age_ms > max_follow_ms || std::min(age_ms, now_ms - heard_ms_) >= paused_ms) {
     return false;
   }
-  const std::size_t acknowledged = seen->acknowledged_bytes - each.before.acknowledged_bytes;
+  const std::size_t acknowledged = each.acknowledged_in(*seen);
   heard_ms_ = acknowledged > std::exchange(each.acknowledged, acknowledged) ? now_ms : heard_ms_;
   const bool heard = acknowledged + seen->out_of_order_bytes > 0;
   if (heard || age_ms > 2 * model_.allowed_ms(each.trip_ms)) {

@@ -7,7 +7,8 @@
 //
 // - Bytes are in flight until a response that was sent after them is heard of, or is long overdue. So a
 //   slow or silent client holds up nobody.
-// - Only segments teach the model, and none from a connection whose past is far worse than others'.
+// - Only segments teach the model, and none from a connection whose past is far worse than others', or
+//   that waits behind its own connection's earlier bytes.
 // - Sound that is behind its own viewer's video can show that a queue has gone, but not that there is one.
 // - Other answers can take half of the time from segments, and no more.
 // - Delays err short, so a stall of this process is not blamed on the network.
@@ -40,12 +41,14 @@ class send_window {
    public:
     virtual ~connection() = default;
 
-    /// Nothing if the client that made that request has gone.
+    /// Nothing if the client of the write with that number has gone.
     [[nodiscard]] virtual std::optional<io::tcp_progress> progress(std::uint64_t serial) const = 0;
     /// Its packets leave no faster than that from now on, or as fast as TCP likes if there is no value.
     virtual void cap_pace(std::optional<double> bytes_per_ms) = 0;
-    /// That request's response has yet to be handed to the socket.
+    /// That write has yet to be handed to the socket.
     [[nodiscard]] virtual bool unwritten(std::uint64_t /*serial*/) const { return false; }
+    /// All that it has been given so far, acknowledged or not. 0 will do if the socket is empty.
+    [[nodiscard]] virtual std::uint64_t wire_bytes() const { return 0; }
 
    private:
     friend class send_window;
@@ -55,7 +58,7 @@ class send_window {
   /// `max_mbit_s` caps the pace, unless it is 0.
   explicit send_window(util::scheduler& clock, std::uint32_t max_mbit_s = 0);
 
-  /// Call it before the response is written.
+  /// Call it before a response, or a piece of one, is written.
   void sending(connection& to, std::uint64_t serial, std::size_t bytes, traffic_class traffic,
                std::uint32_t viewer = 0);
   /// That many clients are each due that many bytes every `period_ms`, and some answer every `answer_ms`.
@@ -87,6 +90,7 @@ class send_window {
     std::size_t bytes = 0;
     std::size_t stands_for = 0;  // bytes, since the last probe
     std::uint64_t offset = 0;    // of its end, among all bytes sent
+    std::uint64_t start = 0;     // of its first byte, among its connection's
     io::tcp_progress before;
     std::optional<link_model::probe> sample;
     millis trip_ms = 0;
@@ -105,8 +109,11 @@ class send_window {
     bool overdue = false;
     bool settled = false;
 
+    [[nodiscard]] std::size_t acknowledged_in(const io::tcp_progress& seen) const {
+      return seen.acknowledged_bytes - std::min(start, seen.acknowledged_bytes);
+    }
     [[nodiscard]] download_times::download download(millis now_ms) const {
-      return {to, before.acknowledged_bytes, bytes, now_ms - sent_ms, viewer};
+      return {to, start, bytes, now_ms - sent_ms, viewer};
     }
   };
 

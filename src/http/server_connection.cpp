@@ -12,9 +12,6 @@ using util::priority;
 
 /// Closing with input unread resets the connection, which can destroy the response: so read on for this long.
 constexpr millis hang_up_timeout_ms = 2000;
-/// Writes that probe their client are dropped 500 ms after they arrive, and a distant client's must still
-/// pass.
-constexpr millis max_probe_ms = 400;
 /// Two looks at the sockets that are this close together date a GET well enough.
 constexpr millis max_dating_error_ms = 50;
 /// A client that sends or reads a body more slowly than this runs out of time in the end.
@@ -27,14 +24,14 @@ millis time_earned_ms(std::size_t bytes) {
 }  // namespace
 
 server_connection::server_connection(server_context& server)
-    : server_(server), stream_(server.owner.client_poller(), *this), expiry_timer_(server.owner) {}
+    : server_(server), stream_(server.owner.client_poller(), *this) {}
 
 void server_connection::open(io::unique_fd socket, io::tls_session session, millis connected_after_ms) {
   server_.owner.client_poller().set_level(*this, session ? priority::handshakes : priority::prompt_reads);
   stream_.open(std::move(socket), std::move(session));
   ++server_.open_connections;
   phase_ = phase::idle;
-  serial_at_open_ = serial_;
+  writes_at_open_ = writes_;
   waiting_for_ = wait::first_request;
   waiting_since_ms_ = server_.owner.running_ms();
   arrival_ = {};
@@ -79,25 +76,15 @@ void server_connection::on_ready(std::uint32_t events) {
     read_requests();
   }
   in_on_ready_ = false;
+  if (phase_ == phase::responding && current().wants_to_proceed() && stream_.queued_bytes() == 0 &&
+      !stream_.write_closed()) {
+    guarded([this] { current().proceed(); });
+  }
   settle();
-}
-
-std::string server_connection::client_host() const {
-  return io::peer_host(stream_.fd());
-}
-
-bool server_connection::client_gone() const {
-  return client_seen_to_go() || io::peer_has_closed(stream_.fd());
 }
 
 bool server_connection::client_seen_to_go() const {
   return stream_.hung_up() || stream_.ended() || hang_up_waits();
-}
-
-millis server_connection::probe_client() {
-  io::acknowledge_now(stream_.fd());
-  // The clock is rounded down, so a wait of 1 ms could be no wait at all.
-  return now_ms() + 1 + std::min(io::round_trip_bound_ms(stream_.fd()), max_probe_ms);
 }
 
 void server_connection::hold_as_standby() {
@@ -116,7 +103,7 @@ void server_connection::guarded(absl::FunctionRef<void()> user_code) {
     user_code();
   } catch (const std::exception& failure) {
     log::error("request handler failed", {{"cause", failure.what()}});
-    if (has_request()) {
+    if (has_request() || phase_ == phase::responding) {
       refuse(refusal::handler_failed);
     }
   }
@@ -124,12 +111,17 @@ void server_connection::guarded(absl::FunctionRef<void()> user_code) {
 
 void server_connection::refuse(refusal reason, const http_message* head) {
   count_refusal(reason);
+  if (phase_ == phase::responding) {  // it is too late for a status
+    reset();
+    return;
+  }
   if (const http_message* known = reader_.unfinished() != nullptr ? reader_.unfinished() : head) {
     report_refusal(reason, *known);
   }
-  const std::string whole = refusal_response(reason, server_.options, has_request() && style_.head_only);
+  const std::string whole =
+      refusal_response(reason, server_.options, server_.date_line, has_request() && style_.head_only);
   stream_.write({rest_of(whole)});
-  phase_ = phase::closing;
+  stop_serving();
   discard_input();
 }
 
@@ -151,18 +143,62 @@ void server_connection::set_standby(bool is_standby) {
 void server_connection::give_up_place() {
   if (has_request()) {  // with no answer, its client would take this server for a failed one
     style_.keep_alive = false;
-    respond({.status = 204, .headers = no_store});
+    current().respond({.status = 204, .headers = no_store});
   }
   if (phase_ != phase::unused) {
     close();
   }
 }
 
+void server_connection::stop_serving() {
+  phase_ = phase::closing;
+  if (!exchanges_.empty()) {
+    current().cancel();
+  }
+}
+
+void server_connection::check_deliveries() {
+  for (exchange& each : exchanges_) {
+    each.check_delivery();
+    if (!each.finished()) {
+      break;  // so nor has any later one arrived
+    }
+  }
+  release_finished();
+}
+
+void server_connection::release_finished() {
+  for (auto next = exchanges_.begin(); next != exchanges_.end();) {
+    if (exchange& each = *next++; each.finished()) {
+      server_.exchanges.give_back(each);
+    }
+  }
+}
+
+void server_connection::close_once_nothing_may_expire() {
+  check_deliveries();
+  const bool client_reads = !stream_.was_reset() && (!stream_.ended() || stream_.ended_by_peer());
+  if (client_reads && std::ranges::any_of(exchanges_, &exchange::may_expire)) {
+    stop_serving();
+    discard_input();
+    wait_for(wait::hang_up);
+  } else {
+    close();
+  }
+}
+
 void server_connection::close() {
   set_standby(false);
-  deliveries_.report(stream_, phase_ == phase::closing);
-  deliveries_ = {};
-  expires_ms_ = nullptr;
+  check_deliveries();
+  // In HTTP/1.0 an orderly close would say that the body is whole.
+  if (phase_ == phase::responding || stream_.queued_bytes() > 0 ||
+      std::ranges::any_of(exchanges_, &exchange::may_expire)) {
+    stream_.abort();
+  }
+  stop_serving();
+  while (!exchanges_.empty()) {
+    server_.exchanges.give_back(exchanges_.front());
+  }
   stream_.close();
   phase_ = phase::unused;
   discard_input();
@@ -172,15 +208,18 @@ void server_connection::close() {
 }
 
 void server_connection::settle() {
-  if (in_on_ready_ || lent()) {
+  if (in_on_ready_ || lent_ || phase_ == phase::unused) {
     return;
   }
-  deliveries_.note_written(stream_);
+  release_finished();
+  for (exchange& each : exchanges_) {
+    each.note_progress(stream_);
+  }
   if (phase_ == phase::closing) {
     discard_input();
   }
   if (!account_for_buffers()) {
-    if (stream_.queued_bytes() > 0) {
+    if (stream_.queued_bytes() > 0 || phase_ == phase::responding) {
       count_refusal(refusal::out_of_buffers);
       close();
       return;
@@ -199,6 +238,8 @@ void server_connection::settle() {
   events.set_level(*this, stream_.awaits_client_hello() ? priority::handshakes : reading);
   if (phase_ == phase::idle || phase_ == phase::receiving) {
     settle_reading();
+  } else if (phase_ == phase::responding) {
+    settle_responding();
   } else if (phase_ == phase::closing) {
     settle_closing();
   } else if (stream_.ended() && is_get_ && input_.empty() && client_has_left()) {
@@ -225,7 +266,22 @@ void server_connection::settle_reading() {
     if (last_was_503_ && io::unacknowledged_bytes(stream_.fd()) == 0) {
       stream_.abort();
     }
+    close_once_nothing_may_expire();
+  }
+}
+
+void server_connection::settle_responding() {
+  if (stream_.write_closed() || (stream_.ended() && client_has_left())) {
     close();
+    return;
+  }
+  wait_for(wait::handler);
+  // In a turn of its own, or a source that always has more would keep the loop to itself.
+  if (current().wants_to_proceed()) {
+    server_.owner.client_poller().set_level(*this, priority::writes);
+  }
+  if (current().wants_to_proceed() || can_read()) {
+    stream_.revisit();
   }
 }
 
@@ -233,7 +289,7 @@ void server_connection::settle_closing() {
   stream_.finish_writing();
   wait_for(wait::hang_up);
   if (stream_.ended()) {
-    close();
+    close_once_nothing_may_expire();
   } else if (stream_.has_input()) {
     stream_.revisit();
   }
@@ -272,16 +328,20 @@ millis server_connection::time_limit_ms() const {
     case wait::hang_up:
       break;
   }
-  // After a close, nothing could stop the kernel from sending it.
-  return expires_ms_ && has_undelivered() ? limits.write_timeout_ms : hang_up_timeout_ms;
+  return hang_up_timeout_ms;
 }
 
-void server_connection::enforce_deadline(millis running_ms) {
-  if (phase_ == phase::unused || lent()) {
+void server_connection::sweep(millis now_ms, millis running_ms) {
+  for (exchange& each : exchanges_) {
+    each.sweep(now_ms);
+    if (phase_ == phase::unused) {  // it has expired, and taken the others with it
+      return;
+    }
+  }
+  if (phase_ == phase::unused || lent_) {
     return;
   }
-  watch_expiry();
-  deliveries_.report(stream_, phase_ == phase::closing);
+  release_finished();
   if (running_ms - waiting_since_ms_ < time_limit_ms()) {
     return;
   }
@@ -294,7 +354,7 @@ void server_connection::enforce_deadline(millis running_ms) {
     count_refusal(refusal::slow_reader);
     stream_.abort();
   }
-  close();
+  close_once_nothing_may_expire();
 }
 
 }  // namespace touchline::http

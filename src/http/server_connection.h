@@ -1,15 +1,17 @@
-// One client's connection to the HTTP server. server_connection.cpp has its life and its time limits,
-// server_input.cpp how it reads requests, and server_output.cpp how it writes responses.
+// One client's connection to the HTTP server, and the transport of its exchanges in HTTP/1.1.
+// server_connection.cpp has its life and its time limits, server_input.cpp how it reads requests, and
+// server_output.cpp how it writes responses.
 //
 // - Requests reach the handler one at a time and in order: the next waits until the last has been responded
-//   to and its response has left, so a client that does not read can queue only one.
-// - The object is reused but never freed while its server lives, and each request has a new serial number,
-//   so a stale response_handle is harmless.
+//   to and the socket has taken the response, so a client that does not read can queue only one.
+// - The object is reused but never freed while its server lives.
+// - The socket stays open while a response may still expire, since nothing can stop the kernel from sending
+//   what a closed one holds.
 // - A client that has left abandons a held GET, but one that has only finished sending does not. Every other
-// whole request that it sent is still handled.
+//   whole request that it sent is still handled.
 // - It runs in the class `handshakes` until the client's hello is answered, in `writes` while it has output
-//   queued, in `prompt_reads` for its first request and after a write that succeeded, and otherwise in
-//   `reads`.
+//   queued or a source to ask, in `prompt_reads` for its first request and after a write that succeeded, and
+//   otherwise in `reads`.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -20,14 +22,13 @@
 
 #include "http/arrival_tracker.h"
 #include "http/content_coding.h"
-#include "http/delivery_watch.h"
+#include "http/exchange.h"
 #include "http/http_reader.h"
 #include "http/http_server.h"
 #include "http/read_gatherer.h"
 #include "http/response_head.h"
 #include "http/write_threads.h"
 #include "io/stream.h"
-#include "util/prefetch.h"
 
 namespace touchline::http {
 
@@ -35,8 +36,6 @@ namespace touchline::http {
 using standby_hook =
     boost::intrusive::list_base_hook<boost::intrusive::tag<struct standby_tag>,
                                      boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
-
-constexpr millis max_sweep_period_ms = 1000;
 
 /// What the connections of one server share.
 struct server_context {
@@ -47,6 +46,8 @@ struct server_context {
   http_server::refusal_handler on_refusal;
   send_window window{owner, options.burst_mbit_s};
   read_gatherer gatherer{owner};
+  exchange_pool exchanges{owner};
+  std::string date_line;
   write_threads* writers = nullptr;
   std::vector<server_connection*> unused;
   boost::intrusive::list<server_connection, boost::intrusive::base_hook<standby_hook>,
@@ -58,7 +59,7 @@ struct server_context {
 };
 
 class server_connection final : public io::watcher,
-                                public responder,
+                                public transport,
                                 public standby_hook,
                                 send_window::connection {
  public:
@@ -66,46 +67,44 @@ class server_connection final : public io::watcher,
 
   /// The client connected no earlier than `connected_after_ms`.
   void open(io::unique_fd socket, io::tls_session session, millis connected_after_ms);
-  void enforce_deadline(millis running_ms);
+  void sweep(millis now_ms, millis running_ms);
   /// Closes a standby at once.
   void give_up_place();
 
-  [[nodiscard]] bool serves(std::uint64_t serial) const override {
-    return serial == serial_ && has_request();
+  [[nodiscard]] const io::stream& stream() const override { return stream_; }
+  /// The stream's events and time limits are put off until it comes back.
+  [[nodiscard]] bool lent() const override { return lent_; }
+  [[nodiscard]] std::span<const std::byte> memory() const override {
+    return std::as_bytes(std::span(this, 1));
   }
-  [[nodiscard]] millis now_ms() const override { return server_.owner.now_ms(); }
-  [[nodiscard]] millis arrived_ms() override { return arrival_.first_bytes_ms(stream_.fd(), now_ms()); }
-  [[nodiscard]] millis completed_ms() override { return arrival_.last_bytes_ms(stream_.fd(), now_ms()); }
-  [[nodiscard]] millis hello_unread_ms() const override { return arrival_.hello_unread_ms(); }
-  [[nodiscard]] bool pipelined() const override { return arrival_.pipelined(); }
-  [[nodiscard]] std::string client_host() const override;
-  [[nodiscard]] bool client_gone() const override;
+  [[nodiscard]] arrival_tracker& arrival_of(const exchange& /*which*/) override { return arrival_; }
   [[nodiscard]] bool client_seen_to_go() const override;
-  [[nodiscard]] millis probe_client() override;
   void hold_as_standby() override;
   void hold_as_long_poll() override;
-  void prefetch() const override { util::prefetch(*this); }
-  void respond(const response& whole) override;
-  void abort() override;
+  void send(exchange& from, const response& start) override;
+  void send(exchange& from, const body_piece& piece) override;
+  /// HTTP/1.1 can withdraw one response only with the whole connection.
+  void reset(exchange& /*which*/) override { reset(); }
 
-  /// For write_threads. The first runs on one of them, and the second on the loop.
-  void write_submitted(std::string_view bytes, buffer_chain shared);
-  void written(bool sent);
+  /// For write_threads. The first can run on one of them, and the second runs on the loop.
+  void write(const output& message);
+  void give_back(bool written);
 
  private:
   enum class phase : std::uint8_t {
     unused,
-    idle,       // until a request's head is whole
-    receiving,  // its body
-    held,       // by the handler
-    submitted,  // to a write thread
+    idle,        // until a request's head is whole
+    receiving,   // its body
+    held,        // by the handler
+    responding,  // until the stream has the response's last piece
     closing,
   };
   /// Whom or what the connection is waiting for. Each has its own time limit.
   enum class wait : std::uint8_t { first_request, next_request, rest_of_request, handler, reader, hang_up };
 
-  /// The stream's events and time limits are put off until it comes back.
-  [[nodiscard]] bool lent() const { return phase_ == phase::submitted; }
+  [[nodiscard]] millis now_ms() const { return server_.owner.now_ms(); }
+  /// There is one while it has a request, or is responding.
+  [[nodiscard]] exchange& current() { return exchanges_.back(); }
   [[nodiscard]] bool has_request() const { return phase_ == phase::receiving || phase_ == phase::held; }
 
   // server_connection.cpp
@@ -116,10 +115,16 @@ class server_connection final : public io::watcher,
   void refuse(refusal reason, const http_message* head = nullptr);
   void discard_input();
   void set_standby(bool is_standby);
+  /// Sends nothing more but what the stream has already.
+  void stop_serving();
+  void check_deliveries();
+  void release_finished();
+  void close_once_nothing_may_expire();
   void close();
   /// Decides what happens next, after anything has changed. It waits for the end of on_ready().
   void settle();
   void settle_reading();
+  void settle_responding();
   void settle_closing();
   /// False if the server's buffers are full and this connection has just added to them.
   bool account_for_buffers();
@@ -138,19 +143,17 @@ class server_connection final : public io::watcher,
 
   // server_output.cpp
   [[nodiscard]] std::optional<io::tcp_progress> progress(std::uint64_t serial) const override;
-  [[nodiscard]] bool unwritten(std::uint64_t serial) const override { return serial == serial_ && lent(); }
+  [[nodiscard]] bool unwritten(std::uint64_t serial) const override { return serial == writes_ && lent_; }
+  [[nodiscard]] std::uint64_t wire_bytes() const override { return stream_.wire_bytes(); }
   void cap_pace(std::optional<double> bytes_per_ms) override;
   /// For a client that has finished sending. One that has left answers the response's first byte with a
   /// reset.
   bool client_has_left();
   /// Of a response that is about to be written, the part that has not been.
   std::string_view rest_of(std::string_view head);
-  void response_ended();
-  [[nodiscard]] bool has_undelivered() const;
-  /// Call it once a sweep.
-  void watch_expiry();
-  /// Resets the connection if the last response has expired on its way.
-  void enforce_expiry();
+  void send(const output& message);
+  void note_written();
+  void reset();
 
   server_context& server_;
   io::stream stream_;
@@ -158,11 +161,9 @@ class server_connection final : public io::watcher,
   std::string input_;  // received, and not yet parsed
   arrival_tracker arrival_;
   std::shared_ptr<body_sink> sink_;
-  delivery_watch deliveries_;
-  std::function<millis()> expires_ms_;  // the last response's
-  util::timer expiry_timer_;
-  std::uint64_t serial_ = 0;
-  std::uint64_t serial_at_open_ = 0;     // the last of an earlier client
+  exchange_list exchanges_;              // oldest first
+  std::uint64_t writes_ = 0;             // numbers them for the send window
+  std::uint64_t writes_at_open_ = 0;     // the last to an earlier client
   millis input_after_ms_ = 0;            // what is read now came no earlier than this
   std::optional<millis> input_seen_ms_;  // and at about this time, if the loop was watching
   millis waiting_since_ms_ = 0;          // on the running clock
@@ -173,6 +174,7 @@ class server_connection final : public io::watcher,
   wait waiting_for_ = wait::first_request;
   response_style style_;
   content_coding coding_ = content_coding::identity;
+  bool lent_ = false;
   bool is_get_ = false;
   bool is_new_ = false;       // it has had no event yet
   bool is_uploader_ = false;  // the handler has accepted a body from it

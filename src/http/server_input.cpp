@@ -119,7 +119,8 @@ bool server_connection::read_next(std::string_view& input) {
 }
 
 void server_connection::begin_request(const http_message& head, bool whole, bool more_follows) {
-  ++serial_;
+  check_deliveries();  // a request brings the last response's acknowledgement, and the socket is in the cache
+  exchanges_.push_back(server_.exchanges.take());
   set_standby(false);
   phase_ = whole ? phase::held : phase::receiving;
   arrival_.request_began(more_follows ? std::optional(input_after_ms_) : std::nullopt, now_ms());
@@ -130,11 +131,13 @@ void server_connection::begin_request(const http_message& head, bool whole, bool
   coding_ = content_coding::identity;
   style_ = {.cors = head.target.starts_with("/v1"),
             .head_only = head.method == "HEAD",
-            .keep_alive = head.keep_alive};
+            .keep_alive = head.keep_alive,
+            .chunks = head.is_http_1_1};
+  current().open(*this, style_.head_only);
   // Elsewhere OPTIONS is for the handler, since load balancers check health with it.
   if (head.method == "OPTIONS" &&
       (style_.cors || !request_from(head, {}).header("Access-Control-Request-Method").empty())) {
-    respond(preflight_response());
+    current().respond(preflight_response());
   } else if (!whole || !head.body.empty()) {
     screen_body(head);
   }
@@ -151,11 +154,12 @@ void server_connection::screen_body(const http_message& head) {
     return;
   }
   if (phase_ == phase::receiving) {
-    static_cast<void>(arrived_ms());  // now, while the kernel's newest bytes are the request's first
+    static_cast<void>(
+        current().arrived_ms());  // now, while the kernel's newest bytes are the request's first
   }
   std::shared_ptr<body_sink> sink;
   if (server_.on_head) {
-    guarded([&] { sink = server_.on_head(bodiless, response_handle(*this, serial_)); });
+    guarded([&] { sink = server_.on_head(bodiless, current().handle()); });
   }
   if (phase_ != before) {
     return;
@@ -187,7 +191,7 @@ void server_connection::complete_request(const http_message& message) {
   guarded([&] {
     const auto sink = std::exchange(sink_, nullptr);
     if (!sink) {
-      server_.on_request(request_from(message, body), response_handle(*this, serial_));
+      server_.on_request(request_from(message, body), current().handle());
       return;
     }
     if (!body.empty()) {

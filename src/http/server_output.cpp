@@ -1,86 +1,129 @@
-// How a server_connection writes responses.
+// How a server_connection frames and writes what its exchanges send.
 #include <absl/container/inlined_vector.h>
 
 #include "http/refusal.h"
 #include "http/server_connection.h"
+#include "util/assert.h"
 
 namespace touchline::http {
 namespace {
 
-using piece_list = absl::InlinedVector<io::write_piece, 8>;
-
-/// A response that expires sooner than this needs a timer, since the next sweep may be too late.
-constexpr millis expiry_notice_ms = max_sweep_period_ms * 3 / 2;
+/// Puts a chunk's size after `framing`, and returns what must follow its bytes. An empty chunk would end the
+/// body, so there is none.
+std::string_view frame_chunk(std::size_t bytes, bool last, head_buffer& framing) {
+  if (bytes == 0) {
+    return last ? "0\r\n\r\n" : "";
+  }
+  fmt::format_to(fmt::appender(framing), "{:x}\r\n", bytes);
+  return last ? "\r\n0\r\n\r\n" : "\r\n";
+}
 
 }  // namespace
 
-void server_connection::respond(const response& whole) {
-  deliveries_.report(stream_, false);
-  server_.gatherer.responded();
-  read_promptly_ = whole.read_next_promptly || (!is_get_ && whole.status == 200);
-  last_was_503_ = whole.status == 503 && !stream_.hung_up();
-  set_standby(whole.standby);
+void server_connection::send(exchange& from, const response& start) {
+  TOUCHLINE_ASSERT(has_request() && &from == &current());
+  read_promptly_ = start.read_next_promptly || (!is_get_ && start.status == 200);
+  last_was_503_ = start.status == 503 && !stream_.hung_up();
+  set_standby(start.standby);
   style_.keep_alive &= phase_ != phase::receiving;  // the rest of the body stands before the next request
   sink_ = nullptr;
-  if (!pipelined() || !expires_ms_) {  // or else an older response may still be on its way
-    expires_ms_ = whole.expires_ms;
-    expiry_timer_.stop();
-    watch_expiry();
-  }
+  phase_ = phase::responding;
   stream_.queue_session_ticket();
-  head_buffer formatted;
-  format_head(whole, style_, formatted);
-  const std::string_view head = rest_of({formatted.data(), formatted.size()});
-  if (style_.head_only || !status_has_body(whole.status)) {
-    server_.window.sending(*this, serial_, head.size(), traffic_class::other);
-    stream_.write({head});
-    response_ended();
-    return;
+  from.starts_at(stream_.wire_bytes());
+  head_buffer head;
+  format_head(start, style_, server_.date_line, head);
+  output message;
+  if (from.sends_body(start)) {
+    message = {.body = start.body, .tail = {&start.tail, start.tail ? 1U : 0U}, .chain = start.chain};
+    if (start.source && style_.chunks) {
+      message.suffix = frame_chunk(message.size(), false, head);
+    }
   }
-  server_.window.sending(*this, serial_, head.size() + whole.body_bytes(), whole.traffic, whole.viewer);
-  if (whole.on_delivered) {
-    deliveries_.add(whole.on_delivered);
-  }
-  if (server_.writers != nullptr && !in_on_ready_ && (whole.tail || !whole.chain.empty())) {
-    phase_ = phase::submitted;
-    server_.writers->submit(*this, head, whole);
-    return;
-  }
-  piece_list pieces{head, whole.body, whole.tail};
-  pieces.insert(pieces.end(), whole.chain.begin(), whole.chain.end());
-  stream_.write({pieces.data(), pieces.size()});
-  response_ended();
+  message.prefix = rest_of({head.data(), head.size()});
+  send(message);
 }
 
-void server_connection::write_submitted(std::string_view bytes, buffer_chain shared) {
-  piece_list pieces{bytes};
-  pieces.insert(pieces.end(), shared.begin(), shared.end());
+void server_connection::send(exchange& from, const body_piece& piece) {
+  TOUCHLINE_ASSERT(phase_ == phase::responding && &from == &current());
+  head_buffer framing;
+  output message{.body = piece.body, .chain = piece.chain};
+  if (style_.chunks) {
+    message.suffix = frame_chunk(message.size(), piece.last, framing);
+    message.prefix = {framing.data(), framing.size()};
+  }
+  send(message);
+}
+
+void server_connection::send(const output& message) {
+  server_.gatherer.responded();
+  ++writes_;
+  if (const std::size_t bytes = message.size(); bytes > 0) {
+    // Framing alone is acknowledged whenever the client pleases, so it must teach the window nothing.
+    const bool has_content = bytes > message.prefix.size() + message.suffix.size();
+    server_.window.sending(*this, writes_, bytes, has_content ? current().traffic() : traffic_class::other,
+                           current().viewer());
+  }
+  if (server_.writers != nullptr && !in_on_ready_ && (!message.tail.empty() || !message.chain.empty())) {
+    lent_ = true;
+    server_.writers->submit(*this, message);
+    return;
+  }
+  write(message);
+  note_written();
+}
+
+void server_connection::write(const output& message) {
+  absl::InlinedVector<io::write_piece, 8> pieces{message.prefix, message.body};
+  for (const buffer_chain buffers : {message.tail, message.chain}) {
+    for (const shared_bytes& buffer : buffers) {
+      pieces.emplace_back(buffer);
+    }
+  }
+  if (!message.suffix.empty()) {
+    pieces.emplace_back(message.suffix);
+  }
   stream_.write({pieces.data(), pieces.size()});
 }
 
-void server_connection::written(bool sent) {
+void server_connection::give_back(bool written) {
+  lent_ = false;
   const std::uint32_t missed = std::exchange(missed_events_, 0);
-  if (!sent) {
+  if (!written) {
     count_refusal(refusal::unanswered);
-    close();
+  }
+  if (!written || phase_ == phase::closing) {
+    reset();
     return;
   }
   stream_.notice(missed);
-  response_ended();
+  note_written();
 }
 
-void server_connection::abort() {
-  stream_.abort();
+void server_connection::note_written() {
+  current().written();
+  if (current().ended()) {
+    phase_ = style_.keep_alive ? phase::idle : phase::closing;
+  }
+  // The next wait starts now, even if it is for the same thing as the last.
+  waiting_for_ = wait::next_request;
+  waiting_since_ms_ = server_.owner.running_ms();
+  settle();
+}
+
+void server_connection::reset() {
   sink_ = nullptr;
-  style_.keep_alive = false;
-  response_ended();
+  stop_serving();
+  if (!lent_) {
+    stream_.abort();
+    settle();
+  }
 }
 
 bool server_connection::client_has_left() {
   if (!stream_.ended_by_peer() || stream_.was_reset()) {
     return true;
   }
-  if (!std::exchange(first_byte_sent_, true)) {
+  if (phase_ == phase::held && !std::exchange(first_byte_sent_, true)) {
     stream_.write({std::string_view("H")});  // of "HTTP/1.1"
   }
   return stream_.write_closed();
@@ -90,40 +133,6 @@ std::string_view server_connection::rest_of(std::string_view head) {
   return head.substr(std::exchange(first_byte_sent_, false) ? 1 : 0);
 }
 
-void server_connection::response_ended() {
-  phase_ = style_.keep_alive ? phase::idle : phase::closing;
-  // The next request's time starts now, even if this one came and went within one turn.
-  waiting_for_ = wait::next_request;
-  waiting_since_ms_ = server_.owner.running_ms();
-  settle();
-}
-
-bool server_connection::has_undelivered() const {
-  // The kernel counts a FIN as a byte.
-  return stream_.queued_bytes() > 0 || io::unacknowledged_bytes(stream_.fd()).value_or(0) > 1;
-}
-
-void server_connection::watch_expiry() {
-  const millis left_ms = expires_ms_ ? expires_ms_() - now_ms() : expiry_notice_ms;
-  if (left_ms < expiry_notice_ms) {
-    expiry_timer_.once(std::max<millis>(left_ms, 1), [this] { enforce_expiry(); });
-  }
-}
-
-void server_connection::enforce_expiry() {
-  if (const millis began_ms = now_ms(); !expires_ms_ || lent() || began_ms < expires_ms_()) {
-    watch_expiry();
-    return;
-  }
-  expires_ms_ = nullptr;
-  // A player that reads only as it plays has as good as buffered the rest, and may be unable to ask again.
-  if (has_undelivered() && !io::reader_sets_pace(stream_.fd())) {
-    count_refusal(refusal::out_of_date);
-    stream_.abort();
-    close();
-  }
-}
-
 void server_connection::cap_pace(std::optional<double> bytes_per_ms) {
   if (std::exchange(pace_capped_, bytes_per_ms.has_value()) || bytes_per_ms) {
     io::cap_pace(stream_.fd(), bytes_per_ms);
@@ -131,7 +140,7 @@ void server_connection::cap_pace(std::optional<double> bytes_per_ms) {
 }
 
 std::optional<io::tcp_progress> server_connection::progress(std::uint64_t serial) const {
-  return phase_ == phase::unused || serial <= serial_at_open_ ? std::nullopt : io::progress_of(stream_.fd());
+  return phase_ == phase::unused || serial <= writes_at_open_ ? std::nullopt : io::progress_of(stream_.fd());
 }
 
 }  // namespace touchline::http

@@ -20,6 +20,7 @@ struct write_threads::batch {
     server_connection* to;
     std::size_t own_bytes;
     std::size_t shared_buffers;
+    std::string_view suffix;
   };
 
   void write(const io::loop& clock) {
@@ -27,7 +28,9 @@ struct write_threads::batch {
     buffer_chain shared = buffers;
     for (; sent < entries.size() && clock.now_ms() - begun_ms < max_queued_ms; ++sent) {
       const entry& next = entries[sent];
-      next.to->write_submitted(own.substr(0, next.own_bytes), shared.first(next.shared_buffers));
+      next.to->write({.prefix = own.substr(0, next.own_bytes),
+                      .chain = shared.first(next.shared_buffers),
+                      .suffix = next.suffix});
       own.remove_prefix(next.own_bytes);
       shared = shared.subspan(next.shared_buffers);
     }
@@ -35,30 +38,31 @@ struct write_threads::batch {
 
   void report() const {
     for (std::size_t i = 0; i < entries.size(); ++i) {
-      entries[i].to->written(i < sent);
+      entries[i].to->give_back(i < sent);
     }
   }
 
   millis begun_ms = 0;
   std::vector<entry> entries;
-  std::string bytes;                  // every response's head and `body`, end to end
+  std::string bytes;                  // every output's `prefix` and `body`, end to end
   std::vector<shared_bytes> buffers;  // likewise its `tail` and `chain`
   std::size_t body_bytes = 0;
   std::size_t sent = 0;
 };
 
-void write_threads::submit(server_connection& to, std::string_view head, const response& whole) {
+void write_threads::submit(server_connection& to, const output& message) {
   if (!filling_) {
     filling_ = std::make_shared<batch>(batch{.begun_ms = loop_.now_ms()});
     filling_->entries.reserve(responses_per_batch);
     filling_->buffers.reserve(responses_per_batch);
     loop_.peer_poller().revisit(*this);
   }
-  filling_->bytes.append(head).append(whole.body);
-  filling_->buffers.push_back(whole.tail);
-  filling_->buffers.insert(filling_->buffers.end(), whole.chain.begin(), whole.chain.end());
-  filling_->entries.push_back({&to, head.size() + whole.body.size(), 1 + whole.chain.size()});
-  filling_->body_bytes += whole.body_bytes();
+  filling_->bytes.append(message.prefix).append(message.body);
+  filling_->buffers.insert(filling_->buffers.end(), message.tail.begin(), message.tail.end());
+  filling_->buffers.insert(filling_->buffers.end(), message.chain.begin(), message.chain.end());
+  filling_->entries.push_back({&to, message.prefix.size() + message.body.size(),
+                               message.tail.size() + message.chain.size(), message.suffix});
+  filling_->body_bytes += message.size();
   if (filling_->entries.size() == responses_per_batch || filling_->body_bytes >= bytes_per_batch) {
     hand_off();
   }

@@ -1,9 +1,9 @@
 // Spreads a burst of responses over several cores. Nearly all the cost of a response is its system call (and
 // its encryption), so that is all that leaves the loop.
 //
-// - From submit() until written(), the loop does not touch the connection's stream.
+// - From submit() until give_back(), the loop does not touch the connection's stream.
 // - What a response says was checked when it was submitted. One that then waits too long, because the process
-//   was frozen say, is never sent: its connection is closed instead.
+//   was frozen say, is never sent: its connection is reset instead.
 #pragma once
 
 #include <memory>
@@ -18,11 +18,24 @@ namespace touchline::http {
 
 class server_connection;
 
+/// What one write puts on a connection, in this order.
+struct output {
+  std::string_view prefix;
+  std::string_view body;
+  buffer_chain tail;
+  buffer_chain chain;
+  std::string_view suffix;  // static text
+
+  [[nodiscard]] std::size_t size() const {
+    return prefix.size() + body.size() + size_of(tail) + size_of(chain) + suffix.size();
+  }
+};
+
 class write_threads final : public io::watcher {
  public:
   write_threads(io::loop& owner, std::size_t threads) : loop_(owner), threads_(threads) {}
 
-  void submit(server_connection& to, std::string_view head, const response& whole);
+  void submit(server_connection& to, const output& message);
   /// Whether every thread has enough queued to keep it busy.
   [[nodiscard]] bool saturated() const;
 

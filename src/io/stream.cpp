@@ -123,6 +123,7 @@ std::size_t stream::transmit_front() {
 
 std::size_t stream::note_sent(ssize_t sent) {
   if (sent >= 0) {
+    status_.sent_bytes += static_cast<std::size_t>(sent);
     return static_cast<std::size_t>(sent);
   }
   status_.writable = false;
@@ -201,7 +202,7 @@ void stream::finish_writing() {
     tls_->send_close_notify();
     flush_wire();
   }
-  shutdown(socket_.get(), SHUT_WR);
+  status_.fin_sent = shutdown(socket_.get(), SHUT_WR) == 0;
   status_.write_closed = true;
 }
 
@@ -209,6 +210,7 @@ void stream::abort() {
   reset_at_close(socket_.get());
   tls_.reset();
   wire_ = {};
+  status_.reset = true;
   status_.ended = true;
   status_.write_closed = true;
 }
@@ -260,6 +262,29 @@ std::size_t stream::copied_bytes() const {
   }
   return on_wire - std::min(on_wire, tls_layer::max_batch_ciphertext_bytes) +
          tls_->unencrypted().copied_bytes();
+}
+
+output_mark stream::mark() const {
+  output_mark end{.data_bytes = tls_ ? tls_->encrypted_bytes() + tls_->unencrypted().size() : wire_bytes()};
+  locate(end);
+  return end;
+}
+
+void stream::locate(output_mark& place) const {
+  if (place.wire_bytes != output_mark::unknown || status_.write_closed) {
+    return;
+  }
+  if (!tls_) {
+    place.wire_bytes = place.data_bytes;
+  } else if (tls_->encrypted_bytes() >= place.data_bytes) {
+    place.wire_bytes = wire_bytes();
+  }
+}
+
+std::uint64_t stream::acknowledged_bytes() const {
+  const std::uint64_t counted = status_.sent_bytes + (status_.fin_sent ? 1 : 0);  // a FIN counts as a byte
+  const std::uint64_t left = std::min<std::uint64_t>(unacknowledged_bytes(fd()).value_or(counted), counted);
+  return std::min(counted - left, status_.sent_bytes);
 }
 
 }  // namespace touchline::io

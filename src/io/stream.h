@@ -7,6 +7,7 @@
 #pragma once
 
 #include <initializer_list>
+#include <limits>
 #include <memory>
 #include <span>
 #include <string>
@@ -26,6 +27,15 @@ struct write_piece {
 
   std::string_view bytes;
   const shared_bytes* shared = nullptr;
+};
+
+/// A place in a stream's output.
+struct output_mark {
+  static constexpr std::uint64_t unknown = std::numeric_limits<std::uint64_t>::max();
+
+  std::uint64_t data_bytes = unknown;  // as they were written
+  /// As TCP counts them. Under TLS that is unknown until the data has been encrypted.
+  std::uint64_t wire_bytes = unknown;
 };
 
 class stream {
@@ -78,7 +88,8 @@ class stream {
   [[nodiscard]] bool ended_by_peer() const;
   /// The peer has closed its end, though what it sent before may still be unread.
   [[nodiscard]] bool hung_up() const { return status_.hung_up; }
-  /// The peer no longer reads either. Of one that has closed, only a write shows that.
+  /// The peer no longer reads either, or abort() was called. Of a peer that has closed, only a write shows
+  /// that.
   [[nodiscard]] bool was_reset() const { return status_.reset; }
   /// Nothing more can be sent.
   [[nodiscard]] bool write_closed() const { return status_.write_closed; }
@@ -88,10 +99,21 @@ class stream {
   /// The memory that the queue holds, apart from shared buffers and one batch of their ciphertext.
   [[nodiscard]] std::size_t copied_bytes() const;
 
+  /// The end of all that has been written. It stays unknown if some of that may have been dropped.
+  [[nodiscard]] output_mark mark() const;
+  /// Fills in the mark's `wire_bytes` if it can. Call it after each notice(), since it errs late by whatever
+  /// has been encrypted beyond the mark.
+  void locate(output_mark& place) const;
+  /// Those that the socket has taken, and those that are ready for it.
+  [[nodiscard]] std::uint64_t wire_bytes() const { return status_.sent_bytes + wire_.size(); }
+  /// So many of them are known to have reached the peer's host. Costs a system call.
+  [[nodiscard]] std::uint64_t acknowledged_bytes() const;
+
  private:
   class tls_layer;
 
   struct status {
+    std::uint64_t sent_bytes = 0;
     int error = 0;  // errno
     bool connected = false;
     bool readable = false;
@@ -101,6 +123,7 @@ class stream {
     bool reset = false;
     bool ended = false;
     bool write_closed = false;
+    bool fin_sent = false;
   };
 
   std::size_t receive(std::span<char> buffer);

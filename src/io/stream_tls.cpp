@@ -247,6 +247,7 @@ std::size_t stream::tls_layer::seal(std::span<const iovec> pieces, bool more_fol
     sealed.remove_prefix(owner_.transmit(whole, more_follows || taken < offered ? MSG_MORE : 0));
   }
   owner_.wire_.append(sealed);
+  encrypted_bytes_ += taken;
   return taken;
 }
 
@@ -256,9 +257,11 @@ std::size_t stream::tls_layer::encrypt(std::string_view bytes) {
     return seal(std::array{to_iovec(bytes)}, false);
   }
   const std::size_t taken = std::min(bytes.size(), batch_bytes);
-  if (std::size_t written = 0; SSL_write_ex(session_.get(), bytes.data(), taken, &written) != 1) {
+  std::size_t written = 0;
+  if (SSL_write_ex(session_.get(), bytes.data(), taken, &written) != 1) {
     fail();
   }
+  encrypted_bytes_ += written;
   return taken;
 }
 

@@ -38,6 +38,8 @@ class stream::tls_layer {
   [[nodiscard]] bool has_close_notify() const;
   [[nodiscard]] bool peer_is_plain_text() const { return peer_is_plain_text_; }
   [[nodiscard]] const write_queue& unencrypted() const { return unencrypted_; }
+  /// Of data, since the start.
+  [[nodiscard]] std::uint64_t encrypted_bytes() const { return encrypted_bytes_; }
   [[nodiscard]] std::string_view failure() const { return failure_; }
 
  private:
@@ -58,6 +60,7 @@ class stream::tls_layer {
   std::unique_ptr<record_layer> records_;
   std::string_view failure_;  // static text
   write_queue unencrypted_;
+  std::uint64_t encrypted_bytes_ = 0;
   bool established_ = false;
   bool ticket_due_ = true;
   bool peer_is_plain_text_ = false;

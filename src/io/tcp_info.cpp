@@ -47,6 +47,10 @@ millis round_trip_bound_ms(int fd) {
   return (millis{info.tcpi_rtt} + 4 * millis{info.tcpi_rttvar}) / 1000 + 1;
 }
 
+millis acknowledgement_due_in_ms(int fd) {
+  return std::max<millis>(round_trip_bound_ms(fd) - info_of(fd).tcpi_last_data_sent, 0);
+}
+
 millis ms_since_input(int fd) {
   constexpr millis longest_kernel_tick_ms = 10;
   return std::max<millis>(info_of(fd).tcpi_last_data_recv - longest_kernel_tick_ms, 0);

@@ -19,6 +19,8 @@ bool is_backlogged(int fd);
 bool reader_sets_pace(int fd);
 /// The kernel's estimate of the round trip, and four times its variation (RFC 6298), rounded up.
 millis round_trip_bound_ms(int fd);
+/// What is left of that since the kernel last sent data, whether new or repeated.
+millis acknowledgement_due_in_ms(int fd);
 /// At least this long ago the kernel last got data from the peer, whether or not it has been read, or the
 /// connection accepted. The kernel counts it in ticks, so the wall clock plays no part.
 millis ms_since_input(int fd);

@@ -71,7 +71,8 @@ class node {
              .max_body_bytes = max_body_bytes,
              .certificate_file = context.settings.certificate_file,
              .key_file = context.settings.key_file,
-             .certificate_use = {context.settings.public_host, context.settings.ca_file}},
+             .certificate_use = {context.settings.public_host, context.settings.ca_file},
+             .time_ms = [&time = context.time] { return time.now_ms(); }},
             [this](const http::request& request, http::response_handle reply) { handle(request, reply); }) {
     publishing_routes_.attach(server_, status_.required());
   }

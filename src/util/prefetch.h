@@ -2,18 +2,22 @@
 #pragma once
 
 #include <cstddef>
+#include <span>
 
 namespace touchline::util {
 
+inline void prefetch_bytes(std::span<const std::byte> bytes) {
+  constexpr std::size_t line_bytes = 64;
+  for (std::size_t at = 0; at < bytes.size(); at += line_bytes) {
+    __builtin_prefetch(&bytes[at], 1);
+  }
+  __builtin_prefetch(&bytes.back(), 1);
+  asm volatile("");  // or g++ takes the function for one without effect, and drops calls to it
+}
+
 template <class Object>
 void prefetch(const Object& object) {
-  constexpr std::size_t line_bytes = 64;
-  const auto* bytes = reinterpret_cast<const char*>(&object);
-  for (std::size_t at = 0; at < sizeof object; at += line_bytes) {
-    __builtin_prefetch(bytes + at, 1);
-  }
-  __builtin_prefetch(bytes + sizeof object - 1, 1);
-  asm volatile("");  // or g++ takes the function for one without effect, and drops calls to it
+  prefetch_bytes(std::as_bytes(std::span(&object, 1)));
 }
 
 }  // namespace touchline::util

@@ -1,6 +1,4 @@
 // Responses that go out of date while the network holds them up.
-#include <linux/filter.h>
-
 #include "http/server_fixture.h"
 #include "util/metrics.h"
 
@@ -17,24 +15,21 @@ struct expiry : server_fixture {
   }
   void answer(shared_bytes tail, std::function<millis()> expires_ms) {
     const std::array chain{share("the end")};
-    held.back().respond({.tail = std::move(tail), .chain = chain, .expires_ms = std::move(expires_ms)});
+    held.back().respond({.tail = std::move(tail),
+                         .chain = chain,
+                         .expires_ms = std::move(expires_ms),
+                         .finish_once_begun = finish_once_begun});
   }
   std::function<millis()> in_ms(millis span_ms) {
     return [at_ms = events.now_ms() + span_ms] { return at_ms; };
   }
-  /// Nothing reaches the client while that runs.
-  static void hold_up(const raw_client& client, const std::function<void()>& meanwhile) {
-    sock_filter drop_all = BPF_STMT(BPF_RET | BPF_K, 0);
-    const sock_fprog program{1, &drop_all};
-    ASSERT_EQ(setsockopt(client.fd(), SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program), 0);
-    meanwhile();
-    io::set_option(client.fd(), SOL_SOCKET, SO_DETACH_FILTER, 0);
+  void await_reset() {
+    EXPECT_TRUE(run_until(events, [&] { return resets.Value() > resets_before; }));
   }
   void let_expire(const raw_client& client, millis span_ms) {
-    const auto& resets = util::counter("touchline_http_refusals_total", "", {{"reason", "out_of_date"}});
-    hold_up(client, [&, before = resets.Value()] {
+    hold_up(client, [&] {
       answer(nullptr, in_ms(span_ms));
-      EXPECT_TRUE(run_until(events, [&] { return resets.Value() > before; }));
+      await_reset();
     });
   }
   /// The client's byte draws a reset from a server that has dropped the connection.
@@ -42,6 +37,22 @@ struct expiry : server_fixture {
     client.send("\r");
     return client.receive_until("the end").ends_with("the end");
   }
+  /// Its first piece arrives, and the network holds up its last.
+  void answer_half(raw_client& client, const std::function<void()>& meanwhile) {
+    const auto source = std::make_shared<manual_source>();
+    held.back().respond({.body = "the start", .source = source, .finish_once_begun = finish_once_begun});
+    client.receive_until("the start");
+    io::acknowledge_now(client.fd());
+    hold_up(client, [&] {
+      source->next(events).write({.body = "the end", .last = true, .expires_ms = in_ms(100)});
+      meanwhile();
+    });
+  }
+
+  bool finish_once_begun = false;
+  const prometheus::Counter& resets =
+      util::counter("touchline_http_refusals_total", "", {{"reason", "out_of_date"}});
+  const double resets_before = resets.Value();
 };
 
 TEST_F(expiry, one_that_the_network_still_holds_up_never_arrives) {
@@ -53,6 +64,48 @@ TEST_F(expiry, one_that_the_network_still_holds_up_never_arrives) {
 TEST_F(expiry, nor_does_the_last_of_a_connection_that_would_have_been_closed_by_then) {
   raw_client client = ask_with("Connection: close\r\n");
   let_expire(client, 3200);
+  EXPECT_FALSE(arrives(client));
+}
+
+TEST_F(expiry, a_client_that_has_finished_sending_does_not_escape_it) {
+  raw_client client = ask_with("");
+  hold_up(client, [&] {
+    answer(nullptr, in_ms(200));
+    client.finish_sending();
+    await_reset();
+  });
+}
+
+TEST_F(expiry, nor_does_one_that_asks_for_something_else_meanwhile) {
+  raw_client client = ask_with("");
+  hold_up(client, [&] {
+    answer(nullptr, in_ms(200));
+    client.send("GET /v1/playlist HTTP/1.1\r\nHost: a\r\n\r\n");
+    await_reset();
+  });
+}
+
+TEST_F(expiry, a_body_is_cut_short_if_its_rest_is_held_up) {
+  raw_client client = ask_with("");
+  answer_half(client, [this] { await_reset(); });
+  client.send("\r");
+  EXPECT_THAT(client.receive_all(), ::testing::EndsWith("the start\r\n"));
+}
+
+TEST_F(expiry, a_client_that_cannot_survive_that_gets_the_rest) {
+  finish_once_begun = true;
+  raw_client client = ask_with("Connection: close\r\n");
+  answer_half(client, [this] { harness::run_for(events, 400); });
+  EXPECT_THAT(client.receive_all(), ::testing::EndsWith("the end\r\n0\r\n\r\n"));
+}
+
+TEST_F(expiry, but_not_a_response_of_which_it_has_had_nothing) {
+  finish_once_begun = true;
+  raw_client client = client_that_sent("GET /earlier HTTP/1.1\r\nHost: a\r\n\r\n");
+  client.receive_until("</earlier|>");
+  client.send("GET /v1/hold HTTP/1.1\r\nHost: a\r\n\r\n");
+  ASSERT_TRUE(holds(1));
+  let_expire(client, 100);
   EXPECT_FALSE(arrives(client));
 }
 

@@ -38,6 +38,19 @@ TEST(Request, FindsParametersHeadersAndTheBearerToken) {
   EXPECT_EQ(request{}.bearer(), "");
 }
 
+TEST_F(HttpServer, DatesResponsesAndRefusalsByTheTimeThatItIsGiven) {
+  std::optional<millis> time_ms;
+  start({.time_ms = [&] { return time_ms; }});
+  const auto answer_to = [this](std::string_view sent) {
+    return client_that_sent(sent).receive_until("\r\n\r\n");
+  };
+  EXPECT_THAT(answer_to(get("/a")), ::testing::ContainsRegex("\r\nDate: ..., .. ... 2... ..:..:.. GMT\r\n"));
+  time_ms = 1'799'402'645'999;
+  const std::string line = "\r\nDate: Fri, 08 Jan 2027 10:04:05 GMT\r\n";
+  EXPECT_TRUE(run_until(events, [&] { return count_of(line, answer_to(get("/a"))) == 1; }));
+  EXPECT_THAT(answer_to("nonsense\r\n\r\n"), HasSubstr(line));
+}
+
 TEST_F(HttpServer, AnswersUnderV1CarryCorsOnceAndOthersDoNot) {
   start();
   EXPECT_EQ(count_of("Allow-Origin: *", client_that_sent(get("/v1/a")).receive_until("|>")), 1);

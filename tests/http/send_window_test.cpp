@@ -45,6 +45,24 @@ TEST_P(shared_link, the_same_holds_for_other_sizes_and_speeds) {
   }
 }
 
+TEST(send_window, does_not_credit_a_write_with_the_bytes_ahead_of_it_in_its_socket) {
+  struct : http::send_window::connection {
+    [[nodiscard]] std::optional<io::tcp_progress> progress(std::uint64_t) const override {
+      return io::tcp_progress{.acknowledged_bytes = acknowledged, .packet_bytes = 1500};
+    }
+    [[nodiscard]] std::uint64_t wire_bytes() const override { return 500'000; }
+    void cap_pace(std::optional<double>) override {}
+
+    std::uint64_t acknowledged = 0;
+  } socket;
+  fake_world world(1);
+  http::send_window window(world[1]);
+  window.sending(socket, 1, 100'000, http::traffic_class::video);
+  socket.acknowledged = 530'000;
+  world.run_for(50);
+  EXPECT_EQ(window.downloads().unacknowledged_bytes, 70'000);
+}
+
 TEST_P(shared_link, a_fast_link_is_not_slowed) {
   link.link.mbit_s = 40'000;
   EXPECT_LT(settled(1000).longest_ms, 130);  // the link alone takes 100

@@ -2,11 +2,13 @@
 #pragma once
 
 #include <gmock/gmock.h>
+#include <linux/filter.h>
 
 #include <optional>
 #include <stdexcept>
 #include <thread>
 
+#include "http/body_source.h"
 #include "http/http_client.h"
 #include "http/http_server.h"
 #include "support/io_harness.h"
@@ -15,6 +17,27 @@ namespace touchline::http {
 
 using harness::raw_client;
 using harness::run_until;
+
+/// A body that the test writes.
+struct manual_source final : body_source {
+  void proceed(body_writer to) override {
+    EXPECT_FALSE(std::exchange(asked, true));
+    writer = to;
+    on_proceed();
+  }
+  void stop() noexcept override { ++stops; }
+
+  /// Waits until the server asks for a piece.
+  body_writer next(io::loop& events) {
+    EXPECT_TRUE(run_until(events, [this] { return asked; }));
+    return std::exchange(asked, false) ? writer : body_writer();
+  }
+
+  std::function<void()> on_proceed = [] {};
+  body_writer writer;
+  bool asked = false;
+  int stops = 0;
+};
 
 struct server_fixture : ::testing::Test {
   void start(http_server_options options = {}) {
@@ -55,6 +78,15 @@ struct server_fixture : ::testing::Test {
 
   bool holds(std::size_t count) {
     return run_until(events, [&] { return held.size() == count; });
+  }
+
+  /// Nothing reaches the client while that runs.
+  static void hold_up(const raw_client& client, const std::function<void()>& meanwhile) {
+    sock_filter drop_all = BPF_STMT(BPF_RET | BPF_K, 0);
+    const sock_fprog program{1, &drop_all};
+    ASSERT_EQ(setsockopt(client.fd(), SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program), 0);
+    meanwhile();
+    io::set_option(client.fd(), SOL_SOCKET, SO_DETACH_FILTER, 0);
   }
 
   fetched ask(http_connection& connection, const client_request& request) {
