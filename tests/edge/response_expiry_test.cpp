@@ -1,11 +1,9 @@
-#include <gtest/gtest-spi.h>
+#include "edge/delivery/response_expiry.h"
 
 #include "edge/simulated_network.h"
 
 namespace touchline::testing {
 namespace {
-
-constexpr millis never = std::numeric_limits<millis>::max();
 
 struct response_expiry : ::testing::Test {
   response_expiry() {
@@ -24,6 +22,18 @@ struct response_expiry : ::testing::Test {
     who().session.first_choice = nth(399);
     machine.sessions.set(who().session.session, nth(399));
   }
+  void release_slot() {
+    edge::viewer_table& viewers = machine.core.context().viewers;
+    viewers.release(*viewers.find(who().session.session));
+  }
+  /// Asks as the server does of a body that has not arrived. Returns how long it lasted, up to 20 s.
+  millis life_of(const std::function<millis()>& expires_ms) {
+    const millis began_ms = machine.host.now_ms();
+    while (machine.host.now_ms() < std::min(expires_ms(), began_ms + 20'000)) {
+      net.world.run_for(1000);
+    }
+    return std::min<millis>(expires_ms() - began_ms, 20'000);
+  }
 
   simulated_network net{{.machines = 1}};
   simulated_edge& machine = net.edges[0];
@@ -34,7 +44,7 @@ TEST_F(response_expiry, is_within_4_s_of_the_last_lease_before_a_change) {
   const auto expires_ms = fetch();
   net.run_s(10);
   const millis renewed_ms = machine.host.now_ms();
-  EXPECT_EQ(expires_ms(), never);
+  EXPECT_NEAR(expires_ms(), renewed_ms + 3900, 1);
   change_choice();
   net.run_s(6);
   EXPECT_NEAR(expires_ms(), renewed_ms + 3900, 1);
@@ -48,22 +58,44 @@ TEST_F(response_expiry, never_comes_to_a_download_that_keeps_up_with_the_video) 
   EXPECT_NEAR(expires_ms(), asked_ms + segment_period_ms + 50, 50);
 }
 
-TEST_F(response_expiry, does_not_follow_from_a_lapsed_lease_or_a_released_slot) {
-  const auto expires_ms = fetch();
-  machine.sessions.replicas_answer = false;
-  EXPECT_EQ(expires_ms(), never);
-  ASSERT_NE(machine.core.context().viewers.find(who().session.session), nullptr);
-  machine.core.context().viewers.release(*machine.core.context().viewers.find(who().session.session));
-  EXPECT_EQ(expires_ms(), never);
+TEST_F(response_expiry, never_comes_to_a_viewer_who_changes_nothing) {
+  EXPECT_EQ(life_of(fetch("")), 20'000);
 }
 
-/// It is spared because some stock players stop for good at a reset.
-TEST_F(response_expiry, known_issue_a_stock_players_response_never_goes_out_of_date) {
+TEST_F(response_expiry, comes_to_a_stock_player_too) {
   const auto expires_ms = fetch("");
-  ASSERT_EQ(by_hand.last.value().status, 200);
+  ASSERT_TRUE(expires_ms);
   change_choice();
-  net.run_s(6);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(expires_ms), "");
+  EXPECT_LE(life_of(expires_ms), 3900);
+}
+
+TEST_F(response_expiry, comes_at_an_edge_that_cannot_hear_of_changes) {
+  const auto expires_ms = fetch();
+  machine.sessions.replicas_answer = false;
+  EXPECT_LE(life_of(expires_ms), 3900);
+}
+
+TEST_F(response_expiry, follows_the_replicas_once_the_slot_has_been_released) {
+  who().connection.on_response = [] {};
+  net.run_s(3);
+  const auto expires_ms = fetch();
+  release_slot();
+  EXPECT_EQ(life_of(expires_ms), 20'000);
+  ASSERT_EQ(machine.core.context().viewers.find(who().session.session), nullptr);
+  net.world.run_for(100);
+  change_choice();
+  EXPECT_LE(life_of(expires_ms), 3900);
+}
+
+TEST(native_players, are_known_by_a_range_or_by_their_names) {
+  const auto is_native = [](std::vector<http::http_field> fields) {
+    return edge::is_native_player({.fields = fields});
+  };
+  EXPECT_TRUE(is_native({{"User-Agent", "libmpv"}, {"Range", "bytes=0-"}}));
+  EXPECT_TRUE(is_native({{"User-Agent", "VLC/3.0.24 LibVLC/3.0.24"}}));
+  EXPECT_TRUE(is_native({{"User-Agent", "GStreamer souphttpsrc 1.22.0 libsoup/3.2.2"}}));
+  EXPECT_FALSE(is_native({{"User-Agent", "Mozilla/5.0 (X11; Linux x86_64) Chrome/140.0"}}));
+  EXPECT_FALSE(is_native({}));
 }
 
 }  // namespace

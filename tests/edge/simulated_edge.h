@@ -87,7 +87,14 @@ class fake_session_store final : public sessions::session_store {
   void note_delivery(match_id, session_id, impression shown) override { delivered.push_back(shown.segment); }
   void take_confirmed(sessions::lease_id, std::vector<segment_number>&) override {}
   void change(const session_claims&, sessions::change_request, sessions::preferences_callback) override {}
-  void read(const session_claims&, sessions::preferences_callback) override {}
+  void read(const session_claims& session, sessions::preferences_callback done) override {
+    const auto lease = std::ranges::find(leases_, session.session, &lease_state::session);
+    if (replicas_answer && lease != leases_.end()) {
+      clock_.after(round_ms, [done = std::move(done), known = lease->known] {
+        done({sessions::outcome::confirmed, known});
+      });
+    }
+  }
   void record(const session_claims&, std::vector<impression>, sessions::receipts_callback) override {}
   void end(match_id, session_id, segment_number,
            std::function<void(std::optional<sessions::end_result>)>) override {}

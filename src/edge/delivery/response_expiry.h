@@ -1,12 +1,19 @@
-// When a response that shows one version of a viewer's preferences goes out of date. Only a newer version
-// makes it so. That was confirmed after the last lease with the old one began, and must show 4 s later.
+// When a response that shows one version of a viewer's preferences goes out of date. A newer version can have
+// been confirmed at any time since the replicas were last asked, and must show 4 s later. So a response lasts
+// for as long as they go on confirming its version, however slow its download, and no longer.
 #pragma once
+
+#include <memory>
 
 #include "edge/edge_context.h"
 
 namespace touchline::edge {
 
 constexpr millis change_shown_within_ms = 4000;
+
+/// The player parses a segment as it comes, and stops for good if the body breaks off. The players that were
+/// tried are in journal/bugs/stale-choices-crossed-a-full-link.md.
+bool is_native_player(const http::request& request);
 
 /// For http::response::expires_ms.
 class response_expiry {
@@ -19,13 +26,16 @@ class response_expiry {
   millis operator()();
 
  private:
-  void extend(sessions::lease_id lease, millis now_ms);
+  void follow(sessions::lease_id lease);
+  /// For a viewer who has lost its slot, and so its lease, in the middle of the download.
+  void ask_replicas();
 
   const edge_context* edge_;
   session_id session_;
+  match_id match_;
   std::uint64_t version_;
-  millis expires_ms_;  // if it has been replaced
-  bool replaced_ = false;
+  millis expires_ms_;
+  std::shared_ptr<millis> read_expires_ms_;  // by what ask_replicas() has learnt
 };
 
 }  // namespace touchline::edge

@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 
 #include "edge/delivery/availability.h"
+#include "edge/delivery/response_expiry.h"
 #include "edge/routes/join_handler.h"
 
 namespace touchline::edge {
@@ -96,6 +97,7 @@ void segment_handler::hold(const session_request& request, viewer_slot& viewer, 
                              .track = request.track,
                              .part = query.part,
                              .has_wait = query.has_wait,
+                             .native_player = !query.has_wait && is_native_player(request.http),
                              .early = early,
                              .hops = query.hops};
   if (std::exchange(viewer.redirect_due, false) && !edge_.sessions.leased(viewer.lease, now_ms) &&

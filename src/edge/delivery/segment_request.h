@@ -28,6 +28,7 @@ struct segment_request {
   combination variant;     // what it waits for
   step now = step::await_object;
   bool has_wait = false;
+  bool native_player = false;
   bool early = false;     // it came before the segment did
   std::uint8_t hops = 0;  // times that machines have redirected it, for want of a lease or of room
 

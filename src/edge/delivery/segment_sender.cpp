@@ -120,8 +120,8 @@ void segment_sender::send_video(const segment_request& request, const render::de
   response.chain = ready.body;
   response.traffic = http::traffic_class::video;
   response.viewer = viewer.lease + 1;
-  // Some stock players take a body that is cut short for a whole one, and stop for good.
-  if (chosen && request.has_wait) {
+  if (chosen) {
+    response.finish_once_begun = request.native_player;
     response.expires_ms = response_expiry(edge_, viewer, chosen->version, now_ms, seal.sealed.duration_ms());
   }
   if (chosen && !plain) {
