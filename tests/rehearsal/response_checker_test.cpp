@@ -118,6 +118,10 @@ struct ResponseChecker : ::testing::Test {
 
   [[nodiscard]] std::optional<millis> longest(timing what) const { return results.total(what).quantile(1); }
 
+  [[nodiscard]] std::uint64_t lacking(shortfall kind) const {
+    return results.at(count::shortfalls, static_cast<std::uint32_t>(kind));
+  }
+
   std::vector<json> feed = {{{"seq", 1}, {"time", 10}, {"type", "goal"}, {"team", "home"}, {"player", "h9"}},
                             {{"seq", 2}, {"time", 5}, {"type", "card"}, {"team", "away"}, {"colour", "red"}},
                             {{"seq", 3}, {"time", 30}, {"type", "retract"}, {"ref", 1}},
@@ -127,9 +131,55 @@ struct ResponseChecker : ::testing::Test {
   feed_log log;
   counters results;
   response_checker checker{names, facts, results, "final", false};
-  viewer_record who{
-      .session = "S", .join_sent_ms = kick_off_ms - 20, .joined_ms = kick_off_ms - 10, .node = 0};
+  viewer_record who{.session = "S",
+                    .first_join_sent_ms = kick_off_ms - 20,
+                    .join_sent_ms = kick_off_ms - 20,
+                    .joined_ms = kick_off_ms - 10,
+                    .node = 0};
 };
+
+TEST_F(ResponseChecker, CountsEachWantedSegmentAsGoodOrByItsWorstShortfall) {
+  EXPECT_EQ(good_share(results, 0, 8), std::nullopt);
+  hand_in(valid(0));
+  hand_in(valid(1));
+  hand_in(valid(2));
+  hand_in(plain(3));
+  draft wrong = valid(4);
+  wrong.base = "other video";
+  hand_in(wrong);
+  draft late = plain(5);
+  late.received_ms = published_ms(5) + promised_video_ms + 1;
+  hand_in(late);
+  draft just_in_time = valid(6);
+  just_in_time.received_ms = published_ms(6) + promised_video_ms;
+  hand_in(just_in_time);
+  checker.take_departure(who, published_ms(7) + promised_video_ms + 1);
+  checker.check_some(never, true);
+  EXPECT_EQ(lacking(shortfall::plain), 1);
+  EXPECT_EQ(lacking(shortfall::wrong), 1);
+  EXPECT_EQ(lacking(shortfall::late), 2);
+  EXPECT_EQ(good_share(results, 0, 8), 4.0 / 8);
+  EXPECT_EQ(worst_window_good_share(results, 8), 1.0 / 5);
+}
+
+TEST_F(ResponseChecker, CountsWhatAViewerMissedWhileItWasRefused) {
+  who.first_join_sent_ms = published_ms(0) + 500;
+  who.join_sent_ms = who.joined_ms = published_ms(4) + 20;
+  who.next = 4;
+  hand_in(valid(4));
+  hand_in(valid(5));
+  EXPECT_EQ(lacking(shortfall::not_admitted), 3);
+  EXPECT_EQ(good_share(results, 0, 8), 2.0 / 5);
+}
+
+TEST_F(ResponseChecker, CountsWhatAViewerWhoNeverGotInWantedUntilItLeft) {
+  viewer_record refused{.first_join_sent_ms = published_ms(1) + 1};
+  checker.take_departure(refused, published_ms(5) + 1);
+  checker.check_some(never, true);
+  EXPECT_EQ(lacking(shortfall::not_admitted), 4);
+  EXPECT_EQ(good_share(results, 0, 8), 0);
+  EXPECT_EQ(broken(results), "none");
+}
 
 TEST_F(ResponseChecker, PassesASoundAnswerAndTimesItFromTheSite) {
   EXPECT_EQ(hand_in(valid(0)), "none");

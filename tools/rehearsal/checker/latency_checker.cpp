@@ -21,6 +21,20 @@ timing timed_apart(behaviour kind) {
   return kind == behaviour::stock ? timing::stock : timing::slow;
 }
 
+std::optional<shortfall> shortfall_of(const response_record& response, outcome got, bool in_time) {
+  if (got == outcome::wrong) {
+    return shortfall::wrong;
+  }
+  if (!in_time) {
+    return shortfall::late;
+  }
+  if (got == outcome::plain) {
+    return shortfall::plain;
+  }
+  return response.overlay->rendition == response.rendition ? std::nullopt
+                                                           : std::optional(shortfall::other_rendition);
+}
+
 std::string in_words(const miss& each) {
   switch (each.status) {
     case miss::hedged:
@@ -64,7 +78,10 @@ void latency_checker::note_arrival(segment_number number, node_index node, milli
 void latency_checker::time_response(const response_record& response, outcome got) {
   viewer_record& who = *response.who;
   const wire::segment& published = *facts_.segment(response.number);
-  check_delay(response, published);
+  count_wanted(results_, response.number, shortfall_of(response, got, check_delay(response, published)));
+  if (who.last_response_ms == 0) {
+    count_not_admitted(who, who.next);
+  }
   follow_moves(response, published);
   const millis taken_ms = response.received_ms - std::max(published.published_ms(), response.wanted_ms);
   if (who.kind != behaviour::live) {
@@ -91,13 +108,21 @@ millis latency_checker::expected_request_ms(const viewer_record& who, const wire
   return listed == nullptr ? never : std::max(listed->published_ms() + segment_period_ms, who.joined_ms);
 }
 
-void latency_checker::check_delay(const response_record& response, const wire::segment& published) {
+void latency_checker::count_not_admitted(const viewer_record& who, segment_number end) {
+  for (end = std::min(end, facts_.segment_count());
+       end > 0 && facts_.segment(end - 1)->published_ms() >= who.first_join_sent_ms; --end) {
+    count_wanted(results_, end - 1, shortfall::not_admitted);
+  }
+}
+
+bool latency_checker::check_delay(const response_record& response, const wire::segment& published) {
   const viewer_record& who = *response.who;
   const millis wanted_ms = std::max(response.wanted_ms, published.published_ms());
   const millis from_ms =
       who.kind == behaviour::slow ? wanted_ms : std::min(wanted_ms, expected_request_ms(who, published));
   results_.time(timing::promised, response.received_ms - from_ms, response.number);
-  if (facts_.judged_ms(from_ms, response.received_ms) > promised_video_ms) {
+  const bool in_time = facts_.judged_ms(from_ms, response.received_ms) <= promised_video_ms;
+  if (!in_time) {
     results_.add(count::late, facts_.second(response.received_ms));
     results_.find(topic::delay, [&] {
       return fmt::format("{}: it took {} ms; the viewer had been at {}, and its last request took {} ms{}",
@@ -106,6 +131,7 @@ void latency_checker::check_delay(const response_record& response, const wire::s
                          describe_misses(response, from_ms, names_));
     });
   }
+  return in_time;
 }
 
 void latency_checker::follow_moves(const response_record& response, const wire::segment& published) {
@@ -185,6 +211,13 @@ void latency_checker::hurt(const response_record& response, const std::string& h
 
 void latency_checker::time_departure(const response_record& departure) {
   viewer_record& who = *departure.who;
+  if (who.joined_ms == 0) {
+    count_not_admitted(who, facts_.published_by(departure.received_ms));
+    return;
+  }
+  if (who.last_response_ms == 0) {
+    count_not_admitted(who, who.next);
+  }
   --viewers_[who.node];
   const millis timeout_ms = promised_video_ms + (who.kind == behaviour::slow ? max_stall_ms : 0);
   who.catching_up = facts_.under_fault(who.node, who.last_response_ms, departure.received_ms);
@@ -194,6 +227,7 @@ void latency_checker::time_departure(const response_record& departure) {
     if (facts_.judged_ms(from_ms, departure.received_ms) <= timeout_ms) {
       return;
     }
+    count_wanted(results_, who.next, shortfall::late);
     if (is_due(who, published)) {
       count_due(who, who.next, never);
       results_.time(timing::video, never);

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "model/types.h"
+#include "rehearsal/checker/good_share.h"
 #include "rehearsal/checker/viewer_record.h"
 
 namespace touchline::rehearsal {
@@ -29,7 +30,7 @@ class latency_checker {
   /// A site first held a base at the earliest moment that any of its machines names.
   void note_arrival(segment_number number, node_index node, millis arrived_ms);
   void time_response(const response_record& response, outcome got);
-  /// Counts what the viewer should have had by the time that it left.
+  /// Counts what the viewer should have had by the time that it left, even if it was never admitted.
   void time_departure(const response_record& departure);
 
   [[nodiscard]] const absl::flat_hash_map<node_index, std::uint32_t>& viewers_by_node() const {
@@ -41,7 +42,10 @@ class latency_checker {
   void follow_moves(const response_record& response, const wire::segment& published);
   void time_due(const response_record& response, const wire::segment& published, outcome got);
   void count_due(const viewer_record& who, segment_number number, millis wait_ms);
-  void check_delay(const response_record& response, const wire::segment& published);
+  /// Returns whether the promise was kept.
+  bool check_delay(const response_record& response, const wire::segment& published);
+  /// Counts the segments before `end` that were published after the viewer first asked to join.
+  void count_not_admitted(const viewer_record& who, segment_number end);
   void hurt(const response_record& response, const std::string& how);
   /// When a viewer that keeps up would have wanted it. `never` for a stock player that would not yet.
   [[nodiscard]] millis expected_request_ms(const viewer_record& who, const wire::segment& published) const;

@@ -60,6 +60,11 @@ const wire::segment* match_facts::segment(segment_number number) const {
   return number < segments_.size() ? &segments_[number] : nullptr;
 }
 
+segment_number match_facts::published_by(millis at_ms) const {
+  return static_cast<segment_number>(
+      std::ranges::upper_bound(segments_, at_ms, {}, &wire::segment::published_ms) - segments_.begin());
+}
+
 bool match_facts::under_fault(node_index node, millis from_ms, millis to_ms) const {
   constexpr millis coming_back_ms = 5000;
   return std::ranges::any_of(faults_, [&](const auto& entry) {

@@ -38,6 +38,8 @@ class match_facts {
   /// Null until its PUT has been confirmed.
   [[nodiscard]] const wire::segment* segment(segment_number number) const;
   [[nodiscard]] segment_number segment_count() const { return static_cast<segment_number>(segments_.size()); }
+  /// How many of those had been published by this moment.
+  [[nodiscard]] segment_number published_by(millis at_ms) const;
   [[nodiscard]] bool feed_ended() const { return feed_ended_; }
   [[nodiscard]] const std::vector<known_incident>& incidents() const { return incidents_; }
 

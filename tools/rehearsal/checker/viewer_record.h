@@ -44,8 +44,9 @@ struct viewer_record {
   std::string session;
   site_id nearest_site = 0;
   behaviour kind = behaviour::live;
-  millis join_sent_ms = 0;
-  millis joined_ms = 0;
+  millis first_join_sent_ms = 0;
+  millis join_sent_ms = 0;  // the first attempt since it last waited out a refusal
+  millis joined_ms = 0;     // 0 until it is admitted
   preference_history preferences;
   track_id rendition = 0;    // that it asks for
   std::vector<miss> misses;  // the last few since the last segment

@@ -9,7 +9,7 @@
 
 namespace touchline::rehearsal {
 
-constexpr std::uint32_t wire_version = 3;
+constexpr std::uint32_t wire_version = 4;
 constexpr std::string_view exchange_path = "/rehearsal";
 
 class message_cipher {

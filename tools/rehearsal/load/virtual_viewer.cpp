@@ -61,7 +61,7 @@ virtual_viewer::virtual_viewer(viewer_context& shared, site_id nearest, rng own)
 millis virtual_viewer::arrive() {
   const combination choice = first_choice(context_, record_.nearest_site, rng_);
   record_.preferences.confirmed.push_back({.choice = choice});
-  record_.join_sent_ms = context_.time.now_ms();
+  record_.first_join_sent_ms = record_.join_sent_ms = context_.time.now_ms();
   if (!context_.settings.ladder.rungs.empty()) {
     choose_rendition(rng_.fork(renditions));
   }
@@ -93,8 +93,8 @@ void virtual_viewer::leave(bool goodbye) {
   viewer_.leave(goodbye && !context_.peer);
   if (std::exchange(present_, false)) {
     --context_.watching;
-    context_.checker.take_departure(record_, context_.time.now_ms());
   }
+  context_.checker.take_departure(record_, context_.time.now_ms());
 }
 
 void virtual_viewer::plan_change(std::uint32_t nth) {

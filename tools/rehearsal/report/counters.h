@@ -72,6 +72,10 @@ enum class count : std::uint8_t {
   late,                  // by second: segments that came after their promised time, or were given up for
   lowered_by_edges,      // answers
   filled_in_by_origins,  // answers
+  decoded_whole,         // answers, where others of those decoded had only their key frame
+  wanted,                // by segment
+  good,                  // by segment
+  shortfalls,            // by shortfall
   kinds,
 };
 

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "rehearsal/checker/good_share.h"
 #include "rehearsal/report/network_report.h"
 #include "rehearsal/report/report_text.h"
 
@@ -142,6 +143,8 @@ json by_segment(const report_inputs& from) {
        series(facts.segment_count(),
               [&](std::uint32_t n) { return from.context.seconds(facts.segment(n)->published_ms()); })},
       {"due", series(facts.segment_count(), [&](std::uint32_t n) { return results.at(count::due, n); })},
+      {"good_share", series(facts.segment_count(),
+                            [&](std::uint32_t n) { return or_null(good_share(results, n, n + 1)); })},
       {"combinations", series(facts.segment_count(),
                               [&](std::uint32_t n) { return from.context.workers.overlays().servings(n); })},
       {"publish_ms", timed(timing::publish, 1)},
@@ -225,7 +228,8 @@ json ladder(const report_inputs& from) {
                               {"lowered_by_edges", results.total(count::lowered_by_edges)},
                               {"filled_in_by_origins", results.total(count::filled_in_by_origins)},
                               {"commentary_answers", results.total(count::commentary_answers)},
-                              {"decoded", results.total(count::decoded)}};
+                              {"decoded", results.total(count::decoded)},
+                              {"decoded_whole", results.total(count::decoded_whole)}};
 }
 
 json findings(const counters& results) {
@@ -240,6 +244,14 @@ json violations(const counters& results) {
   json counts = json::object();
   for (std::size_t kind = 0; kind < violation_kinds; ++kind) {
     counts[topic_names.at(kind)] = results.found(static_cast<topic>(kind));
+  }
+  return counts;
+}
+
+json shortfalls(const counters& results) {
+  json counts = json::object();
+  for (std::uint32_t kind = 0; kind < shortfall_names.size(); ++kind) {
+    counts[shortfall_names.at(kind)] = results.at(count::shortfalls, kind);
   }
   return counts;
 }
@@ -274,10 +286,9 @@ json impressions(const report_inputs& from) {
 }  // namespace
 
 std::optional<millis> worst_window_p99_ms(const counters& results, segment_number segments) {
-  constexpr segment_number window = 10'000 / segment_period_ms;
   std::optional<millis> worst = 0;
-  for (segment_number first = 0; first == 0 || first + window <= segments; ++first) {
-    worst = worse(worst, results.span(timing::headline, first, first + window).quantile(0.99));
+  for (segment_number first = 0; first == 0 || first + window_segments <= segments; ++first) {
+    worst = worse(worst, results.span(timing::headline, first, first + window_segments).quantile(0.99));
   }
   return worst;
 }
@@ -286,6 +297,7 @@ json make_report(const report_inputs& from) {
   const counters& results = from.context.results;
   const std::vector<second_sample>& samples = from.sampled.samples();
   const auto timed = [&](timing what) { return percentiles(results.total(what)); };
+  const segment_number segments = from.context.workers.facts().segment_count();
   const std::uint64_t due = results.total(count::due);
   const auto servings = static_cast<double>(
       sum_over_matches(from, [](const match_run& match) { return match.workers.overlays().servings(); }));
@@ -298,8 +310,11 @@ json make_report(const report_inputs& from) {
       {"played_s", rounded(from.played_s, 10)},
       {"start_ms", from.context.workers.facts().start_ms()},
       {"parts", from.context.settings.match.parts},
-      {"worst_window_p99_ms",
-       or_null(worst_window_p99_ms(results, from.context.workers.facts().segment_count()))},
+      {"worst_window_p99_ms", or_null(worst_window_p99_ms(results, segments))},
+      {"good_share", or_null(good_share(results, 0, segments))},
+      {"worst_window_good_share", or_null(worst_window_good_share(results, segments))},
+      {"wanted", results.total(count::wanted)},
+      {"shortfalls", shortfalls(results)},
       {"wait_ms", timed(timing::site)},
       {"worst_site_p99_ms", or_null(worst_site_p99_ms(results))},
       {"from_publish_p99_ms", timed(timing::from_publish)["p99"]},

@@ -113,8 +113,15 @@ std::string tiles(const json& report) {
     const json& value = report[key];
     tile(name, value.is_null() ? "never" : util::dump(value) + " ms", value.is_number() && value <= goal_ms);
   };
+  const auto share = [&](std::string_view name, std::string_view key, double goal) {
+    const json& value = report[key];
+    tile(name, value.is_null() ? "none" : fmt::format("{:.3f}%", 100 * value.get<double>()),
+         value.is_number() && value >= goal);
+  };
   const json& counts = report["impressions"];
   wait("Headline wait", "worst_window_p99_ms", 300);
+  share("Good share", "good_share", 0.9999);
+  share("Good share, worst 10 s", "worst_window_good_share", 0.99);
   wait("Displaced, at worst", "displaced_max_ms", 1000);
   tile("Peak viewers", util::dump(report["peak_viewers"]), true);
   tile("On time", fmt::format("{:.2f}%", 100 * report["on_time_share"].get<double>()),
