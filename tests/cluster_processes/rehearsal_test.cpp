@@ -202,6 +202,7 @@ TEST(Rehearsal, ALadderWithPixelsKeepsEveryPromiseWhileAMachineDies) {
   EXPECT_GT(ladder["answers_by_height"]["180"], 0);
   EXPECT_GT(ladder["commentary_answers"], 0);
   EXPECT_GT(ladder["decoded"], 0);
+  EXPECT_GT(ladder["decoded_whole"], 0);
 }
 
 TEST(Rehearsal, OverHttpsEachViewerKeepsAStandbyConnection) {
@@ -225,6 +226,9 @@ TEST(Rehearsal, ReportsARunningClustersOwnCapacityAndTheJoinsThatItRefuses) {
   expect_every_promise_kept(run);
   EXPECT_EQ(run.report()["capacity"], util::json({{"machine", 20}, {"site", 40}}));
   EXPECT_GT(run.report()["joins_refused"], 0);
+  EXPECT_GT(run.report()["shortfalls"]["not_admitted"], 0);
+  EXPECT_GT(run.report()["good_share"], 0);
+  EXPECT_LT(run.report()["good_share"], 1);
 }
 
 TEST(Rehearsal, MergesWorkersThatItDidNotStartAndJudgesAFaultFromOutside) {

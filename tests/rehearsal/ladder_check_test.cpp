@@ -229,6 +229,8 @@ TEST_F(LadderCheck, SaysWhoSentAnotherRendition) {
   EXPECT_EQ(hand_in(lower), "none");
   EXPECT_EQ(causes(), std::pair(1, 1));
   EXPECT_THAT(results.notes().back().text, HasSubstr("the origins filled it in"));
+  EXPECT_EQ(hand_in(rendered(match, chosen)), "none");
+  EXPECT_EQ(good_share(results, 0, 1), 1.0 / 3);
 
   answer higher = rendered(match, chosen, 0);
   higher.requested = 1;
@@ -250,6 +252,17 @@ TEST_F(LadderCheck, CatchesPicturesThatDoNotDecodeAsTheBaseDoes) {
   std::string damaged = right.video;
   damaged.replace(damaged.size() - 3, 3, "\xff\xff\xff");  // the last picture's bands
   EXPECT_NE(verdict(served_init, damaged), "");
+}
+
+TEST_F(LadderCheck, JudgesTheBandsFromTheKeyFrameAlone) {
+  const answer right = rendered(match, chosen);
+  const std::string served_init = pixels::composite_init(init(0));
+  EXPECT_FALSE(check_pictures({served_init, right.video, right.descriptor}));
+  match.add(own_time_ms - 2000, R"("type":"goal","team":"away")");
+  EXPECT_THAT(check_pictures({served_init, rendered(match, chosen).video, right.descriptor})
+                  .value_or(violation{})
+                  .detail,
+              StartsWith("its score band is not a drawing"));
 }
 
 // The fixture's match has no tracking, so its layers only say that they have no data.

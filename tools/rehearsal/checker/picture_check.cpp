@@ -126,9 +126,12 @@ std::optional<violation> check_pictures(const picture_sample& sample) {
     media::require(track.stream.sequence.rows ==
                        places.play_rows + pixels::guard_rows + pixels::strip_rows + places.band_rows,
                    "its initialisation segment has no room for the bands");
-    const std::vector<pixels::decoded_picture> pictures =
-        decode(track, media::samples_of(sample.video, track.id), places);
-    media::require(digests_of_play(pictures).back() == sample.base_pictures,
+    std::vector<std::string_view> samples = media::samples_of(sample.video, track.id);
+    if (!sample.base_pictures && !samples.empty()) {
+      samples.resize(1);
+    }
+    const std::vector<pixels::decoded_picture> pictures = decode(track, samples, places);
+    media::require(!sample.base_pictures || digests_of_play(pictures).back() == sample.base_pictures,
                    "its play does not decode as the base does");
     media::require(std::ranges::count(pictures, pictures.front().below, &pixels::decoded_picture::below) ==
                        std::ssize(pictures),

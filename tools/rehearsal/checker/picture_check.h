@@ -20,8 +20,8 @@ std::vector<std::uint64_t> digests_of_base_pictures(std::string_view init,
 struct picture_sample {
   std::string_view init;  // as the edge served it
   std::string_view video;
-  std::string_view descriptor;  // has been found right
-  std::uint64_t base_pictures = 0;
+  std::string_view descriptor;                 // has been found right
+  std::optional<std::uint64_t> base_pictures;  // without it, only the key frame is decoded, for its bands
 };
 
 /// Throws if this machine cannot decode or draw.

@@ -15,8 +15,11 @@ constexpr int low_priority = 10;
 
 }  // namespace
 
-picture_sampler::picture_sampler(io::loop& owner, counters& results)
-    : results_(results), thread_(owner, 1, "pictures") {
+picture_sampler::picture_sampler(io::loop& owner, counters& results, const wire::plan& plan)
+    : results_(results),
+      workers_(plan.workers()),
+      next_turn_(plan.worker_number()),
+      thread_(owner, 1, "pictures") {
   thread_.run([] { setpriority(PRIO_PROCESS, static_cast<id_t>(gettid()), low_priority); }, [] {});
 }
 
@@ -25,15 +28,21 @@ void picture_sampler::check(sampled_answer answer) {
     return;
   }
   ++waiting_;
+  const bool whole = answer.number >= next_turn_;
+  if (whole) {
+    next_turn_ += ((answer.number - next_turn_) / workers_ + 1) * workers_;
+  }
   const auto wrong = std::make_shared<std::optional<violation>>();
   std::string label = std::move(answer.label);
   thread_.run(
-      [answer = std::move(answer), wrong] {
-        *wrong = check_pictures({*answer.init, *answer.video, answer.descriptor, answer.base_pictures});
+      [answer = std::move(answer), wrong, whole] {
+        *wrong = check_pictures({*answer.init, *answer.video, answer.descriptor,
+                                 whole ? std::optional(answer.base_pictures) : std::nullopt});
       },
-      [this, wrong, label = std::move(label)] {
+      [this, wrong, whole, label = std::move(label)] {
         --waiting_;
         results_.add(count::decoded);
+        results_.add(count::decoded_whole, 0, whole ? 1 : 0);
         if (*wrong) {
           results_.find((*wrong)->about, [&] { return fmt::format("{}: {}", label, (*wrong)->detail); });
         }

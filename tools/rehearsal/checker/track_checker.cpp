@@ -85,7 +85,8 @@ void track_checker::sample(cached_overlay& overlay, const wire::segment& publish
   shared_bytes video = std::exchange(overlay.base, nullptr);
   if (const auto init = inits_.find(width_of(overlay.rendition)); init != inits_.end()) {
     samples_.push_back({label, init->second, std::move(video), overlay.descriptor,
-                        published.renditions(static_cast<int>(overlay.rendition)).pictures()});
+                        published.renditions(static_cast<int>(overlay.rendition)).pictures(),
+                        published.number()});
   }
 }
 

@@ -22,6 +22,7 @@ struct sampled_answer {
   shared_bytes video;
   std::string descriptor;
   std::uint64_t base_pictures = 0;
+  segment_number number = 0;
 };
 
 /// Times are by the coordinator's clock.

@@ -64,6 +64,7 @@ void worker_registry::assign_viewers() {
   for (auto& [id, each] : members_) {
     each.plan = plan_;
     each.plan.set_worker_number(number++);
+    each.plan.set_workers(static_cast<std::uint32_t>(members_.size()));
   }
   for (node_index node = 0; node < names_.file().nodes.size(); ++node) {
     std::vector<wire::part*> players;

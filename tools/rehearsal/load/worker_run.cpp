@@ -45,7 +45,7 @@ worker_run::worker_run(io::loop& owner, const worker_options& options, const wir
       time_(owner, http_, names_, plan.measure_clocks() ? &coordinator : nullptr),
       checker_(names_, facts_, results_, plan.match(), plan.peer(), settings_.ladder, settings_.match.pixels),
       proofs_(owner, settings_.match, results_),
-      pictures_(owner, results_),
+      pictures_(owner, results_, plan),
       context_{settings_,
                population_,
                names_,
