@@ -14,6 +14,8 @@ struct network_layout {
   std::uint32_t machines = 3;
   std::uint32_t capacity = 10'000;
   std::uint64_t seed = 1;
+  std::uint32_t shards_each = 1;    // of a machine, each with another first fallback
+  std::uint32_t removed_sites = 0;  // which the map still names
 };
 
 /// One request at a time, answered into `on_response`.
@@ -120,11 +122,16 @@ class simulated_network {
       cluster::node_entry& node = *map.add_nodes();
       node.set_site(id / layout.machines);
       node.set_public_url("http://" + std::to_string(id));
-      cluster::shard_entry& shard = *map.add_shards();
-      shard.set_home(id);
-      for (node_id step = 0; step < std::min(3U, count); ++step) {
-        shard.add_replicas((id + step * (layout.sites >= 3 ? layout.machines : 1)) % count);
+      for (node_id stride = 1; stride <= layout.shards_each; ++stride) {
+        cluster::shard_entry& shard = *map.add_shards();
+        shard.set_home(id);
+        for (node_id step = 0; step < std::min(3U, count); ++step) {
+          shard.add_replicas((id + step * stride * (layout.sites >= 3 ? layout.machines : 1)) % count);
+        }
       }
+    }
+    for (std::uint32_t removed = 0; removed < layout.removed_sites; ++removed) {
+      map.add_sites();
     }
     for (node_id id = 0; id < count; ++id) {
       edges.emplace_back(world, id, map, edges, signer, layout.capacity);
@@ -188,6 +195,16 @@ class simulated_network {
     }
   }
 
+  /// Its viewers' connections are reset.
+  void kill(node_id machine) {
+    world[machine].kill();
+    for (viewer& who : viewers) {
+      if (who.at == machine) {
+        fail_over(who);
+      }
+    }
+  }
+
   /// What viewers get in that many seconds.
   counts run_s(millis seconds) {
     seen = {};
@@ -202,6 +219,7 @@ class simulated_network {
   std::deque<simulated_edge> edges;
   std::deque<viewer> viewers;
   bool stalled = false;
+  bool stock = false;          // viewers send no `wait`, and follow a redirect for one segment only
   bool patient = false;        // viewers keep a silent request open, as players that hedge do
   millis slow_sending_ms = 0;  // for the requests of one viewer in five
   millis least_wait_ms = 400;
@@ -212,7 +230,8 @@ class simulated_network {
     const millis due_ms = published_ms_[who.session.match].back() + segment_period_ms;
     const bool exists = who.next < published_ms_[who.session.match].size();
     const millis wait_ms = std::max<millis>(exists ? 0 : due_ms + 300 - world.now_ms(), least_wait_ms);
-    who.connection.get(world, edges[who.at], who.token, who.next, "wait=" + std::to_string(wait_ms));
+    who.connection.get(world, edges[who.at], who.token, who.next,
+                       stock ? "" : "wait=" + std::to_string(wait_ms));
     world.at(world.now_ms() + wait_ms + 500, [this, &who, serial = who.connection.serial] {
       const auto& last = who.connection.last;
       if (!patient && who.connection.serial == serial && (!last || last->first_byte_ms > world.now_ms())) {
@@ -235,6 +254,7 @@ class simulated_network {
       const simulated_connection::answer got = *who.connection.last;
       if (got.status == 200) {
         count(who, got);
+        who.at = stock ? who.urls[who.url % who.urls.size()] : who.at;
       } else if (got.status == 307) {
         ++seen.redirects;
         who.at = std::stoul(got.headers.substr(got.headers.find("//") + 2));

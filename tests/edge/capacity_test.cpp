@@ -1,0 +1,99 @@
+// Audiences whose cost can be worked out by hand, and whether edges admit and serve what fits. Each expected
+// failure has a twin that passes, and differs only in the trigger. journal/what-should-fit.md has the
+// figures.
+#include <gtest/gtest-spi.h>
+
+#include "edge/simulated_crowd.h"
+#include "edge/simulated_network.h"
+
+namespace touchline::testing {
+namespace {
+
+/// A segment of 1080p over HTTPS, with or without its overlay.
+constexpr edge_costs hd_costs{
+    .read_us = 20, .write_us = 700, .render_ms = 0.01, .connection_us = 620, .join_us = 280};
+/// Small segments on a host ten times slower than a real one, so that each viewer stands for ten.
+constexpr edge_costs rush_costs{
+    .read_us = 10, .write_us = 7, .render_ms = 0.001, .connection_us = 450, .join_us = 200, .slowdown = 10};
+
+struct loop_capacity : ::testing::TestWithParam<std::uint64_t> {
+  /// What a crowd gets from sites of one edge, from its first join until 10 s after its last.
+  static simulated_crowd::counts play(edge_costs costs, std::uint32_t sites, std::uint32_t viewers_each,
+                                      millis joining_s) {
+    simulated_crowd crowd({.sites = sites, .seed = GetParam()});
+    crowd.servers.set_costs(costs);
+    crowd.join(sites * viewers_each, joining_s * 1000);
+    return crowd.run_s(joining_s + 10);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(seeds, loop_capacity, ::testing::Values(1, 2, 3));
+
+TEST_P(loop_capacity, hd_that_takes_a_fifth_of_the_loop_keeps_its_overlays) {
+  const auto seen = play(hd_costs, 3, 550, 20);
+  EXPECT_EQ(seen.plain + seen.joins_failed + seen.late, 0) << seen;
+}
+
+TEST_P(loop_capacity, known_issue_hd_that_takes_a_third_of_the_loop_goes_plain) {
+  const auto seen = play(hd_costs, 3, 1000, 20);
+  EXPECT_EQ(seen.late + seen.behind, 0) << seen;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seen.plain, 0), "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seen.joins_failed, 0), "");
+}
+
+TEST_P(loop_capacity, a_crowd_that_comes_slowly_is_admitted) {
+  const auto seen = play(rush_costs, 5, 700, 48);
+  EXPECT_EQ(seen.plain + seen.joins_failed + seen.late, 0) << seen;
+}
+
+TEST_P(loop_capacity, known_issue_the_handshakes_of_a_rush_are_charged_to_those_who_watch) {
+  const auto seen = play(rush_costs, 5, 700, 12);
+  EXPECT_EQ(seen.late + seen.behind, 0) << seen;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seen.joins_failed, 0), "");
+}
+
+/// Sites of one edge, each with a link that carries 100 viewers, have been offered that many.
+struct filled_links {
+  explicit filled_links(std::uint32_t sites, bool stock, std::uint32_t removed_sites = 0)
+      : net({.sites = sites, .machines = 1, .shards_each = 4, .removed_sites = removed_sites}) {
+    net.stock = stock;
+    net.patient = true;
+    net.set_costs({.render_ms = 0.01, .link_mbit_s = 20});
+    net.set_segment_bytes(50'000);
+    net.start_match(1);
+    net.join(1, sites * 100, 30'000);
+    EXPECT_EQ(net.run_s(35).late, 0);
+    EXPECT_GT(net.viewers.size(), sites * 45);
+  }
+
+  /// In the second ten seconds after a site is killed.
+  std::uint64_t late_after_a_loss() {
+    net.kill(0);
+    net.run_s(10);
+    return net.run_s(10).late;
+  }
+
+  simulated_network net;
+};
+
+TEST(link_capacity, stock_players_fit_on_their_first_fallbacks_when_one_site_of_seven_is_lost) {
+  EXPECT_EQ(filled_links(7, true).late_after_a_loss(), 0);
+}
+
+TEST(link_capacity, known_issue_first_fallbacks_overfill_when_one_site_of_forty_is_lost) {
+  for (const bool stock : {true, false}) {
+    const std::uint64_t late = filled_links(40, stock).late_after_a_loss();
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "");
+  }
+}
+
+TEST(link_capacity, five_sites_admit_what_three_can_carry) {
+  EXPECT_LE(filled_links(5, false).net.viewers.size(), 300);
+}
+
+TEST(link_capacity, known_issue_removed_sites_count_as_room) {
+  const std::size_t admitted = filled_links(5, false, 5).net.viewers.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(admitted, 300), "");
+}
+
+}  // namespace
+}  // namespace touchline::testing
