@@ -1,5 +1,7 @@
 #include "admin/routes.h"
 
+#include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <absl/time/clock.h>
 #include <fmt/format.h>
@@ -50,6 +52,18 @@ path_parts split_path(std::string_view path) {
   return parts;
 }
 
+std::string basic_password(const http::request& request) {
+  constexpr absl::string_view scheme = "Basic ";
+  const std::string value(request.header("Authorization"));
+  std::string pair;
+  if (!absl::StartsWithIgnoreCase(value, scheme) ||
+      !absl::Base64Unescape(value.substr(scheme.size()), &pair)) {
+    return {};
+  }
+  const std::size_t colon = pair.find(':');
+  return colon == std::string::npos ? "" : pair.substr(colon + 1);
+}
+
 bool authorise(const http::request& request, const http::response_handle& reply,
                const cluster::accepted_tokens& token, std::string_view whose) {
   if (token.accepts(request.bearer())) {
@@ -69,7 +83,8 @@ bool authorise_read(const http::request& request, const http::response_handle& r
 
 bool refuse_doubtful_token(const http::request& request, const http::response_handle& reply,
                            const required_keys& keys) {
-  const std::string_view doubt = keys.doubt_about(request.bearer());
+  const std::string_view doubt = request.bearer().empty() ? keys.doubt_about(basic_password(request))
+                                                          : keys.doubt_about(request.bearer());
   if (!doubt.empty()) {
     reply.problem(503, doubt);
   }

@@ -24,6 +24,10 @@ using path_parts = absl::InlinedVector<std::string_view, 6>;
 /// The parts of a path between its slashes: "/v1/matches/final" gives three.
 path_parts split_path(std::string_view path);
 
+/// The password of `Authorization: Basic`, or empty. That is how a publisher sends a token that is in its
+/// URL.
+std::string basic_password(const http::request& request);
+
 /// Answers 401 and returns false unless the request carries `token`. `whose` is "operator" or "publisher".
 bool authorise(const http::request& request, const http::response_handle& reply,
                const cluster::accepted_tokens& token, std::string_view whose);

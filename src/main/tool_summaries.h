@@ -6,6 +6,7 @@ namespace touchline::cli {
 constexpr const char* up_summary = "Run a whole cluster on this machine";
 constexpr const char* feed_summary = "Publish a generated match, or your own video and events";
 constexpr const char* ingest_summary = "Encode and publish live video from SRT, RTMP or a file";
+constexpr const char* encoder_summary = "Print a new URL for your own encoder to upload to";
 constexpr const char* watch_summary = "Watch a match as one viewer, printing each segment's overlay";
 constexpr const char* rehearse_summary = "Play a match day and check every answer";
 constexpr const char* rehearse_worker_summary = "Play some of a rehearsal's viewers from this host";

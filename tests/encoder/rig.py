@@ -106,12 +106,9 @@ class Rig(ExitStack):
         self.callback(nginx.terminate)
         until(lambda: self.request("GET", self.proxy_url + "/").status)
 
-    def connect(self, url: str, timeout_s: float = 20, source: str = "") -> http.client.HTTPSConnection:
+    def connect(self, url: str, timeout_s: float = 20) -> http.client.HTTPSConnection:
         return http.client.HTTPSConnection(
-            urlsplit(url).netloc,
-            timeout=timeout_s,
-            context=self.cluster.trust,
-            source_address=(source, 0) if source else None,
+            urlsplit(url).netloc, timeout=timeout_s, context=self.cluster.trust
         )
 
     def send(

@@ -1,4 +1,5 @@
 """Real ffmpeg, and its files in awkward orders, against a cluster of the program in TOUCHLINE_PROGRAM."""
+import base64
 import functools
 import os
 import re
@@ -6,14 +7,14 @@ import subprocess
 import tempfile
 import time
 import unittest
-from collections.abc import Callable
 from contextlib import closing
 from pathlib import Path
+from urllib.parse import urljoin
 
 from independent import segment
 
 from .camera import CODECS, FROM_CAMERA, Camera, frame_numbers, hls_output
-from .rig import Response, Rig, frozen, now_ms, until
+from .rig import CATALOGUE, Response, Rig, frozen, now_ms, until
 
 
 @functools.cache
@@ -169,37 +170,86 @@ class Delivery(Case):
         self.assertEqual(firsts[:3], list(main.numbers[::50]))
         self.assertEqual(firsts[3:], list(range(firsts[3], 1350, 50)))
 
-    def race_alike_encoders(self, put: Callable[[str, str, bytes], None]) -> None:
-        """The backup overtakes with its second segment. `put` takes a host, a file and its bytes."""
-        live, backup = "127.0.0.2", "127.0.0.3"
-        for name, hosts in (
+
+class Identity(Case):
+    def new_url(self, *options: str) -> str:
+        command = [os.environ["TOUCHLINE_PROGRAM"], "encoder", f"--cluster={self.rig.folder / 'cluster'}"]
+        command += [f"--match={self.match.rpartition('/')[2]}", *options]
+        return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
+
+    def test_alike_encoders_on_one_host_are_not_spliced(self) -> None:
+        """The backup overtakes with its second segment."""
+        live, backup = self.new_url(), self.new_url()
+        for name, urls in (
             ("init.mp4", (live, backup)),
             ("live0.m4s", (live, backup)),
             ("live1.m4s", (backup, live)),
         ):
             time.sleep(2 if name == "live1.m4s" else 0)
-            for host in hosts:
+            for url in urls:
                 body = encoded()[name]
-                put(
-                    host,
-                    name,
-                    body[:-1] + bytes([body[-1] ^ 1]) if host == backup and "m4s" in name else body,
-                )
+                if url == backup and "m4s" in name:
+                    body = body[:-1] + bytes([body[-1] ^ 1])
+                self.rig.request("PUT", f"{url}/{name}", body, self.token)
         self.expect_files(2)
 
-    def test_alike_encoders_on_two_hosts_are_not_spliced(self) -> None:
-        def put(host: str, name: str, body: bytes) -> None:
-            with closing(self.rig.connect(self.url(), source=host)) as connection:
-                self.rig.send(connection, "PUT", self.url(f"/hls/{name}"), body, self.token)
-                connection.getresponse().read()
+    def test_a_later_match_of_the_same_name_takes_nothing_from_an_earlier_ones_encoder(self) -> None:
+        def change(method: str, path: str, body: object, token: str) -> None:
+            answer = self.rig.request(method, self.url(path), body, token)
+            if answer.status == 307:
+                answer = self.rig.request(
+                    method, urljoin(self.url(path), answer.headers["Location"]), body, token
+                )
+            self.assertLess(answer.status, 300, answer.body)
 
-        self.race_alike_encoders(put)
+        earlier, operator = self.new_url(), self.rig.cluster.operator_token
+        change("POST", "/end", b"", self.token)
+        self.assertEqual(self.rig.request("POST", self.url("/encoders"), b"", self.token).status, 409)
+        change("DELETE", "?force=true", None, operator)
+        change("PUT", "", CATALOGUE, operator)
+        for url, status in ((earlier, 404), (self.new_url(), 201)):
+            for name in ("init.mp4", "live0.m4s"):
+                self.assertEqual(
+                    self.rig.request("PUT", f"{url}/{name}", encoded()[name], self.token).status, status
+                )
 
-    def test_alike_encoders_that_one_proxy_names_are_not_spliced(self) -> None:
-        def put(host: str, name: str, body: bytes) -> None:
-            self.rig.request("PUT", self.url(f"/hls/{name}"), body, self.token, {"X-Forwarded-For": host})
+    def test_a_name_is_checked_and_is_in_the_id(self) -> None:
+        def ask(body: object) -> Response:
+            return self.rig.request("POST", self.url("/encoders"), body, self.token)
 
-        self.race_alike_encoders(put)
+        for body in ({"name": "a/b"}, {"name": 1}, {"nmae": "a"}, [], b"{"):
+            self.assertEqual(ask(body).status, 400, body)
+        given = ask({"name": "backup"}).json()
+        self.assertRegex(given["encoder"], r"^backup\.id-[0-9a-f]{32}$")
+        self.assertEqual(given["path"], f"{self.match}/hls/{given['encoder']}")
+
+    def test_a_basic_password_serves_only_as_the_publishers_token(self) -> None:
+        def status(path: str, credentials: str) -> int:
+            header = {"Authorization": "basic " + base64.b64encode(credentials.encode()).decode()}
+            return self.rig.request("PUT", self.url(path), encoded()["init.mp4"], headers=header).status
+
+        self.assertEqual(status("/hls/init.mp4", f"anyone:{self.token}"), 201)
+        for wrong in (self.token, f"{self.token}:", f"anyone:{self.token}x", ""):
+            self.assertEqual(status("/hls/init.mp4", wrong), 401)
+        self.assertEqual(status("/delay", f"anyone:{self.rig.cluster.operator_token}"), 401)
+
+    def publish_with_no_header(self, *options: str) -> None:
+        metric = 'touchline_publish_requests_total{route="encoder",status="401"}'
+        refused = self.rig.count(metric)
+        url = self.new_url("--with-token", *options)
+        muxer = f"-f hls -hls_segment_type fmp4 -method PUT {url}/live.m3u8"
+        self.expect_every_frame(Camera(f"ffmpeg -v error {FROM_CAMERA} -t 6 {CODECS} {muxer}", 6, speed=3))
+        self.assertEqual(self.rig.count(metric), refused)
+
+    def test_ffmpeg_publishes_with_the_token_in_its_url(self) -> None:
+        self.publish_with_no_header()
+
+    def test_it_does_through_nginx_too(self) -> None:
+        self.publish_with_no_header(
+            f"--origin={self.rig.proxy_url}",
+            f"--publisher-token={self.token}",
+            f"--ca-file={self.rig.folder / 'certificate.pem'}",
+        )
 
 
 class WithNoProxy(Case):

@@ -9,6 +9,7 @@
 #include "origin/ingest/uploads/encoder_requests.h"
 #include "support/ffmpeg.h"
 #include "three_origins.h"
+#include "util/json.h"
 #include "util/metrics.h"
 
 namespace touchline::origin {
@@ -40,7 +41,6 @@ struct encoder_process {
   std::string init_path = "init.mp4";
   std::optional<millis> delay_ms;
   bool resends_init = false;
-  std::string host;
 
   [[nodiscard]] millis due_ms(int number) const { return started_ms + millis{2000} * (number + 1); }
 };
@@ -61,23 +61,23 @@ class Encoder : public ::testing::Test {
   }
   void segment_at(millis at_ms, const encoder_process& from, int number) {
     upload_at(at_ms, names(from.stream, number, number), [from, number](const publish_queue& at) {
-      submission job =
-          upload_segment(at, "final", {fmt::format("{}{}.m4s", from.prefix, number), from.delay_ms},
-                         stream(from.stream).segments.at(number));
-      job.source = {.arrived_ms = at.context().clock.now_ms(), .client_host = from.host};
-      return job;
+      return upload_segment(at, "final", {fmt::format("{}{}.m4s", from.prefix, number), from.delay_ms},
+                            stream(from.stream).segments.at(number));
     });
     if (from.resends_init) {
       init_at(at_ms + 2, from);
     }
   }
-  void playlist_at(millis at_ms, const encoder_process& from, int number, bool ended = false) {
-    upload_at(at_ms, "playlist", [=](const publish_queue& at) {
-      return upload_playlist(at, "final", "live.m3u8",
-                             {.init_uri = from.init_path,
-                              .segment_uris = {fmt::format("{}{}.m4s", from.prefix, number)},
-                              .ended = ended});
-    });
+  /// Asks for an id, and gives the folder that goes with it.
+  std::string new_folder() {
+    const publish_result given = rig.ask(0, add_encoder(rig.at(0), "final", "truck"));
+    return util::json::parse(given.text).at("encoder").get<std::string>() + "/";
+  }
+  encoder_process with_id(encoder_process process) {
+    const std::string folder = new_folder();
+    process.prefix.insert(0, folder);
+    process.init_path.insert(0, folder);
+    return process;
   }
   void on_time(const encoder_process& from, int first, int last) {
     if (first == 0) {
@@ -364,10 +364,10 @@ TEST_F(Takeover, ByABackupWhoseClockIsAnHourSlowLosesNoPicture) {
 
 class AlikeEncoders : public Encoder, public ::testing::WithParamInterface<unsigned> {};
 
-TEST_P(AlikeEncoders, OnTwoHostsAreNeverSplicedHoweverTheirUploadsRace) {
+TEST_P(AlikeEncoders, AreNeverSplicedHoweverTheirUploadsRace) {
   std::mt19937 random(GetParam());
-  const encoder_process twin{.stream = 'B', .started_ms = 100, .host = "192.0.2.2"};
-  main.host = "192.0.2.1";
+  const encoder_process twin = with_id({'B', 100});
+  main = with_id(main);
   on_time(main, 0, 0);
   on_time(twin, 0, 0);
   const int lost = 2 + static_cast<int>(random() % 6);
@@ -380,56 +380,63 @@ TEST_P(AlikeEncoders, OnTwoHostsAreNeverSplicedHoweverTheirUploadsRace) {
   EXPECT_EQ(play(), names('A', 0, lost - 1) + " | " + names('A', lost + 1, 11));
 }
 
-TEST_P(AlikeEncoders, BehindAProxyWithTwoAddressesAreStillToldApartByTheirTimes) {
-  std::mt19937 random(GetParam());
-  for (int number = 0; number < 12; ++number) {
-    for (encoder_process each : {main, encoder_process{'B', 700}}) {
-      each.host = fmt::format("192.0.2.{}", random() % 2);
-      on_time(each, number, number);
-    }
-  }
-  EXPECT_EQ(play(0), names('A', 0, 11));
-}
-
 INSTANTIATE_TEST_SUITE_P(, AlikeEncoders, ::testing::Range(0U, 20U));
 
-TEST_F(Encoder, ThatMovesToAnotherAddressCarriesOn) {
-  on_time({.host = "192.0.2.1"}, 0, 4);
-  on_time({.host = "192.0.2.2"}, 5, 9);
-  EXPECT_EQ(play(), names('A', 0, 9));
-}
-
-TEST_F(Encoder, ThatMovesToItsBackupsProxyIsNotTakenForTheBackup) {
-  on_time({.host = "192.0.2.1"}, 0, 4);
-  on_time({.host = "192.0.2.2"}, 5, 9);
-  on_time({.stream = 'B', .started_ms = 700, .host = "192.0.2.2"}, 0, 9);
-  EXPECT_EQ(play(0), names('A', 0, 9));
-}
-
-TEST_F(Encoder, KnownIssueTwoEncodersThatAreAlikeOnOneUrlAndHostCanBeSpliced) {
+TEST_F(Encoder, ThatLosesASegmentGetsNoneOfItsTwinsThoughThatComesJustWhenItWasDue) {
+  main = with_id(main);
+  const encoder_process twin = with_id({'B', 100});
   on_time(main, 0, 3);
   on_time(main, 5, 6);
-  on_time({'B', 100}, 0, 3);
-  on_time({'B', -50}, 4, 4);
-  on_time({'B', 100}, 5, 6);
-  const std::string played = play();
-  ASSERT_THAT(played, ::testing::StartsWith(names('A', 0, 3)));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(played, "A0 A1 A2 A3 | A5 A6"), "");
+  on_time(twin, 0, 3);
+  segment_at(main.due_ms(4) - 50, twin, 4);
+  on_time(twin, 5, 6);
+  EXPECT_EQ(play(), "A0 A1 A2 A3 | A5 A6");
+  EXPECT_EQ(encoder_status_of(head()).standby_encoders, 1U);
 }
 
-/// The match is deleted and created again at 3 s, while the first uploads of `main` wait in a proxy.
+TEST_F(Encoder, WhoseInitIsLostDoesNotTakeAnotherEncoders) {
+  init_at(1999, with_id({'C'}));
+  main = with_id(main);
+  segment_at(2000, main, 0);
+  on_time(main, 1, 3);
+  EXPECT_EQ(play(), "");
+}
+
+TEST_F(Encoder, MayRestartUnderItsIdOrUnderANewOne) {
+  main = with_id(main);
+  on_time(main, 0, 2);
+  on_time({'C', 7000, main.prefix, main.init_path}, 0, 5);
+  on_time(with_id({'A', 20'000}), 0, 3);
+  EXPECT_EQ(play(), "A0 A1 A2 | " + names('C', 0, 5) + " | " + names('A', 0, 3));
+}
+
+TEST_F(Encoder, WithAMistypedIdIsRefused) {
+  const std::string folder = new_folder();
+  const auto status_in = [this](const std::string& used) {
+    return rig.ask(1, upload_init(rig.at(1), "final", {used + "init.mp4"}, stream('A').init)).status;
+  };
+  EXPECT_EQ(status_in("x" + folder), 404);
+  EXPECT_EQ(status_in(folder.substr(0, folder.size() - 2) + "/"), 404);
+  EXPECT_EQ(status_in(".id-/"), 404);
+  EXPECT_EQ(status_in(folder), 201);
+}
+
+/// The match is deleted and created again at 3 s, while an encoder's first uploads wait in a proxy.
 class ReusedName : public Encoder {
  protected:
   void SetUp() override {
+    earlier = with_id(main);
     rig.world.run_for(3000);
     ASSERT_EQ(rig.end(0).status, 200);
     ASSERT_EQ(rig.ask(0, delete_match(rig.at(0), "final", true)).status, 204);
     ASSERT_EQ(rig.overwrite(0, [this] { return create_match(rig.at(0), "final", {}); }).status, 201);
-    init_at(4000, main);
   }
+
+  encoder_process earlier;
 };
 
 TEST_F(ReusedName, TakesOnlyWhatWasFilmedSinceTheDeletion) {
+  init_at(4000, main);
   captured_at(4100, 0, 0);
   captured_at(6000, 2, 4000);
   captured_at(8000, 3, 6000);
@@ -437,11 +444,18 @@ TEST_F(ReusedName, TakesOnlyWhatWasFilmedSinceTheDeletion) {
   EXPECT_EQ(answer_to("A0").status, 307);
 }
 
-TEST_F(ReusedName, KnownIssueASegmentWithNoCaptureTimeStaysOutOfTheLaterMatch) {
-  segment_at(4100, main, 0);
-  const std::string played = play(20'000);
-  ASSERT_THAT(played, ::testing::AnyOf("", "A0"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(played, ""), "");
+TEST_F(ReusedName, TakesNothingFromAnEncoderOfTheDeletedMatch) {
+  init_at(4000, earlier);
+  segment_at(4100, earlier, 0);
+  upload_at(4200, "playlist", [this](const publish_queue& at) {
+    return upload_playlist(at, "final", earlier.prefix + ".m3u8", {});
+  });
+  EXPECT_EQ(play(20'000), "");
+  for (const char* upload : {"init A", "A0", "playlist"}) {
+    EXPECT_EQ(answer_to(upload).status, 404) << upload;
+  }
+  on_time(with_id({'A', 25'000}), 0, 2);
+  EXPECT_EQ(play(), "A0 A1 A2") << "the very same bytes";
 }
 
 TEST_F(Encoder, AudioThatComesFirstGivesWayToThePicture) {

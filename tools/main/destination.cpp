@@ -1,15 +1,19 @@
 #include "main/destination.h"
 
 #include <absl/strings/ascii.h>
+#include <fmt/format.h>
 
 #include "ctl/cluster_file.h"
 #include "util/files.h"
+#include "util/json.h"
 #include "util/log.h"
 
 namespace touchline::cli {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr millis request_timeout_ms = 10'000;
 
 std::string token_in_cluster_file(const fs::path& file) {
   return ctl::read_cluster_file(file).publisher_token;
@@ -93,6 +97,35 @@ destination destination::resolved() const {
     return publishing::credentials{token(), authority ? authority() : nullptr};
   };
   return found;
+}
+
+std::string destination::call(const char* verb, std::string_view path, std::string body) const {
+  io::loop loop;
+  publishing::origin_client client(loop, origins, {}, publisher);
+  http::fetched answer;
+  client.send({.verb = verb, .target = fmt::format("/v1/matches/{}{}", match, path), .body = std::move(body)},
+              [&](int status, const std::string& text) {
+                answer = {status, text};
+                loop.stop();
+              });
+  loop.after(request_timeout_ms, [&loop] { loop.stop(); });
+  loop.run();
+  switch (answer.status) {
+    case 200:
+    case 201:
+      return answer.body;
+    case 0:
+      throw std::runtime_error(fmt::format("no origin answers. The last failure: {}", client.last_failure()));
+    case 401:
+      throw std::runtime_error("the origins do not accept the publisher's token");
+    default:
+      throw std::runtime_error(fmt::format("the match '{}' got {}: {}", match, answer.status,
+                                           publishing::read_problem(answer.body).detail));
+  }
+}
+
+std::string destination::new_encoder(std::string_view name) const {
+  return util::json::parse(call("POST", "/encoders", util::dump({{"name", name}}))).at("path");
 }
 
 }  // namespace touchline::cli

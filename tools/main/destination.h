@@ -1,4 +1,5 @@
-// The options by which `feed` and `ingest` find the origins.
+// The options by which `feed`, `ingest` and `encoder` find the origins, and the single requests that they
+// make.
 #pragma once
 
 #include <CLI/CLI.hpp>
@@ -23,6 +24,11 @@ struct destination {
   void declare(CLI::App& app);
   /// With all that `cluster` and `ca_file` stand for filled in. Throws if it names no origins.
   [[nodiscard]] destination resolved() const;
+
+  /// A request under the match's path. Gives the body of a 2xx, and throws for anything else.
+  std::string call(const char* verb, std::string_view path, std::string body = {}) const;
+  /// The path of a new encoder's folder, without a last '/'.
+  [[nodiscard]] std::string new_encoder(std::string_view name) const;
 };
 
 }  // namespace touchline::cli

@@ -9,7 +9,6 @@
 #include "main/destination.h"
 #include "main/tool_summaries.h"
 #include "overlay/input/catalogue.h"
-#include "util/bytes.h"
 #include "util/log.h"
 
 namespace touchline::cli {
@@ -23,7 +22,6 @@ constexpr const char* examples = R"(Examples:
 Create the match first. It stays open when the input ends, so the command can be run again. A second one for
 the same match stands by, and takes over when the first stops.)";
 
-constexpr millis request_timeout_ms = 10'000;
 /// Shorter ones gain little, and could be too short to hold any sound.
 constexpr int max_parts = 10;
 
@@ -36,36 +34,10 @@ struct ingest_options {
   bool end_match = false;
 };
 
-/// A request under the match's path. Gives the body of a 2xx, and throws for anything else.
-std::string call(const destination& to, const char* verb, std::string_view path) {
-  io::loop loop;
-  publishing::origin_client origins(loop, to.origins, {}, to.publisher);
-  http::fetched answer;
-  origins.send({verb, fmt::format("/v1/matches/{}{}", to.match, path)},
-               [&](int status, const std::string& body) {
-                 answer = {status, body};
-                 loop.stop();
-               });
-  loop.after(request_timeout_ms, [&loop] { loop.stop(); });
-  loop.run();
-  switch (answer.status) {
-    case 200:
-      return answer.body;
-    case 0:
-      throw std::runtime_error(
-          fmt::format("no origin answers. The last failure: {}", origins.last_failure()));
-    case 401:
-      throw std::runtime_error("the origins do not accept the publisher's token");
-    default:
-      throw std::runtime_error(fmt::format("the match '{}' got {}: {}", to.match, answer.status,
-                                           publishing::read_problem(answer.body).detail));
-  }
-}
-
 ingest::ladder_options choose_ladder(const ingest_options& options, const destination& to) {
   ingest::ladder_options ladder = options.ladder;
   std::ranges::transform(options.rungs, std::back_inserter(ladder.rungs), ingest::parse_rung);
-  const overlay::parsed_catalogue catalogue = overlay::parse_catalogue(call(to, "GET", ""));
+  const overlay::parsed_catalogue catalogue = overlay::parse_catalogue(to.call("GET", ""));
   if (!catalogue.error.empty()) {
     throw std::runtime_error("the origin's answer is not a match's catalogue: " + catalogue.error);
   }
@@ -75,8 +47,7 @@ ingest::ladder_options choose_ladder(const ingest_options& options, const destin
 
 /// True if the input came to its end.
 bool publish(const ingest_options& options, const destination& to, const ingest::ladder_options& ladder) {
-  const std::string name = "ingest-" + util::to_hex(util::random_bytes(6));
-  ingest::upload_options upload{.folder = fmt::format("/v1/matches/{}/hls/{}/", to.match, name)};
+  ingest::upload_options upload{.folder = to.new_encoder("ingest") + "/"};
   if (options.delay_ms) {  // otherwise the operator's figure for the match applies
     upload.headers += fmt::format("Touchline-Delay: {}\r\n", *options.delay_ms);
   }
@@ -109,7 +80,7 @@ bool publish(const ingest_options& options, const destination& to, const ingest:
 int run(const ingest_options& options) {
   const destination to = options.to.resolved();
   if (publish(options, to, choose_ladder(options, to)) && options.end_match) {
-    call(to, "POST", "/end");
+    to.call("POST", "/end");
   }
   log::info("stopped publishing");
   return 0;

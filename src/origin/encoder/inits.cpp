@@ -2,6 +2,7 @@
 
 #include <tuple>
 
+#include "origin/encoder/identity.h"
 #include "origin/encoder/ladder.h"
 #include "origin/encoder/listings.h"
 
@@ -87,7 +88,8 @@ init_choice choose_init(const encoder_state& state, const staged_segment& segmen
   init_choice best;
   for (const encoder_init& init : state.inits()) {
     const auto span = span_of(segment, init);
-    if (!span || is_listed_otherwise(state, segment, init)) {
+    if (!span || encoder_of(init.path()) != encoder_of(segment.path()) ||
+        is_listed_otherwise(state, segment, init)) {
       continue;
     }
     const init_choice choice{&init, announces_start(state, init, *span), is_listed(state, segment, init)};

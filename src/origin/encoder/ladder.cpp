@@ -6,6 +6,7 @@
 
 #include "model/tunables.h"
 #include "origin/encoder/description.h"
+#include "origin/encoder/identity.h"
 #include "origin/encoder/listings.h"
 
 namespace touchline::origin::encoder {
@@ -38,7 +39,7 @@ std::ptrdiff_t distance(const encoder_run& a, const encoder_run& b) {
   return std::count(from_rest, from.end(), '/') + std::count(to_rest, to.end(), '/');
 }
 
-/// With no master playlist, a rendition is a picture that the ladder lacks, uploaded at the same depth.
+/// With no id or master playlist, a rendition is a picture that the ladder lacks, uploaded at the same depth.
 bool is_new_rendition(const std::vector<encoder_run*>& ladder, const encoder_run& leader,
                       const encoder_run& run) {
   const auto depth = [](const encoder_run& each) { return std::ranges::count(each.newest().path(), '/'); };
@@ -47,7 +48,8 @@ bool is_new_rendition(const std::vector<encoder_run*>& ladder, const encoder_run
          (distance(run, leader) == 0 || keeps_step(run, leader, jitter_ms));
 }
 
-/// With no master playlist, a run that lies nearer to a backup's picture than to the leader is the backup's.
+/// With no id or master playlist, a run that lies nearer to a backup's picture than to the leader is the
+/// backup's.
 bool is_nearer_a_backup(const encoder_state& state, const encoder_run& leader, const encoder_run& run) {
   return std::ranges::any_of(state.runs(), [&](const encoder_run& other) {
     const bool is_backup = model::is_video(run.init()) ? other.init().hash() == leader.init().hash()
@@ -58,18 +60,18 @@ bool is_nearer_a_backup(const encoder_state& state, const encoder_run& leader, c
 }
 
 bool is_of_another_encoder(const encoder_state& state, const encoder_run& leader, const encoder_run& run) {
-  if (is_in_order(leader) || is_in_order(run)) {
-    return distance(leader, run) != 0;
+  if (encoder_of(leader) != encoder_of(run)) {
+    return true;
   }
   const std::optional<bool> listed = share_a_master(state, leader, run);
-  return listed ? !*listed : is_nearer_a_backup(state, leader, run);
+  return listed ? !*listed : encoder_of(run).empty() && is_nearer_a_backup(state, leader, run);
 }
 
 bool ran_together(const encoder_run& a, const encoder_run& b) {
   return std::min(a.heard_ms(), b.heard_ms()) >= std::max(a.created_ms(), b.created_ms());
 }
 
-/// A master playlist names paths, which a restart or a second encoder uses again. So it speaks of these two
+/// An id or a master playlist stands for paths, which a restart uses again. So it speaks of these two
 /// runs only if no other run with the path of either ran beside the other.
 bool is_declared_with(const encoder_state& state, const encoder_run& leader, const encoder_run& run) {
   const auto has_rival = [&state](const encoder_run& one, const encoder_run& beside) {
@@ -78,8 +80,8 @@ bool is_declared_with(const encoder_state& state, const encoder_run& leader, con
              (is_in_order(one) || ran_together(other, beside));
     });
   };
-  return (is_in_order(run) ||
-          (share_a_master(state, leader, run).value_or(false) && ran_together(leader, run))) &&
+  return (is_in_order(run) || (share_a_master(state, leader, run).value_or(!encoder_of(run).empty()) &&
+                               ran_together(leader, run))) &&
          !has_rival(run, leader) && !has_rival(leader, run);
 }
 

@@ -4,6 +4,7 @@
 
 #include <cmath>
 #include <set>
+#include <tuple>
 
 #include "origin/encoder/anchor.h"
 #include "origin/encoder/inits.h"
@@ -18,13 +19,6 @@ constexpr int max_spans = 64;
 constexpr int max_unsealed_spans = 8;
 /// How far ahead of its run's pace a segment may be, having overtaken others.
 constexpr millis max_lead_ms = 20'000;
-
-// What speaks against a run, in the unit of a second's difference in transit time, or a doubling of the size.
-constexpr double hole_cost = 1.5;
-constexpr double other_name_cost = 2;
-constexpr double other_sender_cost = 4;
-/// Of two encoders that are alike and in step, the active one is the one whose segments come first.
-constexpr double twin_cost = 0.15;
 
 bool has_bytes(const encoder_run& run, const staged_segment& segment) {
   return std::ranges::any_of(run.spans(), [&segment](const media_span& span) {
@@ -83,19 +77,14 @@ bool may_be_of(const encoder_state& state, const encoder_run& run, const staged_
   return has_expected_name(run, segment) || counts_on(run.newest().path(), segment.path(), fragments);
 }
 
-/// What speaks against a run, if it and its rival have each only ever come from one address, and the segment
-/// comes from the rival's. An encoder can move to the other's proxy, so not if it is too early to be the
-/// rival's.
-double sender_cost(const encoder_run& run, const encoder_run& rival, const staged_segment& segment) {
-  const auto span = span_of(segment, rival.init());
-  const bool is_rivals = !rival.sender().empty() && segment.sender() == rival.sender() && span &&
-                         transit_ms(*span) >= rival.anchor_ms() - jitter_ms;
-  return is_rivals && !run.sender().empty() && run.sender() != rival.sender() ? other_sender_cost : 0;
+/// How much later than the run's latest segments this one has come.
+millis stray_ms(const encoder_run& run, const media_span& span) {
+  return transit_ms(span) - run.anchor_ms() - run.lag_ms();
 }
 
-/// Lower is likelier. Nothing if the run cannot take the segment.
-std::optional<double> cost_of_joining(const encoder_run& run, const staged_segment& segment, bool listed) {
-  const auto span = span_of(segment, run.init());
+/// Nothing if the run cannot take the segment.
+std::optional<media_span> free_place(const encoder_run& run, const staged_segment& segment, bool listed) {
+  auto span = span_of(segment, run.init());
   const staged_segment& newest = run.newest();
   if (!span || folder_of(newest.path()) != folder_of(segment.path()) ||
       segment.arrived_ms() < run.started_ms() - reorder_window_ms ||
@@ -105,32 +94,30 @@ std::optional<double> cost_of_joining(const encoder_run& run, const staged_segme
   }
   const bool adjoining = std::ranges::any_of(
       run.spans(), [&](const media_span& known) { return adjoins(known, *span) || adjoins(*span, known); });
-  const millis stray_ms = transit_ms(*span) - run.anchor_ms() - run.lag_ms();
-  const bool far_behind = span->start_ms() < run.spans(0).start_ms() && stray_ms > max_lead_ms;
-  if (!adjoining && (stray_ms < -max_lead_ms || far_behind || has_jumped(run, segment) ||
+  const bool far_behind = span->start_ms() < run.spans(0).start_ms() && stray_ms(run, *span) > max_lead_ms;
+  if (!adjoining && (stray_ms(run, *span) < -max_lead_ms || far_behind || has_jumped(run, segment) ||
                      (!listed && without_digits(newest.path()) != without_digits(segment.path())))) {
     return std::nullopt;
   }
-  return (adjoining ? 0 : hole_cost) + (has_expected_name(run, segment) ? 0 : other_name_cost) +
-         static_cast<double>(std::abs(stray_ms)) / 1000 +
-         std::abs(std::log2(static_cast<double>(segment.size()) / newest.size()));
+  return span;
 }
 
+/// A restarted encoder comes to the very names and times at which its last start stopped. So a segment is of
+/// the latest start, unless it is on time for another.
 template <class Predicate>
-encoder_run* likeliest_run(encoder_state& state, const staged_segment& segment, const Predicate& eligible) {
-  const encoder_run* active = find_run(state, state.active_run());
+encoder_run* run_that_expects(encoder_state& state, const staged_segment& segment,
+                              const Predicate& eligible) {
   encoder_run* best = nullptr;
-  double best_cost = 0;
+  std::tuple<bool, millis> best_misfit;
   for (encoder_run& run : *state.mutable_runs()) {
-    auto cost =
-        eligible(run) ? cost_of_joining(run, segment, is_listed(state, segment, run.init())) : std::nullopt;
-    if (cost && active != nullptr && active != &run && active->init().hash() == run.init().hash()) {
-      *cost += twin_cost;
-    }
-    if (cost && (best == nullptr ||
-                 *cost + sender_cost(run, *best, segment) < best_cost + sender_cost(*best, run, segment))) {
-      best = &run;
-      best_cost = *cost;
+    if (const auto span =
+            eligible(run) ? free_place(run, segment, is_listed(state, segment, run.init())) : std::nullopt) {
+      const std::tuple misfit(!has_expected_name(run, segment),
+                              std::min(std::abs(stray_ms(run, *span)), jitter_ms));
+      if (best == nullptr || misfit <= best_misfit) {
+        best = &run;
+        best_misfit = misfit;
+      }
     }
   }
   return best;
@@ -175,7 +162,6 @@ void join(encoder_state& state, encoder_run& run, staged_segment& segment, const
   if (segment.has_captured_ms() && run.newest().id() == segment.id()) {
     note_capture(run, span, segment.captured_ms());
   }
-  run.set_sender(run.spans().empty() || run.sender() == segment.sender() ? segment.sender() : "");
   run.set_heard_ms(now_ms);
   auto& spans = *run.mutable_spans();
   *spans.Add() = span;
@@ -195,7 +181,7 @@ bool needs_listing(const encoder_state& state, const staged_segment& segment) {
   for (const encoder_run& run : state.runs()) {
     if (may_be_of(state, run, segment)) {
       fits_any = true;
-      if (cost_of_joining(run, segment, false)) {
+      if (free_place(run, segment, false)) {
         init_paths.insert(run.init().path());
       }
     }
@@ -214,7 +200,7 @@ encoder_run* choose_run(encoder_state& state, staged_segment& segment, millis no
   if (segment.awaits_listing()) {
     return nullptr;
   }
-  encoder_run* run = likeliest_run(state, segment, [&](const encoder_run& each) {
+  encoder_run* run = run_that_expects(state, segment, [&](const encoder_run& each) {
     const bool takes_these_bytes = duplicate ? each.replay() && !has_bytes(each, segment)
                                              : !each.replay() || in_active_ladder(state, each);
     return takes_these_bytes && (unidentified || is_possible(each)) &&

@@ -1,6 +1,6 @@
 // Which run a segment belongs to. Its boxes decide: it must fit the run's init and fill a free place on the
-// run's media timeline. Runs in different folders never mix. Where two runs in one folder could both take it,
-// its name, size and time of arrival choose between them.
+// run's media timeline. Runs in different folders never mix, so nor do those of encoders with different ids.
+// Where two runs in one folder could both take it, its name chooses, or else the time at which it was due.
 #pragma once
 
 #include "origin/encoder/state.h"

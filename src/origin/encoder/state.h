@@ -2,10 +2,11 @@
 // request. Its uploads may reach different origins, late, twice or out of order, mixed with those of a
 // backup. This folder sorts them out, as plain functions of `encoder_state` and the time:
 //
+//   identity  which encoder a file came from
 //   listings  what the encoders' own playlists say
 //   description  what each track is, and whether viewers get it
 //   inits     which initialisation segment a segment was made with
-//   runs      which start of which encoder it came from
+//   runs      which track it is of, and from which start of its encoder
 //   anchor    when its first frame was filmed
 //   ladder    which runs are tracks of one encoder
 //   staging   which segments are kept, and which run viewers get

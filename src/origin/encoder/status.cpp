@@ -1,6 +1,7 @@
 #include "origin/encoder/status.h"
 
 #include "origin/encoder/anchor.h"
+#include "origin/encoder/identity.h"
 
 namespace touchline::origin {
 
@@ -21,9 +22,9 @@ encoder_status encoder_status_of(const video_head& head) {
   std::vector<const encoder_run*> standbys;  // one of each encoder
   for (const encoder_run& run : state.runs()) {
     const auto is_of_same_encoder = [&run](const encoder_run* other) {
-      return encoder::is_in_order(run)
-                 ? encoder::folder_of(other->init().path()) == encoder::folder_of(run.init().path())
-                 : std::abs(other->anchor_ms() - run.anchor_ms()) <= media::max_hole_ms;
+      return encoder::encoder_of(*other) == encoder::encoder_of(run) &&
+             (!encoder::encoder_of(run).empty() ||
+              std::abs(other->anchor_ms() - run.anchor_ms()) <= media::max_hole_ms);
     };
     if (run.standby() && encoder::can_lead(state, run.init()) &&
         !encoder::has_stopped(run, active->heard_ms()) &&

@@ -55,7 +55,6 @@ struct request_source {
   std::function<millis()> probe_client = [] { return 0; };
   std::optional<millis> began_ms;      // if it is dated by its last bytes: when its first ones came
   std::optional<std::uint64_t> after;  // the version of the match that it says it follows
-  std::string client_host;             // empty if it is not known
 };
 
 class operation : public std::enable_shared_from_this<operation> {
@@ -134,7 +133,6 @@ class operation : public std::enable_shared_from_this<operation> {
   /// No step runs until it is known.
   [[nodiscard]] millis cluster_time_ms() const { return context_.time.now_ms().value_or(0); }
   [[nodiscard]] millis age_ms() const { return context_.clock.now_ms() - source_.arrived_ms; }
-  [[nodiscard]] const std::string& client_host() const { return source_.client_host; }
   /// Marks this request's writes.
   [[nodiscard]] std::uint64_t signature() const { return signature_; }
   /// The events that were stored when this request's first write lost. It needs to cover no later ones.

@@ -1,5 +1,6 @@
 // The requests that change a match's video head without sealing anything.
 #include "media/fmp4.h"
+#include "origin/encoder/identity.h"
 #include "origin/ingest/requests/requests.h"
 #include "origin/ingest/seals/closing.h"
 #include "origin/ingest/seals/seal_draft.h"
@@ -84,6 +85,27 @@ class lookup final : public operation {
   [[nodiscard]] freshness needs() const override { return needed_; }
 
   freshness needed_;
+};
+
+class encoder_addition final : public operation {
+ public:
+  encoder_addition(const publishing_context& context, std::string name, std::string encoder_name)
+      : operation(context, std::move(name)), encoder_name_(std::move(encoder_name)) {}
+
+ private:
+  void step(const match_metadata& match) override {
+    if (match.video().info().ended_ms() != 0) {
+      answer({409, "The match has ended. Publish to a new match."});
+      return;
+    }
+    const std::string id = encoder::new_id(match.video(), encoder_name_);
+    answer({201, util::dump({{"encoder", id}, {"path", "/v1/matches/" + match_name() + "/hls/" + id}})});
+  }
+
+  /// An id for a match that has just been deleted would be of no use.
+  [[nodiscard]] freshness needs() const override { return freshness::since_request; }
+
+  std::string encoder_name_;
 };
 
 class ending final : public closing {
@@ -198,6 +220,11 @@ submission create_match(const publish_queue& at, std::string name, model::catalo
 
 submission look_up_match(const publish_queue& at, std::string name, freshness needed) {
   return {std::make_shared<lookup>(at.context(), std::move(name), needed), lane::lookup};
+}
+
+submission add_encoder(const publish_queue& at, std::string name, std::string encoder_name) {
+  return {std::make_shared<encoder_addition>(at.context(), std::move(name), std::move(encoder_name)),
+          lane::lookup};
 }
 
 submission end_match(const publish_queue& at, std::string name) {

@@ -15,6 +15,8 @@ namespace touchline::origin {
 submission create_match(const publish_queue& at, std::string name, model::catalogue choices);
 /// 200 once the match is in the metadata cache, and that is fresh enough.
 submission look_up_match(const publish_queue& at, std::string name, freshness needed);
+/// Gives out an id (origin/encoder/identity.h).
+submission add_encoder(const publish_queue& at, std::string name, std::string encoder_name);
 submission end_match(const publish_queue& at, std::string name);
 /// Erases all but the heads and the fingerprints of the segments. The match must have ended.
 submission retire_match(const publish_queue& at, const model::match_info& match);

@@ -27,7 +27,6 @@ using admin::path_parts;
 using http::method;
 
 constexpr std::size_t max_name_bytes = 64;
-constexpr std::size_t max_address_bytes = 64;
 constexpr std::size_t max_logged_path_bytes = 160;
 
 std::string match_of(const path_parts& path) {
@@ -51,6 +50,20 @@ parsed_request read_match(const publish_queue& at, const http::request& request,
     return publish_result{400, parsed.error};
   }
   return create_match(at, match_of(path), std::move(parsed.choices));
+}
+
+parsed_request read_encoder(const publish_queue& at, const http::request& request, const path_parts& path) {
+  util::json body = util::parse_json(request.body.empty() ? "{}" : request.body).value_or(nullptr);
+  if (body.is_object()) {
+    body.emplace("name", "encoder");
+  }
+  if (!body.is_object() || body.size() != 1 || !body["name"].is_string() ||
+      !valid_name(body["name"].get<std::string>())) {
+    return publish_result{
+        400, R"(Send no body, or {"name": "backup"}. A name is up to 64 letters, digits, '-', '_' )"
+             "and '.', with no '.' first."};
+  }
+  return add_encoder(at, match_of(path), body["name"].get<std::string>());
 }
 
 parsed_request read_init(const publish_queue& at, const http::request& request, const path_parts& path) {
@@ -112,6 +125,7 @@ constexpr auto routes = std::to_array<route>({
     {"match", role::operator_only, read_match, method::put, ""},
     {"segment", role::publisher, read_segment, method::put, "segments/*"},
     {"init", role::publisher, read_init, method::put, "init"},
+    {"encoder_id", role::publisher, read_encoder, method::post, "encoders"},
     {"events", role::publisher, read_events, method::post, "events"},
     {"end", role::publisher, read_end, method::post, "end"},
     {"delay", role::operator_only, read_delay_request, method::put, "delay"},
@@ -196,22 +210,37 @@ operation::callback responder(const route& by, const http::request& request,
   };
 }
 
-/// It only tells encoders apart, so a proxy is taken at its word.
-std::string client_host(const http::request& request, const http::response_handle& reply) {
-  const std::string_view forwarded = request.header("X-Forwarded-For");
-  return forwarded.empty()
-             ? reply.client_host()
-             : std::string(forwarded.substr(0, std::min(forwarded.find(','), max_address_bytes)));
-}
-
 request_source source_of(const http::request& request, const http::response_handle& reply,
                          millis arrived_ms) {
   return {.arrived_ms = arrived_ms,
           .client_gone = [reply] { return reply.client_gone(); },
           .probe_client = [reply] { return reply.probe_client(); },
           .began_ms = reply.open() ? std::optional(reply.arrived_ms()) : std::nullopt,
-          .after = write_order(request).after(),
-          .client_host = client_host(request, reply)};
+          .after = write_order(request).after()};
+}
+
+bool is_publisher(const cluster::keys& secrets, const http::request& request) {
+  return secrets.publisher_token.accepts(request.bearer()) ||
+         secrets.publisher_token.accepts(admin::basic_password(request));
+}
+
+/// ffmpeg sends a URL's password only once it has been asked for it.
+bool authorise_publisher(const cluster::keys& secrets, const http::request& request,
+                         const http::response_handle& reply) {
+  if (is_publisher(secrets, request)) {
+    return true;
+  }
+  reply.problem(
+      401,
+      "The publisher token is missing or wrong. Send it as 'Authorization: Bearer TOKEN', or as the "
+      "password of any user.",
+      "WWW-Authenticate: Bearer\r\nWWW-Authenticate: Basic realm=\"publishing\"\r\n");
+  return false;
+}
+
+/// It has sent no body, and will make the request again.
+bool awaits_challenge(const http::request& request) {
+  return request.header("Authorization").empty() && !request.header("Expect").empty();
 }
 
 bool authorise(const cluster::keys& secrets, const route& wanted, const http::request& request,
@@ -221,8 +250,8 @@ bool authorise(const cluster::keys& secrets, const route& wanted, const http::re
   }
   const bool allowed = wanted.sender == role::operator_only
                            ? admin::authorise(request, reply, secrets.operator_token, "operator")
-                           : admin::authorise(request, reply, secrets.publisher_token, "publisher");
-  if (!allowed) {
+                           : authorise_publisher(secrets, request, reply);
+  if (!allowed && !awaits_challenge(request)) {
     record_answer(wanted, request.path, 401, "The bearer token is missing or wrong.");
   }
   return allowed;
@@ -259,7 +288,7 @@ std::shared_ptr<http::body_sink> publishing_routes::check_head(const http::reque
       return stream(queue_, request, path, source_of(request, reply, reply.arrived_ms()),
                     responder(*wanted, request, reply, queue_.context().clock));
     }
-  } else if (!secrets_.publisher_token.accepts(request.bearer())) {
+  } else if (!is_publisher(secrets_, request)) {
     admin::authorise(request, reply, secrets_.operator_token, "operator");
   }
   return nullptr;

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "media/late_start.h"
+#include "origin/encoder/identity.h"
 #include "origin/encoder/parts.h"
 #include "origin/ingest/uploads/encoder_requests.h"
 #include "util/json.h"
@@ -50,6 +51,10 @@ void put_in_force(video_head& head, const encoder_init& init) {
             .timescale = first.timescale(),
             .default_sample_duration = first.default_sample_duration()});
 }
+
+encoder_request::encoder_request(const publishing_context& context, std::string match_name,
+                                 std::string_view path)
+    : sealing(context, std::move(match_name)), encoder_(encoder::encoder_of(path)) {}
 
 publish_result encoder_request::accepted(int status) const {
   return {status, util::dump({{"match", match_name()}})};
@@ -137,6 +142,11 @@ bool encoder_request::add_late_start(std::string& hash, std::uint64_t ticks) {
 void encoder_request::step(const match_metadata& match) {
   if (std::ranges::count(match.video().encoders().requests(), signature()) > 0) {
     answer_as_held(outcome_);
+  } else if (!encoder_.empty() && !encoder::was_given_for(match.video(), encoder_)) {
+    answer_if_fresh(
+        {404,
+         "This encoder's URL is mistyped, or was given for another match, perhaps an earlier one of "
+         "this name. Get a new one with 'touchline encoder'."});
   } else {
     update(match);
   }

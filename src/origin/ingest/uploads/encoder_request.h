@@ -16,6 +16,8 @@ void put_in_force(video_head& head, const encoder_init& init);
 class encoder_request : public sealing {
  public:
   using sealing::sealing;
+  /// For the upload of a file, which only the match that gave its encoder's id takes.
+  encoder_request(const publishing_context& context, std::string match_name, std::string_view path);
 
  protected:
   using dropped_segments = std::vector<encoder::dropped_segment>;
@@ -44,6 +46,7 @@ class encoder_request : public sealing {
   void sign(video_head& head, const publish_result& result);
   void report(const dropped_segments& dropped) const;
 
+  std::string encoder_;
   publish_result outcome_;  // of its latest write, whose answer may be lost
 };
 

@@ -18,7 +18,7 @@ namespace {
 class init_upload final : public encoder_request {
  public:
   init_upload(const publishing_context& context, std::string name, init_label label, std::string bytes)
-      : encoder_request(context, std::move(name)),
+      : encoder_request(context, std::move(name), label.path),
         label_(std::move(label)),
         late_start_(media::take_late_start(bytes)),
         init_(blob::of(std::move(bytes))) {
@@ -123,8 +123,8 @@ class playlist_upload final : public encoder_request {
   /// False if it says nothing new.
   using addition = std::function<bool(encoder_state&, millis arrived_ms)>;
 
-  playlist_upload(const publishing_context& context, std::string name, addition add)
-      : encoder_request(context, std::move(name)), add_(std::move(add)) {}
+  playlist_upload(const publishing_context& context, std::string name, std::string_view path, addition add)
+      : encoder_request(context, std::move(name), path), add_(std::move(add)) {}
 
  private:
   void update(const match_metadata& match) override {
@@ -188,24 +188,22 @@ submission upload_init(const publish_queue& at, std::string name, init_label lab
           lane::video, size, encoder_timeout_ms};
 }
 
-submission upload_playlist(const publish_queue& at, std::string name, std::string path,
+submission upload_playlist(const publish_queue& at, std::string name, const std::string& path,
                            media::hls_playlist playlist) {
-  auto add = [path = std::move(path), playlist = std::move(playlist)](encoder_state& state,
-                                                                      millis arrived_ms) {
+  auto add = [path, playlist = std::move(playlist)](encoder_state& state, millis arrived_ms) {
     return encoder::add_playlist(state, path, playlist, arrived_ms);
   };
-  return {std::make_shared<playlist_upload>(at.context(), std::move(name), std::move(add)), lane::video, 0,
-          encoder_timeout_ms};
+  return {std::make_shared<playlist_upload>(at.context(), std::move(name), path, std::move(add)), lane::video,
+          0, encoder_timeout_ms};
 }
 
-submission upload_manifest(const publish_queue& at, std::string name, std::string path,
+submission upload_manifest(const publish_queue& at, std::string name, const std::string& path,
                            std::vector<media::dash_representation> manifest) {
-  auto add = [path = std::move(path), manifest = std::move(manifest)](encoder_state& state,
-                                                                      millis arrived_ms) {
+  auto add = [path, manifest = std::move(manifest)](encoder_state& state, millis arrived_ms) {
     return encoder::add_manifest(state, path, manifest, arrived_ms);
   };
-  return {std::make_shared<playlist_upload>(at.context(), std::move(name), std::move(add)), lane::video, 0,
-          encoder_timeout_ms};
+  return {std::make_shared<playlist_upload>(at.context(), std::move(name), path, std::move(add)), lane::video,
+          0, encoder_timeout_ms};
 }
 
 submission correct_delay(const publish_queue& at, std::string name, millis delay_ms) {

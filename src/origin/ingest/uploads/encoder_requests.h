@@ -38,9 +38,9 @@ submission upload_segment(const publish_queue& at, std::string name, const segme
 submission upload_part(const publish_queue& at, std::string name, const segment_label& label,
                        arrived_parts arrived);
 
-submission upload_playlist(const publish_queue& at, std::string name, std::string path,
+submission upload_playlist(const publish_queue& at, std::string name, const std::string& path,
                            media::hls_playlist playlist);
-submission upload_manifest(const publish_queue& at, std::string name, std::string path,
+submission upload_manifest(const publish_queue& at, std::string name, const std::string& path,
                            std::vector<media::dash_representation> manifest);
 submission correct_delay(const publish_queue& at, std::string name, millis delay_ms);
 /// Seals a staged segment, if it is still the one that is due.

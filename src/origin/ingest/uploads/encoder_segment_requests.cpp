@@ -1,5 +1,6 @@
 // An encoder's media segments, and the parts of one.
 #include "media/parts.h"
+#include "origin/encoder/identity.h"
 #include "origin/encoder/inits.h"
 #include "origin/encoder/listings.h"
 #include "origin/encoder/parts.h"
@@ -14,7 +15,7 @@ namespace {
 
 using encoder::drop_cause;
 
-/// One that came by PUT /init serves an encoder too.
+/// One that came by PUT /init serves an encoder too, if that has no id.
 void adopt_init_in_force(video_head& head, const staged_segment& segment) {
   const init_record& in_force = head.init();
   const auto has_it = [&in_force](const encoder_init& init) {
@@ -38,7 +39,7 @@ class media_upload : public encoder_request {
  public:
   media_upload(const publishing_context& context, std::string name, const segment_label& label, blob bytes,
                arrived_parts arrived)
-      : encoder_request(context, std::move(name)),
+      : encoder_request(context, std::move(name), label.path),
         base_(std::move(bytes)),
         arrived_(std::move(arrived)),
         left_out_(label.left_out),
@@ -77,16 +78,16 @@ class media_upload : public encoder_request {
     return !init_path_.empty() && std::ranges::count(state.inits(), init_path_, &encoder_init::path) == 0;
   }
 
-  /// Without a capture time nothing can tell, and ffmpeg follows no redirect.
+  /// An id has been checked already. Without that or a capture time, nothing can tell.
   bool is_for_this_match(const video_head& head) {
-    return !segment_.has_captured_ms() || follows_namesake(head, segment_.captured_ms());
+    return !encoder::encoder_of(segment_.path()).empty() || !segment_.has_captured_ms() ||
+           follows_namesake(head, segment_.captured_ms());
   }
 
   dropped_segments stage(video_head& head) {
     adopt_init_in_force(head, segment_);
     encoder::add_left_out(*head.mutable_encoders(), left_out_);
     segment_.set_arrived_ms(arrived_ms());
-    segment_.set_sender(client_host());
     segment_.set_staged_ms(cluster_time_ms());
     *head.mutable_encoders()->add_staged() = segment_;
     return settle(head);
