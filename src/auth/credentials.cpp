@@ -29,10 +29,10 @@ enum class key_half : std::uint8_t { token = 0, receipt = crypto_shorthash_sipha
 struct session_fields {
   session_fields() = default;
   explicit session_fields(const session_id& id)
-      : shard(id.shard), random_high(id.random_high), random_low(id.random_low) {}
+      : shard(id.shard), join_epoch(id.join_epoch), random(id.random) {}
   big_uint32_t shard;
-  big_uint32_t random_high;
-  big_uint64_t random_low;
+  big_uint32_t join_epoch;
+  big_uint64_t random;
 };
 
 struct token_fields {
@@ -150,13 +150,12 @@ std::optional<session_claims> credentials::read_token(std::string_view token) co
     return std::nullopt;
   }
   const auto of_member = take<member_fields>(body);
-  session_claims claims{
-      .session = {fields.session.shard, fields.session.random_high, fields.session.random_low},
-      .match = fields.match,
-      .nearest_site = fields.nearest_site,
-      .first_choice = combination::unpack(fields.first_choice),
-      .first_receipt = of_member.first_receipt,
-      .member = of_member.member};
+  session_claims claims{.session = {fields.session.shard, fields.session.join_epoch, fields.session.random},
+                        .match = fields.match,
+                        .nearest_site = fields.nearest_site,
+                        .first_choice = combination::unpack(fields.first_choice),
+                        .first_receipt = of_member.first_receipt,
+                        .member = of_member.member};
   while (!body.empty()) {
     claims.sponsors.name_hashes.push_back(take<sponsor_field>(body));
   }

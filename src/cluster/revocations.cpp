@@ -43,7 +43,7 @@ bool is_revoked(const cluster_map& map, member_id member) {
 
 revoked_session revocation_of(match_id match, const session_id& session) {
   revoked_session named;
-  named.set_key(util::stable_hash(session.random_low, match));
+  named.set_key(util::stable_hash(session.random, match));
   named.set_match(match);
   return named;
 }

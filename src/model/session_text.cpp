@@ -10,8 +10,8 @@ namespace touchline {
 std::string session_text(const session_id& session) {
   std::array<unsigned char, 16> bytes{};
   boost::endian::store_big_u32(bytes.data(), session.shard);
-  boost::endian::store_big_u32(&bytes[4], session.random_high);
-  boost::endian::store_big_u64(&bytes[8], session.random_low);
+  boost::endian::store_big_u32(&bytes[4], session.join_epoch);
+  boost::endian::store_big_u64(&bytes[8], session.random);
   return util::to_hex({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
 }
 

@@ -38,16 +38,16 @@ struct combination {
   }
 };
 
-/// Names its shard, so the id alone finds the session's replicas. The other 96 bits are random.
+/// Names its shard, so the id alone finds the session's replicas.
 struct session_id {
   shard_id shard = 0;
-  std::uint32_t random_high = 0;
-  std::uint64_t random_low = 0;
+  std::uint32_t join_epoch = 0;  // of the cluster map; see sessions/model/emptied_mark.h
+  std::uint64_t random = 0;
 
   auto operator<=>(const session_id&) const = default;
   template <class H>
   friend H AbslHashValue(H state, const session_id& value) {
-    return H::combine(std::move(state), value.shard, value.random_high, value.random_low);
+    return H::combine(std::move(state), value.shard, value.join_epoch, value.random);
   }
 };
 

@@ -124,8 +124,8 @@ void admission_controller::measure() {
 
 session_id admission_controller::new_session() {
   return {.shard = home_shards_[joins_++ % home_shards_.size()],
-          .random_high = static_cast<std::uint32_t>(map_.map().epoch()),  // see sessions/model/emptied_mark.h
-          .random_low = util::random_u64()};
+          .join_epoch = static_cast<std::uint32_t>(map_.map().epoch()),
+          .random = util::random_u64()};
 }
 
 }  // namespace touchline::placement

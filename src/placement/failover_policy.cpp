@@ -88,7 +88,7 @@ std::optional<node_id> failover_policy::successor(const session_id& session,
     return answering == replicas.end() ? replicas.front() : *answering;
   }
   std::optional<node_id> best;
-  const auto rank = [&](node_id machine) { return machine_rank(session.random_low, machine, 1); };
+  const auto rank = [&](node_id machine) { return machine_rank(session.random, machine, 1); };
   for (node_id machine = 0; map_.knows(machine); ++machine) {
     if (map_.node(machine).role() == cluster::edge && works(machine) &&
         (!best || rank(machine) < rank(*best))) {
@@ -105,8 +105,7 @@ std::optional<node_id> failover_policy::overflow(const session_id& session, std:
     return works(peer) && loads_.of_peer(peer).room_for(wanted) > 0;
   });
   if (!open.empty()) {
-    return std::ranges::min(open, {},
-                            [&](node_id peer) { return machine_rank(session.random_low, peer, 1); });
+    return std::ranges::min(open, {}, [&](node_id peer) { return machine_rank(session.random, peer, 1); });
   }
   for (const node_id replica : route_of(map_, session, map_.self())) {
     const site_id site = map_.node(replica).site();

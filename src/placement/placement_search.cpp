@@ -17,12 +17,12 @@ constexpr int max_sites_doubted = 8;
 
 void write(const session_id& session, wire::session& out) {
   out.set_shard(session.shard);
-  out.set_random_high(session.random_high);
-  out.set_random_low(session.random_low);
+  out.set_join_epoch(session.join_epoch);
+  out.set_random(session.random);
 }
 
 session_id read(const wire::session& message) {
-  return {message.shard(), message.random_high(), message.random_low()};
+  return {message.shard(), message.join_epoch(), message.random()};
 }
 
 void write(const admission_request& viewer, wire::ask& out) {

@@ -10,7 +10,7 @@ namespace {
 struct shared_downloads : ::testing::Test {
   shared_downloads() {
     for (std::uint64_t viewer = 0; viewer < sockets.size(); ++viewer) {
-      parts.viewers.take({.session = {.random_low = viewer}}, false).requests = 1;
+      parts.viewers.take({.session = {.random = viewer}}, false).requests = 1;
     }
   }
 

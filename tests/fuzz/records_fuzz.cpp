@@ -10,6 +10,8 @@ std::string stored_form(const sessions::record_reader& reader) {
   std::string stored;
   if (const auto& member = reader.member()) {
     sessions::pack_member(stored, reader.key(), member->added, member->removed);
+  } else if (const auto& mark = reader.mark()) {
+    sessions::pack_mark(stored, *mark);
   } else {
     sessions::pack(stored, reader.key(), reader.value());
   }

@@ -304,10 +304,10 @@ TEST(redirects, for_want_of_room_end_after_one) {
   day.fill(1);
   session_claims session = day.audience.viewers.front().session;
   while (day.sites[0].viewer_count() < 2 * day.sites[0].service->limit()) {
-    ++session.session.random_low;
+    ++session.session.random;
     day.sites[0].reserve({.session = session, .choice = session.first_choice}, false);
   }
-  ++session.session.random_low;
+  ++session.session.random;
   EXPECT_EQ(day.sites[0].service->redirect_unplaced(session, std::nullopt, false, 1), 1);
   EXPECT_EQ(day.sites[0].service->redirect_unplaced(session, std::nullopt, true, 1), std::nullopt);
 }

@@ -65,7 +65,7 @@ TEST_F(PreferenceOrder, HeldNumberedAttemptsDoNotUndoAnotherSendersChange) {
     return send(home, request);
   };
   for (const auto other : {std::optional<sessions::attempt_id>({television, 1}), {}}) {
-    viewer.session.random_low = world.random();
+    viewer.session.random = world.random();
     for (const std::uint32_t number : {1, 2}) {
       ASSERT_EQ(ask(choice_a, {{phone, number}}).status, outcome::confirmed)
           << "a sole sender is not redirected";

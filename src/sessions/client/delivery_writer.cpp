@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "sessions/edge_metrics.h"
-#include "sessions/model/delivery_mark.h"
+#include "sessions/model/record_codec.h"
 
 namespace touchline::sessions {
 namespace {
@@ -42,7 +42,7 @@ void delivery_writer::add(match_id match, session_id session, impression deliver
 
 void delivery_writer::mark(const place& where, bool unstored) {
   wire::batch batch = batch_for(where.second);
-  pack_delivery_mark(*batch.mutable_records(), writer_, ++marks_, unstored);
+  pack_mark(*batch.mutable_records(), delivery_mark{writer_, ++marks_, unstored});
   metrics().pending_deliveries.Increment();
   send_mark({where.first, std::move(batch)});
 }

@@ -7,6 +7,7 @@
 #include "sessions/edge_metrics.h"
 #include "sessions/model/emptied_mark.h"
 #include "sessions/model/receipt_horizon.h"
+#include "util/assert.h"
 #include "util/log.h"
 
 namespace touchline::sessions {
@@ -91,6 +92,7 @@ lease_id lease_table::attach(const session_claims& session, bool just_joined) {
 void lease_table::detach(lease_id lease) {
   slot& freed = slots_[lease];
   std::vector<lease_id>& members = freed.in->members;
+  TOUCHLINE_ASSERT(members[freed.place] == lease);
   members[freed.place] = members.back();
   slots_[members.back()].place = freed.place;
   members.pop_back();
@@ -373,10 +375,12 @@ void lease_table::ask_for_ends(const group& lapsed, millis now_ms) {
 }
 
 void lease_table::send(round batch, std::function<void()> on_renewed) {
+  // Answers name records by their place in the batch, so a slip here would confirm another viewer's receipt.
+  TOUCHLINE_ASSERT(batch.acks.size() <= batch.leases.size() && batch.idle.size() == batch.leases.size());
   wire::batch request;
   request.set_match(batch.match);
   if (batch.horizon != 0) {
-    pack_horizon(batch.records, batch.horizon);
+    pack_mark(batch.records, receipt_horizon{batch.horizon});
   }
   request.set_records(std::move(batch.records));
   request.set_idle(std::move(batch.idle));

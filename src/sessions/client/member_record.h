@@ -17,7 +17,7 @@ constexpr std::uint64_t max_member_shards = 64;
 inline session_id address_of(member_id member, std::uint64_t shard_count) {
   const std::uint64_t used = std::min(shard_count, max_member_shards);
   return {.shard = static_cast<shard_id>(util::stable_hash(member, 0) % used * shard_count / used),
-          .random_low = util::stable_hash(member, 1)};
+          .random = util::stable_hash(member, 1)};
 }
 
 /// Merges the update, and asks for the whole record.
@@ -32,7 +32,7 @@ inline wire::batch member_batch(match_id match, const session_id& address, const
 
 /// No address has this high half.
 inline session_key fence_key(const session_id& address) {
-  return {address.random_low, 1};
+  return {address.random, 1};
 }
 
 /// With the zero stamp, it only asks for the fence.

@@ -27,8 +27,8 @@ struct pending_end {
   void take(const wire::answer& answer) {
     for (record_reader reader(answer.records()); reader.next();) {
       const record& held = reader.value();
-      if (reader.key() == receipt_horizon_key) {
-        horizon = std::max(horizon, static_cast<segment_number>(held.control->reserved_version));
+      if (const auto* above = reader.mark() ? std::get_if<receipt_horizon>(&*reader.mark()) : nullptr) {
+        horizon = std::max(horizon, above->segment);
       }
       runs = united(united(runs, held.runs), held.control->delivered);
     }
@@ -78,8 +78,8 @@ class posting : public std::enable_shared_from_this<posting> {
   void read(call_handlers handlers) {
     wire::batch batch = batch_of(session_.match, session_.session);
     if (!seen_.empty()) {
-      pack_horizon(*batch.mutable_records(),
-                   horizon_above(std::ranges::max(seen_, {}, &impression::segment).segment));
+      pack_mark(*batch.mutable_records(),
+                receipt_horizon{horizon_above(std::ranges::max(seen_, {}, &impression::segment).segment)});
     }
     batch.set_query(wire::whole_records);
     handlers.on_answer = [self = shared_from_this()](const wire::answer& answer) {
@@ -170,7 +170,7 @@ void session_client::record(const session_claims& session, const std::vector<imp
 void session_client::end(match_id match, session_id session, segment_number from,
                          std::function<void(std::optional<end_result>)> done) {
   wire::batch batch = batch_of(match, session, {.control = control_ref({.ended_from = from})});
-  pack_horizon(*batch.mutable_records(), 0);
+  pack_mark(*batch.mutable_records(), receipt_horizon{});
   batch.set_query(wire::whole_records);
   batch.set_flush(wire::flush_soon);
   const auto pending = std::make_shared<pending_end>(std::move(done));

@@ -1,22 +1,19 @@
-// How a partition shows that some edge has deliveries which it has not stored, or had when it stopped.
-// Each run of an edge has a record of its own, whose reserved version is odd for as long as that is so.
+// How a partition shows that some edge may have deliveries which it has not stored, or had when it stopped.
 #pragma once
 
-#include "sessions/model/record_codec.h"
+#include <algorithm>
+#include <compare>
+#include <cstdint>
 
 namespace touchline::sessions {
 
-/// No session's key has this low half, since that is random.
-constexpr std::uint64_t delivery_mark_key_low = 3;
+struct delivery_mark {
+  std::uint32_t writer = 0;  // each run of an edge has a mark of its own
+  std::uint64_t serial = 0;  // from 1, and it rises with each mark that the writer makes
+  bool unstored = false;
 
-/// `serial` must rise with each mark that the writer makes.
-inline void pack_delivery_mark(std::string& out, std::uint32_t writer, std::uint64_t serial, bool unstored) {
-  pack(out, {delivery_mark_key_low, writer},
-       record{.control = control_ref({.reserved_version = 2 * serial + (unstored ? 1 : 0)})});
-}
-
-inline bool marks_unstored_deliveries(const session_key& key, const record& held) {
-  return key.low == delivery_mark_key_low && held.control->reserved_version % 2 == 1;
-}
+  [[nodiscard]] delivery_mark with(const delivery_mark& other) const { return std::max(*this, other); }
+  auto operator<=>(const delivery_mark&) const = default;
+};
 
 }  // namespace touchline::sessions

@@ -1,13 +1,14 @@
 // How a shard remembers that it recovered without most of its disks, and so may lack confirmed writes.
 //
-// The *mark* is one more than the epoch of the recovering replica's map. It is kept as the reserved version
-// of a record, so repair spreads the highest. The origins answer it with a newer map, which reports a loss
-// for each match that is being played. A mark above that map's epoch is therefore of a later loss.
+// The *mark* is one more than the epoch of the recovering replica's map. Repair spreads the highest. The
+// origins answer it with a newer map, which reports a loss for each match that is being played. A mark above
+// that map's epoch is therefore of a later loss.
 //
 // A session's id holds the epoch in which it joined. If that is below the mark, a change of its preferences
 // may have been lost, so they are unknown until it makes a new one, whose version is above any that was lost.
 #pragma once
 
+#include <algorithm>
 #include <utility>
 
 #include "cluster/map.pb.h"
@@ -15,9 +16,15 @@
 
 namespace touchline::sessions {
 
-/// No match has this id, and no session this key.
+/// The mark lies in this match's partition. No real match has this id.
 constexpr match_id emptied_mark_match = 0;
-constexpr session_key emptied_mark_key{1, 0};
+
+struct emptied_mark {
+  std::uint64_t epoch = 0;  // the first that came after the loss
+
+  [[nodiscard]] emptied_mark with(const emptied_mark& other) const { return {std::max(epoch, other.epoch)}; }
+  bool operator==(const emptied_mark&) const = default;
+};
 
 inline bool is_recorded(const cluster::cluster_map& map, shard_id shard, std::uint64_t mark) {
   return mark <=
@@ -27,7 +34,7 @@ inline bool is_recorded(const cluster::cluster_map& map, shard_id shard, std::ui
 /// Preferences with a lower version may have been replaced by a change that was lost.
 inline std::uint64_t first_sure_version(const session_key& session, std::uint64_t mark) {
   constexpr int version_bits = 24;  // far more than a session uses between two losses
-  return session.high < mark ? mark << version_bits : 0;
+  return session.join_epoch() < mark ? mark << version_bits : 0;
 }
 
 }  // namespace touchline::sessions

@@ -4,24 +4,30 @@
 // and has been told of a *horizon* above the receipt's segment. An end is stored at a majority, which meets
 // that quorum. So either the sender hears of the end, or whoever ends the session hears of the horizon.
 //
-// There is one for each partition. It is kept as the reserved version of a record, so the highest wins.
+// There is one for each partition. The highest wins.
 #pragma once
 
-#include "sessions/model/record_codec.h"
+#include <algorithm>
+
+#include "model/types.h"
 
 namespace touchline::sessions {
 
-/// No session has it, since their keys are random.
-constexpr session_key receipt_horizon_key{2, 0};
+struct receipt_horizon {
+  segment_number segment = 0;
+  /// Releases up to 0.4.0 let an operator revoke this mark's key as if it were a session's. That means
+  /// nothing, but stored digests include it.
+  bool revoked = false;
+
+  [[nodiscard]] receipt_horizon with(const receipt_horizon& other) const {
+    return {std::max(segment, other.segment), revoked || other.revoked};
+  }
+  bool operator==(const receipt_horizon&) const = default;
+};
 
 /// It also covers the next two segments, so that their receipts need not wait for a read.
 inline segment_number horizon_above(segment_number segment) {
   return segment + 3;
-}
-
-/// With 0, it only names the record.
-inline void pack_horizon(std::string& out, segment_number horizon) {
-  pack(out, receipt_horizon_key, record{.control = control_ref({.reserved_version = horizon})});
 }
 
 }  // namespace touchline::sessions

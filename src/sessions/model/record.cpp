@@ -4,6 +4,8 @@
 #include <limits>
 #include <tuple>
 
+#include "util/assert.h"
+
 namespace touchline::sessions {
 namespace {
 
@@ -21,11 +23,22 @@ bool counts_before(const run& a, const run& b) {
   return std::tie(a.version, a.sponsor) < std::tie(b.version, b.sponsor);
 }
 
+bool continues(const run& earlier, const run& later) {
+  return earlier.last + 1 == later.first && earlier.version == later.version &&
+         earlier.sponsor == later.sponsor;
+}
+
 }  // namespace
 
+bool is_canonical(std::span<const run> runs) {
+  const auto collide = [](const run& a, const run& b) { return a.last >= b.first || continues(a, b); };
+  return std::ranges::all_of(runs, [](const run& each) { return each.first <= each.last; }) &&
+         std::ranges::adjacent_find(runs, collide) == runs.end();
+}
+
 void append(run_list& runs, const run& next) {
-  if (!runs.empty() && runs.back().last + 1 == next.first && runs.back().version == next.version &&
-      runs.back().sponsor == next.sponsor) {
+  TOUCHLINE_ASSERT(runs.empty() || runs.back().last < next.first);
+  if (!runs.empty() && continues(runs.back(), next)) {
     runs.back().last = next.last;
   } else {
     runs.push_back(next);

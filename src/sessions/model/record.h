@@ -14,23 +14,22 @@
 
 namespace touchline::sessions {
 
-/// A session's id without its shard.
+/// Names a record within a partition. A session's is its id without the shard.
 struct session_key {
   std::uint64_t low = 0;
   std::uint32_t high = 0;
 
-  static session_key of(const session_id& id) { return {id.random_low, id.random_high}; }
-  /// Such keys hold a partition's own records: its bill and its marks.
+  static session_key of(const session_id& id) { return {id.random, id.join_epoch}; }
+  /// Of a session's key.
+  [[nodiscard]] std::uint32_t join_epoch() const { return high; }
+  /// Such keys hold a partition's marks (partition_mark.h). No session has one, since theirs are random.
   [[nodiscard]] constexpr bool is_reserved() const { return low < 256; }
   bool operator==(const session_key&) const = default;
   template <class H>
   friend H AbslHashValue(H state, const session_key& key) {
-    return H::combine(std::move(state), key.low);
+    return H::combine(std::move(state), key.low + key.high);
   }
 };
-
-/// No session has it, since their keys are random. A partition with a record under it is closed to receipts.
-constexpr session_key bill_total_key{};
 
 struct record {
   preferences chosen;  // all zero until the first change: version 0 is in the session's claims
@@ -57,6 +56,8 @@ inline bool outranks(const preferences& a, const preferences& b) {
   return a.version != b.version ? a.version > b.version : a.version != 0 && a.choice > b.choice;
 }
 
+/// Whether the runs keep the rules of a run_list.
+bool is_canonical(std::span<const run> runs);
 /// `next` must start after the list's end.
 void append(run_list& runs, const run& next);
 

@@ -3,6 +3,8 @@
 #include <array>
 #include <limits>
 
+#include "util/assert.h"
+
 namespace touchline::sessions {
 namespace {
 
@@ -37,8 +39,7 @@ void pack_list(std::string& out, std::span<const member_session> sessions) {
   }
 }
 
-void pack_control(std::string& out, const session_control& control) {
-  const std::string encoded = encode(control);
+void pack_message(std::string& out, std::string_view encoded) {
   pack_numbers(out, {control_marker, encoded.size()});
   out += encoded;
 }
@@ -53,6 +54,7 @@ void pack_body(std::string& out, const preferences& chosen, std::span<const run>
 
   segment_number from = 0;
   for (const run& each : runs) {
+    TOUCHLINE_ASSERT(from <= each.first && each.first <= each.last);
     end = output::WriteVarint32ToArray(each.first - from, bytes.data());
     end = output::WriteVarint32ToArray(each.last - each.first, end);
     end = output::WriteVarint64ToArray(each.version ^ chosen.version, end);
@@ -71,7 +73,7 @@ void pack(std::string& out, const session_key& key, const preferences& chosen, s
 void pack(std::string& out, const session_key& key, const record& whole) {
   pack_key(out, key);
   if (!whole.control.empty()) {
-    pack_control(out, *whole.control);
+    pack_message(out, encode(*whole.control));
   }
   pack_body(out, whole.chosen, whole.runs);
 }
@@ -84,6 +86,14 @@ void pack_member(std::string& out, const session_key& key, const member_sessions
   pack_list(out, removed);
 }
 
+void pack_mark(std::string& out, const partition_mark& mark) {
+  pack_key(out, key_of(mark));
+  if (const std::string encoded = encode(mark); !encoded.empty()) {
+    pack_message(out, encoded);
+  }
+  pack_body(out, {}, {});
+}
+
 record_reader::record_reader(std::string_view packed)
     : input_(reinterpret_cast<const std::uint8_t*>(packed.data()), static_cast<int>(packed.size())) {}
 
@@ -92,6 +102,7 @@ bool record_reader::next() {
   value_.runs.resize(0);  // clear() would free the memory
   value_.control = {};
   member_.reset();
+  mark_.reset();
   std::uint64_t marker_or_version = 0;
   if (!read_key(key_) || !input_.ReadVarint64(&marker_or_version)) {
     return false;
@@ -99,10 +110,18 @@ bool record_reader::next() {
   if (marker_or_version == member_marker) {
     return read_member();
   }
-  if (marker_or_version == control_marker && !(read_control() && input_.ReadVarint64(&marker_or_version))) {
+  std::string message;
+  if (marker_or_version == control_marker &&
+      !(read_message(message) && input_.ReadVarint64(&marker_or_version))) {
     return false;
   }
-  return read_session(marker_or_version);
+  if (!read_session(marker_or_version)) {
+    return false;
+  }
+  if (key_.is_reserved() && value_.empty()) {
+    mark_ = decode_mark(key_, message);
+  }
+  return mark_ || message.empty() || take_control(message);
 }
 
 bool record_reader::read_key(session_key& key) {
@@ -154,12 +173,14 @@ bool record_reader::read_session(std::uint64_t version) {
   return true;
 }
 
-bool record_reader::read_control() {
+bool record_reader::read_message(std::string& encoded) {
   int length = 0;
-  std::string encoded;
+  return input_.ReadVarintSizeAsInt(&length) && input_.ReadString(&encoded, length);
+}
+
+bool record_reader::take_control(std::string_view encoded) {
   session_control control;
-  if (!input_.ReadVarintSizeAsInt(&length) || !input_.ReadString(&encoded, length) ||
-      !decode(encoded, control)) {
+  if (!decode(encoded, control)) {
     return false;
   }
   value_.control = control_ref(std::move(control));

@@ -10,7 +10,11 @@
 //   member  = key:12 bytes, 2^53 + 1, the erasure's stamp, first_unclaimed, list of open, list of removed
 //   list    = number of entries, (joined_segment, the join's stamp, the session's shard, its key:12 bytes)...
 //
-// Numbers are varints. Format 1 is the same without `control` and `member`.
+// So do the partition's marks, whose keys say what they are:
+//
+//   mark    = key:12 bytes, [2^53, length, a wire::partition_mark], 0, 0
+//
+// Numbers are varints. Format 1 is the same without `control`, `member` and `mark`.
 #pragma once
 
 #include <google/protobuf/io/coded_stream.h>
@@ -21,6 +25,7 @@
 #include <string_view>
 
 #include "sessions/model/member_sessions.h"
+#include "sessions/model/partition_mark.h"
 #include "sessions/model/record.h"
 #include "sessions/sessions.pb.h"
 
@@ -33,6 +38,7 @@ void pack(std::string& out, const session_key& key, const preferences& chosen,
 void pack(std::string& out, const session_key& key, const record& whole);
 void pack_member(std::string& out, const session_key& key, const member_sessions& added,
                  std::span<const member_session> removed = {});
+void pack_mark(std::string& out, const partition_mark& mark);
 
 /// The replica did not take some of the batch's runs.
 inline bool has_refusal(const wire::answer& answer) {
@@ -46,23 +52,27 @@ class record_reader {
   /// False at the end, and at the first malformed record.
   bool next();
   [[nodiscard]] const session_key& key() const { return key_; }
-  /// Empty for a member's record.
+  /// Empty unless it is a session's record.
   [[nodiscard]] const record& value() const { return value_; }
-  /// Nothing for a session's record.
+  /// Nothing unless it is a member's record.
   [[nodiscard]] const std::optional<member_update>& member() const { return member_; }
+  /// Nothing unless it is a mark.
+  [[nodiscard]] const std::optional<partition_mark>& mark() const { return mark_; }
 
  private:
   bool read_key(session_key& key);
   bool read_member();
   bool read_list(member_session_list& sessions);
   bool read_session(std::uint64_t version);
-  bool read_control();
+  bool read_message(std::string& encoded);
+  bool take_control(std::string_view encoded);
   bool read_run(std::uint64_t& from);
 
   google::protobuf::io::CodedInputStream input_;
   session_key key_;
   record value_;
   std::optional<member_update> member_;
+  std::optional<partition_mark> mark_;
 };
 
 }  // namespace touchline::sessions

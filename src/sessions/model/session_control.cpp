@@ -89,9 +89,6 @@ std::string encode(const session_control& control) {
     wire::billed_runs& billed = *message.mutable_billed();
     billed.set_bill(control.billed.bill);
     encode_runs(control.billed.runs, *billed.mutable_runs());
-    if (control.billed.shard_total) {
-      billed.set_shard_total(*control.billed.shard_total);
-    }
   }
   return message.SerializeAsString();
 }
@@ -107,9 +104,6 @@ bool decode(std::string_view bytes, session_control& out) {
     merge_attempt(out.attempts, {each.sender(), each.number(), each.request_id(), each.version()});
   }
   out.billed.bill = message.billed().bill();
-  if (message.billed().has_shard_total()) {
-    out.billed.shard_total = message.billed().shard_total();
-  }
   return decode_runs(message.delivered(), out.delivered) &&
          decode_runs(message.billed().runs(), out.billed.runs);
 }

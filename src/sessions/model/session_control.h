@@ -6,7 +6,6 @@
 #include <cstdint>
 #include <limits>
 #include <memory>
-#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -39,15 +38,13 @@ inline last_attempt unnumbered_attempt(std::uint64_t version) {
 struct billed_runs {
   std::uint32_t bill = 0;
   std::vector<run> runs;
-  /// Only in the record under `bill_total_key`: how many impressions the bill has in this shard.
-  std::optional<std::uint64_t> shard_total;
   bool operator==(const billed_runs&) const = default;
 };
 
 struct session_control {
   /// Receipts for this segment and later ones are no longer taken.
   segment_number ended_from = never_ended;
-  std::uint64_t reserved_version = 0;
+  std::uint64_t reserved_version = 0;  // the highest that has been given to a change of preferences
   std::vector<last_attempt> attempts;  // in order of sender
   /// Segments that reached the player whole with the sponsor in the picture. Ordered as a run_list is.
   std::vector<run> delivered;

@@ -45,7 +45,7 @@ void presence_log::answer_query(shard_id shard, const wire::batch& query, wire::
   if (!asked.next()) {
     return;
   }
-  // A key is 96 random bits, so its bytes do not turn up by chance.
+  // A key has 64 random bits, so its bytes do not turn up by chance.
   const auto mentions_it = [&, key = query.records().substr(0, packed_key_bytes)](const entry& each) {
     return each.shard == shard && each.records.find(key) != std::string::npos;
   };

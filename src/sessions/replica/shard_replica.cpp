@@ -100,7 +100,7 @@ void shard_replica::flush_recovery() {
 bool shard_replica::mark_as_emptied() {
   const cluster::cluster_map& map = context_.view.map();
   std::string records;
-  pack(records, emptied_mark_key, record{.control = control_ref({.reserved_version = map.epoch() + 1})});
+  pack_mark(records, emptied_mark{map.epoch() + 1});
   return std::cmp_less(shard_, map.shards_size()) &&
          context_.partitions.merge({shard_, emptied_mark_match}, records);
 }

@@ -4,9 +4,8 @@
 #include <bit>
 #include <numeric>
 
-#include "sessions/model/delivery_mark.h"
-#include "sessions/model/emptied_mark.h"
 #include "sessions/model/record_codec.h"
+#include "util/assert.h"
 #include "util/bytes.h"
 
 namespace touchline::sessions {
@@ -29,8 +28,16 @@ std::uint64_t digest_of(const session_key& key, const run& counted) {
                      std::uint64_t{counted.first} << 32 | counted.last});
 }
 
+std::uint64_t digest_of_message(const session_key& key, std::string_view encoded) {
+  return encoded.empty() ? 0 : util::stable_hash(encoded, key.low ^ key.high);
+}
+
 std::uint64_t digest_of(const session_key& key, const session_control& control) {
-  return control.empty() ? 0 : util::stable_hash(encode(control), key.low ^ key.high);
+  return control.empty() ? 0 : digest_of_message(key, encode(control));
+}
+
+std::uint64_t digest_of(const partition_mark& mark) {
+  return digest_of_message(key_of(mark), encode(mark));
 }
 
 std::uint64_t digest_of(const session_key& key, const member_sessions& member) {
@@ -39,8 +46,8 @@ std::uint64_t digest_of(const session_key& key, const member_sessions& member) {
   }
   std::uint64_t digest = hash_words({key.low, key.high, member.erased.packed(), member.first_unclaimed});
   for (const member_session& each : member.open) {
-    digest = hash_words({digest + each.joined_segment, each.stamp().packed(), each.session.random_low,
-                         std::uint64_t{each.session.shard} << 32 | each.session.random_high});
+    digest = hash_words({digest + each.joined_segment, each.stamp().packed(), each.session.random,
+                         std::uint64_t{each.session.shard} << 32 | each.session.join_epoch});
   }
   return digest;
 }
@@ -96,13 +103,17 @@ std::uint64_t length_of(std::span<const run> runs) {
 }  // namespace
 
 bool partition::merge(std::string_view records, const merge_options& options) {
-  const bool billed = find(bill_total_key) != nullptr;
+  const bool billed = find_mark<bill_mark>() != nullptr;
   const bool closed = billed || options.receipts_closed;
   bool learned = false;
   record_reader reader(records);
   for (std::uint32_t index = 0; reader.next(); ++index) {
     if (const std::optional<member_update>& update = reader.member()) {
       learned |= merge_member(reader.key(), *update);
+      continue;
+    }
+    if (const std::optional<partition_mark>& mark = reader.mark()) {
+      learned |= merge_mark(*mark);
       continue;
     }
     const record& given = reader.value();
@@ -146,6 +157,18 @@ std::optional<wire::conflict> partition::conflict_with(std::string_view records,
   return taken || conflict.superseded() || conflict.session_ended() ? std::optional(conflict) : std::nullopt;
 }
 
+bool partition::merge_mark(const partition_mark& given) {
+  const auto held = marks_.find(key_of(given));
+  const std::uint64_t before = held == marks_.end() ? 0 : digest_of(held->second);
+  const partition_mark both = held == marks_.end() ? given : merged(held->second, given);
+  const std::uint64_t after = digest_of(both);
+  if (after != before) {
+    marks_.insert_or_assign(key_of(both), both);
+    digests_[bucket_of(key_of(both))] += after - before;
+  }
+  return after != before;
+}
+
 bool partition::merge_member(const session_key& key, const member_update& given) {
   auto& bucket = members_[bucket_of(key)];
   const auto held = bucket.try_emplace(key).first;
@@ -168,8 +191,11 @@ bool partition::merge_control(const session_key& key, control_ref& held, const c
   if (both == *held) {
     return false;
   }
+  // An end is never undone, and a version is never given out again.
+  TOUCHLINE_ASSERT(both.ended_from <= held.ended_from() && both.reserved_version >= held->reserved_version);
   digests_[bucket_of(key)] += digest_of(key, both) - digest_of(key, *held);
   if (both.billed.bill != held->billed.bill) {
+    TOUCHLINE_ASSERT(both.billed.bill > held->billed.bill);
     impressions_by_bill_[held->billed.bill] -= length_of(held->billed.runs);
     impressions_by_bill_[both.billed.bill] += length_of(both.billed.runs);
   }
@@ -206,6 +232,8 @@ bool partition::merge_runs(const session_key& key, run_list& held, const run_lis
       append(held, each);
     }
   } else {
+    // No impression is lost, and none is counted twice.
+    TOUCHLINE_ASSERT(length_of(replacement) >= length_of(held) && is_canonical(replacement));
     held = std::move(replacement);
   }
   for (const run& each : std::span(held).subspan(kept)) {
@@ -218,6 +246,7 @@ void partition::account(const session_key& key, const run& counted, int sign) {
   if (counted.sponsor >= by_sponsor_.size()) {
     by_sponsor_.resize(counted.sponsor + 1);
   }
+  TOUCHLINE_ASSERT(sign > 0 || by_sponsor_[counted.sponsor] >= counted.length());
   const auto factor = static_cast<std::uint64_t>(sign);
   by_sponsor_[counted.sponsor] += factor * counted.length();
   digests_[bucket_of(key)] += factor * digest_of(key, counted);
@@ -234,8 +263,8 @@ wire::summary partition::summary() const {
   brief.set_digest(std::reduce(digests_.begin(), digests_.end()));
   brief.mutable_buckets()->Add(digests_.begin(), digests_.end());
   brief.mutable_by_sponsor()->Add(by_sponsor_.begin(), by_sponsor_.end());
-  if (const record* mark = find(emptied_mark_key)) {
-    brief.set_emptied_mark(mark->highest_version());
+  if (const auto* mark = find_mark<emptied_mark>()) {
+    brief.set_emptied_mark(mark->epoch);
   }
   return brief;
 }
@@ -247,6 +276,10 @@ std::string partition::pack_named(std::string_view records) const {
       const auto& bucket = members_[bucket_of(reader.key())];
       if (const auto held = bucket.find(reader.key()); held != bucket.end()) {
         pack_member(packed, reader.key(), held->second);
+      }
+    } else if (reader.mark()) {
+      if (const auto held = marks_.find(reader.key()); held != marks_.end()) {
+        pack_mark(packed, held->second);
       }
     } else if (const record* held = find(reader.key())) {
       pack(packed, reader.key(), *held);
@@ -262,6 +295,11 @@ void partition::pack_bucket(std::size_t bucket, std::string& out) const {
   for (const auto& [key, held] : members_[bucket]) {
     pack_member(out, key, held);
   }
+  for (const auto& [key, held] : marks_) {
+    if (bucket_of(key) == bucket) {
+      pack_mark(out, held);
+    }
+  }
 }
 
 std::string partition::pack_all() const {
@@ -273,9 +311,10 @@ std::string partition::pack_all() const {
 }
 
 bool partition::holds_whole_bill(std::uint32_t bill) const {
-  const record* total = find(bill_total_key);
-  return bill == 0 || (total != nullptr && total->control->billed.bill == bill &&
-                       total->control->billed.shard_total == impressions_by_bill_.at(bill));
+  const auto* mark = find_mark<bill_mark>();
+  const auto held = impressions_by_bill_.find(bill);
+  return bill == 0 || (mark != nullptr && mark->bill == bill &&
+                       mark->impressions == (held == impressions_by_bill_.end() ? 0 : held->second));
 }
 
 void partition::list_runs(std::uint32_t bill, std::size_t first_bucket, wire::answer& out) const {
@@ -301,9 +340,12 @@ void partition::count_stretches(std::uint32_t bill, wire::answer& out) const {
 }
 
 void partition::count_deliveries(wire::answer& out) const {
+  out.set_deliveries_unstored(std::ranges::any_of(marks_, [](const auto& each) {
+    const auto* mark = std::get_if<delivery_mark>(&each.second);
+    return mark != nullptr && mark->unstored;
+  }));
   for (const auto& bucket : buckets_) {
     for (const auto& [key, held] : bucket) {
-      out.set_deliveries_unstored(out.deliveries_unstored() || marks_unstored_deliveries(key, held));
       for (const run& each : runs_without(held.control->delivered, held.runs)) {
         add_to_stretches(each, out);
       }

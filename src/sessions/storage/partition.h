@@ -1,8 +1,9 @@
-// The records of sessions and of members, for one match in one shard.
+// The records of sessions and of members, and the marks, for one match in one shard.
 // Counts by sponsor and a digest of each bucket of sessions are kept up as records merge. So reporting totals
 // reads no session, and two replicas that agree find that out in half a kilobyte.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
 #include <array>
@@ -13,6 +14,7 @@
 #include <vector>
 
 #include "sessions/model/member_sessions.h"
+#include "sessions/model/partition_mark.h"
 #include "sessions/model/record.h"
 #include "sessions/sessions.pb.h"
 
@@ -63,6 +65,13 @@ class partition {
   void count_deliveries(wire::answer& out) const;
 
  private:
+  /// Of a kind that a partition has only one of.
+  template <class Mark>
+  [[nodiscard]] const Mark* find_mark() const {
+    const auto found = marks_.find(key_of(Mark{}));
+    return found == marks_.end() ? nullptr : &std::get<Mark>(found->second);
+  }
+  bool merge_mark(const partition_mark& given);
   bool merge_member(const session_key& key, const member_update& given);
   bool merge_control(const session_key& key, control_ref& held, const control_ref& given);
   bool merge_preferences(const session_key& key, preferences& held, const preferences& given);
@@ -73,6 +82,7 @@ class partition {
   // By node, since a flat table of records this large is a third empty, and leaves holes as it grows.
   std::array<absl::node_hash_map<session_key, record>, bucket_count> buckets_;
   std::array<absl::node_hash_map<session_key, member_sessions>, bucket_count> members_;
+  absl::flat_hash_map<session_key, partition_mark> marks_;
   bucket_digests digests_{};
   std::uint64_t erasures_ = 0;
   std::vector<std::uint64_t> by_sponsor_;

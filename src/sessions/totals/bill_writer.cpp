@@ -57,7 +57,7 @@ class bill_writer : public std::enable_shared_from_this<bill_writer> {
   [[nodiscard]] wire::batch closing_batch() const {
     wire::batch batch;
     batch.set_match(match_);
-    pack(*batch.mutable_records(), bill_total_key, record{.control = control_ref({.ended_from = 0})});
+    pack_mark(*batch.mutable_records(), bill_mark{.closed = true});
     return batch;
   }
 
@@ -73,9 +73,6 @@ class bill_writer : public std::enable_shared_from_this<bill_writer> {
     wire::batch batch;
     batch.set_match(match_);
     batch.set_flush(wire::flush_now);
-    const auto add = [&batch](const session_key& key, billed_runs billed) {
-      pack(*batch.mutable_records(), key, record{.control = control_ref({.billed = std::move(billed)})});
-    };
     for (const session_runs& each : page->sessions) {
       billed_runs billed{.bill = counted_.bill.number};
       for (const auto& [first, last, sponsor] : each.runs) {
@@ -84,11 +81,13 @@ class bill_writer : public std::enable_shared_from_this<bill_writer> {
         counted_.by_sponsor[sponsor] += length;
         at.impressions += length;
       }
-      add(session_key::of(each.session), std::move(billed));
+      pack(*batch.mutable_records(), session_key::of(each.session),
+           record{.control = control_ref({.billed = std::move(billed)})});
     }
     at.cursor = page->next;
     if (!at.cursor) {
-      add(bill_total_key, {.bill = counted_.bill.number, .shard_total = at.impressions});
+      pack_mark(*batch.mutable_records(),
+                bill_mark{.bill = counted_.bill.number, .impressions = at.impressions});
     }
     write(at, batch);
   }
