@@ -23,10 +23,13 @@ struct splicer::fillers {
   h264::slice_data skip_in_b;
 };
 
-splicer::splicer(std::string_view init, std::string_view segment, std::size_t earlier_intra_pictures)
+splicer::splicer(std::string_view init, std::string_view segment, std::size_t earlier_intra_pictures,
+                 earlier_bands mode)
     : track_(h264::read_avc_track(init)),
       places_(track_.stream.sequence.width()),
       intra_count_(earlier_intra_pictures),
+      mode_(mode),
+      must_draw_(mode == earlier_bands::redraw),
       segment_(rewrite(segment)) {
   require(intra_count_ > 0, "it has no samples of the video track");
 }
@@ -40,22 +43,34 @@ media::segment_template splicer::rewrite(std::string_view segment) {
 }
 
 bool splicer::rewrite_picture(std::string_view sample, const fillers& added, std::string& out) {
-  const h264::slice_header picture = copy_picture(sample, out);
+  h264::slice_header picture = copy_picture(sample, out);
+  require(picture.type != h264::slice_type::i || ++intra_count_ <= max_intra_pictures,
+          "a segment has more than 12 key frames");
+  picture.type = type_added_to(picture);
   const auto add = [&](std::uint32_t strip_row, const h264::slice_data& data) {
     const std::uint32_t first_macroblock = (track_.stream.sequence.rows + strip_row) * places_.columns;
     h264::append_slice(out, picture, track_.stream.picture, first_macroblock, data);
   };
   if (picture.type != h264::slice_type::i) {
-    // Every picture since the segment's first holds the same bands, so it does not matter which is copied.
     add(0, picture.type == h264::slice_type::p ? added.skip_in_p : added.skip_in_b);
     return false;
   }
   for (std::uint32_t row = 0; row < strip_rows; ++row) {
     add(row, added.black_row);
   }
-  intra_pictures_.push_back(picture);
-  require(++intra_count_ <= max_intra_pictures, "a segment has more than 12 key frames");
+  with_bands_.push_back(picture);
+  must_draw_ = must_draw_ && !picture.is_reference();
   return true;
+}
+
+/// While every picture since the segment's first holds the same bands, it does not matter which is copied.
+/// After a redraw a B slice would blend the old with the new, and a P slice copies the newest reference.
+h264::slice_type splicer::type_added_to(const h264::slice_header& picture) const {
+  using enum h264::slice_type;
+  if (mode_ == earlier_bands::repeat || picture.type == i) {
+    return picture.type;
+  }
+  return must_draw_ && picture.type == p && picture.is_reference() ? i : p;
 }
 
 /// Returns the header of its last slice. An SPS in the sample is given the composite's height, as the init's
@@ -63,7 +78,7 @@ bool splicer::rewrite_picture(std::string_view sample, const fillers& added, std
 h264::slice_header splicer::copy_picture(std::string_view sample, std::string& out) const {
   std::optional<h264::slice_header> last;
   for (std::string_view nal : h264::split_sample(sample)) {
-    std::string resized_sps;
+    std::string rewritten;
     const h264::nal_type type = h264::type_of(nal);
     require((type != h264::nal_type::sps || nal == track_.sps) &&
                 (type != h264::nal_type::pps || nal == track_.pps),
@@ -73,12 +88,15 @@ h264::slice_header splicer::copy_picture(std::string_view sample, std::string& o
               "a segment does not start with an IDR picture");
       h264::slice_header slice = h264::read_slice_header(nal, track_.stream);
       require(!last || last->type == slice.type, "a picture has slices of several types");
+      if (type_added_to(slice) != slice.type) {
+        nal = rewritten = h264::allow_other_types(nal, track_.stream);
+      }
       last = std::move(slice);
     } else if (last || type < h264::nal_type::sei || type > h264::nal_type::delimiter) {
       continue;
     } else if (type == h264::nal_type::sps) {
-      nal = resized_sps = h264::resize_sps(nal, track_.stream.sequence.rows + strip_rows + places_.band_rows,
-                                           places_.crop_bottom);
+      nal = rewritten = h264::resize_sps(nal, track_.stream.sequence.rows + strip_rows + places_.band_rows,
+                                         places_.crop_bottom);
     }
     media::append_number(out, nal.size(), 4);
     out += nal;
@@ -92,7 +110,7 @@ h264::slice_header splicer::copy_picture(std::string_view sample, std::string& o
 placed_band splicer::place(const encoded_band& band, const area& where) const {
   placed_band placed{where};
   const std::uint32_t first_row = track_.stream.sequence.rows + strip_rows + where.row;
-  for (const h264::slice_header& picture : intra_pictures_) {
+  for (const h264::slice_header& picture : with_bands_) {
     for (std::uint32_t row = 0; row < where.rows; ++row) {
       std::string slice;
       h264::append_slice(slice, picture, track_.stream.picture,
@@ -104,7 +122,7 @@ placed_band splicer::place(const encoded_band& band, const area& where) const {
 }
 
 std::vector<shared_bytes> splicer::splice(std::span<const placed_band* const> bands) const {
-  std::vector<media::segment_template::buffers> gaps(intra_pictures_.size());
+  std::vector<media::segment_template::buffers> gaps(with_bands_.size());
   for (std::size_t picture = 0; picture < gaps.size(); ++picture) {
     gaps[picture].reserve(bands.size() * places_.band_rows);
     for (std::uint32_t row = 0; row < places_.band_rows; ++row) {

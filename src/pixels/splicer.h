@@ -1,5 +1,8 @@
-// A base segment made ready for bands. Its own slices are never changed. Each intra picture gains the strip
+// A base segment made ready for bands. Its own pictures are never changed. Each intra picture gains the strip
 // and the bands, and every other picture one slice that repeats them, which is the same for all viewers.
+//
+// A later part can *redraw* the bands, for a player that has others. H.264 lets a picture mix types of slice,
+// so its first P picture that is a reference takes the same intra slices.
 #pragma once
 
 #include <span>
@@ -16,19 +19,22 @@ namespace touchline::pixels {
 /// A band's slices, for their place in one segment.
 struct placed_band {
   area where;
-  std::vector<shared_bytes> slices;  // by intra picture, then by row
+  std::vector<shared_bytes> slices;  // by picture, then by row
 };
+
+enum class earlier_bands : std::uint8_t { repeat, redraw };
 
 /// Its methods may be called from many threads at once.
 class splicer {
  public:
   /// Throws media::unsupported if the headers show that the video cannot take bands. `segment` may be one
   /// part, with `earlier_intra_pictures` in the parts before it.
-  splicer(std::string_view init, std::string_view segment, std::size_t earlier_intra_pictures = 0);
+  splicer(std::string_view init, std::string_view segment, std::size_t earlier_intra_pictures = 0,
+          earlier_bands mode = earlier_bands::repeat);
 
   [[nodiscard]] const layout& places() const { return places_; }
   /// With none, it only repeats the bands of the part before, and needs none of its own.
-  [[nodiscard]] std::size_t intra_pictures() const { return intra_pictures_.size(); }
+  [[nodiscard]] std::size_t pictures_with_bands() const { return with_bands_.size(); }
   [[nodiscard]] placed_band place(const encoded_band& band, const area& where) const;
   /// The composite. The bands must cover their rows exactly, and come in order from the left.
   [[nodiscard]] std::vector<shared_bytes> splice(std::span<const placed_band* const> bands) const;
@@ -37,12 +43,15 @@ class splicer {
   struct fillers;
   media::segment_template rewrite(std::string_view segment);
   bool rewrite_picture(std::string_view sample, const fillers& added, std::string& out);
+  [[nodiscard]] media::h264::slice_type type_added_to(const media::h264::slice_header& picture) const;
   media::h264::slice_header copy_picture(std::string_view sample, std::string& out) const;
 
   media::h264::avc_track track_;
   layout places_;
   std::size_t intra_count_;  // with those of earlier parts
-  std::vector<media::h264::slice_header> intra_pictures_;
+  earlier_bands mode_;
+  bool must_draw_;  // no reference picture has these bands yet
+  std::vector<media::h264::slice_header> with_bands_;
   media::segment_template segment_;
 };
 

@@ -44,7 +44,7 @@ std::string splice_noise(const splicer& base) {
     return base.place(encode_band(noise(where)), where);
   };
   std::array<placed_band, 3> bands;
-  if (base.intra_pictures() > 0) {
+  if (base.pictures_with_bands() > 0) {
     bands = {band_in(band_column::score), band_in(band_column::stats), band_in(band_column::sponsor)};
   }
   std::string composite;
@@ -132,7 +132,7 @@ class part_verifier::progress {
  private:
   bool add_to_decoders(std::string_view part) {
     const splicer base(init_, part, intra_pictures_);
-    intra_pictures_ += base.intra_pictures();
+    intra_pictures_ += base.pictures_with_bands();
     auto alone = std::async(std::launch::async, [&] { return without_.add(part); });
     const bool complete = with_bands_.add(splice_noise(base));
     return alone.get() && complete;

@@ -13,6 +13,7 @@ struct source_key {
   segment_number sequence = 0;
   std::uint16_t track = 0;
   std::uint16_t part = 0;  // counted from 1; 0 is the whole segment
+  bool redraws = false;    // a later part that draws the bands again, for a player that may have others
 
   auto operator<=>(const source_key&) const = default;
 };

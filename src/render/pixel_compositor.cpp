@@ -132,8 +132,10 @@ std::shared_ptr<const prepared_source> pixel_compositor::prepare(const source_ke
     }
   }
   // The origin has counted the key frames. All that matters here is that the first part had one.
-  return make_pixel_source(match, sealed, pixels::splicer(*init, *base, key.part > 1 ? 1 : 0),
-                           std::move(logos), bands_, key.part, plain->second.bands);
+  pixels::splicer spliced(*init, *base, key.part > 1 ? 1 : 0,
+                          key.redraws ? pixels::earlier_bands::redraw : pixels::earlier_bands::repeat);
+  return make_pixel_source(match, sealed, std::move(spliced), std::move(logos), bands_, key.part,
+                           plain->second.bands);
 }
 
 }  // namespace touchline::render

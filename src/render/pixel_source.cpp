@@ -90,7 +90,7 @@ class pixel_source final : public prepared_source {
     std::optional<util::json> parsed;
     band_list shown;
     // A part with no intra picture repeats whatever bands the player already has.
-    for (const band_key& key : std::span(keys).first(base_.intra_pictures() > 0 ? keys.size() : 0)) {
+    for (const band_key& key : std::span(keys).first(base_.pictures_with_bands() > 0 ? keys.size() : 0)) {
       shown.push_back(&entry_for(key)
                            .get([&] {
                              return make_band(

@@ -23,6 +23,7 @@ struct delivery {
   absl::InlinedVector<waiter, 2> waiters;
   std::optional<combination> variant;  // nothing for the plain segment
   buffer_chain body;                   // empty if not even the source could be had
+  bool redraws = false;                // as its source_key says
 };
 
 class delivery_sink {

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
+
+#include <set>
 
 #include "media/multiplex.h"
 #include "pixels/real_video.h"
@@ -14,9 +15,10 @@ using ::testing::HasSubstr;
 using ::testing::Optional;
 
 struct splicing_parts : ::testing::TestWithParam<const char*> {
-  [[nodiscard]] std::string render(const std::string& bytes, bool continues, combination variant) const {
+  [[nodiscard]] std::string render(const std::string& bytes, bool continues, combination variant,
+                                   earlier_bands mode = earlier_bands::repeat) const {
     return join(render::make_pixel_source(match.info, match.seal(),
-                                          splicer(base.init, bytes, continues ? 1 : 0), {}, match.cache)
+                                          splicer(base.init, bytes, continues ? 1 : 0, mode), {}, match.cache)
                     ->render(variant));
   }
 
@@ -27,7 +29,7 @@ struct splicing_parts : ::testing::TestWithParam<const char*> {
   const banded_match match;
 };
 
-TEST_P(splicing_parts, keeps_the_play_exact_and_changes_bands_only_at_a_segments_start) {
+TEST_P(splicing_parts, keeps_the_play_exact_and_repeats_the_bands_of_a_segments_start) {
   std::string in_parts = composite_init(base.init);
   std::optional<part_verifier> verifier;
   ASSERT_EQ(base.chunks.size(), 2 * chunked_output::parts);
@@ -45,21 +47,54 @@ TEST_P(splicing_parts, keeps_the_play_exact_and_changes_bands_only_at_a_segments
   EXPECT_TRUE(samples_in(in_parts, "iw:288:0:0") == play);
 }
 
-TEST_P(splicing_parts, known_issue_a_change_in_mid_segment_waits_for_the_next_however_long_that_takes) {
-  const std::string first = composite_init(base.init) + render(base.chunks[0], false, before);
-  const auto shown = [&](combination variant) {
-    return samples_in(first + render(base.chunks[1], true, variant), "iw:ih:0:0");
-  };
-  const std::string unchanged = shown(before);
-  ASSERT_FALSE(unchanged.empty());
-  ASSERT_TRUE(samples_in(composite_init(base.init) + render(base.chunks[0], false, after), "iw:ih:0:0") !=
-              samples_in(first, "iw:ih:0:0"))
-      << "the two look alike at a segment's start too";
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(shown(after) != unchanged), "");
+TEST_P(splicing_parts, a_change_in_mid_segment_shows_in_that_part_and_leaves_the_play_exact) {
+  const std::string init = composite_init(base.init);
+  const auto below_play = [](const std::string& video) { return samples_in(video, "iw:72:0:288"); };
+  const std::string old_bands = below_play(init + render(base.segment(0), false, before));
+  const std::string new_bands = below_play(init + render(base.segment(0), false, after));
+  const std::string play = samples_in(base.init + base.segment(0), "iw:288:0:0");
+  for (std::size_t changed = 1; changed < chunked_output::parts; ++changed) {
+    std::string video = init;
+    for (std::size_t index = 0; index < chunked_output::parts; ++index) {
+      video += index < changed ? render(base.chunks[index], index > 0, before)
+                               : render(base.chunks[index], true, after, earlier_bands::redraw);
+    }
+    EXPECT_TRUE(samples_in(video, "iw:288:0:0") == play);
+    // Each frame has exactly the old bands or the new. B-frames can put the change off by three of them.
+    constexpr std::size_t frame_bytes = 640 * 72 * 3 / 2;
+    const std::string shown = below_play(video);
+    const std::size_t old_frames =
+        (std::ranges::mismatch(shown, old_bands).in1 - shown.begin()) / frame_bytes;
+    EXPECT_GE(old_frames, 10 * changed);
+    EXPECT_LE(old_frames, (10 * changed) + 3);
+    EXPECT_TRUE(shown.substr(old_frames * frame_bytes) == new_bands.substr(old_frames * frame_bytes));
+  }
+}
+
+TEST_P(splicing_parts, no_slice_of_a_redrawn_picture_claims_that_the_others_have_its_type) {
+  const std::string part = render(base.chunks[1], true, after, earlier_bands::redraw);
+  int mixed = 0;
+  for (const std::string_view sample : media::samples_of(part, 1)) {
+    std::set<std::uint32_t> types;
+    for (const std::string_view nal : media::h264::split_sample(sample)) {
+      if (media::h264::is_slice(nal)) {
+        media::h264::bit_reader header(nal.substr(1));
+        header.ue();
+        types.insert(header.ue());
+      }
+    }
+    if (std::ranges::any_of(types, [&](std::uint32_t type) { return type % 5 != *types.begin() % 5; })) {
+      ++mixed;
+      EXPECT_LT(*types.rbegin(), 5U);
+    }
+  }
+  EXPECT_GT(mixed, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(, splicing_parts,
-                         ::testing::Values(":rc-lookahead=0:sync-lookahead=0:mbtree=0", ":bframes=3:ref=3"));
+                         ::testing::Values(":rc-lookahead=0:sync-lookahead=0:mbtree=0", ":bframes=3:ref=3",
+                                           ":bframes=3:b-adapt=0:ref=3:weightp=2",
+                                           ":bframes=2:b-adapt=0:b-pyramid=none:no-deblock=1"));
 
 TEST(part_verifier, refuses_the_first_part_whose_play_would_be_damaged_and_all_that_follow) {
   // It stands still for 0.8 s, so that no vector leaves the picture until the third part.

@@ -121,7 +121,7 @@ class fake_compositor final : public render::compositor {
                                                          const model::match_info& /*match*/,
                                                          const model::seal& /*sealed*/,
                                                          shared_bytes base) override {
-    return std::make_shared<source>(*this, key.sequence, std::move(base));
+    return std::make_shared<source>(*this, key, std::move(base));
   }
 
   /// One thread. `elapsed_ms` turns a batch's processor time into the time that it takes.
@@ -142,20 +142,21 @@ class fake_compositor final : public render::compositor {
 
  private:
   struct source final : render::prepared_source {
-    source(fake_compositor& by, segment_number sequence, shared_bytes bytes)
-        : owner(by), number(sequence), base(std::move(bytes)) {}
+    source(fake_compositor& by, const render::source_key& key, shared_bytes bytes)
+        : owner(by), number(key.sequence), suffix(key.redraws ? " redrawn" : ""), base(std::move(bytes)) {}
 
     [[nodiscard]] render::buffer_chain render(combination variant) const override {
       ++owner.rendered;
       if (owner.failing.contains(variant)) {
         throw std::runtime_error("planted");
       }
-      return {share(label(number, variant)), base};
+      return {share(label(number, variant) + suffix), base};
     }
-    [[nodiscard]] render::buffer_chain plain() const override { return {share("plain"), base}; }
+    [[nodiscard]] render::buffer_chain plain() const override { return {share("plain" + suffix), base}; }
 
     fake_compositor& owner;
     segment_number number;
+    std::string suffix;
     shared_bytes base;
   };
 

@@ -98,7 +98,7 @@ slice_header read_header(std::string_view rbsp, bit_reader& in, const parameter_
 
   skip_prediction(in, header.type, stream.picture);
   const std::size_t marking_at = in.position();
-  if (const bool is_reference = header.nal_header >> 5 != 0; is_reference) {
+  if (header.is_reference()) {
     skip_marking(in, idr);
   }
   header.marking.copy(rbsp, marking_at, in.position());
@@ -122,6 +122,24 @@ slice_header read_slice_header(std::string_view nal, const parameter_sets& strea
   const std::string rbsp = unescape(nal.substr(0, max_header_bytes));
   bit_reader in(rbsp);
   return read_header(rbsp, in, stream);
+}
+
+std::string allow_other_types(std::string_view nal, const parameter_sets& stream) {
+  const std::string rbsp = unescape(nal);
+  bit_reader start(rbsp);
+  start.bits(8);
+  skip_codes(start, 2);  // first_mb_in_slice and slice_type
+  bit_reader end(rbsp);
+  const slice_header slice = read_header(rbsp, end, stream);
+  skip_codes(end, slice.type == slice_type::i ? 1 : 2);  // cabac_init_idc and slice_qp_delta
+  skip_codes(end, end.ue() == deblocking_off ? 0 : 2);
+
+  bit_writer header;
+  header.bits(slice.nal_header, 8).ue(slice.first_macroblock).ue(static_cast<std::uint32_t>(slice.type));
+  header.copy(rbsp, start.position(), end.position());
+  std::string rewritten;
+  append_nal(rewritten, header.finish(true) + rbsp.substr((end.position() + 7) / 8));
+  return rewritten.substr(4);
 }
 
 slice_data read_intra_data(std::string_view nal, const parameter_sets& stream) {

@@ -35,9 +35,15 @@ struct slice_header {
   std::uint8_t nal_header = 0;
   bit_writer identity;  // from pic_parameter_set_id to the picture order count
   bit_writer marking;   // dec_ref_pic_marking()
+
+  /// Later pictures may be predicted from this one.
+  [[nodiscard]] bool is_reference() const { return nal_header >> 5 != 0; }
 };
 
 slice_header read_slice_header(std::string_view nal, const parameter_sets& stream);
+
+/// The same slice, without its claim that all of its picture's slices have its type (7.4.3).
+std::string allow_other_types(std::string_view nal, const parameter_sets& stream);
 
 /// A slice without its header, and without emulation prevention. It fits wherever its macroblocks have the
 /// same neighbours within the slice as where it was encoded.
