@@ -56,6 +56,7 @@
  * @property {number} segment
  * @property {import('./session.js').Preferences | null} preferences
  * @property {string} [receipt]
+ * @property {{segment: number, receipt: string}} [previous] For a segment in parts that ended early.
  *
  * @typedef {{viewer: Viewer, overlay: Overlay}} Metadata
  */

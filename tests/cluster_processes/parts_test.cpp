@@ -2,7 +2,6 @@
 #include "support/parts.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <openssl/evp.h>
 
 #include <csignal>
@@ -147,15 +146,19 @@ TEST_F(Parts, EarnThoughTheEncoderSendsFewerThanItDeclares) {
   EXPECT_NE(receipt_of_part(2, 2), "");
 }
 
-TEST_F(Parts, KnownIssueOneThatEndsBeforeItsDeclaredLastPartEarnsNothing) {
+TEST_F(Parts, OneThatEndsBeforeItsDeclaredLastPartEarnsWithTheNext) {
   upload put(cluster, "origin0", 0, time_ms);
   put.send(first_parts(2));
-  std::string receipts = receipt_of_part(0, 0) + receipt_of_part(0, 1);
+  EXPECT_EQ(receipt_of_part(0, 0), "");
+  EXPECT_EQ(receipt_of_part(0, 1), "");
   ASSERT_EQ(put.finish("").status, 201);
   ASSERT_EQ(upload(cluster, "origin0", 1, time_ms + 1).finish(first_parts(4)).status, 201);
-  receipts += receipt_of_part(1, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(receipts, ""), "");
-  EXPECT_NE(receipt_of_part(1, 3), "") << "a whole segment earns nothing either";
+  const util::json receipts = util::json::array({receipt_of_part(1, 0), receipt_of_part(1, 3)});
+  answer got;
+  EXPECT_TRUE(eventually([&] {
+    return (got = http("POST", session + "/acks", {}, util::dump({{"receipts", receipts}}))).status == 200;
+  }));
+  EXPECT_EQ(got.json()["acked"], util::json::array({0, 1}));
 }
 
 TEST_F(Parts, AQuarterEarnsNothingAfterTwoShortSegments) {

@@ -1,4 +1,4 @@
-// With the overlay in the picture, a segment's first part settles what its later parts show.
+// What a viewer gets who takes a match in parts, with the overlay in the picture.
 #include <gmock/gmock.h>
 
 #include "edge/simulated_network.h"
@@ -12,24 +12,43 @@ using ::testing::Not;
 struct bands_in_parts : ::testing::Test {
   bands_in_parts() {
     edge.feed.match(1).info.mutable_choices()->set_pixels(true);
-    for (segment_number number = 0; number < 3; ++number) {
-      edge.feed.publish(1);
-      auto held = std::make_shared<feed::held_seal>(*edge.feed.match(1).seals.back());
-      held->sealed.set_planned_parts(5);
-      while (held->sealed.parts_size() < 5) {
-        held->sealed.add_parts()->set_duration_ms(400);
-      }
-      edge.feed.match(1).seals.back() = held;
+    for (int count = 0; count < 3; ++count) {
+      close_with(5);
     }
     edge.core.context().placement.join(1, nth(0),
                                        [this](const auto& place) { session = place.value().session; });
     net.world.run_for(100);
   }
 
-  simulated_connection::answer part(segment_number number, int index) {
-    connection.get(net.world, edge, net.signer.token_for(session), number, fmt::format("part={}", index));
+  /// Five were declared.
+  void close_with(int parts) {
+    feed::held_seal held{.arrived_local_ms = net.world.now_ms()};
+    held.sealed.set_number(edge.feed.match(1).next());
+    held.sealed.set_duration_ms(segment_period_ms);
+    held.sealed.set_planned_parts(5);
+    while (held.sealed.parts_size() < parts) {
+      held.sealed.add_parts()->set_duration_ms(400);
+    }
+    edge.feed.match(1).seals.push_back(std::make_shared<feed::held_seal>(held));
+  }
+  void open_with(int parts) {
+    close_with(parts);
+    edge.feed.match(1).open = edge.feed.match(1).seals.back();
+    edge.feed.match(1).seals.pop_back();
+  }
+
+  std::optional<simulated_connection::answer> get(segment_number number, const std::string& query) {
+    connection.get(net.world, edge, net.signer.token_for(session), number, query);
     net.world.run_until([this] { return connection.last.has_value(); }, 3000);
-    return connection.last.value();
+    return connection.last;
+  }
+  simulated_connection::answer part(segment_number number, int index) {
+    return get(number, fmt::format("part={}", index)).value();
+  }
+  [[nodiscard]] std::string previous(impression earned) const {
+    std::string text = fmt::format(R"("previous":{{"segment":{},"receipt":")", earned.segment);
+    net.signer.append_receipt(text, session.session, earned);
+    return text + "\"}";
   }
 
   simulated_network net{{.machines = 1}};
@@ -47,13 +66,83 @@ TEST_F(bands_in_parts, the_receipt_is_only_for_a_sponsor_that_the_first_part_sho
   EXPECT_THAT(part(2, 4).viewer_box, HasSubstr("receipt"));
 }
 
-TEST_F(bands_in_parts, a_first_part_needs_a_lease_that_covers_the_bands_until_the_last) {
-  part(1, 0);
-  edge.sessions.leases_end_ms = net.world.now_ms() + 550;
-  EXPECT_EQ(part(1, 1).status, 200);
-  EXPECT_TRUE(edge.sessions.leases_end_ms) << "a later part needs no more than any segment";
-  EXPECT_EQ(part(2, 0).label, fake_compositor::label(2, nth(0)));
-  EXPECT_FALSE(edge.sessions.leases_end_ms) << "the lease was renewed first";
+TEST_F(bands_in_parts, a_change_redraws_them_in_the_rest_of_its_segment) {
+  EXPECT_EQ(part(1, 0).label, "1 in 0 for 0");
+  EXPECT_EQ(part(1, 1).label, "1 in 0 for 0");
+  edge.sessions.set(session.session, nth(20));
+  for (const int index : {2, 2, 3, 4}) {
+    EXPECT_EQ(part(1, index).label, "1 in 1 for 0 redrawn");
+  }
+  EXPECT_THAT(part(1, 4).viewer_box, HasSubstr("receipt")) << "the sponsor stayed";
+  EXPECT_EQ(part(2, 0).label, "2 in 1 for 0");
+  EXPECT_EQ(part(2, 1).label, "2 in 1 for 0");
+}
+
+TEST_F(bands_in_parts, they_are_redrawn_after_a_part_that_another_machine_sent) {
+  EXPECT_EQ(part(1, 2).label, "1 in 0 for 0 redrawn");
+  part(2, 0);
+  EXPECT_EQ(part(2, 2).label, "2 in 0 for 0 redrawn");
+}
+
+TEST_F(bands_in_parts, a_plain_part_takes_the_sponsor_out_of_the_picture_and_the_bill) {
+  part(2, 0);
+  edge.compositor.failing = {nth(0)};
+  EXPECT_EQ(part(2, 1).label, "plain redrawn");
+  edge.compositor.failing.clear();
+  EXPECT_EQ(part(2, 2).label, "2 in 0 for 0 redrawn");
+  EXPECT_THAT(part(2, 4).viewer_box, Not(HasSubstr("receipt")));
+}
+
+TEST_F(bands_in_parts, a_segment_that_ends_early_earns_with_the_start_of_the_next) {
+  open_with(2);
+  EXPECT_THAT(part(3, 0).viewer_box, Not(HasSubstr("receipt")));
+  EXPECT_THAT(part(3, 1).viewer_box, Not(HasSubstr("receipt")));
+  close_with(2);
+  close_with(5);
+  close_with(5);
+  for (const char* query : {"", "part=0", "part=0"}) {
+    EXPECT_THAT(get(4, query).value().viewer_box, HasSubstr(previous({3, 0, 0})));
+  }
+  for (int index = 1; index < 6; ++index) {
+    EXPECT_THAT(part(4 + (index / 5), index % 5).viewer_box, Not(HasSubstr("previous")));
+  }
+}
+
+TEST_F(bands_in_parts, it_earns_nothing_without_its_last_part_or_with_two_sponsors) {
+  open_with(2);
+  part(3, 0);
+  part(3, 1);
+  close_with(3);
+  open_with(2);
+  EXPECT_THAT(part(4, 0).viewer_box, Not(HasSubstr("receipt")));
+  edge.sessions.set(session.session, nth(1));
+  part(4, 1);
+  close_with(2);
+  close_with(5);
+  EXPECT_THAT(part(5, 0).viewer_box, Not(HasSubstr("receipt")));
+}
+
+TEST_F(bands_in_parts, nothing_counts_before_the_sessions_first_receipt) {
+  session.first_receipt = 4;
+  open_with(1);
+  EXPECT_FALSE(part(3, 0).counts_as_delivered);
+  close_with(1);
+  close_with(5);
+  EXPECT_THAT(part(4, 0).viewer_box, Not(HasSubstr("receipt")));
+  EXPECT_TRUE(part(4, 0).counts_as_delivered);
+}
+
+TEST_F(bands_in_parts, a_hinted_part_is_refused_only_once_a_reload_would_withdraw_the_hint) {
+  close_with(2);
+  auto with_init = std::make_shared<feed::held_seal>(*edge.feed.match(1).seals.back());
+  with_init->sealed.set_init_hash("init");
+  edge.feed.match(1).seals.back() = with_init;
+  EXPECT_EQ(get(3, "part=2&wait=1000").value().status, 404) << "such a player follows no hints";
+  EXPECT_EQ(part(3, 3).status, 404) << "it was never hinted";
+  EXPECT_FALSE(get(3, "part=2"));
+  edge.feed.publish_part(1);
+  net.world.run_for(100);
+  EXPECT_EQ(connection.last.value().status, 404);
 }
 
 }  // namespace

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "edge/simulated_edge.h"
-#include "io/loop.h"
 
 namespace touchline::edge {
 namespace {
@@ -11,13 +10,23 @@ namespace {
 struct counting_deliveries : ::testing::Test {
   counting_deliveries() { match.info.mutable_choices()->set_pixels(true); }
 
-  /// Segments have three parts, and part 0 is the whole.
-  std::function<void()> callback(segment_number number, std::uint16_t part, std::uint16_t sponsor = 0) {
-    return counter.callback_for({.viewer = &viewer, .match = &match, .number = number, .part = part},
-                                {number, sponsor, 0}, part == 0 || part == 3);
+  void close(segment_number number, int parts) {
+    feed::held_seal held;
+    held.sealed.set_number(number);
+    while (held.sealed.parts_size() < parts) {
+      held.sealed.add_parts();
+    }
+    match.seals.push_back(std::make_shared<feed::held_seal>(held));
   }
 
-  io::loop clock;
+  /// Part 0 is the whole.
+  std::function<void()> callback(segment_number number, std::uint16_t part, std::uint16_t sponsor = 0) {
+    return counter.callback_for({.viewer = &viewer, .match = &match, .number = number, .part = part},
+                                {number, sponsor, 0});
+  }
+
+  testing::fake_world world{1};
+  util::scheduler& clock = world[0];
   testing::fake_session_store store{clock};
   delivery_counter counter{clock, store};
   viewer_slot viewer;
@@ -25,6 +34,8 @@ struct counting_deliveries : ::testing::Test {
 };
 
 TEST_F(counting_deliveries, parts_count_once_all_have_come_with_one_sponsor) {
+  close(7, 3);
+  close(8, 3);
   for (const std::uint16_t part : {3, 1, 1, 2}) {
     callback(7, part)();
   }
@@ -36,6 +47,19 @@ TEST_F(counting_deliveries, parts_count_once_all_have_come_with_one_sponsor) {
   EXPECT_THAT(store.delivered, ::testing::ElementsAre(7, 9));
 }
 
+TEST_F(counting_deliveries, a_segment_that_closes_after_its_parts_have_come_counts_if_they_were_all) {
+  for (const segment_number number : {7, 8}) {
+    callback(number, 1)();
+    callback(number, 2)();
+    world.run_for(3000);
+    EXPECT_EQ(store.expected.use_count(), 2) << "the count is incomplete until the segment closes";
+    close(number, number == 7 ? 2 : 3);
+    world.run_for(1500);
+    EXPECT_EQ(store.expected.use_count(), 1);
+  }
+  EXPECT_THAT(store.delivered, ::testing::ElementsAre(7));
+}
+
 TEST_F(counting_deliveries, one_is_expected_for_as_long_as_its_response_is_followed) {
   std::function<void()> followed = callback(7, 0);
   EXPECT_EQ(store.expected.use_count(), 2);
@@ -43,9 +67,7 @@ TEST_F(counting_deliveries, one_is_expected_for_as_long_as_its_response_is_follo
   EXPECT_EQ(store.expected.use_count(), 1);
 }
 
-TEST_F(counting_deliveries, nothing_is_followed_without_pixels_or_before_the_first_receipt) {
-  viewer.place.session.first_receipt = 5;
-  EXPECT_FALSE(callback(4, 0));
+TEST_F(counting_deliveries, nothing_is_followed_without_pixels) {
   EXPECT_TRUE(callback(5, 0));
   match.info.mutable_choices()->set_pixels(false);
   EXPECT_FALSE(callback(5, 0));

@@ -32,6 +32,7 @@ class simulated_connection final : public http::responder {
     std::uint32_t viewer = 0;
     std::function<millis()> expires_ms;
     bool read_next_promptly = false;
+    bool counts_as_delivered = false;
   };
 
   static constexpr millis one_way_ms = 15;
@@ -78,7 +79,8 @@ class simulated_connection final : public http::responder {
             whole.traffic,
             whole.viewer,
             whole.expires_ms,
-            whole.read_next_promptly};
+            whole.read_next_promptly,
+            whole.on_delivered != nullptr};
     on_response();
   }
   void abort() override { ADD_FAILURE(); }

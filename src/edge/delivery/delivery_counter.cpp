@@ -1,46 +1,62 @@
 #include "edge/delivery/delivery_counter.h"
 
+#include <utility>
+
 namespace touchline::edge {
 namespace {
 
+constexpr millis sweep_ms = 1000;
 constexpr millis abandoned_after_ms = 30'000;
 
 }  // namespace
 
-std::function<void()> delivery_counter::callback_for(const segment_request& request, impression shown,
-                                                     bool completes) {
-  const session_claims& claims = request.viewer->place.session;
-  if (!request.match->info.choices().pixels() || shown.segment < claims.first_receipt) {
+std::function<void()> delivery_counter::callback_for(const segment_request& request, impression shown) {
+  if (!request.match->info.choices().pixels()) {
     return nullptr;
   }
-  return [this, match = claims.match, session = claims.session, shown, part = request.part, completes,
+  const session_claims& claims = request.viewer->place.session;
+  return [this, match = request.match, session = claims.session, shown, part = request.part,
           expected = sessions_.expect_delivery(claims.match, claims.session)] {
-    if (part == 0 || add_part(session, shown, part, completes)) {
-      sessions_.note_delivery(match, session, shown);
+    if (part == 0) {
+      sessions_.note_delivery(match->info.id(), session, shown);
+    } else {
+      add_part(session, {match, shown, 1ULL << part, expected, clock_.now_ms()});
     }
   };
 }
 
-bool delivery_counter::add_part(session_id session, impression shown, std::uint16_t part, bool last) {
-  const auto entry = incomplete_.try_emplace({session, shown.segment, shown.sponsor}).first;
-  parts_delivered& seen = entry->second;
-  seen.parts.set(part);
-  seen.part_count = last ? part : seen.part_count;
-  seen.updated_ms = clock_.now_ms();
-  if (seen.parts.count() == seen.part_count) {
+void delivery_counter::add_part(session_id session, const parts_delivered& one) {
+  const auto entry = incomplete_.try_emplace({session, one.shown.segment, one.shown.sponsor}, one).first;
+  entry->second.parts |= one.parts;
+  entry->second.updated_ms = one.updated_ms;
+  if (count_if_whole(session, entry->second)) {
     incomplete_.erase(entry);
-    return true;
+  } else if (!sweep_.pending()) {
+    sweep_.every(sweep_ms, [this] { sweep(); });
   }
-  if (!sweep_.pending()) {
-    sweep_.once(abandoned_after_ms, [this] { forget_abandoned(); });
-  }
-  return false;
 }
 
-void delivery_counter::forget_abandoned() {
-  absl::erase_if(incomplete_, [now_ms = clock_.now_ms()](const auto& each) {
-    return now_ms - each.second.updated_ms >= abandoned_after_ms;
+bool delivery_counter::count_if_whole(session_id session, parts_delivered& seen) {
+  const auto closed = seen.match->find(seen.shown.segment);
+  const bool whole = closed && std::cmp_equal(seen.parts.count(), closed->sealed.parts_size());
+  if (whole) {
+    sessions_.note_delivery(seen.match->info.id(), session, seen.shown);
+  }
+  if (closed) {
+    seen.expected.reset();
+  }
+  return whole;
+}
+
+/// A segment that ends before its declared last part closes after all of its parts have been delivered.
+void delivery_counter::sweep() {
+  absl::erase_if(incomplete_, [this, now_ms = clock_.now_ms()](auto& each) {
+    return count_if_whole(std::get<session_id>(each.first), each.second) ||
+           now_ms - each.second.updated_ms >= abandoned_after_ms;
   });
+  if (incomplete_.empty()) {
+    sweep_.stop();
+  }
 }
 
 }  // namespace touchline::edge

@@ -17,20 +17,23 @@ class delivery_counter {
   delivery_counter(util::scheduler& clock, sessions::session_store& sessions)
       : clock_(clock), sessions_(sessions), sweep_(clock) {}
 
-  /// For the `on_delivered` of a response that is not plain. Empty if it cannot count. `completes` says that
-  /// it is the whole segment or its last part.
-  std::function<void()> callback_for(const segment_request& request, impression shown, bool completes);
+  /// For the `on_delivered` of a response that shows a sponsor. Empty if it cannot count.
+  std::function<void()> callback_for(const segment_request& request, impression shown);
 
  private:
+  /// Those of one segment that reached one session with one sponsor.
   struct parts_delivered {
+    const feed::match* match = nullptr;
+    impression shown;
     std::bitset<media::max_parts + 1> parts;
-    std::size_t part_count = 0;  // 0 until the last has been delivered
+    std::shared_ptr<void> expected;  // while the segment is open, and these may prove to be all of it
     millis updated_ms = 0;
   };
 
-  /// True once all of the segment's parts have been delivered with that sponsor.
-  bool add_part(session_id session, impression shown, std::uint16_t part, bool last);
-  void forget_abandoned();
+  void add_part(session_id session, const parts_delivered& one);
+  /// True if it counted the segment, because that has closed and these are all of its parts.
+  bool count_if_whole(session_id session, parts_delivered& seen);
+  void sweep();
 
   util::scheduler& clock_;
   sessions::session_store& sessions_;

@@ -40,7 +40,7 @@ response_builder::response_builder(const edge_context& edge)
 http::response response_builder::segment(const viewer_slot& viewer, const feed::match& match,
                                          const feed::held_seal& held,
                                          const std::optional<sessions::preferences>& chosen,
-                                         std::optional<std::uint16_t> sponsor_shown, int part) {
+                                         const receipts_due& receipts, int part) {
   const session_id& session = viewer.place.session.session;
   json_ = R"({"session":")";
   json_.append(viewer.session_text.data(), viewer.session_text.size());
@@ -52,10 +52,19 @@ http::response response_builder::segment(const viewer_slot& viewer, const feed::
   } else {
     json_ += "null";
   }
-  if (chosen && sponsor_shown && held.sealed.number() >= viewer.place.session.first_receipt) {
+  const auto append_receipt = [&](const impression& earned) {
     json_ += R"(,"receipt":")";
-    signer_.append_receipt(json_, session, {held.sealed.number(), *sponsor_shown, chosen->version});
+    signer_.append_receipt(json_, session, earned);
     json_ += '"';
+  };
+  if (receipts.own) {
+    append_receipt(*receipts.own);
+  }
+  if (receipts.previous) {
+    json_ += R"(,"previous":{"segment":)";
+    append_number(json_, receipts.previous->segment);
+    append_receipt(*receipts.previous);
+    json_ += '}';
   }
   json_ += '}';
   box_.clear();

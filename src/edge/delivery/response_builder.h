@@ -15,14 +15,19 @@ namespace touchline::edge {
 /// `{"version":0,"language":"es","stats":"radar","sponsor":"aurora"}`
 std::string preferences_json(const feed::match& match, const sessions::preferences& chosen);
 
+struct receipts_due {
+  std::optional<impression> own;
+  std::optional<impression> previous;  // as parts_sent::owed_before gives it
+};
+
 class response_builder {
  public:
   explicit response_builder(const edge_context& edge);
 
   /// `chosen` is empty only in a plain segment. The answer's views last until the next call.
   http::response segment(const viewer_slot& viewer, const feed::match& match, const feed::held_seal& held,
-                         const std::optional<sessions::preferences>& chosen,
-                         std::optional<std::uint16_t> sponsor_shown, int part = 0);
+                         const std::optional<sessions::preferences>& chosen, const receipts_due& receipts,
+                         int part = 0);
   /// For the last answer.
   void add_header(http::response& answer, std::string_view name, std::string_view value);
   void add_header(http::response& answer, std::string_view name, std::uint64_t value);

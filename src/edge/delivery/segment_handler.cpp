@@ -110,6 +110,9 @@ void segment_handler::hold(const session_request& request, viewer_slot& viewer, 
   if (early && query.part == 0) {  // the next part may be only milliseconds away
     request.reply.hold_as_long_poll();
   }
+  if (query.part != 0 && !viewer.parts) {
+    viewer.parts = std::make_unique<parts_sent>();
+  }
   ++viewer.requests;
   viewer.newest_request = held_.park(held, held.wait_ends_ms);
   advance(viewer.newest_request);
@@ -122,8 +125,7 @@ void segment_handler::advance(id which) {
     refuse_ended(request.reply);
     edge_.viewers.release(viewer);
     finish(which);
-  } else if (request.segment_exists() &&
-             !edge_.sessions.leased(viewer.lease, edge_.clock.now_ms() + request.lease_margin_ms())) {
+  } else if (request.segment_exists() && !edge_.sessions.leased(viewer.lease, edge_.clock.now_ms())) {
     await_lease(which);
   } else {
     await_object(which);
@@ -154,7 +156,7 @@ void segment_handler::await_lease(id which) {
 
 void segment_handler::ask_for_lease(id which) {
   const segment_request& request = *held_.find(which);
-  edge_.sessions.refresh(request.viewer->lease, request.lease_margin_ms(), [this, which](bool /*renewed*/) {
+  edge_.sessions.refresh(request.viewer->lease, 0, [this, which](bool /*renewed*/) {
     const segment_request* still = held_.find(which);
     if (still != nullptr && still->now == step::await_lease && lease_settled(*still)) {
       still->viewer->lease_wanted_ms = 0;
@@ -170,8 +172,8 @@ bool segment_handler::goes_without_lease(const viewer_slot& viewer) const {
 
 bool segment_handler::lease_settled(const segment_request& request) const {
   const viewer_slot& viewer = *request.viewer;
-  return edge_.sessions.leased(viewer.lease, edge_.clock.now_ms() + request.lease_margin_ms()) ||
-         edge_.sessions.ended(viewer.lease) || goes_without_lease(viewer);
+  return edge_.sessions.leased(viewer.lease, edge_.clock.now_ms()) || edge_.sessions.ended(viewer.lease) ||
+         goes_without_lease(viewer);
 }
 
 void segment_handler::await_object(id which) {
@@ -189,7 +191,7 @@ void segment_handler::await_object(id which) {
   const millis now_ms = edge_.clock.now_ms();
   const bool over_quota = viewer.quota.exceeded(now_ms);
   if (cache_.get(request.key(), which, over_quota, request.arrived_ms) && !over_quota &&
-      !request.is_audio()) {
+      !request.is_audio() && !request.redraws) {
     const millis parts = request.part == 0 ? 1 : std::max(request.match->newest_seal().planned_parts(), 1U);
     viewer.quota.charge(now_ms, request.match->newest_seal().duration_ms(), parts);
   }

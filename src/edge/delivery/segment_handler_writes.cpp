@@ -11,6 +11,7 @@ void segment_handler::deliver(const render::object_key& key, render::delivery re
   const bool prompt = first != nullptr && !first->early &&
                       !first->viewer->fetches.exceeded(edge_.clock.now_ms()) &&
                       (first->has_wait ? first->pressed(edge_.clock.now_ms()) : ready.waiters.size() == 1);
+  ready.redraws = key.source.redraws;
   queue_.add(key.variant, std::move(ready), prompt);
 }
 
@@ -66,7 +67,7 @@ bool segment_handler::write(const delivery_queue::item& next) {
 }
 
 void segment_handler::send(id which, const render::delivery& ready) {
-  const segment_request& request = *held_.find(which);
+  segment_request& request = *held_.find(which);
   const session_claims& session = request.viewer->place.session;
   const cluster::cluster_map& map = edge_.view.map();
   if (cluster::is_revoked(map, session.member) ||
@@ -77,6 +78,7 @@ void segment_handler::send(id which, const render::delivery& ready) {
   } else if (sender_.send(request, ready)) {
     finish(which);
   } else {
+    request.redraws |= lacks_bands(request, ready);
     held_.set_deadline(which, request.wait_ends_ms);
     advance(which);
   }

@@ -1,7 +1,6 @@
 #include "edge/delivery/segment_request.h"
 
 #include "edge/delivery/availability.h"
-#include "edge/delivery/response_expiry.h"
 #include "overlay/input/sponsors.h"
 
 namespace touchline::edge {
@@ -35,18 +34,6 @@ std::optional<combination> segment_request::variant_for(combination chosen) cons
       choices, held ? held->sealed : model::seal::default_instance(), chosen, [&](std::uint16_t sponsor) {
         return sponsor < choices.sponsors_size() && filter.allows(choices.sponsors(sponsor));
       });
-}
-
-millis segment_request::lease_margin_ms() const {
-  const auto held = part == 1 && is_part_with_bands() ? seal() : nullptr;
-  if (!held || held->sealed.parts().empty()) {
-    return 0;
-  }
-  const millis to_last_part_ms =
-      millis{held->sealed.parts(0).duration_ms()} * (held->sealed.planned_parts() - 1);
-  // Leases are renewed about once a segment period, and could not be kept fresher for a longer segment.
-  return std::max<millis>(
-      sessions::lease_ms + std::min(to_last_part_ms, segment_period_ms) - change_shown_within_ms, 0);
 }
 
 }  // namespace touchline::edge

@@ -29,6 +29,7 @@ struct segment_request {
   step now = step::await_object;
   bool has_wait = false;
   bool native_player = false;
+  bool redraws = false;   // as in render::source_key
   bool early = false;     // it came before the segment did
   std::uint8_t hops = 0;  // times that machines have redirected it, for want of a lease or of room
 
@@ -37,11 +38,12 @@ struct segment_request {
     return part == 0 ? match->find(number) : match->find_or_open(number);
   }
   [[nodiscard]] bool is_audio() const { return model::is_separate_audio(match->newest_seal(), track); }
-  [[nodiscard]] render::object_key key() const { return {{match->info.id(), number, track, part}, variant}; }
-  /// A first part carries the bands, which the later ones only repeat.
-  [[nodiscard]] bool is_part_with_bands() const { return part != 0 && match->info.choices().pixels(); }
-  /// How long the lease must still last when this is sent, for the bands to be in date at the last part.
-  [[nodiscard]] millis lease_margin_ms() const;
+  [[nodiscard]] render::object_key key() const {
+    return {{match->info.id(), number, track, part, redraws}, variant};
+  }
+  [[nodiscard]] bool has_bands() const { return !is_audio() && match->info.choices().pixels(); }
+  /// A first part draws the bands. The later ones only repeat them, unless they are asked to redraw.
+  [[nodiscard]] bool may_repeat_bands() const { return part > 1 && has_bands(); }
   /// Since its segment reached the site.
   [[nodiscard]] millis age_ms(millis now_ms) const;
   /// Half of the time that it may take has gone.

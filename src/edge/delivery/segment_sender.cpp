@@ -1,20 +1,43 @@
 #include "edge/delivery/segment_sender.h"
 
+#include "edge/delivery/availability.h"
 #include "edge/delivery/last_part.h"
 #include "edge/delivery/request_pause.h"
 #include "edge/delivery/response_expiry.h"
+#include "manifest/segment_list.h"
 #include "overlay/input/catalogue.h"
 
 namespace touchline::edge {
 namespace {
 
-/// True if it answered with an error, since there is no such video to send.
-bool refuse_missing(const segment_request& request, const render::delivery& ready,
+constexpr std::size_t max_held_refusals = 20'000;
+
+/// A playlist may have hinted at this part, and a stock player goes on asking for it until another withdraws
+/// the hint. Media3 stops at the fourth refusal. So the refusal waits for as long as that playlist does.
+void refuse_absent_part(const edge_context& edge, const segment_request& request, const model::seal& sealed) {
+  if (request.part == 1) {
+    request.reply.problem(404, "The segment was published whole. Ask for it without 'part'.");
+    return;
+  }
+  const bool held = !request.has_wait && request.part == sealed.parts_size() + 1 &&
+                    request.part <= sealed.planned_parts() && edge.feed_waiters.size() < max_held_refusals;
+  edge.feed_waiters.wait(
+      [&edge, &match = *request.match, held, reply = request.reply, number = request.number,
+       index = request.part - 1] {
+        return !held || manifest::lists_part(match, number, index) || match.info.ended_ms() != 0 ||
+               edge.outage.cut_off() || !reply.open();
+      },
+      default_hold_ms(*request.match),
+      [reply = request.reply] {
+        reply.problem(404, "The segment has closed without that part. Go on to the next segment.");
+      });
+}
+
+/// True if it answered with an error, or will, since there is no such video to send.
+bool refuse_missing(const edge_context& edge, const segment_request& request, const render::delivery& ready,
                     const feed::held_seal* seal) {
-  if (request.match->lacks_part(request.number, request.part)) {
-    request.reply.problem(404, request.part == 1
-                                   ? "The segment was published whole. Ask for it without 'part'."
-                                   : "The segment has closed without that part. Go on to the next segment.");
+  if (seal != nullptr && request.match->lacks_part(request.number, request.part)) {
+    refuse_absent_part(edge, request, seal->sealed);
   } else if (seal != nullptr && model::is_gap(seal->sealed, request.track, request.part)) {
     request.reply.problem(404, "The encoder sent nothing for this track and number. Go on to the next.");
   } else if (!request.reply.open() || ready.body.empty() || seal == nullptr) {
@@ -25,17 +48,30 @@ bool refuse_missing(const segment_request& request, const render::delivery& read
   return true;
 }
 
-/// The sponsor that this response names, unless the picture has another, or none, from the segment's first
-/// part.
-std::optional<std::uint16_t> sponsor_seen(const segment_request& request, const render::delivery& ready) {
-  const auto named =
-      ready.variant ? std::optional(std::pair(request.number, ready.variant->sponsor)) : std::nullopt;
-  if (request.is_part_with_bands() && request.part == 1) {
-    request.viewer->bands_sent = named;
+shown_part part_in(const segment_request& request, const render::delivery& ready) {
+  return {request.number, request.part, ready.variant};
+}
+
+/// Notes that the response is being sent. Of a segment in parts only the last has the receipt, or else the
+/// start of the next segment, if the last went before it was known to be that.
+receipts_due settle_receipts(const segment_request& request, const render::delivery& ready,
+                             std::optional<impression> shown, bool last) {
+  parts_sent* parts = request.viewer->parts.get();
+  receipts_due due{.own = shown};
+  if (parts != nullptr && request.part <= 1) {
+    due.previous = parts->owed_before(*request.match, request.number);
   }
-  return named && (!request.is_part_with_bands() || request.viewer->bands_sent == named)
-             ? std::optional(named->second)
-             : std::nullopt;
+  if (parts != nullptr && request.part != 0) {
+    const shown_part sent = part_in(request, ready);
+    parts->add(*request.match, sent);
+    if (request.has_bands() && !parts->had_sponsor_throughout(sent)) {
+      due.own.reset();
+    } else if (shown && !last) {
+      parts->owe(sent, *shown);
+      due.own.reset();
+    }
+  }
+  return due;
 }
 
 /// How many segments have lately come hard behind the one before, as an encoder's do after a stall.
@@ -68,17 +104,22 @@ void respond(const segment_request& request, const feed::held_seal& seal, http::
 
 }  // namespace
 
+bool lacks_bands(const segment_request& request, const render::delivery& ready) {
+  return request.may_repeat_bands() && !ready.redraws &&
+         !request.viewer->parts->has_bands_of(part_in(request, ready));
+}
+
 segment_sender::segment_sender(const edge_context& edge, load_controller& load, delivery_stats& stats)
     : edge_(edge), load_(load), stats_(stats), responses_(edge), deliveries_(edge.clock, edge.sessions) {}
 
 bool segment_sender::send(const segment_request& request, const render::delivery& ready) {
   const viewer_slot& viewer = *request.viewer;
   const auto seal = request.seal();
-  if (refuse_missing(request, ready, seal.get())) {
+  if (refuse_missing(edge_, request, ready, seal.get())) {
     return true;
   }
   const millis now_ms = edge_.clock.now_ms();
-  const auto chosen = edge_.sessions.leased(viewer.lease, now_ms + request.lease_margin_ms());
+  const auto chosen = edge_.sessions.leased(viewer.lease, now_ms);
   // In every track, only a lease says that the session has not ended.
   if (!chosen && (!viewer.quorum_lost || edge_.sessions.ended(viewer.lease))) {
     return false;
@@ -96,7 +137,8 @@ bool segment_sender::send(const segment_request& request, const render::delivery
     refuse_not_current(request.reply);
     return true;
   }
-  if (!plain && (!chosen || request.variant_for(chosen->choice) != ready.variant)) {
+  if ((!plain && (!chosen || request.variant_for(chosen->choice) != ready.variant)) ||
+      lacks_bands(request, ready)) {
     return false;
   }
   send_video(request, ready, *seal, chosen, now_ms);
@@ -110,13 +152,15 @@ void segment_sender::send_video(const segment_request& request, const render::de
   const bool plain = !ready.variant;
   viewer.quorum_lost = !chosen;
   viewer.lease_wanted_ms = 0;
-  // Of a segment that is fetched in parts, only the last carries the receipt.
   const bool completes = request.part == 0 ||
                          (request.number < request.match->next() && request.part == seal.sealed.parts_size());
-  const bool earns = completes || reaches_usual_length(*request.match, seal.sealed, request.part);
-  const std::optional<std::uint16_t> sponsor = sponsor_seen(request, ready);
-  http::response response =
-      responses_.segment(viewer, *request.match, seal, chosen, earns ? sponsor : std::nullopt, request.part);
+  std::optional<impression> shown;
+  if (chosen && ready.variant && request.number >= viewer.place.session.first_receipt) {
+    shown = {request.number, ready.variant->sponsor, chosen->version};
+  }
+  const receipts_due receipts = settle_receipts(
+      request, ready, shown, completes || reaches_usual_length(*request.match, seal.sealed, request.part));
+  http::response response = responses_.segment(viewer, *request.match, seal, chosen, receipts, request.part);
   response.chain = ready.body;
   response.traffic = http::traffic_class::video;
   response.viewer = viewer.lease + 1;
@@ -124,9 +168,8 @@ void segment_sender::send_video(const segment_request& request, const render::de
     response.finish_once_begun = request.native_player;
     response.expires_ms = response_expiry(edge_, viewer, chosen->version, now_ms, seal.sealed.duration_ms());
   }
-  if (chosen && !plain) {
-    response.on_delivered =
-        deliveries_.callback_for(request, {request.number, ready.variant->sponsor, chosen->version}, earns);
+  if (shown) {
+    response.on_delivered = deliveries_.callback_for(request, *shown);
   }
   const millis wait_ms = std::max<millis>(now_ms - seal.arrived_local_ms, 0);
   if (!request.early) {  // it shows when the next is due

@@ -2,7 +2,7 @@
 //
 // Invariant: a segment is written only under a lease checked at that instant, in the variant that the lease
 // names. The exceptions are audio, which is the same for all, and a plain segment with no preferences, when
-// no machine can reach the replicas.
+// no machine can reach the replicas. A part's picture always shows the variant that its metadata names.
 #pragma once
 
 #include "edge/delivery/delivery_counter.h"
@@ -14,11 +14,14 @@
 
 namespace touchline::edge {
 
+/// It is a part that only repeats bands, and the player may have others than those that it names.
+bool lacks_bands(const segment_request& request, const render::delivery& ready);
+
 class segment_sender {
  public:
   segment_sender(const edge_context& edge, load_controller& load, delivery_stats& stats);
 
-  /// False if it gave no answer, because the lease has lapsed or names another variant.
+  /// False if it gave no answer, because the lease has lapsed or names another variant, or it lacks_bands().
   bool send(const segment_request& request, const render::delivery& ready);
   /// The 204 for a `wait` that has run out.
   void send_nothing_yet(const http::response_handle& reply, const viewer_slot& viewer,

@@ -7,9 +7,11 @@
 #include <array>
 #include <deque>
 #include <map>
+#include <memory>
 #include <optional>
 #include <vector>
 
+#include "edge/delivery/parts_sent.h"
 #include "edge/delivery/session_quota.h"
 #include "model/types.h"
 #include "placement/placement_service.h"
@@ -34,12 +36,10 @@ struct viewer_slot {
   node_id came_from = 0;       // if it is displaced
   std::optional<node_id> moving_to;
   millis heard_ms = 0;
-  millis lease_wanted_ms = 0;  // 0 unless a segment is waiting for its lease
-  session_quota quota;         // of composites that are made for it alone
-  session_quota fetches;       // beyond it, its requests go ahead of nobody's
-  /// With the overlay in the picture: the segment whose first part it was last sent, and the sponsor in that
-  /// part.
-  std::optional<std::pair<segment_number, std::uint16_t>> bands_sent;
+  millis lease_wanted_ms = 0;         // 0 unless a segment is waiting for its lease
+  session_quota quota;                // of composites that are made for it alone
+  session_quota fetches;              // beyond it, its requests go ahead of nobody's
+  std::unique_ptr<parts_sent> parts;  // null until it asks for one
   std::uint64_t newest_request = 0;
 };
 
