@@ -29,8 +29,8 @@ class edge_sessions_impl final : public edge_sessions {
         channel_(context.clock, context.peers, shards_, context.random),
         quorum_(context.clock, channel_, shards_),
         relay_(context.clock, channel_, shards_, context.view),
-        leases_(context.clock, quorum_, relay_),
         deliveries_(context.clock, quorum_, context.random),
+        leases_(context.clock, quorum_, relay_, deliveries_, context.counts_deliveries),
         delegated_(context.clock, channel_, shards_, context.view, gossip),
         client_(delegated_),
         posted_(context.clock, channel_, shards_, context.view, leases_, client_),
@@ -85,8 +85,8 @@ class edge_sessions_impl final : public edge_sessions {
     return leases_.preferences_lost(lease);
   }
   [[nodiscard]] bool replicas_silent(lease_id lease) const override { return leases_.replicas_silent(lease); }
-  void refresh(lease_id lease, millis margin_ms, std::function<void(bool)> done) override {
-    leases_.refresh(lease, margin_ms, std::move(done));
+  void refresh(lease_id lease, std::function<void(bool)> done) override {
+    leases_.refresh(lease, std::move(done));
   }
   void on_change(std::function<void(lease_id)> handler) override { leases_.on_change(std::move(handler)); }
   void acknowledge(lease_id lease, impression seen) override { leases_.acknowledge(lease, seen); }
@@ -149,8 +149,8 @@ class edge_sessions_impl final : public edge_sessions {
   rpc_channel channel_;
   quorum_client quorum_;
   origin_relay relay_;
-  lease_table leases_;
   delivery_writer deliveries_;
+  lease_table leases_;
   delegated_calls delegated_;
   session_client client_;
   posted_receipts posted_;
@@ -186,12 +186,16 @@ std::unique_ptr<edge_sessions> make_edge_sessions(
     }
     return known;
   };
+  const auto counts_deliveries = [find_match](match_id id) {
+    const model::match_info* match = find_match(id);
+    return match == nullptr || match->choices().pixels();
+  };
   const auto closed = [&time = node.time, find_match = std::move(find_match)](match_id id) {
     const model::match_info* match = find_match(id);
     return match != nullptr && receipts_closed(*match, time.proven_ms().value_or(0));
   };
   return make_edge_sessions({node.loop, node.peers, node.view, node.time, util::random_u64(), closed, highest,
-                             cluster::open_revocations(node)},
+                             cluster::open_revocations(node), counts_deliveries},
                             gossip,
                             store::make_sqlite_disk(node.loop, node.settings.data_dir / "ledger.db",
                                                     claim_of(node.settings.owner)));

@@ -22,6 +22,8 @@ struct session_context {
   /// The highest match id that the feed has named. Edges only.
   std::function<match_id()> highest_match = [] { return match_id{0}; };
   cluster::revocation_storage revocations;
+  /// False only if the match is known not to have its overlay in the picture. Edges only.
+  std::function<bool(match_id)> counts_deliveries = [](match_id) { return false; };
 };
 
 struct storage_limits {

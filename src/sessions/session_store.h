@@ -106,7 +106,8 @@ class session_store {
   virtual ~session_store() = default;
 
   /// Starts keeping the session's preferences fresh. `just_joined` says that its URL has not been given out
-  /// yet, so the first preferences hold without asking anyone. Otherwise the replicas are asked at once.
+  /// yet, so the first preferences hold without asking anyone. Otherwise, or if they have yet to hear
+  /// that this machine is delivering, the replicas are asked at once.
   virtual lease_id attach(const session_claims& session, bool just_joined) = 0;
   /// Acknowledgements that are still queued are written all the same, unless they were waiting for a lease.
   virtual void detach(lease_id lease) = 0;
@@ -120,7 +121,7 @@ class session_store {
 
   /// The preferences, if they may be written into a segment at this instant. Called once a viewer a segment.
   [[nodiscard]] virtual std::optional<preferences> leased(lease_id lease, millis now_ms) const = 0;
-  /// From then on leased() has no answer, unless the lease is renewed.
+  /// From then on leased() has no answer, unless the lease is renewed. 0 if there is none to renew.
   [[nodiscard]] virtual millis lease_ends_ms(lease_id lease) const = 0;
   /// The newest known here, lease or no lease: good for predicting demand and nothing else.
   [[nodiscard]] virtual preferences last_known(lease_id lease) const = 0;
@@ -131,9 +132,8 @@ class session_store {
   /// Too many of its replicas have sent this machine nothing for 2 s since it asked. Until then they may only
   /// be slow.
   [[nodiscard]] virtual bool replicas_silent(lease_id lease) const = 0;
-  /// Asks the replicas if need be, with others. True as soon as leased() has an answer for `margin_ms` from
-  /// then; false after 400 ms.
-  virtual void refresh(lease_id lease, millis margin_ms, std::function<void(bool)> done) = 0;
+  /// Asks the replicas if need be, with others. True as soon as leased() has an answer; false after 400 ms.
+  virtual void refresh(lease_id lease, std::function<void(bool)> done) = 0;
   /// Runs when last_known() or ended() changes.
   virtual void on_change(std::function<void(lease_id)> handler) = 0;
 

@@ -62,6 +62,16 @@ TEST_F(response_expiry, never_comes_to_a_viewer_who_changes_nothing) {
   EXPECT_EQ(life_of(fetch("")), 20'000);
 }
 
+TEST_F(response_expiry, does_not_come_because_an_idle_lease_was_given_up) {
+  const auto expires_ms = fetch("");
+  who().connection.on_response = [] {};
+  net.patient = true;
+  net.run_s(3);
+  machine.sessions.leases_end_ms = -1;
+  EXPECT_EQ(life_of(expires_ms), 20'000);
+  EXPECT_EQ(machine.sessions.lease_ends_ms(0), 0);
+}
+
 TEST_F(response_expiry, comes_to_a_stock_player_too) {
   const auto expires_ms = fetch("");
   ASSERT_TRUE(expires_ms);

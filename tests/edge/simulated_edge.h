@@ -73,7 +73,7 @@ class fake_session_store final : public sessions::session_store {
   [[nodiscard]] bool replicas_silent(sessions::lease_id) const override {
     return !replicas_answer && !replicas_heard;
   }
-  void refresh(sessions::lease_id, millis, std::function<void(bool)> done) override {
+  void refresh(sessions::lease_id, std::function<void(bool)> done) override {
     clock_.after(replicas_answer ? round_ms : 400, [this, done = std::move(done)] {
       leases_end_ms.reset();
       done(replicas_answer);

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "sessions/edge_metrics.h"
@@ -52,6 +51,8 @@ TEST(deliveries, are_refused_where_receipts_are) {
 }
 
 struct delivery_writing : testing::simulated_shard {
+  delivery_writing() { cluster.counts_deliveries = true; }
+
   bool incomplete() {
     world.run_for(3000);
     return await<std::optional<delivery_totals>>(
@@ -74,16 +75,46 @@ TEST_F(delivery_writing, is_incomplete_if_an_edge_stops_before_it_hears_what_bec
   EXPECT_TRUE(incomplete());
 }
 
-TEST_F(delivery_writing, known_issue_is_incomplete_if_an_edge_is_cut_off_before_its_first_and_then_stops) {
+/// An edge may send overlays for as long as it has a lease. The parameter is how soon it is cut off.
+struct cut_off_edge : delivery_writing, ::testing::WithParamInterface<millis> {
+  void expect_a_mark_if_it_could_deliver(lease_id lease) {
+    world.run_for(GetParam());
+    world.isolate({outsider()});
+    const bool could = world.run_until([&] { return leased(outsider(), lease).has_value(); }, 1000) < 1000;
+    cluster.kill(outsider());
+    EXPECT_TRUE(!could || incomplete());
+    EXPECT_TRUE(could || GetParam() < 500);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(after_ms, cut_off_edge, ::testing::Values(0, 1, 3, 10, 30, 100, 500));
+
+TEST_P(cut_off_edge, has_left_its_mark_before_it_can_serve_a_joiner) {
+  expect_a_mark_if_it_could_deliver(at(outsider()).attach(viewer, true));
+}
+
+TEST_P(cut_off_edge, has_left_its_mark_before_it_can_serve_a_viewer_who_had_paused) {
   const lease_id lease = at(outsider()).attach(viewer, true);
-  world.isolate({outsider()});
-  ASSERT_NE(leased(outsider(), lease), std::nullopt);
-  const auto expected = at(outsider()).expect_delivery(testing::match, viewer.session);
-  at(outsider()).note_delivery(testing::match, viewer.session, {0, 0});
+  world.run_for(10'000);
+  ASSERT_FALSE(incomplete()) << "a place that is idle keeps no mark";
+  at(outsider()).note_fetch(lease);
+  expect_a_mark_if_it_could_deliver(lease);
+}
+
+TEST_F(delivery_writing, never_costs_a_viewer_who_is_watching_its_lease) {
+  const lease_id lease = at(outsider()).attach(viewer, true);
   world.run_for(500);
-  cluster.kill(outsider());
-  const bool said_so = incomplete();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(said_so), "said_so");
+  for (int segment = 0; segment < 15; ++segment) {
+    at(outsider()).note_fetch(lease);
+    EXPECT_GE(world.run_until([&] { return !leased(outsider(), lease); }, 2000), 2000);
+  }
+}
+
+TEST_F(delivery_writing, confirms_a_receipt_that_comes_after_a_pause) {
+  const lease_id lease = at(outsider()).attach(viewer, true);
+  world.run_for(10'000);
+  at(outsider()).acknowledge(lease, {7, 0});
+  world.run_for(3000);
+  EXPECT_EQ(take_confirmed(outsider(), lease), std::vector<segment_number>{7});
 }
 
 TEST_F(delivery_writing, loses_nothing_if_an_edge_stops_as_soon_as_it_holds_none) {

@@ -19,7 +19,7 @@ TEST_F(NamedCase, AFrozenSiteWakesAfterItsViewersChangedPreferencesElsewhere) {
   EXPECT_EQ(leased(home, lease), std::nullopt);
   world[home].resume();
   EXPECT_EQ(leased(home, lease), std::nullopt);
-  EXPECT_TRUE(await<bool>([&](const auto& done) { at(home).refresh(lease, 0, done); }));
+  EXPECT_TRUE(await<bool>([&](const auto& done) { at(home).refresh(lease, done); }));
   EXPECT_EQ(leased(home, lease), changed);
 }
 

@@ -74,9 +74,9 @@ void sim_cluster::start(node_id id, bool stale_map) {
       std::make_unique<cluster::map_view>(id, maps_[world.between(stale_map ? oldest : newest, newest)]);
   born.view->set_unconfirmed(true);
   born.time = std::make_unique<cluster::cluster_clock>(world[id]);
-  const sessions::session_context context{world[id],      world[id],
-                                          *born.view,     *born.time,
-                                          world.random(), [this](match_id) { return receipts_closed; }};
+  sessions::session_context context{world[id],  world[id],      *born.view,
+                                    *born.time, world.random(), [this](match_id) { return receipts_closed; }};
+  context.counts_deliveries = [this](match_id) { return counts_deliveries; };
   if (born.view->node(id).role() == cluster::edge) {
     born.edge = sessions::make_edge_sessions(
         context, born, std::make_unique<fake_disk>(world, id, born.media), options_.limits);

@@ -64,7 +64,7 @@ TEST_F(SlowNetwork, AViewerWhoseLeaseHasLapsedAddsNoRoundToThoseOnTheirWay) {
     return true;
   };
   for (int tick = 0; tick < 100; ++tick) {
-    at(home).refresh(lease, 0, [](bool /*renewed*/) {});
+    at(home).refresh(lease, [](bool /*renewed*/) {});
     world.run_for(100);
   }
   EXPECT_LE(rounds, 5);  // the renewals of ten seconds

@@ -38,7 +38,8 @@ response_expiry::response_expiry(const edge_context& edge, const viewer_slot& vi
 }
 
 millis response_expiry::operator()() {
-  if (const viewer_slot* viewer = edge_->viewers.find(session_)) {
+  const viewer_slot* viewer = edge_->viewers.find(session_);
+  if (viewer != nullptr && edge_->sessions.lease_ends_ms(viewer->lease) != 0) {
     follow(viewer->lease);
   } else {
     ask_replicas();

@@ -27,7 +27,7 @@ class response_expiry {
 
  private:
   void follow(sessions::lease_id lease);
-  /// For a viewer who has lost its slot, and so its lease, in the middle of the download.
+  /// For a viewer whose slot or lease has been given up in the middle of the download.
   void ask_replicas();
 
   const edge_context* edge_;

@@ -156,7 +156,7 @@ void segment_handler::await_lease(id which) {
 
 void segment_handler::ask_for_lease(id which) {
   const segment_request& request = *held_.find(which);
-  edge_.sessions.refresh(request.viewer->lease, 0, [this, which](bool /*renewed*/) {
+  edge_.sessions.refresh(request.viewer->lease, [this, which](bool /*renewed*/) {
     const segment_request* still = held_.find(which);
     if (still != nullptr && still->now == step::await_lease && lease_settled(*still)) {
       still->viewer->lease_wanted_ms = 0;

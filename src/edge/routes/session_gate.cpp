@@ -40,19 +40,18 @@ std::optional<bool> session_gate::has_ended(const session_id& session) const {
 
 void session_gate::ask_replicas(const session_request& request, const handler& next) {
   const sessions::lease_id lease = edge_.sessions.attach(request.session, false);
-  edge_.sessions.refresh(lease, 0,
-                         [this, lease, next, until_ms = edge_.clock.now_ms() + sessions::lease_ms,
-                          kept = std::make_shared<kept_request>(request)](bool /*renewed*/) {
-                           const session_request again = kept->get();
-                           const bool ended = edge_.sessions.ended(lease);
-                           edge_.sessions.detach(lease);
-                           verdicts_[again.session.session] = {until_ms, ended};
-                           if (ended) {
-                             refuse_ended(again.reply);
-                           } else if (again.reply.open()) {
-                             next(again);
-                           }
-                         });
+  edge_.sessions.refresh(lease, [this, lease, next, until_ms = edge_.clock.now_ms() + sessions::lease_ms,
+                                 kept = std::make_shared<kept_request>(request)](bool /*renewed*/) {
+    const session_request again = kept->get();
+    const bool ended = edge_.sessions.ended(lease);
+    edge_.sessions.detach(lease);
+    verdicts_[again.session.session] = {until_ms, ended};
+    if (ended) {
+      refuse_ended(again.reply);
+    } else if (again.reply.open()) {
+      next(again);
+    }
+  });
 }
 
 }  // namespace touchline::edge

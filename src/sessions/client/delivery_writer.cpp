@@ -22,7 +22,7 @@ wire::batch batch_for(match_id match) {
 
 std::shared_ptr<void> delivery_writer::expect(match_id match, session_id session) {
   const place where{session.shard, match};
-  keep_marked(where);
+  hold_mark(where);
   return {this, [self = std::weak_ptr(self_), where](void* /*writer*/) {
             if (const auto alive = self.lock()) {
               (*alive)->release_mark(where);
@@ -35,7 +35,7 @@ void delivery_writer::add(match_id match, session_id session, impression deliver
   const auto [period, is_new] = this_period_.try_emplace(where);
   insert(period->second[session_key::of(session)], delivered);
   if (is_new) {
-    keep_marked(where);
+    hold_mark(where);
   }
   schedule();
 }
@@ -58,16 +58,17 @@ void delivery_writer::send_mark(const pending_mark& pending) {
                }});
 }
 
-void delivery_writer::keep_marked(const place& where) {
+void delivery_writer::hold_mark(const place& where) {
   metrics().pending_deliveries.Increment();
-  if (++unstored_[where] == 1) {
+  if (held_mark& held = marked_[where]; ++held.holds == 1) {
     mark(where, true);
+    held.serial = marks_;
   }
 }
 
 void delivery_writer::release_mark(const place& where) {
-  if (--unstored_.at(where) == 0) {
-    unstored_.erase(where);
+  if (--marked_.at(where).holds == 0) {
+    marked_.erase(where);
     mark(where, false);
   }
   metrics().pending_deliveries.Decrement();

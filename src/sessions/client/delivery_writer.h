@@ -2,8 +2,8 @@
 //
 // A delivery waits for one whole period first. By then a player that sends receipts has acknowledged it, so
 // the count of unacknowledged deliveries does not rise and fall with every segment.
-// From its sending until then the partition is marked, so that a count which lacks it says so
-// (model/delivery_mark.h).
+// From before its sending until then the partition is marked, so that a count which lacks it says so
+// (model/delivery_mark.h). The mark stands for as long as anything holds it.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -13,12 +13,15 @@
 #include <vector>
 
 #include "sessions/client/quorum_client.h"
+#include "sessions/model/delivery_mark.h"
 #include "sessions/model/record.h"
 
 namespace touchline::sessions {
 
 class delivery_writer {
  public:
+  using place = std::pair<shard_id, match_id>;
+
   delivery_writer(util::scheduler& clock, quorum_client& quorum, std::uint64_t random)
       : clock_(clock), quorum_(quorum), writer_(static_cast<std::uint32_t>(random)), timer_(clock) {}
 
@@ -26,10 +29,21 @@ class delivery_writer {
   [[nodiscard]] std::shared_ptr<void> expect(match_id match, session_id session);
   void add(match_id match, session_id session, impression delivered);
 
+  void hold_mark(const place& where);
+  void release_mark(const place& where);
+  /// These two need the mark to be held.
+  [[nodiscard]] int holds_on_mark(const place& where) const { return marked_.at(where).holds; }
+  [[nodiscard]] delivery_mark mark_of(const place& where) const {
+    return {writer_, marked_.at(where).serial, true};
+  }
+
  private:
-  using place = std::pair<shard_id, match_id>;
   using runs_by_session = absl::flat_hash_map<session_key, run_list>;
   using deliveries = std::map<place, runs_by_session>;
+  struct held_mark {
+    int holds = 0;  // never 0
+    std::uint64_t serial = 0;
+  };
   struct pending_mark {
     shard_id shard = 0;
     wire::batch batch;
@@ -37,8 +51,6 @@ class delivery_writer {
 
   void mark(const place& where, bool unstored);
   void send_mark(const pending_mark& pending);
-  void keep_marked(const place& where);
-  void release_mark(const place& where);
   void schedule();
   void end_period_at(millis at_ms);
   void write_due();
@@ -49,8 +61,7 @@ class delivery_writer {
   quorum_client& quorum_;
   std::uint32_t writer_;
   std::uint64_t marks_ = 0;
-  /// Unstored periods and expected deliveries. None is 0.
-  std::map<place, int> unstored_;
+  std::map<place, held_mark> marked_;
   deliveries this_period_;
   deliveries last_period_;
   std::vector<pending_mark> failed_marks_;

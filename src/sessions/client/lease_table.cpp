@@ -22,6 +22,8 @@ constexpr millis max_posted_wait_ms = 400;
 /// A late answer still renews a lease, and a late flush still confirms.
 constexpr millis round_timeout_ms = 10'000;
 constexpr millis refresh_timeout_ms = 400;
+/// Long enough for a joiner to ask for its first segment.
+constexpr millis idle_mark_ms = 5000;
 
 /// For each session. Beyond these, acknowledgements and confirmations are dropped, and the player repeats its
 /// receipt.
@@ -42,10 +44,13 @@ void insert_if_room(run_list& runs, const impression& seen) {
 
 }  // namespace
 
-lease_table::lease_table(util::scheduler& clock, quorum_client& quorum, origin_relay& relay)
+lease_table::lease_table(util::scheduler& clock, quorum_client& quorum, origin_relay& relay,
+                         delivery_writer& deliveries, std::function<bool(match_id)> counts_deliveries)
     : clock_(clock),
       quorum_(quorum),
       relay_(relay),
+      deliveries_(deliveries),
+      counts_deliveries_(std::move(counts_deliveries)),
       tick_timer_(clock),
       urgent_timer_(clock),
       wake_timer_(clock) {}
@@ -59,7 +64,8 @@ lease_id lease_table::attach(const session_claims& session, bool just_joined) {
     joined = std::make_shared<group>(group{.shard = session.session.shard,
                                            .match = session.match,
                                            .schedule = &match.schedule,
-                                           .renewed_ms = now_ms});
+                                           .renewed_ms = now_ms,
+                                           .counts_deliveries = counts_deliveries_(session.match)});
   }
   if (free_.empty()) {
     free_.push_back(static_cast<lease_id>(slots_.size()));
@@ -70,7 +76,8 @@ lease_id lease_table::attach(const session_claims& session, bool just_joined) {
   slot& taken = slots_[lease];
   taken.key = session_key::of(session.session);
   taken.known = {0, session.first_choice};
-  taken.valid_until_ms = just_joined ? now_ms + lease_ms : 0;
+  taken.valid_until_ms =
+      just_joined && (!joined->counts_deliveries || joined->quorum_has_mark) ? now_ms + lease_ms : 0;
   taken.fetched_ms.reset();
   const auto ends = relayed_ends_.find(session.session.shard);
   taken.ended = ends != relayed_ends_.end() && ends->second.contains(taken.key);
@@ -80,9 +87,7 @@ lease_id lease_table::attach(const session_claims& session, bool just_joined) {
   taken.in = joined;
   taken.place = static_cast<std::uint32_t>(joined->members.size());
   joined->members.push_back(lease);
-  if (!just_joined) {
-    renew_soon(lease);
-  }
+  want(lease);
   if (!tick_timer_.pending()) {
     tick_timer_.every(tick_ms, [this] { tick(); });
   }
@@ -104,7 +109,15 @@ void lease_table::detach(lease_id lease) {
   free_.push_back(lease);
 }
 
+void lease_table::note_fetch(lease_id lease) {
+  slots_[lease].fetched_ms = clock_.now_ms();
+  if (slots_[lease].in->counts_deliveries) {
+    want(lease);
+  }
+}
+
 void lease_table::note_waiting(lease_id lease) {
+  slots_[lease].in->wanted_ms = clock_.now_ms();
   std::optional<millis>& fetched_ms = slots_[lease].fetched_ms;
   fetched_ms = std::max(fetched_ms, std::optional(clock_.now_ms() - segment_period_ms));
 }
@@ -119,14 +132,11 @@ std::optional<last_fetch> lease_table::last_fetch_of(match_id match, shard_id sh
   return idle_ms ? std::optional(last_fetch{*idle_ms, hung_up_(*newest)}) : std::nullopt;
 }
 
-void lease_table::refresh(lease_id lease, millis margin_ms, std::function<void(bool)> done) {
+void lease_table::refresh(lease_id lease, std::function<void(bool)> done) {
   const millis now_ms = clock_.now_ms();
-  const bool valid = leased(lease, now_ms + margin_ms).has_value();
-  if (now_ms + margin_ms >= slots_[lease].asked_until_ms) {
-    renew_soon(lease);
-  }
-  waiters_.push_back(
-      {{lease, slots_[lease].generation}, now_ms + refresh_timeout_ms, margin_ms, std::move(done)});
+  const bool valid = leased(lease, now_ms).has_value();
+  want(lease);
+  waiters_.push_back({{lease, slots_[lease].generation}, now_ms + refresh_timeout_ms, std::move(done)});
   if ((valid || ended(lease) || preferences_lost(lease)) && !wake_timer_.pending()) {
     wake_timer_.once(0, [this] { wake_waiters(); });
   }
@@ -138,6 +148,9 @@ void lease_table::acknowledge(lease_id lease, impression seen) {
     return;
   }
   insert_if_room(unleased_acks_[lease], seen);
+  if (slots_[lease].in->lacks_mark()) {
+    want(lease);
+  }
 }
 
 void lease_table::queue_unleased_acks(lease_id lease) {
@@ -228,6 +241,7 @@ void lease_table::tick() {
   for (auto& [id, match] : matches_) {
     const round_schedule::round_kind due = match.schedule.next_round(now_ms);
     for (const auto& [shard, each] : match.groups) {
+      release_idle_mark(*each, now_ms);
       send_due_round(each, due, now_ms);
     }
     std::erase_if(match.groups,
@@ -238,6 +252,37 @@ void lease_table::tick() {
   if (matches_.empty() && waiters_.empty()) {
     tick_timer_.stop();
   }
+}
+
+void lease_table::want(lease_id lease) {
+  group& in = *slots_[lease].in;
+  in.wanted_ms = clock_.now_ms();
+  if (in.lacks_mark()) {
+    in.holds_mark = true;
+    deliveries_.hold_mark({in.shard, in.match});
+    for (const lease_id member : in.members) {
+      slots_[member].asked_until_ms = 0;  // the rounds that are on their way lack the mark
+    }
+  }
+  if (in.wanted_ms >= slots_[lease].asked_until_ms) {
+    renew_soon(lease);
+  }
+}
+
+void lease_table::release_idle_mark(group& of, millis now_ms) {
+  const delivery_writer::place where{of.shard, of.match};
+  if (of.holds_mark && (of.members.empty() ||
+                        (now_ms - of.wanted_ms >= idle_mark_ms && deliveries_.holds_on_mark(where) == 1))) {
+    for (const lease_id member : of.members) {
+      slots_[member].valid_until_ms = 0;
+    }
+    of.holds_mark = of.quorum_has_mark = false;
+    deliveries_.release_mark(where);
+  }
+}
+
+std::optional<delivery_mark> lease_table::mark_of(const group& of) const {
+  return of.holds_mark ? std::optional(deliveries_.mark_of({of.shard, of.match})) : std::nullopt;
 }
 
 void lease_table::send_due_round(const std::shared_ptr<group>& of, round_schedule::round_kind due,
@@ -288,8 +333,12 @@ void lease_table::add_record(round& batch, lease_ref ref, const session_key& key
   batch.leases.push_back(ref);
 }
 
-lease_table::round lease_table::begin_round(const group& from, millis now_ms) {
-  return {.shard = from.shard, .match = from.match, .horizon = from.horizon, .sent_ms = now_ms};
+lease_table::round lease_table::begin_round(const group& from, millis now_ms) const {
+  return {.shard = from.shard,
+          .match = from.match,
+          .horizon = from.horizon,
+          .sent_ms = now_ms,
+          .mark = mark_of(from)};
 }
 
 lease_table::round lease_table::take_acks(group& from, millis now_ms) {
@@ -382,6 +431,9 @@ void lease_table::send(round batch, std::function<void()> on_renewed) {
   if (batch.horizon != 0) {
     pack_mark(batch.records, receipt_horizon{batch.horizon});
   }
+  if (batch.mark) {
+    pack_mark(batch.records, *batch.mark);
+  }
   request.set_records(std::move(batch.records));
   request.set_idle(std::move(batch.idle));
   request.set_query(wire::record_updates);
@@ -454,7 +506,8 @@ void lease_table::extend(const round& batch) {
       continue;
     }
     held->preferences_lost = held->known.version < first_sure_version(held->key, batch.emptied_mark);
-    if (!held->preferences_lost) {
+    if (!held->preferences_lost && !held->in->lacks_mark() && batch.mark == mark_of(*held->in)) {
+      held->in->quorum_has_mark = batch.mark.has_value();
       held->horizon = std::max(held->horizon, batch.horizon);
       held->valid_until_ms = std::max(held->valid_until_ms, batch.sent_ms + lease_ms);
       if (!unleased_acks_.empty() && leased(ref.lease, clock_.now_ms())) {
@@ -489,8 +542,7 @@ void lease_table::confirm_run(slot& held, const run& stored) {
 void lease_table::wake_waiters() {
   for (waiter& each : std::exchange(waiters_, {})) {
     const millis now_ms = clock_.now_ms();
-    const bool valid =
-        resolve(each.of) != nullptr && leased(each.of.lease, now_ms + each.margin_ms).has_value();
+    const bool valid = resolve(each.of) != nullptr && leased(each.of.lease, now_ms).has_value();
     if (valid || now_ms >= each.until_ms || !resolve(each.of) || ended(each.of.lease) ||
         preferences_lost(each.of.lease)) {
       each.done(valid);

@@ -7,6 +7,10 @@
 // Acknowledgements are written only under a lease too. Without one the session may have ended long ago, and a
 // replica that had missed the end would take them. One that is beyond the lease's horizon waits for its
 // round's read, and then has a round of its own (model/receipt_horizon.h).
+//
+// In a match that counts deliveries, only a round that carries this machine's delivery mark gives a lease. So
+// a read quorum has the mark before any overlay is sent, however soon the machine is cut off and lost. When a
+// group's viewers stop fetching it gives up the mark, and their leases with it.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -18,6 +22,7 @@
 #include <vector>
 
 #include "model/types.h"
+#include "sessions/client/delivery_writer.h"
 #include "sessions/client/origin_relay.h"
 #include "sessions/client/quorum_client.h"
 #include "sessions/client/round_schedule.h"
@@ -29,11 +34,12 @@ namespace touchline::sessions {
 /// The methods are those of `session_store`.
 class lease_table {
  public:
-  lease_table(util::scheduler& clock, quorum_client& quorum, origin_relay& relay);
+  lease_table(util::scheduler& clock, quorum_client& quorum, origin_relay& relay, delivery_writer& deliveries,
+              std::function<bool(match_id)> counts_deliveries);
 
   lease_id attach(const session_claims& session, bool just_joined);
   void detach(lease_id lease);
-  void note_fetch(lease_id lease) { slots_[lease].fetched_ms = clock_.now_ms(); }
+  void note_fetch(lease_id lease);
   void note_waiting(lease_id lease);
   void ask_if_hung_up(std::function<bool(lease_id)> hung_up) { hung_up_ = std::move(hung_up); }
   /// Nothing unless the session has asked this machine for a segment, and still holds a lease here.
@@ -48,7 +54,7 @@ class lease_table {
   [[nodiscard]] bool ended(lease_id lease) const { return slots_[lease].ended; }
   [[nodiscard]] bool preferences_lost(lease_id lease) const { return slots_[lease].preferences_lost; }
   [[nodiscard]] bool replicas_silent(lease_id lease) const { return quorum_.silent(slots_[lease].in->shard); }
-  void refresh(lease_id lease, millis margin_ms, std::function<void(bool)> done);
+  void refresh(lease_id lease, std::function<void(bool)> done);
   void on_change(std::function<void(lease_id)> handler) { on_change_ = std::move(handler); }
   void acknowledge(lease_id lease, impression seen);
   void take_confirmed(lease_id lease, std::vector<segment_number>& out);
@@ -89,6 +95,12 @@ class lease_table {
     millis renewed_ms = 0;       // the sending of the last full round that succeeded
     millis first_ack_ms = 0;     // when the oldest of `acks` was queued
     segment_number horizon = 0;  // above every acknowledgement that has been queued
+    bool counts_deliveries = false;
+    bool holds_mark = false;
+    bool quorum_has_mark = false;
+    millis wanted_ms = 0;  // when one of its leases last was
+
+    [[nodiscard]] bool lacks_mark() const { return counts_deliveries && !holds_mark; }
   };
   struct match_groups {
     round_schedule schedule;
@@ -124,17 +136,21 @@ class lease_table {
     std::map<std::size_t, queued_acks> deferred;  // those beyond the horizon, by their record's index
     posted_acks deferred_posted;
     std::uint64_t emptied_mark = 0;  // the highest in any answer
+    std::optional<delivery_mark> mark;
   };
   struct waiter {
     lease_ref of;
     millis until_ms = 0;
-    millis margin_ms = 0;
     std::function<void(bool)> done;
   };
 
   slot* resolve(lease_ref ref);
   [[nodiscard]] std::vector<lease_id> leases_of(match_id match, shard_id shard, const session_key& key) const;
   void tick();
+  /// Takes the mark if its group needs that, and asks for the lease unless that has been done.
+  void want(lease_id lease);
+  void release_idle_mark(group& of, millis now_ms);
+  [[nodiscard]] std::optional<delivery_mark> mark_of(const group& of) const;
   void queue_ack(lease_id lease, impression seen);
   void queue_unleased_acks(lease_id lease);
   void send_due_round(const std::shared_ptr<group>& of, round_schedule::round_kind due, millis now_ms);
@@ -144,7 +160,7 @@ class lease_table {
   round take_acks(group& from, millis now_ms);
   void renew_all(const std::shared_ptr<group>& due, millis now_ms);
   void ask_for_ends(const group& lapsed, millis now_ms);
-  static round begin_round(const group& from, millis now_ms);
+  [[nodiscard]] round begin_round(const group& from, millis now_ms) const;
   void send_deferred(round& read);
   void send(round batch, std::function<void()> on_renewed = nullptr);
   void learn(round& batch, const wire::answer& answer);
@@ -156,6 +172,8 @@ class lease_table {
   util::scheduler& clock_;
   quorum_client& quorum_;
   origin_relay& relay_;
+  delivery_writer& deliveries_;
+  std::function<bool(match_id)> counts_deliveries_;
   std::vector<slot> slots_;
   std::vector<lease_id> free_;
   absl::flat_hash_map<lease_id, run_list> unleased_acks_;
