@@ -6,6 +6,7 @@
 #include "harness.h"
 #include "media/container.h"
 #include "media/dash_manifest.h"
+#include "media/sample_kind.h"
 #include "media/track_details.h"
 
 void fuzz_one(std::string_view input) {
@@ -16,6 +17,7 @@ void fuzz_one(std::string_view input) {
     return std::isalnum(letter) != 0 || letter == '.' || letter == '-' || letter == ',';
   }));
   media::identify(input);
+  media::kind_of_samples(input);
   touchline::model::track details = media::track_details(input);
   require(media::as_alternative(std::string(input)).size() == input.size());
   const auto is_quotable = [](const std::string& text) {

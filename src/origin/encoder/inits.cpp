@@ -33,6 +33,23 @@ bool announces_start(const encoder_state& state, const encoder_init& init, const
          lead_ms <= duration_ms(first) + reorder_window_ms && !may_be_resent(state, init);
 }
 
+/// A manifest may start after the first file: Shaka Packager's counts from 1, and its files can from 0.
+const std::string* named_init_path(const encoder_state& state, const staged_segment& segment) {
+  if (const std::string* listed = listed_init_path(state, segment);
+      listed != nullptr || segment.first_sequence() > 1) {
+    return listed;
+  }
+  const init_listing* next = find_in(state.listings(), [&](const init_listing& listing) {
+    const auto is_another_first = [&listing](const staged_segment& other) {
+      return other.path() == listing.segment_path() && other.first_sequence() <= 1;
+    };
+    return counts_on(segment.path(), listing.segment_path(), 1) &&
+           folder_of(segment.path()) == folder_of(listing.segment_path()) &&
+           std::ranges::none_of(state.staged(), is_another_first);
+  });
+  return next == nullptr ? nullptr : &next->init_path();
+}
+
 }  // namespace
 
 encoder_init describe_init(std::string hash, const media::init_info& info) {
@@ -68,13 +85,13 @@ void add_init(encoder_state& state, const encoder_init& init) {
 }
 
 bool is_listed(const encoder_state& state, const staged_segment& segment, const encoder_init& init) {
-  const std::string* listed = listed_init_path(state, segment);
+  const std::string* listed = named_init_path(state, segment);
   return listed != nullptr && *listed == init.path();
 }
 
 bool is_listed_otherwise(const encoder_state& state, const staged_segment& segment,
                          const encoder_init& init) {
-  const std::string* listed = listed_init_path(state, segment);
+  const std::string* listed = named_init_path(state, segment);
   return listed != nullptr && *listed != init.path() &&
          (segment.in_order() || shares_folder(state, segment.path()));
 }

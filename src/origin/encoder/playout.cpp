@@ -3,6 +3,7 @@
 #include "origin/encoder/anchor.h"
 #include "origin/encoder/inits.h"
 #include "origin/encoder/ladder.h"
+#include "origin/encoder/part_files.h"
 #include "origin/encoder/staging.h"
 
 namespace touchline::origin::encoder {
@@ -65,7 +66,7 @@ std::optional<due_segment> take_due_segment(encoder_state& state, millis now_ms)
   }
   due_segment due{.segment = *queue.first};
   if (state.sealed_run() != run->id()) {
-    if (!may_start(*run, queue, now_ms)) {
+    if (!may_start(*run, queue, now_ms) || may_be_of_parts(state, *run, now_ms)) {
       return std::nullopt;
     }
     due.break_cause = cause_of_start(*run);

@@ -170,7 +170,8 @@ void join(encoder_state& state, encoder_run& run, staged_segment& segment, const
   keep_last(spans, run.standby() && !run.has_sealed() ? max_unsealed_spans : max_spans);
 }
 
-/// Its name fits no track of its folder, or more than one.
+/// Its name fits no track of its folder, or more than one. A run that has stopped raises no such doubt, or
+/// every later segment would wait.
 bool needs_listing(const encoder_state& state, const staged_segment& segment) {
   if (segment.first_sequence() <= 1 || listed_init_path(state, segment) != nullptr ||
       !shares_folder(state, segment.path())) {
@@ -181,7 +182,8 @@ bool needs_listing(const encoder_state& state, const staged_segment& segment) {
   for (const encoder_run& run : state.runs()) {
     if (may_be_of(state, run, segment)) {
       fits_any = true;
-      if (free_place(run, segment, false)) {
+      if (const auto span = free_place(run, segment, false);
+          span && (adjoins(newest_span(run), *span) || !has_stopped(run, segment.staged_ms()))) {
         init_paths.insert(run.init().path());
       }
     }
@@ -226,16 +228,6 @@ encoder_run* choose_run(encoder_state& state, staged_segment& segment, millis no
   return run;
 }
 
-/// Its segments will be assigned afresh.
-void dissolve(encoder_state& state, const encoder_run& run) {
-  release_init(state, run);
-  const std::uint32_t id = run.id();
-  for (staged_segment& segment : *state.mutable_staged()) {
-    segment.set_run(segment.run() == id ? 0 : segment.run());
-  }
-  erase_from(*state.mutable_runs(), [id](const encoder_run& each) { return each.id() == id; });
-}
-
 }  // namespace
 
 const encoder_run* run_with(const encoder_state& state, const staged_segment& segment) {
@@ -252,6 +244,15 @@ void assign_run(encoder_state& state, staged_segment& segment, millis now_ms) {
   } else {
     segment.set_duplicate(run_with(state, segment) != nullptr);
   }
+}
+
+void dissolve(encoder_state& state, const encoder_run& run) {
+  release_init(state, run);
+  const std::uint32_t id = run.id();
+  for (staged_segment& segment : *state.mutable_staged()) {
+    segment.set_run(segment.run() == id ? 0 : segment.run());
+  }
+  erase_from(*state.mutable_runs(), [id](const encoder_run& each) { return each.id() == id; });
 }
 
 void revise_init(encoder_state& state, const staged_segment& segment) {

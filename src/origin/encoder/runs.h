@@ -14,6 +14,9 @@ const encoder_run* run_with(const encoder_state& state, const staged_segment& se
 /// duplicate.
 void assign_run(encoder_state& state, staged_segment& segment, millis now_ms);
 
+/// Its segments will be assigned afresh.
+void dissolve(encoder_state& state, const encoder_run& run);
+
 /// Before a run's first seal, takes a better init if one has arrived or a playlist has named one. In a
 /// folder with several tracks, that can leave the run's segments to be assigned again.
 void revise_init(encoder_state& state, const staged_segment& segment);

@@ -1,12 +1,16 @@
 #include "origin/encoder/staging.h"
 
+#include "media/boxes.h"
 #include "media/captions.h"
+#include "media/sample_kind.h"
 #include "model/types.h"
 #include "origin/encoder/anchor.h"
 #include "origin/encoder/description.h"
 #include "origin/encoder/inits.h"
 #include "origin/encoder/ladder.h"
+#include "origin/encoder/part_files.h"
 #include "origin/encoder/runs.h"
+#include "util/bytes.h"
 
 namespace touchline::origin::encoder {
 namespace {
@@ -190,6 +194,13 @@ staged_segment describe_segment(std::string hash, std::string_view bytes) {
   segment.set_caption_channels(media::caption_channels(bytes));
   segment.set_first_sequence(fragments.first_sequence);
   segment.set_last_sequence(fragments.last_sequence);
+  const std::string_view first_samples = media::find_box(bytes, {"mdat"});
+  segment.set_first_samples(util::stable_hash(first_samples));
+  if (fragments.tracks.size() == 1) {
+    const media::sample_kind kind = media::kind_of_samples(first_samples);
+    segment.set_has_pictures(kind == media::sample_kind::pictures);
+    segment.set_lacks_pictures(kind == media::sample_kind::no_pictures);
+  }
   for (const media::track_samples& samples : fragments.tracks) {
     encoder_track& track = *segment.add_tracks();
     track.set_track_id(samples.track_id);
@@ -218,6 +229,10 @@ std::vector<dropped_segment> settle(encoder_state& state, millis now_ms) {
   erase_from(*state.mutable_staged(), [now_ms](const staged_segment& segment) {
     return segment.duplicate() && now_ms - segment.staged_ms() > reorder_window_ms;
   });
+  std::vector<dropped_segment> dropped;
+  for (const staged_segment& part : take_part_files(state, now_ms)) {
+    dropped.push_back({part.id(), part.path(), drop_cause::part});
+  }
   // A segment that begins a run may give a place to one that was staged before it.
   while (assign_runs(state, now_ms)) {
   }
@@ -229,7 +244,6 @@ std::vector<dropped_segment> settle(encoder_state& state, millis now_ms) {
       active != nullptr && !can_lead(state, active->init())) {
     state.clear_active_run();
   }
-  std::vector<dropped_segment> dropped;
   drop_unwanted(state, now_ms, dropped);
   choose_leader(state, now_ms);
   choose_active_run(state, now_ms);

@@ -12,7 +12,7 @@ namespace touchline::origin::encoder {
 /// Further segments wait at their origin.
 constexpr int max_staged_segments = 64;
 
-enum class drop_cause : std::uint8_t { standby, no_video, too_late, no_init };
+enum class drop_cause : std::uint8_t { standby, no_video, too_late, part, no_init };
 
 struct dropped_segment {
   std::uint64_t id = 0;

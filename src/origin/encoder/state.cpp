@@ -7,6 +7,17 @@
 #include "origin/metadata/fingerprints.h"
 
 namespace touchline::origin::encoder {
+namespace {
+
+bool is_of_kind(const staged_segment& segment, const encoder_track& track, const encoder_init& init) {
+  if (track.has_delta_frames() || segment.has_pictures()) {
+    return model::is_video(init);
+  }
+  // Pictures in a codec that is not known cannot be recognised.
+  return !segment.lacks_pictures() || !model::is_video(init) || init.codecs().empty();
+}
+
+}  // namespace
 
 const encoder_run* find_run(const encoder_state& state, std::uint32_t id) {
   return find_in(state.runs(), [id](const encoder_run& run) { return run.id() == id; });
@@ -28,7 +39,7 @@ std::optional<media::segment_timing> timing_of(const staged_segment& segment, co
       segment.tracks(), [&init](const encoder_track& each) { return each.track_id() == init.track_id(); });
   if (track == nullptr || std::ranges::any_of(segment.tracks(), is_foreign) ||
       (track->timescale() != 0 && track->timescale() != init.timescale()) ||
-      (track->has_delta_frames() && !model::is_video(init))) {
+      !is_of_kind(segment, *track, init)) {
     return std::nullopt;
   }
   return media::timing_of(

@@ -2,17 +2,18 @@
 // request. Its uploads may reach different origins, late, twice or out of order, mixed with those of a
 // backup. This folder sorts them out, as plain functions of `encoder_state` and the time:
 //
-//   identity  which encoder a file came from
-//   listings  what the encoders' own playlists say
-//   description  what each track is, and whether viewers get it
-//   inits     which initialisation segment a segment was made with
-//   runs      which track it is of, and from which start of its encoder
-//   anchor    when its first frame was filmed
-//   ladder    which runs are tracks of one encoder
-//   staging   which segments are kept, and which run viewers get
-//   playout   which segment is sealed next, and when
-//   tracks    what each track plays in that seal
-//   parts     when a segment is sealed before all of it has come
+//   identity    which encoder a file came from
+//   listings    what the encoders' own playlists say
+//   description what each track is, and whether viewers get it
+//   inits       which initialisation segment a segment was made with
+//   part_files  which files are only parts of a segment that comes again whole
+//   runs        which track it is of, and from which start of its encoder
+//   anchor      when its first frame was filmed
+//   ladder      which runs are tracks of one encoder
+//   staging     which segments are kept, and which run viewers get
+//   playout     which segment is sealed next, and when
+//   tracks      what each track plays in that seal
+//   parts       when a segment is sealed before all of it has come
 //
 // This header has what they share.
 #pragma once

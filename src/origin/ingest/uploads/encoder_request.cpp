@@ -17,7 +17,7 @@ using encoder::drop_cause;
 
 constexpr int remembered_requests = 64;
 /// In the order of `drop_cause`.
-constexpr std::array drop_cause_names{"standby", "no_video", "too_late", "no_init"};
+constexpr std::array drop_cause_names{"standby", "no_video", "too_late", "part", "no_init"};
 
 prometheus::Counter& drops(const char* cause) {
   return util::counter("touchline_encoder_segments_dropped_total",
@@ -35,6 +35,9 @@ publish_result refusal_for(drop_cause cause) {
       return {409, "No video has come to go with this audio. Send both from one encoder."};
     case drop_cause::too_late:
       return {409, "Later segments have been published without this one. Check the path from the encoder."};
+    case drop_cause::part:
+      return {202,
+              R"({"detail":"This is a part of a segment. It is published when the whole segment comes."})"};
     case drop_cause::no_init:
       break;
   }
@@ -174,7 +177,8 @@ void encoder_request::report(const dropped_segments& dropped) const {
   for (const encoder::dropped_segment& segment : dropped) {
     drops(drop_cause_names.at(static_cast<std::size_t>(segment.cause))).Increment();
     // This request's own refusal is logged with its answer, as was a backup's.
-    if (segment.id != signature() && segment.cause != drop_cause::standby) {
+    if (segment.id != signature() && segment.cause != drop_cause::standby &&
+        segment.cause != drop_cause::part) {
       log::warn(
           "a staged segment was dropped",
           {{"match", match_name()}, {"path", segment.path}, {"cause", refusal_for(segment.cause).text}});

@@ -3,6 +3,7 @@
 #include "origin/encoder/identity.h"
 #include "origin/encoder/inits.h"
 #include "origin/encoder/listings.h"
+#include "origin/encoder/part_files.h"
 #include "origin/encoder/parts.h"
 #include "origin/encoder/runs.h"
 #include "origin/ingest/uploads/encoder_request.h"
@@ -138,6 +139,8 @@ class segment_upload final : public media_upload {
       answer({422, *unfit});
     } else if (lacks_named_init(stored)) {
       answer_if_fresh({412, "The init that Touchline-Init names is not here. Send it, and go on."});
+    } else if (segment().first_sequence() > 1 && encoder::is_known_part(stored, segment())) {
+      answer_if_fresh(refusal_for(drop_cause::part));  // which spares a write for each
     } else if (stored.open_run() != 0 && close_open(match, base(), arrived())) {
       return;
     } else if (const encoder_run* original = second_copy_of(stored)) {
