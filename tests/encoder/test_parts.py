@@ -10,6 +10,7 @@ from urllib.parse import urljoin
 from independent import segment
 
 from .camera import CODECS, FROM_CAMERA, Camera, frame_numbers
+from .contribution import H264, PICTURE, Source, ffmpeg, frame_counts, frames_of_ts
 from .rig import CATALOGUE, frozen, until
 from .test_ingest import Case, streams_of
 
@@ -102,6 +103,23 @@ class Parts(PatientCase):
 
     def test_separate_files_on_persistent_connections(self) -> None:
         self.assertNotIn("#EXT-X-PART", self.expect_every_frame_on_a_persistent_connection(""))
+
+
+class Stall(PatientCase):
+    tunables = "abandoned_after_ms=5000"
+    stall_s = 6
+
+    def test_of_the_source_in_mid_segment_loses_no_frame(self) -> None:
+        frames = frames_of_ts(ffmpeg(f"{PICTURE} -t 12 {H264} -f mpegts"))
+        source = self.enterContext(Source())
+        self.ingest(source.url, f"--parts={PARTS}")
+        source.play(frames[:180])
+        time.sleep(self.stall_s)
+        source.play(frames[180:], backlog=100)
+        until(lambda: self.published() >= 5)
+        self.rig.request_anywhere("POST", self.match + "/end", b"", self.rig.cluster.publisher_token)
+        _, init, segments = self.download(self.session + "/live.m3u8")
+        self.assertEqual(frame_counts(init + b"".join(segments[:5])), [each % 100 for each in range(250)])
 
 
 def outlive_two_origins(case: Case) -> tuple[Camera, str, list[int]]:

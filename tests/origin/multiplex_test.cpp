@@ -51,6 +51,7 @@ struct live_encoder {
   millis started_ms = 0;
   int sent = 0;  // chunks
   bool paused = false;
+  bool in_order = false;
   std::vector<upload> uploads;
   std::map<int, publish_result> answers;  // the first for each segment
 };
@@ -156,8 +157,9 @@ class multiplex_rig : public three_origins {
   }
 
   std::shared_ptr<http::body_sink> open_upload(live_encoder& from, node_id id, int index) {
-    const segment_label label{
-        fmt::format("{}{}.m4s", from.folder, index), {}, from.started_ms + (index * segment_period_ms)};
+    const segment_label label{.path = fmt::format("{}{}.m4s", from.folder, index),
+                              .captured_ms = from.started_ms + (index * segment_period_ms),
+                              .in_order = from.in_order};
     return make_part_sink(
         at(id), planned,
         {[=, this](const arrived_parts& arrived) { return upload_part(at(id), match, label, arrived); },
@@ -213,11 +215,26 @@ TEST(Multiplex, EveryTrackHasItsOwnInitLanguageAndRate) {
   EXPECT_LT(closed.tracks(0).peak_bits_per_s(), closed.peak_bits_per_s());
 }
 
-TEST(Multiplex, AStalledEncodersSegmentClosesShortAndItsNextIsNotHeldBack) {
+TEST(Multiplex, AStallInMidSegmentLosesNothing) {
+  for (const auto& [in_order, stall_ms] : {std::pair(false, 3500), std::pair(true, 25'000)}) {
+    multiplex_rig rig;
+    live_encoder& encoder = rig.add_encoder(stream('A'), "a/");
+    encoder.in_order = in_order;
+    rig.play(6900);
+    encoder.paused = true;
+    rig.play(stall_ms);
+    encoder.paused = false;
+    rig.play(3000);
+    EXPECT_THAT(rig.describe("A"), ::testing::StartsWith(testing::segment_names('A', 0, 5)));
+  }
+}
+
+TEST(Multiplex, ACutOffEncodersSegmentClosesShortAndItsNextIsNotHeldBack) {
   multiplex_rig rig;
   live_encoder& encoder = rig.add_encoder(stream('A'), "a/");
   rig.play(6900);
   encoder.paused = true;
+  encoder.uploads.clear();
   rig.play(2000);
   EXPECT_EQ(rig.describe("A"), "A0 A1 A2 A3/2");
   EXPECT_EQ(rig.sealed(3).tracks(1).media().duration_ms(), 800U);
@@ -233,6 +250,7 @@ TEST(Multiplex, AStalledEncodersSegmentClosesShortAndItsNextIsNotHeldBack) {
 TEST(Multiplex, AStandbyTakesOverFromAnEncoderThatDiesInMidSegmentAndEachTrackKeepsItsIndex) {
   multiplex_rig rig;
   live_encoder& live = rig.add_encoder(stream('A'), "a/");
+  live.in_order = true;
   rig.play(300);
   const live_encoder& standby = rig.add_encoder(stream('B'), "b/");
   rig.play(7000);

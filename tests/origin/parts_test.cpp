@@ -1,9 +1,9 @@
 // Segments that come in parts, at three simulated origins.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "model/tunables.h"
 #include "origin/ingest/requests/sponsor_requests.h"
+#include "origin/ingest/routes/part_sink.h"
 #include "pixels/real_video.h"
 #include "support/multiplex.h"
 #include "support/parts.h"
@@ -37,6 +37,23 @@ class parted_origins : public three_origins {
   publish_result part(node_id id, segment_number number, std::uint32_t index,
                       std::string_view encoder = "main") {
     return await(send_part(id, number, index, encoder));
+  }
+  /// An upload of segment 0 that has brought two parts, and is still connected.
+  std::shared_ptr<http::body_sink> upload_half(node_id id) {
+    auto sink =
+        make_part_sink(at(id), planned,
+                       {[=, this](const arrived_parts& arrived) {
+                          return put_part(at(id), "final", 0, time_of(0), arrived);
+                        },
+                        [=, this](std::string_view body, const arrived_parts& arrived) {
+                          return put_segment(at(id), "final", 0, time_of(0), std::string(body), arrived);
+                        }},
+                       {.began_ms = world[id].now_ms()}, [](const publish_result&) {});
+    sink->on_data(first_parts(2));
+    return sink;
+  }
+  millis time_to_close_ms() {
+    return world.run_until([this] { return next(2) == 1; }, 20'000);
   }
   std::string base(node_id id, segment_number number) { return read(id, seal(id, number).base_hash()); }
   segment_number next(node_id id) { return feed(id).head(first_match)->next; }
@@ -119,15 +136,41 @@ TEST(Parts, AnAbandonedSegmentClosesShortAndKeepsItsNumber) {
   EXPECT_EQ(rig.part(1, 1, 0).status, 201);
 }
 
-TEST(Parts, KnownIssueASourceThatStallsForTwoSecondsLosesNoPart) {
+TEST(Parts, ASourceThatStallsLosesNoPartWhileItsUploadIsConnected) {
+  for (const millis stall_ms : {1700, 2000, 3000, 4400}) {
+    parted_origins rig;
+    const auto upload = rig.upload_half(0);
+    rig.world.run_for(stall_ms);
+    upload->on_data(nth_part(2));
+    rig.world.run_for(stall_ms);
+    upload->on_data(nth_part(3));
+    upload->on_end();
+    rig.world.run_for(100);
+    EXPECT_EQ(rig.base(0, 0), first_parts(planned)) << stall_ms;
+  }
+}
+
+TEST(Parts, AnUploadThatStaysSilentIsGivenUpAfterTwoSegmentsAndAHalfSecond) {
   parted_origins rig;
-  ASSERT_EQ(rig.part(0, 0, 0).status, 201);
-  ASSERT_EQ(rig.part(0, 0, 1).status, 201);
-  rig.world.run_for(2000);
-  rig.part(0, 0, 2);
-  rig.part(0, 0, 3);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rig.base(0, 0), first_parts(planned)), "");
-  EXPECT_EQ(rig.base(0, 0), first_parts(2));
+  const auto upload = rig.upload_half(0);
+  EXPECT_NEAR(rig.time_to_close_ms(), 4600, 100);
+  EXPECT_EQ(rig.base(2, 0), first_parts(2));
+}
+
+TEST(Parts, AnUploadThatHasBrokenHoldsNothingOpen) {
+  parted_origins rig;
+  const auto upload = rig.upload_half(0);
+  upload->on_abort();
+  EXPECT_LT(rig.time_to_close_ms(), tune::abandoned_after_ms() + 150);
+  EXPECT_EQ(rig.base(2, 0), first_parts(2));
+}
+
+TEST(Parts, NorDoesAnOriginThatHasItButCannotWrite) {
+  parted_origins rig;
+  const auto upload = rig.upload_half(0);
+  rig.world.run_for(100);
+  rig.etcd(0).reachable = false;
+  EXPECT_LT(100 + rig.time_to_close_ms(), tune::abandoned_after_ms() + 150);
 }
 
 TEST(Parts, AnOriginThatIsStillLoadingSealsKnowsASegmentThatClosedShort) {

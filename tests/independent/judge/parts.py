@@ -8,6 +8,9 @@ from .history import Finding, History, Match, Stored, is_in_parts, number_in, pa
 _CLOSE_MS = 2300  # As for any segment, from its last part.
 _ELECTION_MS = 1000  # Time in which etcd does not answer is not counted.
 _ON_PACE_MS = 1200  # Between two parts. A segment closes short after 1.7 s.
+# While an upload is connected, its segment outlasts a stall, and closes short only after 4.5 s.
+_STALL_MS = range(1000, 4000)
+_STALLED_CLOSE_MS = _CLOSE_MS - 1700 + 4500
 
 
 def is_absent(match: Match, refusal: Exchange) -> bool:
@@ -64,14 +67,16 @@ def _judge_answers(match: Match, requests: list[Exchange], base: Stored) -> Iter
 
 def _judge_short(history: History, match: Match, requests: list[Exchange], base: Stored) -> Iterator[Finding]:
     number = number_in(requests[0])
+    troubled = history.during("fault", base.sent, base.complete + _CLOSE_MS)
+    calm = not history.during("fault", base.sent, base.complete + _STALLED_CLOSE_MS)
+    longest_ms = _STALL_MS.stop if calm else _ON_PACE_MS
     on_pace = {
         request.node
         for request in requests
         if len(parts_sent(request)) == base.declared
         and request.began - requests[0].began < _ON_PACE_MS / 10
-        and all(later - one < _ON_PACE_MS for one, later in zip(request.sent_at, request.sent_at[1:]))
+        and all(later - one < longest_ms for one, later in zip(request.sent_at, request.sent_at[1:]))
     }
-    troubled = history.during("fault", base.sent, base.complete + _CLOSE_MS)
     if len(on_pace) > (1 if troubled else 0):
         yield Finding(
             "parts.needlessly_short",
@@ -86,6 +91,10 @@ def _judge_short(history: History, match: Match, requests: list[Exchange], base:
         allowed = _CLOSE_MS + _ELECTION_MS * any("etcd" in spell.name for spell in troubled)
         sendings = (one.sent_at[len(base.parts) - 1 :][:1] for one in requests if one.began < first.ended)
         newest = max([base.complete, *(at for times in sendings for at in times if at < first.ended - 300)])
+        # Only a publisher that sent no further part excuses a delay. An origin that took none does not.
+        stalled = (one for one in requests if parts_sent(one) == base.parts and one.began < first.ended)
+        if (connected_ms := max((one.ended - newest for one in stalled), default=0)) >= _STALL_MS.start:
+            allowed += min(connected_ms, _STALLED_CLOSE_MS - _CLOSE_MS)
         if first.ended > newest + allowed:
             yield Finding(
                 "parts.closed_late", f"{first}, and its last part was sent at {newest}", (newest, first.ended)

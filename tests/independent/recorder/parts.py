@@ -1,4 +1,4 @@
-"""An encoder that sends its segments in parts, and now and then dies in the middle of one."""
+"""An encoder that sends its segments in parts, and now and then stalls or dies in the middle of one."""
 import asyncio
 import struct
 
@@ -9,6 +9,7 @@ from .stage import sleep_until
 
 _PATIENCE_MS = 6000
 _REPEATED_FOR = 10  # Segments. So origins that are just starting are asked about one that closed short.
+_STALL_EVERY, _STALL_MS = 5, 2000
 
 
 class PartsPublisher(Publisher):
@@ -40,11 +41,12 @@ class PartsPublisher(Publisher):
     ) -> None:
         """Mostly to two origins at once, which is to lose nothing."""
         first = self._dice.randrange(len(self._stage.cluster.origins))
+        stall_ms = _STALL_MS if len(parts) > 1 and (number + 1) % _STALL_EVERY == 0 else 0
         uploads = [
-            self._upload(number, own_time, len(parts), _paced(own_time, parts), first + turn)
+            self._upload(number, own_time, len(parts), _paced(own_time, parts, stall_ms), first + turn)
             for turn in range(2 if self._dice.random() < 0.7 else 1)
         ]
-        await sleep_until(own_time + SEGMENT_MS)
+        await sleep_until(own_time + SEGMENT_MS + stall_ms)
         done, _ = await asyncio.wait(uploads, timeout=0.5, return_when="FIRST_COMPLETED")
         if previous:
             await previous
@@ -91,7 +93,8 @@ class PartsPublisher(Publisher):
         return struct.pack(">I4s", len(content) + 8, b"mdat") + content
 
 
-def _paced(own_time: int, parts: list[bytes]) -> Upload:
-    return Upload(
-        [(own_time + SEGMENT_MS * (place + 1) // len(parts), part) for place, part in enumerate(parts)]
-    )
+def _paced(own_time: int, parts: list[bytes], stall_ms: int = 0) -> Upload:
+    """The stall comes before the last part."""
+    times = [own_time + SEGMENT_MS * (place + 1) // len(parts) for place in range(len(parts))]
+    times[-1] += stall_ms
+    return Upload(list(zip(times, parts)))

@@ -5,6 +5,7 @@ import struct
 
 from ..judge import deliveries
 from ..judge.history import History
+from ..judge.parts import judge as judge_parts
 from ..judge.parts import may_be_last
 from ..record import Exchange, Json, Spell
 from .honest import MATCH, SESSION, served, totals
@@ -80,6 +81,20 @@ class Parts(Planting):
         self.finds("parts.closed_late")
         self.upload(10_000, PARTS, 0)
         self.finds("parts.needlessly_short")
+
+    def test_a_stall_is_waited_out_only_while_its_upload_is_connected(self) -> None:
+        def rules(sent: int, connected_until: int, served_at: int) -> list[str]:
+            self.setUp()
+            self.first.sent = b"".join(PARTS[:sent]).decode("latin-1")
+            self.first.sent_at = [10_000, 10_000, 13_500][:sent]
+            self.first.ended, self.record.gets[5].ended = connected_until, served_at
+            self.record.entries[-1].began = self.record.entries[-1].ended = 16_000
+            return [finding.rule for finding in judge_parts(History(self.record.entries))]
+
+        self.assertEqual(rules(2, 16_000, 15_000), [])
+        self.assertEqual(rules(2, 16_000, 15_200), ["parts.closed_late"])
+        self.assertEqual(rules(2, 10_500, 12_400), ["parts.closed_late"])
+        self.assertEqual(rules(3, 16_000, 12_400), ["parts.needlessly_short", "parts.closed_late"])
 
 
 class Deliveries(Planting):

@@ -9,6 +9,7 @@
 #include <string>
 #include <utility>
 
+#include "origin/ingest/queue/live_uploads.h"
 #include "origin/ingest/queue/operation.h"
 
 namespace touchline::origin {
@@ -28,6 +29,7 @@ class publish_queue {
   explicit publish_queue(publishing_context context);
 
   [[nodiscard]] const publishing_context& context() const { return context_; }
+  [[nodiscard]] live_uploads& uploads() { return uploads_; }
   /// `done` runs once, and may do so before this returns.
   void submit(submission job, operation::callback done);
 
@@ -43,6 +45,7 @@ class publish_queue {
   publishing_context context_;
   std::map<std::pair<std::string, lane>, std::deque<submission>> lanes_;
   std::map<lane, load> loads_;
+  live_uploads uploads_;
   util::timer waker_;
 };
 

@@ -36,6 +36,8 @@ class part_sink final : public http::body_sink, public std::enable_shared_from_t
 
   /// Every whole part is kept, and the segment stays open, since the encoder may repeat it here or elsewhere.
   void on_abort() override {
+    connected_ = false;
+    live_.reset();
     if (respond_) {
       respond_ = [](const publish_result&) {};
       seal_next_part();
@@ -53,7 +55,11 @@ class part_sink final : public http::body_sink, public std::enable_shared_from_t
       sealing_ = true;
       taken_bytes_ += part->size();
       arrived_.parts.push_back(blob::of(std::string(*part)));
-      submit(requests_.part(arrived_),
+      parsed_request parsed = requests_.part(arrived_);
+      if (const auto* job = std::get_if<submission>(&parsed); job != nullptr && connected_) {
+        live_ = queue_.uploads().add({job->request->match_name(), arrived_.parts.back().hash});
+      }
+      submit(std::move(parsed),
              [self = shared_from_this()](const publish_result& result) { self->on_sealed(result); });
     }
   }
@@ -63,6 +69,7 @@ class part_sink final : public http::body_sink, public std::enable_shared_from_t
     if (result.status < 300) {
       queue_.context().clock.after(0, [self = shared_from_this()] { self->seal_next_part(); });
     } else if (respond_) {
+      live_.reset();
       std::exchange(respond_, nullptr)(result);
     }
   }
@@ -85,6 +92,8 @@ class part_sink final : public http::body_sink, public std::enable_shared_from_t
   std::size_t taken_bytes_ = 0;
   arrived_parts arrived_;
   bool sealing_ = false;
+  bool connected_ = true;
+  std::shared_ptr<const live_upload> live_;
   util::timer next_part_;
 };
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "model/tunables.h"
-#include "origin/ingest/seals/closing.h"
+#include "origin/encoder/state.h"
 
 namespace touchline::origin {
 namespace {
@@ -17,6 +17,13 @@ constexpr millis max_silence_ms = 10'000;
 millis allowed_silence_ms(const model::seal& open) {
   return std::clamp(open.parts().rbegin()->duration_ms() + long_part_grace_ms, tune::abandoned_after_ms(),
                     max_silence_ms);
+}
+
+/// After that, an encoder counts as stopped even if it is connected, since its machine may have lost power.
+millis allowed_stall_ms(const video_head& head) {
+  const encoder_run* run = encoder::find_run(head.encoders(), head.encoders().open_run());
+  return run != nullptr && encoder::is_in_order(*run) ? encoder::max_stall_ms
+                                                      : (2 * segment_period_ms) + encoder::jitter_ms;
 }
 
 }  // namespace
@@ -34,13 +41,13 @@ abandonment_monitor::abandonment_monitor(publish_queue& requests)
 void abandonment_monitor::check_all() {
   const auto& matches = requests_.context().feed.matches();
   std::erase_if(open_, [&matches](const auto& entry) {
-    return !entry.second.closing && !matches.at(entry.first).video().has_open();
+    return !entry.second.writing && !matches.at(entry.first).video().has_open();
   });
   if (!open_.empty()) {
     next_check_.once(check_period_ms, [this] { check_all(); });
   }
   for (auto& [id, seen] : open_) {
-    if (!seen.closing) {
+    if (!seen.writing) {
       check(matches.at(id).video(), seen);
     }
   }
@@ -48,15 +55,26 @@ void abandonment_monitor::check_all() {
 
 void abandonment_monitor::check(const video_head& head, progress& seen) {
   const publishing_context& context = requests_.context();
-  const model::seal& open = head.open();
+  const open_progress open = open_progress::of(head);
   const millis now_ms = context.clock.running_ms();
   // While etcd does not answer no part can be sealed, which is not the encoder's fault.
-  if (seen.number != open.number() || seen.parts != open.parts_size() || !context.feed.current()) {
-    seen = {open.number(), open.parts_size(), now_ms};
-  } else if (now_ms - seen.since_ms >= allowed_silence_ms(open)) {
-    seen.closing = true;
-    requests_.submit(close_abandoned(requests_, head.info(), seen.number, seen.parts),
-                     [&seen](const publish_result&) { seen.closing = false; });
+  if (seen.open.number != open.number || seen.open.parts != open.parts || !context.feed.current()) {
+    seen = {open, now_ms, now_ms};
+  } else if (seen.open != open) {
+    seen = {open, seen.part_ms, now_ms};
+  }
+  const auto write = [&](submission job) {
+    seen.writing = true;
+    requests_.submit(std::move(job), [&seen](const publish_result&) { seen.writing = false; });
+  };
+  const millis silence_ms = allowed_silence_ms(head.open());
+  const millis last_ms = seen.part_ms + std::max(allowed_stall_ms(head), silence_ms);
+  const millis due_ms = std::min(seen.part_or_renewal_ms + silence_ms, last_ms);
+  if (now_ms >= due_ms) {
+    write(close_abandoned(requests_, head.info(), open));
+  } else if (due_ms < last_ms && due_ms - now_ms <= tune::abandoned_after_ms() / 3 &&
+             requests_.uploads().has({head.info().name(), head.open().parts().rbegin()->hash()})) {
+    write(renew_open(requests_, head.info(), open));
   }
 }
 

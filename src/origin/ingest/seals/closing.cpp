@@ -22,22 +22,38 @@ std::uint32_t microseconds_of(const media::segment_timing& timing, std::uint32_t
 
 class abandonment final : public closing {
  public:
-  abandonment(const publishing_context& context, const model::match_info& match, segment_number number,
-              int parts)
-      : closing(context, match), number_(number), parts_(parts) {}
+  abandonment(const publishing_context& context, const model::match_info& match, open_progress seen)
+      : closing(context, match), seen_(seen) {}
 
  private:
   void step(const match_metadata& match) override {
-    const model::seal& open = match.video().open();
-    if (open.number() == number_ && open.parts_size() == parts_) {
+    if (open_progress::of(match.video()) == seen_) {
       close_short(match);
     } else {
       answer({});
     }
   }
 
-  segment_number number_;
-  int parts_;
+  open_progress seen_;
+};
+
+class renewal final : public operation {
+ public:
+  renewal(const publishing_context& context, const model::match_info& match, open_progress seen)
+      : operation(context, match), seen_(seen) {}
+
+ private:
+  void step(const match_metadata& match) override {
+    if (open_progress::of(match.video()) == seen_) {
+      video_head head = match.video();
+      head.set_open_renewals(seen_.renewals + 1);
+      commit(match.id(), replace_head(match, head), {});
+    } else {
+      answer({});
+    }
+  }
+
+  open_progress seen_;
 };
 
 }  // namespace
@@ -124,9 +140,12 @@ transaction closing::close_as(const match_metadata& match, const blob& base,
   return close_segment(match, std::move(head), {std::move(segment), cluster_time_ms(), signature()});
 }
 
-submission close_abandoned(const publish_queue& at, const model::match_info& match, segment_number number,
-                           int parts) {
-  return {std::make_shared<abandonment>(at.context(), match, number, parts), lane::staged};
+submission close_abandoned(const publish_queue& at, const model::match_info& match, open_progress seen) {
+  return {std::make_shared<abandonment>(at.context(), match, seen), lane::staged};
+}
+
+submission renew_open(const publish_queue& at, const model::match_info& match, open_progress seen) {
+  return {std::make_shared<renewal>(at.context(), match, seen), lane::staged};
 }
 
 }  // namespace touchline::origin

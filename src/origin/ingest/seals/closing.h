@@ -35,8 +35,21 @@ class closing : public operation {
   std::map<std::string, shared_bytes> parts_;  // by hash
 };
 
-/// Closes that segment short, unless it has gained a part or has closed.
-submission close_abandoned(const publish_queue& at, const model::match_info& match, segment_number number,
-                           int parts);
+/// How far an open segment had come when an origin looked at it.
+struct open_progress {
+  segment_number number = 0;
+  int parts = 0;
+  std::uint32_t renewals = 0;
+
+  static open_progress of(const video_head& head) {
+    return {head.open().number(), head.open().parts_size(), head.open_renewals()};
+  }
+  bool operator==(const open_progress&) const = default;
+};
+
+/// These two do nothing if the segment has moved on from `seen`.
+submission close_abandoned(const publish_queue& at, const model::match_info& match, open_progress seen);
+/// Tells every origin that the segment's upload is still connected.
+submission renew_open(const publish_queue& at, const model::match_info& match, open_progress seen);
 
 }  // namespace touchline::origin
