@@ -5,6 +5,7 @@
 
 #include "media/fmp4.h"
 #include "model/tracks.h"
+#include "origin/encoder/identity.h"
 #include "origin/encoder/status.h"
 #include "origin/ingest/uploads/encoder_requests.h"
 #include "support/ffmpeg.h"
@@ -85,6 +86,8 @@ struct ladder_encoder {
   std::string folder;
   bool has_master = true;
   bool random_names = false;
+  /// No playlist comes for this segment or a later one.
+  int listed_until = std::numeric_limits<int>::max();
   /// As `touchline ingest` does.
   bool in_order = false;
   /// Each track's files come this long after the last track's.
@@ -137,8 +140,10 @@ class Ladder : public ::testing::Test {
                                 stream(name).segments.at(number));
         });
       }
-      playlist_at(due_ms + 2 + from.other_lateness_ms(), fmt::format("{}live_{}.m3u8", from.folder, track),
-                  playlist);
+      if (number < from.listed_until) {
+        playlist_at(due_ms + 2 + from.other_lateness_ms(), fmt::format("{}live_{}.m3u8", from.folder, track),
+                    playlist);
+      }
     }
   }
   void encode(const ladder_encoder& from, millis seconds) {
@@ -515,6 +520,22 @@ TEST_P(ShuffledLadder, NeverMixesTracks) {
   main.lateness_ms = [this](char, int) { return main.other_lateness_ms(); };
   encode(main, 20);
   EXPECT_EQ(play(), whole("HMLES", 9));
+}
+
+TEST_F(Ladder, ASegmentThatCouldBeOfEitherCommentaryIsLeftOut) {
+  encode({.streams = "HES",
+          .random_names = true,
+          .listed_until = 3,
+          .lateness_ms = [](char name, int number) { return name == 'E' && number == 3 ? 9 : 0; }},
+         8);
+  EXPECT_THAT(play(), ElementsAre(names('H', 0, 3), "E0 E1 E2 -", "S0 S1 S2 -"));
+}
+
+TEST_F(Ladder, WithAnIdNeedsNoMasterPlaylistToTellItsTracksFromABackups) {
+  const auto new_folder = [this] { return encoder::new_id(head(), "truck") + "/"; };
+  encode({.streams = "XY", .folder = new_folder(), .has_master = false}, 24);
+  encode({.streams = "E", .started_ms = 4015, .folder = new_folder(), .has_master = false}, 20);
+  EXPECT_EQ(play(), whole("XY", 3));
 }
 
 class ManyTracks : public Ladder, public ::testing::WithParamInterface<unsigned> {};

@@ -36,6 +36,10 @@ std::string without_digits(std::string name) {
   return name;
 }
 
+bool has_like_name(const encoder_run& run, const staged_segment& segment) {
+  return without_digits(run.newest().path()) == without_digits(segment.path());
+}
+
 bool follows_in_sequence(const encoder_run& run, const staged_segment& segment) {
   return segment.first_sequence() == run.newest().last_sequence() + 1;
 }
@@ -85,8 +89,7 @@ millis stray_ms(const encoder_run& run, const media_span& span) {
 /// Nothing if the run cannot take the segment.
 std::optional<media_span> free_place(const encoder_run& run, const staged_segment& segment, bool listed) {
   auto span = span_of(segment, run.init());
-  const staged_segment& newest = run.newest();
-  if (!span || folder_of(newest.path()) != folder_of(segment.path()) ||
+  if (!span || folder_of(run.newest().path()) != folder_of(segment.path()) ||
       segment.arrived_ms() < run.started_ms() - reorder_window_ms ||
       (run.has_sealed() && span->start_ms() < run.spans(0).start_ms()) ||
       std::ranges::any_of(run.spans(), [&](const media_span& known) { return overlaps(known, *span); })) {
@@ -96,7 +99,7 @@ std::optional<media_span> free_place(const encoder_run& run, const staged_segmen
       run.spans(), [&](const media_span& known) { return adjoins(known, *span) || adjoins(*span, known); });
   const bool far_behind = span->start_ms() < run.spans(0).start_ms() && stray_ms(run, *span) > max_lead_ms;
   if (!adjoining && (stray_ms(run, *span) < -max_lead_ms || far_behind || has_jumped(run, segment) ||
-                     (!listed && without_digits(newest.path()) != without_digits(segment.path())))) {
+                     (!listed && !has_like_name(run, segment)))) {
     return std::nullopt;
   }
   return span;
@@ -108,11 +111,11 @@ template <class Predicate>
 encoder_run* run_that_expects(encoder_state& state, const staged_segment& segment,
                               const Predicate& eligible) {
   encoder_run* best = nullptr;
-  std::tuple<bool, millis> best_misfit;
+  std::tuple<bool, bool, millis> best_misfit;
   for (encoder_run& run : *state.mutable_runs()) {
     if (const auto span =
             eligible(run) ? free_place(run, segment, is_listed(state, segment, run.init())) : std::nullopt) {
-      const std::tuple misfit(!has_expected_name(run, segment),
+      const std::tuple misfit(!has_expected_name(run, segment), !has_like_name(run, segment),
                               std::min(std::abs(stray_ms(run, *span)), jitter_ms));
       if (best == nullptr || misfit <= best_misfit) {
         best = &run;
@@ -170,25 +173,35 @@ void join(encoder_state& state, encoder_run& run, staged_segment& segment, const
   keep_last(spans, run.standby() && !run.has_sealed() ? max_unsealed_spans : max_spans);
 }
 
-/// Its name fits no track of its folder, or more than one. A run that has stopped raises no such doubt, or
-/// every later segment would wait.
-bool needs_listing(const encoder_state& state, const staged_segment& segment) {
-  if (segment.first_sequence() <= 1 || listed_init_path(state, segment) != nullptr ||
-      !shares_folder(state, segment.path())) {
-    return false;
-  }
-  bool fits_any = false;
+/// How many tracks have an eligible run with a place for the segment. One that stopped long before that place
+/// does not count, or it would put every later segment in doubt.
+template <class Predicate>
+std::size_t tracks_with_place(const encoder_state& state, const staged_segment& segment,
+                              const Predicate& eligible) {
   std::set<std::string> init_paths;
   for (const encoder_run& run : state.runs()) {
-    if (may_be_of(state, run, segment)) {
-      fits_any = true;
-      if (const auto span = free_place(run, segment, false);
-          span && (adjoins(newest_span(run), *span) || !has_stopped(run, segment.staged_ms()))) {
-        init_paths.insert(run.init().path());
-      }
+    if (const auto span = eligible(run) ? free_place(run, segment, false) : std::nullopt;
+        span && (adjoins(newest_span(run), *span) || !has_stopped(run, segment.staged_ms()))) {
+      init_paths.insert(run.init().path());
     }
   }
-  return !fits_any || init_paths.size() > 1;
+  return init_paths.size();
+}
+
+/// Its name fits no track of its folder, or more than one.
+bool needs_listing(const encoder_state& state, const staged_segment& segment) {
+  const auto is_possible = [&](const encoder_run& run) { return may_be_of(state, run, segment); };
+  return segment.first_sequence() > 1 && listed_init_path(state, segment) == nullptr &&
+         shares_folder(state, segment.path()) &&
+         (std::ranges::none_of(state.runs(), is_possible) ||
+          tracks_with_place(state, segment, is_possible) > 1);
+}
+
+/// No playlist has named it, and neither its content nor the letters of its name single out a track.
+bool is_ambiguous(const encoder_state& state, const staged_segment& segment) {
+  return tracks_with_place(state, segment, [](const encoder_run&) { return true; }) > 1 &&
+         tracks_with_place(state, segment,
+                           [&](const encoder_run& run) { return has_like_name(run, segment); }) != 1;
 }
 
 encoder_run* choose_run(encoder_state& state, staged_segment& segment, millis now_ms) {
@@ -199,7 +212,7 @@ encoder_run* choose_run(encoder_state& state, staged_segment& segment, millis no
   const auto is_possible = [&](const encoder_run& each) { return may_be_of(state, each, segment); };
   const bool unidentified = !duplicate && needs_listing(state, segment);
   segment.set_awaits_listing(unidentified && now_ms - segment.staged_ms() < reorder_window_ms);
-  if (segment.awaits_listing()) {
+  if (segment.awaits_listing() || (unidentified && is_ambiguous(state, segment))) {
     return nullptr;
   }
   encoder_run* run = run_that_expects(state, segment, [&](const encoder_run& each) {

@@ -41,10 +41,10 @@ publish_result refusal_for(drop_cause cause) {
     case drop_cause::no_init:
       break;
   }
-  return {
-      409,
-      "No initialisation segment that fits this segment has arrived. Restart the encoder, and give ffmpeg "
-      "-hls_fmp4_init_resend 1."};
+  return {409,
+          "No initialisation segment that fits this segment has arrived, or no playlist says which of "
+          "several does. "
+          "Restart the encoder, and give ffmpeg -hls_fmp4_init_resend 1."};
 }
 
 void put_in_force(video_head& head, const encoder_init& init) {
