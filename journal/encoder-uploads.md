@@ -26,13 +26,11 @@ It costs about 2.5 KB in the video head for each run, one more write for each re
 
 ## Whose segment it is
 
-Nothing in ffmpeg's requests identifies the process. A header with an id would be exact, but commands already in use do not
-send one, and a folder of its own does the same for a backup. So folders separate strictly, and within a folder the boxes
+Nothing in ffmpeg's requests identifies the process, so its folder does: see [encoder-ids.md](encoder-ids.md). Folders separate strictly, and within a folder the boxes
 decide: the tracks must fit the init, and the segment must fill a free place on a run's media timeline. `mfhd` counts from 1
 at each start, which tells a first segment from one that overtook it.
 
-Two encoders with one URL can both have that place free. Then name, size and transit time choose. That is a guess, and the
-manual says to use two folders. Test-decoding a frame would tell two picture sizes apart for certain, but needs a decoder in
+Two starts of one encoder can both have that place free. Then the name and the transit time choose. Test-decoding a frame would tell two picture sizes apart for certain, but needs a decoder in
 the program that faces the internet.
 
 An init says nothing of what it follows, and ffmpeg's has always "gone" by the time it is read, so neither rule for late

@@ -1,6 +1,6 @@
 # An operator's change that waited in a proxy undid a later one
 
-Partly open. **Found by** the leads tester, a model.
+**Found by** the leads tester, a model.
 
 **How it showed.** A proxy held a request for 3 s. Its client gave up, repeated it directly, and made a later change. A withdrawn
 sponsor came back, a revoked member could join, and an undrained machine drained again.
@@ -44,10 +44,11 @@ the stamp is `Touchline-Captured`, which `ingest` sends. An upload in parts used
 | No allowance of 10 s | An event from a clock that is ahead gets in. |
 | Refuse what the old match had stored | It misses a request that was never repeated, and refuses a file that is played again. |
 
-**What remains.** ffmpeg by itself states no time, follows no redirect and starts every run at the same timestamps. Its held init and first segment are, byte for byte, what it
-sends when it is started again on the same source. So the origins cannot refuse one and take the other. `ReusedName.KnownIssueASegmentWithNoCaptureTimeStaysOutOfTheLaterMatch` shows it.
+**ffmpeg by itself** states no time, follows no redirect and starts every run at the same timestamps. Its held init and first segment are, byte for byte, what it
+sends when it is started again on the same source. Only its URL can differ, so [an encoder's id](../encoder-ids.md) is now bound to the match. An encoder that is given no id
+is still taken, and its held segment can still enter the later match.
 
 **Tests.** `LateRequests.NoWriteThatWaitedInAProxyUndoesALaterOne`, `NoInitThatWaitedInAProxyReplacesALaterOne` and
-`NoSegmentOrEventThatWaitedInAProxyEntersALaterMatchOfTheSameName` (seeded), `ReusedName.TakesOnlyWhatWasFilmedSinceTheDeletion`, `ACreationFollowsOnlyTheLatestDeletion`,
+`NoSegmentOrEventThatWaitedInAProxyEntersALaterMatchOfTheSameName` (seeded), `ReusedName`, `ACreationFollowsOnlyTheLatestDeletion`,
 `late_writes.an_operators_change_that_waited_in_a_proxy_never_undoes_a_later_one`, `a_creation_or_an_end_that_waited_in_a_proxy_leaves_a_later_use_of_the_name_alone`
 and `keeping_the_map.a_change_that_names_no_epoch_is_redirected_only_if_it_could_undo_another`.

@@ -1,6 +1,6 @@
 # Video is lost at a stall in parts, at a takeover, and in a long outage
 
-Partly open. **Found by** models, while the encoder's uploads were built and tested.
+**Found by** models, while the encoder's uploads were built and tested.
 
 **A takeover** lost the backup's segment that came when the live encoder's was due, since anything within 2.5 s of the live one's last was dropped.
 Keeping it had been thought to mean storing both encoders' video always. It is enough to keep one that comes in the last half second before the live one's
@@ -11,16 +11,4 @@ Keeping everything after the first half second would repeat a whole segment for 
 **After 30 s with no origin,** `ingest` dropped segments, so that viewers would be nearer to live. But a viewer can jump to live, and nobody can get dropped
 video back. It now keeps the five minutes that the origins keep, which is 375 MB at 10 Mbit/s. `Uploader.AnOutageLosesNoSegmentThatTheOriginsWouldKeep` is the test.
 
-**A stall of 1.7 s in mid-segment** still loses the rest of that segment, and the publisher gets 409 with `parts_kept`. We know of no fix that keeps every promise. Viewers of
-whole segments must have the parts that came within 2 s, so the segment is served without the rest, and what has been served cannot change. The rest could then only
-go into another segment:
-
-| Where | Why not |
-|---|---|
-| A segment of its own, or the start of the next | It begins with no key frame, so a viewer who joins or changes rendition there cannot decode it. A numbered publisher has also used the next number. |
-| The whole segment again, after a discontinuity | Viewers would see its first parts twice. |
-
-Under `hls/` the origin gives out the numbers, so the first is not ruled out there, and has not been tried. It would give a viewer who changes rendition a broken
-picture, and count the two halves as two impressions.
-
-`abandoned_after_ms` trades this loss for late video. The expected failure is `Parts.KnownIssueASourceThatStallsForTwoSecondsLosesNoPart`.
+**A stall of 1.7 s in mid-segment** lost the rest of that segment. It has [an entry of its own](stall-closed-a-segment-short.md).

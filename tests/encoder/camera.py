@@ -19,7 +19,7 @@ CODECS = (
 
 
 def hls_output(url: str, token: str) -> str:
-    """As in docs/publishing.md."""
+    """As in docs/publishing.md, for an encoder with no id."""
     header = shlex.quote(f"Authorization: Bearer {token}\r\n")
     return (
         "-f hls -hls_time 2 -hls_segment_type fmp4 -hls_fmp4_init_resend 1 -ignore_io_errors 1 "
