@@ -34,6 +34,12 @@ std::string_view find_box(std::string_view bytes, std::initializer_list<std::str
   return bytes;
 }
 
+std::uint32_t field_after_dates(std::string_view content) {
+  field_reader fields(content);
+  const bool wide = fields.number(1) == 1;
+  return fields.skip(wide ? 19 : 11).u32();
+}
+
 std::uint64_t field_reader::number(std::size_t width_bytes) {
   std::uint64_t value = 0;
   for (const char byte : rest_.substr(0, width_bytes)) {

@@ -21,6 +21,9 @@ std::optional<box> take_box(std::string_view& bytes);
 /// The content of the first box along a path of nested types, or empty.
 std::string_view find_box(std::string_view bytes, std::initializer_list<std::string_view> path);
 
+/// The timescale in the content of `mvhd` or `mdhd`, or the track's id in that of `tkhd`.
+std::uint32_t field_after_dates(std::string_view content);
+
 /// Big-endian fields, one after another.
 class field_reader {
  public:

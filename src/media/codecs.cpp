@@ -193,4 +193,25 @@ std::string codec_string(const box& sample_entry) {
   return {};
 }
 
+std::string decoder_configuration(const box& sample_entry) {
+  std::string_view children = children_of(sample_entry);
+  if (children.empty()) {
+    return std::string(sample_entry.content);
+  }
+  // The picture's size and the sample rate have the same place in their entries.
+  std::string essence(field_reader(sample_entry.content).skip(24).rest().substr(0, 4));
+  while (const auto child = take_box(children)) {
+    field_reader fields(child->content);
+    if (child->type == "esds" && enter_descriptor(fields.skip(4), 3) && enter_descriptor(fields.skip(3), 4)) {
+      essence += static_cast<char>(fields.number(1));
+      enter_descriptor(fields.skip(12), 5);  // past the buffer's size and the bit rates
+      essence += fields.rest();
+    } else if (const std::uint32_t across = fields.u32();
+               child->type != "btrt" && (child->type != "pasp" || across != fields.u32())) {
+      essence += child->whole;
+    }
+  }
+  return essence;
+}
+
 }  // namespace touchline::media

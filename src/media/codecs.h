@@ -26,4 +26,7 @@ model::video_range range_of(const box& sample_entry);
 /// 0.
 std::uint32_t aac_channels(std::string_view init, std::uint32_t timescale);
 
+/// All that bears on how its samples are decoded and shown, without names and bit rates.
+std::string decoder_configuration(const box& sample_entry);
+
 }  // namespace touchline::media

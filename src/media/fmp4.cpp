@@ -18,13 +18,6 @@ constexpr std::uint64_t longest_segment_s = 3600;
 /// Of a sample's flags (8.8.3).
 constexpr std::uint64_t is_non_sync = 0x10000;
 
-/// In both `tkhd` and `mdhd` the field that we want follows two dates, whose width depends on the version.
-std::uint32_t field_after_dates(std::string_view content) {
-  field_reader fields(content);
-  const bool wide = fields.number(1) == 1;
-  return fields.skip(wide ? 19 : 11).u32();
-}
-
 /// Three letters of five bits each, after the duration.
 std::string language_in(std::string_view mdhd) {
   field_reader fields(mdhd);

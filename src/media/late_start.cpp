@@ -29,9 +29,7 @@ std::uint64_t take_late_start(std::string& init) {
   const auto track = read_init(init);
   const std::string_view edits = find_box(init, {"moov", "trak", "edts", "elst"});
   const auto length = time_in(init, edits, 8);
-  field_reader movie(find_box(init, {"moov", "mvhd"}));
-  const bool wide = movie.number(1) == 1;
-  const std::uint32_t timescale = movie.skip(wide ? 19 : 11).u32();
+  const std::uint32_t timescale = field_after_dates(find_box(init, {"moov", "mvhd"}));
   if (!track || track->track_ids.size() != 1 || !length || timescale == 0) {
     return 0;
   }

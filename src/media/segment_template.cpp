@@ -5,6 +5,7 @@
 #include "media/box_writer.h"
 #include "media/fragment_flags.h"
 #include "media/multiplex.h"
+#include "media/silence.h"
 #include "media/unsupported.h"
 
 namespace touchline::media {
@@ -33,6 +34,15 @@ class segment_template::builder {
         separates_(others == other_tracks::dropped),
         unclaimed_bytes_(segment.size()) {}
 
+  /// Of the track that is rewritten.
+  builder& lead_with(const model::retiming& sound) {
+    frame_duration_ = std::max(sound.frame_duration(), 1U);
+    silent_frame_ = silent_frame(sound.aac_channels());
+    silent_frames_ = silent_frame_.empty() ? 0 : std::max(sound.lead(), 0) / frame_duration_;
+    ticks_to_cut_ = -std::int64_t{sound.lead()};
+    return *this;
+  }
+
   std::vector<piece> build() {
     std::string_view rest = segment_;
     while (const auto next = take_box(rest)) {
@@ -50,6 +60,7 @@ class segment_template::builder {
  private:
   struct track_header {
     bool rewritten = false;
+    std::uint64_t default_duration = 0;
     std::uint64_t default_size = 0;
     std::size_t base_offset = 0;
   };
@@ -75,7 +86,7 @@ class segment_template::builder {
         }
       }
     });
-    if (separates_ && data_bytes_ == 0) {
+    if (data_bytes_ == 0 && first_gap_ == gaps_) {
       head_.clear();
       offset_fields_.clear();
       return;
@@ -122,10 +133,12 @@ class segment_template::builder {
     require((flags & has_base_offset) == 0, "its samples have absolute offsets");
     track_header track{.rewritten = fields.u32() == track_id_,
                        .base_offset = (flags & base_is_moof) != 0 ? moof_offset_ : next_offset_};
-    fields.skip(width_if(flags & has_description_index) + width_if(flags & has_default_duration));
+    fields.skip(width_if(flags & has_description_index));
+    track.default_duration = (flags & has_default_duration) != 0 ? fields.u32() : frame_duration_;
     track.default_size = fields.number(width_if(flags & has_default_size));
     require(!fields.overran(), damaged);
     next_offset_ = track.base_offset;
+    std::optional<std::size_t> start_field;
     while (const auto child = take_box(traf)) {
       if (child->type == "trun") {
         append_box(head_, "trun", [&] { write_trun(child->content, track); });
@@ -139,23 +152,35 @@ class segment_template::builder {
         });
       } else {
         head_ += child->whole;
+        start_field = child->type == "tfdt" ? head_.size() - 8 : start_field;
       }
+    }
+    if (const std::uint64_t moved = std::exchange(start_moved_, 0); start_field && moved != 0) {
+      set_number(head_, *start_field, field_reader(head_).skip(*start_field).number(8) + moved, 8);
     }
   }
 
   void write_trun(std::string_view trun, const track_header& track) {
     field_reader fields(trun);
     const std::uint64_t flags = fields.u32();  // with the version
-    const std::uint32_t count = fields.u32();
-    require((samples_ += count) <= max_samples, "it has too many samples");
+    std::uint32_t count = fields.u32();
+    const std::uint32_t silent = track.rewritten ? std::exchange(silent_frames_, 0) : 0;
+    require((samples_ += std::size_t{count} + silent) <= max_samples, "it has too many samples");
     if ((flags & has_data_offset) != 0) {
       next_offset_ = track.base_offset + static_cast<std::size_t>(static_cast<std::int32_t>(fields.u32()));
     }
+    const std::uint64_t first_flags = fields.number(width_if(flags & has_first_flags));
+    while (track.rewritten && count > 0 && cut_sample(fields, flags, track)) {
+      --count;
+    }
     append_number(head_, flags | has_data_offset | has_sizes, 4);
-    append_number(head_, count, 4);
+    append_number(head_, count + silent, 4);
     offset_fields_.push_back(head_.size());
     write_growing_field(data_bytes_, first_gap_);
-    copy_field(fields, head_, width_if(flags & has_first_flags));
+    append_number(head_, first_flags, width_if(flags & has_first_flags));
+    for (std::uint32_t index = 0; index < silent; ++index) {
+      write_silence(flags, track);
+    }
     for (std::uint32_t index = 0; index < count; ++index) {
       copy_field(fields, head_, width_if(flags & has_durations));
       write_sample((flags & has_sizes) != 0 ? fields.u32() : track.default_size, track.rewritten);
@@ -163,6 +188,30 @@ class segment_template::builder {
       copy_field(fields, head_, width_if(flags & has_composition_offsets));
     }
     require(!fields.overran(), damaged);
+  }
+
+  /// Passes over a run's next sample, if most of it is still to be cut.
+  bool cut_sample(field_reader& entries, std::uint64_t flags, const track_header& track) {
+    field_reader entry = entries;
+    const std::uint64_t duration = (flags & has_durations) != 0 ? entry.u32() : track.default_duration;
+    if (std::cmp_less_equal(2 * ticks_to_cut_, duration)) {
+      ticks_to_cut_ = 0;
+      return false;
+    }
+    ticks_to_cut_ -= static_cast<std::int64_t>(duration);
+    start_moved_ += duration;
+    next_offset_ += (flags & has_sizes) != 0 ? entry.u32() : track.default_size;
+    entries = entry.skip(width_if(flags & has_sample_flags) + width_if(flags & has_composition_offsets));
+    return true;
+  }
+
+  void write_silence(std::uint64_t flags, const track_header& track) {
+    start_moved_ -= (flags & has_durations) != 0 ? frame_duration_ : track.default_duration;
+    append_number(head_, frame_duration_, width_if(flags & has_durations));
+    append_number(head_, silent_frame_.size(), 4);
+    append_number(head_, 0, width_if(flags & has_sample_flags) + width_if(flags & has_composition_offsets));
+    data_.back() += silent_frame_;
+    data_bytes_ += silent_frame_.size();
   }
 
   void write_sample(std::size_t size, bool rewritten) {
@@ -201,6 +250,13 @@ class segment_template::builder {
   std::size_t gaps_ = 0;
   std::vector<piece> pieces_;
   std::string unshared_;  // the piece that is being written
+
+  // What is left of the lead.
+  std::uint32_t frame_duration_ = 0;
+  std::string_view silent_frame_;
+  std::uint32_t silent_frames_ = 0;
+  std::int64_t ticks_to_cut_ = 0;
+  std::uint64_t start_moved_ = 0;  // of the `traf` that is being written
 
   // The fragment that is being written.
   std::size_t moof_offset_ = 0;
@@ -266,6 +322,18 @@ std::string separate_track(std::string_view multiplex, std::uint32_t track_id) {
   };
   const auto pieces = builder(multiplex, track_id, copy, builder::other_tracks::dropped).build();
   return has_samples ? *pieces.front().bytes : std::string();
+}
+
+std::string with_lead(std::string_view segment, const model::retiming& sound) {
+  using builder = segment_template::builder;
+  const auto copy = [](std::string_view sample, std::string& out) {
+    out += sample;
+    return false;
+  };
+  const auto pieces =
+      builder(segment, sound.track_id(), copy, builder::other_tracks::kept).lead_with(sound).build();
+  require(!pieces.empty(), "none of its sound would be left");
+  return *pieces.front().bytes;
 }
 
 }  // namespace touchline::media

@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "model/match.pb.h"
 #include "util/types.h"
 
 namespace touchline::media {
@@ -40,6 +41,7 @@ class segment_template {
   };
   class builder;
   friend std::string separate_track(std::string_view multiplex, std::uint32_t track_id);
+  friend std::string with_lead(std::string_view segment, const model::retiming& sound);
 
   std::vector<piece> pieces_;
 };
@@ -50,5 +52,9 @@ std::vector<std::string_view> samples_of(std::string_view segment, std::uint32_t
 /// The fragments of one track of a multiplex (multiplex.h), which go with its separate init. Empty if it has
 /// none. Throws `unsupported`.
 std::string separate_track(std::string_view multiplex, std::uint32_t track_id);
+
+/// The segment with the `lead` of one stream of sound. The samples that stay keep their times. Its `tfdt`
+/// boxes must have 64 bits. Throws `unsupported`.
+std::string with_lead(std::string_view segment, const model::retiming& sound);
 
 }  // namespace touchline::media

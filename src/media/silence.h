@@ -5,6 +5,11 @@
 
 namespace touchline::media {
 
+constexpr std::uint64_t aac_frame_samples = 1024;
+
+/// Empty unless it is in mono or stereo.
+std::string_view silent_frame(std::uint32_t channels);
+
 struct silence_options {
   std::uint32_t track_id = 0;
   std::uint32_t sample_rate = 0;  // which is the track's timescale too

@@ -5,12 +5,18 @@
 #include <cstdint>
 
 #include "model/match.pb.h"
+#include "model/types.h"
 
 namespace touchline::model {
 
 /// Those in the playlists, up to and including this segment. A rise puts one before it.
 inline std::uint32_t discontinuities(const seal& sealed) {
   return sealed.source_discontinuities() - sealed.bridged_discontinuities();
+}
+
+/// Of a known track. Empty if viewers get its base's own timestamps.
+inline const auto& retimings(const seal& sealed, track_id id) {
+  return id == 0 ? sealed.retimings() : sealed.tracks(id).media().retimings();
 }
 
 /// When a seal's or a track_media's first sample is presented, in ticks of its timescale.

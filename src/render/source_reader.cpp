@@ -3,8 +3,10 @@
 #include <ranges>
 
 #include "feed/blobs/base_reader.h"
+#include "media/retiming.h"
 #include "media/segment_template.h"
 #include "media/unsupported.h"
+#include "model/timeline.h"
 #include "model/tracks.h"
 #include "util/log.h"
 
@@ -26,6 +28,19 @@ read_callback separating(std::uint32_t track_id, read_callback done) {
   };
 }
 
+read_callback retiming(const model::seal& sealed, const source_key& key, read_callback done) {
+  const auto& listed = model::retimings(sealed, key.track);
+  std::vector<model::retiming> streams(listed.begin(), listed.end());
+  if (key.part > 1) {
+    std::ranges::for_each(streams, &model::retiming::clear_lead);
+  }
+  return [streams = std::move(streams),
+          timescale = key.track == 0 ? sealed.timescale() : sealed.tracks(key.track).media().timescale(),
+          done = std::move(done)](const shared_bytes& base) {
+    done(base ? share(media::retime(*base, streams, timescale)) : nullptr);
+  };
+}
+
 }  // namespace
 
 void read_source(feed::follower& feed, const feed::match& match, const source_key& key, read_callback done) {
@@ -33,6 +48,9 @@ void read_source(feed::follower& feed, const feed::match& match, const source_ke
   if (!held || key.part > held->sealed.parts_size() || model::is_gap(held->sealed, key.track, key.part)) {
     done(nullptr);
     return;
+  }
+  if (!model::retimings(held->sealed, key.track).empty()) {
+    done = retiming(held->sealed, key, std::move(done));
   }
   if (const std::uint32_t track_id = model::id_in_multiplex(held->sealed, key.track); track_id != 0) {
     done = separating(track_id, std::move(done));

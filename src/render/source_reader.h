@@ -1,4 +1,5 @@
-// Finds a source in the feed, whether it is a whole segment or one part of one.
+// Finds a source in the feed, whether it is a whole segment or one part of one, and moves it to the
+// match's timeline.
 #pragma once
 
 #include "feed/follower.h"

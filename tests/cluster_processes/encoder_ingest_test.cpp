@@ -80,23 +80,23 @@ class EncoderIngest : public ::testing::Test {
   running_cluster cluster{1, 3};
 };
 
-TEST_F(EncoderIngest, RestartsGiveUnbrokenNumbersAndADiscontinuityEach) {
+TEST_F(EncoderIngest, RestartsGiveUnbrokenNumbersAndADiscontinuityOnlyForANewFormat) {
   publish(encoding(4, "160x90"));
   EXPECT_EQ(occurrences(playlist_up_to(1), "#EXT-X-DISCONTINUITY\n"), 0U);
   publish(encoding(4, "160x90"));  // the very same bytes
-  EXPECT_EQ(occurrences(playlist_up_to(3), "#EXT-X-DISCONTINUITY\n"), 1U);
+  EXPECT_EQ(occurrences(playlist_up_to(3), "#EXT-X-DISCONTINUITY\n"), 0U);
   publish(encoding(4, "320x180") + "-start_number 500 ");
   const std::string playlist = playlist_up_to(5);
-  EXPECT_EQ(occurrences(playlist, "#EXT-X-DISCONTINUITY\n"), 2U);
+  EXPECT_EQ(occurrences(playlist, "#EXT-X-DISCONTINUITY\n"), 1U);
   EXPECT_EQ(occurrences(playlist, "#EXT-X-MAP"), 2U) << playlist;
   expect_discontinuities("encoder_restarted", 2);
 }
 
-TEST_F(EncoderIngest, ALongSegmentIsADiscontinuity) {
+TEST_F(EncoderIngest, ALongSegmentIsCountedButViewersPlayOn) {
   publish(encoding(10, "160x90", "0,2,8"));
   const std::string playlist = playlist_up_to(2);
   EXPECT_THAT(playlist, HasSubstr("#EXTINF:6"));
-  EXPECT_EQ(occurrences(playlist, "#EXT-X-DISCONTINUITY\n"), 1U);
+  EXPECT_EQ(occurrences(playlist, "#EXT-X-DISCONTINUITY\n"), 0U);
   expect_discontinuities("long_segment", 1);
 }
 
@@ -113,7 +113,7 @@ TEST_F(EncoderIngest, ASkippedNumberIsClosedUpAndARepeatIsIgnored) {
   EXPECT_EQ(put("live0.m4s"), 200);
   EXPECT_EQ(put("live2.m4s"), 201);
   EXPECT_EQ(put("live3.m4s"), 201);
-  EXPECT_EQ(occurrences(playlist_up_to(2), "#EXT-X-DISCONTINUITY\n"), 1U);
+  EXPECT_EQ(occurrences(playlist_up_to(2), "#EXT-X-DISCONTINUITY\n"), 0U);
   expect_discontinuities("numbers_skipped", 1);
 }
 

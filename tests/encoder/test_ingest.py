@@ -267,8 +267,8 @@ class Faults(Case):
         self.rig.request_anywhere("POST", self.match + "/end", b"", self.rig.cluster.publisher_token)
 
         playlist, init, segments = self.download(self.session + "/live.m3u8")
-        self.assertEqual(playlist.count("#EXT-X-DISCONTINUITY\n"), 1)
-        numbers = [number for each in segments for number in frame_numbers(init + each)]
+        self.assertNotIn("#EXT-X-DISCONTINUITY\n", playlist)
+        numbers = frame_numbers(init + b"".join(segments))
         self.assertEqual(numbers, sorted(numbers))
         self.assertTrue(numbers[0] in first_camera.numbers and numbers[-1] in second_camera.numbers)
         self.expect_no_early_own_time(init, segments, first_camera, second_camera)

@@ -28,7 +28,7 @@ class Viewer:
                 time.monotonic() < deadline
             ), f"{self.name} is stuck at segment {len(self.bases)}: {response}"
             if response.status == 200:
-                self._keep(segment.parse(response.body))
+                self._keep(segment.parse(response.body, pixels=None))
                 self._acknowledge()
         until(self._acknowledge)
         self.init = until(lambda: self._request("GET", "/init.mp4"), lambda init: init.status == 200).body

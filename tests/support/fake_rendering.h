@@ -68,7 +68,8 @@ class fake_feed final : public feed::follower, public feed::outage_monitor {
     }
   }
 
-  shared_bytes base = share("base");  // null if it cannot be had
+  shared_bytes base = share("base");                         // null if it cannot be had
+  std::function<shared_bytes(std::string_view hash)> blobs;  // if set, it is asked before `base`
   millis fetch_ms = 0;
 
   [[nodiscard]] bool current() const override { return current_; }
@@ -82,7 +83,10 @@ class fake_feed final : public feed::follower, public feed::outage_monitor {
         std::ranges::find_if(matches_, [name](const auto& each) { return each.second.info.name() == name; });
     return found == matches_.end() ? nullptr : &found->second;
   }
-  [[nodiscard]] shared_bytes held(std::string_view /*hash*/) const override {
+  [[nodiscard]] shared_bytes held(std::string_view hash) const override {
+    if (blobs) {
+      return blobs(hash);
+    }
     return fetch_ms > 0 ? nullptr : base;
   }
   void fetch(std::string_view /*hash*/, std::function<void(shared_bytes)> done) override {

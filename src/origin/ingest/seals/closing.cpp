@@ -116,12 +116,12 @@ void closing::close_short(const match_metadata& match) {
   if (!secure(base)) {
     return;
   }
-  commit_and_go_on(match.id(), close_as(match, base, {open.parts().begin(), open.parts().end()}),
-                   [this, number = open.number(), parts = open.parts_size()] {
-                     closed_short().Increment();
-                     log::warn("a segment closed short",
-                               {{"match", match_name()}, {"segment", number}, {"parts", parts}});
-                   });
+  commit_and_go_on(
+      match.id(), close_as(match, base, describe_parts(match.video(), *base.bytes, open.planned_parts())),
+      [this, number = open.number(), parts = open.parts_size()] {
+        closed_short().Increment();
+        log::warn("a segment closed short", {{"match", match_name()}, {"segment", number}, {"parts", parts}});
+      });
 }
 
 transaction closing::close_as(const match_metadata& match, const blob& base,
@@ -136,6 +136,7 @@ transaction closing::close_as(const match_metadata& match, const blob& base,
     segment.tracks = encoder::close_open_segment(*head.mutable_encoders(),
                                                  encoder::describe_segment(base.hash, *base.bytes),
                                                  segment.parts, cluster_time_ms());
+    divide_among(segment.place, segment.tracks);
   }
   return close_segment(match, std::move(head), {std::move(segment), cluster_time_ms(), signature()});
 }

@@ -21,14 +21,17 @@ namespace {
 constexpr millis kept_ms = feed::retention_ms + 10'000;
 constexpr segment_number max_kept_seals = 4096;
 
-/// An encoder's own times wander and step, as the origins learn its delay. Players place parts by their
-/// dates, and lose video if those are even a millisecond off the media. So dates keep to the media until a
-/// discontinuity.
+/// An encoder's own times wander and step, as the origins learn its delay, and anyone's jump at an outage.
+/// Players place segments and parts by their dates, and lose video if those are off the media. So dates keep
+/// to the media until a discontinuity.
 millis date_offset_ms(const video_head& head, const model::seal& sealed) {
   const previous_segment& previous = head.previous();
-  if (sealed.planned_parts() == 0 || head.encoders().sealed_run() == 0 || head.next() == 0 ||
-      sealed.source_discontinuities() != previous.source_discontinuities()) {
+  const bool broke = sealed.source_discontinuities() != previous.source_discontinuities();
+  if (head.next() == 0 || (broke && sealed.bridged_discontinuities() == previous.bridged_discontinuities())) {
     return 0;
+  }
+  if (!broke && head.encoders().sealed_run() == 0) {
+    return previous.date_offset_ms();  // its publisher states its times
   }
   return previous.time_ms() + previous.date_offset_ms() + previous.duration_ms() - sealed.time_ms();
 }
@@ -54,9 +57,6 @@ model::seal make_seal(const video_head& head, const seal_facts& facts, const eve
   sealed.set_figures(applied.figures);
   sealed.set_base_hash(facts.segment.hash);
   sealed.set_init_hash(head.init().hash());
-  sealed.set_source_discontinuities(head.has_open() ? head.open().source_discontinuities()
-                                                    : head.previous().source_discontinuities() +
-                                                          (place.break_cause.empty() ? 0 : 1));
   sealed.set_sealed_ms(facts.now_ms);
   sealed.set_duration_ms(
       static_cast<std::uint32_t>(place.timing ? place.timing->duration_ms : segment_period_ms));
@@ -78,7 +78,6 @@ model::seal make_seal(const video_head& head, const seal_facts& facts, const eve
       head.has_open() ? head.open().sponsors() : head.info().choices().sponsor_records();
   sealed.mutable_parts()->Add(facts.segment.parts.begin(), facts.segment.parts.end());
   sealed.set_planned_parts(facts.segment.planned_parts);
-  sealed.set_date_offset_ms(date_offset_ms(head, sealed));
   sealed.set_part_target_ms(head.previous().part_target_ms() != 0 || facts.segment.opens || !place.timing
                                 ? head.previous().part_target_ms()
                                 : manifest::choose_part_target_ms(sealed));
@@ -86,7 +85,8 @@ model::seal make_seal(const video_head& head, const seal_facts& facts, const eve
   return sealed;
 }
 
-previous_segment as_previous(const model::seal& sealed, const segment_position& place) {
+previous_segment as_previous(const video_head& head, const model::seal& sealed,
+                             const segment_position& place) {
   previous_segment previous;
   previous.set_time_ms(sealed.time_ms());
   previous.set_date_offset_ms(sealed.date_offset_ms());
@@ -95,9 +95,10 @@ previous_segment as_previous(const model::seal& sealed, const segment_position& 
   previous.set_feed_seq(sealed.feed_seq());
   previous.set_banners(overlay::banner_queue(sealed.figures()));
   previous.set_base_hash(sealed.base_hash());
-  previous.set_init_hash(sealed.init_hash());
+  previous.set_init_hash(head.init().hash());
   previous.set_duration_ms(sealed.duration_ms());
   previous.set_source_discontinuities(sealed.source_discontinuities());
+  previous.set_bridged_discontinuities(sealed.bridged_discontinuities());
   previous.set_peak_bits_per_s(sealed.peak_bits_per_s());
   previous.set_target_duration_s(sealed.target_duration_s());
   if (place.timing) {
@@ -162,6 +163,8 @@ transaction seal_next(const match_metadata& match, video_head head, const seal_f
   stored_seal stored;
   stored.set_sealed_by(facts.signature);
   model::seal& sealed = *stored.mutable_sealed() = make_seal(head, facts, applied);
+  match_timeline timeline = put_on_timeline(sealed, head, facts.segment.place, facts.formats);
+  sealed.set_date_offset_ms(date_offset_ms(head, sealed));
   if (!head.has_open()) {  // the first part fixes what a segment shows
     sealed.set_figures(overlay::timed_figures(applied.figures, sealed.time_ms(), head.previous().banners(),
                                               head.previous().feed_seq()));
@@ -178,10 +181,12 @@ transaction seal_next(const match_metadata& match, video_head head, const seal_f
   } else {
     head.clear_open();
     head.set_next(sealed.number() + 1);
-    time_stretches(head, std::exchange(*head.mutable_previous(), as_previous(sealed, facts.segment.place)));
+    time_stretches(head,
+                   std::exchange(*head.mutable_previous(), as_previous(head, sealed, facts.segment.place)));
     work.puts.emplace_back(key_of(record::seal, match.id(), sealed.number()), stored.SerializeAsString());
     expire_segments(match, sealed, head, work);
   }
+  *head.mutable_previous()->mutable_timeline() = std::move(timeline);
   expire_events(match, applied, head, work);
   return replace_head(match, head, std::move(work));
 }

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "origin/ingest/seals/timeline.h"
+#include "origin/ingest/seals/bridging.h"
 #include "origin/metadata/apply_events.h"
 
 namespace touchline::origin {
@@ -25,7 +25,7 @@ struct seal_facts {
   segment_facts segment;
   millis now_ms = 0;  // cluster time
   std::uint64_t signature = 0;
-  std::size_t base_bytes = 0;
+  init_formats formats;  // of its new_inits()
 };
 
 /// Seals the match's next segment. `head` is its video head, with any other changes that go with the seal,

@@ -77,6 +77,14 @@ void sealing::seal(const match_metadata& match, video_head head, const segment_f
   if (match.loaded_through() < match.video().previous().feed_seq()) {
     return;  // the video head has come ahead of the events that it shows
   }
+  init_formats formats;
+  for (const std::string& hash : new_inits(head, segment.tracks)) {
+    const shared_bytes init = bytes_of({hash});
+    if (!init) {
+      return;
+    }
+    formats[hash] = media::read_format(*init);
+  }
   const std::uint64_t feed_seq = prefix_for(match, segment.place.time_ms);
   const bool closed = feed_seq < match.loaded_through();
   if (!closed && match.loaded_through() < events_at_conflict().value_or(match.stored_through())) {
@@ -96,8 +104,8 @@ void sealing::seal(const match_metadata& match, video_head head, const segment_f
       on_sealed();
     }
   };
-  auto write = [this, &match, head = std::move(head), segment, no_new_events, on_held = std::move(on_held),
-                from = match.video_at()](const event_applier::result& applied) {
+  auto write = [this, &match, head = std::move(head), segment, formats, no_new_events,
+                on_held = std::move(on_held), from = match.video_at()](const event_applier::result& applied) {
     if (match.video_at() != from) {
       return;
     }
@@ -105,7 +113,7 @@ void sealing::seal(const match_metadata& match, video_head head, const segment_f
       answer({500, "This release cannot read the match's stored state. Run the release that wrote it."});
       return;
     }
-    transaction work = seal_next(match, head, {segment, cluster_time_ms(), signature()}, applied);
+    transaction work = seal_next(match, head, {segment, cluster_time_ms(), signature(), formats}, applied);
     if (no_new_events) {
       work.conditions.push_back(*no_new_events);
     }

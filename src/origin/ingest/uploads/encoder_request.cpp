@@ -83,13 +83,13 @@ bool encoder_request::seal_if_due(const match_metadata& match, video_head head,
       (first_part != nullptr && (due->init.hash() != head.init().hash() || due->init.late_start() != 0))) {
     return false;
   }
+  put_in_force(head, due->init);
+  const segment_position place = place_uploaded(head, *due);
   if (!all_take_bands(match, state, due->tracks) || !secure_media(*due)) {
     return true;
   }
   sign(head, sealed(201, head.next()));
-  put_in_force(head, due->init);
-  segment_facts segment{due->segment.hash(), due->segment.size(), place_uploaded(head, *due),
-                        due->tracks.tracks};
+  segment_facts segment{due->segment.hash(), due->segment.size(), place, due->tracks.tracks};
   if (const std::uint32_t planned = due->segment.planned_parts();
       planned != 0 && encoder::is_one_stream(state)) {
     const shared_bytes bytes = first_part != nullptr ? first_part->bytes : bytes_of({segment.hash});
