@@ -72,7 +72,7 @@ touchline_program(touchline src/main backup edge origin ctl)
 touchline_program(touchline-tools tools/main rehearsal ingest)
 file(GLOB transcoder_sources CONFIGURE_DEPENDS tools/transcoder/*.cpp)
 add_executable(touchline-transcoder ${transcoder_sources})
-touchline_link(touchline-transcoder PRIVATE ingest PkgConfig::transcoding)
+touchline_link(touchline-transcoder PRIVATE ingest PkgConfig::transcoding CURL::libcurl)
 add_dependencies(touchline-tools touchline-transcoder)
 add_dependencies(touchline touchline-tools)
 

@@ -7,8 +7,7 @@ more video.
 
 **Cause.** Every end of the input counted as the source's own.
 
-**Fix.** A reset, and an RTMP caller that goes without `FCUnpublish` or `deleteStream`, leave the match open. `ingest`
-still publishes the rest and exits with 0. A clean close of plain TCP, and a lost SRT link, cannot be told from the
-end.
+**Fix.** A reset, and an RTMP caller that goes without `FCUnpublish` or `deleteStream`, leave the match open. So does a lost SRT link, and
+`ingest` now [dials or listens again](dead-link-holds-ingest.md). A clean close of plain TCP cannot be told from the end.
 
-**Tests.** `test_an_rtmp_caller_that_dies_does_not_end_the_match`, in `tests/encoder/test_ingest.py`.
+**Tests.** `tests/encoder/test_redialling.py`.

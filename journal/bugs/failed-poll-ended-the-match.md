@@ -9,4 +9,6 @@
 **Fix.** At the end of a live playlist the command opens it again. Only one that has ended has a duration. Otherwise the match
 stays open, and the supervisor starts the command again, as after a broken connection.
 
-**Test.** `test_a_failed_poll_of_a_live_playlist_leaves_the_match_open`, in `tests/encoder/test_playlists.py`.
+[Our own HLS client](../hls-client.md) has replaced that. It asks again, and only `EXT-X-ENDLIST` is the end.
+
+**Test.** `test_failed_polls_and_downloads_lose_no_frame`, in `tests/encoder/test_hls_sources.py`.

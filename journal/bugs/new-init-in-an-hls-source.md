@@ -1,6 +1,4 @@
-# A new init in an HLS source makes ingest publish garbage
-
-Open.
+# A new init in an HLS source made ingest publish garbage
 
 **Found by** a tester of clients and encoders, a model.
 
@@ -11,4 +9,7 @@ Open.
 **Tried.** Commit adf89d3 examines each init as FFmpeg opens it, and exits with 2 if the settings differ. The tester's script then passed, and so did its own tests.
 It was reverted, since [another part of it](renumbered-hls-source-hangs-ingest.md) failed its test, and none of it had run under the sanitizers.
 
-**Test.** `Playlists.test_known_issue_a_new_init_with_other_settings…`.
+**Fix.** [Each fMP4 segment is now demultiplexed with its own init](../hls-client.md), and a new init gets new decoders. The init is fetched again after a
+discontinuity or a stall, since a restarted packager may reuse its name. That also mended `ss` and `stream_loop` for such recordings, which now choose segments and never seek.
+
+**Tests.** `test_a_new_init_with_another_size_is_followed` and `test_a_start_and_a_loop`, in `tests/encoder/test_hls_sources.py`.

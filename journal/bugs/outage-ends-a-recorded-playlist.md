@@ -40,3 +40,5 @@ for 30 s is interrupted. A file must reach the duration that its container state
 segment whole before FFmpeg sees it would lose no video, but changes how live frames are dated. We had no time to try it.
 
 **Tests.** `test_a_file_that_is_shorter…` and `…that_is_lost_with_a_broken_segment…`, in the same file.
+
+[Our own HLS client](../hls-client.md) has since replaced `segment_opener`. It reads each segment whole, and asks again for one that breaks off.

@@ -58,3 +58,8 @@ A tester suspected this. We measured own times against filming for 55 s, from a 
 
 It lasts while the backlog drains. Nothing then shows a frame's age, so 10 s are assumed for the backlog and up to 10 s for the poll. A smaller
 guess could show a goal early, and late events break no promise. We left it, and the manual now says so.
+
+## The polls are now our own
+
+[Our HLS client](../hls-client.md) knows when it last saw a playlist without each segment, so it dates the segment by that, however long the download takes.
+`poll_delay`, which guessed the polls from pauses between pictures, is gone. The simulation in `tests/ingest/playlist_follower_test.cpp` checks that no segment is dated late.

@@ -1,6 +1,4 @@
-# ingest takes some whole files for cut short
-
-Open.
+# ingest took some whole files for cut short
 
 **Found by** a tester of clients and encoders, a model, with 8 of 34 files.
 
@@ -10,4 +8,7 @@ Open.
 
 **Tried.** Commit adf89d3 accepts either meaning, and the tester's script passed. It was reverted with [the rest of that commit](renumbered-hls-source-hangs-ingest.md).
 
-**Test.** `Playlists.test_known_issue_a_whole_file_whose_timestamps_start_late…`.
+**Fix.** That part of it is back. A file is whole if its packets end at its duration, or last as long as its picture and sound are said to. Decoding times stand in for
+the presentation times that AVI lacks. A file that starts late, and is cut within 1 s of the time that equals its length, still passes for whole.
+
+**Tests.** `test_a_whole_file_ends_the_match…` and `test_a_file_that_is_shorter…`, in `tests/encoder/test_playlists.py`.

@@ -2,6 +2,7 @@
 import array
 import contextlib
 import socket
+import struct
 import subprocess
 import time
 from typing import Any, Callable, Iterable
@@ -98,7 +99,7 @@ def with_captions(h264: bytes, text: str) -> bytes:
 
 
 class Source(contextlib.ExitStack):
-    """Serves one caller on loopback, with what it is given to send."""
+    """Serves one caller at a time on loopback, with what it is given to send."""
 
     def __init__(self, scheme: str = "tcp") -> None:
         super().__init__()
@@ -114,6 +115,18 @@ class Source(contextlib.ExitStack):
                 self._connection.recv(65536)
                 self._connection.sendall(b"HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n")
         self._connection.sendall(data)
+
+    def forget(self) -> None:
+        """As after a reboot: the caller hears nothing more, and the next one is served."""
+        self._connection = None
+
+    def close_call(self) -> None:
+        self._connection.close()
+        self.forget()
+
+    def reset(self) -> None:
+        self._connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        self.close_call()
 
     def play(
         self, frames: Iterable[bytes], backlog: int = 0, until_true: Callable[[], bool] = bool

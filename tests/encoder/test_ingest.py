@@ -55,13 +55,16 @@ class Case(unittest.TestCase):
         )
         return str(self.folder / name)
 
-    def ingest(self, source: str, *options: str, match: str = "") -> "subprocess.Popen[bytes]":
+    def ingest(
+        self, source: str, *options: str, match: str = "", stdin: Any = None
+    ) -> "subprocess.Popen[bytes]":
         log = self.folder / f"ingest-{len(self.logs)}.log"
         name = match or self.match.rsplit("/", 1)[1]
         command = [PROGRAM, "ingest", "--cluster", self.rig.folder / "cluster", "--match", name]
         with log.open("w") as errors:
             process = subprocess.Popen(
                 [*map(str, command), "--input", source, *options],
+                stdin=stdin,
                 stderr=errors,
                 env=os.environ | {"TMPDIR": str(self.folder)},
             )
@@ -188,21 +191,6 @@ class Inputs(Case):
         self.expect_exit(process, 0)
         _, init, segments = self.download(self.session + "/live.m3u8")
         self.assertEqual(sorted(set(frame_numbers(init + b"".join(segments)))), list(camera.numbers))
-
-    def test_an_rtmp_caller_that_dies_does_not_end_the_match(self) -> None:
-        port = reserve_ports()
-        url = f"rtmp://127.0.0.1:{port}/live/key"
-        process = self.ingest(url, "--listen", "--end")
-        until(lambda: is_bound(port, "tcp"))
-        command = f"ffmpeg -nostdin -v fatal -re -f lavfi -i color=size=64x36 -t 100 -f flv {url}"
-        with subprocess.Popen(command.split()) as caller:
-            try:
-                until(self.published)
-            finally:
-                caller.kill()
-        self.expect_exit(process, 0, "Connection reset")
-        answer = self.rig.request_anywhere("GET", self.match, None, self.rig.cluster.publisher_token)
-        self.assertEqual(answer.headers["Touchline-State"], "open")
 
 
 class Pixels(Case):

@@ -89,14 +89,36 @@ class Playlists(ServedCase):
         self.assertFalse(self.has_ended())
 
     def test_a_file_that_is_shorter_than_it_says_leaves_the_match_open(self) -> None:
-        source = self.make("cut.mp4", f"{PICTURE} -t 8 {H264} -movflags faststart")
-        os.truncate(source, os.path.getsize(source) * 2 // 3)
-        self.expect_exit(self.ingest(source, "--end"), 2, "could not be read to its end")
-        self.assertFalse(self.has_ended())
+        for name, options in (
+            ("cut.mp4", "-movflags faststart"),
+            ("late.mp4", "-movflags faststart -output_ts_offset 60"),
+            ("late.mkv", "-output_ts_offset 60"),
+        ):
+            with self.subTest(name):
+                self.new_match()
+                source = self.make(name, f"{PICTURE} -t 8 {H264} {options}")
+                os.truncate(source, os.path.getsize(source) * 2 // 3)
+                self.expect_exit(self.ingest(source, "--end"), 2, "could not be read to its end")
+                self.assertFalse(self.has_ended())
 
-    def break_off(self, options: str) -> str:
+    def test_a_whole_file_ends_the_match_however_it_states_its_duration(self) -> None:
+        chapters = self.folder / "chapters.txt"
+        chapters.write_text(";FFMETADATA1\n[CHAPTER]\nTIMEBASE=1/1\nSTART=0\nEND=20\ntitle=all\n")
+        for name, options in (
+            ("late.mp4", "-t 2 -output_ts_offset 60"),
+            ("late.mkv", "-t 2 -output_ts_offset 60"),
+            ("late.flv", "-t 2 -output_ts_offset 60"),
+            ("silent.avi", "-t 2"),
+            ("chapter.mp4", f"-i {chapters} -map_chapters 1 -frames:v 50"),
+        ):
+            with self.subTest(name):
+                self.new_match()
+                self.expect_exit(self.ingest(self.make(name, f"{PICTURE} {options} {H264}"), "--end"), 0)
+                until(self.has_ended)
+
+    def break_off(self) -> str:
         """The URL of an fMP4 playlist, whose fifth segment stops midway."""
-        self.make("all.m3u8", f"{PICTURE} -t 12 {H264} -hls_list_size 0 -hls_segment_type fmp4 {options}")
+        self.make("all.m3u8", f"{PICTURE} -t 12 {H264} -hls_list_size 0 -hls_segment_type fmp4")
 
         class Server(Quiet):
             def copyfile(self, source: Any, outputfile: Any) -> None:
@@ -105,44 +127,9 @@ class Playlists(ServedCase):
 
         return self.serve_folder(Server) + "/all.m3u8"
 
-    def splice(self, options: str) -> str:
-        """The URL of an fMP4 recording by two runs of an encoder, of which the second has those options."""
-        text = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n"
-        for run, own in (("a", "-t 4"), ("b", f"-t 2 {options}")):
-            muxer = f"-hls_list_size 0 -hls_segment_type fmp4 -hls_fmp4_init_filename {run}.mp4"
-            with open(self.make(f"{run}.m3u8", f"{PICTURE} {H264} {own} {muxer}")) as playlist:
-                text += "".join(line for line in playlist if line.startswith(("#EXT-X-MAP", "#EXTINF", run)))
-            text += "#EXT-X-DISCONTINUITY\n" if run == "a" else "#EXT-X-ENDLIST\n"
-        (self.folder / "both.m3u8").write_text(text)
-
-        class KeepsConnections(Quiet):
-            protocol_version = "HTTP/1.1"
-
-        return self.serve_folder(KeepsConnections, threads=True) + "/both.m3u8"
-
-    def test_known_issue_a_new_init_with_other_settings_is_not_published_as_garbage(self) -> None:
-        """To publish the right frames would do, and so would to stop."""
-        status = self.ingest(self.splice("-s 128x72"), "--end").wait(120)
-        frames = frame_counts(self.media())
-        self.assertEqual(frames[:50], counts(50))
-        with self.assertRaises(AssertionError, msg="the bug is gone"):
-            self.assertTrue(status == 2 or frames == counts(150))
-
-    def test_known_issue_a_whole_file_whose_timestamps_start_late_ends_the_match(self) -> None:
-        self.expect_exit(self.ingest(self.make("plain.mkv", f"{PICTURE} -t 2 {H264}"), "--end"), 0)
-        self.new_match()
-        late = self.ingest(self.make("late.mkv", f"{PICTURE} -t 2 -output_ts_offset 60 {H264}"), "--end")
-        late.wait(120)
-        with self.assertRaises(AssertionError, msg="the bug is gone"):
-            self.assertNotIn("could not be read to its end", self.log(late))
-
     def test_a_recording_that_is_lost_with_a_broken_segment_leaves_the_match_open(self) -> None:
-        self.expect_exit(self.ingest(self.break_off(""), "--end"), 2, "could not be read to its end")
+        self.expect_exit(self.ingest(self.break_off(), "--end"), 2, "could not be read to its end")
         self.assertFalse(self.has_ended())
-
-    def test_a_live_playlist_that_is_lost_with_a_broken_segment_is_given_up(self) -> None:
-        url = self.break_off("-hls_flags omit_endlist")
-        self.expect_exit(self.ingest(url, "--input-option=live_start_index=0"), 2, "a segment broke off")
 
     def test_a_live_playlist_is_never_ahead_though_it_is_polled_late(self) -> None:
         self.make("all.m3u8", f"{PICTURE} -t 20 {H264} -hls_time 4 -hls_list_size 0")
@@ -162,24 +149,6 @@ class Playlists(ServedCase):
         url = self.serve_folder(Packager) + "/live.m3u8"
         self.expect_exit(self.ingest(url, "--end", "--input-option=live_start_index=0"), 0)
         self.assertLessEqual(max(self.errors_ms([start_ms() + 40 * number for number in range(500)])), 0)
-
-    def test_a_failed_poll_of_a_live_playlist_leaves_the_match_open(self) -> None:
-        self.make("live.m3u8", f"{PICTURE} -t 8 {H264} -hls_time 2 -hls_list_size 0 -hls_flags omit_endlist")
-        served: list[str] = []
-
-        class Packager(Quiet):
-            def do_GET(self) -> None:
-                # Only FFmpeg's polls keep their connection, so the playlist can still be opened anew.
-                if "/live3.ts" in served and self.headers["Connection"] == "keep-alive":
-                    self.send_error(503)
-                else:
-                    served.append(self.path)
-                    super().do_GET()
-
-        url = self.serve_folder(Packager) + "/live.m3u8"
-        self.expect_exit(self.ingest(url, "--end", "--input-option=live_start_index=0"), 0)
-        until(lambda: self.published() == 4)
-        self.assertFalse(self.has_ended())
 
     def test_dash_that_ffmpeg_misreads_is_refused_and_plays_once_mended_as_the_message_says(self) -> None:
         for option, message, mend in (

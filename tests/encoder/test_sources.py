@@ -55,10 +55,22 @@ class SourceCase(PatientCase):
         _, init, segments = self.download(urljoin(self.session + "/", playlist))
         return init + b"".join(segments)
 
-    def commentaries(self) -> list[str]:
+    def sound_tracks(self) -> list[bytes]:
         self.media()
         master = self.get(self.session + "/master.m3u8").decode()
-        return [sounding(self.media(uri)) for uri in re.findall(r'TYPE=AUDIO.*URI="(.*?)"', master)]
+        return [self.media(uri) for uri in re.findall(r'TYPE=AUDIO.*URI="(.*?)"', master)]
+
+    def commentaries(self) -> list[str]:
+        return [sounding(track) for track in self.sound_tracks()]
+
+    def expect_left_out(self, *phrases: str) -> None:
+        def left_out() -> list[str]:
+            cluster = self.rig.cluster
+            status = self.rig.request_anywhere("GET", "/v1/status", None, cluster.operator_token).json()
+            own = (each for each in status["matches"] if self.match.endswith("/" + each["name"]))
+            return [phrase for each in own for phrase in each.get("left_out", [])]
+
+        until(left_out, list(phrases).__eq__)
 
     def errors_ms(self, filmed_ms: list[int]) -> list[int]:
         """Of each segment: its own time, less when it was filmed."""
@@ -312,16 +324,6 @@ class Dropouts(SourceCase):
         self.assertEqual(frame_counts(self.media())[800:], counts(100))
         self.assertEqual(self.commentaries(), ["#" * 36])
 
-    def test_a_dead_connection_is_given_up_and_the_match_stays_open(self) -> None:
-        for scheme, container in (("tcp", TS), ("http", "-f flv")):
-            self.new_match()
-            stream = ffmpeg(f"{PICTURE} -t 8 {H264} {container}")
-            source, process = self.start("--input-option=rw_timeout=3000000", scheme=scheme)
-            source.send(stream)
-            self.expect_exit(process, 2, "its connection is given up")
-            until(lambda: self.published() == 4)
-            self.assertNotIn(b"ENDLIST", self.get(self.session + "/live.m3u8"))
-
     def test_a_picture_that_starts_late_has_its_own_rate(self) -> None:
         stream = ffmpeg(f"{PICTURE},fps=30 {TONE} -t 16 {H264} -g 30 {TS}")
         self.publish(ts_without(stream, 0, range(360)))
@@ -386,14 +388,6 @@ class Pictures(SourceCase):
             for got, wanted in zip(colour, (0x20, 0xC0, 0x40), strict=True):
                 self.assertAlmostEqual(got, wanted, delta=4, msg=tag)
 
-    def test_a_turned_picture_is_upright(self) -> None:
-        flat = self.make("flat.mp4", f"{PICTURE} -t 1 {H264}")
-        self.expect_exit(
-            self.ingest(self.make("turned.mp4", f"-i {flat} -c copy -metadata:s:v rotate=90"), "--end"), 0
-        )
-        picture = streams_of(self.media())[0]
-        self.assertEqual((picture["width"], picture["height"]), (36, 64))
-
     def test_captions_reach_the_viewer(self) -> None:
         for rate, pixels, options in ((25, False, ()), (100, True, ("--parts=5",))):
             self.new_match(pixels)
@@ -411,13 +405,7 @@ class Pictures(SourceCase):
     def test_what_is_left_out_is_logged_and_in_the_status(self) -> None:
         log = self.publish(ts_with_cues(ffmpeg(f"{PICTURE} {TONE} -t 2 {H264} {TS}")))
         self.assertIn('"what":"SCTE-35 cues"', log)
-        cluster = self.rig.cluster
-        until(
-            lambda: self.rig.request(
-                "GET", cluster.origins[0].url + "/v1/status", token=cluster.operator_token
-            ),
-            lambda status: b'"left_out":["SCTE-35 cues"]' in status.body,
-        )
+        self.expect_left_out("SCTE-35 cues")
 
 
 class PartTarget(SourceCase):

@@ -47,6 +47,19 @@ TEST(CaptureClock, CatchesUpAfterAGapAndKeepsTheTimesBeforeIt) {
   }
 }
 
+TEST(CaptureClock, CatchesUpAfterASpliceThoughTheSourceComesInUnevenBursts) {
+  constexpr millis outage_ms = 30'000;
+  capture_clock clock = after(9960, std::identity());
+  clock.splice();
+  for (millis media_ms = 10'000; media_ms <= 40'000; media_ms += frame_ms) {
+    const millis burst = std::max<millis>(media_ms / 2000, 7) + 1;  // the first brings a backlog
+    clock.observe(media_ms, outage_ms + (burst * 2000) + (burst % 3 * 300) - frame_ms);
+    ASSERT_LE(clock.arrival_ms(media_ms), outage_ms + media_ms);
+  }
+  EXPECT_NEAR(clock.arrival_ms(9960), 9960, 20);
+  EXPECT_NEAR(clock.arrival_ms(40'000), outage_ms + 40'000, 100);
+}
+
 TEST(CaptureClock, CatchesUpAfterTimestampsHaveStoodStill) {
   capture_clock clock;
   for (millis now_ms = 0; now_ms <= 50'000; now_ms += frame_ms) {

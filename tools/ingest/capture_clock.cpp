@@ -18,6 +18,8 @@ constexpr millis min_gap_ms = 250;
 /// For how long the offset must hold after a step, before that is taken for a gap.
 constexpr std::size_t windows_after_gap = 4;
 constexpr millis max_backlog_ms = 10'000;
+/// For how long the least offset must hold after a splice. A backlog would lower it sooner.
+constexpr millis trial_ms = 8000;
 
 }  // namespace
 
@@ -39,6 +41,25 @@ void capture_clock::observe(millis media_ms, millis arrived_ms) {
     gap_ = {media_ms, gap_.length_ms + step_ms};
   }
   gap_.length_ms = std::min(gap_.length_ms, offset_ms - min_offset_ms());
+  if (trial_) {
+    try_offset(media_ms, arrived_ms);
+  }
+}
+
+void capture_clock::try_offset(millis media_ms, millis arrived_ms) {
+  const millis offset_ms = arrived_ms - media_ms;
+  if (!trial_->from_media_ms || offset_ms < trial_->min_offset_ms - (2 * tolerance_ms)) {
+    trial_ = {trial_->from_media_ms.value_or(media_ms), offset_ms, arrived_ms};
+  } else if (arrived_ms - trial_->fell_ms >= trial_ms) {
+    begin_stretch(*trial_->from_media_ms,
+                  std::max(trial_->min_offset_ms - (2 * tolerance_ms), min_offset_ms()));
+    trial_.reset();
+  }
+}
+
+void capture_clock::begin_stretch(millis media_ms, millis offset_ms) {
+  offsets_ms_[std::max(media_ms, offsets_ms_.rbegin()->first)] = offset_ms;
+  gap_.length_ms = 0;
 }
 
 void capture_clock::close_window() {
@@ -49,9 +70,7 @@ void capture_clock::close_window() {
   const millis rise_ms = std::ranges::min(minima_ms_) - min_offset_ms();
   if (const millis gap_ms = std::min(rise_ms, gap_.length_ms);
       gap_ms > tolerance_ms && is_steady(windows_after_gap)) {
-    const millis offset_ms = min_offset_ms() + gap_ms;
-    offsets_ms_[std::max(gap_.media_ms, offsets_ms_.rbegin()->first)] = offset_ms;
-    gap_.length_ms = 0;
+    begin_stretch(gap_.media_ms, min_offset_ms() + gap_ms);
   } else {
     min_offset_ms() += std::clamp<millis>(rise_ms, 0, max_drift_ms);
   }

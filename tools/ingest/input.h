@@ -17,6 +17,8 @@ struct input_options {
   [[nodiscard]] bool is_always_live() const;
   /// Without the parts of a URL that may hold a password or a stream key.
   [[nodiscard]] std::string shown() const;
+  /// A message with each URL in it cut down likewise. A playlist's files inherit its password and tokens.
+  [[nodiscard]] std::string without_secrets(const std::string& message) const;
 };
 
 }  // namespace touchline::ingest

@@ -33,9 +33,7 @@ void transcoder::on_output(std::string_view bytes) {
   unread_.erase(0, unread_.size() - rest.size());
   if (bytes.empty()) {
     const int status = process_->wait();
-    cut_off_ = status == cut_off_status;
-    const bool stopped =
-        status == 0 || cut_off_ || status == 128 + SIGTERM;  // the last if it had only just started
+    const bool stopped = status == 0 || status == 128 + SIGTERM;  // the last if it had only just started
     observer_.finished(
         stopped || !failure_.empty() ? failure_ : fmt::format("the transcoder died, with status {}", status));
   }

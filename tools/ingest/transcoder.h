@@ -25,8 +25,6 @@ class transcoder {
 
   /// Closes the input. What has been read of a live one is still encoded.
   void stop();
-  /// It has finished because the input's connection broke, so the source may have more.
-  [[nodiscard]] bool was_cut_off() const { return cut_off_; }
 
  private:
   void on_output(std::string_view bytes);
@@ -36,7 +34,6 @@ class transcoder {
   std::unique_ptr<descriptor_reader> output_;
   std::string unread_;
   std::string failure_;
-  bool cut_off_ = false;
 };
 
 }  // namespace touchline::ingest

@@ -12,9 +12,6 @@
 
 namespace touchline::ingest {
 
-/// The process's exit status if it has encoded all that came, but the input's connection broke.
-constexpr int cut_off_status = 3;
-
 struct transcoding_job {
   input_options input;
   ladder_options ladder;

@@ -74,7 +74,7 @@ bool publish(const ingest_options& options, const destination& to, const ingest:
   if (!failure.empty()) {
     throw std::runtime_error(failure);
   }
-  return !interrupted && !transcoder.was_cut_off();
+  return !interrupted;
 }
 
 int run(const ingest_options& options) {

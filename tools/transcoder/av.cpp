@@ -1,18 +1,22 @@
 #include "transcoder/av.h"
 
+extern "C" {
+#include <libavutil/avstring.h>
+}
+
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <array>
 #include <stdexcept>
 
+#include "ingest/input.h"
 #include "util/log.h"
 
 namespace touchline::av {
 namespace {
 
-std::pair<std::string, std::string> redaction;
+ingest::input_options logged_input;
 
 void log_line(void* object, int level, const char* format, va_list arguments) {
   if (level > AV_LOG_ERROR) {
@@ -22,8 +26,7 @@ void log_line(void* object, int level, const char* format, va_list arguments) {
   int with_prefix = 1;
   av_log_format_line(object, level, format, arguments, line.data(), line.size(), &with_prefix);
   log::warn("ffmpeg reports an error",
-            {{"text", absl::StrReplaceAll(absl::StripAsciiWhitespace(line.data()),
-                                          {{redaction.first, redaction.second}})}});
+            {{"text", logged_input.without_secrets(std::string(absl::StripAsciiWhitespace(line.data())))}});
 }
 
 }  // namespace
@@ -31,6 +34,31 @@ void log_line(void* object, int level, const char* format, va_list arguments) {
 void free_byte_stream(AVIOContext** stream) {
   av_free((*stream)->buffer);
   avio_context_free(stream);
+}
+
+int read_some(AVIOContext& source, std::uint8_t* out, int size) {
+  const bool has_failed = source.error < 0 && source.buf_ptr == source.buf_end;
+  const int count = has_failed ? source.error : avio_read_partial(&source, out, size);
+  return count == 0 ? AVERROR_EOF : count;
+}
+
+bool is_one_of(const AVInputFormat& format, const char* names) {
+  return av_match_list(format.name, names, ',') > 0;
+}
+
+bool is_picture(const AVStream& stream) {
+  return stream.codecpar->codec_type == AVMEDIA_TYPE_VIDEO &&
+         (stream.disposition & AV_DISPOSITION_ATTACHED_PIC) == 0;
+}
+
+bool is_sound(const AVStream& stream) {
+  return stream.codecpar->codec_type == AVMEDIA_TYPE_AUDIO;
+}
+
+void shift(AVPacket& data, std::int64_t by) {
+  for (std::int64_t* each : {&data.pts, &data.dts}) {
+    *each += *each == AV_NOPTS_VALUE ? 0 : by;
+  }
 }
 
 std::string describe(int error) {
@@ -45,12 +73,18 @@ int check(int result, std::string_view what) {
   return result;
 }
 
+dictionary::dictionary(const std::map<std::string, std::string>& entries) {
+  for (const auto& [name, value] : entries) {
+    set(name, value);
+  }
+}
+
 void dictionary::set(const std::string& name, const std::string& value) {
   check(av_dict_set(&entries_, name.c_str(), value.c_str(), 0), "store an option");
 }
 
-void log_errors(std::string secret, std::string shown) {
-  redaction = {std::move(secret), std::move(shown)};
+void log_errors(std::string input_url) {
+  logged_input.url = std::move(input_url);
   av_log_set_level(AV_LOG_ERROR);
   av_log_set_callback(log_line);
 }

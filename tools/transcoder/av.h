@@ -8,6 +8,7 @@ extern "C" {
 #include <libswresample/swresample.h>
 }
 
+#include <map>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -28,6 +29,7 @@ using codec = std::unique_ptr<AVCodecContext, freed_by<avcodec_free_context>>;
 using parameters = std::unique_ptr<AVCodecParameters, freed_by<avcodec_parameters_free>>;
 using graph = std::unique_ptr<AVFilterGraph, freed_by<avfilter_graph_free>>;
 using input = std::unique_ptr<AVFormatContext, freed_by<avformat_close_input>>;
+using file = std::unique_ptr<AVIOContext, freed_by<avio_closep>>;
 using resampler = std::unique_ptr<SwrContext, freed_by<swr_free>>;
 
 void free_byte_stream(AVIOContext** stream);
@@ -43,7 +45,18 @@ byte_stream read_through(Source& source) {
       nullptr, nullptr));
 }
 
+/// What has arrived, or else blocks. Gives a count, or an error that stays.
+int read_some(AVIOContext& source, std::uint8_t* out, int size);
+
 constexpr AVRational microseconds{1, 1'000'000};
+
+/// `names` are separated by commas.
+bool is_one_of(const AVInputFormat& format, const char* names);
+/// A cover is not one.
+bool is_picture(const AVStream& stream);
+bool is_sound(const AVStream& stream);
+/// Adds to the timestamps that it has.
+void shift(AVPacket& data, std::int64_t by);
 
 std::string describe(int error);
 /// Gives `result`, unless it is an error. Then it throws, saying that FFmpeg cannot do `what`.
@@ -53,6 +66,7 @@ int check(int result, std::string_view what);
 class dictionary {
  public:
   dictionary() = default;
+  explicit dictionary(const std::map<std::string, std::string>& entries);
   dictionary(const dictionary&) = delete;
   dictionary& operator=(const dictionary&) = delete;
   ~dictionary() { av_dict_free(&entries_); }
@@ -64,7 +78,7 @@ class dictionary {
   AVDictionary* entries_ = nullptr;
 };
 
-/// Sends the libraries' errors to the log, with `shown` in place of `secret`.
-void log_errors(std::string secret, std::string shown);
+/// Sends the libraries' errors to the log, with only the scheme and host of `input_url` and any other URL.
+void log_errors(std::string input_url);
 
 }  // namespace touchline::av

@@ -60,9 +60,9 @@ std::optional<std::string> programme_map_at(std::string_view packets) {
 
 }  // namespace
 
-codec_watch::codec_watch(AVIOContext* source)
+codec_watch::codec_watch(AVIOContext& source)
     : source_(source), stream_(av::read_through<&codec_watch::read>(*this)) {
-  stream_->pos = avio_tell(source);
+  stream_->pos = avio_tell(&source);
 }
 
 bool codec_watch::resume() {
@@ -76,9 +76,9 @@ bool codec_watch::resume() {
 
 int codec_watch::read(std::uint8_t* out, int size) {
   if (!change_at_ && passed_ == bytes_.size()) {
-    const int count = source_->error < 0 ? source_->error : avio_read_partial(source_.get(), out, size);
-    if (count <= 0) {
-      return count == 0 ? AVERROR_EOF : count;
+    const int count = av::read_some(source_, out, size);
+    if (count < 0) {
+      return count;
     }
     bytes_.erase(0, examined_);
     passed_ -= std::exchange(examined_, 0);

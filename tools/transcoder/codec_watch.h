@@ -11,8 +11,7 @@ namespace touchline::ingest {
 
 class codec_watch {
  public:
-  /// Takes over the closing of `source`.
-  explicit codec_watch(AVIOContext* source);
+  explicit codec_watch(AVIOContext& source);
   codec_watch(const codec_watch&) = delete;
   codec_watch& operator=(const codec_watch&) = delete;
   ~codec_watch() = default;
@@ -27,7 +26,7 @@ class codec_watch {
   void find_change();
   bool changes_a_codec(std::string_view map);
 
-  std::unique_ptr<AVIOContext, av::freed_by<avio_closep>> source_;
+  AVIOContext& source_;
   av::byte_stream stream_;
   std::string bytes_;  // from the first that has not been both examined and passed on
   std::size_t examined_ = 0;

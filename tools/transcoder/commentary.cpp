@@ -1,11 +1,6 @@
 #include "transcoder/commentary.h"
 
-extern "C" {
-#include <libavutil/opt.h>
-}
-
 #include <algorithm>
-#include <cmath>
 
 #include "util/log.h"
 
@@ -23,40 +18,38 @@ std::int64_t to_samples(std::int64_t time_us) {
   return av_rescale(time_us, sample_rate, AV_TIME_BASE);
 }
 
-av::frame stereo_frame(AVSampleFormat format) {
+av::frame sound_frame(AVSampleFormat format, const AVChannelLayout& layout) {
   av::frame frame(av_frame_alloc());
   frame->format = format;
   frame->sample_rate = sample_rate;
-  av_channel_layout_default(&frame->ch_layout, 2);
+  av::check(av_channel_layout_copy(&frame->ch_layout, &layout), "describe a frame of sound");
   return frame;
 }
 
 }  // namespace
 
-void commentary::add(AVFrame& sound) {
-  if (sound.ch_layout.order == AV_CHANNEL_ORDER_UNSPEC) {
-    av_channel_layout_default(&sound.ch_layout, sound.ch_layout.nb_channels);
-  }
-  const av::frame stereo = stereo_frame(AV_SAMPLE_FMT_FLT);
+bool commentary::add(AVFrame& sound, AVCodecID codec) {
+  const int channels = sound.ch_layout.nb_channels;
+  const av::frame levels = sound_frame(AV_SAMPLE_FMT_FLT, sound.ch_layout);
   if (!resampler_ ||
-      swr_convert_frame(resampler_.get(), stereo.get(), &sound) < 0) {  // its format has changed
+      swr_convert_frame(resampler_.get(), levels.get(), &sound) < 0) {  // its format has changed
     resampler_.reset(swr_alloc());
-    av_opt_set_double(resampler_.get(), "rematrix_maxval", 1, 0);  // a downmix must not clip
-    if (swr_convert_frame(resampler_.get(), stereo.get(), &sound) < 0) {
-      return;
+    if (swr_convert_frame(resampler_.get(), levels.get(), &sound) < 0) {
+      resampler_.reset();
+      return false;
     }
+    // SMPTE 302M has no labels, and its decoder makes some up.
+    downmix_.emplace(codec == AV_CODEC_ID_S302M ? AVChannelLayout{.nb_channels = channels} : sound.ch_layout);
   }
-  const std::span samples(reinterpret_cast<sound_buffer::sample*>(stereo->data[0]),
-                          static_cast<std::size_t>(stereo->nb_samples));
-  for (sound_buffer::sample& each : samples) {  // the encoder would fail on these
-    std::ranges::replace_if(each, [](float level) { return !(std::abs(level) <= 16); }, 0.0F);
-  }
-  buffer_.write(to_samples(sound.pts), samples);
+  buffer_.write(to_samples(sound.pts),
+                downmix_->mix({reinterpret_cast<const float*>(levels->data[0]),
+                               static_cast<std::size_t>(levels->nb_samples) * channels}));
   // The wait changes by half of the time that passes, so the picture never stands still for it.
-  const std::int64_t spare = due_ ? buffer_.end() - stereo->nb_samples - *due_ : 0;
+  const std::int64_t spare = due_ ? buffer_.end() - levels->nb_samples - *due_ : 0;
   if (spare < 0) {
-    extra_wait_ = std::min(extra_wait_ + (stereo->nb_samples / 2), max_extra_wait);
+    extra_wait_ = std::min(extra_wait_ + (levels->nb_samples / 2), max_extra_wait);
   }
+  return true;
 }
 
 av::frame commentary::take(std::int64_t start_us, std::int64_t length_us, bool ending) {
@@ -72,7 +65,7 @@ av::frame commentary::take(std::int64_t start_us, std::int64_t length_us, bool e
   // Sound that is on time wears the wait down again.
   extra_wait_ =
       std::max<std::int64_t>(extra_wait_ - (has_come && behind < usual_wait ? samples_a_frame / 16 : 0), 0);
-  av::frame frame = stereo_frame(AV_SAMPLE_FMT_FLTP);
+  av::frame frame = sound_frame(AV_SAMPLE_FMT_FLTP, AV_CHANNEL_LAYOUT_STEREO);
   frame->nb_samples = samples_a_frame;
   frame->pts = std::exchange(taken_, taken_ + samples_a_frame);
   av::check(av_frame_get_buffer(frame.get(), 0), "make a frame of sound");

@@ -5,6 +5,7 @@
 
 #include "ingest/sound_buffer.h"
 #include "transcoder/av.h"
+#include "transcoder/downmix.h"
 #include "transcoder/muxer.h"
 
 namespace touchline::ingest {
@@ -14,7 +15,8 @@ class commentary {
   /// `number` is for the log.
   explicit commentary(std::size_t number) : number_(number) {}
 
-  void add(AVFrame& sound);
+  /// False if it cannot be converted.
+  bool add(AVFrame& sound, AVCodecID codec);
   /// The next frame, or null if it is not due. The output starts at `start_us` on the source's timeline, and
   /// has pictures for `length_us`. At the end nothing more is waited for.
   av::frame take(std::int64_t start_us, std::int64_t length_us, bool ending);
@@ -24,6 +26,7 @@ class commentary {
 
   std::size_t number_;
   av::resampler resampler_;
+  std::optional<downmix> downmix_;
   sound_buffer buffer_;
   /// AAC's first frame precedes the sound. Making room for it spares the edit list that would shift every
   /// part from its place in the playlist, where hls.js then waits for sound that it already has.

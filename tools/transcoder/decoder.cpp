@@ -5,6 +5,12 @@
 #include <stdexcept>
 
 namespace touchline::ingest {
+namespace {
+
+/// A second or two of sound, which is more than a fault of the line costs.
+constexpr int max_fruitless_packets = 50;
+
+}  // namespace
 
 void decoder::add(const source_packet& packet) {
   if (packet.format != format_) {
@@ -18,6 +24,14 @@ void decoder::add(const source_packet& packet) {
   if (packet.data->size > 0 || packet.data->side_data_elems > 0) {  // an empty one would end the stream
     decode(packet.data.get());
   }
+  if (packet.track != picture_track && ++fruitless_packets_ == max_fruitless_packets) {
+    note_undecodable();
+  }
+}
+
+/// Its codec may be unknown, or it may be something else in disguise, as Dolby E is in SMPTE 302M.
+void decoder::note_undecodable() {
+  left_out_.add(fmt::format("sound that cannot be decoded ({})", avcodec_get_name(format_->codec->codec_id)));
 }
 
 void decoder::flush() {
@@ -37,7 +51,7 @@ void decoder::open(const AVCodecParameters& parameters) {
   } else if (parameters.codec_type == AVMEDIA_TYPE_VIDEO) {
     av::check(result, fmt::format("decode {}", avcodec_get_name(parameters.codec_id)));
   } else {
-    left_out_.add(fmt::format("sound that cannot be decoded ({})", avcodec_get_name(parameters.codec_id)));
+    note_undecodable();
   }
 }
 
@@ -54,6 +68,7 @@ void decoder::decode(const AVPacket* packet) {
     next_us_ =
         frame->pts + (frame->sample_rate > 0 ? av_rescale(frame->nb_samples, AV_TIME_BASE, frame->sample_rate)
                                              : frame->pkt_duration);
+    fruitless_packets_ = 0;
     on_frame_(*frame, *format_);
   }
 }

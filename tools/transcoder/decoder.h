@@ -3,7 +3,8 @@
 
 #include <functional>
 
-#include "transcoder/demuxer.h"
+#include "transcoder/omissions.h"
+#include "transcoder/packet_source.h"
 
 namespace touchline::ingest {
 
@@ -24,6 +25,7 @@ class decoder {
 
  private:
   void open(const AVCodecParameters& parameters);
+  void note_undecodable();
   void decode(const AVPacket* packet);
 
   int threads_;
@@ -32,6 +34,7 @@ class decoder {
   std::shared_ptr<const stream_format> format_;
   av::codec codec_;  // null if there is none for the format
   std::int64_t next_us_ = 0;
+  int fruitless_packets_ = 0;  // since the last frame
 };
 
 }  // namespace touchline::ingest

@@ -1,8 +1,6 @@
 #include "transcoder/demuxer.h"
 
 extern "C" {
-#include <libavutil/avstring.h>
-#include <libavutil/display.h>
 #include <libavutil/opt.h>
 #include <libavutil/time.h>
 }
@@ -17,26 +15,21 @@ extern "C" {
 
 #include "media/language.h"
 #include "transcoder/key_frame.h"
+#include "transcoder/picture_losses.h"
 
 namespace touchline::ingest {
 namespace {
 
+using av::is_picture;
+using av::is_sound;
+
 /// A track that has had nothing for this long can take another stream.
 constexpr std::int64_t stopped_after_us = 1'000'000;
 constexpr std::uint32_t scte35_stream_type = 0x86;
-bool is_picture(const AVStream& stream) {
-  return stream.codecpar->codec_type == AVMEDIA_TYPE_VIDEO &&
-         (stream.disposition & AV_DISPOSITION_ATTACHED_PIC) == 0;
-}
-
-bool is_sound(const AVStream& stream) {
-  return stream.codecpar->codec_type == AVMEDIA_TYPE_AUDIO;
-}
 
 std::string language_of(const AVStream& stream) {
   const AVDictionaryEntry* tag = av_dict_get(stream.metadata, "language", nullptr, 0);
-  return tag != nullptr && is_language_tag(tag->value) && std::string_view(tag->value) != "und" ? tag->value
-                                                                                                : "";
+  return tag != nullptr ? stated_language(tag->value) : "";
 }
 
 /// The same for each way to write one language.
@@ -60,11 +53,13 @@ std::string omission_of(const AVStream& stream) {
   const AVCodecID codec = stream.codecpar->codec_id;
   switch (stream.codecpar->codec_type) {
     case AVMEDIA_TYPE_VIDEO:
-      return "further video streams";
+      return further_video;
     case AVMEDIA_TYPE_AUDIO:
-      return "further audio streams";
+      return further_sound;
     case AVMEDIA_TYPE_SUBTITLE:
       return fmt::format("subtitles ({})", avcodec_get_name(codec));
+    case AVMEDIA_TYPE_ATTACHMENT:
+      return "attached files";
     default:
       break;
   }
@@ -84,10 +79,7 @@ std::shared_ptr<const stream_format> format_of(const AVStream& stream) {
   if (av_cmp_q(stream.sample_aspect_ratio, stream.codecpar->sample_aspect_ratio) != 0) {
     format->aspect = stream.sample_aspect_ratio;
   }
-  if (const std::uint8_t* matrix = av_stream_get_side_data(&stream, AV_PKT_DATA_DISPLAYMATRIX, nullptr)) {
-    const double degrees = -av_display_rotation_get(reinterpret_cast<const std::int32_t*>(matrix));
-    format->quarter_turns = std::isnan(degrees) ? 0 : static_cast<int>((std::lround(degrees / 90) + 4) % 4);
-  }
+  format->turned = orientation::of(av_stream_get_side_data(&stream, AV_PKT_DATA_DISPLAYMATRIX, nullptr));
   return format;
 }
 
@@ -100,31 +92,53 @@ std::optional<frame_rate> plausible_rate(AVRational rate) {
              : std::nullopt;
 }
 
-demuxer::demuxer(const input_options& input, std::size_t commentaries, omissions& left_out)
+demuxer::demuxer(av::input opened, const read_settings& settings, const track_choice& choice,
+                 omissions& left_out)
     : left_out_(left_out),
-      container_(input),
-      loops_(container_.range().loops),
-      remaining_us_(container_.range().length_us) {
-  choose_streams(input, commentaries);
-  if (container_.range().skip_us != 0 && !rewind()) {
-    throw std::runtime_error(fmt::format("ffmpeg cannot seek in {}", input.shown()));
+      container_(std::move(opened), settings.input, left_out),
+      tracks_(1),
+      contents_{.is_recording = container_.is_recording()},
+      first_streams_(static_cast<int>(container_->nb_streams)),
+      loops_(settings.loops),
+      skip_us_(settings.skip_us) {
+  if (choice.has_picture) {
+    choose_picture(settings.input);
   }
+  choose_sounds(settings.input, choice.commentaries);
+  if (skip_us_ != 0 && !rewind()) {
+    throw std::runtime_error(fmt::format("ffmpeg cannot seek in {}", settings.input.shown()));
+  }
+  show_from(skip_us_);
+}
+
+void demuxer::show_from(std::int64_t skip_us) {
+  start_us_ = skip_us != 0 ? std::optional(container_.start_us() + skip_us) : std::nullopt;
 }
 
 const AVProgram* demuxer::programme_of(int stream) const {
   return av_find_program_from_stream(container_.get(), nullptr, stream);
 }
 
-/// The first. Of a playlist's variants, the largest.
-const AVStream* demuxer::choose_picture() const {
-  const AVStream* best = nullptr;
-  for (const AVStream* stream : std::span(container_->streams, container_->nb_streams)) {
+/// The first. Of DASH's representations, the largest.
+void demuxer::choose_picture(const input_options& input) {
+  AVStream* best = nullptr;
+  for (AVStream* stream : std::span(container_->streams, container_->nb_streams)) {
     if (is_picture(*stream) &&
-        (best == nullptr || (polls() && stream->codecpar->height > best->codecpar->height))) {
+        (best == nullptr || (container_.is("dash") && stream->codecpar->height > best->codecpar->height))) {
       best = stream;
     }
   }
-  return best;
+  if (best == nullptr) {
+    throw std::runtime_error(fmt::format("{} has no video", input.shown()));
+  }
+  if (best->codecpar->codec_id == AV_CODEC_ID_NONE && container_.is("flv,live_flv")) {
+    throw std::runtime_error(fmt::format(
+        "{} is FLV with a later codec than H.264, such as HEVC, which cannot be read. Use MPEG-TS or MP4",
+        input.shown()));
+  }
+  tracks_[picture_track].stream = best->index;
+  contents_.rate = plausible_rate(av_guess_frame_rate(container_.get(), best, nullptr));
+  note_losses(*best, left_out_);
 }
 
 /// It goes with a picture, but not with the one that is published.
@@ -142,50 +156,49 @@ bool demuxer::is_of_another_programme(const AVStream& stream) const {
   return has_picture;
 }
 
-/// It is of a variant of sound alone, and the published variant has sound in that language too.
-bool demuxer::repeats_the_variants_sound(const AVStream& stream) const {
-  const AVProgram* variant = programme_of(tracks_[picture_track].stream);
-  if (!polls() || !is_sound(stream) || variant == nullptr) {
-    return false;
-  }
-  const std::span own(variant->stream_index, variant->nb_stream_indexes);
-  return std::ranges::count(own, static_cast<unsigned>(stream.index)) == 0 &&
-         std::ranges::any_of(own, [&](unsigned index) {
-           return is_sound(*container_->streams[index]) &&
-                  may_carry(tag_of(*container_->streams[index]), stream);
-         });
-}
-
-void demuxer::choose_streams(const input_options& input, std::size_t commentaries) {
-  const AVStream* picture = choose_picture();
-  if (picture == nullptr) {
-    throw std::runtime_error(fmt::format("{} has no video", input.shown()));
-  }
-  tracks_ = {{picture->index}};
-  first_streams_ = static_cast<int>(container_->nb_streams);
+/// Those that go with the picture. Any other stream of picture or sound is reported by its first packet.
+std::vector<const AVStream*> demuxer::find_sounds() {
+  const int picture = tracks_[picture_track].stream;
+  std::vector<const AVStream*> sounds;
   // Probing adds each version of a programme map to the last. So a picture that it adds after a picture and
   // its sound is of a later version, as is all that follows.
   bool is_later = false;
   for (AVStream* stream : std::span(container_->streams, container_->nb_streams)) {
     is_later = is_later || (is_picture(*stream) && stream->index >= container_.mapped_streams() &&
-                            stream->index > picture->index && !languages_.empty() && !polls() &&
+                            stream->index > picture && !sounds.empty() &&
                             programme_of(stream->index) != nullptr && !is_of_another_programme(*stream));
-    if (stream == picture) {
-      rate_ = plausible_rate(av_guess_frame_rate(container_.get(), stream, nullptr));
-    } else if (is_later || is_of_another_programme(*stream) || repeats_the_variants_sound(*stream) ||
-               is_picture(*stream)) {
-      stream->discard = polls() ? AVDISCARD_ALL : stream->discard;  // otherwise its first packet reports it
+    if (is_later || is_picture(*stream) || (picture >= 0 && is_of_another_programme(*stream))) {
+      stream->discard = container_.is("dash") && stream->index != picture ? AVDISCARD_ALL : stream->discard;
     } else if (is_sound(*stream)) {
-      tracks_.push_back({stream->index, tag_of(*stream)});
-      languages_.push_back(language_of(*stream));
+      sounds.push_back(stream);
     } else if (stream->codecpar->codec_type != AVMEDIA_TYPE_VIDEO) {
       left_out_.add(omission_of(*stream));
     }
   }
-  if (awaits_sound(*container_) && input.is_always_live()) {
-    languages_.emplace_back();
+  return sounds;
+}
+
+void demuxer::choose_sounds(const input_options& input, const wanted_commentaries& wanted) {
+  const std::vector<const AVStream*> sounds = find_sounds();
+  for (const AVStream* stream : sounds) {
+    contents_.languages.push_back(language_of(*stream));
   }
-  tracks_.resize(1 + (commentaries != 0 ? commentaries : languages_.size()));
+  if (awaits_sound(*container_) && input.is_always_live()) {
+    contents_.languages.emplace_back();
+  }
+  const std::vector<std::string> languages = wanted.value_or(contents_.languages);
+  for (const std::string& language : languages) {
+    tracks_.push_back({.language = media::canonical_language(language)});
+  }
+  const auto commentaries = match_commentaries(languages, contents_.languages);
+  for (std::size_t index = 0; index < sounds.size(); ++index) {
+    if (commentaries[index]) {
+      tracks_[picture_track + 1 + *commentaries[index]] = {sounds[index]->index, tag_of(*sounds[index])};
+    }
+    if (commentaries[index] && (sounds[index]->disposition & AV_DISPOSITION_VISUAL_IMPAIRED) != 0) {
+      left_out_.add(unlabelled_description);
+    }
+  }
 }
 
 /// Streams that are new in a programme map take the tracks that have left it: by language, or else in order.
@@ -263,13 +276,10 @@ demuxer::track* demuxer::track_of(const AVStream& stream) {
 }
 
 bool demuxer::rewind() {
-  const std::int64_t skip_us = container_.range().skip_us;
-  const std::int64_t start_us =
-      (container_->start_time == AV_NOPTS_VALUE ? 0 : container_->start_time) + skip_us;
-  start_us_ = skip_us != 0 && tracks_[picture_track].heard_us == 0 ? std::optional(start_us) : std::nullopt;
+  const std::int64_t start_us = container_.start_us() + skip_us_;
   // MPEG-TS is searched by decoding time, and its first picture is decoded before the stream's start.
-  std::int64_t target_us = skip_us == 0 ? start_us - AV_TIME_BASE : start_us;
-  if (skip_us != 0 && is_recording() && av_match_name(container_->iformat->name, "mpegts,mpeg") != 0) {
+  std::int64_t target_us = skip_us_ == 0 ? start_us - AV_TIME_BASE : start_us;
+  if (skip_us_ != 0 && contents_.is_recording && container_.is("mpegts,mpeg")) {
     target_us =
         key_frame_before_us(*container_, *container_->streams[tracks_[picture_track].stream], start_us);
   }
@@ -295,32 +305,27 @@ void demuxer::follow_streams(const AVFormatContext& before) {
 }
 
 /// A seek ends at a key frame. The pictures from there to the start are decoded, but not shown.
-void demuxer::count_picture(AVPacket& data) {
+void demuxer::prepare_picture(AVPacket& data) {
   data.duration =
-      data.duration > 0 ? data.duration : std::llround(1e6 / rate_.value_or(frame_rate{}).value());
+      data.duration > 0 ? data.duration : std::llround(1e6 / contents_.rate.value_or(frame_rate{}).value());
   if (start_us_ && data.pts != AV_NOPTS_VALUE && data.pts + (data.duration / 2) < *start_us_) {
     data.flags |= AV_PKT_FLAG_DISCARD;
-    return;
-  }
-  if (start_us_ && data.dts >= *start_us_) {
+  } else if (start_us_ && data.dts >= *start_us_) {
     start_us_.reset();
-  }
-  if (remaining_us_) {
-    *remaining_us_ -= data.duration;
   }
 }
 
 std::optional<source_packet> demuxer::read() {
-  for (bool rewound = false; remaining_us_.value_or(1) > 0;) {
+  for (bool rewound = false;;) {
     av::packet data = container_.read();
     if (!data) {
       if (const av::input before = container_.start_afresh()) {
         follow_streams(*before);
       } else if (loops_ != 0 && container_.can_loop() && !std::exchange(rewound, true) && rewind()) {
         --loops_;
+        start_us_.reset();
       } else {
-        cut_off_ = container_.judge_end();
-        break;
+        return std::nullopt;
       }
       continue;
     }
@@ -333,11 +338,10 @@ std::optional<source_packet> demuxer::read() {
       continue;
     }
     if (is_picture(stream)) {
-      count_picture(*data);
+      prepare_picture(*data);
     }
     return source_packet{static_cast<std::size_t>(owner - tracks_.data()), std::move(data), owner->format};
   }
-  return std::nullopt;
 }
 
 }  // namespace touchline::ingest

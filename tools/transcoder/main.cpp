@@ -19,10 +19,11 @@ void send(transcoding_report report) {
 
 /// The process ends here, with the reader's thread perhaps still using the pipeline.
 [[noreturn]] void transcode(const transcoding_job& job) {
-  av::log_errors(job.input.url, job.input.shown());
+  av::log_errors(job.input.url);
   pipeline work(job, [] { return stopping.load(); }, [](hls_file file) { send({.file = std::move(file)}); });
   try {
-    std::quick_exit(work.run() ? 0 : cut_off_status);
+    work.run();
+    std::quick_exit(0);
   } catch (const std::runtime_error& error) {
     send({.failure = error.what()});
     std::quick_exit(2);

@@ -13,6 +13,12 @@ void omissions::add(const std::string& what) {
   }
 }
 
+void omissions::add_all(const std::set<std::string>& phrases) {
+  for (const std::string& what : phrases) {
+    add(what);
+  }
+}
+
 std::string omissions::header() const {
   const std::scoped_lock lock(mutex_);
   return all_.empty() ? "" : "Touchline-Left-Out: " + absl::StrJoin(all_, ",") + "\r\n";

@@ -12,6 +12,7 @@ class omissions {
  public:
   /// `what` is a noun phrase with no comma, and has none of the source's own text.
   void add(const std::string& what);
+  void add_all(const std::set<std::string>& phrases);
   /// For a segment's upload. Empty if there are none.
   [[nodiscard]] std::string header() const;
 

@@ -9,7 +9,6 @@ extern "C" {
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 
 namespace touchline::ingest {
@@ -18,7 +17,6 @@ namespace {
 constexpr int max_standard_definition_height = 576;
 /// A container may count either frames or fields.
 constexpr double max_interlaced_frame_rate = 31;
-constexpr std::array turns{"", "transpose=clock,", "hflip,vflip,", "transpose=cclock,"};
 
 bool is_rgb(const picture_format& format) {
   return (av_pix_fmt_desc_get(static_cast<AVPixelFormat>(format.pixel_format))->flags &
@@ -56,7 +54,7 @@ std::string common_filters(const picture_format& format) {
       "{0}bwdif=mode=send_frame:deint=interlaced,{1}crop=2*trunc(iw/2):2*trunc(ih/2),"
       "scale=in_color_matrix={2}:out_color_matrix={2}:out_range=tv,format=yuv420p,{3}"
       "setparams=range=tv:colorspace=bt709:field_mode=prog",
-      format.fields ? "weave=first_field=top," : "", turns.at(format.quarter_turns), matrix,
+      format.fields ? "weave=first_field=top," : "", format.turned.filters(), matrix,
       matrix == "bt709" ? "" : fmt::format("colormatrix={}:bt709,", matrix));
 }
 
@@ -86,7 +84,7 @@ pixels::base_encoding ordinary_encoding(const source_info& source, int height) {
 
 }  // namespace
 
-picture_format picture_format::of(const AVFrame& picture, const stream_format& stream) {
+picture_format picture_format::of(const AVFrame& picture, const stream_format& stream, orientation turned) {
   const AVRational aspect = stream.aspect.num > 0 ? stream.aspect : picture.sample_aspect_ratio;
   const bool known = aspect.num > 0 && aspect.den > 0;
   return {.width = picture.width,
@@ -98,16 +96,15 @@ picture_format picture_format::of(const AVFrame& picture, const stream_format& s
           .range = picture.color_range,
           // HEVC codes each field as a picture of its own, and its decoder flags only those as interlaced.
           .fields = stream.codec->codec_id == AV_CODEC_ID_HEVC && picture.interlaced_frame != 0,
-          .quarter_turns = stream.quarter_turns};
+          .turned = turned};
 }
 
 void picture_format::describe(source_info& source) const {
   const double aspect = static_cast<double>(aspect_across) / aspect_down;
   const int columns = width / 2 * 2;
   const int lines = fields ? height * 2 : height / 2 * 2;
-  const bool sideways = quarter_turns % 2 != 0;
-  source.width = sideways ? lines / aspect : columns * aspect;
-  source.height = sideways ? columns : lines;
+  source.width = turned.transposed ? lines / aspect : columns * aspect;
+  source.height = turned.transposed ? columns : lines;
   source.rate.seconds *= fields && source.rate.value() > max_interlaced_frame_rate ? 2 : 1;
 }
 

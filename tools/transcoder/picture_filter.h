@@ -5,7 +5,7 @@
 
 #include "ingest/ladder.h"
 #include "pixels/base_encoding.h"
-#include "transcoder/demuxer.h"
+#include "transcoder/packet_source.h"
 
 namespace touchline::ingest {
 
@@ -19,9 +19,9 @@ struct picture_format {
   AVColorSpace matrix = AVCOL_SPC_UNSPECIFIED;
   AVColorRange range = AVCOL_RANGE_UNSPECIFIED;
   bool fields = false;  // each picture is half of a frame
-  int quarter_turns = 0;
+  orientation turned;
 
-  static picture_format of(const AVFrame& picture, const stream_format& stream);
+  static picture_format of(const AVFrame& picture, const stream_format& stream, orientation turned);
   /// Adds the size as it is displayed. Two fields count as one frame.
   void describe(source_info& source) const;
   bool operator==(const picture_format&) const = default;

@@ -7,6 +7,8 @@
 #include <cstring>
 #include <stdexcept>
 
+#include "transcoder/demuxer.h"
+#include "transcoder/picture_losses.h"
 #include "util/log.h"
 
 namespace touchline::ingest {
@@ -42,14 +44,6 @@ int decoder_threads(const transcoding_job& job, frame_rate rate) {
   return std::clamp(static_cast<int>(std::lround(frames)), 1, 16);
 }
 
-void note_lost_colour(const AVFrame& picture, omissions& left_out) {
-  if (picture.color_trc == AVCOL_TRC_SMPTE2084 || picture.color_trc == AVCOL_TRC_ARIB_STD_B67) {
-    left_out.add("HDR (not tone-mapped)");
-  } else if (picture.color_primaries == AVCOL_PRI_BT2020) {
-    left_out.add("wide colour gamut (not converted)");
-  }
-}
-
 }  // namespace
 
 pipeline::pipeline(transcoding_job job, std::function<bool()> stopping, std::function<void(hls_file)> on_file)
@@ -58,10 +52,10 @@ pipeline::pipeline(transcoding_job job, std::function<bool()> stopping, std::fun
       on_file_(std::move(on_file)),
       reader_(job_.input, job_.ladder.languages.size(), left_out_, stopping_) {}
 
-bool pipeline::run() {
+void pipeline::run() {
   const std::optional<source_info> started = reader_.await_start();
   if (!started) {
-    return true;
+    return;
   }
   source_ = *started;
   decoders_.emplace_back(decoder_threads(job_, source_.rate), left_out_,
@@ -70,8 +64,11 @@ bool pipeline::run() {
       (job_.ladder.languages.empty() ? source_.languages : job_.ladder.languages).size();
   for (std::size_t index = 0; index < count; ++index) {
     commentaries_.emplace_back(index + 1);
-    decoders_.emplace_back(1, left_out_, [this, index](AVFrame& sound, const stream_format&) {
-      commentaries_[index].add(sound);
+    decoders_.emplace_back(1, left_out_, [this, index](AVFrame& sound, const stream_format& stream) {
+      if (!commentaries_[index].add(sound, stream.codec->codec_id)) {
+        left_out_.add(
+            fmt::format("sound of {} channels at {} Hz", sound.ch_layout.nb_channels, sound.sample_rate));
+      }
     });
   }
   for (std::optional<timed_packet> next; undecoded_us_ <= max_held_picture_us && (next = reader_.next());) {
@@ -87,12 +84,11 @@ bool pipeline::run() {
     encode_sound(true);
     muxer_->finish();
   }
-  const bool cut_off = reader_.was_cut_off();
+  reader_.check();
   if (is_undecodable || (!muxer_ && !stopping_())) {
     throw std::runtime_error(fmt::format("no picture of {} could be decoded{}", job_.input.shown(),
                                          is_undecodable ? " for 30 s" : ""));
   }
-  return !cut_off;
 }
 
 void pipeline::add(const timed_packet& next) {
@@ -113,7 +109,13 @@ void pipeline::add(const timed_packet& next) {
 
 void pipeline::add_picture(AVFrame& picture, const stream_format& stream) {
   undecoded_us_ = 0;
-  const picture_format format = picture_format::of(picture, stream);
+  if (const AVFrameSideData* matrix = av_frame_get_side_data(&picture, AV_FRAME_DATA_DISPLAYMATRIX)) {
+    coded_orientation_ = orientation::of(matrix->data);
+  } else if (picture.key_frame != 0) {
+    coded_orientation_.reset();
+  }
+  const picture_format format =
+      picture_format::of(picture, stream, coded_orientation_.value_or(stream.turned));
   if (format.width < 2 || format.height < 2) {
     return;
   }
@@ -124,6 +126,10 @@ void pipeline::add_picture(AVFrame& picture, const stream_format& stream) {
     }
     format.describe(source_);
     plan_ = plan_ladder(source_, job_.ladder);
+    if (plan_.rungs.size() + plan_.languages.size() > max_tracks) {
+      plan_.languages.resize(max_tracks - std::min(plan_.rungs.size(), max_tracks));
+      left_out_.add(fmt::format("audio streams beyond {} tracks in all", max_tracks));
+    }
     log_plan(plan_);
   }
   if (!filter_ || filter_->format() != format) {
@@ -136,7 +142,10 @@ void pipeline::add_picture(AVFrame& picture, const stream_format& stream) {
     }
     filter_.emplace(format, plan_);
   }
-  note_lost_colour(picture, left_out_);
+  note_losses(picture, left_out_);
+  if (format.turned.is_askew) {
+    left_out_.add("rotation by other than right angles");
+  }
   captions_.take_from(picture);
   filter(&picture);
 }
@@ -208,7 +217,7 @@ void pipeline::encode_frame() {
 }
 
 void pipeline::encode_sound(bool ending) {
-  for (std::size_t index = 0; index < commentaries_.size(); ++index) {
+  for (std::size_t index = 0; index < plan_.languages.size(); ++index) {
     while (const av::frame frame = commentaries_[index].take(start_us_, length_us(), ending)) {
       muxer_->add(plan_.rungs.size() + index, frame.get());
     }

@@ -17,8 +17,8 @@ class pipeline {
  public:
   pipeline(transcoding_job job, std::function<bool()> stopping, std::function<void(hls_file)> on_file);
 
-  /// Until the input ends or is closed. False if its connection broke. Throws if it cannot go on.
-  bool run();
+  /// Until the input ends or is closed. Throws if it cannot go on.
+  void run();
 
  private:
   void add(const timed_packet& next);
@@ -44,7 +44,8 @@ class pipeline {
   std::deque<decoder> decoders_;  // by track
   std::vector<commentary> commentaries_;
   caption_queue captions_;
-  ladder plan_;  // from the first picture on
+  ladder plan_;                                   // from the first picture on
+  std::optional<orientation> coded_orientation_;  // which holds until the next key frame
   std::optional<picture_filter> filter_;
   std::optional<muxer> muxer_;
   rung_frames shown_;

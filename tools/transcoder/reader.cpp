@@ -7,6 +7,7 @@ extern "C" {
 #include <algorithm>
 #include <thread>
 
+#include "transcoder/dialler.h"
 #include "util/log.h"
 
 namespace touchline::ingest {
@@ -43,31 +44,46 @@ reader::reader(input_options input, std::size_t commentaries, omissions& left_ou
 
 void reader::run(std::size_t commentaries, omissions& left_out) {
   std::string failure;
-  bool cut_off = false;
   try {
-    demuxer source(input_, commentaries, left_out);
-    {
-      const std::scoped_lock lock(mutex_);
-      source_ = source_info{.rate = source.rate().value_or(frame_rate{}),
-                            .languages = source.languages(),
-                            .rate_known = source.rate().has_value()};
-      live_ = source.is_recording() ? std::optional(false) : std::nullopt;
-      poll_delay_ = source.polls() ? std::optional(poll_delay{}) : std::nullopt;
-      opened_us_ = av_gettime_relative();
-      pictures_heard_us_.assign(frames_held_by_demuxer + 1, opened_us_);
-    }
-    for (std::optional<source_packet> packet; !stopping_() && (packet = source.read());) {
-      add(std::move(*packet));
-    }
-    cut_off = source.was_cut_off();
+    dialler(input_, commentaries, left_out,
+            {.answered = std::bind_front(&reader::on_answer, this),
+             .packet =
+                 [this](source_packet packet) {
+                   add(std::move(packet));
+                   return !stopping_();
+                 },
+             .is_live =
+                 [this] {
+                   const std::scoped_lock lock(mutex_);
+                   return judge_by_speed();
+                 }})
+        .run();
   } catch (const std::runtime_error& error) {
     failure = error.what();
   }
   const std::scoped_lock lock(mutex_);
   failure_ = failure;
-  cut_off_ = cut_off;
   ended_ = true;
   changed_.notify_all();
+}
+
+void reader::on_answer(const source_contents& contents) {
+  const std::scoped_lock lock(mutex_);
+  source_ = source_info{.rate = contents.rate.value_or(frame_rate{}),
+                        .languages = contents.languages,
+                        .rate_known = contents.rate.has_value()};
+  live_ = contents.is_recording ? std::optional(false) : std::nullopt;
+  opened_us_ = av_gettime_relative();
+  pictures_heard_us_.assign(frames_held_by_demuxer + 1, opened_us_);
+}
+
+/// Whether it is live, for when no more is going to come that could tell.
+bool reader::judge_by_speed() {
+  if (!live_) {
+    live_ = input_.is_always_live() ||
+            picture_us_ - given_us_ < min_recording_speed * (av_gettime_relative() - opened_us_);
+  }
+  return *live_;
 }
 
 void reader::add(source_packet packet) {
@@ -88,7 +104,8 @@ std::int64_t reader::place(const source_packet& packet, std::int64_t now_us) {
   AVPacket& data = *packet.data;
   const bool is_picture = packet.track == picture_track;
   const std::int64_t stamp_us = is_picture || data.pts == AV_NOPTS_VALUE ? data.dts : data.pts;
-  std::int64_t shift_us = timeline_.picture_shift_us();
+  const std::int64_t former_shift_us = timeline_.picture_shift_us();
+  std::int64_t shift_us = former_shift_us;
   if (stamp_us != AV_NOPTS_VALUE) {
     // A live source cannot have lost more than the time for which nothing came. The last pictures before a
     // pause come out of the demuxer only after it.
@@ -98,9 +115,7 @@ std::int64_t reader::place(const source_packet& packet, std::int64_t now_us) {
     shift_us = is_picture ? timeline_.place_picture({stamp_us, data.duration}, hole_us)
                           : timeline_.place_sound(packet.track, {stamp_us, data.duration});
   }
-  for (std::int64_t* each : {&data.pts, &data.dts}) {
-    *each += *each == AV_NOPTS_VALUE ? 0 : shift_us;
-  }
+  av::shift(data, shift_us);
   if (!is_picture) {
     return stamp_us != AV_NOPTS_VALUE ? stamp_us + shift_us : picture_us_;
   }
@@ -108,8 +123,8 @@ std::int64_t reader::place(const source_packet& packet, std::int64_t now_us) {
     data.dts = picture_us_ + data.duration;
   }
   picture_us_ = data.dts != AV_NOPTS_VALUE ? data.dts : data.pts;
-  if (poll_delay_) {
-    poll_delay_->observe(pictures_heard_us_.back() / 1000, now_us / 1000);
+  if (shift_us != former_shift_us) {
+    clock_.splice();
   }
   pictures_heard_us_.pop_front();
   pictures_heard_us_.push_back(now_us);
@@ -119,7 +134,8 @@ std::int64_t reader::place(const source_packet& packet, std::int64_t now_us) {
   }
   // A frame is sent after it is filmed, so its presentation time, which is the later, gives the better bound.
   const std::int64_t shown_us = std::clamp(data.pts, picture_us_, picture_us_ + second_us);
-  clock_.observe((shown_us + (frames_held_by_demuxer * data.duration)) / 1000, now_us / 1000);
+  clock_.observe((shown_us + (frames_held_by_demuxer * data.duration)) / 1000,
+                 packet.offered_us.value_or(now_us) / 1000);
   return picture_us_;
 }
 
@@ -159,7 +175,7 @@ std::optional<source_info> reader::await_start() {
     }
     const std::int64_t open_for_us = av_gettime_relative() - opened_us_;
     if (ended_ || is_full()) {
-      live_ = input_.is_always_live() || picture_us_ - given_us_ < min_recording_speed * open_for_us;
+      judge_by_speed();
     } else if (clock_.keeps_pace() || open_for_us > max_start_us || stopping_()) {
       live_ = true;
     }
@@ -200,19 +216,17 @@ std::optional<timed_packet> reader::next() {
   }
 }
 
-bool reader::was_cut_off() const {
+void reader::check() const {
   const std::scoped_lock lock(mutex_);
   if (!failure_.empty()) {
     throw std::runtime_error(failure_);
   }
-  return cut_off_;
 }
 
 millis reader::arrival_ms(std::int64_t time_us) const {
   const std::scoped_lock lock(mutex_);
   const millis monotonic_ms =
-      *live_ ? clock_.arrival_ms(time_us / 1000) - (poll_delay_ ? poll_delay_->bound_ms() : 0)
-             : (time_us + *play_offset_us_) / 1000;
+      *live_ ? clock_.arrival_ms(time_us / 1000) : (time_us + *play_offset_us_) / 1000;
   return monotonic_ms + ((av_gettime() - av_gettime_relative()) / 1000);
 }
 

@@ -13,9 +13,10 @@
 #include <mutex>
 
 #include "ingest/capture_clock.h"
-#include "ingest/poll_delay.h"
+#include "ingest/input.h"
 #include "ingest/source_timeline.h"
-#include "transcoder/demuxer.h"
+#include "transcoder/omissions.h"
+#include "transcoder/packet_source.h"
 
 namespace touchline::ingest {
 
@@ -27,7 +28,7 @@ struct timed_packet {
   std::int64_t picture_us = 0;
 };
 
-/// Nothing interrupts a read from a silent source, so the thread is not joined: the process ends first.
+/// Nothing interrupts a read from a silent pipe, so the thread is not joined: the process ends first.
 class reader {
  public:
   /// `stopping` is polled, and closes the input.
@@ -39,12 +40,14 @@ class reader {
   /// Blocks for the earliest of any track. Nothing at the end.
   std::optional<timed_packet> next();
   /// After the end. Throws if the input failed.
-  [[nodiscard]] bool was_cut_off() const;
+  void check() const;
   /// The Unix time by which that moment of the timeline had reached this host, or could have been fetched.
   [[nodiscard]] millis arrival_ms(std::int64_t time_us) const;
 
  private:
   void run(std::size_t commentaries, omissions& left_out);
+  void on_answer(const source_contents& contents);
+  bool judge_by_speed();
   void add(source_packet packet);
   std::int64_t place(const source_packet& packet, std::int64_t now_us);
   [[nodiscard]] bool is_full() const;
@@ -61,10 +64,8 @@ class reader {
   std::optional<bool> live_;
   std::string failure_;
   bool ended_ = false;
-  bool cut_off_ = false;
   source_timeline timeline_;
   capture_clock clock_;
-  std::optional<poll_delay> poll_delay_;  // of an input that polls
   std::map<std::size_t, std::deque<timed_packet>> queues_;
   std::size_t queued_bytes_ = 0;
   // These four are monotonic times or offsets.

@@ -12,11 +12,12 @@ namespace {
 
 /// Beyond that the oldest is hung up on.
 constexpr std::size_t max_callers = 256;
+constexpr int wait_ms = 100;
 
 }  // namespace
 
-rtmp_listener::rtmp_listener(std::string_view url, millis max_silence_ms)
-    : source_(await_publisher(url)), max_silence_ms_(max_silence_ms), flv_(source_.session.take_flv()) {}
+rtmp_listener::rtmp_listener(std::string_view url, std::function<bool()> gives_up)
+    : gives_up_(std::move(gives_up)), source_(await_publisher(url)), flv_(source_.session.take_flv()) {}
 
 bool rtmp_listener::caller::hear() {
   std::array<char, 32768> bytes{};
@@ -41,12 +42,12 @@ rtmp_listener::caller rtmp_listener::await_publisher(std::string_view url) {
   const std::string_view address = authority.substr(authority.rfind('@') + 1);
   const bool has_port = !io::split_endpoint(address, "").port.empty();
   const io::unique_fd listener = io::listen_on(std::string(address) + (has_port ? "" : ":1935"));
-  for (std::list<caller> callers;;) {
+  for (std::list<caller> callers; !gives_up_();) {
     std::vector<pollfd> awaited{{listener.get(), POLLIN}};
     for (const caller& each : callers) {
       awaited.push_back({each.socket.get(), POLLIN});
     }
-    poll(awaited.data(), awaited.size(), -1);
+    poll(awaited.data(), awaited.size(), wait_ms);
     for (auto each = callers.begin(); each != callers.end();) {
       const bool is_there = each->hear();
       if (each->session.current() == rtmp_session::stage::publishing) {
@@ -61,14 +62,15 @@ rtmp_listener::caller rtmp_listener::await_publisher(std::string_view url) {
       callers.pop_front();
     }
   }
+  throw std::runtime_error("nobody has called");
 }
 
 int rtmp_listener::read(std::uint8_t* out, int size) {
   while (flv_.empty() && end_ == 0) {
     pollfd awaited{source_.socket.get(), POLLIN};
-    if (poll(&awaited, 1, static_cast<int>(max_silence_ms_)) == 0) {
-      end_ = AVERROR(ETIMEDOUT);
-    } else if (!source_.hear()) {
+    if (gives_up_()) {
+      end_ = AVERROR_EXIT;
+    } else if (poll(&awaited, 1, wait_ms) != 0 && !source_.hear()) {
       end_ = source_.session.current() == rtmp_session::stage::finished ? AVERROR_EOF : AVERROR(ECONNRESET);
     }
     flv_ = source_.session.take_flv();

@@ -2,7 +2,7 @@
 // heard side by side, so one that is wrong or silent keeps nobody out.
 #pragma once
 
-#include <optional>
+#include <functional>
 
 #include "ingest/rtmp_session.h"
 #include "io/socket.h"
@@ -12,14 +12,14 @@ namespace touchline::ingest {
 
 class rtmp_listener {
  public:
-  /// Blocks until a caller publishes. Throws if it cannot listen. A negative time is no limit.
-  rtmp_listener(std::string_view url, millis max_silence_ms);
+  /// Blocks until a caller publishes. Throws if it cannot listen. `gives_up` is asked before each read, and
+  /// while it waits.
+  rtmp_listener(std::string_view url, std::function<bool()> gives_up);
   rtmp_listener(const rtmp_listener&) = delete;
   rtmp_listener& operator=(const rtmp_listener&) = delete;
   ~rtmp_listener() = default;
 
-  /// For a demuxer to read. It fails with ETIMEDOUT once the caller has been silent for too long, and with
-  /// ECONNRESET if it has gone without ending its stream.
+  /// For a demuxer to read. It fails with ECONNRESET if the caller has gone without ending its stream.
   [[nodiscard]] AVIOContext* stream() const { return stream_.get(); }
 
  private:
@@ -31,11 +31,11 @@ class rtmp_listener {
     bool hear();
   };
 
-  static caller await_publisher(std::string_view url);
+  caller await_publisher(std::string_view url);
   int read(std::uint8_t* out, int size);
 
+  std::function<bool()> gives_up_;
   caller source_;
-  millis max_silence_ms_;
   std::string flv_;
   int end_ = 0;  // as an error of FFmpeg's
   av::byte_stream stream_ = av::read_through<&rtmp_listener::read>(*this);

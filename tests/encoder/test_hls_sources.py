@@ -1,0 +1,190 @@
+"""`touchline ingest` as a client of HLS: the forms that playlists take, and the faults of live ones."""
+import array
+import re
+import shlex
+import subprocess
+from typing import Any
+
+from .contribution import H264, PICTURE, TONE, ffmpeg, frame_counts
+from .rig import until
+from .test_playlists import Quiet, ServedCase
+from .test_sources import counts
+
+FMP4 = "-hls_segment_type fmp4"
+LIVE = "-hls_flags omit_endlist"
+FROM_THE_FIRST = "--input-option=live_start_index=0"
+TWO_COMMENTARIES = (
+    f"{TONE} -f lavfi -i anullsrc=r=48000 -map 0 -map 1 -map 2 -master_pl_name master.m3u8 -var_stream_map "
+    "'v:0,agroup:a,name:v a:0,agroup:a,language:en,name:en a:1,agroup:a,language:es,name:es'"
+)
+
+
+class HlsCase(ServedCase):
+    def package(self, name: str, options: str) -> None:
+        (self.folder / name).parent.mkdir(exist_ok=True)
+        command = f"ffmpeg -nostdin -v error {shlex.join(PICTURE.split())} {options} {H264} -hls_list_size 0"
+        subprocess.run([*shlex.split(command), "-c:a", "aac", self.folder / name], check=True)
+
+    def play(self, name: str, *options: str) -> str:
+        """In a new match. Returns the log."""
+        self.new_match()
+        process = self.ingest(name if "://" in name else str(self.folder / name), "--end", *options)
+        self.expect_exit(process, 0)
+        return self.log(process)
+
+
+class Recordings(HlsCase):
+    def test_a_new_init_with_another_size_is_followed(self) -> None:
+        runs = []
+        for run, own in (("a", "-t 4"), ("b", "-t 2 -s 128x72 -ar 32000")):
+            self.package(f"{run}.m3u8", f"{TONE} {own} {FMP4} -hls_fmp4_init_filename {run}.mp4")
+            lines = (self.folder / f"{run}.m3u8").read_text().splitlines(keepends=True)
+            runs.append("".join(line for line in lines if line.startswith(("#EXT-X-MAP", "#EXTINF", run))))
+        (self.folder / "both.m3u8").write_text(
+            "#EXTM3U\n#EXT-X-TARGETDURATION:2\n" + "#EXT-X-DISCONTINUITY\n".join(runs) + "#EXT-X-ENDLIST\n"
+        )
+        self.play(self.serve_folder(Quiet) + "/both.m3u8")
+        self.assertEqual(frame_counts(self.media()), counts(150))
+        self.assertEqual(self.commentaries(), ["#" * 6])
+
+    def test_sound_has_no_holes_between_segments(self) -> None:
+        self.package("%v.m3u8", f"{TWO_COMMENTARIES} -t 4 -hls_time 1 {FMP4}")
+        self.play("master.m3u8")
+        self.assertEqual(list(self.tracks()[1]), ["en", "es"])
+        tone = array.array("h", ffmpeg("-i - -ac 1 -ar 8000 -f s16le", self.sound_tracks()[0]))
+        self.assertGreater(min(max(tone[at : at + 20]) for at in range(2000, 30000, 20)), 2000)
+
+    def test_a_start_and_a_loop(self) -> None:
+        for kind in ("mpegts", "fmp4"):
+            with self.subTest(kind):
+                self.package(
+                    f"{kind}/%v.m3u8", f"{TWO_COMMENTARIES} -t 2 -hls_time 1 -hls_segment_type {kind}"
+                )
+                self.play(f"{kind}/master.m3u8", "--input-option=stream_loop=2")
+                self.assertEqual(frame_counts(self.media()), 3 * counts(50))
+                self.assertEqual(self.commentaries(), ["#" * 6, "." * 6])
+                self.play(f"{kind}/master.m3u8", "--input-option=ss=1.4")
+                self.assertEqual(frame_counts(self.media()), counts(50)[35:])
+
+    def test_byte_ranges_and_encryption(self) -> None:
+        self.package("ranges.m3u8", f"-t 2 -hls_time 1 {FMP4} -hls_flags single_file")
+        (self.folder / "key").write_bytes(bytes(range(16)))
+        (self.folder / "key.txt").write_text(f"key\n{self.folder}/key\n")
+        self.package("secret.m3u8", f"-t 2 -hls_time 1 -hls_key_info_file {self.folder}/key.txt")
+
+        class Server(Quiet):
+            """It gives a cookie with a redirect, and serves ranges."""
+
+            def do_GET(self) -> None:
+                if self.path.startswith("/sign-in"):
+                    self.answer(302, {"Set-Cookie": "member=1; path=/", "Location": self.path[8:]})
+                elif self.headers["Cookie"] != "member=1":
+                    self.send_error(403)
+                elif asked := re.fullmatch(r"bytes=(\d+)-(\d+)", self.headers["Range"] or ""):
+                    with open(self.translate_path(self.path), "rb") as file:
+                        whole = file.read()
+                    extent = {"Content-Range": f"bytes {asked[1]}-{asked[2]}/{len(whole)}"}
+                    self.answer(206, extent, whole[int(asked[1]) : int(asked[2]) + 1])
+                else:
+                    super().do_GET()
+
+            def answer(self, status: int, headers: dict[str, str], body: bytes = b"") -> None:
+                self.send_response(status)
+                for name, value in (headers | {"Content-Length": str(len(body))}).items():
+                    self.send_header(name, value)
+                self.end_headers()
+                self.wfile.write(body)
+
+        web = self.serve_folder(Server) + "/sign-in/"
+        for name in ("ranges.m3u8", web + "ranges.m3u8", web + "secret.m3u8"):
+            with self.subTest(name):
+                self.play(name)
+                self.assertEqual(frame_counts(self.media()), counts(50))
+
+    def test_packed_audio_is_placed_by_its_tag(self) -> None:
+        self.package("v.m3u8", "-t 4 -output_ts_offset 98.6")  # the muxer adds 1.4 s
+        frame = b"com.apple.streaming.transportStreamTimestamp\0" + (102 * 90_000).to_bytes(8)
+        tag = b"ID3\4\0\0" + (10 + len(frame)).to_bytes(4) + b"PRIV" + len(frame).to_bytes(4) + bytes(2)
+        (self.folder / "a.aac").write_bytes(tag + frame + ffmpeg(f"{TONE} -t 2 -f adts"))
+        (self.folder / "a.m3u8").write_text("#EXTM3U\n#EXTINF:2,\na.aac\n#EXT-X-ENDLIST\n")
+        (self.folder / "master.m3u8").write_text(
+            '#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",URI="a.m3u8"\n'
+            '#EXT-X-STREAM-INF:BANDWIDTH=1,AUDIO="a"\nv.m3u8\n'
+        )
+        self.play("master.m3u8")
+        self.assertEqual(self.commentaries(), ["..##"])
+
+    def test_cues_are_reported(self) -> None:
+        self.package("cued.m3u8", "-t 2 -hls_time 1")
+        playlist = self.folder / "cued.m3u8"
+        playlist.write_text(playlist.read_text().replace("cued0.ts", "cued0.ts\n#EXT-X-CUE-OUT:4"))
+        self.play("cued.m3u8")
+        self.expect_left_out("SCTE-35 cues")
+
+    def test_a_playlist_on_the_web_cannot_name_a_local_file_and_its_secrets_are_not_logged(self) -> None:
+        self.package("secret-token/a.m3u8", f"-t 1 -hls_base_url file://{self.folder}/secret-token/")
+        url = self.serve_folder(Quiet).replace("//", "//club:secret-password@") + "/secret-token/a.m3u8"
+        process = self.ingest(url)
+        self.expect_exit(process, 2, "no segment of")
+        self.assertNotIn("secret", self.log(process))
+
+
+class Live(HlsCase):
+    def follow(self, name: str, fault: Any = lambda path: None) -> "subprocess.Popen[bytes]":
+        """Of the folder `self.on_air`. `fault` may give a status for a path, or "cut"."""
+        self.on_air = "a"
+        case = self
+
+        class Packager(Quiet):
+            def do_GET(self) -> None:
+                self.fault = fault(self.path)
+                self.path = f"/{case.on_air}{self.path}"
+                self.send_error(self.fault) if isinstance(self.fault, int) else super().do_GET()
+
+            def copyfile(self, source: Any, outputfile: Any) -> None:
+                whole = source.read()
+                outputfile.write(whole[: len(whole) // 2] if self.fault == "cut" else whole)
+
+        return self.ingest(f"{self.serve_folder(Packager, threads=True)}/{name}", "--end", FROM_THE_FIRST)
+
+    def test_a_packager_that_restarts_and_numbers_its_segments_anew(self) -> None:
+        """One keeps the names of its playlists and inits, and the other does not."""
+        for kind, later_names in (("fmp4", "b/%v.m3u8"), ("mpegts", "c/later-%v.m3u8")):
+            with self.subTest(kind):
+                self.new_match()
+                ladder = f"{TWO_COMMENTARIES} -hls_segment_type {kind}"
+                self.package("a/%v.m3u8", f"{ladder} -t 8 -start_number 900 {LIVE}")
+                self.package(later_names, f"{ladder} -t 4 -s 128x72")
+                process = self.follow("master.m3u8")
+                until(lambda: self.published() >= 3)
+                self.on_air = later_names[0]
+                self.expect_exit(process, 0, "has started again")
+                self.assertEqual(frame_counts(self.media()), counts(300))
+                self.assertEqual(self.commentaries(), ["#" * 12, "." * 12])
+
+    def test_failed_polls_and_downloads_lose_no_frame(self) -> None:
+        self.package("a/v.m3u8", f"-t 8 {FMP4} {LIVE}")
+        self.package("b/v.m3u8", f"-t 12 {FMP4}")
+        faults: Any = {"/v.m3u8": [None, 503, 404, "cut"], "/v3.m4s": [404, "cut"], "/v4.m4s": ["cut"]}
+        process = self.follow("v.m3u8", lambda path: (faults.get(path) or [None]).pop(0))
+        until(lambda: not faults["/v.m3u8"] and not faults["/v3.m4s"])
+        self.on_air = "b"
+        self.expect_exit(process, 0)
+        self.assertEqual(frame_counts(self.media()), counts(300))
+
+    def test_a_commentary_that_stops_holds_nothing_back_and_can_return(self) -> None:
+        self.package("a/%v.m3u8", f"{TWO_COMMENTARIES} -t 12 {LIVE}")
+        self.package("b/%v.m3u8", f"{TWO_COMMENTARIES} -t 20")
+        english = self.folder / "a/en.m3u8"
+        english.write_text(english.read_text().split("en0.ts")[0] + "en0.ts\n")
+        asked: list[str] = []
+        process = self.follow("master.m3u8", asked.append)
+        until(lambda: self.published() >= 5)
+        (self.folder / "b/en.m3u8").replace(english)
+        for segment in self.folder.glob("b/en*.ts"):
+            (self.folder / "a" / segment.name).write_bytes(segment.read_bytes())
+        until(lambda: "/en2.ts" in asked)
+        self.on_air = "b"
+        self.expect_exit(process, 0)
+        self.assertEqual(frame_counts(self.media()), counts(500))
+        self.assertRegex(self.commentaries()[0], r"^##\.{8}.{4}#{6}$")

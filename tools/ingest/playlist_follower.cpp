@@ -1,0 +1,118 @@
+#include "ingest/playlist_follower.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "util/log.h"
+
+namespace touchline::ingest {
+namespace {
+
+constexpr std::int64_t min_poll_period_us = 250'000;
+constexpr std::int64_t max_poll_period_us = 5'000'000;
+
+std::int64_t longest_us(const std::vector<listed_segment>& listed) {
+  return std::ranges::max_element(listed, {}, &listed_segment::duration_us)->duration_us;
+}
+
+/// Without the folders and the query, which may hold a token that changes with each poll.
+std::string_view file_name(std::string_view uri) {
+  uri = uri.substr(0, uri.find('?'));
+  return uri.substr(uri.rfind('/') + 1);
+}
+
+}  // namespace
+
+std::deque<due_segment> playlist_follower::update(const media_playlist& playlist, std::int64_t asked_us) {
+  const std::vector<listed_segment>& listed = playlist.segments;
+  if (listed.empty()) {
+    return {};
+  }
+  if (known_.empty()) {
+    return take(listed, joining_index(playlist), true, asked_us);
+  }
+  if (is_contradicted(listed)) {
+    // If the newest segment is still there under another number, only the numbers have changed.
+    const auto newest =
+        std::ranges::find_if(listed, [&last = known_.back().media](const listed_segment& each) {
+          return each.media.uri == last.uri && each.media.range == last.range;
+        });
+    if (newest != listed.end()) {
+      return take(listed, newest - listed.begin() + 1, true, asked_us);
+    }
+  } else if (listed.back().number >= known_.back().number) {
+    const std::int64_t next = known_.back().number + 1 - listed.front().number;
+    if (next < 0) {
+      log::warn("the input's playlist has skipped some segments", {{"segments", -next}});
+    }
+    return take(listed, std::max<std::int64_t>(next, 0), next >= 0 && !setback_, asked_us);
+  } else if (!has_restarted(playlist, asked_us)) {
+    return {};
+  }
+  log::info("the input's playlist has started again");
+  return take(listed, rejoining_index(playlist, asked_us), false, asked_us);
+}
+
+std::int64_t playlist_follower::poll_period_us() const {
+  return std::clamp(known_.empty() ? 0 : known_.back().duration_us / 2, min_poll_period_us,
+                    max_poll_period_us);
+}
+
+/// A number has been given to another file.
+bool playlist_follower::is_contradicted(const std::vector<listed_segment>& listed) const {
+  return std::ranges::any_of(listed, [this](const listed_segment& each) {
+    const std::int64_t index = each.number - known_.front().number;
+    return index >= 0 && index < std::ssize(known_) &&
+           (file_name(known_[index].media.uri) != file_name(each.media.uri) ||
+            known_[index].media.range != each.media.range);
+  });
+}
+
+/// Of a version that ends before the newest segment. A cache's copy overlaps the newest version, and is soon
+/// replaced. A restarted packager's stays behind while it grows.
+bool playlist_follower::has_restarted(const media_playlist& playlist, std::int64_t asked_us) {
+  const std::int64_t last_number = playlist.segments.back().number;
+  setback_ = setback_.value_or(setback{last_number, asked_us});
+  return playlist.ended || last_number < known_.front().number ||
+         (last_number > setback_->last_number &&
+          asked_us - setback_->asked_us >= 2 * longest_us(playlist.segments));
+}
+
+std::int64_t playlist_follower::joining_index(const media_playlist& playlist) const {
+  const std::int64_t count = std::ssize(playlist.segments);
+  return playlist.ended && known_.empty()
+             ? 0
+             : std::clamp<std::int64_t>(live_start_index_ + (live_start_index_ < 0 ? count : 0), 0,
+                                        count - 1);
+}
+
+/// All that has been made since the last segment is taken, but not another packager's long window.
+std::int64_t playlist_follower::rejoining_index(const media_playlist& playlist, std::int64_t asked_us) const {
+  std::int64_t index = joining_index(playlist);
+  for (std::int64_t missed_us = asked_us - news_at_us_; index > 0 && missed_us > 0;) {
+    missed_us -= playlist.segments[--index].duration_us;
+  }
+  return index;
+}
+
+std::deque<due_segment> playlist_follower::take(const std::vector<listed_segment>& listed, std::int64_t first,
+                                                bool follows, std::int64_t asked_us) {
+  std::deque<due_segment> due;
+  // Had the newest been listed for longer than a segment lasts, there would be another.
+  std::int64_t offered_us = asked_us - longest_us(listed);
+  for (std::int64_t index = std::ssize(listed) - 1; index >= first; --index) {
+    due.push_front({listed[index], std::max(offered_us, known_at_us_.value_or(offered_us))});
+    offered_us -= listed[index].duration_us;
+  }
+  follows_ = follows_ && follows;
+  if (!due.empty()) {
+    due.front().listed.discontinuity |= !std::exchange(follows_, true);
+    news_at_us_ = asked_us;
+  }
+  known_ = listed;
+  known_at_us_ = asked_us;
+  setback_.reset();
+  return due;
+}
+
+}  // namespace touchline::ingest

@@ -1,0 +1,215 @@
+#include "ingest/source_playlist.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <stdexcept>
+#include <utility>
+
+#include "ingest/source.h"
+#include "media/hls_attributes.h"
+#include "util/bytes.h"
+
+namespace touchline::ingest {
+namespace {
+
+using media::attribute_of;
+
+constexpr std::size_t iv_digits = 32;
+/// So that no sum of them overflows.
+constexpr std::int64_t max_number = std::int64_t{1} << 61;
+constexpr double max_duration_s = 86'400;
+constexpr std::array sound_codecs{"mp4a", "ac-3", "ec-3", "opus", "flac"};
+
+std::vector<std::string> lines_of(std::string_view text) {
+  std::vector<std::string> lines =
+      absl::StrSplit(absl::string_view(text.data(), text.size()), '\n', absl::SkipWhitespace());
+  for (std::string& line : lines) {
+    absl::StripAsciiWhitespace(&line);
+  }
+  return lines;
+}
+
+std::pair<std::string, std::string> split_at(const std::string& text, char separator) {
+  return absl::StrSplit(text, absl::MaxSplits(separator, 1));
+}
+
+std::int64_t number_of(const std::string& text) {
+  std::int64_t number = 0;
+  return absl::SimpleAtoi(text, &number) ? std::clamp<std::int64_t>(number, 0, max_number) : 0;
+}
+
+std::int64_t duration_us_of(const std::string& text) {
+  double seconds = 0;
+  return absl::SimpleAtod(text, &seconds) && seconds > 0
+             ? std::llround(std::min(seconds, max_duration_s) * 1e6)
+             : 0;
+}
+
+/// Without an offset, it follows `before`.
+std::optional<byte_range> range_of(const std::string& text, byte_range before) {
+  const auto [length, offset] = split_at(text, '@');
+  if (length.empty()) {
+    return std::nullopt;
+  }
+  return byte_range{offset.empty() ? std::min(before.offset + before.length, max_number) : number_of(offset),
+                    number_of(length)};
+}
+
+/// The tags that apply to the next segment.
+class segment_tags {
+ public:
+  void read(const std::string& line) {
+    const auto [tag, value] = split_at(line, ':');
+    if (tag == "#EXTINF") {
+      next_.duration_us = duration_us_of(split_at(value, ',').first);
+      is_announced_ = true;
+    } else if (tag == "#EXT-X-BYTERANGE") {
+      next_.media.range = range_of(value, last_range_);
+    } else if (tag == "#EXT-X-MAP") {
+      next_.init = std::make_shared<const hls_resource>(hls_resource{
+          attribute_of(line, "URI"), range_of(attribute_of(line, "BYTERANGE"), {}), next_.media.key});
+    } else if (tag == "#EXT-X-KEY") {
+      read_key(line);
+    }
+    next_.discontinuity |= tag == "#EXT-X-DISCONTINUITY";
+    next_.gap |= tag == "#EXT-X-GAP";
+  }
+
+  [[nodiscard]] bool is_announced() const { return is_announced_; }
+
+  listed_segment take(const std::string& uri) {
+    if (has_drm_ && !next_.media.key) {
+      throw std::runtime_error("the input has DRM or SAMPLE-AES. Of HLS's encryption, only AES-128 is read");
+    }
+    is_announced_ = false;
+    next_.media.uri = uri;
+    last_range_ = next_.media.range.value_or(byte_range{});
+    return std::exchange(next_, {.media = {.key = next_.media.key}, .init = next_.init});
+  }
+
+ private:
+  void read_key(const std::string& line) {
+    const std::string method = attribute_of(line, "METHOD");
+    const std::string format = attribute_of(line, "KEYFORMAT");
+    has_drm_ = method != "NONE";
+    if (method != "AES-128") {
+      next_.media.key.reset();
+    } else if (format.empty() || format == "identity") {  // one key may be offered in several formats
+      std::string iv = split_at(absl::AsciiStrToLower(attribute_of(line, "IV")), 'x').second;
+      if (!iv.empty()) {
+        iv = util::from_hex((std::string(iv_digits, '0') + iv).substr(iv.size())).value_or("");
+      }
+      next_.media.key = std::make_shared<const hls_key>(hls_key{attribute_of(line, "URI"), iv});
+    }
+  }
+
+  listed_segment next_;
+  byte_range last_range_;
+  bool is_announced_ = false;
+  bool has_drm_ = false;  // unless there is a key
+};
+
+struct variant {
+  std::string tag;
+  std::string uri;
+
+  [[nodiscard]] std::int64_t height() const {
+    return number_of(split_at(attribute_of(tag, "RESOLUTION"), 'x').second);
+  }
+
+  [[nodiscard]] bool is_sound_only() const {
+    const std::vector<std::string> codecs = absl::StrSplit(attribute_of(tag, "CODECS"), ',');
+    return height() == 0 && std::ranges::all_of(codecs, [](const std::string& codec) {
+             return std::ranges::count(sound_codecs, absl::AsciiStrToLower(codec.substr(0, 4))) > 0;
+           });
+  }
+
+  [[nodiscard]] auto rank() const {
+    return std::tuple(!is_sound_only(), height(), number_of(attribute_of(tag, "BANDWIDTH")));
+  }
+};
+
+/// Other variants' groups usually have the same sound at other rates, which is no loss.
+void add_alternatives(const std::vector<std::string>& tags, const variant& best, chosen_variant& chosen) {
+  std::set<std::string> languages;
+  std::set<std::string> elsewhere;
+  const std::string sound_group = attribute_of(best.tag, "AUDIO");
+  const std::string video_group = attribute_of(best.tag, "VIDEO");
+  for (const std::string& tag : tags) {
+    const std::string type = attribute_of(tag, "TYPE");
+    const std::string group = attribute_of(tag, "GROUP-ID");
+    const std::string language = attribute_of(tag, "LANGUAGE");
+    const std::string uri = attribute_of(tag, "URI") == best.uri ? "" : attribute_of(tag, "URI");
+    if (type == "AUDIO" && group == sound_group) {
+      chosen.sounds.push_back({uri, stated_language(language)});
+      languages.insert(language);
+      if (absl::StrContains(attribute_of(tag, "CHARACTERISTICS"), "describes-video")) {
+        chosen.left_out.insert(unlabelled_description);
+      }
+    } else if (type == "AUDIO") {
+      elsewhere.insert(language);
+    } else if (type == "VIDEO" && group == video_group && !uri.empty()) {
+      chosen.left_out.insert(further_video);
+    }
+  }
+  if (!std::ranges::includes(languages, elsewhere)) {
+    chosen.left_out.insert(further_sound);
+  }
+}
+
+}  // namespace
+
+media_playlist read_media_playlist(std::string_view text) {
+  media_playlist playlist;
+  segment_tags tags;
+  std::int64_t number = 0;
+  for (const std::string& line : lines_of(text)) {
+    if (line.starts_with("#EXT-X-MEDIA-SEQUENCE:")) {
+      number = number_of(split_at(line, ':').second);
+    } else if (line.starts_with('#')) {
+      playlist.ended |= line == "#EXT-X-ENDLIST";
+      tags.read(line);
+    } else if (tags.is_announced()) {
+      playlist.segments.push_back(tags.take(line));
+    }
+  }
+  for (listed_segment& each : playlist.segments) {
+    each.number = number++;
+  }
+  return playlist;
+}
+
+std::optional<chosen_variant> choose_variant(std::string_view text) {
+  std::vector<variant> variants;
+  std::vector<std::string> alternatives;
+  std::string tag;
+  for (const std::string& line : lines_of(text)) {
+    if (line.starts_with("#EXT-X-MEDIA:")) {
+      alternatives.push_back(line);
+    } else if (line.starts_with("#EXT-X-STREAM-INF:")) {
+      tag = line;
+    } else if (!line.starts_with('#') && !tag.empty()) {
+      variants.push_back({std::exchange(tag, {}), line});
+    }
+  }
+  if (variants.empty()) {
+    return std::nullopt;
+  }
+  const variant& best = *std::ranges::max_element(variants, {}, &variant::rank);
+  chosen_variant chosen{.uri = best.uri};
+  add_alternatives(alternatives, best, chosen);
+  for (const variant& each : variants) {
+    if (each.is_sound_only()) {
+      chosen.sound_only_uris.push_back(each.uri);
+    }
+  }
+  return chosen;
+}
+
+}  // namespace touchline::ingest

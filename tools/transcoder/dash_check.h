@@ -1,0 +1,12 @@
+// Refuses the DASH that FFmpeg would misread, and notes what the manifest has that viewers will not get.
+#pragma once
+
+#include "transcoder/omissions.h"
+#include "transcoder/read_settings.h"
+
+namespace touchline::ingest {
+
+/// Throws, saying how to mend the source.
+void check_dash(const AVFormatContext& opened, const read_settings& settings, omissions& left_out);
+
+}  // namespace touchline::ingest
