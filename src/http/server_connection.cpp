@@ -71,7 +71,7 @@ void server_connection::on_ready(std::uint32_t events) {
   } else if (phase_ == phase::closing) {
     stream_.read(server_.owner.read_buffer());
   } else if (stream_.awaits_client_hello() && stream_.hung_up()) {
-    abort();  // it gave up while it waited, so spare the handshake
+    reset();  // it gave up while it waited, so spare the handshake
   } else {
     read_requests();
   }

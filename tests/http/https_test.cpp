@@ -166,6 +166,13 @@ TEST_F(Https, AViewerWhoIsWatchingGoesBeforeHandshakesThatCameFirst) {
   EXPECT_TRUE(newcomers.back().get());
 }
 
+TEST_F(Https, AClientThatLeavesBeforeItsHandshakeCostsOnlyItsConnection) {
+  tls_client impatient(events, address);
+  impatient.send_hello();
+  impatient.close();
+  EXPECT_TRUE(tls_client(events, address).get());
+}
+
 TEST_F(Https, SlowReadersOfSharedBuffersDoNotUseUpTheServersBudget) {
   start({.max_buffered_bytes = 10'000, .certificate_file = certificate_file, .key_file = key_file});
   http_connection slow(events, fmt::format("https://localhost:{}", server->port()),
