@@ -13,32 +13,39 @@ millis date_of(const revocation& entry) {
   return entry.changed_ms() != 0 ? entry.changed_ms() : static_cast<millis>(entry.epoch());
 }
 
-/// The member's entry, or in a full list the one that would make way, if it is lifted. Null if there is room.
-revocation* place_for(revocation_list& list, member_id member) {
-  const auto found = std::ranges::lower_bound(list, member, {}, &revocation::member);
-  if (found != list.end() && found->member() == member) {
-    return &*found;
-  }
-  if (list.size() < max_revocations) {
-    return nullptr;
-  }
-  return &*std::ranges::min_element(
-      list, {}, [](const revocation& each) { return std::pair(!each.lifted(), date_of(each)); });
-}
-
-/// After one entry has been added or replaced.
+/// After entries have been appended.
 void restore_order(revocation_list& list) {
   const auto by_member = [](const revocation* a, const revocation* b) { return a->member() < b->member(); };
   const auto first = list.pointer_begin();
   const auto last = list.pointer_end();
-  std::inplace_merge(first, std::is_sorted_until(first, last, by_member), last, by_member);
+  const auto appended = std::is_sorted_until(first, last, by_member);
+  std::sort(appended, last, by_member);
+  std::inplace_merge(first, appended, last, by_member);
+}
+
+/// Null if the list has no entry for the member.
+auto* entry_of(auto& list, member_id member) {
+  const auto found = std::ranges::lower_bound(list, member, {}, &revocation::member);
+  return found != list.end() && found->member() == member ? &*found : nullptr;
+}
+
+std::ptrdiff_t count_lifted(const revocation_list& list) {
+  return std::ranges::count_if(list, &revocation::lifted);
+}
+
+/// Those that the map has carried for longest go first.
+void drop_surplus_lifted(revocation_list& list) {
+  for (std::ptrdiff_t lifted = count_lifted(list); lifted > max_revocations; --lifted) {
+    list.erase(std::ranges::min_element(
+        list, {}, [](const revocation& each) { return std::pair(!each.lifted(), each.epoch()); }));
+  }
 }
 
 }  // namespace
 
 bool is_revoked(const cluster_map& map, member_id member) {
-  const auto found = std::ranges::lower_bound(map.revocations(), member, {}, &revocation::member);
-  return found != map.revocations().end() && found->member() == member && !found->lifted();
+  const revocation* entry = entry_of(map.revocations(), member);
+  return entry != nullptr && !entry->lifted();
 }
 
 revoked_session revocation_of(match_id match, const session_id& session) {
@@ -66,41 +73,58 @@ bool add_revoked(cluster_map& map, const revoked_session& session) {
 revocation_result set_revoked(cluster_map& map, member_id member, bool revoked, std::uint64_t follows,
                               millis now_ms) {
   revocation_list& list = *map.mutable_revocations();
-  revocation* replaced = place_for(list, member);
-  const bool listed = replaced != nullptr && replaced->member() == member;
-  if (listed && replaced->epoch() > follows) {
-    return replaced->lifted() != revoked ? revocation_result::done : revocation_result::superseded;
+  revocation* listed = entry_of(list, member);
+  if (listed != nullptr && listed->epoch() > follows) {
+    return listed->lifted() != revoked ? revocation_result::done : revocation_result::superseded;
   }
-  if (replaced != nullptr && !listed && !replaced->lifted()) {
-    return revoked ? revocation_result::list_full : revocation_result::done;
+  if (revoked && !is_revoked(map, member) && list.size() - count_lifted(list) >= max_revocations) {
+    return revocation_result::list_full;
   }
-  revocation entry;
+  // Later than every entry, and so than any of this member's that the map has dropped.
+  millis changed_ms = std::max<millis>(now_ms, 1);
+  for (const revocation& each : list) {
+    changed_ms = std::max(changed_ms, date_of(each) + 1);
+  }
+  revocation& entry = listed != nullptr ? *listed : *list.Add();
   entry.set_member(member);
   entry.set_lifted(!revoked);
   entry.set_epoch(map.epoch() + 1);
-  entry.set_changed_ms(std::max(now_ms, replaced != nullptr ? date_of(*replaced) + 1 : 1));
-  (replaced != nullptr ? *replaced : *list.Add()) = entry;
+  entry.set_changed_ms(changed_ms);
   restore_order(list);
+  drop_surplus_lifted(list);
   return revocation_result::done;
 }
 
 revocation_list merge_revocations(revocation_list& list, const revocation_list& others, std::uint64_t epoch) {
   revocation_list taken;
-  std::vector<revocation> lifted_first(others.begin(), others.end());  // they make room for the rest
-  std::ranges::stable_partition(lifted_first, &revocation::lifted);
-  for (const revocation& other : lifted_first) {
-    // A full list has forgotten only entries that are older than all the lifted ones that it holds.
-    revocation* replaced = place_for(list, other.member());
-    if (replaced == nullptr || (date_of(*replaced) < date_of(other) &&
-                                (replaced->member() == other.member() || replaced->lifted()))) {
-      revocation& entry = (replaced != nullptr ? *replaced : *list.Add()) = other;
+  revocation_list added;
+  for (const revocation& other : others) {
+    if (revocation* held = entry_of(list, other.member());
+        held == nullptr || date_of(*held) < date_of(other)) {
+      revocation& entry = (held != nullptr ? *held : *added.Add()) = other;
       entry.set_changed_ms(date_of(other));
       entry.set_epoch(epoch);
       *taken.Add() = entry;
-      restore_order(list);
     }
   }
+  list.MergeFrom(added);
+  restore_order(list);
   return taken;
+}
+
+revocation_list missing_from(const cluster_map& map, const revocation_list& known,
+                             const std::set<member_id>& disputed) {
+  revocation_list missing;
+  std::ptrdiff_t room_for_lifted = max_revocations - count_lifted(map.revocations());
+  for (const revocation& entry : known) {
+    const revocation* listed = entry_of(map.revocations(), entry.member());
+    if (listed != nullptr ? date_of(*listed) < date_of(entry)
+                          : !entry.lifted() || room_for_lifted > 0 || disputed.contains(entry.member())) {
+      *missing.Add() = entry;
+      room_for_lifted -= entry.lifted() ? 1 : 0;
+    }
+  }
+  return missing;
 }
 
 }  // namespace touchline::cluster

@@ -128,27 +128,33 @@ void saved_revocations::follow_map() {
   if (view_.map().epoch() == 0) {
     return;
   }
-  revocation_list merged = view_.map().revocations();
-  unlisted_ = merge_revocations(merged, known_, 0);
+  const bool learned = !merge_revocations(known_, view_.map().revocations(), 0).empty();
+  if (!std::exchange(saved_once_, true) || learned) {
+    save_(known_);
+  }
+  reported_.clear();
+  unlisted_ = missing_from(view_.map(), known_);
   while (unlisted_.size() > max_unlisted) {
     unlisted_.RemoveLast();
-  }
-  known_ = std::move(merged);
-  if (std::string contents = encode(known_); saved_ != contents) {
-    saved_ = std::move(contents);
-    save_(known_);
   }
 }
 
 void saved_revocations::hear(node_id from, const revocation_list& entries) {
-  merge_revocations(known_, entries, 0);
+  if (!merge_revocations(known_, entries, 0).empty()) {
+    save_(known_);
+  }
+  for (const revocation& entry : entries) {
+    reported_.insert(entry.member());
+  }
   if (entries.size() < max_unlisted) {
     listed_nodes_.insert(from);
   }
 }
 
 bool saved_revocations::restore_into(cluster_map& next, millis now_ms) {
-  const bool merged = !merge_revocations(*next.mutable_revocations(), known_, next.epoch()).empty();
+  const bool merged =
+      !merge_revocations(*next.mutable_revocations(), missing_from(next, known_, reported_), next.epoch())
+           .empty();
   if (std::exchange(awaited_count_, next.awaited_revocations_size()) != next.awaited_revocations_size() ||
       merged || !some_shard_has_started(next)) {
     progress_ms_ = now_ms;

@@ -60,7 +60,8 @@ class saved_revocations {
   revocation_list known_;
   revocation_list unlisted_;
   std::function<void(const revocation_list&)> save_;
-  std::optional<std::string> saved_;
+  bool saved_once_ = false;
+  std::set<member_id> reported_;                  // by other nodes, since the last map
   std::set<node_id> listed_nodes_{view_.self()};  // all that they have is in `known_`
   int awaited_count_ = 0;
   millis progress_ms_ = 0;

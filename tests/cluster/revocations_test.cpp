@@ -58,6 +58,77 @@ TEST(Revocations, AnOlderListUndoesNothingEvenOnceAFullListHasForgottenTheMember
   EXPECT_TRUE(is_revoked(restored, 5));
 }
 
+cluster_map full_map(member_id first_member, bool lifted = false) {
+  cluster_map map;
+  map.set_epoch(1);
+  map.add_nodes()->set_role(origin);
+  for (member_id member = first_member; member < first_member + max_revocations; ++member) {
+    revocation& entry = *map.add_revocations();
+    entry.set_member(member);
+    entry.set_lifted(lifted);
+    entry.set_epoch(1);
+  }
+  return map;
+}
+
+TEST(Revocations, ARestoreKeepsWhatChangedInAFullList) {
+  cluster_map backed_up = full_map(100);
+  cluster_map later = backed_up;
+  commit(later, 100, false);
+  ASSERT_EQ(commit(later, 5, true), revocation_result::done);
+  map_view view{0, backed_up};
+  saved_revocations(view, {later.revocations()}).restore_into(backed_up, 0);
+  EXPECT_TRUE(is_revoked(backed_up, 5));
+  EXPECT_FALSE(is_revoked(backed_up, 100));
+}
+
+TEST(Revocations, AMergeDropsNoneForLackOfRoom) {
+  cluster_map map = full_map(100);
+  merge_revocations(*map.mutable_revocations(), full_map(3000).revocations(), 1);
+  for (member_id member = 100; member < 3000 + max_revocations; ++member) {
+    ASSERT_TRUE(is_revoked(map, member)) << member;
+  }
+  EXPECT_EQ(commit(map, 5, true), revocation_result::list_full);
+}
+
+TEST(Revocations, ALiftedEntryThatTheMapHasDroppedStillCorrectsAnOldMapOrNode) {
+  cluster_map map = full_map(100, true);
+  revocation_list on_disk;
+  map_view view{0, map};
+  saved_revocations saved(view, {.save = [&](const revocation_list& list) { on_disk = list; }});
+  commit(map, 5, true);
+  cluster_map old_map = map;
+  commit(map, 5, false);
+  view.adopt(map);
+  for (revocation& entry : *map.mutable_revocations()) {  // as if all the others had been lifted since
+    entry.set_epoch(entry.member() == 5 ? 0 : 1);
+  }
+  commit(map, 6, false);
+  view.adopt(map);
+  ASSERT_EQ(map.revocations_size(), max_revocations);
+  ASSERT_EQ(map.revocations(0).member(), 6);
+  EXPECT_FALSE(saved.restore_into(map, 0));
+
+  map_view returned_view{0, map};
+  const saved_revocations returned(returned_view, {old_map.revocations()});
+  ASSERT_EQ(returned.unlisted().size(), 1);
+  saved.hear(1, returned.unlisted());
+  cluster_map next = map;
+  next.set_epoch(next.epoch() + 1);
+  saved.restore_into(next, 0);
+  EXPECT_FALSE(is_revoked(next, 5));
+  returned_view.adopt(next);
+  EXPECT_TRUE(returned.unlisted().empty());
+
+  map_view restored_view{0, old_map};
+  saved_revocations(restored_view, {on_disk}).restore_into(old_map, 0);
+  EXPECT_FALSE(is_revoked(old_map, 5));
+
+  commit(map, 5, true);  // with no cluster time
+  saved.restore_into(map, 0);
+  EXPECT_TRUE(is_revoked(map, 5));
+}
+
 /// As release 0.4.0 wrote it, with no date.
 void add_undated(cluster_map& map, member_id member, bool revoked, std::uint64_t epoch) {
   revocation& entry = *map.add_revocations();
