@@ -157,6 +157,18 @@ TEST_F(keeping_the_map, an_origin_shows_its_map_only_once_etcd_has_confirmed_it)
   EXPECT_EQ(state(4), cluster::draining);
 }
 
+TEST_F(keeping_the_map, a_stale_read_confirms_no_map) {
+  origins[2].store->reachable = false;
+  const testing::fake_etcd_data before = data;
+  ASSERT_EQ(command(map_command::drain, map_scope::machine, "n4"), 200);
+  origins[2].store->reachable = true;
+  origins[2].store->stale = before;
+  std::optional<cluster::node_state> shown;
+  origins[2].controller->confirm([&](const auto& /*refusal*/) { shown = state(4); });
+  world.run_for(100);
+  EXPECT_EQ(shown, cluster::draining);
+}
+
 TEST_F(keeping_the_map, a_machine_is_dead_after_twenty_silent_seconds_and_active_on_its_return) {
   silence({4});
   world.run_for(19'900);

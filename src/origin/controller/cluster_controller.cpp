@@ -75,7 +75,7 @@ void cluster_controller::confirm(std::function<void(const std::optional<map_refu
     done(unusable_map());
     return;
   }
-  store_.run({.reads = {{.first = map_key, .modified_after = stored_at_.value_or(0)}}},
+  store_.run({.reads = {{.first = map_key, .modified_after = stored_at_.value_or(0)}}, .logged = true},
              [this, alive = std::weak_ptr(alive_), done = std::move(done)](const outcome& result) {
                if (!alive.expired()) {
                  const bool read =
