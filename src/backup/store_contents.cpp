@@ -51,6 +51,24 @@ std::map<match_id, segment_number> next_segments_in(const origin::stored_keys& k
   return found;
 }
 
+std::vector<key_gap> batches_missing_from(const origin::stored_keys& keys) {
+  std::vector<key_gap> gaps;
+  for (const auto& [id, match] : matches_in(keys)) {
+    if (!match.has_all_batches()) {
+      gaps.push_back({key_of(origin::record::batch, id, match.recorded_through()),
+                      key_of(origin::record::batch, id, match.stored_through() + 1)});
+    }
+  }
+  return gaps;
+}
+
+void erase_dropped_batches(origin::stored_keys& keys) {
+  for (const auto& [id, match] : matches_in(keys)) {
+    keys.erase(keys.lower_bound(key_of(origin::record::batch, id)),
+               keys.upper_bound(key_of(origin::record::batch, id, match.video().dropped_events())));
+  }
+}
+
 std::set<std::string> blobs_named_in(const origin::stored_keys& keys) {
   std::set<std::string> hashes;
   for (const auto& [id, match] : matches_in(keys)) {

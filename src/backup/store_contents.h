@@ -17,6 +17,15 @@ namespace touchline::backup {
 cluster::cluster_map map_in(const origin::stored_keys& keys);
 std::set<match_id> final_matches_in(const origin::stored_keys& keys);
 std::map<match_id, segment_number> next_segments_in(const origin::stored_keys& keys);
+/// The keys between two others.
+struct key_gap {
+  std::string after;
+  std::string before;
+};
+/// For each match whose heads name batches of events that are not among the keys, where those lie.
+std::vector<key_gap> batches_missing_from(const origin::stored_keys& keys);
+/// Erases the batches of events that the matches' heads have dropped.
+void erase_dropped_batches(origin::stored_keys& keys);
 /// Hashes in hex.
 std::set<std::string> blobs_named_in(const origin::stored_keys& keys);
 

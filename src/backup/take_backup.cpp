@@ -14,6 +14,7 @@
 #include "backup/store_contents.h"
 #include "ctl/operator_client.h"
 #include "origin/etcd/store_locator.h"
+#include "origin/metadata/record_keys.h"
 #include "util/bytes.h"
 #include "util/file_lock.h"
 #include "util/files.h"
@@ -29,13 +30,31 @@ constexpr int max_attempts = 10;
 constexpr std::size_t max_edges_at_once = 32;
 constexpr std::chrono::seconds attempt_gap{2};
 constexpr std::size_t max_blobs_at_once = 16;
+/// Half of what an origin asks of one etcd member at once, so that its own reads need not wait.
+constexpr std::size_t max_ranges_at_once = 4;
 constexpr millis transfer_timeout_ms = 20'000;
 
 struct store_dump {
   std::string cluster_id;
   std::string store;
   origin::stored_keys keys;
+  /// That of the first page, once there is one. If unset, each page is as of its own time.
+  std::optional<origin::revision> as_of = 0;
 };
+
+/// Runs `task` for each index below `count`, on that many threads.
+void in_parallel(std::size_t count, std::size_t threads, const std::function<void(std::size_t)>& task) {
+  std::atomic<std::size_t> next = 0;
+  std::vector<std::future<void>> workers(threads);
+  for (std::future<void>& worker : workers) {
+    worker = std::async(std::launch::async, [&] {
+      for (std::size_t index = next++; index < count; index = next++) {
+        task(index);
+      }
+    });
+  }
+  std::ranges::for_each(workers, &std::future<void>::get);
+}
 
 std::string cause_of(const http::fetched& failure) {
   const json problem = util::parse_json(failure.body).value_or(nullptr);
@@ -68,7 +87,9 @@ class copier {
     }
     store_dump kept = dump({"map", "totals"});
     const cluster::cluster_map map = map_in(kept.keys);
-    const std::set<match_id> final_before = final_matches_in(dump({"feed"}, kept.store).keys);
+    store_dump heads{.store = kept.store};
+    read("feed", {origin::all_heads(0).first, origin::all_heads(0).end}, heads);
+    const std::set<match_id> final_before = final_matches_in(heads.keys);
     std::map<std::string, std::string> failures = copy_edges(map, kept.store);
     gaps = {};
     for (const auto& [name, failure] : failures) {
@@ -87,7 +108,7 @@ class copier {
     if (layout_of(map_in(kept.keys)) != layout_of(map)) {
       return "the cluster map kept changing; wait until machines have stopped coming and going";
     }
-    kept.keys.merge(copy_feed(kept.store, gaps));
+    kept.keys.merge(copy_feed(heads, gaps));
     // Such a match names a bill that was written after the edges were copied.
     if (!std::ranges::includes(final_before, final_matches_in(kept.keys))) {
       return "the totals of one match after another became final meanwhile; try again";
@@ -118,34 +139,69 @@ class copier {
     return failures;
   }
 
-  /// As of one revision. Throws if a page is of another store than `store`, or than the first page.
+  /// Adds the folder's keys in that gap, whose empty ends are open. Throws if a page is of another store than
+  /// `found` is.
+  void read(const char* folder, key_gap gap, store_dump& found) {
+    const std::string before = gap.before.empty() ? "" : "&before=" + gap.before;
+    for (bool last = false; !last;) {
+      const http::fetched answer = ask_origins(fmt::format(
+          "/v1/backup/keys/{}?revision={}&after={}{}", folder, found.as_of.value_or(0), gap.after, before));
+      if (answer.status != 200) {
+        throw std::runtime_error("no backup was made, because no origin could read the store:" + answer.body);
+      }
+      const nlohmann::json page = nlohmann::json::parse(answer.body);
+      if (!found.store.empty() && page.at("store") != found.store) {
+        throw std::runtime_error(
+            "no backup was made, because the cluster changed to another store meanwhile");
+      }
+      found.cluster_id = page.at("cluster");
+      found.store = page.at("store");
+      if (found.as_of) {
+        found.as_of = page.at("revision").get<origin::revision>();
+      }
+      origin::stored_keys keys = origin::decode_keys(page.at("keys").get<origin::stored_keys>());
+      // An origin that has yet to be upgraded reads on to the folder's end.
+      keys.erase(before.empty() ? keys.end() : keys.lower_bound(gap.before), keys.end());
+      last = keys.empty() || page.value("last", false);
+      gap.after = last ? "" : keys.rbegin()->first;
+      found.keys.merge(keys);
+    }
+  }
+
+  /// As of one revision.
   store_dump dump(std::initializer_list<const char*> folders, const std::string& store = {}) {
     store_dump found{.store = store};
-    std::uint64_t revision = 0;
     for (const char* folder : folders) {
-      for (std::string after;;) {
-        const http::fetched answer =
-            ask_origins(fmt::format("/v1/backup/keys/{}?revision={}&after={}", folder, revision, after));
-        if (answer.status != 200) {
-          throw std::runtime_error("no backup was made, because no origin could read the store:" +
-                                   answer.body);
-        }
-        const nlohmann::json page = nlohmann::json::parse(answer.body);
-        if (!found.store.empty() && page.at("store") != found.store) {
-          throw std::runtime_error(
-              "no backup was made, because the cluster changed to another store meanwhile");
-        }
-        found.cluster_id = page.at("cluster");
-        found.store = page.at("store");
-        revision = page.at("revision");
-        if (page.at("keys").empty()) {
-          break;
-        }
-        found.keys.merge(origin::decode_keys(page.at("keys").get<origin::stored_keys>()));
-        after = std::prev(page.at("keys").end()).key();
-      }
+      read(folder, {}, found);
     }
     return found;
+  }
+
+  /// The batches of events that the dump's heads name, and that it lacks.
+  origin::stored_keys read_batches(const store_dump& held, std::optional<origin::revision> as_of) {
+    const std::vector<key_gap> gaps = batches_missing_from(held.keys);
+    std::vector<store_dump> parts(gaps.size(), {.store = held.store, .as_of = as_of});
+    in_parallel(gaps.size(), max_ranges_at_once,
+                [&](std::size_t index) { read("feed", gaps[index], parts[index]); });
+    origin::stored_keys batches;
+    for (store_dump& part : parts) {
+      batches.merge(part.keys);
+    }
+    return batches;
+  }
+
+  /// The matches' keys as of one revision. A batch of events never changes, so those in `earlier` are not
+  /// read again.
+  origin::stored_keys dump_feed(const std::string& store, origin::stored_keys earlier) {
+    const origin::key_range batches = origin::all_batches();
+    earlier.erase(earlier.lower_bound(batches.end), earlier.end());
+    earlier.erase(earlier.begin(), earlier.lower_bound(batches.first));
+    store_dump found{.store = store, .keys = std::move(earlier)};
+    read("feed", {.before = batches.first}, found);
+    read("feed", {.after = batches.end}, found);
+    erase_dropped_batches(found.keys);
+    found.keys.merge(read_batches(found, found.as_of));
+    return std::move(found.keys);
   }
 
   /// Why each edge that could not be copied failed, by name.
@@ -208,16 +264,8 @@ class copier {
   /// Why each that could not be copied failed, by hash.
   std::map<std::string, std::string> copy_blobs(const std::vector<std::string>& hashes) {
     std::vector<std::string> causes(hashes.size());
-    std::atomic<std::size_t> next = 0;
-    std::vector<std::future<void>> workers(max_blobs_at_once);
-    for (std::future<void>& worker : workers) {
-      worker = std::async(std::launch::async, [&] {
-        for (std::size_t index = next++; index < hashes.size(); index = next++) {
-          causes[index] = copy_blob(hashes[index]);
-        }
-      });
-    }
-    std::ranges::for_each(workers, &std::future<void>::get);
+    in_parallel(hashes.size(), max_blobs_at_once,
+                [&](std::size_t index) { causes[index] = copy_blob(hashes[index]); });
     std::map<std::string, std::string> failures;
     for (std::size_t index = 0; index < hashes.size(); ++index) {
       if (!causes[index].empty()) {
@@ -230,11 +278,13 @@ class copier {
   /// Gives the matches' keys, having copied every blob that they name. A live match's oldest segments pass
   /// out of retention meanwhile. Only newer keys can show that, and those are then the ones to keep. So each
   /// round copies what was published during the last.
-  origin::stored_keys copy_feed(const std::string& store, backup_gaps& gaps) {
+  origin::stored_keys copy_feed(const store_dump& heads, backup_gaps& gaps) {
+    // There can be more batches than could be read while etcd keeps one revision, so they go first.
+    origin::stored_keys keys = read_batches(heads, std::nullopt);
     std::map<std::string, std::string> failures;
     std::set<std::string> lost;
     for (int round = 0; round < max_attempts; ++round) {
-      origin::stored_keys keys = dump({"feed"}, store).keys;
+      keys = dump_feed(heads.store, std::move(keys));
       const std::set<std::string> named = blobs_named_in(keys);
       for (const auto& [hash, cause] : failures) {
         if (named.contains(hash) && policy_ == missing_blobs::refuse) {

@@ -2,20 +2,20 @@
 
 #include "admin/numbers.h"
 #include "admin/routes.h"
+#include "origin/metadata/record_scan.h"
 #include "util/bytes.h"
 #include "util/json.h"
 
 namespace touchline::origin {
 namespace {
 
-constexpr std::int64_t keys_per_read = 128;
 /// etcd keeps a revision for 30 s, so a distant caller must get all the keys in a few round trips.
 constexpr std::size_t page_bytes = std::size_t{1} << 20;
 
 }  // namespace
 
 struct backup_routes::page {
-  key_range next;
+  record_scan scan;
   http::response_handle reply;
   nlohmann::json keys = nlohmann::json::object();
   std::size_t bytes = 0;
@@ -42,36 +42,35 @@ bool backup_routes::handle(const http::request& request, const http::response_ha
 
 void backup_routes::send_keys(std::string_view folder, const http::request& request,
                               const http::response_handle& reply) {
-  const auto reading =
-      std::make_shared<page>(page{.next = key_range::under(std::string(folder) + "/"), .reply = reply});
-  reading->next.first = std::max(reading->next.first, request.parameter("after").value_or("") + '\0');
-  reading->next.limit = keys_per_read;
-  reading->next.as_of =
+  key_range range = key_range::under(std::string(folder) + "/");
+  range.first = std::max(range.first, request.parameter("after").value_or("") + '\0');
+  range.end = std::min(range.end, request.parameter("before").value_or(range.end));
+  range.as_of =
       static_cast<revision>(admin::parse_number(request.parameter("revision").value_or("")).value_or(0));
-  fill(reading);
+  fill(std::make_shared<page>(page{.scan = record_scan(std::move(range)), .reply = reply}));
 }
 
 void backup_routes::fill(const std::shared_ptr<page>& reading) {
-  store_.run({.reads = {reading->next}}, [this, reading](const outcome& result) {
+  if (reading->scan.finished() || reading->bytes >= page_bytes) {
+    const nlohmann::json answer{{"cluster", settings_.owner.cluster_id},
+                                {"store", cluster::store_text(settings_.owner.store)},
+                                {"revision", reading->scan.next_read().as_of},
+                                {"last", reading->scan.finished()},
+                                {"keys", std::move(reading->keys)}};
+    reading->reply.json(200, answer.dump(), http::no_store);
+    return;
+  }
+  store_.run({.reads = {reading->scan.next_read()}}, [this, reading](const outcome& result) {
     if (!result.answered()) {
       reading->reply.problem(503, "etcd did not answer: " + result.error);
       return;
     }
-    reading->next.as_of = reading->next.as_of == 0 ? result.at : reading->next.as_of;
     for (const key_value& entry : result.reads.at(0)) {
       reading->keys[entry.key] = util::to_base64url(entry.value);
       reading->bytes += entry.key.size() + entry.value.size();
-      reading->next.first = entry.key + '\0';
     }
-    if (std::ssize(result.reads.at(0)) == keys_per_read && reading->bytes < page_bytes) {
-      fill(reading);
-      return;
-    }
-    const nlohmann::json answer{{"cluster", settings_.owner.cluster_id},
-                                {"store", cluster::store_text(settings_.owner.store)},
-                                {"revision", reading->next.as_of},
-                                {"keys", std::move(reading->keys)}};
-    reading->reply.json(200, answer.dump(), http::no_store);
+    reading->scan.advance(result.reads.at(0), result.at);
+    fill(reading);
   });
 }
 

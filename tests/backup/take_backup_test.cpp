@@ -36,18 +36,34 @@ class ScriptedBackup : public ::testing::Test {
       reply.json(201, util::dump({{"store", "1"}, {"copy", "1"}, {"bytes", ledger.size()}}));
       after_copying_edge();
     } else if (request.path.starts_with("/v1/backup/keys/")) {
-      util::json keys = util::json::object();
-      if (request.parameter("after").value_or("").empty() && request.path.ends_with("map")) {
-        keys[origin::map_key] = util::to_base64url(map.SerializeAsString());
-      } else if (request.parameter("after").value_or("").empty() && request.path.ends_with("feed")) {
-        keys[origin::key_of(origin::record::video_head, 1)] = util::to_base64url(head.SerializeAsString());
-      }
-      reply.json(200, util::dump({{"cluster", "c"}, {"store", "1"}, {"revision", 1}, {"keys", keys}}));
+      send_page(request, reply);
     } else if (request.path.starts_with("/v1/backup/blobs/")) {
       on_blob(util::from_hex(request.path.substr(request.path.rfind('/') + 1)).value_or(""), reply);
     } else {
       reply.json(200, ledger);
     }
+  }
+
+  /// One key at a time. Each read of the present is at a new revision, and the last ten are kept.
+  void send_page(const http::request& request, const http::response_handle& reply) {
+    before_each_page();
+    records[origin::map_key] = map.SerializeAsString();
+    records[origin::key_of(origin::record::video_head, 1)] = head.SerializeAsString();
+    history.push_back(records);
+    const std::size_t asked = std::stoul(request.parameter("revision").value_or("0"));
+    const std::size_t revision = asked != 0 ? asked : history.size();
+    if (revision + 10 < history.size()) {
+      reply.problem(503, "That revision has been compacted.");
+      return;
+    }
+    const std::string under(request.path.substr(request.path.rfind('/') + 1));
+    const origin::stored_keys& held = history.at(revision - 1);
+    util::json keys = util::json::object();
+    if (const auto next = held.upper_bound(std::max(under, request.parameter("after").value_or("")));
+        next != held.end() && next->first.starts_with(under)) {
+      keys[next->first] = util::to_base64url(next->second);
+    }
+    reply.json(200, util::dump({{"cluster", "c"}, {"store", "1"}, {"revision", revision}, {"keys", keys}}));
   }
 
   void back_up() {
@@ -65,7 +81,10 @@ class ScriptedBackup : public ::testing::Test {
   http::http_server server{loop, {.listen = "127.0.0.1:0"}, std::bind_front(&ScriptedBackup::answer, this)};
   cluster::cluster_map map;
   origin::video_head head;
+  origin::stored_keys records;
+  std::vector<origin::stored_keys> history;
   std::string ledger;
+  std::function<void()> before_each_page = [] {};
   std::function<void()> after_copying_edge = [] {};
   std::function<void(const std::string& hash, const http::response_handle&)> on_blob;
   testing::scratch_folder folder;
@@ -90,6 +109,34 @@ TEST_F(ScriptedBackup, RevocationsDoNotStartItAgainButAHandoverDoes) {
   back_up();
   EXPECT_EQ(copies, 2);
   EXPECT_EQ(map_in(origin::read_keys(to.keys())).SerializeAsString(), map.SerializeAsString());
+}
+
+TEST_F(ScriptedBackup, ItHoldsMoreBatchesThanCanBeReadAtOneRevisionWhileTheyComeAndGo) {
+  const auto batch_key = [](std::uint64_t seq) { return origin::key_of(origin::record::batch, 1, seq); };
+  const std::string events_key = origin::key_of(origin::record::event_head, 1);
+  origin::event_head events;
+  const auto add_batch = [&] {
+    origin::stored_batch batch;
+    batch.set_count(1);
+    batch.mutable_list()->add_events();
+    events.set_stored_through(events.stored_through() + 1);
+    records[batch_key(events.stored_through())] = batch.SerializeAsString();
+    records[events_key] = events.SerializeAsString();
+  };
+  while (events.stored_through() < 40) {
+    add_batch();
+  }
+  before_each_page = [&] {
+    if (history.size() % 15 == 0) {
+      add_batch();
+      head.set_dropped_events(head.dropped_events() + 1);
+      records.erase(batch_key(head.dropped_events()));
+    }
+  };
+  back_up();
+  const origin::stored_keys saved = origin::read_keys(to.keys());
+  EXPECT_TRUE(saved.contains(batch_key(43)));
+  EXPECT_GT(std::ranges::count(history, saved), 0) << "it must be the store as it was at one moment";
 }
 
 TEST_F(ScriptedBackup, BlobsAreFetchedSeveralAtOnce) {

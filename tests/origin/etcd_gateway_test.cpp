@@ -87,6 +87,25 @@ TEST_F(EtcdGateway, EveryCallGetsPastAFrozenMember) {
   EXPECT_THAT(outcomes, ::testing::Each(::testing::Property(&outcome::answered, true)));
 }
 
+TEST_F(EtcdGateway, AnErrorStaysWithItsOwnCall) {
+  for (fake_member& each : members) {
+    each.answer = [](std::string_view body, http::response_handle reply) {
+      if (body.find("request_range") != std::string_view::npos) {
+        reply.json(400, R"({"error":"required revision has been compacted"})");
+      } else if (body.find(absl::Base64Escape("1")) != std::string_view::npos) {
+        succeed(reply, 2);
+      }
+    };
+  }
+  read();
+  write(2);  // which no member answers
+  ASSERT_TRUE(run_until(loop, [&] { return requests() >= 3; }));
+  write(1);
+  ASSERT_TRUE(ended(3));
+  const auto error = [](const auto& text) { return ::testing::Field(&outcome::error, text); };
+  EXPECT_THAT(outcomes, ::testing::Contains(error(::testing::HasSubstr("compacted"))).Times(1));
+}
+
 TEST_F(EtcdGateway, ACorruptValueIsReadFromAnotherMember) {
   const auto holding = [](const std::string& value) {
     return [value](std::string_view, http::response_handle reply) {

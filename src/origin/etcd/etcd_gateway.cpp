@@ -28,6 +28,7 @@ struct etcd_gateway::call {
   std::size_t attempts = 0;
   std::size_t failures = 0;
   const member* failed_at = nullptr;
+  std::string error;  // of its last copy that failed
   util::timer pause;  // nothing is repeated until it ends
   util::timer deadline;
 };
@@ -68,14 +69,22 @@ void etcd_gateway::run(const transaction& work, callback done) {
   started.body = encode_transaction(work, prefix_);
   started.kind = work.writes() || work.logged ? &member::writes : &member::reads;
   started.done = std::move(done);
-  started.deadline.once(call_timeout_ms, [this, id] {
+  started.deadline.once(call_timeout_ms, [this, id, &started] {
     failures_.Increment();
-    const std::string cause = last_error_.empty() ? "no member answered" : last_error_;
+    const std::string cause = started.error.empty() ? why_silent() : started.error;
     log::warn("etcd did not answer", {{"cause", cause}});
     finish(id, {.error = cause});
   });
   started.pause.once(hedge_after_ms(), [this] { send_all_due(); });
   send_if_due(id, started);
+}
+
+std::string etcd_gateway::why_silent() const {
+  std::string cause = "no member answered";
+  for (const member& each : members_) {
+    cause += each.down ? "; " + each.url + " is down" : "";
+  }
+  return cause;
 }
 
 void etcd_gateway::change_member() {
@@ -169,14 +178,14 @@ void etcd_gateway::on_response(attempt_id which, member& from, const http::clien
                                                               : response.body.substr(0, max_error_bytes))};
   if (response.status == 200 && result.answered()) {
     preferred_ = &from;
-    last_error_.clear();
     note_term(result.term);
     finish(which.first, std::move(result));
   } else {
-    last_error_ = from.url + ": " + result.error;
+    found->second->error = from.url + ": " + result.error;
     if (result.corrupt) {
       corrupt_answers_.Increment();
-      log::error("an etcd member's disk is corrupt: empty its data folder", {{"cause", last_error_}});
+      log::error("an etcd member's disk is corrupt: empty its data folder",
+                 {{"cause", found->second->error}});
     }
     on_failure(*found->second, from);
   }

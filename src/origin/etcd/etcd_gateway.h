@@ -63,6 +63,7 @@ class etcd_gateway final : public etcd {
   void note_term(std::int64_t term);
   void finish(std::uint64_t id, outcome result);
   [[nodiscard]] millis hedge_after_ms() const;
+  [[nodiscard]] std::string why_silent() const;
 
   io::loop& loop_;
   std::string prefix_;
@@ -70,7 +71,6 @@ class etcd_gateway final : public etcd {
   member* preferred_ = nullptr;  // it answered last
   std::int64_t term_ = 0;        // Raft's, as of the last answer
   double usual_answer_ms_ = 0;
-  std::string last_error_;  // since the last answer
   std::uint64_t calls_made_ = 0;
   std::map<std::uint64_t, std::unique_ptr<call>> calls_;
   std::map<attempt_id, std::unique_ptr<attempt>> attempts_;  // those that may still be answered

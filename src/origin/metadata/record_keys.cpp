@@ -46,4 +46,8 @@ key_range all_heads(revision modified_after) {
   return heads;
 }
 
+key_range all_batches() {
+  return key_range::under("feed/batch/");
+}
+
 }  // namespace touchline::origin

@@ -36,5 +36,6 @@ std::optional<record_key> parse_key(const std::string& key);
 /// Indexes in [first, end).
 key_range range_of(record kind, match_id match, std::uint64_t first, std::uint64_t end);
 key_range all_heads(revision modified_after);
+key_range all_batches();
 
 }  // namespace touchline::origin
