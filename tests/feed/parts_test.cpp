@@ -79,6 +79,25 @@ TEST(shipping_parts, each_goes_as_it_comes_and_crosses_each_link_once) {
   EXPECT_EQ(bytes_sent / part_bytes, 4 * cluster.edges.size());
 }
 
+TEST(shipping_parts, a_corrupt_part_does_not_enter_the_base) {
+  for (const char* part : {"aaaa", "bbbb"}) {
+    parted_feed cluster;
+    const auto damage = cluster.corrupt_copies_of(part, cluster.origins);
+    cluster.add_part();
+    cluster.ship(200);
+    cluster.add_part();
+    const std::string hash = cluster.close();
+    cluster.ship(60);
+    for (const node_id id : cluster.edges) {
+      cluster.edge(id).fetch(hash, [](const shared_bytes&) {});
+    }
+    cluster.world.run_for(200);
+    EXPECT_GT(damage->made, 0);
+    EXPECT_EQ(damage->passed_on, 0);
+    cluster.expect_base_everywhere();
+  }
+}
+
 TEST(shipping_parts, a_missed_part_is_fetched_when_the_next_one_comes) {
   parted_feed cluster;
   cluster.add_part();

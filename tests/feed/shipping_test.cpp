@@ -45,6 +45,39 @@ TEST(shipping, a_base_that_is_slow_to_arrive_is_not_sent_again) {
   }
 }
 
+TEST(shipping, a_corrupt_base_is_neither_kept_nor_passed_on_and_a_good_one_is_fetched) {
+  for (const bool at_relay : {false, true}) {
+    simulated_feed cluster(1, 8);
+    const match_id final = cluster.create("final");
+    cluster.world.run_for(100);
+    const auto damage = cluster.corrupt_copies_of("vvvv", at_relay ? cluster.edges : cluster.origins);
+    const std::string hash = cluster.publish(final, 300'000);
+    cluster.world.run_for(300);
+    EXPECT_GT(damage->made, 0);
+    EXPECT_EQ(damage->passed_on, 0);
+    for (const node_id id : cluster.edges) {
+      const shared_bytes held = cluster.edge(id).held(hash);
+      EXPECT_TRUE(held && *held == *cluster.agreed.blobs.at(hash)) << id;
+    }
+  }
+}
+
+TEST(shipping, a_corrupt_init_is_replaced) {
+  simulated_feed cluster(1, 3);
+  const match_id final = cluster.create("final");
+  cluster.world.run_for(100);
+  const auto damage = cluster.corrupt_copies_of("moov", cluster.origins);
+  cluster.set_init(final, "moov");
+  cluster.world.run_for(300);
+  EXPECT_GT(damage->made, 0);
+  for (const node_id id : cluster.edges) {
+    shared_bytes init;
+    cluster.edge(id).fetch(util::sha256("moov"), [&](shared_bytes bytes) { init = std::move(bytes); });
+    cluster.world.run_for(50);
+    ASSERT_TRUE(init && *init == "moov") << id;
+  }
+}
+
 TEST(shipping, a_site_agrees_on_when_a_base_arrived) {
   simulated_feed cluster(2, 5);
   const match_id final = cluster.create("final");

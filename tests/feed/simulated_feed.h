@@ -149,6 +149,33 @@ class simulated_feed {
     view(origins.front()).adopt(map);
   }
 
+  struct corruption {
+    std::optional<node_id> faulty;
+    int made = 0;
+    int passed_on = 0;  // by any other node
+  };
+  /// The first of those nodes to send that text has bad memory, and from then on sends another in its place.
+  std::shared_ptr<corruption> corrupt_copies_of(const std::string& text, const std::vector<node_id>& among) {
+    auto damage = std::make_shared<corruption>();
+    world.filter = [=, this](node_id from, node_id to, rpc::channel on, std::string_view bytes) {
+      const std::string garbled(text.size(), '#');
+      if (bytes.find(garbled) != std::string_view::npos) {
+        damage->passed_on += from != damage->faulty ? 1 : 0;
+        return true;
+      }
+      const std::size_t found = bytes.find(text);
+      if (found == std::string_view::npos || std::ranges::count(among, from) == 0 ||
+          damage->faulty.value_or(from) != from) {
+        return true;
+      }
+      damage->faulty = from;
+      ++damage->made;
+      world[from].send(to, on, std::string(bytes).replace(found, text.size(), garbled));
+      return false;
+    };
+    return damage;
+  }
+
   bool all_current(const std::vector<node_id>& ids) {
     return std::ranges::all_of(ids, [&](node_id id) { return edge(id).current(); });
   }

@@ -1,5 +1,7 @@
 #include "feed/blobs/blob_fetcher.h"
 
+#include <algorithm>
+
 #include "util/log.h"
 
 namespace touchline::feed {
@@ -25,12 +27,25 @@ void blob_fetcher::fetch(std::string_view hash, callback done) {
   }
 }
 
-rpc::call_options blob_fetcher::call_for(const std::string& hash) const {
+void blob_fetcher::fetch_again(const std::string& hash, node_id suspect) {
+  if (const auto open = fetches_.find(hash); open != fetches_.end()) {
+    open->second.call->hedge();
+  } else if (!blobs_.find(hash) && fetches_.size() < max_fetches) {
+    fetches_[hash].call.emplace(clock_, peers_, call_for(hash, suspect), [this, hash] { give_up(hash); });
+  }
+}
+
+rpc::call_options blob_fetcher::call_for(const std::string& hash, std::optional<node_id> suspect) const {
   wire::packet packet;
   packet.mutable_wanted()->set_hash(hash);
+  const auto peers = [this, suspect] {
+    std::vector<node_id> upstreams = beats_.upstreams();
+    std::ranges::stable_partition(upstreams, [&](node_id each) { return each != suspect; });
+    return upstreams;
+  };
   return {.on = rpc::channel::feed,
           .request = packet.SerializeAsString(),
-          .peers = [this] { return beats_.upstreams(); },
+          .peers = peers,
           .retry_ms = retry_ms,
           .timeout_ms = timeout_ms,
           .expected_reply_bytes = last_base_bytes_};

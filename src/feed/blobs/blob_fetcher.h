@@ -21,6 +21,8 @@ class blob_fetcher {
 
   /// `done` runs before this returns if the bytes are in memory, or too much is being fetched already.
   void fetch(std::string_view hash, callback done);
+  /// That node has sent a corrupt copy, so others are asked first, and at once.
+  void fetch_again(const std::string& hash, node_id suspect);
   void arrived(const std::string& hash, const shared_bytes& bytes);
 
  private:
@@ -29,7 +31,8 @@ class blob_fetcher {
     std::optional<rpc::call> call;
   };
 
-  [[nodiscard]] rpc::call_options call_for(const std::string& hash) const;
+  [[nodiscard]] rpc::call_options call_for(const std::string& hash,
+                                           std::optional<node_id> suspect = {}) const;
   void give_up(const std::string& hash);
 
   util::scheduler& clock_;

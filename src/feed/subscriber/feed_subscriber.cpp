@@ -2,7 +2,10 @@
 
 #include <algorithm>
 
+#include "feed/subscriber/blob_check.h"
 #include "feed/subscriber/part_joiner.h"
+#include "util/bytes.h"
+#include "util/log.h"
 #include "util/metrics.h"
 
 namespace touchline::feed {
@@ -111,12 +114,15 @@ void feed_subscriber::take(node_id from, wire::packet& packet) {
       stamp(*update.mutable_open());
     }
   }
+  for (const std::string& hash : drop_corrupt_blobs(update)) {
+    replace_corrupt(from, hash);
+  }
   shared_bytes base;
   if (update.has_base()) {
     bases_received_.at(static_cast<std::size_t>(sender))->Increment();
     base = blobs_.put(update.base().hash(), update.base().body());
   }
-  const shared_bytes from_parts = take_parts(sender, update);
+  const shared_bytes from_parts = take_parts(from, update);
   const shared_bytes init =
       update.has_init() ? blobs_.put(update.init().hash(), update.init().body()) : nullptr;
   std::vector<shared_bytes> track_blobs;
@@ -156,7 +162,14 @@ void feed_subscriber::take(node_id from, wire::packet& packet) {
   }
 }
 
-shared_bytes feed_subscriber::take_parts(peer_kind sender, wire::update& update) {
+void feed_subscriber::replace_corrupt(node_id from, const std::string& hash) {
+  log::error("a blob arrived corrupt, and is fetched again: check both machines' memory",
+             {{"from", view_.node(from).name()}});
+  corrupt_blobs_.Increment();
+  fetcher_.fetch_again(hash, from);
+}
+
+shared_bytes feed_subscriber::take_parts(node_id from, wire::update& update) {
   if (update.has_part()) {
     // Such as those that were sent before this site turned to this origin.
     for (const model::part& earlier : update.open().sealed().parts()) {
@@ -170,13 +183,20 @@ shared_bytes feed_subscriber::take_parts(peer_kind sender, wire::update& update)
   if (update.omitted_parts() == 0 || update.seals_size() != 1) {
     return nullptr;
   }
-  shared_bytes base = join_parts(blobs_, update);
-  if (base) {
-    bases_received_.at(static_cast<std::size_t>(sender))->Increment();
+  const peer_kind sender = kind_of(view_, from);
+  if (std::optional<std::string> base = join_parts(blobs_, update)) {
+    const std::string& hash = update.seals(0).sealed().base_hash();
+    if (util::sha256(*base) == hash) {
+      bases_received_.at(static_cast<std::size_t>(sender))->Increment();
+      return blobs_.put(hash, *std::move(base));
+    }
+    update.clear_omitted_parts();
+    update.clear_last_parts();
+    replace_corrupt(from, hash);
   } else if (sender != peer_kind::site) {
     update.clear_seals();  // the next heartbeat names it, and then it is requested whole, once for the site
   }
-  return base;
+  return nullptr;
 }
 
 std::vector<node_id> feed_subscriber::live_site_peers() const {

@@ -48,7 +48,8 @@ class feed_subscriber : public edge_feed {
   void receive(node_id from, wire::packet& packet);
   void take(node_id from, wire::packet& packet);
   /// Caches the part that the update brings, or the base that it completes. Null if it does neither.
-  shared_bytes take_parts(peer_kind sender, wire::update& update);
+  shared_bytes take_parts(node_id from, wire::update& update);
+  void replace_corrupt(node_id from, const std::string& hash);
   void forward(std::vector<node_id> site_peers, wire::packet& packet);
   [[nodiscard]] std::vector<node_id> live_site_peers() const;
   void report_changes();
@@ -67,6 +68,8 @@ class feed_subscriber : public edge_feed {
   update_builder updates_{peers_, view_, replica_, std::bind_front(&blob_fetcher::fetch, &fetcher_)};
   std::vector<std::function<void(const match&)>> watchers_;
   std::array<prometheus::Counter*, 3> bases_received_;  // by peer_kind
+  prometheus::Counter& corrupt_blobs_ = util::counter(
+      "touchline_corrupt_blobs_received_total", "Segments, parts, inits and logos that failed their hash.");
   prometheus::Gauge& cache_bytes_ =
       util::gauge("touchline_base_cache_bytes", "Base segments kept in memory.");
   prometheus::Gauge& clock_error_ = clock_error_gauge();

@@ -4,18 +4,18 @@
 
 namespace touchline::feed {
 
-shared_bytes join_parts(blob_cache& blobs, const wire::update& update) {
+std::optional<std::string> join_parts(const blob_cache& blobs, const wire::update& update) {
   const model::seal& sealed = update.seals(0).sealed();
   std::string base;
   for (const model::part& part : sealed.parts() | std::views::take(update.omitted_parts())) {
     const shared_bytes bytes = blobs.find(part.hash());
     if (!bytes) {
-      return nullptr;
+      return std::nullopt;
     }
     base += *bytes;
   }
   base += update.last_parts();
-  return blobs.put(sealed.base_hash(), std::move(base));
+  return base;
 }
 
 }  // namespace touchline::feed
