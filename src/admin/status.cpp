@@ -42,7 +42,7 @@ std::string problem_of(const edge_figures& figures) {
     return fmt::format("The newest segment took {:.1f} s to reach it. Check its links to the origins.",
                        static_cast<double>(figures.feed_lag_ms) / 1000);
   }
-  return "";
+  return figures.painter_problem;
 }
 
 /// The oldest reading comes first.

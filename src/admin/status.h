@@ -38,7 +38,8 @@ struct edge_figures {
   millis feed_lag_ms = 0;
   std::uint32_t lingering = 0;  // see edge/routes/lingering_players.h
   std::uint64_t epoch = 0;      // of its map
-  bool store_ready = true;      // see sessions/edge_sessions.h
+  std::string painter_problem;
+  bool store_ready = true;  // see sessions/edge_sessions.h
   bool disk_failing = false;
   bool holds_deliveries = false;
 };

@@ -82,7 +82,8 @@ class node final : viewer_link {
                .placement = {context.settings.capacity, context.settings.cores, file_limit(),
                              util::random_u64()},
                .on_wait = [this](millis wait_ms) { status_.record_wait(wait_ms); },
-               .takes_viewers = [this] { return !status_.missed_a_rotation(); }}),
+               .takes_viewers = [this] { return !status_.missed_a_rotation(); },
+               .cannot_draw = [this] { return compositor_.painter().fails_a_match(); }}),
         playlists_(edge_),
         joins_(edge_, context.settings.sign_in.max_sessions),
         sessions_(edge_),
@@ -126,13 +127,19 @@ class node final : viewer_link {
     return admin::refuse_doubtful_token(request, reply, status_.required());
   }
 
+  [[nodiscard]] std::string painter_problem() const {
+    return compositor_.painter().fails_a_match() ? "This edge cannot draw overlays. Its log says why. "
+                                                   "Install the whole package, and restart it."
+                                                 : "";
+  }
+
   admin::node_facts facts(const cluster::cluster_clock& time) {
     return {.problem = [this]() -> std::string {
               if (status_.missed_a_rotation()) {
                 return std::string(admin::retired_keys_problem);
               }
               return feed_->current() && session_store_->ready()
-                         ? ""
+                         ? painter_problem()
                          : "This node is catching up or has lost the feed. Use another, or wait.";
             },
             .time = time,
@@ -172,6 +179,7 @@ class node final : viewer_link {
             .feed_lag_ms = feed_lag_ms_,
             .lingering = router_.lingering(),
             .epoch = edge_.view.map().epoch(),
+            .painter_problem = painter_problem(),
             .store_ready = session_store_->ready(),
             .disk_failing = session_store_->disk_failing(),
             .holds_deliveries = sessions::metrics().pending_deliveries.Value() > 0};

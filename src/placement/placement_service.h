@@ -44,6 +44,8 @@ class viewer_host {
   [[nodiscard]] virtual bool serving() const = 0;
   /// If not, it is sent no viewer, even as a last resort.
   [[nodiscard]] virtual bool takes_viewers() const { return true; }
+  /// It can send video but no overlays, so its viewers go to any machine that has room for them.
+  [[nodiscard]] virtual bool impaired() const { return false; }
   /// The viewers that its loop and the network can serve within the promise, whatever its capacity says.
   [[nodiscard]] virtual std::uint32_t limit() const = 0;
   [[nodiscard]] virtual bool on_time() const { return true; }

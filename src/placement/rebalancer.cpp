@@ -21,7 +21,7 @@ constexpr std::size_t max_arrivals_remembered = 100'000;
 constexpr millis settle_after_ms = 2500;
 /// A place goes by itself after half of this, but requests that lay unread at a frozen machine renew it.
 constexpr millis old_place_memory_ms = 60'000;
-constexpr std::array reason_names{"drain", "displaced", "late", "homeward"};
+constexpr std::array reason_names{"drain", "displaced", "late", "homeward", "impaired"};
 
 std::size_t a_second(double moves) {
   return std::max<std::size_t>(1, static_cast<std::size_t>(moves));
@@ -83,6 +83,9 @@ void rebalancer::tick() {
   if (ticks_ % ticks_per_second != 0) {
     return;
   }
+  if (machine_.impaired()) {
+    evacuate();
+  }
   if (searching_.empty() && admission_.bounds().running_late() && loads_.may_have_room(need::roomy)) {
     shed();
   }
@@ -141,6 +144,15 @@ void rebalancer::drain() {
       }
     } else if (const auto to = failover_.successor(viewer.session.session, avoided(viewer))) {
       move(viewer.session.session, *to, reason::drain);
+    }
+  }
+}
+
+/// Unlike a drain, it leaves those for whom there is no better place.
+void rebalancer::evacuate() {
+  for (const viewer_slot& viewer : slots_where([](const viewer_slot& each) { return each.movable; })) {
+    if (!start(viewer, reason::impaired, {{need::on_time}})) {
+      return;
     }
   }
 }

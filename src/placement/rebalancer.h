@@ -30,7 +30,7 @@ class rebalancer {
   void displaced_arrived(const session_id& session);
 
  private:
-  enum class reason : std::uint8_t { drain, displaced, late, homeward };
+  enum class reason : std::uint8_t { drain, displaced, late, homeward, impaired };
   using slot_filter = std::function<bool(const viewer_slot&)>;
 
   struct arrival {
@@ -48,6 +48,7 @@ class rebalancer {
   void release_old_places();
   void release_at_returned_machines();
   void drain();
+  void evacuate();
   void relocate_displaced();
   void shed();
   void return_home();

@@ -9,13 +9,10 @@ namespace touchline::render {
 
 class match_compositor final : public compositor {
  public:
-  match_compositor(util::scheduler& clock, feed::follower& feed, executor run) : pixels_(clock, feed, run) {
-    feed.watch([run = std::move(run), warm = false](const feed::match& match) mutable {
-      if (match.info.choices().pixels() && match.info.ended_ms() == 0 && !std::exchange(warm, true)) {
-        run(pixel_compositor::warm_up, [](double /*cpu_ms*/) {});
-      }
-    });
-  }
+  match_compositor(util::scheduler& clock, feed::follower& feed, executor run)
+      : pixels_(clock, feed, std::move(run)) {}
+
+  [[nodiscard]] const painter_check& painter() const { return pixels_.painter(); }
 
   void load(const model::match_info& match, const model::seal& sealed,
             const std::function<void()>& done) override {

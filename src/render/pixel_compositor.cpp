@@ -15,16 +15,6 @@ util::json plain_score(const model::match_info& match, const model::seal& sealed
 
 }  // namespace
 
-void pixel_compositor::warm_up() {
-  try {
-    const pixels::layout places(pixels::width_for_height(720));
-    pixels::band_cache().get(places, places.area_of(pixels::band_column::sponsor, pixels::band_part::whole),
-                             pixels::sponsor_whole({{"sponsor", "Touchline"}}, ""));
-  } catch (const std::exception& failure) {
-    log::error("this machine cannot draw bands", {{"cause", failure.what()}});
-  }
-}
-
 void pixel_compositor::load(const model::match_info& match, const model::seal& sealed,
                             const std::function<void()>& done) {
   auto count_down = [left = std::make_shared<int>(sealed.sponsors_size() + 1), done] {
@@ -62,7 +52,7 @@ void pixel_compositor::draw_plain(const std::string& init_hash, const util::json
   plain_bands& known = plain_[key];
   known.wanted_ms = clock_.now_ms();
   shared_bytes init = bytes_of(init_hash);
-  if (!init || !known.bands.empty()) {
+  if (!init || (!known.bands.empty() && !known.blank)) {
     done();
     return;
   }
@@ -70,19 +60,26 @@ void pixel_compositor::draw_plain(const std::string& init_hash, const util::json
   if (known.waiting.size() > 1) {
     return;
   }
-  auto drawn = std::make_shared<held_bands>();
+  auto drawn = std::make_shared<plain_bands>(plain_bands{.blank = true});
   run_(
-      [drawn, cache = bands_, init = std::move(init), score] {
+      [drawn, cache = usable_bands(), init = std::move(init), score] {
         try {
           const pixels::layout places(media::h264::read_avc_track(*init).stream.sequence.width());
-          *drawn = draw_plain_bands(*cache, places, score);
+          drawn->bands = blank_bands(places);
+          if (cache) {
+            *drawn = {.bands = draw_plain_bands(*cache, places, score)};
+          }
         } catch (const std::exception& failure) {
-          log::error("this machine cannot draw bands", {{"cause", failure.what()}});
+          log::error("the plain bands could not be drawn", {{"cause", failure.what()}});
         }
       },
       [this, key, drawn](double /*cpu_ms*/) {
+        if (drawn->blank) {
+          painter_.try_again();
+        }
         plain_bands& finished = plain_.at(key);
-        finished.bands = std::move(*drawn);
+        finished.bands = std::move(drawn->bands);
+        finished.blank = drawn->blank;
         finished.wanted_ms = clock_.now_ms();
         for (const auto& each : std::exchange(finished.waiting, {})) {
           each();
@@ -134,7 +131,7 @@ std::shared_ptr<const prepared_source> pixel_compositor::prepare(const source_ke
   // The origin has counted the key frames. All that matters here is that the first part had one.
   pixels::splicer spliced(*init, *base, key.part > 1 ? 1 : 0,
                           key.redraws ? pixels::earlier_bands::redraw : pixels::earlier_bands::repeat);
-  return make_pixel_source(match, sealed, std::move(spliced), std::move(logos), bands_, key.part,
+  return make_pixel_source(match, sealed, std::move(spliced), std::move(logos), usable_bands(), key.part,
                            plain->second.bands);
 }
 

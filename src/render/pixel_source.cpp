@@ -17,6 +17,9 @@ using pixels::band_column;
 using pixels::band_part;
 using band_list = absl::InlinedVector<const pixels::placed_band*, 5>;
 
+/// In the order of a plain segment's held bands.
+constexpr std::array plain_columns{band_column::score, band_column::stats, band_column::sponsor};
+
 /// A band's place, and the choices that it depends on. The others are 0.
 struct band_key {
   band_column column;
@@ -53,6 +56,9 @@ class pixel_source final : public prepared_source {
   }
 
   [[nodiscard]] buffer_chain render(combination variant) const override {
+    if (!cache_) {
+      throw std::runtime_error("this machine cannot draw bands");
+    }
     const auto [language, stats, sponsor] = variant;
     const model::sponsor* record = overlay::find_record(sealed_.sponsors(), sponsor);
     if (record != nullptr && !record->logo_hash().empty() && !logos_.contains(sponsor)) {
@@ -112,8 +118,10 @@ class pixel_source final : public prepared_source {
   [[nodiscard]] band make_band(const band_key& key, const util::json& descriptor) const {
     const pixels::area where = base_.places().area_of(key.column, key.part);
     std::shared_ptr<const pixels::encoded_band> encoded;
-    if (const auto found = logos_.find(key.choices.sponsor);
-        key.column == band_column::sponsor && !key.plain && found != logos_.end()) {
+    if (key.plain && !plain_bands_.empty()) {
+      encoded = plain_bands_.at(std::ranges::find(plain_columns, key.column) - plain_columns.begin());
+    } else if (const auto found = logos_.find(key.choices.sponsor);
+               key.column == band_column::sponsor && !key.plain && found != logos_.end()) {
       encoded = cache_->get(base_.places(), where,
                             pixels::sponsor_whole(descriptor, util::to_hex(found->second.hash)),
                             *found->second.file);
@@ -166,6 +174,16 @@ held_bands draw_plain_bands(pixels::band_cache& cache, const pixels::layout& pla
   return {cache.get(places, places.area_of(band_column::score, band_part::whole), score),
           cache.get(places, places.area_of(band_column::stats, band_part::whole), pixels::empty_band()),
           cache.get(places, places.area_of(band_column::sponsor, band_part::whole), pixels::empty_band())};
+}
+
+held_bands blank_bands(const pixels::layout& places) {
+  held_bands bands;
+  for (const band_column column : plain_columns) {
+    const pixels::area where = places.area_of(column, band_part::whole);
+    bands.push_back(std::make_shared<const pixels::encoded_band>(
+        where.rows, pixels::encode_band(pixels::image(where.columns, 1)).front()));
+  }
+  return bands;
 }
 
 std::shared_ptr<const prepared_source> make_pixel_source(const model::match_info& match,

@@ -21,9 +21,11 @@ using held_bands = std::vector<std::shared_ptr<const pixels::encoded_band>>;
 
 /// Draws and encodes all that a plain segment needs. `score` is pixels::score_figures() of its descriptor.
 held_bands draw_plain_bands(pixels::band_cache& cache, const pixels::layout& places, const util::json& score);
+/// Black ones in their place, which need no painter.
+held_bands blank_bands(const pixels::layout& places);
 
 /// `part` counts from 1, and `base` is then made of that part alone; 0 is the whole segment. With
-/// `plain_bands`, plain() only joins buffers.
+/// `plain_bands`, plain() only joins buffers. Without a `cache`, render() throws.
 std::shared_ptr<const prepared_source> make_pixel_source(const model::match_info& match,
                                                          const model::seal& sealed, pixels::splicer base,
                                                          logo_table logos,

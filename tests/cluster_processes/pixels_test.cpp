@@ -98,5 +98,45 @@ TEST(pixels, a_segment_delivered_without_a_receipt_counts_once_in_a_figure_of_it
               HasSubstr("1 delivered without"));
 }
 
+TEST(pixels, an_edge_that_cannot_draw_says_so_sends_plain_video_and_passes_its_viewers_on) {
+  namespace fs = std::filesystem;
+  running_cluster cluster(3, 1);
+  cluster.create_match("final", catalogue);
+  const hls_output base = encode_hls(pixels::moving_picture(25, 2) + " " + pixels::base_arguments(360));
+  ASSERT_EQ(
+      cluster.ask_origins("PUT", "/v1/matches/final/init", cluster.file().publisher_token, base.init).status,
+      201);
+  cluster.publish_segment("final", 0, base.segments.at(0));
+  const std::string session = cluster.join("s0-m0", "final")["urls"][0];
+  const std::string edge = cluster.node_at(session);
+
+  // A copy of the program has no modules beside it.
+  const scratch_folder bare;
+  fs::copy(TOUCHLINE_PROGRAM, bare.path() / "touchline");
+  cluster.kill(edge);
+  const ctl::child_process restarted(
+      {{bare.path() / "touchline", "node", "--settings", cluster.file().settings_file, "--name", edge,
+        "--data-dir", fs::path(cluster.file().node(edge).data_dir).parent_path()},
+       bare.path() / "log"});
+  const auto health = [&] { return http("GET", cluster.url(edge) + "/healthz"); };
+  ASSERT_TRUE(eventually([&] { return health().body.find("cannot draw") != std::string::npos; }));
+  EXPECT_TRUE(eventually([&] {
+    return run_program({"status", "--cluster", cluster.dir()}).output.find("cannot draw") !=
+           std::string::npos;
+  }));
+  EXPECT_NE(cluster.node_at(cluster.join(edge, "final")["urls"][0].get<std::string>()), edge);
+
+  answer got;
+  ASSERT_TRUE(eventually([&] { return (got = http("GET", session + "/0.m4s")).status == 200; }));
+  EXPECT_EQ(receipt_in(got.body), "");
+  EXPECT_TRUE(pixels::samples_in(http("GET", session + "/init.mp4").body + got.body, "640:288:0:0") ==
+              pixels::samples_in(base.init + base.segments.at(0), "640:288:0:0"));
+  EXPECT_TRUE(eventually([&] { return http("GET", session + "/1.m4s?wait=100").status == 307; }));
+
+  fs::create_symlink(fs::path(TOUCHLINE_PROGRAM).replace_filename("touchline-painter.so"),
+                     bare.path() / "touchline-painter.so");
+  EXPECT_TRUE(eventually([&] { return health().status == 200; }));
+}
+
 }  // namespace
 }  // namespace touchline::testing

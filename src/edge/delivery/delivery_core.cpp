@@ -10,6 +10,7 @@ delivery_core::delivery_core(const delivery_context& context)
     : clock_(context.clock),
       outage_(context.outage),
       takes_viewers_(context.takes_viewers),
+      cannot_draw_(context.cannot_draw),
       health_(context.clock, context.peers, context.view, context.gossip),
       urls_(context.view, context.signer),
       viewers_(context.clock, context.sessions),
