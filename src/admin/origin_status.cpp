@@ -24,6 +24,7 @@ constexpr millis relay_after_ms = status_period_ms * 3 / 2;
 constexpr millis cut_after_ms = status_period_ms * 3 / 2;
 /// Totals are promised within 30 s.
 constexpr millis stale_totals_ms = 20'000;
+constexpr std::size_t max_unready_listed = 32;
 constexpr const char* last_step_problem =
     "It lacks the last step of a rotation. Copy its host's keys folder to it again.";
 
@@ -62,6 +63,7 @@ void origin_status::on_report(node_id from, std::string_view bytes) {
     snapshot_wanted_ = snapshot_wanted_ || report.snapshot_wanted();
     if (view_.node(from).role() == cluster::origin) {
       required_.hear(from, report);
+      required_.renew(report, time_.now_ms());
       std::ranges::for_each(report.relayed(), std::bind_front(&origin_status::take_relayed, this));
       report.clear_relayed();
     }
@@ -138,18 +140,33 @@ void origin_status::list_cuts(json& problems) const {
   }
 }
 
-status_report origin_status::keys_report() const {
-  status_report said;
-  said.set_required_keys_generation(facts_.keys.required_generation);
-  said.set_finished_secret(facts_.keys.finished_secret);
-  return said;
+/// For an origin that is left alone. An edge can only withhold its word, so none can lock the operator out.
+void origin_status::renew_keys_by_edges() {
+  std::size_t edges = 0;
+  std::vector<const status_report*> agreeing;
+  for (node_id id = 0; view_.knows(id); ++id) {
+    if (view_.node(id).role() != cluster::edge || view_.node(id).state() != cluster::active) {
+      continue;
+    }
+    ++edges;
+    if (const status_report* report = recent_report(id);
+        report != nullptr && report->keys_generation() <= facts_.keys.generation) {
+      agreeing.push_back(report);
+    }
+  }
+  if (2 * agreeing.size() > edges) {
+    required_.renew(*std::ranges::min(agreeing, {}, &status_report::sent_ms), time_.now_ms());
+  }
 }
 
 void origin_status::tick() {
+  renew_keys_by_edges();
   status_report own = keys_report();
-  if (facts_.keys.generation > 0) {
-    sites_.announce(cluster::topic::keys, own.SerializeAsString());
+  if (const std::optional<millis> now_ms = time_.now_ms()) {
+    own.set_sent_ms(*now_ms);
   }
+  sites_.announce(cluster::topic::keys, own.SerializeAsString());
+  own.set_unready(!facts_.problem().empty());
   own.set_problem(own_problem());
   own.set_keys_generation(facts_.keys.generation);
   add_relaying(own);
@@ -371,6 +388,19 @@ json origin_status::describe_etcd() const {
   return members;
 }
 
+std::vector<std::string> origin_status::unready_nodes() const {
+  std::vector<std::string> urls;
+  for (node_id id = 0; view_.knows(id) && urls.size() < max_unready_listed; ++id) {
+    const cluster::node_entry& node = view_.node(id);
+    const status_report* report = recent_report(id);
+    if ((node.state() == cluster::active || node.state() == cluster::dead) &&
+        (id == view_.self() ? !facts_.problem().empty() : report == nullptr || report->unready())) {
+      urls.push_back(node.public_url());
+    }
+  }
+  return urls;
+}
+
 /// An origin that has no cluster time says so in the snapshot, and decides nothing by this.
 millis origin_status::shown_time_ms() const {
   return time_.now_ms().value_or(clock_.wall_ms());
@@ -432,7 +462,8 @@ json origin_status::snapshot() const {
           {"epoch", view_.map().epoch()},  {"network", std::move(network)},
           {"sites", std::move(sites)},     {"origins", std::move(origins)},
           {"matches", std::move(matches)}, {"lost", std::move(lost)},
-          {"etcd", std::move(etcd)},       {"problems", std::move(problems)}};
+          {"etcd", std::move(etcd)},       {"problems", std::move(problems)},
+          {"unready", unready_nodes()}};
 }
 
 }  // namespace touchline::admin

@@ -51,10 +51,11 @@ class origin_status {
   [[nodiscard]] bool missed_a_rotation() const { return required_.missed(); }
   [[nodiscard]] const required_keys& required() const { return required_; }
   /// What this origin's keys require of other nodes.
-  [[nodiscard]] status_report keys_report() const;
+  [[nodiscard]] status_report keys_report() const { return required_.own_report(); }
   /// Takes an origin's, as etcd has it.
   void hear_stored_keys(node_id origin, const status_report& said) {
     required_.hear(origin, said, required_keys::source::store);
+    required_.renew(said, time_.now_ms());
   }
 
  private:
@@ -69,6 +70,7 @@ class origin_status {
   void add_relaying(status_report& own) const;
   [[nodiscard]] std::vector<node_id> cut_from() const;
   void list_cuts(util::json& problems) const;
+  void renew_keys_by_edges();
   void tick();
   void answer_held();
   [[nodiscard]] bool isolated() const;
@@ -82,6 +84,8 @@ class origin_status {
   [[nodiscard]] std::optional<std::uint32_t> viewers_left(node_id edge, const machine_status& machine) const;
   [[nodiscard]] util::json describe_origin(node_id id) const;
   [[nodiscard]] util::json describe_etcd() const;
+  /// The URLs of the first few nodes in service that are silent, or last said that their /healthz fails.
+  [[nodiscard]] std::vector<std::string> unready_nodes() const;
   [[nodiscard]] std::uint32_t newest_keys_generation() const;
   [[nodiscard]] std::string own_problem() const;
   [[nodiscard]] std::string problem_in(const status_report& report) const;

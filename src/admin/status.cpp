@@ -66,6 +66,10 @@ status_report summarise(const std::deque<reading>& window) {
   report.set_holds_deliveries(now.figures.holds_deliveries);
   report.set_epoch(now.figures.epoch);
   report.set_current(now.figures.current);
+  report.set_unready(!now.figures.healthy);
+  if (now.figures.cluster_ms) {
+    report.set_sent_ms(*now.figures.cluster_ms);
+  }
   report.set_cut_off(now.figures.cut_off);
   report.set_feed_lag_ms(now.figures.feed_lag_ms);
   report.set_window_ms(static_cast<std::uint32_t>(now.at_ms - before.at_ms));
@@ -95,6 +99,10 @@ struct edge_status::state {
       readings.pop_front();
     }
     status_report message = summarise(readings);
+    // An origin that has yet to be upgraded says nothing of keys that were never rotated.
+    if (readings.back().figures.current_for_ms > 3 * status_period_ms) {
+      required.renew({}, std::nullopt);
+    }
     message.set_problem(required.missed() ? std::string(retired_keys_problem)
                                           : problem_of(readings.back().figures));
     message.set_keys_generation(keys.generation);
@@ -105,6 +113,14 @@ struct edge_status::state {
     while (!held.empty() && clock.now_ms() - held.front().since_ms > max_hold_ms) {
       held.front().reply.problem(503, "This edge hears from no origin. Ask an origin or another edge.");
       held.pop_front();
+    }
+  }
+
+  void on_keys(node_id from, const status_report& said) {
+    const bool by_edge = said.has_keys_generation();  // which origins do not announce
+    required.hear(from, said, by_edge ? required_keys::source::edge : required_keys::source::mesh);
+    if (const edge_figures now = figures(); !by_edge || !now.cut_off) {
+      required.renew(said, now.cluster_ms);
     }
   }
 
@@ -141,9 +157,9 @@ edge_status::edge_status(util::scheduler& clock, cluster::gossip& gossip, cluste
   state_->reporting.every(status_period_ms, [this] { state_->report(); });
   gossip.on_broadcast(cluster::topic::status,
                       [this](node_id, std::string_view bytes) { state_->on_snapshot(bytes); });
-  gossip.on_broadcast(cluster::topic::keys, [this](node_id origin, std::string_view bytes) {
+  gossip.on_broadcast(cluster::topic::keys, [this](node_id from, std::string_view bytes) {
     if (status_report said; said.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-      state_->required.hear(origin, said);
+      state_->on_keys(from, said);
     }
   });
 }
@@ -156,6 +172,12 @@ void edge_status::record_wait(millis wait_ms) {
 
 const required_keys& edge_status::required() const {
   return state_->required;
+}
+
+std::string edge_status::keys_note() const {
+  status_report said = state_->required.own_report();
+  said.set_keys_generation(state_->keys.generation);
+  return said.SerializeAsString();
 }
 
 void edge_status::serve(http::response_handle reply) {

@@ -42,11 +42,14 @@ struct edge_figures {
   bool store_ready = true;  // see sessions/edge_sessions.h
   bool disk_failing = false;
   bool holds_deliveries = false;
+  bool healthy = true;
+  std::optional<millis> cluster_ms;
+  millis current_for_ms = 0;  // without a break
 };
 
 class edge_status {
  public:
-  /// `figures` is called once a second.
+  /// `figures` is called a few times a second.
   edge_status(util::scheduler& clock, cluster::gossip& gossip, cluster::keys& keys,
               std::function<edge_figures()> figures);
   ~edge_status();
@@ -55,6 +58,8 @@ class edge_status {
   void record_wait(millis wait_ms);
   [[nodiscard]] bool missed_a_rotation() const { return required().missed(); }
   [[nodiscard]] const required_keys& required() const;
+  /// What this edge says of its keys to another that lacks the feed.
+  [[nodiscard]] std::string keys_note() const;
   /// GET /v1/status, after the operator's token has been checked. It may hold the request for a few seconds.
   void serve(http::response_handle reply);
 

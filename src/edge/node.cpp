@@ -92,6 +92,7 @@ class node final : viewer_link {
         operations_(context.settings.secrets, sign_in_, session_store_->impressions(), facts(context.time)),
         router_(edge_, sign_in_,
                 {core_.segments(), core_.standbys(), playlists_, joins_, sessions_, operations_}) {
+    feed_->tell_stranded_sites([this] { return status_.keys_note(); });
     feed_->watch([this, &loop = context.loop, &time = context.time,
                   started_ms = context.loop.now_ms()](const feed::match& match) {
       playlists_.match_changed(match);
@@ -133,15 +134,17 @@ class node final : viewer_link {
                                                  : "";
   }
 
+  [[nodiscard]] std::string problem() const {
+    if (status_.missed_a_rotation()) {
+      return std::string(admin::retired_keys_problem);
+    }
+    return feed_->current() && session_store_->ready() && status_.required().leased()
+               ? painter_problem()
+               : "This node is catching up or has lost the feed. Use another, or wait.";
+  }
+
   admin::node_facts facts(const cluster::cluster_clock& time) {
-    return {.problem = [this]() -> std::string {
-              if (status_.missed_a_rotation()) {
-                return std::string(admin::retired_keys_problem);
-              }
-              return feed_->current() && session_store_->ready()
-                         ? painter_problem()
-                         : "This node is catching up or has lost the feed. Use another, or wait.";
-            },
+    return {.problem = [this] { return problem(); },
             .time = time,
             .with_match =
                 [this](std::string_view name, freshness needed, http::response_handle reply,
@@ -182,7 +185,10 @@ class node final : viewer_link {
             .painter_problem = painter_problem(),
             .store_ready = session_store_->ready(),
             .disk_failing = session_store_->disk_failing(),
-            .holds_deliveries = sessions::metrics().pending_deliveries.Value() > 0};
+            .holds_deliveries = sessions::metrics().pending_deliveries.Value() > 0,
+            .healthy = problem().empty(),
+            .cluster_ms = edge_.time.now_ms(),
+            .current_for_ms = feed_->current_for_ms()};
   }
 
   millis feed_lag_ms_ = 0;

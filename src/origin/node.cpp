@@ -100,7 +100,7 @@ class node {
     if (std::string unusable = etcd_.problem(); !unusable.empty()) {
       return unusable;
     }
-    if (!publishing_.healthy() || view_.map().epoch() == 0) {
+    if (!publishing_.healthy() || view_.map().epoch() == 0 || !status_.required().leased()) {
       return "This origin is catching up, or etcd does not answer it. Use another, or wait.";
     }
     // Whoever restarts machines in turn takes health for leave to stop the next.

@@ -37,6 +37,8 @@ TEST(RequiredKeys, ANodeThatMissedARotationTakesNoTokenEvenForItsMetrics) {
     }
     return asked.get();
   };
+  EXPECT_EQ(metrics_status(), 503) << "it has heard nobody yet";
+  required.renew({}, std::nullopt);
   EXPECT_EQ(metrics_status(), 200);
   status_report said;
   said.set_required_keys_generation(2);
@@ -51,7 +53,9 @@ TEST(RequiredKeys, AHostsKeysSayWhichTokenIsTheOldOne) {
     const auto doubts_other_value = [&](const char* stage) {
       secrets.set_rotation(name, {{stage, "the other value"}});
       cluster::keys own = secrets.for_host("host", {}, false).for_node(std::nullopt);
-      const required_keys required(world[0], own);
+      required_keys required(world[0], own);
+      required.renew({}, std::nullopt);
+      world.run_for(5000);
       EXPECT_EQ(required.doubt_about(secrets.text(name)), "");
       return !required.doubt_about("the other value").empty();
     };

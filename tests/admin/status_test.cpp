@@ -1,7 +1,6 @@
 #include "admin/status.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "admin/origin_status.h"
@@ -31,8 +30,8 @@ struct wire : cluster::gossip, cluster::broadcaster {
   [[nodiscard]] bool alive(node_id) const override { return true; }
   void on_report(cluster::topic, cluster::gossip_handler handler) override { to_origin = std::move(handler); }
   void announce(cluster::topic about, std::string bytes) override {
-    ++announcements;
-    if (connected) {
+    announcements += about == cluster::topic::status ? 1 : 0;
+    if (connected && to_edge.contains(about)) {
       to_edge.at(about)(2, bytes);
     }
   }
@@ -41,7 +40,7 @@ struct wire : cluster::gossip, cluster::broadcaster {
   std::map<cluster::topic, cluster::gossip_handler> to_edge;
   std::string last_report;
   bool connected = true;
-  int announcements = 0;
+  int announcements = 0;  // of the snapshot
 };
 
 /// Edge 0 in site a, edge 1 in site b, and origins 2 and 3.
@@ -417,15 +416,56 @@ TEST_F(Status, AnEdgeThatHearsNoOriginRefusesARetiredToken) {
   }
 }
 
-TEST_F(Status, KnownIssueAnEdgeThatHearsNoOriginRefusesATokenThatWasRetiredByForce) {
+TEST_F(Status, AnEdgeThatHearsNoOriginRefusesATokenThatWasRetiredByForce) {
   edge_keys = {.operator_token = {{util::sha256("old")}}};
+  EXPECT_FALSE(edge_takes("old")) << "it has the feed, but no word of the keys yet";
+  run_with_all(2);
+  EXPECT_TRUE(edge_takes("old"));
   link.connected = false;
   origin_keys = {.generation = 3, .required_generation = 2, .finished_secret = "operator_token"};
-  run_with_all(600);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(edge_takes("old")), "");
+  for (const int seconds : {10, 600}) {
+    run_with_all(seconds);
+    EXPECT_FALSE(edge_takes("old"));
+  }
   link.connected = true;
   run_with_all(2);
   EXPECT_FALSE(edge_takes("old"));
+}
+
+TEST_F(Status, WordOfTheKeysThatLayUnreadInAFrozenEdgeRenewsNothing) {
+  edge_keys = {.operator_token = {{util::sha256("old")}}};
+  status_report said;
+  said.set_sent_ms(1'000'000);
+  figures.cluster_ms = 1'060'000;
+  link.to_edge.at(cluster::topic::keys)(2, said.SerializeAsString());
+  EXPECT_FALSE(edge_takes("old"));
+}
+
+TEST_F(Status, AnEdgeTakesTokensBesideOriginsThatSayNothingOfKeys) {
+  edge_keys = {.operator_token = {{util::sha256("token")}}};
+  link.connected = false;
+  figures.current_for_ms = 4000;
+  run_with_all(1);
+  EXPECT_TRUE(edge_takes("token"));
+}
+
+TEST_F(Status, EdgesThatAreCutOffTogetherDoNotVouchForEachOthersKeys) {
+  edge_keys = {.operator_token = {{util::sha256("token")}}};
+  for (const bool cut_off : {true, false}) {
+    figures.cut_off = cut_off;
+    link.to_edge.at(cluster::topic::keys)(1, edge.keys_note());
+    EXPECT_EQ(edge_takes("token"), !cut_off);
+  }
+}
+
+TEST_F(Status, AnOriginThatIsLeftAloneTakesTokensWhileMostEdgesHaveNoNewerKeys) {
+  origin_keys = {.operator_token = {{util::sha256("token")}}};
+  others.erase(3);
+  run_with_all(60);
+  EXPECT_EQ(origin.required().doubt_about("token"), "");
+  others[1].set_keys_generation(3);
+  run_with_all(12);
+  EXPECT_NE(origin.required().doubt_about("token"), "");
 }
 
 TEST_F(Status, ADrainedSiteThatIsStoppedIsNoFault) {

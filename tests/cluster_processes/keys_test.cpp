@@ -180,6 +180,37 @@ TEST(Keys, AnEdgeThatHearsNoOriginStopsGivingOutItsLedger) {
   EXPECT_NE(http("POST", url, token).body.find("hears no origin"), std::string::npos);
 }
 
+TEST(Keys, WithNoOriginEdgesTellEachOtherWhichTokensAreRetired) {
+  running_cluster cluster(3, 1);
+  const ctl::cluster_file before = cluster.file();
+  const scratch_folder old;
+  fs::copy(cluster.dir() / "keys", old.path() / "keys");
+  fs::copy(before.settings_file, old.path());
+  for (const char* node : {"s0-m0", "s1-m0", "s2-m0", "origin0", "origin1", "origin2"}) {
+    cluster.kill(node);
+  }
+  for (const char* step : {"start", "switch", "finish"}) {
+    ASSERT_EQ(run_program({"rotate", "--cluster", cluster.dir(), "monitor_token", step, "--force"}).status,
+              0);
+  }
+  const ctl::child_process passed_over(
+      {program_with({"node", "--settings", old.path() / "touchline.toml", "--name", "s0-m0", "--data-dir",
+                     fs::path(before.node("s0-m0").data_dir).parent_path()}),
+       old.path() / "s0-m0.log"});
+  const auto refuses_with = [&](std::string_view words) {
+    const answer got = http("GET", cluster.url("s0-m0") + "/metrics", before.monitor_token);
+    EXPECT_NE(got.status, 200);
+    return got.status == 200 || got.body.find(words) != std::string::npos;
+  };
+  EXPECT_TRUE(eventually([&] { return refuses_with("hears no origin"); }));
+  cluster.restart("s1-m0");
+  cluster.restart("s2-m0");
+  EXPECT_TRUE(eventually([&] { return refuses_with("missed a rotation"); }));
+  const std::string token = ctl::read_cluster_file(cluster.dir()).monitor_token;
+  EXPECT_TRUE(
+      eventually([&] { return http("GET", cluster.url("s1-m0") + "/metrics", token).status == 200; }));
+}
+
 TEST(Keys, ARemovedMachinesHostIsGivenNoNewSecret) {
   const running_cluster cluster(3, 1);
   ASSERT_EQ(run_program({"keys", "--dir", cluster.dir()}).status, 0);

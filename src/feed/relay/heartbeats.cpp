@@ -87,7 +87,7 @@ void heartbeats::pulse() {
   packet.mutable_up()->set_clock_ms(clock_.now_ms());
   if (duty_ != duty::none) {
     pulse_upstreams(packet);
-    survey_.next_round(duty_ == duty::standby);
+    survey_.next_round(duty_ == duty::standby, current());
   }
   pulse_relays(std::move(packet));
 }
@@ -204,24 +204,33 @@ bool heartbeats::hear(node_id from, const wire::beat& beat) {
     }
   }
   for (const wire::note& note : beat.broadcasts()) {
-    if (view_.knows(note.from()) && broadcasts_.deliver(note) && next_beat_.pending() &&
-        broadcast_filter_.passes(note)) {
-      broadcasts_down_.put(note);
-    }
+    take_broadcast(note);
   }
   return true;
+}
+
+void heartbeats::take_broadcast(const wire::note& note) {
+  if (view_.knows(note.from()) && note.from() != view_.self() && broadcasts_.deliver(note) &&
+      next_beat_.pending() && broadcast_filter_.passes(note)) {
+    broadcasts_down_.put(note);
+  }
 }
 
 void heartbeats::hear(node_id from, const wire::feed_query& query) {
   wire::packet packet;
   packet.mutable_feed_answer()->set_queried_ms(query.sent_ms());
-  packet.mutable_feed_answer()->set_has_feed(current() &&
-                                             clock_.now_ms() - current_since_ms_ >= outage_spread_ms);
+  packet.mutable_feed_answer()->set_has_feed(current_for_ms() >= outage_spread_ms);
+  if (query.lacks_feed() && keys_note_) {
+    *packet.mutable_feed_answer()->mutable_keys() = writer_.write(cluster::topic::keys, keys_note_());
+  }
   send(peers_, from, packet);
 }
 
 void heartbeats::hear(node_id from, const wire::feed_answer& answer) {
   survey_.on_answer(from, answer, current_until_ms());
+  if (answer.has_keys()) {
+    take_broadcast(answer.keys());
+  }
 }
 
 void heartbeats::level_with(node_id from, const wire::beat& beat) {

@@ -50,6 +50,7 @@ class heartbeats {
   [[nodiscard]] millis current_until_ms() const;
   [[nodiscard]] millis in_touch_until_ms() const;
   [[nodiscard]] bool current() const { return clock_.now_ms() <= current_until_ms(); }
+  [[nodiscard]] millis current_for_ms() const { return current() ? clock_.now_ms() - current_since_ms_ : 0; }
   [[nodiscard]] bool cut_off() const { return !current() && clock_.now_ms() > in_touch_until_ms(); }
   [[nodiscard]] bool alive(node_id site_peer) const;
   /// Whom to ask for a base, best first.
@@ -59,6 +60,7 @@ class heartbeats {
 
   void tell_site(cluster::topic about, std::string bytes);
   void tell_origins(cluster::topic about, std::string bytes);
+  void tell_stranded_sites(std::function<std::string()> keys_note) { keys_note_ = std::move(keys_note); }
   gossip_inbox& site_notes() { return site_notes_; }
   gossip_inbox& broadcasts() { return broadcasts_; }
 
@@ -69,6 +71,7 @@ class heartbeats {
   void pulse_relays(wire::packet packet);
   void pulse_upstreams(wire::packet packet);
   void beat();
+  void take_broadcast(const wire::note& note);
   [[nodiscard]] wire::packet bare_beat() const;
 
   util::scheduler& clock_;
@@ -77,6 +80,7 @@ class heartbeats {
   cluster::cluster_clock& time_;
   std::uint64_t incarnation_;
   std::function<wire::position()> position_;
+  std::function<std::string()> keys_note_;
 
   last_seen_table heard_{clock_};       // directly, and through neighbours that have lost the origins
   last_seen_table site_peers_{clock_};  // directly or through a relay

@@ -20,11 +20,12 @@ std::size_t site_count(const cluster::map_view& view) {
 
 }  // namespace
 
-void outage_survey::next_round(bool standby) {
+void outage_survey::next_round(bool standby, bool has_feed) {
   const std::size_t sites = site_count(view_);
   answers_needed_ = sites >= sites_for_two_faults ? 2 : 1;
   wire::packet packet;
   packet.mutable_feed_query()->set_sent_ms(clock_.now_ms());
+  packet.mutable_feed_query()->set_lacks_feed(!has_feed);
   if (sites == 1) {  // the other machines stand in for sites, and one that is alone queries itself
     std::vector<node_id> machines = relay_order(view_, view_.own_site());
     if (machines.size() > 1) {

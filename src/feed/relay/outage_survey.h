@@ -23,7 +23,7 @@ class outage_survey {
       : clock_(clock), peers_(peers), view_(view) {}
 
   /// Call it once a heartbeat while this machine is a relay. The standby queries other machines.
-  void next_round(bool standby);
+  void next_round(bool standby, bool has_feed);
   /// `lapsed_ms` is when this node's feed lapsed, or will.
   void on_answer(node_id from, const wire::feed_answer& answer, millis lapsed_ms);
 

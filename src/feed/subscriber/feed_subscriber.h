@@ -25,6 +25,7 @@ class feed_subscriber : public edge_feed {
                   std::size_t cache_bytes = default_cache_bytes);
 
   [[nodiscard]] bool current() const override { return beats_.current(); }
+  [[nodiscard]] millis current_for_ms() const override { return beats_.current_for_ms(); }
   [[nodiscard]] std::optional<millis> confirmed_ms() const override { return beats_.confirmed_ms(); }
   [[nodiscard]] const match* find(match_id id) const override { return replica_.find(id); }
   [[nodiscard]] const match* find(std::string_view name) const override { return replica_.find(name); }
@@ -39,6 +40,9 @@ class feed_subscriber : public edge_feed {
   void on_site_message(cluster::topic about, cluster::gossip_handler handler) override;
   void tell_origins(cluster::topic about, std::string bytes) override;
   void on_broadcast(cluster::topic about, cluster::gossip_handler handler) override;
+  void tell_stranded_sites(std::function<std::string()> keys_note) override {
+    beats_.tell_stranded_sites(std::move(keys_note));
+  }
   [[nodiscard]] bool alive(node_id site_peer) const override { return beats_.alive(site_peer); }
 
  protected:
