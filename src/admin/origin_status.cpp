@@ -160,6 +160,10 @@ void origin_status::renew_keys_by_edges() {
 }
 
 void origin_status::tick() {
+  if (const std::uint32_t newest = newest_keys_generation();
+      std::exchange(keys_generation_seen_, newest) != newest) {
+    keys_changed_ms_ = clock_.running_ms();
+  }
   renew_keys_by_edges();
   status_report own = keys_report();
   if (const std::optional<millis> now_ms = time_.now_ms()) {
@@ -389,12 +393,21 @@ json origin_status::describe_etcd() const {
 }
 
 std::vector<std::string> origin_status::unready_nodes() const {
+  const std::uint32_t newest = newest_keys_generation();
+  const bool keys_are_spreading =
+      newest != keys_generation_seen_ || clock_.running_ms() - keys_changed_ms_ < silent_after_ms;
+  const std::uint32_t awaited = keys_are_spreading ? newest : 0;
+  const auto is_ready = [&](node_id id) {
+    if (id == view_.self()) {
+      return facts_.problem().empty() && facts_.keys.generation >= awaited;
+    }
+    const status_report* report = recent_report(id);
+    return report != nullptr && !report->unready() && report->keys_generation() >= awaited;
+  };
   std::vector<std::string> urls;
   for (node_id id = 0; view_.knows(id) && urls.size() < max_unready_listed; ++id) {
     const cluster::node_entry& node = view_.node(id);
-    const status_report* report = recent_report(id);
-    if ((node.state() == cluster::active || node.state() == cluster::dead) &&
-        (id == view_.self() ? !facts_.problem().empty() : report == nullptr || report->unready())) {
+    if ((node.state() == cluster::active || node.state() == cluster::dead) && !is_ready(id)) {
       urls.push_back(node.public_url());
     }
   }

@@ -84,7 +84,8 @@ class origin_status {
   [[nodiscard]] std::optional<std::uint32_t> viewers_left(node_id edge, const machine_status& machine) const;
   [[nodiscard]] util::json describe_origin(node_id id) const;
   [[nodiscard]] util::json describe_etcd() const;
-  /// The URLs of the first few nodes in service that are silent, or last said that their /healthz fails.
+  /// The URLs of the first few nodes in service that are silent, last said that their /healthz fails, or have
+  /// yet to report keys that have only just come.
   [[nodiscard]] std::vector<std::string> unready_nodes() const;
   [[nodiscard]] std::uint32_t newest_keys_generation() const;
   [[nodiscard]] std::string own_problem() const;
@@ -100,6 +101,8 @@ class origin_status {
   millis started_ms_ = clock_.running_ms();
   std::map<node_id, received_report> reports_;
   required_keys required_{clock_, facts_.keys};
+  std::uint32_t keys_generation_seen_ = facts_.keys.generation;
+  millis keys_changed_ms_ = started_ms_;
   std::map<match_id, millis> known_since_ms_;  // by the running clock
   std::vector<http::response_handle> held_;
   bool snapshot_wanted_ = false;

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <chrono>
 #include <mutex>
 #include <set>
 
@@ -13,6 +12,7 @@ namespace touchline::ctl {
 namespace {
 
 constexpr millis answer_timeout_ms = 6000;
+constexpr millis prompt_answer_ms = 250;
 constexpr std::size_t max_edges_tried = 3;
 
 /// The URLs that last kept this process waiting in vain. A command makes many requests, and should wait once.
@@ -54,6 +54,79 @@ std::vector<std::string> nodes_to_try(const cluster_file& cluster, std::string_v
   return names;
 }
 
+/// One request, at one node after another. With `hedge_ms`, it waits only that long before it asks the next
+/// too.
+class cluster_call {
+ public:
+  cluster_call(const cluster_file& cluster, http::client_request request, std::optional<millis> hedge_ms)
+      : cluster_(cluster), request_(request), hedge_ms_(hedge_ms) {
+    request_.headers = authorization_;
+    request_.timeout_ms = answer_timeout_ms;
+  }
+
+  util::json run() {
+    next_.once(0, [this] { ask_next(); });
+    loop_.run();
+    if (refused_) {
+      throw refusal(*refused_);
+    }
+    if (!answer_) {
+      throw std::runtime_error("no node could answer. Is the cluster running?" + failures_);
+    }
+    return *std::move(answer_);
+  }
+
+ private:
+  void ask_next() {
+    if (failed_ == names_.size()) {
+      loop_.stop();
+    }
+    if (asked_ == names_.size()) {
+      return;
+    }
+    const node_record& node = cluster_.node(names_[asked_++]);
+    client_.send(node.url, request_,
+                 [this, &node, sent_ms = loop_.now_ms()](const http::client_response& got) {
+                   silent().note(node.url, got.status == 0 && loop_.now_ms() - sent_ms > 1000);
+                   take(node.name, got.status, got.status == 0 ? got.error : got.body);
+                 });
+    if (hedge_ms_) {
+      next_.once(*hedge_ms_, [this] { ask_next(); });
+    }
+  }
+
+  void take(const std::string& name, int status, std::string_view body) {
+    util::json parsed = util::parse_json(body).value_or(nullptr);
+    const std::string cause =
+        parsed.is_object() ? parsed.value("detail", "") : std::string(body.substr(0, 200));
+    if (status == 204 || (status / 100 == 2 && parsed.is_object())) {
+      answer_ = std::move(parsed);
+      loop_.stop();
+    } else if (status / 100 == 4) {
+      refused_.emplace(name, status, fmt::format("{} answered {}: {}", name, status, cause));
+      loop_.stop();
+    } else {
+      failures_ += fmt::format("\n  {}: {}", name, cause);
+      ++failed_;
+      ask_next();
+    }
+  }
+
+  const cluster_file& cluster_;
+  http::client_request request_;
+  std::optional<millis> hedge_ms_;
+  std::string authorization_ = fmt::format("Authorization: Bearer {}\r\n", cluster_.operator_token);
+  std::vector<std::string> names_ = nodes_to_try(cluster_, request_.verb);
+  std::size_t asked_ = 0;
+  std::size_t failed_ = 0;
+  std::string failures_;
+  std::optional<util::json> answer_;
+  std::optional<refusal> refused_;
+  io::loop loop_;
+  http::http_client client_{loop_, client_options_for(cluster_)};
+  util::timer next_{loop_};
+};
+
 }  // namespace
 
 http::http_client_options client_options_for(const cluster_file& cluster) {
@@ -72,26 +145,11 @@ cluster_file origins_of(cluster_file file) {
 
 util::json request_cluster(const cluster_file& cluster, std::string_view verb, const std::string& target,
                            std::string_view body) {
-  const std::string authorization = fmt::format("Authorization: Bearer {}\r\n", cluster.operator_token);
-  const http::http_client_options options = client_options_for(cluster);
-  std::string failures;
-  for (const std::string& name : nodes_to_try(cluster, verb)) {
-    const auto began = std::chrono::steady_clock::now();
-    const http::fetched answer =
-        http::fetch(cluster.node(name).url, {verb, target, authorization, body, answer_timeout_ms}, options);
-    silent().note(cluster.node(name).url,
-                  answer.status == 0 && std::chrono::steady_clock::now() - began > std::chrono::seconds(1));
-    util::json parsed = util::parse_json(answer.body).value_or(nullptr);
-    if (answer.status == 204 || (answer.status / 100 == 2 && parsed.is_object())) {
-      return parsed;
-    }
-    const std::string cause = parsed.is_object() ? parsed.value("detail", "") : answer.body.substr(0, 200);
-    if (answer.status / 100 == 4) {
-      throw refusal(name, answer.status, fmt::format("{} answered {}: {}", name, answer.status, cause));
-    }
-    failures += fmt::format("\n  {}: {}", name, cause);
-  }
-  throw std::runtime_error("no node could answer. Is the cluster running?" + failures);
+  return cluster_call(cluster, {.verb = verb, .target = target, .body = body}, std::nullopt).run();
+}
+
+util::json read_promptly(const cluster_file& cluster, const std::string& target) {
+  return cluster_call(cluster, {.target = target}, prompt_answer_ms).run();
 }
 
 }  // namespace touchline::ctl

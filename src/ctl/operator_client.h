@@ -30,5 +30,7 @@ struct refusal : std::runtime_error {
 /// if the request is refused, or with what each node did if none could answer.
 util::json request_cluster(const cluster_file& cluster, std::string_view verb, const std::string& target,
                            std::string_view body = {});
+/// The same for a GET that nodes answer at once: it asks the next node too whenever the last is slow.
+util::json read_promptly(const cluster_file& cluster, const std::string& target);
 
 }  // namespace touchline::ctl

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <chrono>
+#include <future>
 #include <thread>
 
 #include "ctl/operator_client.h"
@@ -18,24 +19,47 @@ struct status_options {
   std::string format = "table";
 };
 
+constexpr millis probe_timeout_ms = 1500;
+/// For a node that the status already blames, and which is asked only in case it has just recovered.
+constexpr millis brief_probe_timeout_ms = 400;
+
+std::future<http::fetched> probe(const http::http_client_options& client, const std::string& url,
+                                 millis timeout_ms) {
+  return std::async(std::launch::async, [=] {
+    return http::fetch(url, {.target = "/healthz", .timeout_ms = timeout_ms}, client);
+  });
+}
+
+/// Every node that the status calls unready says that it is healthy, so their next reports are worth a wait.
+bool is_outdated(const http::http_client_options& client, const json& status) {
+  std::vector<std::future<http::fetched>> probes;
+  for (const json& url : status.value("unready", json::array())) {
+    probes.push_back(probe(client, url, brief_probe_timeout_ms));
+  }
+  return !probes.empty() && std::ranges::all_of(probes, [](auto& each) { return each.get().status == 200; });
+}
+
 /// A report may be three seconds old, so a node that has just become healthy is given that long to say so.
-json settled_status(const ctl::cluster_file& cluster) {
-  json status = ctl::request_cluster(cluster, "GET", "/v1/status");
+json settled_status(const ctl::cluster_file& cluster, const http::http_client_options& client) {
+  json status = ctl::read_promptly(cluster, "/v1/status");
   const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(3);
-  while (status.at("network").at("state") == "degraded" && std::chrono::steady_clock::now() < deadline) {
+  while (is_outdated(client, status) && std::chrono::steady_clock::now() < deadline) {
     std::this_thread::sleep_for(std::chrono::milliseconds(250));
-    status = ctl::request_cluster(cluster, "GET", "/v1/status");
+    status = ctl::read_promptly(cluster, "/v1/status");
   }
   return status;
 }
 
 /// Adds "healthy" to each origin of the snapshot, and its latest problem. True if all are healthy.
-bool probe_origins(const ctl::cluster_file& cluster, json& status) {
+bool probe_origins(const http::http_client_options& client, json& status) {
+  std::vector<std::future<http::fetched>> probes;
+  for (const json& origin : status.at("origins")) {
+    probes.push_back(probe(client, origin.value("url", ""),
+                           origin.at("state") == "down" ? brief_probe_timeout_ms : probe_timeout_ms));
+  }
   bool all_healthy = true;
-  for (json& origin : status.at("origins")) {
-    const http::fetched health =
-        http::fetch(origin.value("url", ""), {.target = "/healthz", .timeout_ms = 1500},
-                    ctl::client_options_for(cluster));
+  for (auto answer = probes.begin(); json & origin : status.at("origins")) {
+    const http::fetched health = (answer++)->get();
     origin["healthy"] = health.status == 200;
     if (const json body = util::parse_json(health.body).value_or(nullptr); body.contains("detail")) {
       origin["problem"] = body["detail"];
@@ -114,8 +138,9 @@ void print_details(const json& status) {
 
 int run(const status_options& options) {
   const ctl::cluster_file cluster = ctl::read_cluster_file(options.cluster);
-  json status = settled_status(cluster);
-  const bool origins_healthy = probe_origins(cluster, status);
+  const http::http_client_options client = ctl::client_options_for(cluster);
+  json status = settled_status(cluster, client);
+  const bool origins_healthy = probe_origins(client, status);
   if (options.format == "json") {
     fmt::print("{}\n", status.dump(2));
   } else if (options.format == "csv") {

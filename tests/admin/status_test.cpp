@@ -378,6 +378,21 @@ TEST_F(Status, AnEdgeStandsDownOnlyForKeysThatTheOriginsRequire) {
   EXPECT_TRUE(origin.missed_a_rotation());
 }
 
+TEST_F(Status, NodesAreWorthAskingAgainOnlyWhileTheyAreUnreadyOrNewKeysAreSpreading) {
+  const auto unready_after = [&](int seconds) {
+    run_with_all(seconds);
+    return snapshot()["unready"].size();
+  };
+  figures.disk_failing = true;
+  EXPECT_EQ(unready_after(5), 0);
+  figures.healthy = false;
+  EXPECT_EQ(unready_after(1), 1);
+  figures.healthy = true;
+  origin_keys.generation = 1;
+  EXPECT_EQ(unready_after(1), 3);
+  EXPECT_EQ(unready_after(4), 0);
+}
+
 TEST_F(Status, AnOriginSeesThatItLacksTheLastStepItself) {
   origin_keys.generation = edge_keys.generation = 2;
   others[3].set_keys_generation(3);

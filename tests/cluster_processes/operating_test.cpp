@@ -1,7 +1,10 @@
 // What an operator sees of a running cluster: its status, its totals and the control room's files.
 #include <gmock/gmock.h>
 
+#include <future>
 #include "ctl/operator_client.h"
+#include "http/http_server.h"
+#include "support/io_harness.h"
 #include "support/program.h"
 #include "support/running_cluster.h"
 
@@ -36,6 +39,43 @@ TEST(Operating, EveryNodeShowsTheNetworkAndALostSite) {
   EXPECT_EQ(shown.status, 1);
   EXPECT_THAT(shown.output, ContainsRegex("s0 +down +0/1"));
   EXPECT_THAT(shown.output, HasSubstr("origin0: NOT HEALTHY"));
+}
+
+TEST(Operating, StatusReadsAgainOnlyForANodeThatHasRecoveredSinceItsReport) {
+  io::loop loop;
+  std::string url;
+  int health = 503;
+  int reads = 0;
+  const http::http_server origin(
+      loop, {.listen = "127.0.0.1:0"}, [&](const http::request& request, const http::response_handle& reply) {
+        if (request.path == "/healthz") {
+          reply.json(health, "{}");
+          return;
+        }
+        util::json status = R"({"network":{"state":"ok"},"origins":[],"lost":[]})"_json;
+        if (++reads == 1) {
+          status["network"]["state"] = "degraded";
+          status["unready"] = {url};
+        }
+        reply.json(200, util::dump(status));
+      });
+  url = fmt::format("http://127.0.0.1:{}", origin.port());
+  const scratch_folder folder;
+  ctl::write_cluster_file(folder.path() / "cluster.json",
+                          {.nodes = {{.name = "origin0", .role = ctl::process_role::origin, .url = url}}});
+  const auto exit_status = [&] {
+    reads = 0;
+    auto shown = std::async(std::launch::async, [&] {
+      return run_program({"status", "--cluster", folder.path(), "--format", "json"}).status;
+    });
+    harness::run_until(loop,
+                       [&] { return shown.wait_for(std::chrono::seconds(0)) == std::future_status::ready; });
+    return shown.get();
+  };
+  EXPECT_EQ(exit_status(), 1);
+  EXPECT_EQ(reads, 1);
+  health = 200;
+  EXPECT_TRUE(eventually([&] { return exit_status() == 0; }));
 }
 
 struct FailingOver : ::testing::Test {

@@ -37,5 +37,28 @@ TEST(OperatorClient, AnOriginThatWasSilentIsAskedLastFromThenOn) {
   unanswered.clear();
 }
 
+TEST(OperatorClient, APromptReadAsksTheNextOriginWhileTheFirstIsStillSilent) {
+  io::loop loop;
+  std::vector<http::response_handle> held;
+  const auto hold = [&](const http::request& /*any*/, const http::response_handle& reply) {
+    held.push_back(reply);
+  };
+  const http::http_server first(loop, {.listen = "127.0.0.1:0"}, hold);
+  const http::http_server second(loop, {.listen = "127.0.0.1:0"}, hold);
+  cluster_file cluster;
+  for (const http::http_server* server : {&first, &second}) {
+    const std::string url = fmt::format("http://127.0.0.1:{}", server->port());
+    cluster.nodes.push_back({.name = url, .role = process_role::origin, .url = url});
+  }
+  auto asked = std::async(std::launch::async, [&] { return read_promptly(cluster, "/v1/status"); });
+  ASSERT_TRUE(harness::run_until(loop, [&] { return held.size() == 2; }));
+  held.back().problem(503, "Ask another.");
+  held.front().json(200, R"({"still":"awaited"})");
+  while (asked.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {
+    harness::run_for(loop, 10);
+  }
+  EXPECT_EQ(asked.get().at("still"), "awaited");
+}
+
 }  // namespace
 }  // namespace touchline::ctl
