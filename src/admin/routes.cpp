@@ -41,6 +41,14 @@ void serve_page(const http::response_handle& reply, const asset& page) {
                  .body = page.bytes});
 }
 
+void answer_lookup(const http::response_handle& reply, std::optional<bool> joined) {
+  if (joined) {
+    reply.json(200, util::dump({{"joined", *joined}}), http::no_store);
+  } else {
+    reply.problem(503, "Too few of the replicas that list members' sessions answered. Try again.");
+  }
+}
+
 }  // namespace
 
 path_parts split_path(std::string_view path) {
@@ -99,6 +107,9 @@ void routes::handle_write(const http::request& request, const path_parts& path,
   } else if (request.verb == http::method::post && within_match && path[3] == "members" &&
              path[4] == "erase") {
     erase_member(request, path[2], reply);
+  } else if (request.verb == http::method::post && within_match && path[3] == "members" &&
+             path[4] == "find") {
+    find_member(request, path[2], reply);
   } else {
     reply.problem(
         404,
@@ -125,6 +136,8 @@ void routes::handle(const http::request& request, http::response_handle reply) {
     catalogue(request, path, reply);
   } else if (of_match && path.size() == 6 && path[3] == "sponsors" && path[5] == "logo" && node_.read_blob) {
     logo(request, path, reply);
+  } else if (of_match && path.size() == 5 && path[3] == "sessions") {
+    find_session(request, path, reply);
   } else if (!of_impressions && request.path != "/metrics" && request.path != "/v1/status") {
     reply.problem(404, "This node has no such route. Check the path against the API reference.");
   } else if (!authorise_read(request, reply, secrets_)) {
@@ -176,14 +189,57 @@ void routes::catalogue(const http::request& request, const path_parts& path, htt
   }
 }
 
-void routes::revoke(const http::request& request, const path_parts& path,
-                    const http::response_handle& reply) {
+std::optional<session_id> routes::operators_session(const http::request& request, const path_parts& path,
+                                                    const http::response_handle& reply) const {
   const std::optional<session_id> session = parse_session(path[4]);
   if (!authorise(request, reply, secrets_.operator_token, "operator")) {
-    return;
+    return std::nullopt;
   }
   if (!session || sessions::session_key::of(*session).is_reserved()) {
     reply.problem(400, "That is not a session. Use the 32 hex digits that the join gave as 'session'.");
+    return std::nullopt;
+  }
+  return session;
+}
+
+std::optional<member_id> routes::operators_member(const http::request& request,
+                                                  const http::response_handle& reply) const {
+  if (!authorise(request, reply, secrets_.operator_token, "operator")) {
+    return std::nullopt;
+  }
+  const std::optional<member_id> member = members_.member_named_in(request.body);
+  if (!member) {
+    reply.problem(400, R"(The body must name the member as their tokens do: {"sub": "alice"}.)");
+  }
+  return member;
+}
+
+void routes::find_session(const http::request& request, const path_parts& path,
+                          const http::response_handle& reply) {
+  if (const std::optional<session_id> session = operators_session(request, path, reply)) {
+    node_.with_match(path[2], freshness::since_request, reply,
+                     [this, reply, session](const model::match_info& match) {
+                       accounts_.find_session(match.id(), match.shard_count(), *session,
+                                              std::bind_front(answer_lookup, reply));
+                     });
+  }
+}
+
+void routes::find_member(const http::request& request, std::string_view match_name,
+                         const http::response_handle& reply) {
+  if (const std::optional<member_id> member = operators_member(request, reply)) {
+    node_.with_match(match_name, freshness::since_request, reply,
+                     [this, reply, member](const model::match_info& match) {
+                       accounts_.find_member(match.id(), match.shard_count(), *member,
+                                             std::bind_front(answer_lookup, reply));
+                     });
+  }
+}
+
+void routes::revoke(const http::request& request, const path_parts& path,
+                    const http::response_handle& reply) {
+  const std::optional<session_id> session = operators_session(request, path, reply);
+  if (!session) {
     return;
   }
   node_.with_match(
@@ -200,12 +256,8 @@ void routes::revoke(const http::request& request, const path_parts& path,
 
 void routes::erase_member(const http::request& request, std::string_view match_name,
                           const http::response_handle& reply) {
-  if (!authorise(request, reply, secrets_.operator_token, "operator")) {
-    return;
-  }
-  const std::optional<member_id> member = members_.member_named_in(request.body);
+  const std::optional<member_id> member = operators_member(request, reply);
   if (!member) {
-    reply.problem(400, R"(The body must name the member as their tokens do: {"sub": "alice"}.)");
     return;
   }
   const auto answer = [reply](std::optional<std::size_t> ended) {

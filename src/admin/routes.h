@@ -70,6 +70,15 @@ class routes {
   void handle_write(const http::request& request, const path_parts& path, const http::response_handle& reply);
   void logo(const http::request& request, const path_parts& path, const http::response_handle& reply);
   void catalogue(const http::request& request, const path_parts& path, http::response_handle reply);
+  /// These two check the token and read the request. If they give nothing, they have answered it.
+  [[nodiscard]] std::optional<session_id> operators_session(const http::request& request,
+                                                            const path_parts& path,
+                                                            const http::response_handle& reply) const;
+  [[nodiscard]] std::optional<member_id> operators_member(const http::request& request,
+                                                          const http::response_handle& reply) const;
+  void find_session(const http::request& request, const path_parts& path, const http::response_handle& reply);
+  void find_member(const http::request& request, std::string_view match_name,
+                   const http::response_handle& reply);
   void revoke(const http::request& request, const path_parts& path, const http::response_handle& reply);
   void erase_member(const http::request& request, std::string_view match_name,
                     const http::response_handle& reply);

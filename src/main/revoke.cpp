@@ -3,6 +3,7 @@
 #include "backup/store_contents.h"
 #include "cluster/saved_revocations.h"
 #include "ctl/operator_client.h"
+#include "ctl/rotation_checks.h"
 #include "main/cluster_option.h"
 #include "main/command.h"
 #include "util/file_lock.h"
@@ -18,38 +19,64 @@ struct revoke_options {
   bool undo = false;
 };
 
-/// A session's id does not say which match it is of.
+/// A session's id does not say which match it is of. No session outlives its match's final totals.
 std::vector<std::string> matches_to_search(const ctl::cluster_file& cluster, const revoke_options& options) {
-  if (!options.match.empty()) {
-    return {options.match};
-  }
-  const util::json listed = ctl::request_cluster(cluster, "GET", "/v1/matches");
-  std::vector<std::string> names;
-  for (const util::json& match : listed.at("matches")) {
-    names.push_back(match.at("match"));
-  }
-  return names;
+  return options.match.empty() ? ctl::open_matches(cluster) : std::vector{options.match};
 }
 
-void end_session(const ctl::cluster_file& cluster, const revoke_options& options) {
+/// The matches that have the session, or one of the member's. Nothing if none has, and some could not tell.
+std::optional<std::vector<std::string>> matches_joined(const ctl::cluster_file& cluster,
+                                                       const revoke_options& options,
+                                                       const std::vector<std::string>& matches) {
+  std::vector<std::string> joined;
+  bool all_answered = true;
+  for (const std::string& match : matches) {
+    const std::string path = "/v1/matches/" + match;
+    try {
+      const util::json answer =
+          options.member.empty() ? ctl::request_cluster(cluster, "GET", path + "/sessions/" + options.session)
+                                 : ctl::request_cluster(cluster, "POST", path + "/members/find",
+                                                        util::dump({{"sub", options.member}}));
+      if (answer.at("joined")) {
+        joined.push_back(match);
+      }
+    } catch (const std::runtime_error& error) {
+      fmt::print(stderr, "{} could not be searched: {}\n", match, error.what());
+      all_answered = false;
+    }
+  }
+  return all_answered || !joined.empty() ? std::optional(joined) : std::nullopt;
+}
+
+int end_session(const ctl::cluster_file& cluster, const revoke_options& options) {
   const std::vector<std::string> matches = matches_to_search(cluster, options);
   for (const std::string& match : matches) {
     ctl::request_cluster(cluster, "DELETE",
                          fmt::format("/v1/matches/{}/sessions/{}", match, options.session));
   }
-  bool counted = false;
-  for (const std::string& match : matches) {
-    const std::string impressions =
-        fmt::format("/v1/matches/{}/impressions/{}?partial=true", match, options.session);
-    if (!ctl::request_cluster(cluster, "GET", impressions).at("runs").empty()) {
-      fmt::print("The session has ended. It was watching {}.\n", match);
-      counted = true;
-    }
-  }
-  if (!counted) {
-    fmt::print("No session with that id can now watch {}. None has impressions there, so check {}.\n",
-               options.match.empty() ? "any match" : options.match,
+  const auto joined = matches_joined(cluster, options, matches);
+  if (!joined) {
+    fmt::print("If there was a session with that id, it has ended.\n");
+  } else if (!joined->empty()) {
+    fmt::print("The session has ended. It was watching {}.\n", joined->front());
+  } else {
+    fmt::print("Nothing was ended: {} with that id. Unless it had ended already, check {}.\n",
+               options.match.empty() ? "no open match has a session" : options.match + " has no session",
                options.match.empty() ? "the id" : "the id and the match");
+    return 1;
+  }
+  return 0;
+}
+
+/// A member may be shut out before ever joining, so having no session is not an error.
+void describe_member(const ctl::cluster_file& cluster, const revoke_options& options) {
+  if (const auto joined = matches_joined(cluster, options, matches_to_search(cluster, options));
+      joined && joined->empty()) {
+    fmt::print(
+        "They have no session in any open match. If they should have, check the `sub`, which must match "
+        "exactly.\n");
+  } else if (joined) {
+    fmt::print("They had joined {}.\n", fmt::join(*joined, ", "));
   }
 }
 
@@ -72,17 +99,23 @@ void copy_revocations(const ctl::cluster_file& cluster, const std::filesystem::p
 int run(const revoke_options& options) {
   const ctl::cluster_file cluster = ctl::origins_of(ctl::read_cluster_file(options.cluster));
   if (options.member.empty()) {
-    end_session(cluster, options);
-    return 0;
+    return end_session(cluster, options);
   }
   const util::json map = ctl::request_cluster(cluster, "GET", "/v1/cluster");
-  ctl::request_cluster(cluster, "POST",
-                       fmt::format("/v1/cluster/members/{}?after={}", options.undo ? "restore" : "revoke",
-                                   map.at("epoch").dump()),
-                       util::dump({{"sub", options.member}}));
-  fmt::print("{}\n",
-             options.undo ? "The member may watch again." : "The member can no longer join or watch.");
+  const util::json answer =
+      ctl::request_cluster(cluster, "POST",
+                           fmt::format("/v1/cluster/members/{}?after={}", options.undo ? "restore" : "revoke",
+                                       map.at("epoch").dump()),
+                           util::dump({{"sub", options.member}}));
   copy_revocations(cluster, ctl::cluster_json_at(options.cluster).parent_path() / cluster::revocations_file);
+  if (!options.undo) {
+    fmt::print("The member can no longer join or watch.\n");
+    describe_member(cluster, options);
+  } else if (answer.value("was_revoked", true)) {
+    fmt::print("The member may watch again.\n");
+  } else {
+    fmt::print("That member was not revoked. Check the `sub`, which must match exactly.\n");
+  }
   return 0;
 }
 

@@ -205,6 +205,8 @@ struct session_page {
 
 /// How many sessions were ended. Nothing means that some replicas did not answer.
 using erasure_callback = std::function<void(std::optional<std::size_t>)>;
+/// Whether it was found. Nothing if too few replicas answered.
+using lookup_callback = std::function<void(std::optional<bool>)>;
 
 /// What operators read, at an edge or an origin.
 class accounts {
@@ -230,6 +232,14 @@ class accounts {
                            std::function<void(std::optional<session_page>)> done) = 0;
   virtual void runs_of(match_id match, bill_id bill, session_id session,
                        std::function<void(std::optional<std::vector<impression_run>>)> done) = 0;
+
+  /// Whether the session has joined the match, and no later join or erasure has ended it. `shard_count` is as
+  /// for erase_member().
+  virtual void find_session(match_id match, std::uint32_t shard_count, session_id session,
+                            lookup_callback done) = 0;
+  /// Whether the member has such a session.
+  virtual void find_member(match_id match, std::uint32_t shard_count, member_id member,
+                           lookup_callback done) = 0;
 
   /// Ends the session, and refuses every receipt that it has not had counted. False if no majority stored
   /// that.

@@ -120,6 +120,35 @@ TEST(SignIn, ASessionIsRevokedWhicheverMatchItIsOf) {
   EXPECT_TRUE(eventually([&] { return http("GET", url + "/0.m4s").status == 403; }));
 }
 
+TEST(SignIn, RevokeTellsAMistypedIdFromARealOne) {
+  const running_cluster cluster(3, 1);
+  for (const char* match : {"final", "derby"}) {
+    cluster.create_match(match);
+  }
+  answer joined;
+  ASSERT_TRUE(eventually([&] {
+    joined = http("POST", cluster.url("s0-m0") + "/v1/matches/derby/sessions",
+                  ctl::mint_member_token(cluster.file().member_secret, "ana"), usual_choice);
+    return joined.status == 201;
+  }));
+  const auto revoke = [&](std::vector<std::string> words) {
+    words.insert(words.begin(), {"revoke", "--cluster", cluster.dir()});
+    const outcome result = run_program(words);
+    return fmt::format("{}: {}", result.status, result.output);
+  };
+  const std::string session = joined.json().at("session");
+  for (const std::size_t digit : {7, 15, 31}) {
+    std::string mistyped = session;
+    mistyped[digit] = mistyped[digit] == '0' ? '1' : '0';
+    EXPECT_THAT(revoke({"--session", mistyped}), HasSubstr("1: Nothing was ended"));
+  }
+  EXPECT_EQ(revoke({"--session", session}), "0: The session has ended. It was watching derby.\n");
+  EXPECT_THAT(revoke({"--member", "anna"}), HasSubstr("no session in any open match"));
+  EXPECT_THAT(revoke({"--member", "ana"}), HasSubstr("They had joined derby."));
+  EXPECT_THAT(revoke({"--member", "Ana", "--undo"}), HasSubstr("was not revoked"));
+  EXPECT_EQ(revoke({"--member", "ana", "--undo"}), "0: The member may watch again.\n");
+}
+
 TEST(SignIn, ARequestThatIsHeldWhenItsMemberIsRevokedIsRefused) {
   const running_cluster cluster(3, 1);
   cluster.create_match("final");

@@ -5,6 +5,7 @@
 #include "admin/routes.h"
 #include "auth/member_token.h"
 #include "cluster/map_json.h"
+#include "cluster/revocations.h"
 #include "origin/controller/cluster_controller.h"
 #include "origin/write_order.h"
 #include "sessions/model/shard_layout.h"
@@ -79,7 +80,7 @@ class cluster_routes::state {
     return heard_ms ? std::optional(node_.loop.now_ms() - *heard_ms) : std::nullopt;
   }
 
-  void describe(const http::response_handle& reply) const {
+  void describe(const http::response_handle& reply, const util::json* details) const {
     if (node_.view.map().epoch() == 0) {
       reply.problem(503, "This origin has not read the map yet. Ask another.");
       return;
@@ -90,13 +91,16 @@ class cluster_routes::state {
       const std::optional<millis> silent_ms = silence_ms(id);
       document["nodes"][id]["heard_ms_ago"] = silent_ms ? util::json(*silent_ms) : util::json();
     }
+    if (details != nullptr) {
+      document.update(*details);
+    }
     reply.json(200, util::dump(document));
   }
 
   [[nodiscard]] std::function<void(const std::optional<map_refusal>&)> answer_with_map(
-      const http::response_handle& reply) const {
-    return [this, reply](const std::optional<map_refusal>& refusal) {
-      refusal ? reply.problem(refusal->status, refusal->detail) : describe(reply);
+      const http::response_handle& reply, const std::shared_ptr<util::json>& details = {}) const {
+    return [this, reply, details](const std::optional<map_refusal>& refusal) {
+      refusal ? reply.problem(refusal->status, refusal->detail) : describe(reply, details.get());
     };
   }
 
@@ -121,15 +125,19 @@ class cluster_routes::state {
       reply.problem(400, R"(The body must name the member as their tokens do: {"sub": "alice"}.)");
       return;
     }
+    const auto details = std::make_shared<util::json>();
     submit(
-        [this, member, revoked](cluster::cluster_map& map, std::uint64_t follows) {
+        [this, member, revoked, details](cluster::cluster_map& map, std::uint64_t follows) {
+          // Only the first try counts, since a later one may find this request's own write.
+          details->emplace("was_revoked", cluster::is_revoked(map, *member));
           return apply_revocation(map, *member, revoked, follows, node_.time.now_ms().value_or(0));
         },
-        request, reply);
+        request, reply, details);
   }
 
+  /// The change may put `details` in its answer, beside the map.
   void submit(cluster_controller::edit change, const http::request& request,
-              const http::response_handle& reply) {
+              const http::response_handle& reply, const std::shared_ptr<util::json>& details = {}) {
     const write_order order(request);
     if (!order.check(reply)) {
       return;
@@ -139,9 +147,9 @@ class cluster_routes::state {
     const auto still_wanted = [this, reply, follows, arrived_ms] {
       return !reply.client_gone() && (follows || node_.loop.now_ms() - arrived_ms <= max_unordered_wait_ms);
     };
-    const auto done = [this, reply, order](const std::optional<map_refusal>& refusal) {
+    const auto done = [this, reply, order, details](const std::optional<map_refusal>& refusal) {
       refusal && refusal->status == 307 ? order.redirect(reply, node_.view.map().epoch())
-                                        : answer_with_map(reply)(refusal);
+                                        : answer_with_map(reply, details)(refusal);
     };
     const cluster_controller::request wanted{std::move(change), follows, still_wanted, done};
     if (follows || !reply.open()) {

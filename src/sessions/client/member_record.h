@@ -13,10 +13,18 @@ namespace touchline::sessions {
 /// a link to every other.
 constexpr std::uint64_t max_member_shards = 64;
 
+inline std::uint64_t member_shard_count(std::uint64_t shard_count) {
+  return std::min(shard_count, max_member_shards);
+}
+
+inline shard_id member_shard(std::uint64_t index, std::uint64_t shard_count) {
+  const std::uint64_t used = member_shard_count(shard_count);
+  return static_cast<shard_id>(index % used * shard_count / used);
+}
+
 /// Where a member's record lies, as if it were a session's.
 inline session_id address_of(member_id member, std::uint64_t shard_count) {
-  const std::uint64_t used = std::min(shard_count, max_member_shards);
-  return {.shard = static_cast<shard_id>(util::stable_hash(member, 0) % used * shard_count / used),
+  return {.shard = member_shard(util::stable_hash(member, 0), shard_count),
           .random = util::stable_hash(member, 1)};
 }
 

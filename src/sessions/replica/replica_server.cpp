@@ -24,6 +24,10 @@ void answer_query(const partition& contents, const wire::batch& batch, const std
     contents.count_deliveries(answer);
   } else if (batch.query() == wire::all_runs) {
     contents.list_runs(batch.bill(), batch.first_bucket(), answer);
+  } else if (record_reader asked(batch.records()); batch.query() == wire::membership && asked.next()) {
+    if (const std::optional<session_id> listed = contents.find_listed(asked.key())) {
+      answer.set_listed_shard(listed->shard);
+    }
   }
   if (batch.query() == wire::stretch_counts || batch.query() == wire::delivery_counts) {
     answer.set_as_of_ms(date());

@@ -258,6 +258,19 @@ const record* partition::find(const session_key& key) const {
   return found == bucket.end() ? nullptr : &found->second;
 }
 
+std::optional<session_id> partition::find_listed(const session_key& key) const {
+  for (const auto& bucket : members_) {
+    for (const auto& [address, member] : bucket) {
+      for (const member_session& each : member.open) {
+        if (session_key::of(each.session) == key) {
+          return each.session;
+        }
+      }
+    }
+  }
+  return std::nullopt;
+}
+
 wire::summary partition::summary() const {
   wire::summary brief;
   brief.set_digest(std::reduce(digests_.begin(), digests_.end()));

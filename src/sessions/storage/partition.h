@@ -47,6 +47,8 @@ class partition {
                                                             std::uint64_t emptied_mark = 0) const;
 
   [[nodiscard]] const record* find(const session_key& key) const;
+  /// The open session with that key, of any member. It searches every member's record.
+  [[nodiscard]] std::optional<session_id> find_listed(const session_key& key) const;
   [[nodiscard]] const bucket_digests& digests() const { return digests_; }
   [[nodiscard]] wire::summary summary() const;
   /// Rises whenever it learns that a member has been erased.
