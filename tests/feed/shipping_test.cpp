@@ -52,7 +52,11 @@ TEST(shipping, a_corrupt_base_is_neither_kept_nor_passed_on_and_a_good_one_is_fe
     cluster.world.run_for(100);
     const auto damage = cluster.corrupt_copies_of("vvvv", at_relay ? cluster.edges : cluster.origins);
     const std::string hash = cluster.publish(final, 300'000);
-    cluster.world.run_for(300);
+    cluster.world.run_for(60);
+    for (const node_id id : cluster.edges) {  // as their viewers would
+      cluster.edge(id).fetch(hash, [](const shared_bytes&) {});
+    }
+    cluster.world.run_for(100);
     EXPECT_GT(damage->made, 0);
     EXPECT_EQ(damage->passed_on, 0);
     for (const node_id id : cluster.edges) {

@@ -1,7 +1,5 @@
 #include "feed/blobs/blob_fetcher.h"
 
-#include <algorithm>
-
 #include "util/log.h"
 
 namespace touchline::feed {
@@ -23,29 +21,29 @@ void blob_fetcher::fetch(std::string_view hash, callback done) {
   pending_fetch& pending = fetches_[key];
   pending.waiting.push_back(std::move(done));
   if (!pending.call) {
-    pending.call.emplace(clock_, peers_, call_for(key), [this, key] { give_up(key); });
+    pending.call.emplace(clock_, peers_, call_for(key, pending), [this, key] { give_up(key); });
   }
 }
 
 void blob_fetcher::fetch_again(const std::string& hash, node_id suspect) {
-  if (const auto open = fetches_.find(hash); open != fetches_.end()) {
-    open->second.call->hedge();
-  } else if (!blobs_.find(hash) && fetches_.size() < max_fetches) {
-    fetches_[hash].call.emplace(clock_, peers_, call_for(hash, suspect), [this, hash] { give_up(hash); });
+  if (blobs_.find(hash) || (fetches_.size() == max_fetches && !fetches_.contains(hash))) {
+    return;
+  }
+  pending_fetch& pending = fetches_[hash];
+  pending.suspect = suspect;
+  if (pending.call) {
+    pending.call->hedge();
+  } else {
+    fetch(hash, [](const shared_bytes&) {});
   }
 }
 
-rpc::call_options blob_fetcher::call_for(const std::string& hash, std::optional<node_id> suspect) const {
+rpc::call_options blob_fetcher::call_for(const std::string& hash, const pending_fetch& pending) const {
   wire::packet packet;
   packet.mutable_wanted()->set_hash(hash);
-  const auto peers = [this, suspect] {
-    std::vector<node_id> upstreams = beats_.upstreams();
-    std::ranges::stable_partition(upstreams, [&](node_id each) { return each != suspect; });
-    return upstreams;
-  };
   return {.on = rpc::channel::feed,
           .request = packet.SerializeAsString(),
-          .peers = peers,
+          .peers = [this, &pending] { return beats_.upstreams(pending.suspect); },
           .retry_ms = retry_ms,
           .timeout_ms = timeout_ms,
           .expected_reply_bytes = last_base_bytes_};

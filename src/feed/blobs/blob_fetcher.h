@@ -28,11 +28,11 @@ class blob_fetcher {
  private:
   struct pending_fetch {
     std::vector<callback> waiting;
+    std::optional<node_id> suspect;
     std::optional<rpc::call> call;
   };
 
-  [[nodiscard]] rpc::call_options call_for(const std::string& hash,
-                                           std::optional<node_id> suspect = {}) const;
+  [[nodiscard]] rpc::call_options call_for(const std::string& hash, const pending_fetch& pending) const;
   void give_up(const std::string& hash);
 
   util::scheduler& clock_;

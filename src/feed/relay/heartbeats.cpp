@@ -54,7 +54,7 @@ bool heartbeats::alive(node_id site_peer) const {
   return site_peer == view_.self() || site_peers_.within(site_peer, alive_ms);
 }
 
-std::vector<node_id> heartbeats::upstreams() const {
+std::vector<node_id> heartbeats::upstreams(std::optional<node_id> suspect) const {
   std::vector<node_id> nodes = relay_selector_.relays();
   std::erase(nodes, view_.self());
   if (duty_ != duty::none && !upstream_selector_.upstreams().empty()) {
@@ -62,6 +62,11 @@ std::vector<node_id> heartbeats::upstreams() const {
     nodes.insert(nodes.begin(), upstream_selector_.upstreams().front());
     nodes.insert(nodes.end(), upstream_selector_.upstreams().begin() + 1,
                  upstream_selector_.upstreams().end());
+  }
+  if (suspect) {  // the site's other relay is probably waiting for this one
+    std::ranges::stable_sort(nodes, {}, [&](node_id each) {
+      return std::pair(each == suspect, kind_of(view_, each) == peer_kind::site);
+    });
   }
   return nodes;
 }

@@ -53,8 +53,8 @@ class heartbeats {
   [[nodiscard]] millis current_for_ms() const { return current() ? clock_.now_ms() - current_since_ms_ : 0; }
   [[nodiscard]] bool cut_off() const { return !current() && clock_.now_ms() > in_touch_until_ms(); }
   [[nodiscard]] bool alive(node_id site_peer) const;
-  /// Whom to ask for a base, best first.
-  [[nodiscard]] std::vector<node_id> upstreams() const;
+  /// Whom to ask for a base, best first. `suspect` has sent a corrupt copy of it.
+  [[nodiscard]] std::vector<node_id> upstreams(std::optional<node_id> suspect) const;
   /// Relays of other sites that take their segments from here.
   [[nodiscard]] std::vector<node_id> downstream_relays() const { return subscribers_.wanting_updates(); }
 
