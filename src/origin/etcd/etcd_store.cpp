@@ -4,6 +4,7 @@
 
 #include "io/socket.h"
 #include "origin/etcd/checksum.h"
+#include "util/assert.h"
 
 namespace touchline::origin {
 namespace {
@@ -60,6 +61,9 @@ etcd_store::etcd_store(const cluster::node_context& node, const cluster::peer_st
       leader_(node.loop, node.settings, client_options(node.settings)) {}
 
 void etcd_store::run(const transaction& work, callback done) {
+  // If the newest revision only erases, a crash while etcd compacts it can make the revision fall
+  // (https://github.com/etcd-io/etcd/issues/17780).
+  TOUCHLINE_ASSERT(work.erases.empty() || !work.puts.empty());
   transaction guarded = as_stored(prefix_, work);
   guarded.guard = store_id_;
   guarded.reads_on_conflict.push_back({.first = store_id_.key});
