@@ -1,7 +1,5 @@
 # A machine that missed a rotation came back as healthy
 
-Partly open.
-
 **Found by** an operator tester, a model.
 
 **How it showed.** A drained machine was off while `session_key` and `operator_token` were rotated with `--force`. `undrain` put it
@@ -35,13 +33,23 @@ heard nobody, yet could change the store. So each origin now keeps in etcd what 
 - Without `--force`, a node can miss only the `finish`, and then knows which value is the old one. It now takes that value only within 5 s of an origin's
   word, or of a read of etcd. The new value always works, so an outage costs nothing to a client that has it.
 
-**What is left** needs `--force`. An edge that was passed over, and is cut off, has the same keys and hears the same silence as in an outage with no
-rotation. So it can refuse the retired token only by refusing every token in every outage, when metrics are needed most. It answers `/metrics`, and totals
-for 29 s. Such a node also learns of the rotation up to a second after it has the feed or etcd. To wait for that would slow every start, and keep new edges out
-beside origins of 0.4.0, which never say. `Status.KnownIssueAnEdgeThatHearsNoOriginRefusesATokenThatWasRetiredByForce` shows it.
+**With `--force`,** an edge that was passed over and cut off took the retired token at `/metrics` for good. We first thought that it could refuse it only by refusing every token in every outage, when
+metrics are needed most. But an edge can tell being cut off from an outage of the origins, since it already asks nearby sites whether they have the feed.
+
+So tokens are now held under a lease of 10 s, and a node starts without one. These renew it:
+- The origins' word on the keys, which they now give even before the first rotation. It is dated in cluster time, so word that lay unread in a frozen node renews nothing.
+- For a site without the feed, the same word from nearby sites, in their answers to that survey. It counts only while the site is not cut off, so a minority cannot vouch for itself.
+- For an origin, a read of etcd, or most edges reporting no newer keys. One edge cannot make an origin stand down, or whoever had broken into it could prevent its own removal.
+- Three seconds of unbroken feed, since origins of 0.5.0 say nothing until the first rotation.
+
+A node is healthy only once it has the lease, which adds up to a second to a start. The price is that a node which is cut off has no metrics after 10 s. Its log and `/healthz` remain.
+
+A lease from the origins alone would be simpler, but their outage would then make Prometheus report every site as down, and `touchline status` would fail at the last origin.
+The retired token still works for up to 10 s after the others get their keys, and for as long as none of the nodes that a node hears has them.
 
 We also weighed having the origins announce their tokens' digests, so that a stale node could serve metrics to the new token. Any edge that relays them
 could then name its own operator's token to the others.
 
-**Test.** `Status.AnEdgeThatHearsNoOriginRefusesARetiredToken`, `RequiredKeys.*`, `Status.AnEdgeStandsDownOnlyForKeysThatTheOriginsRequire`, `Status.AnEdgeThatLacksOnlyAFinishRetiresThatSecretsOldValueAndServes`, and the end of
+**Test.** `Status.AnEdgeThatHearsNoOriginRefusesATokenThatWasRetiredByForce` and the four after it, `Keys.WithNoOriginEdgesTellEachOther…`,
+`Status.AnEdgeThatHearsNoOriginRefusesARetiredToken`, `RequiredKeys.*`, `Status.AnEdgeStandsDownOnlyForKeysThatTheOriginsRequire`, `Status.AnEdgeThatLacksOnlyAFinishRetiresThatSecretsOldValueAndServes`, and the end of
 `Keys.EachHostRunsOnWhatItsRoleNeedsAndARotationWaitsForIt`.

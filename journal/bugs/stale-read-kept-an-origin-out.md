@@ -19,4 +19,11 @@ Only that answer counts. A failed poll is repeated twice as soon, which makes up
 **What remains.** A stale read with no silence before it, at an origin that has also missed the other origins' notices, is believed until the next poll, 250 ms later.
 No write can rest on it, since each is a compare-and-set.
 
-**Tests.** `Currency.OutlivesOneStaleRead` and `Currency.DoesNotComeFromAStaleReadAfterAPause`.
+**The map had no such guard.** `GET /v1/cluster` confirmed it with a plain read, and in simulation a stale one showed a drained machine as active. That read now always goes through the log.
+Only operators ask for it, so the flush does not matter.
+
+**A revision that falls** was a second suspicion, from etcd's [issue 17780](https://github.com/etcd-io/etcd/issues/17780). Its maintainers found that it needs a crash while etcd compacts its newest revision,
+and that this revision must have only deleted keys. Each of our transactions that erases also writes a head, and erasing a key that does not exist makes no revision. So our writes cannot cause it, and `etcd_store` now asserts that.
+This is by reading: we did not crash a real member at that point. Other users of a shared etcd could still cause it, and the origins would then stop until they were restarted.
+
+**Tests.** `keeping_the_map.a_stale_read_confirms_no_map`, `Currency.OutlivesOneStaleRead` and `Currency.DoesNotComeFromAStaleReadAfterAPause`.
