@@ -13,6 +13,8 @@ longer than the target. So it must be chosen before the long segment is known.
 Players start three target durations from the end, which would be 18 s and not 6. `HOLD-BACK` may not be below three targets,
 so the master playlist has `EXT-X-START`. It is not in the media playlist, which our own player reads, and which starts two
 segments behind. That player used to count in target durations too. Only hls.js and ffmpeg were tried.
+The tag has since [moved to the media playlists](bugs/ffmpeg-9-refused-the-master.md), and `touchline ingest`
+[states a target of its own](bugs/browsers-playlists-were-short.md).
 
 The origin fixes the target in the first seal, and not each edge for itself, because an edge that joins late has never seen the
 first segment. The peak bit rate travels in the same way.

@@ -27,10 +27,11 @@ millis longest_part_ms(const model::seal& sealed) {
 }  // namespace
 
 std::uint32_t choose_target_duration_s(const model::catalogue& choices, millis first_duration_ms,
-                                       bool variable) {
-  const millis allowance_ms = variable && choices.max_segment_s() == 0 ? late_cut_allowance_ms : 0;
+                                       bool variable, std::uint32_t stated_s) {
+  const std::uint32_t limit_s = choices.max_segment_s() != 0 ? choices.max_segment_s() : stated_s;
+  const millis allowance_ms = variable && limit_s == 0 ? late_cut_allowance_ms : 0;
   const millis longest_ms = std::max(first_duration_ms, segment_period_ms) + allowance_ms;
-  return std::max(choices.max_segment_s(), static_cast<std::uint32_t>((longest_ms + 500) / 1000));
+  return std::max(limit_s, static_cast<std::uint32_t>((longest_ms + 500) / 1000));
 }
 
 std::uint32_t target_duration_s(const feed::match& match) {

@@ -6,9 +6,9 @@
 namespace touchline::manifest {
 
 /// The target duration for a match's first seal to fix, since HLS lets it neither change nor be exceeded.
-/// `variable` is true for real video, whose encoder may cut a later segment late.
+/// `variable` is true for real video, whose encoder may cut a later segment late, unless it states a target.
 std::uint32_t choose_target_duration_s(const model::catalogue& choices, millis first_duration_ms,
-                                       bool variable);
+                                       bool variable, std::uint32_t stated_s = 0);
 
 std::uint32_t target_duration_s(const feed::match& match);
 

@@ -1,6 +1,7 @@
 # Real ffmpeg against a running cluster. __main__.py has the ten-minute form of the second.
 add_test(NAME encoder.uploads COMMAND python3 -B -m unittest encoder.test_uploads)
 add_test(NAME encoder.tracks COMMAND python3 -B -m unittest encoder.test_tracks)
+add_test(NAME encoder.master COMMAND python3 -B -m unittest encoder.test_master)
 add_test(NAME encoder.ingest COMMAND python3 -B -m unittest encoder.test_ingest)
 add_test(NAME encoder.playlists COMMAND python3 -B -m unittest encoder.test_playlists.Playlists)
 add_test(NAME encoder.read_timeout COMMAND python3 -B -m unittest encoder.test_playlists.ReadTimeout)

@@ -94,7 +94,10 @@ TEST(playlists, only_real_video_with_no_stated_limit_gets_room_for_a_late_cut) {
   EXPECT_EQ(choose_target_duration_s(choices, 2000, false), 2U);
   EXPECT_EQ(choose_target_duration_s(choices, 480, true), 6U);
   EXPECT_EQ(choose_target_duration_s(choices, 10'010, true), 14U);
+  EXPECT_EQ(choose_target_duration_s(choices, 2000, true, 4), 4U);
+  EXPECT_EQ(choose_target_duration_s(choices, 5000, true, 4), 5U);
   choices.set_max_segment_s(2);
+  EXPECT_EQ(choose_target_duration_s(choices, 2000, true, 4), 2U);
   EXPECT_EQ(choose_target_duration_s(choices, 2002, true), 2U);
   EXPECT_EQ(choose_target_duration_s(choices, 4000, true), 4U);
 }

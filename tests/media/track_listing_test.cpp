@@ -111,7 +111,7 @@ TEST(track_listing, dash_sound_is_carried_with_its_most_particular_role) {
 }
 
 TEST(track_listing, dash_says_why_a_track_is_left_out) {
-  const auto why = [](auto... stated) { return beside_a_picture(stated...).files.left_out; };
+  const auto why = [](const auto&... stated) { return beside_a_picture(stated...).files.left_out; };
   const auto essential = [](std::string_view scheme) {
     return fmt::format(R"(<EssentialProperty schemeIdUri="{}" value="16"/>)", scheme);
   };

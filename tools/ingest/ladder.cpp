@@ -113,6 +113,10 @@ rung parse_rung(const std::string& text) {
   return parsed;
 }
 
+int target_duration_s(const ladder_options& options) {
+  return std::max(static_cast<int>(options.segment_s + std::min(options.segment_s, 4.0)), 1);
+}
+
 ladder plan_ladder(const source_info& source, const ladder_options& options) {
   ladder plan{.source = source,
               .languages = choose_languages(source, options),

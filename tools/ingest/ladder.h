@@ -30,6 +30,11 @@ struct ladder_options {
   int parts = 1;        // of each segment
 };
 
+/// For viewers' playlists: two segments, or one and 4 s if that is less. Many players start three target
+/// durations behind. That outlasts a takeover, and is still among the segments that earn a new session
+/// impressions.
+int target_duration_s(const ladder_options& options);
+
 struct ladder {
   source_info source;
   std::vector<rung> rungs;  // highest first

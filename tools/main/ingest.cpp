@@ -51,6 +51,7 @@ bool publish(const ingest_options& options, const destination& to, const ingest:
   if (options.delay_ms) {  // otherwise the operator's figure for the match applies
     upload.headers += fmt::format("Touchline-Delay: {}\r\n", *options.delay_ms);
   }
+  upload.headers += fmt::format("Touchline-Target-Duration: {}\r\n", ingest::target_duration_s(ladder));
   io::loop loop;
   std::string failure;
   const auto note = [&failure](std::string error) { failure = failure.empty() ? std::move(error) : failure; };

@@ -21,6 +21,7 @@ namespace {
 using media::container;
 
 constexpr std::uint64_t max_delay_ms = 600'000;
+constexpr std::uint64_t max_target_duration_s = 60;
 constexpr std::size_t max_phrase_bytes = 64;
 
 bool is_under_hls(const admin::path_parts& path) {
@@ -78,6 +79,12 @@ std::optional<publish_result> read_segment_headers(const http::request& request,
                             "Touchline-Left-Out is a list of phrases, each of up to 64 ASCII characters."};
     }
   }
+  const std::string_view target = request.header("Touchline-Target-Duration");
+  const std::uint64_t target_s = admin::parse_number(target).value_or(0);
+  if (!target.empty() && (target_s == 0 || target_s > max_target_duration_s)) {
+    return publish_result{400, "Touchline-Target-Duration is a whole number of seconds, from 1 to 60."};
+  }
+  label.segment.target_duration_s = static_cast<std::uint32_t>(target_s);
   label.segment.init_name = request.header("Touchline-Init");
   label.segment.delay_ms = delay_ms;
   label.segment.in_order = request.header("Touchline-In-Order") == "1";

@@ -65,11 +65,11 @@ model::seal make_seal(const video_head& head, const seal_facts& facts, const eve
                                      : static_cast<std::uint64_t>(place.time_ms));
   sealed.set_peak_bits_per_s(std::max(head.previous().peak_bits_per_s(),
                                       model::bits_per_s(facts.segment.bytes, sealed.duration_ms())));
-  sealed.set_target_duration_s(head.previous().target_duration_s() != 0
-                                   ? head.previous().target_duration_s()
-                                   : manifest::choose_target_duration_s(head.info().choices(),
-                                                                        sealed.duration_ms(),
-                                                                        place.timing.has_value()));
+  sealed.set_target_duration_s(
+      head.previous().target_duration_s() != 0
+          ? head.previous().target_duration_s()
+          : manifest::choose_target_duration_s(head.info().choices(), sealed.duration_ms(),
+                                               place.timing.has_value(), place.stated_target_s));
   sealed.mutable_tracks()->Assign(facts.segment.tracks.begin(), facts.segment.tracks.end());
   if (sealed.tracks().empty() && place.timing) {
     *sealed.mutable_sole_track() = sole_track_of(head, *place.timing);

@@ -112,7 +112,8 @@ segment_position place_uploaded(const video_head& head, const encoder::due_segme
   segment_position place{.time_ms = due.own_time_ms,
                          .timing = due.timing,
                          .caption_channels = due.segment.caption_channels(),
-                         .samples = samples_of(due.tracks)};
+                         .samples = samples_of(due.tracks),
+                         .stated_target_s = due.segment.target_duration_s()};
   if (head.next() != 0) {
     // Own times only rise. After a correction they creep, and show no new event, until the picture has caught
     // up.

@@ -22,6 +22,7 @@ struct segment_position {
   std::string_view break_cause;                 // empty if it carries on
   std::uint32_t caption_channels = 0;
   std::vector<stream_samples> samples;  // by track
+  std::uint32_t stated_target_s = 0;    // if its encoder asks for a target duration
 };
 
 /// Puts an initialisation segment in force, for the segments that follow.

@@ -25,12 +25,13 @@ submission upload_init(const publish_queue& at, std::string name, init_label lab
 
 struct segment_label {
   std::string path;
-  std::optional<millis> delay_ms;     // how long the picture takes from the camera to an origin
-  std::optional<millis> captured_ms;  // when the first frame was filmed
-  std::string init_name;              // of the init beside it, if the encoder says
-  std::set<std::string> left_out;     // what the encoder's source has and its output lacks
-  std::optional<millis> received_ms;  // when the first frame reached the encoder
-  bool in_order = false;              // see encoder::is_in_order()
+  std::optional<millis> delay_ms;       // how long the picture takes from the camera to an origin
+  std::optional<millis> captured_ms;    // when the first frame was filmed
+  std::string init_name;                // of the init beside it, if the encoder says
+  std::set<std::string> left_out;       // what the encoder's source has and its output lacks
+  std::optional<millis> received_ms;    // when the first frame reached the encoder
+  bool in_order = false;                // see encoder::is_in_order()
+  std::uint32_t target_duration_s = 0;  // for viewers' playlists; 0 if the encoder does not say
 };
 submission upload_segment(const publish_queue& at, std::string name, const segment_label& label,
                           std::string bytes, arrived_parts arrived = {});

@@ -49,6 +49,7 @@ class media_upload : public encoder_request {
         segment_(encoder::describe_segment(base_.hash, *base_.bytes)) {
     segment_.set_id(signature());
     segment_.set_path(label.path);
+    segment_.set_target_duration_s(label.target_duration_s);
     segment_.set_origin(context.view.self());
     if (label.delay_ms) {
       segment_.set_delay_ms(*label.delay_ms);
