@@ -100,6 +100,7 @@ struct ladder_encoder {
   std::function<millis()> other_lateness_ms = [] { return 0; };
   /// Tags for its master playlist, up to their URI, in place of the usual ones.
   std::map<char, std::string> tags;
+  millis master_lateness_ms = 0;
 
   [[nodiscard]] std::string file(std::size_t track, int number) const {
     const std::string name = fmt::format("live_{}{}", track, number);
@@ -162,7 +163,7 @@ class Ladder : public ::testing::Test {
     }
     if (from.has_master) {
       const millis after_ms = from.in_order ? from.stagger_ms * (std::ssize(from.streams) - 1) : 0;
-      playlist_at(from.started_ms + 2100 + after_ms, from.folder + "master.m3u8",
+      playlist_at(from.started_ms + 2100 + after_ms + from.master_lateness_ms, from.folder + "master.m3u8",
                   media::read_playlist(master));
     }
   }
@@ -346,6 +347,17 @@ TEST_F(Ladder, ARestartInAnotherOrderSwapsNoCodecsOrRoles) {
     track += " | " + names(track[0], 0, 4);
   }
   EXPECT_EQ(play(), expected);
+}
+
+TEST_F(Ladder, AMasterThatComesLateTakesAnAudioDescriptionOutOfTheCommentarysTrack) {
+  const std::map<char, std::string> tags{{'E', "#EXT-X-MEDIA:TYPE=AUDIO"}, {'S', described}};
+  encode({.streams = "HES", .folder = "first/", .tags = tags}, 6);
+  encode(
+      {.streams = "HSE", .started_ms = 7000, .folder = "second/", .tags = tags, .master_lateness_ms = 5000},
+      12);
+  play();
+  const model::seal last = rig.seal(0, head().next() - 1);
+  EXPECT_EQ(label_of(last, 1) + label_of(last, 2), "E5S5");
 }
 
 TEST_F(Ladder, TrickPlayAndOtherAnglesAreLeftOutAndListed) {

@@ -138,6 +138,14 @@ void assign_tracks(encoder_state& state, const std::vector<supplier>& suppliers)
   const auto is_free = [&suppliers](const published_track& known) {
     return supplier_of(suppliers, known) == nullptr;
   };
+  // The playlist that gives a run's role may come after its first seals.
+  for (published_track& known : *state.mutable_tracks()) {
+    const supplier* from = supplier_of(suppliers, known);
+    if (from != nullptr && model::is_for_accessibility(known.track()) !=
+                               model::is_for_accessibility(describe_track(state, from->init()))) {
+      known.clear_run();
+    }
+  }
   for (const rule& suits : {is_same, is_namesake, is_alike, can_serve}) {
     for (const supplier& from : suppliers | std::views::filter(lacks_track)) {
       if (published_track* known = find_in(*state.mutable_tracks(), [&](const published_track& each) {
