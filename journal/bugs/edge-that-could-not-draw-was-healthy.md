@@ -1,6 +1,7 @@
 # An edge that could not draw was healthy, and served no video
 
 **Found by** a design review, by a model. We played it by running an edge from a copy of the program that had no painter module beside it.
+Release 0.5.0 logged that it could not draw, and its `/healthz` answered 200.
 
 **Cause.** Even a plain segment needed the painter, for its score. The failure was only logged, and neither the health check nor placement asked.
 
@@ -19,4 +20,4 @@
 **What remains.** A stock player stays at that edge with black bands, since it forgets redirects. If no edge can draw, no match takes joins while one with bands is open.
 A host that lacks only some fonts passes the check.
 
-**Test.** `pixels.an_edge_that_cannot_draw_says_so_sends_plain_video_and_passes_its_viewers_on`.
+**Test.** `pixels.an_edge_that_cannot_draw_says_so_sends_plain_video_and_passes_its_viewers_on`. We tried missing fonts once, with an empty Fontconfig file, and that edge was unhealthy too.

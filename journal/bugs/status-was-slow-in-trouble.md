@@ -8,7 +8,7 @@
 Reading it showed two more waits: 6 s if the first origin was frozen, and 1.5 s for each frozen origin's health in turn.
 
 **Fix.** The status lists the nodes that are silent, or that last said they were unhealthy. The command asks those for `/healthz`, all at once and for 400 ms at most, and reads again only if every one has
-recovered. It asks the next origin too after 250 ms, and checks the origins together. With a stalled match it now takes 20 ms.
+recovered. It asks the next origin too after 250 ms, and checks the origins together. With a stalled match it now takes 20 ms. With the first origin frozen it took 1.1 s, against 10.5 s for 0.5.0, in one run each on a busy machine.
 
 **A wrong guess.** We thought that only a start needed the wait. The test of rotating the HTTPS authority then failed: nodes load new keys up to a second apart, and for that long
 one "lacks the last step". Such nodes are now listed too, for the first 3 s of a new generation.
