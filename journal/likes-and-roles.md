@@ -25,6 +25,10 @@ level and often in profile. The four letters alone would not do either, since ma
 
 A playlist of I-frames often names the very files of a rendition. So an init is left out only if every playlist that names it is.
 
+Sound inside the pictures' files is listed, with no URI, once there is other sound. Otherwise a lone audio description would be
+everyone's default. That also made hls.js play such a match, where it had stopped with `bufferAppendError`. Shaka 5.3 stops with error
+3014 either way: it takes sound out of a picture's files only in MPEG-TS.
+
 ## The manifest model
 
 Playlists were printed straight from seals, inside `overlay/`. `src/manifest` now has two steps. `presentation` and `segment_list`

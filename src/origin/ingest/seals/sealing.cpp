@@ -24,8 +24,9 @@ prometheus::Counter& tracks_filled_in() {
       "Segments of a track that did not come in time, and are another track's, silence or a gap");
 }
 
-const char* filling_of(const model::track& track, const std::vector<model::track>& tracks) {
-  if (!track.substituted()) {
+const char* filling_of(std::size_t id, const std::vector<model::track>& tracks) {
+  const model::track& track = tracks[id];
+  if (!track.substituted() || (id == 0 && track.absent())) {
     return "a gap";
   }
   const auto has_lent = [&track](const model::track& each) {
@@ -44,7 +45,7 @@ void report_filled_in(const std::string& match, segment_number number,
     tracks_filled_in().Increment();
     if (!track.absent()) {  // it may be gone for good
       log::warn("a track did not come in time, and was filled in",
-                {{"match", match}, {"segment", number}, {"track", id}, {"with", filling_of(track, tracks)}});
+                {{"match", match}, {"segment", number}, {"track", id}, {"with", filling_of(id, tracks)}});
     }
   }
 }
