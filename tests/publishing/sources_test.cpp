@@ -26,6 +26,26 @@ TEST(recorded_events, keep_their_spacing_and_their_order) {
   EXPECT_EQ(rest[1].time_ms, 89'600);
 }
 
+TEST(recorded_events, keep_their_places_in_their_own_recording) {
+  recorded_events file(three_events);
+  file.align_with_recording(std::nullopt);
+  file.begin(1, 90'000, 0);
+  EXPECT_TRUE(file.until(90'499).empty());
+  EXPECT_EQ(file.until(92'500).at(1).time_ms, 92'500);
+}
+
+TEST(recorded_events, with_dates_are_placed_by_when_the_recording_began) {
+  const auto first_stamp = [](std::optional<millis> start_ms) {
+    recorded_events file(R"({"time":1799100006000,"type":"goal","team":"home"})");
+    file.align_with_recording(start_ms);
+    file.begin(1, 90'000, 0);
+    return file.until(100'000).at(0).time_ms;
+  };
+  EXPECT_EQ(first_stamp(1799100000000), 96'000);
+  EXPECT_EQ(first_stamp(std::nullopt), 90'000);
+  EXPECT_THAT([&] { first_stamp(0); }, ThrowsMessage<std::runtime_error>(HasSubstr("the events' own clock")));
+}
+
 TEST(recorded_events, carry_on_after_what_the_match_holds) {
   recorded_events file(three_events);
   EXPECT_THAT([&] { file.begin(5, 0, 0); }, ThrowsMessage<std::runtime_error>(HasSubstr("name a new match")));

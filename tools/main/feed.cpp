@@ -8,6 +8,7 @@
 #include "main/tool_summaries.h"
 #include "media/parts.h"
 #include "overlay/input/catalogue.h"
+#include "overlay/input/event_time.h"
 #include "publishing/folder_video.h"
 #include "publishing/match_generator.h"
 #include "publishing/pitch_video.h"
@@ -33,6 +34,7 @@ struct feed_options {
   std::string catalogue_file;
   std::string video_folder;
   std::string events_file;
+  std::string video_start;
   bool pitch = false;
   bool check = false;
   bool keep_open = false;
@@ -52,6 +54,17 @@ std::unique_ptr<publishing::recorded_events> read_events(const std::string& path
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(fmt::format("{}: {}", path, error.what()));
   }
+}
+
+std::optional<millis> read_video_start(const std::string& text) {
+  if (text.empty()) {
+    return std::nullopt;
+  }
+  const overlay::parsed_stamp stamp = overlay::parse_stamp(util::parse_json(text).value_or(text));
+  if (!stamp.error.empty()) {
+    throw std::runtime_error("--video-start is written like an event's time: " + stamp.error);
+  }
+  return stamp.time_ms;
 }
 
 model::catalogue choose_catalogue(const feed_options& options) {
@@ -151,6 +164,9 @@ int run(const feed_options& options) {
     }
     return 0;
   }
+  if (file && !options.video_folder.empty()) {
+    file->align_with_recording(read_video_start(options.video_start));
+  }
   publishing::publisher_options publishing = choose_publishing(options);
   const auto video = choose_video(options, publishing.choices);
   publishing.segments = choose_length(options, file.get(), *video);
@@ -174,11 +190,14 @@ void declare_content(CLI::App& app, feed_options& options) {
   auto* pitch = app.add_flag("--pitch", options.pitch, "Real video of the generated match (needs ffmpeg)");
   app.add_flag("--pixels", options.generated.pixels, "Put the overlay into that video's picture")
       ->needs(pitch);
-  app.add_option("--video", options.video_folder, "A folder of fMP4: init.mp4 and numbered .m4s files")
-      ->check(CLI::ExistingDirectory)
-      ->excludes(pitch);
+  auto* video =
+      app.add_option("--video", options.video_folder, "A folder of fMP4: init.mp4 and numbered .m4s files")
+          ->check(CLI::ExistingDirectory)
+          ->excludes(pitch);
   auto* events = app.add_option("--events", options.events_file, "Replay these JSON Lines events")
                      ->check(CLI::ExistingFile);
+  app.add_option("--video-start", options.video_start, "When that video was begun, by the events' clock")
+      ->needs(video, events);
   app.add_flag("--check", options.check, "Only read --events, and print them numbered")->needs(events);
   app.add_option("--seed", options.generated.seed, "Of the generated match")->capture_default_str();
   app.add_option("--cost", options.generated.cost, "Rounds of compositing, in the generated catalogue")

@@ -8,6 +8,7 @@
 #include <stdexcept>
 
 #include "overlay/input/event_spelling.h"
+#include "overlay/input/event_time.h"
 #include "util/log.h"
 
 namespace touchline::publishing {
@@ -41,6 +42,24 @@ recorded_events::recorded_events(std::string_view json_lines) {
     }
   }
   events_ = std::move(batch.events);
+  video_start_ms_ = events_.front().time_ms;
+}
+
+void recorded_events::align_with_recording(std::optional<millis> start_ms) {
+  const millis first_ms = events_.front().time_ms;
+  if (!start_ms && first_ms >= overlay::min_unix_ms) {
+    log::warn(
+        "the video is taken to start at the first event; if it starts earlier, goals will show before their "
+        "picture, so give --video-start");
+    return;
+  }
+  video_start_ms_ = start_ms.value_or(0);
+  if (std::abs(first_ms - video_start_ms_) > longest_match_ms) {
+    throw std::runtime_error(fmt::format(
+        R"(the first event's "time" {} is over a day from the start of the video, {}; give --video-start by )"
+        "the events' own clock",
+        first_ms, video_start_ms_));
+  }
 }
 
 void recorded_events::begin(std::uint64_t next_seq, millis start_ms, millis played_ms) {
@@ -50,7 +69,7 @@ void recorded_events::begin(std::uint64_t next_seq, millis start_ms, millis play
                     next_seq - 1, events_.size()));
   }
   next_ = next_seq - 1;
-  shift_ms_ = start_ms - played_ms - events_.front().time_ms;
+  shift_ms_ = start_ms - played_ms - video_start_ms_;
 }
 
 std::vector<overlay::event> recorded_events::until(millis match_ms) {
@@ -65,7 +84,7 @@ std::vector<overlay::event> recorded_events::until(millis match_ms) {
 }
 
 millis recorded_events::length_ms() const {
-  return std::ranges::max(events_, {}, &overlay::event::time_ms).time_ms - events_.front().time_ms;
+  return std::ranges::max(events_, {}, &overlay::event::time_ms).time_ms - video_start_ms_;
 }
 
 }  // namespace touchline::publishing
