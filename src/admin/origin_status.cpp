@@ -460,8 +460,10 @@ json origin_status::snapshot() const {
     problems.push_back(fmt::format("{} machines lack the feed", machines.without_feed()));
   }
   list_cuts(problems);
-  for (const std::string& name : stale_totals(figures)) {
-    problems.push_back(fmt::format("the totals of {} are over {} s old", name, stale_totals_ms / 1000));
+  if (const std::vector<std::string> stale = stale_totals(figures); !stale.empty()) {
+    const std::string whose =
+        stale.size() == 1 ? stale[0] : fmt::format("{} matches, such as {},", stale.size(), stale.back());
+    problems.push_back(fmt::format("the totals of {} are over {} s old", whose, stale_totals_ms / 1000));
   }
   if (machines.state() != "down" &&
       (!problems.empty() || any_in_state(origins, {"down", "unhealthy"}) || any_in_state(etcd, {"down"}) ||

@@ -350,6 +350,13 @@ TEST_F(Status, OneMatchsStaleTotalsAreAProblem) {
   EXPECT_EQ(snapshot()["network"]["state"], "degraded");
 }
 
+TEST_F(Status, ManyMatchesStaleTotalsAreOneProblem) {
+  matches = {{.id = 1, .name = "cup"}, {.id = 2, .name = "semi"}, {.id = 3, .name = "final"}};
+  run_with_all(25);
+  EXPECT_EQ(snapshot()["problems"],
+            json::array({"the totals of 3 matches, such as final, are over 20 s old"}));
+}
+
 TEST_F(Status, AnAudienceThatNeedsEverySiteIsAProblem) {
   others[1].set_viewers(30);
   run_with_all(5);
