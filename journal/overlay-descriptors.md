@@ -28,7 +28,7 @@ message with no maps, and a property test resumes from a snapshot at random poin
 
 **Dirty tracking.** Dropping every frame that is older than the newest would freeze the layers for an hour if the
 tracking system's clock were set back an hour, so a step back of 15 s or more starts afresh. A step faster than 45 km/h
-is capped, not dropped, so a noisy feed still adds distance.
+was capped, not dropped, so that a noisy feed still added distance. [That was wrong](bugs/top-speed-was-the-cap.md).
 
 **Not tuned.** An origin spends 99 µs validating a frame and 60 µs folding it, in nlohmann-json: about 3 ms a segment.
 simdjson would cut that, but the canonical text needs a tree that can be edited, and nothing showed it to matter.

@@ -65,7 +65,7 @@ function radar(marks) {
   const lines = "M-52.5-34h105v68h-105zM0-34v68M-52.5-20H-36v40h-16.5M52.5-20H36v40h16.5";
   pitch.append(shape("path", { d: lines, class: "line" }), shape("circle", { r: 9.15, class: "line" }));
   for (const { position, kind } of marks) {
-    if (position) pitch.append(shape("circle", { cx: position[0], cy: position[1], r: 1.9, class: kind }));
+    if (position) pitch.append(shape("circle", { cx: position[0], cy: -position[1], r: 1.9, class: kind }));
   }
   return pitch;
 }

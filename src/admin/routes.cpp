@@ -10,6 +10,7 @@
 #include "admin/impression_routes.h"
 #include "admin/required_keys.h"
 #include "model/session_text.h"
+#include "overlay/descriptors.h"
 #include "overlay/input/catalogue.h"
 #include "overlay/input/sponsors.h"
 #include "sessions/model/record.h"
@@ -47,6 +48,16 @@ void answer_lookup(const http::response_handle& reply, std::optional<bool> joine
   } else {
     reply.problem(503, "Too few of the replicas that list members' sessions answered. Try again.");
   }
+}
+
+/// `aspect` is what follows the match's name in the path.
+std::string describe(const model::match_info& match, std::string_view aspect,
+                     const auth::allow_list& allowed) {
+  if (aspect == "sponsors") {
+    return overlay::sponsors_json(match,
+                                  [&](std::string_view sponsor) { return auth::allows(allowed, sponsor); });
+  }
+  return aspect == "result" ? overlay::result_json(match) : overlay::catalogue_json(match.choices());
 }
 
 }  // namespace
@@ -132,7 +143,8 @@ void routes::handle(const http::request& request, http::response_handle reply) {
     serve_page(reply, *page);
   } else if (path.empty()) {
     reply.respond({.status = 307, .headers = "Location: /ui/control.html\r\n"});
-  } else if (of_match && (path.size() == 3 || (path.size() == 4 && path[3] == "sponsors"))) {
+  } else if (of_match &&
+             (path.size() == 3 || (path.size() == 4 && (path[3] == "sponsors" || path[3] == "result")))) {
     catalogue(request, path, reply);
   } else if (of_match && path.size() == 6 && path[3] == "sponsors" && path[5] == "logo" && node_.read_blob) {
     logo(request, path, reply);
@@ -168,17 +180,15 @@ void routes::logo(const http::request& request, const path_parts& path, const ht
 }
 
 void routes::catalogue(const http::request& request, const path_parts& path, http::response_handle reply) {
-  const auto serve = [this, name = std::string(path[2]), sponsors = path.size() == 4,
+  const auto serve = [this, name = std::string(path[2]),
+                      aspect = std::string(path.size() == 4 ? path[3] : ""),
                       reply](const auth::allow_list& allowed) {
-    node_.with_match(
-        name, freshness::current, reply, [reply, sponsors, allowed](const model::match_info& match) {
-          const auto allows = [&](std::string_view sponsor) { return auth::allows(allowed, sponsor); };
-          reply.json(
-              200,
-              sponsors ? overlay::sponsors_json(match, allows) : overlay::catalogue_json(match.choices()),
-              fmt::format("{}Touchline-State: {}\r\n", http::no_store,
-                          match.ended_ms() == 0 ? "open" : "ended"));
-        });
+    node_.with_match(name, freshness::current, reply,
+                     [reply, aspect, allowed](const model::match_info& match) {
+                       reply.json(200, describe(match, aspect, allowed),
+                                  fmt::format("{}Touchline-State: {}\r\n", http::no_store,
+                                              match.ended_ms() == 0 ? "open" : "ended"));
+                     });
   };
   if (secrets_.operator_token.accepts(request.bearer()) || secrets_.monitor_token.accepts(request.bearer()) ||
       secrets_.publisher_token.accepts(request.bearer())) {

@@ -43,6 +43,7 @@ bool match_replica::apply(const wire::match_entry& entry) {
     copy.shown.info = entry.info();
     copy.shown.info.clear_ended_ms();
     copy.shown.info.clear_segment_count();
+    copy.shown.info.clear_result();
     copy.shown.info.clear_deleted();
     match_id& newest = by_name_[entry.info().name()];
     newest = std::max(newest, id);
@@ -161,6 +162,7 @@ void match_replica::advance(match_copy& copy) {
   if (copy.shown.ending && copy.next >= copy.shown.ending->segment_count()) {
     copy.shown.info.set_ended_ms(copy.shown.ending->ended_ms());
     copy.shown.info.set_segment_count(copy.shown.ending->segment_count());
+    copy.shown.info.set_result(copy.shown.ending->result());
     copy.shown.ending.reset();
     copy.seen_to_end_ms = clock_.now_ms();
     listing_.add(copy.shown.info);
@@ -308,6 +310,7 @@ std::optional<wire::match_entry> match_replica::entry(match_id id) const {
   *entry.mutable_info() = found->second.shown.info;
   entry.mutable_info()->set_ended_ms(found->second.shown.as_ended().ended_ms());
   entry.mutable_info()->set_segment_count(found->second.shown.as_ended().segment_count());
+  entry.mutable_info()->set_result(found->second.shown.as_ended().result());
   entry.set_init_hash(found->second.init_hash);
   return entry;
 }

@@ -69,7 +69,7 @@ const char* phrase_key(const incident& action) {
     case incident::substitution:
       return "substitution";
     default:
-      if (action.has_cancels() && action.cancels() == incident::goal) {
+      if (action.has_cancels() && action.cancels() == incident::goal && !action.replaced()) {
         return "goal_retracted";
       }
       return action.cancels() == incident::card ? "card_retracted" : "correction";
@@ -98,13 +98,31 @@ void append_list(texts_by_book& texts, const char* key, const match_state& state
   }
 }
 
-std::string standing_members(const model::catalogue& choices, const model::seal& sealed,
-                             const match_state& state) {
-  std::string members = fmt::format(R"("feed_seq":{},"score":{{"home":{},"away":{}}})", sealed.feed_seq(),
-                                    state.home().goals(), state.away().goals());
+std::string score_members(const model::catalogue& choices, const match_state& state) {
+  std::string members =
+      fmt::format(R"("score":{{"home":{},"away":{}}})", state.home().goals(), state.away().goals());
   if (const util::json teams = teams_json(choices); !teams.empty()) {
     members += R"(,"teams":)" + util::dump(teams);
   }
+  return members;
+}
+
+std::string shootout_members(const match_state& state) {
+  if (!state.has_shootout()) {
+    return {};
+  }
+  const shootout_score& score = state.shootout();
+  std::string members = fmt::format(R"(,"shootout":{{"home":{},"away":{}}})", score.home(), score.away());
+  if (!score.home_kicks().empty() || !score.away_kicks().empty()) {
+    members += fmt::format(R"(,"shootout_kicks":{{"home":[{}],"away":[{}]}})",
+                           fmt::join(score.home_kicks(), ","), fmt::join(score.away_kicks(), ","));
+  }
+  return members;
+}
+
+std::string standing_members(const model::catalogue& choices, const model::seal& sealed,
+                             const match_state& state) {
+  std::string members = fmt::format(R"("feed_seq":{},{})", sealed.feed_seq(), score_members(choices, state));
   if (state.has_period()) {
     members += fmt::format(R"(,"period":"{}","clock_s":{})", period_state::kind_Name(state.period().name()),
                            clock_s(state.period(), sealed.time_ms()));
@@ -112,16 +130,7 @@ std::string standing_members(const model::catalogue& choices, const model::seal&
   if (state.period().seq() != 0) {
     members += fmt::format(R"(,"period_seq":{})", state.period().seq());
   }
-  if (state.has_shootout()) {
-    members += fmt::format(R"(,"shootout":{{"home":{},"away":{}}})", state.shootout().home(),
-                           state.shootout().away());
-  }
-  if (!state.kicks().empty()) {
-    members += fmt::format(R"(,"shootout_kicks":{{"home":[{}],"away":[{}]}})",
-                           fmt::join(state.shootout().home_kicks(), ","),
-                           fmt::join(state.shootout().away_kicks(), ","));
-  }
-  return members;
+  return members + shootout_members(state);
 }
 
 std::vector<std::string> sponsor_members(const model::match_info& match, const model::seal& sealed) {
@@ -211,6 +220,15 @@ std::string plain_standing(const model::match_info& match, const model::seal& se
   match_state state;
   state.ParseFromString(sealed.figures());
   return absl::StrCat(R"({"plain":true,)", standing_members(match.choices(), sealed, state), "}");
+}
+
+std::string result_json(const model::match_info& match) {
+  match_state state;
+  if (match.result().empty() || !state.ParseFromString(match.result())) {
+    return util::dump({{"ended", match.ended_ms() != 0}});
+  }
+  return absl::StrCat(R"({"ended":true,)", score_members(match.choices(), state), shootout_members(state),
+                      "}");
 }
 
 }  // namespace touchline::overlay

@@ -38,4 +38,7 @@ class descriptors {
 /// The plain descriptor's score, teams, period and shoot-out, without the work of making the rest.
 std::string plain_standing(const model::match_info& match, const model::seal& sealed);
 
+/// Whether the match has ended, and if so its score, teams and shoot-out, as a descriptor has them.
+std::string result_json(const model::match_info& match);
+
 }  // namespace touchline::overlay

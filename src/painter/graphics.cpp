@@ -109,7 +109,7 @@ void draw_pitch(const band_context& band, const json& radar, const rectangle& sl
   draw_markings(band, pitch);
   for (const json& mark : radar.at("marks")) {
     const double along = std::clamp((mark.at("at").at(0).get<double>() / pitch_length_m) + 0.5, 0.0, 1.0);
-    const double across = std::clamp((mark.at("at").at(1).get<double>() / pitch_width_m) + 0.5, 0.0, 1.0);
+    const double across = std::clamp(0.5 - (mark.at("at").at(1).get<double>() / pitch_width_m), 0.0, 1.0);
     const double x = pitch.x + (along * pitch.width);
     const double y = pitch.y + (across * pitch.height);
     const double radius = mark.at("radius").get<double>() * band.job.scale;

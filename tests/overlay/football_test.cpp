@@ -10,8 +10,10 @@
 namespace touchline::overlay {
 namespace {
 
+using ::testing::AllOf;
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
+using ::testing::Not;
 using util::json;
 
 class football : public ::testing::Test, protected folded_match {
@@ -24,6 +26,9 @@ class football : public ::testing::Test, protected folded_match {
   std::uint64_t kick(std::string_view team, bool scored) {
     return report(
         fmt::format(R"("type":"shootout_kick","team":"{}","player":"h9","scored":{})", team, scored));
+  }
+  std::uint64_t goal(std::string_view team, std::string_view player, millis ago_ms = 0) {
+    return report(fmt::format(R"("type":"goal","team":"{}","player":"{}")", team, player), ago_ms);
   }
   void retract(std::uint64_t seq) { report(fmt::format(R"("type":"retract","ref":{})", seq)); }
   void track(std::string_view home_id, double home_x, std::string_view away_id, double away_x) {
@@ -180,6 +185,28 @@ TEST_F(football, a_frame_with_one_player_in_two_places_is_refused) {
               HasSubstr(R"("9" twice)"));
 }
 
+std::string error_of_frame(const std::vector<std::pair<double, double>>& places) {
+  json frame{{"seq", 1}, {"time", 1}, {"type", "tracking"}, {"players", json::array()}};
+  for (const auto& [x, y] : places) {
+    frame["players"].push_back({{"id", frame["players"].size()}, {"team", "home"}, {"x", x}, {"y", y}});
+  }
+  return parse_events(frame.dump()).error;
+}
+
+TEST_F(football, tracking_in_other_units_is_refused) {
+  EXPECT_THAT(error_of_frame({{0.1, 0.5}, {0.3, 0.2}, {0.5, 1.02}, {0.9, -0.01}}), HasSubstr("fractions"));
+  EXPECT_THAT(error_of_frame({{5, 34}, {30, 55}, {52, 34}, {75, 12}}), HasSubstr("from a corner"));
+  EXPECT_THAT(error_of_frame({{5, 50}, {30, 85}, {50, 50}, {70, 15}}), HasSubstr("from a corner"));
+}
+
+TEST_F(football, no_place_where_players_really_go_is_taken_for_other_units) {
+  EXPECT_EQ(error_of_frame({{0, 0.2}, {-0.5, 0.7}, {-0.4, -0.8}}), "") << "a close view of the kick-off";
+  EXPECT_EQ(error_of_frame({{0, 0}, {0, 0}, {0, 0}, {0, 0}, {0, 0}}), "") << "a tracker that has lost them";
+  EXPECT_EQ(error_of_frame({{52, 34}, {55, 20}, {40, 38}, {58, 40}}), "") << "a celebration";
+  EXPECT_EQ(error_of_frame({{40, 25}, {52, 34}, {64, 43}, {80, 55}}), "") << "a tunnel in the corner";
+  EXPECT_EQ(error_of_frame({{-30, 0}, {70, 0}, {0, 60}, {9, 9}}), "") << "substitutes in the dressing rooms";
+}
+
 TEST_F(football, the_warm_up_and_the_break_add_to_no_total) {
   double x = 0;
   const auto run_for_two_seconds = [&] {
@@ -217,6 +244,33 @@ TEST_F(football, the_shootout_has_its_takers_and_misses) {
   EXPECT_THAT(shown["kicks"][1].dump(), HasSubstr(R"("player":"h9","scored":false,"text":"Missed")"));
 }
 
+TEST_F(football, a_goal_in_the_shootout_is_a_scored_kick) {
+  period("shootout");
+  goal("away", "a4", 90'000);  // of extra time, and reported late
+  now_ms += 60'000;
+  goal("home", "h9");
+  retract(goal("away", "a4"));
+  period("full_time");
+  folded = match_tracker::restore(folded.snapshot()).value();
+  goal("home", "h7", 1000);
+  const json shown = next();
+  EXPECT_EQ(shown["score"].dump(), R"({"home":0,"away":1})");
+  EXPECT_EQ(shown.value("shootout", json()).dump(), R"({"home":2,"away":0})");
+  EXPECT_EQ(figures_of("player:h9")["goals"], 0);
+}
+
+TEST_F(football, a_shootout_that_is_reported_behind_its_first_kicks_takes_them_from_the_score) {
+  goal("home", "h9", 300'000);
+  const std::uint64_t retaken = goal("home", "h9", 20'000);
+  kick("away", false);
+  report(R"("type":"period","period":"shootout")", 30'000);
+  const json shown = next();
+  EXPECT_EQ(shown["score"].dump(), R"({"home":1,"away":0})");
+  EXPECT_EQ(shown["shootout_kicks"].dump(), R"({"home":[true],"away":[false]})");
+  retract(retaken);
+  EXPECT_EQ(next()["shootout"].dump(), R"({"home":0,"away":0})");
+}
+
 TEST_F(football, a_card_just_after_a_goal_has_its_turn) {
   report(R"("type":"goal","team":"home")", 1000);
   card("a4", "red");
@@ -246,6 +300,42 @@ TEST_F(football, a_retraction_takes_the_banner_from_what_it_cancels) {
   next();
   retract(goal);
   EXPECT_THAT(banners(2, 12'000), ElementsAre("Goal disallowed", ""));
+}
+
+TEST_F(football, a_corrected_goal_is_never_called_disallowed) {
+  std::uint64_t standing = goal("home", "h9");
+  for (const bool retracted_first : {true, false}) {
+    banners(50);
+    const std::uint64_t wrong = standing;
+    if (retracted_first) {
+      retract(wrong);
+    }
+    standing = goal("home", "h7");
+    if (!retracted_first) {
+      retract(wrong);
+    }
+    EXPECT_EQ(next()["banner"]["player"], "h7");
+    sealed.set_figures(banner_queue(sealed.figures()));
+    EXPECT_THAT(banners(2, 10'000), ElementsAre("Goal!", ""));
+    EXPECT_THAT(next()["events"].dump(), AllOf(HasSubstr("Correction"), Not(HasSubstr("disallowed"))));
+  }
+  retract(standing);
+  EXPECT_THAT(banners(1), ElementsAre("Goal disallowed"));
+}
+
+TEST_F(football, a_goal_that_a_backlog_disallows_is_not_corrected_by_a_later_one) {
+  retract(goal("home", "h9"));
+  now_ms += 600'000;
+  goal("home", "h7");
+  EXPECT_EQ(next()["events"][1]["text"], "Goal disallowed");
+}
+
+TEST_F(football, only_a_new_change_of_score_cuts_a_turn_short) {
+  const std::uint64_t wrong = goal("home", "h9");
+  next();
+  retract(wrong);
+  goal("away", "a4");
+  EXPECT_THAT(banners(4), ElementsAre("Goal disallowed", "Goal disallowed", "Goal disallowed", "Goal!"));
 }
 
 }  // namespace

@@ -1,5 +1,8 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <random>
+
 #include "overlay/folded_match.h"
 
 namespace touchline::overlay {
@@ -16,6 +19,10 @@ std::string frame(const std::vector<std::string>& players, std::optional<double>
 
 std::string metres_run(const folded_match& match) {
   return util::json::parse(match.layer("player:h9"))["metres"].dump();
+}
+
+double top_kmh(const folded_match& match) {
+  return util::json::parse(match.layer("player:h9"))["top_kmh"].get<double>();
 }
 
 TEST(layers, say_so_when_there_is_no_tracking) {
@@ -80,12 +87,50 @@ TEST(layers, half_time_and_a_reset_clock_are_not_runs) {
   EXPECT_EQ(metres_run(match), "3");
 }
 
-TEST(layers, a_jump_in_the_tracking_counts_as_a_sprint_at_most) {
+TEST(layers, a_jump_in_the_tracking_is_no_run) {
   folded_match match;
   match.add(0, frame({player("h9", -50)}));
   match.add(400, frame({player("h9", 50)}));
-  EXPECT_EQ(metres_run(match), "5");
-  EXPECT_EQ(util::json::parse(match.layer("player:h9"))["top_kmh"], 45.0);
+  EXPECT_EQ(metres_run(match), "0");
+  EXPECT_EQ(top_kmh(match), 0.0);
+}
+
+TEST(layers, a_player_whom_the_tracker_slides_aside_keeps_his_pace) {
+  for (const int period_ms : {20, 40, 100, 500, 1000}) {
+    folded_match match;
+    for (int time_ms = 0; time_ms <= 20'000; time_ms += period_ms) {
+      const double seconds = time_ms / 1000.0;
+      match.add(time_ms, frame({player("h9", 3 * seconds - 30, 20 * std::clamp(seconds - 10, 0.0, 1.0))}));
+    }
+    EXPECT_NEAR(std::stoi(metres_run(match)), 60, 1) << period_ms;
+    EXPECT_NEAR(top_kmh(match), 10.8, 0.5) << period_ms;
+  }
+}
+
+TEST(layers, top_speed_is_that_of_the_best_second_through_jitter) {
+  std::mt19937 dice(1);
+  std::uniform_real_distribution<double> jitter_m(-0.12, 0.12);
+  folded_match match;
+  double x = -40;
+  for (int time_ms = 0; time_ms <= 12'000; time_ms += 40) {
+    x += (time_ms > 5000 && time_ms <= 7000 ? 9 : 3) * 0.04;
+    match.add(time_ms, frame({player("h9", x + jitter_m(dice))}));
+  }
+  EXPECT_NEAR(top_kmh(match), 32.4, 1);
+}
+
+TEST(layers, a_sprint_in_a_break_is_no_top_speed) {
+  for (const char* before : {R"("type":"corner")", R"("type":"period","period":"half_time")"}) {
+    folded_match match;
+    match.add(0, before);
+    for (int step = 0; step <= 40; ++step) {
+      match.add(step * 100, frame({player("h9", 0.9 * std::min(step, 20))}));
+      if (step == 20) {
+        match.add(2000, R"("type":"period","period":"first_half")");
+      }
+    }
+    EXPECT_EQ(top_kmh(match), 0.0) << before;
+  }
 }
 
 TEST(layers, ids_that_keep_changing_do_not_grow_the_state) {

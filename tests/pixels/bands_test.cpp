@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <numeric>
 #include <set>
 
 #include "overlay/input/sponsors.h"
@@ -160,6 +161,21 @@ TEST_F(bands, figures_that_are_not_live_are_not_drawn) {
   const auto stopped = radar_and_speed(now_ms + 10'000);
   EXPECT_TRUE(live[0] != stopped[0]);
   EXPECT_TRUE(live[1] != stopped[1]);
+}
+
+TEST_F(bands, the_far_touchline_is_at_the_top_of_the_radar) {
+  const auto halves = [this](std::string_view players, millis time_ms) {
+    add(time_ms, fmt::format(R"("type":"tracking","ball":{{"x":0,"y":0}},"players":[{}])", players));
+    const auto segment = source()->render({0, 5, 0});
+    return std::pair(shown(segment, "240:20:240:320"), shown(segment, "240:20:240:340"));
+  };
+  const auto difference = [](const std::string& a, const std::string& b) {
+    return std::transform_reduce(a.begin(), a.end(), b.begin(), 0, std::ranges::max,
+                                 [](unsigned char x, unsigned char y) { return std::abs(x - y); });
+  };
+  const auto without = halves("", now_ms - 900);
+  const auto with = halves(R"({"id":"h3","team":"home","x":-20,"y":25})", now_ms - 800);
+  EXPECT_GT(difference(with.first, without.first), 2 * difference(with.second, without.second));
 }
 
 TEST_F(bands, a_sponsor_whose_logo_could_not_be_fetched_is_not_rendered) {

@@ -51,6 +51,17 @@ test("the watch page in an eventful match", async (t) => {
     }
   });
 
+  await t.test("draws the far touchline at the top of the radar", async (t) => {
+    const match = await createMatch(cluster, "winger", video, { stats: ["radar"] });
+    await match.report({ type: "tracking", players: [{ id: "h3", team: "home", x: -30, y: 25 }] });
+    await match.publish(2);
+    const page = await openPage(t, match.link);
+    const [player, pitch] = await Promise.all(
+      [".radar .home", ".radar"].map((each) => page.locator(each).boundingBox()),
+    );
+    assert.ok(player.x < pitch.x + pitch.width / 4 && player.y < pitch.y + pitch.height / 4);
+  });
+
   await t.test("keeps the viewer's sponsor through a withdrawal, with no valid token", async (t) => {
     const match = await createMatch(cluster, "restored", video, { languages: ["en", "es", "de"] });
     await match.publish(2);

@@ -76,7 +76,7 @@ void pitch_picture::paint(int column, int row, const yuv& colour, double coverag
 
 /// It snaps to whole pixels, so that the encoder sees the same shape move.
 void pitch_picture::draw_disc(point at, double radius_pixels, const yuv& colour) {
-  const point pixel = centre_pixel() + at * pixels_a_metre();
+  const point pixel = centre_pixel() + std::conj(at) * pixels_a_metre();  // y runs up, and rows down
   const auto column = static_cast<int>(std::lround(pixel.real()));
   const auto row = static_cast<int>(std::lround(pixel.imag()));
   const int reach = static_cast<int>(radius_pixels) + 1;

@@ -4,6 +4,7 @@
 #include "cluster/revocations.h"
 #include "edge/delivery/availability.h"
 #include "edge/routes/match_lookup.h"
+#include "overlay/descriptors.h"
 
 namespace touchline::edge {
 namespace {
@@ -56,6 +57,14 @@ std::function<bool()> gains_no_track(const feed::match& match) {
 /// An edge that has only its disk to go by cannot tell whether the match still takes changes and receipts.
 bool writes_blindly(const http::request& request, const feed::follower& feed) {
   return !feed.confirmed_ms() && (request.verb != http::method::get || request.parameter("ack"));
+}
+
+void serve_result(const session_request& request, const feed::follower& feed) {
+  if (request.match.info.ended_ms() != 0 || feed.current()) {
+    request.reply.json(200, overlay::result_json(request.match.info), http::no_store);
+  } else {
+    refuse_not_current(request.reply);
+  }
 }
 
 }  // namespace
@@ -184,6 +193,8 @@ void router::dispatch(const session_request& request, std::string_view resource)
     to_.playlists.init(request);
   } else if (verb == get && resource == "standby") {
     to_.standbys.get(request.http, request.reply);
+  } else if (verb == get && resource == "result") {
+    serve_result(request, edge_.feed);
   } else if (verb == put && resource == "preferences") {
     to_.sessions.put_preferences(request);
   } else if (verb == get && resource == "preferences") {
@@ -195,7 +206,7 @@ void router::dispatch(const session_request& request, std::string_view resource)
   } else {
     request.reply.problem(
         404,
-        "A session has GET {n}.m4s, master.m3u8, live.m3u8, init.mp4 and standby, GET and PUT "
+        "A session has GET {n}.m4s, master.m3u8, live.m3u8, init.mp4, standby and result, GET and PUT "
         "preferences, POST acks, and DELETE on its own URL.");
   }
 }

@@ -9,6 +9,7 @@
 #include "overlay/input/event_spelling.h"
 #include "overlay/input/event_time.h"
 #include "overlay/input/labels.h"
+#include "overlay/input/tracking_units.h"
 #include "util/json.h"
 
 namespace touchline::overlay {
@@ -77,7 +78,11 @@ class batch_reader {
       return stamp.error;
     }
     (*object)["time"] = stamp.time_ms;
-    if (std::string error = read_content(*object).error; !error.empty()) {
+    const event_content content = read_content(*object);
+    if (!content.error.empty()) {
+      return content.error;
+    }
+    if (std::string error = content.frame ? check_units(*content.frame) : ""; !error.empty()) {
       return error;
     }
     events_.push_back({seq, stamp.time_ms, nlohmann::json(*object).dump()});

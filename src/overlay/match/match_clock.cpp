@@ -1,6 +1,7 @@
 #include "overlay/match/match_clock.h"
 
 #include <algorithm>
+#include <optional>
 
 namespace touchline::overlay {
 namespace {
@@ -29,16 +30,34 @@ period_rule rule_of(period_state::kind period) {
   }
 }
 
+std::optional<millis> shootout_began_ms(const period_state& period) {
+  if (period.name() == period_state::shootout) {
+    return period.began_ms();
+  }
+  return period.has_shootout_began_ms() ? std::optional(period.shootout_began_ms()) : std::nullopt;
+}
+
 }  // namespace
 
 void begin_period(match_state& state, period_state::kind period, millis time_ms) {
   const period_rule rule = rule_of(period);
   const std::int64_t start_s = rule.running || !state.has_period() ? std::int64_t{rule.first_minute} * 60
                                                                    : clock_s(state.period(), time_ms);
-  state.mutable_period()->set_name(period);
-  state.mutable_period()->set_began_ms(time_ms);
-  state.mutable_period()->set_start_s(start_s);
-  state.mutable_period()->set_seq(state.feed_seq());
+  period_state begun;
+  begun.set_name(period);
+  begun.set_began_ms(time_ms);
+  begun.set_start_s(start_s);
+  begun.set_seq(state.feed_seq());
+  if (const auto began_ms = shootout_began_ms(state.period());
+      began_ms && period == period_state::full_time) {
+    begun.set_shootout_began_ms(*began_ms);
+  }
+  *state.mutable_period() = std::move(begun);
+}
+
+bool is_of_shootout(const match_state& state, millis time_ms) {
+  const auto began_ms = shootout_began_ms(state.period());
+  return began_ms && time_ms >= *began_ms;
 }
 
 bool in_play(const match_state& state) {

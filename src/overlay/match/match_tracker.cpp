@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 #include <tuple>
+#include <vector>
 
 #include "overlay/input/event_content.h"
 #include "overlay/match/match_clock.h"
@@ -61,10 +62,44 @@ void cancel(match_state& state, incident& retraction) {
         !target->retracted()) {
       target->set_retracted(true);
       retraction.set_cancels(target->type());
+      retraction.set_team(target->team());
       count(state, *target, -1);
       forget_sides(state, *target);
     }
   }
+}
+
+/// Many feeds report a scored kick of the shoot-out as a goal.
+void record(match_state& state, incident action) {
+  if (action.type() == incident::goal && is_of_shootout(state, action.time_ms())) {
+    action.set_type(incident::shootout_kick);
+    action.set_scored(true);
+    action.clear_own_goal();
+  }
+  note_sides(state, action);
+  if (action.type() == incident::retract) {
+    cancel(state, action);
+  } else {
+    count(state, action, 1);
+  }
+  incident_list& list = list_for(state, action.type());
+  list.Add(std::move(action));
+}
+
+/// The start of the shoot-out can join the feed behind its first kicks.
+void recount_goals_as_kicks(match_state& state) {
+  incident_list& incidents = *state.mutable_incidents();
+  const auto first = std::stable_partition(incidents.begin(), incidents.end(), [&](const incident& each) {
+    return each.type() != incident::goal || each.retracted() || each.time_ms() <= state.period().began_ms();
+  });
+  const std::vector<incident> goals(first, incidents.end());
+  incidents.erase(first, incidents.end());
+  for (const incident& goal : goals) {
+    count(state, goal, -1);
+    record(state, goal);
+  }
+  std::sort(state.mutable_kicks()->begin(), state.mutable_kicks()->end(),
+            [](const incident& a, const incident& b) { return a.seq() < b.seq(); });
 }
 
 /// Worked out afresh for each seal, because retracting a first yellow card undoes the second. By Law 10, a
@@ -159,6 +194,9 @@ void match_tracker::apply(const event& next) {
       kick_off(state_, next.time_ms);
     }
     begin_period(state_, *content.period, next.time_ms);
+    if (*content.period == period_state::shootout) {
+      recount_goals_as_kicks(state_);
+    }
   } else if (content.action) {
     incident& action = *content.action;
     action.set_seq(next.seq);
@@ -167,14 +205,7 @@ void match_tracker::apply(const event& next) {
                         content.own_goal.value_or(is_own_goal(state_, action)));
     action.set_in_shootout(action.type() == incident::card &&
                            state_.period().name() == period_state::shootout);
-    note_sides(state_, action);
-    if (action.type() == incident::retract) {
-      cancel(state_, action);
-    } else {
-      count(state_, action, 1);
-    }
-    incident_list& list = list_for(state_, action.type());
-    list.Add(std::move(action));
+    record(state_, std::move(action));
   }
 }
 
@@ -188,7 +219,21 @@ std::string match_tracker::figures(std::uint64_t previous_feed_seq) const {
     list->erase(std::remove_if(list->begin(), list->end(), std::mem_fn(&incident::retracted)), list->end());
     keep_listed(*list, previous_feed_seq);
   }
+  for (player_state& player : *shown.mutable_players()) {
+    player.clear_step();
+    player.clear_timed_runs();
+  }
   return shown.SerializeAsString();
+}
+
+std::string match_tracker::result() const {
+  match_state kept;
+  kept.mutable_home()->set_goals(state_.home().goals());
+  kept.mutable_away()->set_goals(state_.away().goals());
+  *kept.mutable_kicks() = state_.kicks();
+  total_kicks(kept);
+  kept.clear_kicks();
+  return kept.SerializeAsString();
 }
 
 std::string match_tracker::snapshot() const {

@@ -27,7 +27,9 @@ class match_tracker {
 
   /// A seal's `figures`, about 1 KB. Incidents after `previous_feed_seq` (0 for segment 0) are new in it.
   [[nodiscard]] std::string figures(std::uint64_t previous_feed_seq) const;
-  /// About 1 KB, and 40 bytes for each incident so far.
+  /// Figures with only the score and the shoot-out, which outlast the match's seals. They are never empty.
+  [[nodiscard]] std::string result() const;
+  /// About 1.5 KB, and 40 bytes for each incident so far.
   [[nodiscard]] std::string snapshot() const;
 
  private:

@@ -1,6 +1,7 @@
 #include "overlay/match/timed_figures.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <vector>
 
@@ -28,7 +29,39 @@ bool is_news(const match_state& state, const incident& action, millis time_ms, b
   const bool outlived_period = action.time_ms() < period_ms &&
                                time_ms - (was_queued ? period_ms : action.time_ms()) >= longest_turn_ms;
   return time_ms - action.time_ms() < max_news_age_ms && !outlived_period &&
-         (action.type() != incident::retract || action.has_cancels());
+         (action.type() != incident::retract || (action.has_cancels() && !action.replaced()));
+}
+
+/// A feed corrects a goal by retracting it and sending another. If one segment brings both, the score never
+/// falls, so nobody is told that a goal was disallowed.
+void mark_replaced_goals(match_state& state, millis time_ms, const match_state& previous,
+                         std::uint64_t previous_feed_seq) {
+  // In a backlog, a goal that was disallowed comes together with every later one.
+  const auto is_new = [&](const incident& each) {
+    return each.seq() > previous_feed_seq &&
+           (each.ref() <= previous_feed_seq || time_ms - each.time_ms() < max_news_age_ms);
+  };
+  std::map<side, std::vector<std::uint64_t>> new_goals;
+  for (const incident& each : state.incidents()) {
+    if (each.type() == incident::goal && !each.retracted() && each.seq() > previous_feed_seq) {
+      new_goals[each.team()].push_back(each.seq());
+    }
+  }
+  std::set<std::uint64_t> marked;
+  for (const incident& each : previous.incidents()) {
+    if (each.replaced()) {
+      marked.insert(each.seq());
+    }
+  }
+  for (incident& each : *state.mutable_incidents()) {
+    std::vector<std::uint64_t>& goals = new_goals[each.team()];
+    const bool pairs = is_new(each) && each.has_cancels() && each.cancels() == incident::goal &&
+                       !goals.empty() && goals.back() > each.ref();
+    if (pairs) {
+      goals.pop_back();
+    }
+    each.set_replaced(pairs || marked.contains(each.seq()));
+  }
 }
 
 void queue_banners(match_state& state, millis time_ms, const match_state& previous,
@@ -52,10 +85,11 @@ void queue_banners(match_state& state, millis time_ms, const match_state& previo
                     [](const incident& each) { return std::pair(!changes_score(each), each.seq()); });
 
   const millis shown_ms = time_ms - previous.banner_since_ms();
-  const auto has_had_turn = [&, waiting = queue.size() > 1,
-                             next_score = queue.size() > 1 && changes_score(queue[1])](const incident& each) {
+  const bool new_score = std::ranges::any_of(
+      queue, [&](const incident& each) { return changes_score(each) && each.seq() > previous_feed_seq; });
+  const auto has_had_turn = [&, waiting = queue.size() > 1](const incident& each) {
     return each.seq() == on_screen &&
-           (next_score || shown_ms >= (waiting ? shortest_turn_ms : longest_turn_ms));
+           ((new_score && changes_score(each)) || shown_ms >= (waiting ? shortest_turn_ms : longest_turn_ms));
   };
   std::erase_if(queue, has_had_turn);
   queue.resize(std::min(queue.size(), max_banners));
@@ -78,6 +112,7 @@ std::string timed_figures(const std::string& figures, millis time_ms, const std:
   } else if (time_ms - state.frame_ms() > max_gap_ms) {
     state.set_tracking(stopped);
   }
+  mark_replaced_goals(state, time_ms, previous, previous_feed_seq);
   queue_banners(state, time_ms, previous, previous_feed_seq);
   return state.SerializeAsString();
 }
@@ -88,6 +123,9 @@ std::string banner_queue(const std::string& figures) {
   match_state queue;
   queue.mutable_banners()->Swap(whole.mutable_banners());
   queue.set_banner_since_ms(whole.banner_since_ms());
+  std::copy_if(whole.incidents().begin(), whole.incidents().end(),
+               google::protobuf::RepeatedPtrFieldBackInserter(queue.mutable_incidents()),
+               std::mem_fn(&incident::replaced));
   return queue.SerializeAsString();
 }
 

@@ -2,7 +2,8 @@
 // and which event has the banner. Origins work it out once, so a descriptor depends on its own seal alone.
 //
 // Events take the banner in turn, from the segment that first shows them, however late they were reported.
-// Those that change a score go first. The queue passes from each seal to the next.
+// Those that change a score go first, and a new one ends the turn of another. The queue passes from each seal
+// to the next.
 #pragma once
 
 #include <cstdint>

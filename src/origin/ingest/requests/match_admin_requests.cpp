@@ -66,6 +66,7 @@ class deletion final : public operation {
     *tombstone.mutable_info() = match.video().info();
     tombstone.mutable_info()->clear_choices();
     tombstone.mutable_info()->clear_stretch_starts_ms();
+    tombstone.mutable_info()->clear_result();
     tombstone.mutable_info()->set_deleted(true);
     sign_edit(tombstone, subject::deletion);
     const previous_segment& last = match.video().previous();

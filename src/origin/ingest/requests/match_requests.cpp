@@ -5,6 +5,7 @@
 #include "origin/ingest/seals/closing.h"
 #include "origin/ingest/seals/seal_draft.h"
 #include "overlay/input/catalogue.h"
+#include "overlay/match/match_tracker.h"
 #include "pixels/verification.h"
 #include "util/json.h"
 
@@ -133,6 +134,9 @@ class ending final : public closing {
     head.mutable_encoders()->clear_staged();
     head.mutable_info()->set_ended_ms(cluster_time_ms());
     head.mutable_info()->set_segment_count(head.next());
+    if (const auto last_shown = overlay::match_tracker::restore(head.snapshot())) {
+      head.mutable_info()->set_result(last_shown->result());
+    }
     commit(match.id(), replace_head(match, head), ended);
   }
 };
