@@ -69,11 +69,7 @@ export class BufferedSegments {
   /** Empties the buffer from the first segment with old preferences that there is time to fetch again. */
   replaceStale() {
     const version = this.preferences?.version ?? 0;
-    const listedFrom = this.#hls.latestLevelDetails?.startSN ?? Infinity;
-    const keptUntilS = this.#video.currentTime + KEPT_S + this.#session.refetchS;
-    const ahead = [...this.#segments].filter(
-      ([number, { startS }]) => number > listedFrom && startS > keptUntilS,
-    );
+    const ahead = this.#replaceable();
     const stale = ahead.filter(
       ([, { metadata, taken }]) =>
         !taken && !metadata.overlay.plain && (metadata.viewer.preferences?.version ?? version) < version,
@@ -84,6 +80,29 @@ export class BufferedSegments {
       if (startS >= startOffset && !taken) this.#segments.delete(number);
     }
     this.#session.requireVersion(version);
-    this.#hls.trigger(this.#Hls.Events.BUFFER_FLUSHING, { startOffset, endOffset: Infinity, type: null });
+    this.#empty(startOffset, null);
+  }
+
+  /** Empties the buffer of all the sound that there is time to fetch again. */
+  replaceSound() {
+    const startOffset = Math.min(...this.#replaceable().map(([, { startS }]) => startS));
+    if (startOffset < Infinity) this.#empty(startOffset, "audio");
+  }
+
+  #replaceable() {
+    const tooOld = Math.max(
+      this.#hls.latestLevelDetails?.startSN ?? Infinity,
+      this.#session.newestTooOldToRefetch,
+    );
+    const keptUntilS = this.#video.currentTime + KEPT_S + this.#session.refetchS;
+    return [...this.#segments].filter(([number, { startS }]) => number > tooOld && startS > keptUntilS);
+  }
+
+  /**
+   * @param {number} startOffset
+   * @param {'audio' | null} type Null for picture and sound.
+   */
+  #empty(startOffset, type) {
+    this.#hls.trigger(this.#Hls.Events.BUFFER_FLUSHING, { startOffset, endOffset: Infinity, type });
   }
 }

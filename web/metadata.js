@@ -51,6 +51,9 @@
  * @property {'none' | 'stopped'} [tracking] The layer's figures are not live.
  * @property {string} [tracking_text]
  *
+ * @typedef {Pick<Overlay, 'score' | 'teams' | 'shootout' | 'shootout_kicks'>} Score
+ * @typedef {{ended: boolean} & Partial<Score>} Result It has a score only once the match has ended.
+ *
  * @typedef {object} Viewer
  * @property {string} session
  * @property {number} segment

@@ -8,6 +8,7 @@
 // playlists at one address that never fails, and the session behind its loader moves between sites.
 
 import { BufferedSegments } from "./buffered.js";
+import { changeCommentary, soundControllerFor } from "./commentary.js";
 import { hasEnded } from "./playlist.js";
 import { Refusal, sleep } from "./routes.js";
 
@@ -27,7 +28,9 @@ const SEGMENTS_BEHIND = 2;
 const CATCH_UP_RATE = 1.1;
 /** The states of hls.js from asking for a segment until that is in the buffer. */
 const IN_FLIGHT = ["FRAG_LOADING", "PARSING", "PARSED"];
-const IN_FLIGHT_POLL_MS = 20;
+const POLL_MS = 20;
+/** A short buffer may hold up the next live segment for this many refetches, which leaves that a ninth of the line. */
+const REFETCHES_FIRST = 4;
 
 /** @satisfies {Partial<import('hls.js').HlsConfig>} */
 const SETTINGS = {
@@ -49,7 +52,24 @@ async function afterInFlight(hls, matters, signal) {
     Object.values(hls.inFlightFragments).some(
       ({ frag, state }) => frag && IN_FLIGHT.includes(state) && matters(frag),
     );
-  while (inFlight()) await sleep(IN_FLIGHT_POLL_MS, signal);
+  while (inFlight()) await sleep(POLL_MS, signal);
+}
+
+/**
+ * The session learns of a new segment by downloading it. On a line with little room that would starve a player who
+ * has older ones to fetch first, so this resolves once the buffer is as full as usual or has all that is listed.
+ * @param {import('hls.js').default} hls
+ * @param {import('./session.js').Session} session
+ * @param {AbortSignal} signal
+ */
+async function afterBacklog(hls, session, signal) {
+  const isShort = () => {
+    const { len = Infinity, end = 0 } = hls.mainForwardBufferInfo ?? {};
+    const unfetchedS = (hls.latestLevelDetails?.edge ?? 0) - end;
+    return len < (SEGMENTS_BEHIND + 1) * session.segmentS && unfetchedS > SEGMENTS_BEHIND * session.segmentS;
+  };
+  const limit = performance.now() + REFETCHES_FIRST * session.refetchS * 1000;
+  while (hls.hasEnoughToStart && isShort() && performance.now() < limit) await sleep(POLL_MS, signal);
 }
 
 /**
@@ -63,9 +83,11 @@ async function read(hls, session, path, signal) {
   const track = Number(digits);
   if (name.startsWith("master.m3u8")) return session.master(signal);
   if (name.startsWith("live.m3u8")) {
+    if (!track) await afterBacklog(hls, session, signal);
     const playlist = await (track ? session.nextPlaylistOf(track, signal) : session.nextPlaylist(signal));
     // Told that a segment in flight is the last, hls.js would take it for empty, and the video would never end.
-    if (hasEnded(playlist)) await afterInFlight(hls, () => true, signal);
+    if (hasEnded(playlist))
+      await afterInFlight(hls, ({ type }) => type === (track ? "audio" : "main"), signal);
     return playlist;
   }
   if (name.startsWith("init.mp4")) return (await session.init(name, signal, track)).buffer;
@@ -170,36 +192,6 @@ function catchUpAfterStalls(video, hls, signal) {
 }
 
 /**
- * A class for hls.js's `audioStreamController` setting. hls.js begins a new commentary at the playhead, and skips
- * picture if that is no longer listed. This one plays the old commentary from the buffer until the oldest that is.
- * @param {typeof import('hls.js').default} Hls
- */
-function soundControllerFor(Hls) {
-  const Stock = Hls.DefaultConfig.audioStreamController;
-  if (!Stock) return undefined; // the light build
-  return class extends Stock {
-    getLoadPosition() {
-      const listedFromS = this.hls.hasEnoughToStart ? this.getLevelDetails()?.fragmentStart : 0;
-      return Math.max(super.getLoadPosition(), listedFromS ?? 0);
-    }
-  };
-}
-
-/**
- * Turns to the commentary in this language, or else to the encoder's first.
- * @param {import('hls.js').default} hls
- * @param {HTMLMediaElement} video
- * @param {string} lang
- */
-function changeCommentary(hls, video, lang) {
-  const before = hls.audioTrack;
-  const [first] = [...hls.audioTracks].sort((a, b) => a.url.localeCompare(b.url, "en", { numeric: true }));
-  if (first && !hls.setAudioOption({ lang })) hls.setAudioOption(first);
-  // Left to itself, hls.js may begin a new track at the live edge.
-  if (hls.audioTrack !== before) hls.startLoad(video.currentTime);
-}
-
-/**
  * Says whether the picture can be seen, and runs `onChange` when that may have changed.
  * @param {HTMLMediaElement} video
  * @param {() => void} onChange
@@ -262,7 +254,7 @@ export function play({ Hls, video, session, onSegment, onError, config }) {
   const followPreferences = () => {
     // Until the first picture there is no playhead to load from, and the master may be of either language.
     const wanted = started ? buffered.preferences?.language : undefined;
-    if (wanted && wanted !== language) changeCommentary(hls, video, wanted);
+    if (wanted && wanted !== language) changeCommentary(hls, buffered, wanted);
     language = wanted;
     if (started) buffered.replaceStale();
   };

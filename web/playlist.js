@@ -2,6 +2,8 @@
 
 /** Edges keep five minutes of segments. */
 const MAX_LISTED_S = 270;
+/** A segment that a player drops, to fetch it again, must stay listed until it has, through a failover if need be. */
+const MAX_REFETCHED_S = MAX_LISTED_S - 10;
 /** hls.js starts at least a target duration behind, and only the last few segments before a join have receipts. */
 const MAX_TARGET_SEGMENTS = 3;
 const END = "#EXT-X-ENDLIST";
@@ -66,6 +68,12 @@ export class MediaPlaylist {
 
   get newest() {
     return this.#entries.at(-1)?.number ?? -1;
+  }
+
+  get newestTooOldToRefetch() {
+    let behindS = 0;
+    const tooOld = [...this.#entries].reverse().find(({ seconds }) => (behindS += seconds) > MAX_REFETCHED_S);
+    return tooOld?.number ?? -1;
   }
 
   get meanS() {

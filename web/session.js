@@ -163,6 +163,11 @@ export class Session {
     return this.#playlistOf(0).meanS;
   }
 
+  /** It could leave the playlist before it had been fetched again. -1 if no segment is that old. */
+  get newestTooOldToRefetch() {
+    return this.#playlistOf(0).newestTooOldToRefetch;
+  }
+
   /** How long it takes to fetch a segment again, while the next live one has half of the line. */
   get refetchS() {
     return 2 * Math.min(this.#downloadMs / 1000, this.segmentS || 0);
@@ -186,9 +191,12 @@ export class Session {
     const least = (await this.#awaitNext(signal)) ? this.#newest + 1 : this.#newest;
     const playlist = this.#playlistOf(0);
     const usable = (/** @type {Answer} */ got) => got.status !== 200 || reaches(textOf(got), least);
+    const isFirst = playlist.newest < 0;
     const answer = await this.#readPlaylist(0, least, signal, usable);
     // A player that must skip anyway may go on from the oldest that is listed.
     if (playlist.oldest > this.#newest + 1 && !playlist.ended) playlist.keepNewest(SEGMENTS_IN_USE + 1);
+    // A player begins a playlist that has ended at its start, which a resumed session has played.
+    if (isFirst && playlist.ended) playlist.keepNewest(playlist.newest - this.#newest + SEGMENTS_IN_USE);
     this.#newest = playlist.newest;
     if (answer.url.startsWith(this.#routes.current)) this.#noteServer(answer.headers);
     this.#dropHeldBefore(playlist.oldest);
@@ -236,6 +244,15 @@ export class Session {
    */
   async init(name, signal, track = 0) {
     return insist(await this.#read(`${pathOf(track)}/${name}`, signal)).body;
+  }
+
+  /**
+   * Whether the match has ended, and how. It needs no member's token, which may have expired by then.
+   * @returns {Promise<import('./metadata.js').Result>}
+   */
+  async result() {
+    const answer = await this.#read("/result", this.#left.signal);
+    return answer.status === 410 ? { ended: true } : jsonOf(insist(answer));
   }
 
   /**

@@ -8,7 +8,7 @@
 within the playlist, which moves on as fast as the viewer does.
 
 **Fix.** hls.js takes its sound controller as a setting. Ours differs in one method: it loads from no earlier than the oldest listed
-segment. The old commentary plays from the buffer until there, as the old overlay does. This relies on a protected method of hls.js 1.7.
+segment. The old commentary plays from the buffer until there, as the old overlay does. This relies on a protected method of hls.js 1.7. It could still [skip a segment](new-commentary-skipped-a-segment.md).
 
 **Options.**
 - Changing with the stock controller froze the picture. Seeking to the first listed segment would skip segments.

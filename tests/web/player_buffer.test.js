@@ -158,6 +158,32 @@ test("the player module", async (t) => {
     );
   });
 
+  await t.test(
+    "refills its buffer after a change before it gives a slow line to live segments",
+    async (t) => {
+      const page = await pausedMatch(t, "modest", 40);
+      let release;
+      const released = new Promise((resolve) => (release = resolve));
+      await page.route(/\.m4s\?wait/, (route) => released.then(() => route.continue()).catch(() => {}));
+      await page.evaluate(
+        (choices) => {
+          Object.defineProperty(window.session, "refetchS", { value: 20 });
+          return window.session.setPreferences(choices);
+        },
+        { ...CHOICES, sponsor: "kestrel" },
+      );
+      await page.waitForFunction(() => window.video.buffered.end(0) < 40);
+      await page.evaluate(() => (window.video.currentTime = window.video.buffered.end(0) - 1));
+
+      const live = page.waitForRequest(/\/43\.m4s/);
+      await page.match.publish(1);
+      await page.waitForFunction(() => window.hls.latestLevelDetails.endSN === 42);
+      assert.equal(await Promise.race([live.then(() => "asked"), page.waitForTimeout(500)]), undefined);
+      release();
+      await live;
+    },
+  );
+
   await t.test("counts nothing while the picture is not displayed", async (t) => {
     const page = await pausedMatch(t, "hidden", 10);
     await page.evaluate(() => (window.video.style.display = "none"));

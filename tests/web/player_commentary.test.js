@@ -16,6 +16,14 @@ async function fallsBehind(page, seconds) {
   );
 }
 
+/** So that a viewer need not pause for minutes to be further behind than the playlist reaches. */
+const listsOnly = (seconds) => (page) =>
+  page.route("**/playlist.js", async (route) => {
+    const response = await route.fetch();
+    const body = (await response.text()).replace("MAX_LISTED_S = 270", `MAX_LISTED_S = ${seconds}`);
+    await route.fulfill({ response, body });
+  });
+
 test("the player module", async (t) => {
   const cluster = await startPatientCluster(t, 3, "--no-feed");
   const input = join(cluster.dir, "match.mp4");
@@ -109,13 +117,7 @@ test("the player module", async (t) => {
   await t.test(
     "changes the commentary from the oldest that is listed, if it is further behind",
     async (t) => {
-      const listLess = (page) =>
-        page.route("**/playlist.js", async (route) => {
-          const response = await route.fetch();
-          const body = (await response.text()).replace("MAX_LISTED_S = 270", "MAX_LISTED_S = 6");
-          await route.fulfill({ response, body });
-        });
-      const page = await withCommentaries(t, "far", listLess);
+      const page = await withCommentaries(t, "far", listsOnly(6));
       await fallsBehind(page, 14);
       await page.evaluate(() => window.video.play());
       // The second change is to a commentary that hls.js has had before, which it treats differently.
@@ -126,6 +128,45 @@ test("the player module", async (t) => {
       const newest = await page.evaluate(() => window.hls.latestLevelDetails.endSN);
       await plays(page, newest + 1);
       assertConsecutive((await played(page)).map(({ segment }) => segment));
+    },
+  );
+
+  await t.test(
+    "skips nothing where the new commentary begins, after a pause that outlasts the playlist",
+    async (t) => {
+      const page = await withCommentaries(t, "outlasted", listsOnly(18));
+      await fallsBehind(page, 21);
+      await page.evaluate((choices) => window.session.setPreferences(choices), CHOICES);
+      await page.evaluate(() => ((window.video.playbackRate = 2), window.video.play()));
+      await page.waitForFunction(() => window.played.at(-2).language === "en");
+      assertConsecutive((await played(page)).map(({ segment }) => segment));
+      assert.equal(await page.evaluate(() => window.heard.at(-1)), "en");
+    },
+  );
+
+  await t.test(
+    "ends, though the language changes in the last segment, or it resumes after the end",
+    async (t) => {
+      const page = await withCommentaries(t, "last");
+      await plays(page, 2);
+      await page.evaluate(() => window.video.pause());
+      assert.ok((await callOrigin(cluster, "publisher", "POST", "last/end")).ok);
+      await page.waitForFunction(() => !window.hls.latestLevelDetails.live && window.hls.bufferedToEnd);
+      await page.evaluate(() => (window.video.currentTime = window.video.duration - 1));
+      await page.evaluate((choices) => window.session.setPreferences(choices), CHOICES);
+      await page.evaluate(() => window.video.play());
+      await page.waitForFunction(() => window.video.ended);
+
+      const last = (await played(page)).at(-1).segment;
+      await page.evaluate(async () => {
+        const { Session, play } = await import("/ui/player.js");
+        window.hls.destroy();
+        window.played.length = 0;
+        const onSegment = ({ overlay }) => window.played.push(overlay);
+        play({ Hls, video: window.video, session: new Session(window.session.toJSON()), onSegment });
+      });
+      await plays(page, 0);
+      assert.ok((await played(page))[0].segment >= last - 2, "it went back further than a live match would");
     },
   );
 });
