@@ -4,17 +4,19 @@ import { drawSponsors } from "./control-panels.js";
 
 /** @typedef {import("./control-client.js").OperatorClient} OperatorClient */
 
+const PICKED_KEY = "touchline.totals";
+
 export class TotalsPanel {
   #picker = /** @type {HTMLSelectElement} */ (byId("match"));
   /** @type {string | null} The match whose totals are on their way. */
   #pending = null;
 
   constructor() {
-    this.#picker.addEventListener("change", () => this.#clear("loading"));
+    this.#picker.addEventListener("change", () => this.#turnToPicked());
   }
 
   /**
-   * Running matches come first.
+   * Running matches come first. The one that is shown stays picked across a reload.
    * @param {import("./control-client.js").Match[]} matches
    */
   listMatches(matches) {
@@ -27,8 +29,10 @@ export class TotalsPanel {
     for (const name of names) {
       if (!listed.some((option) => option.value === name)) this.#picker.add(new Option(name, name));
     }
+    const remembered = sessionStorage.getItem(PICKED_KEY);
+    if (!picked && remembered && names.includes(remembered)) this.#picker.value = remembered;
     if (names.length === 0) this.#clear("no match has been created");
-    else if (this.#picker.value !== picked) this.#clear("loading");
+    else if (this.#picker.value !== picked) this.#turnToPicked();
   }
 
   /** @param {OperatorClient} client */
@@ -46,6 +50,11 @@ export class TotalsPanel {
     byId("total").textContent = count(totals.total);
     byId("as-of").textContent = totals.final ? "final" : `complete as of ${clock(totals.complete_as_of)}`;
     byId("sponsors").replaceChildren(...drawSponsors(totals.sponsors));
+  }
+
+  #turnToPicked() {
+    sessionStorage.setItem(PICKED_KEY, this.#picker.value);
+    this.#clear("loading");
   }
 
   /** @param {string} reason */

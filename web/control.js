@@ -29,6 +29,8 @@ const TROUBLES = [
   "unknown",
 ];
 const MAX_HEADLINE_NAMES = 2;
+/** The operator's works too, but has more power than a screen needs. */
+const WRONG_TOKEN = "That is not this cluster's monitor token";
 
 const changes = new ChangeLog(byId("change-list"));
 const totals = new TotalsPanel();
@@ -124,7 +126,7 @@ async function follow(client) {
     const answer = await client.status().catch((/** @type {Error} */ error) => error);
     if (activeClient !== client) return;
     if (answer instanceof WrongToken) {
-      signOut("That is not this cluster's operator token.");
+      signOut(`${WRONG_TOKEN}.`);
     } else if (answer instanceof Error) {
       showStale();
     } else {
@@ -142,11 +144,11 @@ function signIn(pasted) {
   const token = pasted.replace(/[\s\p{Cf}]/gu, "");
   const [odd] = token.match(/[^!-~]/u) ?? [];
   if (odd) {
-    signOut(`That is not this cluster's operator token: no token holds “${odd}”. Copy it again.`);
+    signOut(`${WRONG_TOKEN}: no token holds “${odd}”. Copy it again.`);
     return;
   }
   if (token.length > MAX_TOKEN_LENGTH) {
-    signOut("That is not this cluster's operator token: it is far too long. Copy it again.");
+    signOut(`${WRONG_TOKEN}: it is far too long. Copy it again.`);
     return;
   }
   sessionStorage.setItem(TOKEN_KEY, token);

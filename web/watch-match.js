@@ -4,8 +4,7 @@ import { Refusal, attempt, jsonOf, sleep } from "./routes.js";
 import { notify } from "./watch-dom.js";
 
 /**
- * @typedef {object} Match
- * @property {boolean} ended
+ * @typedef {object} Catalogue
  * @property {string[]} languages
  * @property {string[]} stats
  * @property {Record<string, import('./metadata.js').SponsorDetails>} sponsorDetails
@@ -13,6 +12,7 @@ import { notify } from "./watch-dom.js";
  * @property {import('./metadata.js').Teams} [teams]
  * @property {Record<string, string>} [players] Names, by id.
  *
+ * @typedef {Catalogue & import('./metadata.js').Result} Match
  * @typedef {{match: string, token: string}} Link
  */
 
@@ -32,31 +32,49 @@ const REFUSALS = {
 /** @param {Error} error */
 export const explain = (error) => (error instanceof Refusal && REFUSALS[error.status]) || error.message;
 
+/** @type {Record<number, string | undefined>} */
+const REFUSED_CHANGES = {
+  403: "This stream has been closed, or your membership does not allow that.",
+  422: "That sponsor is no longer available.", // nothing else ever leaves a catalogue
+  410: ENDED,
+};
+
+/** @param {Refusal} refusal */
+export const explainUnsaved = ({ status }) => `Not saved. ${REFUSED_CHANGES[status] ?? "Please try again."}`;
+
 /**
  * One try. It throws a Refusal for any answer but 200.
+ * @param {Link} link
+ * @param {string} suffix
+ * @param {string} edge Empty for the one that served the page.
+ */
+async function read({ match, token }, suffix, edge) {
+  const init = { headers: { Authorization: `Bearer ${encodeURI(token)}` } };
+  const answer = await attempt(
+    `${edge}/v1/matches/${encodeURIComponent(match)}${suffix}`,
+    init,
+    0,
+    TIMEOUT_MS,
+  );
+  if (answer.status !== 200) throw new Refusal(answer);
+  return answer;
+}
+
+/**
+ * One try.
  * @param {Link} link
  * @param {string} [edge] If it is not the one that served the page.
  * @returns {Promise<Match>}
  */
-export async function readMatch({ match, token }, edge = "") {
-  const read = async (/** @type {string} */ suffix) => {
-    const init = { headers: { Authorization: `Bearer ${encodeURI(token)}` } };
-    const answer = await attempt(
-      `${edge}/v1/matches/${encodeURIComponent(match)}${suffix}`,
-      init,
-      0,
-      TIMEOUT_MS,
-    );
-    if (answer.status !== 200) throw new Refusal(answer);
-    return answer;
-  };
-  const [catalogue, details] = await Promise.all([read(""), read("/sponsors")]);
+export async function readMatch(link, edge = "") {
+  const [catalogue, details] = await Promise.all([read(link, "", edge), read(link, "/sponsors", edge)]);
+  const ended = catalogue.headers.get("Touchline-State") === "ended";
   const { sponsors, allowed = Object.keys(sponsors) } = jsonOf(details);
   return {
     ...jsonOf(catalogue),
     sponsors: allowed,
     sponsorDetails: sponsors,
-    ended: catalogue.headers.get("Touchline-State") === "ended",
+    ...(ended ? jsonOf(await read(link, "/result", edge)) : { ended }),
   };
 }
 

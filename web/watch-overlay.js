@@ -7,6 +7,7 @@ import { directionOf, formatFor } from "./watch-locale.js";
 /**
  * @typedef {import('./metadata.js').Overlay} Overlay
  * @typedef {import('./metadata.js').MatchEvent} MatchEvent
+ * @typedef {import('./metadata.js').Score & Partial<Omit<Overlay, 'stats'>>} Standing
  * @typedef {import('./watch-locale.js').Format} Format
  */
 
@@ -26,7 +27,7 @@ const drawPair = ({ home, away }, format) =>
   homeOnLeft(element("b", "", isolated(format(home)), " – ", isolated(format(away))));
 
 /**
- * @param {Overlay} overlay
+ * @param {Standing} overlay
  * @param {Format} format
  */
 function drawClock({ period = "", clock_s = 0 }, format) {
@@ -39,7 +40,7 @@ function drawClock({ period = "", clock_s = 0 }, format) {
 
 /**
  * It has its own name beside it, or at full time it would read as the result.
- * @param {Overlay} overlay
+ * @param {Standing} overlay
  * @param {Format} format
  */
 function drawShootout({ shootout, shootout_kicks: kicks = { home: [], away: [] }, ...overlay }, format) {
@@ -59,7 +60,7 @@ function drawShootout({ shootout, shootout_kicks: kicks = { home: [], away: [] }
 }
 
 /**
- * @param {Overlay} overlay
+ * @param {Standing} overlay
  * @param {Format} format
  */
 function drawScore(overlay, format) {
@@ -120,6 +121,14 @@ function drawEvent(event, overlay, tag) {
   return element(tag, classes, mark, element("b", "", isolated(event.text)), element("span", "", ...players));
 }
 
+/** @param {Standing} standing */
+export function showScore(standing) {
+  for (const side of /** @type {const} */ (["home", "away"])) {
+    document.body.style.setProperty(`--${side}`, standing.teams?.[side]?.colour ?? null);
+  }
+  update("score-slot", drawScore(standing, formatFor(standing.language ?? "en")));
+}
+
 export class OverlayView {
   /** The edge that serves the viewer, which outlasts the one that served the page. */
   edge = "";
@@ -138,13 +147,10 @@ export class OverlayView {
       .sort((a, b) => a.seq - b.seq);
     for (const id of ["overlay", "events"])
       Object.assign(byId(id), { lang: language, dir: directionOf(language) });
-    for (const side of /** @type {const} */ (["home", "away"])) {
-      document.body.style.setProperty(`--${side}`, overlay.teams?.[side]?.colour ?? null);
-    }
     // Screen readers still need what the picture already shows.
     byId("overlay").classList.toggle("in-picture", overlay.compositor === "pixels");
     const banners = this.#bannerEvents(overlay, events);
-    update("score-slot", drawScore(overlay, format));
+    showScore(overlay);
     update("sponsor-slot", drawSponsor(overlay, this.edge));
     update(
       "banner-slot",

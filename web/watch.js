@@ -5,8 +5,8 @@ import { Refusal } from "./routes.js";
 import { chosen, fillPickers, sameChoices, withSponsorsOf } from "./watch-choices.js";
 import { Controls } from "./watch-controls.js";
 import { byId, element, notify } from "./watch-dom.js";
-import { ENDED, explain, readMatch, waitForMatch } from "./watch-match.js";
-import { OverlayView } from "./watch-overlay.js";
+import { ENDED, explain, explainUnsaved, readMatch, waitForMatch } from "./watch-match.js";
+import { OverlayView, showScore } from "./watch-overlay.js";
 
 /**
  * @typedef {import('./watch-match.js').Link} Link
@@ -226,7 +226,7 @@ class Viewing {
     if (this.#choices !== sent) return; // a later pick is still on its way
     if (refusal && !(refusal instanceof Refusal)) return; // the page is closing
     this.#unsaved = false;
-    byId("change").textContent = refusal ? `Not saved. ${refusal.message}` : SAVED;
+    byId("change").textContent = refusal ? explainUnsaved(refusal) : SAVED;
     this.#adopt(this.#session.preferences);
     this.#showChoices();
     if (refusal) await this.#refreshMatch();
@@ -255,6 +255,29 @@ class Viewing {
   }
 }
 
+/**
+ * A session outlives the token that began it, and can tell whether the match has ended since it was saved.
+ * @param {Match} match
+ * @param {Session} session
+ * @returns {Promise<Match>}
+ */
+async function recallMatch(match, session) {
+  // If the session is refused too, playing it says why.
+  return match.ended ? match : { ...match, ...(await session.result().catch(() => null)) };
+}
+
+/**
+ * @param {Match} match
+ * @param {Saved | null} saved
+ */
+function showEnd(match, saved) {
+  if (saved) save({ ...saved, match });
+  if (saved?.result) new OverlayView().show({ ...saved.result, compositor: undefined, sponsor: undefined });
+  else if (match.score) showScore({ ...match, score: match.score });
+  byId("impressions").textContent = String(saved?.confirmed?.length ?? "–");
+  notify(ENDED);
+}
+
 async function watch() {
   const parameters = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
   const link = { match: parameters.match ?? "final", token: parameters.token?.trim() };
@@ -264,18 +287,14 @@ async function watch() {
 
   /** @type {Saved | null} */
   const saved = withStorage((storage) => JSON.parse(storage.getItem(STORAGE_KEY) ?? "null"));
-  // A session outlives the token that began it.
-  const match = await waitForMatch(link, !saved?.session).catch(
-    (error) => saved?.match ?? Promise.reject(error),
+  const resumed = saved?.session && new Session(saved.session);
+  const match = await waitForMatch(link, !resumed).catch((error) =>
+    resumed && saved.match ? recallMatch(saved.match, resumed) : Promise.reject(error),
   );
   const { home, away } = match.teams ?? {};
   if (home?.name && away?.name) byId("match").textContent = `${home.name} – ${away.name}`;
-  if (match.ended) {
-    if (saved?.session) new Session(saved.session).leave(); // sends any receipts that were left
-    if (saved?.result) new OverlayView().show({ ...saved.result, compositor: undefined, sponsor: undefined });
-    byId("impressions").textContent = String(saved?.confirmed?.length ?? "–");
-    throw new Error(ENDED);
-  }
+  if (match.ended || saved?.closed) resumed?.leave(); // sends any receipts that were left
+  if (match.ended) return showEnd(match, saved);
   if (saved?.closed) return offerToJoin(saved.closed, () => joinAfresh(saved.choices));
 
   fillPickers(match, saved?.choices ?? parameters);
@@ -283,9 +302,7 @@ async function watch() {
     notify(
       `${full ? "The network is full" : "Cannot join just now"}. Trying again in ${Math.ceil(seconds)} s.`,
     );
-  const session = saved?.session
-    ? new Session(saved.session)
-    : await join({ edge: location.origin, ...link, choices: chosen(), onWait });
+  const session = resumed ?? (await join({ edge: location.origin, ...link, choices: chosen(), onWait }));
   return new Viewing(link, match, session, saved);
 }
 

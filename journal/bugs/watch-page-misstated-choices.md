@@ -18,6 +18,6 @@ a match that was watched to its end outlives the page.
 **A wrong first try.** Closing the page aborts the open change, which was taken for a refusal and cleared the mark. The tester's
 script still passed, since the pickers then followed the service. The new test did not.
 
-**What remains.** Someone who opens the link after the end sees no score, since nobody can join then.
+**What remained.** Someone who opened the link after the end [saw no score](no-score-after-the-end.md).
 
 **Tests.** `tests/web/watch_choices.test.js`.

@@ -29,7 +29,7 @@ test("the control room needs the token, keeps names as text, and outlives the si
   await fetch(`${urls[0]}/acks`, { method: "POST", body: JSON.stringify({ receipts: [receipt] }) });
 
   const page = await openPage(t, `${first.url}/ui/control.html#token=wrong`);
-  await page.getByText("not this cluster's operator token").waitFor();
+  await page.getByText("not this cluster's monitor token").waitFor();
   assert.equal(await page.isVisible("#room"), false);
   await page.fill("#token", await token("operator"));
   await page.click("button");

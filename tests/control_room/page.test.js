@@ -227,6 +227,14 @@ test("the control room", async (t) => {
     assert.ok(!lines.some((line) => line.includes("s3 degraded")));
   });
 
+  await t.test("shows the same match's totals after a reload", async (t) => {
+    const page = await open(t, DESKTOP, troubledNetwork());
+    await page.selectOption("#match", "semi");
+    await page.reload();
+    await page.locator("#map g").first().waitFor();
+    assert.equal(await page.inputValue("#match"), "semi");
+  });
+
   await t.test("never shows one match's totals under another's name", async (t) => {
     const page = await open(t, DESKTOP, troubledNetwork());
     const held = [];

@@ -108,4 +108,43 @@ test("the watch page's choices", async (t) => {
     await says(page, "notice", "The match has ended");
     assert.equal(await page.textContent(".scorebug"), "1 – 0");
   });
+
+  await t.test(
+    "shows the final score to whoever did not watch the end, with or without a valid token",
+    async (t) => {
+      const { match, page } = await watching(t, "missed");
+      await page.click("#pause");
+      await match.report({ type: "goal", team: "home" }, { type: "goal", team: "away" });
+      await match.report({ type: "period", period: "shootout" }, { type: "goal", team: "away" });
+      await match.publish(2);
+      await match.end();
+      const showsResult = async (tab) => {
+        await says(tab, "notice", "The match has ended");
+        assert.equal(await tab.textContent("#score-slot"), "1 – 1Penalties0 – 1");
+        assert.equal(await tab.textContent("#segment"), "–", "it played the end again");
+      };
+      await showsResult(await openPage(t, match.link));
+
+      await page.route("**/v1/matches/**", (route) => route.fulfill({ status: 401 }));
+      await page.reload();
+      await showsResult(page);
+
+      // An hour after the end, the session has closed too.
+      const headers = { "Access-Control-Allow-Origin": "*" };
+      await page.route("**/v1/s/**", (route) => route.fulfill({ status: 410, headers }));
+      await page.reload();
+      await showsResult(page);
+    },
+  );
+
+  await t.test("says in a viewer's words that a sponsor has just been withdrawn", async (t) => {
+    const { match, page, url } = await watching(t, "gone");
+    await match.sponsor("DELETE", "kestrel");
+    await match.publish(1);
+    await eventually("the edge", async () => (await fetch(`${url}/2.m4s`)).status === 200);
+    await page.selectOption("#sponsor", "kestrel");
+    await says(page, "change", "Not saved");
+    assert.equal(await page.textContent("#change"), "Not saved. That sponsor is no longer available.");
+    assert.equal(await page.inputValue("#sponsor"), "aurora");
+  });
 });

@@ -74,6 +74,11 @@ test("the watch page", async (t) => {
       const { y } = await page.locator(part).boundingBox();
       assert.ok(y >= picture.y + picture.height, `${part} covers the picture`);
     }
+    const bannerEnd = await page.$eval("#banner-slot", (slot) => {
+      slot.innerHTML = '<div class="banner">Goal!</div>';
+      return slot.firstChild.getBoundingClientRect().bottom;
+    });
+    assert.ok(bannerEnd <= picture.y + (picture.height * 8) / 9, "a banner covers the bands");
   });
 
   await t.test("keeps the sponsor's link over its band, though the screen has another shape", async (t) => {
