@@ -20,7 +20,8 @@ after the 30 s that its tracks are waited for. A backup's takeover closes the se
 **Cost.** If an encoder's machine dies silently, viewers of whole segments get its last parts at the takeover, or at that limit.
 
 **The independent check had to change,** since it required that a silent upload be served within 2.3 s, when a stall cannot be told from it. It now allows 2.8 s more only while an upload that has sent no further part is
-connected. It also plays stalls of 2 s, and requires that with no fault one of under 4 s loses nothing.
+connected. It also plays stalls of 2 s, and requires that with no fault one of under 4 s loses nothing. The rehearsal's checker had the same rule, which was overlooked
+until its stall of 5 s made 40 viewers late. It has the same allowance and the same new demand.
 
 **Tests.** `Parts.ASourceThatStallsLosesNoPartWhileItsUploadIsConnected` and the three after it, `Multiplex.AStallInMidSegmentLosesNothing`, and `Stall` in `test_parts.py`. With the default deadlines,
 `touchline ingest` lost no frame to stalls of 3 s and 11 s, once each.

@@ -399,14 +399,21 @@ TEST(Proof, MatchesAPublishedVectorAndNothingElse) {
   EXPECT_FALSE(proof_holds("passwd", "sale", 1, proof));
 }
 
+TEST(ClosingShort, OnlyThePublishersOwnStallExcusesADelay) {
+  EXPECT_EQ(excused_wait_ms(500), 0);
+  EXPECT_EQ(excused_wait_ms(2000), 300);
+  EXPECT_EQ(excused_wait_ms(60'000), 2800);
+}
+
 TEST(ClosingShort, NeedsALatePartOrAFaultAtAnOrigin) {
   match_facts facts;
   const auto explained = [&facts](const std::vector<millis>& parts_sent_ms) {
-    return closing_short_is_explained(facts, {4}, parts_sent_ms, 2, 12'500);
+    return closing_short_is_explained(facts, {4}, parts_sent_ms, 2, 15'000);
   };
   const std::vector<millis> on_time{10'000, 10'500, 11'000, 11'500};
   EXPECT_FALSE(explained(on_time));
-  EXPECT_TRUE(explained({10'000, 10'500, 12'400}));
+  EXPECT_FALSE(explained({10'000, 10'500, 12'400}));
+  EXPECT_TRUE(explained({10'000, 10'500, 14'900}));
   EXPECT_TRUE(explained({10'000, 10'500}));
   broadcast_fault(facts, 0, 10'600);
   EXPECT_FALSE(explained(on_time)) << "an edge has no say";

@@ -126,13 +126,23 @@ bool match_facts::soon_after_fault(millis at_ms) const {
   });
 }
 
+millis stall_ms(const std::vector<millis>& parts_sent_ms, std::size_t parts_kept, millis now_ms) {
+  const millis next_sent_ms = parts_kept < parts_sent_ms.size() ? parts_sent_ms[parts_kept] : now_ms;
+  return next_sent_ms - parts_sent_ms.at(parts_kept - 1);
+}
+
+millis excused_wait_ms(millis stalled_ms) {
+  constexpr millis wait_if_gone_ms = 1700;
+  constexpr millis wait_if_connected_ms = 4500;
+  return std::clamp(stalled_ms, wait_if_gone_ms, wait_if_connected_ms) - wait_if_gone_ms;
+}
+
 bool closing_short_is_explained(const match_facts& facts, const std::vector<node_index>& origins,
                                 const std::vector<millis>& parts_sent_ms, std::size_t parts_kept,
                                 millis now_ms) {
-  // The origins wait 1.7 s. The rest is left for the part to reach them.
-  constexpr millis late_part_ms = 1200;
-  const millis next_sent_ms = parts_kept < parts_sent_ms.size() ? parts_sent_ms[parts_kept] : now_ms;
-  return next_sent_ms - parts_sent_ms.at(parts_kept - 1) >= late_part_ms ||
+  // The origins wait 4.5 s. The rest is left for the part to reach them.
+  constexpr millis late_part_ms = 4000;
+  return stall_ms(parts_sent_ms, parts_kept, now_ms) >= late_part_ms ||
          facts.any_under_fault(origins, parts_sent_ms.front(), now_ms);
 }
 

@@ -72,8 +72,14 @@ class match_facts {
   std::vector<outage> outages_;  // in order and apart, each with its time to recover
 };
 
+/// For how long the publisher sent no part after the last that a segment kept.
+millis stall_ms(const std::vector<millis>& parts_sent_ms, std::size_t parts_kept, millis now_ms);
+
+/// How much of such a stall is not the cluster's delay. Origins wait that much longer for a connected upload.
+millis excused_wait_ms(millis stalled_ms);
+
 /// Whether the origins had cause to close a segment with only `parts_kept`: a fault held one of them, or the
-/// publisher was late with the next part.
+/// publisher stalled for longer than they wait.
 bool closing_short_is_explained(const match_facts& facts, const std::vector<node_index>& origins,
                                 const std::vector<millis>& parts_sent_ms, std::size_t parts_kept,
                                 millis now_ms);

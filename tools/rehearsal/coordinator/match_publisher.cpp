@@ -74,11 +74,12 @@ void match_publisher::describe_video(wire::segment& published, std::uint32_t par
   published.set_base_digest(digest_of({base.data(), last.end()}));
 }
 
-/// It is late from the last part that it kept, and is timed apart.
+/// It is late from the last part that it kept, but for the wait for a stalled publisher, and is timed apart.
 void match_publisher::segment_closed_short(segment_number number, std::uint32_t parts_kept) {
   wire::segment& published = log_.sending(number);
   describe_video(published, parts_kept);
-  published.set_published_ms(parts_sent_ms_.at(parts_kept - 1));
+  published.set_published_ms(parts_sent_ms_.at(parts_kept - 1) +
+                             excused_wait_ms(stall_ms(parts_sent_ms_, parts_kept, context_.loop.wall_ms())));
   published.set_backlog(true);
   context_.results.add(count::closed_short, 0);
   if (!closing_short_is_explained(context_.workers.facts(), context_.names.origins(), parts_sent_ms_,
