@@ -1,4 +1,4 @@
-#include "edge/delivery/response_expiry.h"
+#include <gtest/gtest-spi.h>
 
 #include "edge/simulated_network.h"
 
@@ -17,6 +17,16 @@ struct response_expiry : ::testing::Test {
     by_hand.get(net.world, machine, who().token, who().next - 1, query);
     net.world.run_for(100);
     return by_hand.last.value().expires_ms;
+  }
+  simulated_connection::answer answer_to(std::vector<http::http_field> fields, std::string_view query = "") {
+    fetch();  // dates the request
+    by_hand.last.reset();
+    machine.core.segments().get(
+        {{.query = query, .fields = fields}, by_hand.open(machine), who().session, machine.feed.match(1)},
+        who().next - 1);
+    net.world.run_for(100);
+    EXPECT_EQ(by_hand.last.value().status, 200);
+    return by_hand.last.value();
   }
   void change_choice() {
     who().session.first_choice = nth(399);
@@ -97,15 +107,20 @@ TEST_F(response_expiry, follows_the_replicas_once_the_slot_has_been_released) {
   EXPECT_LE(life_of(expires_ms), 3900);
 }
 
-TEST(native_players, are_known_by_a_range_or_by_their_names) {
-  const auto is_native = [](std::vector<http::http_field> fields) {
-    return edge::is_native_player({.fields = fields});
-  };
-  EXPECT_TRUE(is_native({{"User-Agent", "libmpv"}, {"Range", "bytes=0-"}}));
-  EXPECT_TRUE(is_native({{"User-Agent", "VLC/3.0.24 LibVLC/3.0.24"}}));
-  EXPECT_TRUE(is_native({{"User-Agent", "GStreamer souphttpsrc 1.22.0 libsoup/3.2.2"}}));
-  EXPECT_FALSE(is_native({{"User-Agent", "Mozilla/5.0 (X11; Linux x86_64) Chrome/140.0"}}));
-  EXPECT_FALSE(is_native({}));
+TEST_F(response_expiry, spares_a_native_player_half_a_body) {
+  EXPECT_TRUE(answer_to({{"User-Agent", "GStreamer souphttpsrc 1.22.0 libsoup/3.2.2"}}).finish_once_begun);
+  EXPECT_TRUE(answer_to({{"User-Agent", "Mozilla/5.0"}, {"Range", "bytes=0-"}}).finish_once_begun);
+  EXPECT_FALSE(answer_to({{"User-Agent", "Mozilla/5.0"}}).finish_once_begun);
+  EXPECT_TRUE(answer_to({{"User-Agent", "Dalvik/2.1.0"}}).expires_ms);
+  EXPECT_FALSE(answer_to({{"User-Agent", "Dalvik/2.1.0"}}, "wait=1000").finish_once_begun);
+}
+
+/// They are spared because any reset can stop them for good.
+TEST_F(response_expiry, known_issue_never_comes_to_ffmpeg_mpv_or_vlc) {
+  for (const char* agent : {"Lavf/59.27.100", "libmpv", "VLC/3.0.24 LibVLC/3.0.24"}) {
+    const auto expires_ms = answer_to({{"User-Agent", agent}}).expires_ms;
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(expires_ms), "");
+  }
 }
 
 }  // namespace

@@ -31,6 +31,7 @@ class simulated_connection final : public http::responder {
     http::traffic_class traffic{};
     std::uint32_t viewer = 0;
     std::function<millis()> expires_ms;
+    bool finish_once_begun = false;
     bool read_next_promptly = false;
     bool counts_as_delivered = false;
   };
@@ -79,6 +80,7 @@ class simulated_connection final : public http::responder {
             whole.traffic,
             whole.viewer,
             whole.expires_ms,
+            whole.finish_once_begun,
             whole.read_next_promptly,
             whole.on_delivered != nullptr};
     on_response();

@@ -1,7 +1,6 @@
 #include "edge/delivery/response_expiry.h"
 
 #include <algorithm>
-#include <array>
 
 namespace touchline::edge {
 namespace {
@@ -9,23 +8,12 @@ namespace {
 /// For the last byte's way to the viewer.
 constexpr millis transit_ms = 100;
 
-constexpr std::array<std::string_view, 7> native_agents{
-    "Lavf/", "GStreamer", "LibVLC", "AppleCoreMedia", "ExoPlayer", "AndroidXMedia3", "Dalvik"};
-
 /// Of a version that was still the newest when the replicas were asked.
 millis expiry_after(millis asked_ms) {
   return asked_ms + change_shown_within_ms - transit_ms;
 }
 
 }  // namespace
-
-bool is_native_player(const http::request& request) {
-  const auto is_named = [agent = request.header("User-Agent")](std::string_view name) {
-    return agent.find(name) != std::string_view::npos;
-  };
-  // mpv and a browser's own <video> ask for a range. Scripts ask for a segment whole.
-  return !request.header("Range").empty() || std::ranges::any_of(native_agents, is_named);
-}
 
 response_expiry::response_expiry(const edge_context& edge, const viewer_slot& viewer, std::uint64_t version,
                                  millis now_ms, millis duration_ms)

@@ -11,10 +11,6 @@ namespace touchline::edge {
 
 constexpr millis change_shown_within_ms = 4000;
 
-/// The player parses a segment as it comes, and stops for good if the body breaks off. The players that were
-/// tried are in journal/bugs/stale-choices-crossed-a-full-link.md.
-bool is_native_player(const http::request& request);
-
 /// For http::response::expires_ms.
 class response_expiry {
  public:

@@ -3,7 +3,6 @@
 #include <absl/strings/str_split.h>
 
 #include "edge/delivery/availability.h"
-#include "edge/delivery/response_expiry.h"
 #include "edge/routes/join_handler.h"
 
 namespace touchline::edge {
@@ -88,18 +87,19 @@ void segment_handler::hold(const session_request& request, viewer_slot& viewer, 
   // The viewer's clock has been running since it sent the request, not since this machine read it.
   const millis arrived_ms = request.reply.open() ? request.reply.arrived_ms() : now_ms;
   const bool early = !request.match.has_come(number, query.part);
-  const segment_request held{.reply = request.reply,
-                             .viewer = &viewer,
-                             .match = &request.match,
-                             .arrived_ms = arrived_ms,
-                             .wait_ends_ms = arrived_ms + query.wait_ms,
-                             .number = number,
-                             .track = request.track,
-                             .part = query.part,
-                             .has_wait = query.has_wait,
-                             .native_player = !query.has_wait && is_native_player(request.http),
-                             .early = early,
-                             .hops = query.hops};
+  const segment_request held{
+      .reply = request.reply,
+      .viewer = &viewer,
+      .match = &request.match,
+      .arrived_ms = arrived_ms,
+      .wait_ends_ms = arrived_ms + query.wait_ms,
+      .number = number,
+      .track = request.track,
+      .part = query.part,
+      .has_wait = query.has_wait,
+      .survives_reset = query.has_wait ? reset_tolerance::always : reset_tolerance_of(request.http),
+      .early = early,
+      .hops = query.hops};
   if (std::exchange(viewer.redirect_due, false) && !edge_.sessions.leased(viewer.lease, now_ms) &&
       redirect_for_lease(held)) {
     return;

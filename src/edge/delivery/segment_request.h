@@ -2,6 +2,7 @@
 #pragma once
 
 #include "edge/delivery/answer_deadlines.h"
+#include "edge/delivery/reset_tolerance.h"
 #include "edge/delivery/viewer_table.h"
 #include "feed/follower.h"
 #include "http/response_handle.h"
@@ -28,7 +29,7 @@ struct segment_request {
   combination variant;     // what it waits for
   step now = step::await_object;
   bool has_wait = false;
-  bool native_player = false;
+  reset_tolerance survives_reset = reset_tolerance::always;
   bool redraws = false;   // as in render::source_key
   bool early = false;     // it came before the segment did
   std::uint8_t hops = 0;  // times that machines have redirected it, for want of a lease or of room

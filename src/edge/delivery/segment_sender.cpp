@@ -164,8 +164,8 @@ void segment_sender::send_video(const segment_request& request, const render::de
   response.chain = ready.body;
   response.traffic = http::traffic_class::video;
   response.viewer = viewer.lease + 1;
-  if (chosen) {
-    response.finish_once_begun = request.native_player;
+  if (chosen && request.survives_reset != reset_tolerance::never) {
+    response.finish_once_begun = request.survives_reset == reset_tolerance::before_first_byte;
     response.expires_ms = response_expiry(edge_, viewer, chosen->version, now_ms, seal.sealed.duration_ms());
   }
   if (shown) {
