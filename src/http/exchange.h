@@ -70,7 +70,6 @@ class exchange final : public responder, public body_writer::target, public exch
   [[nodiscard]] millis completed_ms() override { return arrival().last_bytes_ms(fd(), now_ms()); }
   [[nodiscard]] millis hello_unread_ms() const override { return arrival().hello_unread_ms(); }
   [[nodiscard]] bool pipelined() const override { return arrival().pipelined(); }
-  [[nodiscard]] std::string client_host() const override { return io::peer_host(fd()); }
   [[nodiscard]] bool client_gone() const override { return client_seen_to_go() || io::peer_has_closed(fd()); }
   [[nodiscard]] bool client_seen_to_go() const override { return transport_->client_seen_to_go(); }
   [[nodiscard]] millis probe_client() override;

@@ -43,10 +43,6 @@ millis response_handle::hello_unread_ms() const {
   return open() ? responder_->hello_unread_ms() : 0;
 }
 
-std::string response_handle::client_host() const {
-  return open() ? responder_->client_host() : "";
-}
-
 bool response_handle::client_gone() const {
   return !open() || responder_->client_gone();
 }

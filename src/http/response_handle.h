@@ -20,7 +20,6 @@ class responder {
   [[nodiscard]] virtual millis completed_ms() = 0;
   [[nodiscard]] virtual millis hello_unread_ms() const { return 0; }
   [[nodiscard]] virtual bool pipelined() const { return false; }
-  [[nodiscard]] virtual std::string client_host() const { return {}; }
   [[nodiscard]] virtual bool client_gone() const = 0;
   [[nodiscard]] virtual bool client_seen_to_go() const { return client_gone(); }
   [[nodiscard]] virtual millis probe_client() = 0;
@@ -58,8 +57,6 @@ class response_handle {
   [[nodiscard]] millis unread_ms() const;
   /// For the first request on a TLS connection: how long the client's hello lay unread before that.
   [[nodiscard]] millis hello_unread_ms() const;
-  /// The address that the connection comes from, or empty if that is no longer known. Costs a system call.
-  [[nodiscard]] std::string client_host() const;
   /// The client has closed or reset the connection, whether or not this process has read that far. An encoder
   /// that does not wait for responses has gone too, and its upload is still good. Costs a system call.
   [[nodiscard]] bool client_gone() const;

@@ -111,12 +111,6 @@ socket_address local_address(int fd) {
   return address;
 }
 
-// Unlike getpeername(), this option answers after a reset too. It takes no size but the address's own.
-std::string peer_host(int fd) {
-  socket_address address = local_address(fd);
-  return getsockopt(fd, SOL_SOCKET, SO_PEERNAME, &address.storage, &address.size) == 0 ? address.host() : "";
-}
-
 unique_fd listen_on(const std::string& host_and_port) {
   const auto found = look_up(split_endpoint(host_and_port));
   if (found.empty()) {

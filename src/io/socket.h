@@ -60,8 +60,6 @@ std::optional<socket_address> numeric_address(const endpoint& where);
 /// IPv4 first. It blocks while a name is looked up.
 std::vector<socket_address> look_up(const endpoint& where);
 socket_address local_address(int fd);
-/// Even if the connection has been reset. Empty if there never was one.
-std::string peer_host(int fd);
 
 /// `[::]` takes IPv4 too. Throws if it cannot listen. Accepted sockets inherit TCP_NODELAY.
 unique_fd listen_on(const std::string& host_and_port);

@@ -30,17 +30,6 @@ TEST_F(Arrival, CountsTheTimeInTheAcceptQueue) {
   EXPECT_THAT(held[0].age_ms(), covers_the_freeze());
 }
 
-TEST_F(Arrival, NamesTheHostThatItCameFromThoughThatHasResetTheConnection) {
-  start();
-  {
-    const auto client = client_that_sent(put);
-    ASSERT_TRUE(holds(1));
-    const linger at_once{.l_onoff = 1, .l_linger = 0};
-    ASSERT_EQ(setsockopt(client.fd(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once), 0);
-  }
-  EXPECT_EQ(held[0].client_host(), "127.0.0.1");
-}
-
 TEST_F(Arrival, IsNotMadeYoungerByARequestBehindIt) {
   start();
   harness::run_for(events, 0);
