@@ -63,3 +63,16 @@ guess could show a goal early, and late events break no promise. We left it, and
 
 [Our HLS client](../hls-client.md) knows when it last saw a playlist without each segment, so it dates the segment by that, however long the download takes.
 `poll_delay`, which guessed the polls from pauses between pictures, is gone. The simulation in `tests/ingest/playlist_follower_test.cpp` checks that no segment is dated late.
+
+We measured as above, with one run of each. No own time was ahead, and no frame was lost.
+
+| Segment, and its download | Usually late by | At worst |
+|---|---|---|
+| 2 s, at once | 0.9 s | 1.9 s |
+| 2 s, with the server away for 15 s | 1.0 s | 1.0 s |
+| 2 s, in 1.6 s | 1.5 s | 7.2 s |
+| 4 s, in 3 s | 3.9 s | 3.9 s |
+| 6 s, in 2 s | 2.9 s | 8.9 s |
+
+The two high figures lasted for three segments. When a poll's phase gives a new lowest offset, the capture clock takes that for a backlog. We kept that rule,
+because a packager that catches up after a stall looks the same.

@@ -180,9 +180,9 @@ class Live(HlsCase):
         asked: list[str] = []
         process = self.follow("master.m3u8", asked.append)
         until(lambda: self.published() >= 5)
-        (self.folder / "b/en.m3u8").replace(english)
-        for segment in self.folder.glob("b/en*.ts"):
-            (self.folder / "a" / segment.name).write_bytes(segment.read_bytes())
+        for name in [*(f"en{number}.ts" for number in range(10)), "en.m3u8"]:
+            (self.folder / "copy").write_bytes((self.folder / "b" / name).read_bytes())
+            (self.folder / "copy").replace(self.folder / "a" / name)
         until(lambda: "/en2.ts" in asked)
         self.on_air = "b"
         self.expect_exit(process, 0)

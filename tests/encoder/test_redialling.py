@@ -12,7 +12,7 @@ from .rig import until
 from .test_ingest import is_bound
 from .test_sources import TS, SourceCase, counts
 
-SOON_DOUBTED = "--input-option=rw_timeout=1000000"
+SOON_DOUBTED = "--input-option=rw_timeout=3000000"
 
 
 class Redialling(SourceCase):
@@ -32,7 +32,7 @@ class Redialling(SourceCase):
         source, process = self.start(SOON_DOUBTED)
         source.send(b"".join(frames[:200]))
         until(lambda: self.published() >= 3)
-        time.sleep(3)
+        time.sleep(5)
         source.send(b"".join(frames[200:]))
         source.close()
         self.expect_exit(process, 0)
@@ -43,7 +43,7 @@ class Redialling(SourceCase):
             with self.subTest(scheme):
                 self.new_match()
                 stream = ffmpeg(f"{PICTURE} -t 8 {H264} {container}")
-                source, process = self.start("--input-option=rw_timeout=3000000", scheme=scheme)
+                source, process = self.start(SOON_DOUBTED, scheme=scheme)
                 source.send(stream)
                 source.forget()
                 source.send(stream)
