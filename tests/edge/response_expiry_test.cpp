@@ -109,16 +109,17 @@ TEST_F(response_expiry, follows_the_replicas_once_the_slot_has_been_released) {
 
 TEST_F(response_expiry, spares_a_native_player_half_a_body) {
   EXPECT_TRUE(answer_to({{"User-Agent", "GStreamer souphttpsrc 1.22.0 libsoup/3.2.2"}}).finish_once_begun);
-  EXPECT_TRUE(answer_to({{"User-Agent", "Mozilla/5.0"}, {"Range", "bytes=0-"}}).finish_once_begun);
   EXPECT_FALSE(answer_to({{"User-Agent", "Mozilla/5.0"}}).finish_once_begun);
   EXPECT_TRUE(answer_to({{"User-Agent", "Dalvik/2.1.0"}}).expires_ms);
   EXPECT_FALSE(answer_to({{"User-Agent", "Dalvik/2.1.0"}}, "wait=1000").finish_once_begun);
 }
 
 /// They are spared because any reset can stop them for good.
-TEST_F(response_expiry, known_issue_never_comes_to_ffmpeg_mpv_or_vlc) {
-  for (const char* agent : {"Lavf/59.27.100", "libmpv", "VLC/3.0.24 LibVLC/3.0.24"}) {
-    const auto expires_ms = answer_to({{"User-Agent", agent}}).expires_ms;
+TEST_F(response_expiry, known_issue_never_comes_to_ffmpeg_vlc_or_a_player_that_asks_for_a_range) {
+  for (const http::http_field field : {http::http_field{"User-Agent", "Lavf/59.27.100"},
+                                       {"User-Agent", "VLC/3.0.24 LibVLC/3.0.24"},
+                                       {"Range", "bytes=0-"}}) {
+    const auto expires_ms = answer_to({field}).expires_ms;
     EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(expires_ms), "");
   }
 }

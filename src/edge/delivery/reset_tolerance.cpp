@@ -10,12 +10,11 @@ reset_tolerance reset_tolerance_of(const http::request& request) {
     return std::ranges::any_of(
         names, [agent](std::string_view name) { return agent.find(name) != std::string_view::npos; });
   };
-  if (is_one_of({"Lavf/", "mpv", "LibVLC"})) {
+  // mpv and Chromium's own <video> ask for a range. Scripts ask for a segment whole.
+  if (!request.header("Range").empty() || is_one_of({"Lavf/", "LibVLC"})) {
     return reset_tolerance::never;
   }
-  // A browser's own <video> asks for a range. Scripts ask for a segment whole.
-  if (!request.header("Range").empty() ||
-      is_one_of({"GStreamer", "AppleCoreMedia", "ExoPlayer", "AndroidXMedia3", "Dalvik"})) {
+  if (is_one_of({"GStreamer", "AppleCoreMedia", "ExoPlayer", "AndroidXMedia3", "Dalvik"})) {
     return reset_tolerance::before_first_byte;
   }
   return reset_tolerance::always;

@@ -10,7 +10,7 @@ namespace touchline::edge {
 enum class reset_tolerance : std::uint8_t {
   always,
   before_first_byte,  // it parses a segment as it comes
-  never,              // it also skips the segment, or waits for ever if the network loses the reset
+  never,              // it also skips the segment, or hangs if the network loses the reset
 };
 
 /// Of a stock player. One that asks with `wait` follows the failover rules, and always does.
