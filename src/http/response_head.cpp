@@ -23,25 +23,27 @@ std::string_view reason_phrase(int status) {
   return boost::beast::http::obsolete_reason(boost::beast::http::int_to_status(status));
 }
 
-void append(head_buffer& into, std::initializer_list<std::string_view> parts) {
-  for (const std::string_view part : parts) {
-    into.append(part);
-  }
+template <class... Parts>
+void append(head_buffer& into, const Parts&... parts) {
+  const std::size_t size_before = into.size();
+  into.resize((size_before + ... + std::string_view(parts).size()));
+  char* end = into.begin() + size_before;
+  ((end += std::string_view(parts).copy(end, std::string_view::npos)), ...);
 }
 
 /// Exposes only the headers that this response has, since every byte of a segment's head is sent to every
 /// viewer.
 void append_cors(head_buffer& into, std::string_view lines) {
-  into.append(cors_start);
+  append(into, cors_start);
   for (std::size_t end = 0; (end = lines.find('\n')) != std::string_view::npos;
        lines.remove_prefix(end + 1)) {
     const std::string_view name = lines.substr(0, lines.find(':'));
     if (name.starts_with("Touchline-") ? name != "Touchline-Arrived" && name != "Touchline-Acked"
                                        : name == "Retry-After" || name == "Location") {
-      append(into, {", ", name});
+      append(into, ", ", name);
     }
   }
-  append(into, {"\r\n"});
+  append(into, "\r\n");
 }
 
 std::string_view digits(const fmt::format_int& number) {
@@ -60,24 +62,24 @@ std::string format_date_line(millis unix_ms) {
 
 void format_head(const response& content, response_style style, std::string_view date_line,
                  head_buffer& into) {
-  append(into, {"HTTP/1.1 ", digits(fmt::format_int(content.status)), " ", reason_phrase(content.status),
-                "\r\n", date_line});
+  append(into, "HTTP/1.1 ", digits(fmt::format_int(content.status)), " ", reason_phrase(content.status),
+         "\r\n", date_line);
   if (!content.content_type.empty()) {
-    append(into, {"Content-Type: ", content.content_type, "\r\n"});
+    append(into, "Content-Type: ", content.content_type, "\r\n");
   }
   if (status_has_body(content.status) && content.source) {
-    append(into, {style.chunks ? "Transfer-Encoding: chunked\r\n" : ""});
+    append(into, style.chunks ? "Transfer-Encoding: chunked\r\n" : "");
   } else if (status_has_body(content.status)) {
-    append(into, {"Content-Length: ", digits(fmt::format_int(content.body_bytes())), "\r\n"});
+    append(into, "Content-Length: ", digits(fmt::format_int(content.body_bytes())), "\r\n");
   }
   // A cache may keep a 404 or a 410 that does not forbid it, and serve it after the segment has appeared.
   if (content.status >= 400 && content.headers.find("Cache-Control:") == std::string_view::npos) {
-    append(into, {no_store});
+    append(into, no_store);
   }
   if (style.cors) {
     append_cors(into, content.headers);
   }
-  append(into, {style.keep_alive ? "" : "Connection: close\r\n", content.headers, "\r\n"});
+  append(into, style.keep_alive ? "" : "Connection: close\r\n", content.headers, "\r\n");
 }
 
 std::string problem_body(int status, std::string_view detail, const util::json& members) {
