@@ -12,7 +12,7 @@
 Until a new track plays, hls.js also loads only two segments past its load position. So the sound was fetched at the very end of the playlist all the way, and any delay would have made another hole.
 
 **Fix.** One rule now says what may be emptied, for picture and sound: what there is time to fetch again, and will stay listed for 10 s. hls.js empties nothing
-itself. Its change of track is completed at once, so it fetches the new commentary as it would any sound, from where the buffer ends. That relies on three private names of hls.js 1.7. The four viewers then neither skipped nor stalled. Their change shows 6 to 8 s later than before.
+itself. Its change of track is completed at once, so it fetches the new commentary as it would any sound, from where the buffer ends. That relies on three private names of hls.js 1.7. Three such viewers then neither skipped nor stalled. Their change shows about 8 s later than before.
 
 **Wrong at first.** Our first fix left hls.js's change pending, and only moved its load position. It passed every test. Then six viewers changed language and paused at random for 150 s,
 while the page listened for each commentary's tone, and two stalled. A segment of sound beyond the emptied part waited for its picture, which hls.js does not load ahead of

@@ -50,6 +50,11 @@ void answer_lookup(const http::response_handle& reply, std::optional<bool> joine
   }
 }
 
+/// Whether a match's path names its catalogue, its sponsors or its result.
+bool is_description(const path_parts& path) {
+  return path.size() == 3 || (path.size() == 4 && (path[3] == "sponsors" || path[3] == "result"));
+}
+
 /// `aspect` is what follows the match's name in the path.
 std::string describe(const model::match_info& match, std::string_view aspect,
                      const auth::allow_list& allowed) {
@@ -143,8 +148,7 @@ void routes::handle(const http::request& request, http::response_handle reply) {
     serve_page(reply, *page);
   } else if (path.empty()) {
     reply.respond({.status = 307, .headers = "Location: /ui/control.html\r\n"});
-  } else if (of_match &&
-             (path.size() == 3 || (path.size() == 4 && (path[3] == "sponsors" || path[3] == "result")))) {
+  } else if (of_match && is_description(path)) {
     catalogue(request, path, reply);
   } else if (of_match && path.size() == 6 && path[3] == "sponsors" && path[5] == "logo" && node_.read_blob) {
     logo(request, path, reply);
