@@ -49,14 +49,28 @@ export function soundControllerFor(Hls) {
 }
 
 /**
- * Turns to the commentary in this language, or else to the encoder's first.
+ * The commentary nearest to this language, or else the encoder's first. It is never an audio description.
+ * @param {import('hls.js').MediaPlaylist[]} tracks
+ * @param {string} lang
+ */
+export function commentaryFor(tracks, lang) {
+  const ordinary = tracks.filter((each) => !each.characteristics?.includes("public.accessibility."));
+  const primary = (tag = "") => tag.toLowerCase().split(/[-_]/)[0];
+  return (
+    ordinary.find((each) => each.lang?.toLowerCase() === lang.toLowerCase()) ??
+    ordinary.find((each) => primary(each.lang) === primary(lang)) ??
+    ordinary.sort((a, b) => a.url.localeCompare(b.url, "en", { numeric: true })).at(0)
+  );
+}
+
+/**
  * @param {import('hls.js').default} hls
  * @param {import('./buffered.js').BufferedSegments} buffered
  * @param {string} lang
  */
 export function changeCommentary(hls, buffered, lang) {
   const before = hls.audioTrack;
-  const [first] = [...hls.audioTracks].sort((a, b) => a.url.localeCompare(b.url, "en", { numeric: true }));
-  if (first && !hls.setAudioOption({ lang })) hls.setAudioOption(first);
+  const chosen = commentaryFor(hls.audioTracks, lang);
+  if (chosen) hls.setAudioOption(chosen);
   if (hls.audioTrack !== before) buffered.replaceSound();
 }

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { commentaryFor } from "../../web/commentary.js";
 import { MediaPlaylist, topRenditionOf, urlsIn } from "../../web/playlist.js";
 
 /** Thirty segments of 2 s, with a discontinuity before every 50th. */
@@ -47,4 +48,15 @@ ${url}/tracks/1/live.m3u8?from=3
     '#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,URI="tracks/2/live.m3u8"\n#EXT-X-STREAM-INF:BANDWIDTH=2\nlive.m3u8\n',
   );
   assert.deepEqual(urlsIn(master), urls);
+});
+
+test("a change of language never turns to an audio description", () => {
+  const tracks = [
+    { lang: "pt-PT", url: "tracks/10/" },
+    { lang: "pt-BR", url: "tracks/4/" },
+    { lang: "en", url: "tracks/3/" },
+    { lang: "es", url: "tracks/2/", characteristics: "public.accessibility.describes-video" },
+  ];
+  const heard = ["pt-br", "pt", "es"].map((lang) => commentaryFor(tracks, lang).lang);
+  assert.deepEqual(heard, ["pt-BR", "pt-PT", "en"]);
 });
