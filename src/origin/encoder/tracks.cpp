@@ -106,6 +106,17 @@ bool is_better_than_nothing(const model::track& chosen, const model::track& othe
          (model::same_format(chosen, other) && !model::is_for_accessibility(other));
 }
 
+/// The playlist that gives a run's role may come after its first seals.
+void release_mistaken_tracks(encoder_state& state, const std::vector<supplier>& suppliers) {
+  for (published_track& known : *state.mutable_tracks()) {
+    const supplier* from = supplier_of(suppliers, known);
+    if (from != nullptr && model::is_for_accessibility(known.track()) !=
+                               model::is_for_accessibility(describe_track(state, from->init()))) {
+      known.clear_run();
+    }
+  }
+}
+
 /// Players know a track by its index, so a new encoder's runs take over the likest tracks of the last one's.
 void assign_tracks(encoder_state& state, const std::vector<supplier>& suppliers) {
   using rule = std::function<bool(const published_track&, const encoder_init&)>;
@@ -138,14 +149,7 @@ void assign_tracks(encoder_state& state, const std::vector<supplier>& suppliers)
   const auto is_free = [&suppliers](const published_track& known) {
     return supplier_of(suppliers, known) == nullptr;
   };
-  // The playlist that gives a run's role may come after its first seals.
-  for (published_track& known : *state.mutable_tracks()) {
-    const supplier* from = supplier_of(suppliers, known);
-    if (from != nullptr && model::is_for_accessibility(known.track()) !=
-                               model::is_for_accessibility(describe_track(state, from->init()))) {
-      known.clear_run();
-    }
-  }
+  release_mistaken_tracks(state, suppliers);
   for (const rule& suits : {is_same, is_namesake, is_alike, can_serve}) {
     for (const supplier& from : suppliers | std::views::filter(lacks_track)) {
       if (published_track* known = find_in(*state.mutable_tracks(), [&](const published_track& each) {
