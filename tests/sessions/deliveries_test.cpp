@@ -100,6 +100,13 @@ TEST_P(cut_off_edge, has_left_its_mark_before_it_can_serve_a_viewer_who_had_paus
   expect_a_mark_if_it_could_deliver(lease);
 }
 
+TEST_P(cut_off_edge, has_left_its_mark_before_it_can_serve_a_viewer_who_was_moved_there) {
+  const lease_id lease = at(outsider()).attach(viewer, false);
+  ASSERT_FALSE(incomplete()) << "the viewer may never come";
+  at(outsider()).note_fetch(lease);
+  expect_a_mark_if_it_could_deliver(lease);
+}
+
 TEST_F(delivery_writing, never_costs_a_viewer_who_is_watching_its_lease) {
   const lease_id lease = at(outsider()).attach(viewer, true);
   world.run_for(500);

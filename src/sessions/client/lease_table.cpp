@@ -87,7 +87,9 @@ lease_id lease_table::attach(const session_claims& session, bool just_joined) {
   taken.in = joined;
   taken.place = static_cast<std::uint32_t>(joined->members.size());
   joined->members.push_back(lease);
-  want(lease);
+  if (just_joined || !joined->lacks_mark()) {  // one who is being moved here may have left already
+    want(lease);
+  }
   if (!tick_timer_.pending()) {
     tick_timer_.every(tick_ms, [this] { tick(); });
   }
