@@ -40,6 +40,8 @@ def bounds(history: History, match: Match) -> tuple[int, int]:
 def _possible(viewer: Viewer) -> set[int]:
     """The host can also have had an answer that the player gave up on."""
     numbers = {one.number for one in viewer.deliveries if one.segment.viewer.get("receipt")}
+    boxes = (one.segment.viewer for one in viewer.deliveries)
+    numbers |= {box["previous"]["segment"] for box in boxes if "previous" in box}
     numbers |= {number_in(one) for one in viewer.requests("GET", ".m4s") if one.status == 0}
     return numbers - {number for number, one in Book(viewer).impressions.items() if one.is_confirmed}
 

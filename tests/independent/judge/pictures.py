@@ -44,7 +44,7 @@ def _judge_stream(
         )
         return
     first = place = 0
-    in_picture = None  # A segment's first part has the bands.
+    in_picture = None  # In a segment's first part.
     for delivery, count in zip(deliveries, counts):
         own, first, place = frames[first : first + count], first + count, place if delivery.part else 0
         if any(
@@ -60,15 +60,15 @@ def _judge_stream(
                 )
         if not delivery.part:
             in_picture = delivery.segment.overlay.get("sponsor")
-            colour = _colour_of(match, in_picture)
-            if colour and any(
-                abs(shown - wanted) > _COLOUR_TOLERANCE
-                for frame in own
-                for shown, wanted in zip(frame.corner, colour)
-            ):
-                yield Finding(
-                    "pictures.sponsor", f"{delivery.exchange} shows {own[0].corner.hex()}, not {colour.hex()}"
-                )
+        colour = _colour_of(match, delivery.segment.overlay.get("sponsor"))
+        if colour and any(
+            abs(shown - wanted) > _COLOUR_TOLERANCE
+            for frame in own
+            for shown, wanted in zip(frame.corner, colour)
+        ):
+            yield Finding(
+                "pictures.sponsor", f"{delivery.exchange} shows {own[0].corner.hex()}, not {colour.hex()}"
+            )
 
 
 def _colour_of(match: Match, sponsor: str | None) -> bytes:
