@@ -77,7 +77,7 @@ A receipt belongs in the last part. If an encoder ends a segment with fewer part
 |---|---|
 | Only the declared last part | Such an encoder's sponsors never earn from players that fetch parts. |
 | The part that makes it as long as the longer of the two before it | Tried. After two short segments a quarter earned, and so did a third of a match's first 6 s segment. One long segment, or a frame's difference, cost the next two their receipts. |
-| The receipt in the next segment's first part | Exact, but a box would then hold another segment's receipt, which players do not expect. Not built. |
+| The receipt in the next segment's first part | Exact, but a box would then hold another segment's receipt, which players do not expect. [Added later](bugs/receipts-part-is-a-guess.md), under a name of its own. |
 | **The part with which most of the last 30 segments' parts had ended** | Chosen. Short segments weigh little, and the open one counts as declared, so an encoder that keeps its word gives no early receipt. |
 
 Only segments with the same declaration count, and not those that a discontinuity follows, which were broken off.

@@ -1,19 +1,26 @@
-# In parts, a segment of an unusual length earns nothing, or earns early
+# In parts, a segment that ended early earned nothing
 
-Open. **Found by** a model's unit test, when parts were built.
+**Found by** a model's unit test, when parts were built.
 
-**How it shows.** An encoder declares four parts and ends a segment after two. A player that fetched both while the segment was open never gets its receipt.
-If the encoder usually ends early and then does not, the receipt comes before the last part. No acknowledged impression is lost or counted twice.
+**How it showed.** An encoder declared four parts and ended a segment after two. A player that fetched both while the segment was open never got its receipt, and
+the segment was missing from `delivered`.
 
 **Cause.** A part is sent as soon as it comes, before anyone knows that it was the last.
 
-**Options.** [Three rules were tried](../parts.md#which-part-earns), and the one in use is exact for an encoder that declares the true number, as
-`touchline ingest` does. No rule within the segment can be exact for the others, since a short and a long segment look alike until that part has gone.
-A receipt in the next segment's first part would be, but released players take a box's receipt to be that segment's.
+**Fix.** The edge remembers what the newest part that it sent a viewer would have earned. If the segment closes there, the response that starts the next segment carries
+the receipt, under `previous`. `delivered` no longer guesses at all: a segment counts once it has closed and all of its parts have arrived.
+
+**Options.** [Three rules were tried](../parts.md#which-part-earns) for guessing the last part. None can be exact, since a short and a long segment look alike until that part has gone.
 
 The origin could wait a round trip before it seals each part, in case the body ends. That was tried on real processes. When the end followed the part by 0, 2 and 40 ms,
-10, 10 and 0 of 10 short segments earned, against 7, 0 and 0. It is not in the product: it delays every part by up to 400 ms, and was not tested against the 2 s promise.
+10, 10 and 0 of 10 short segments earned, against 7, 0 and 0. It delays every part by up to 400 ms.
 
-A segment whose sponsor or edge changes midway also earns nothing. That is meant: the edge that sends the last part cannot know what another showed in the first.
+**A wrong guess.** A receipt in the next segment was first ruled out, because released players take a box's receipt to be that segment's. Under a name of its own they ignore it.
 
-**Test.** `Parts.KnownIssueOneThatEndsBeforeItsDeclaredLastPartEarnsNothing`.
+**What stays.**
+- The guess still puts a receipt in the part with which an encoder's segments usually end. Without it, an app that does not read `previous` would earn nothing from an encoder that always declares too many.
+  If such a segment then goes on, its receipt has come before its last part. It still counts once.
+- No segment follows a match's last. A player gets that receipt by asking for the last part again.
+- A segment earns nothing if the viewer changes edge in the middle, or before it gets what is owed. One edge cannot know what another showed.
+
+**Tests.** `Parts.OneThatEndsBeforeItsDeclaredLastPartEarnsWithTheNext`, `bands_in_parts.a_segment_that_ends_early…` and `counting_deliveries.a_segment_that_closes_after…`.
