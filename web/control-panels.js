@@ -113,8 +113,10 @@ export function drawSites(sites) {
 }
 
 /** @param {NonNullable<Site["draining"]>[number]} machine */
-function drawDraining({ name, shards, viewers }) {
-  const left = `${count(shards)} shards and ${viewers === null ? "perhaps some" : count(viewers)} viewers left`;
+function drawDraining({ name, shards, viewers, silent }) {
+  const left = silent
+    ? "silent, and may have deliveries to store"
+    : `${count(shards)} shards and ${viewers === null ? "perhaps some" : count(viewers)} viewers left`;
   return html("li", { class: "warning" }, html("span", {}, "draining"), ` ${name}`, html("small", {}, left));
 }
 

@@ -12,10 +12,14 @@
 **Wrong at first.** The commands went on after 30 s, since a machine that reaches no replica can never store them. The tester of the fix, a model, cut an edge from the other edges:
 `drain` called it safe to stop, and `delivered` was 368 of 384. With the cut mended before the stop, it was exact. So that wait is now like the one for shards.
 
-**Limit.** The origins cannot tell an edge that is cut from everyone from a dead one, which must be drainable. A later tester, a model, drained and stopped such an edge: `delivered` was 132 of 144, and marked `incomplete`.
+**Wrong again.** The origins cannot tell an edge that is cut from everyone from a dead one, and took silence for "nothing left". A later tester, a model, drained and stopped such an edge: `delivered` was 132 of 144, and marked `incomplete`.
+
+While a match that counts deliveries has begun and is not final, the status now keeps a silent machine under `draining`, with `"silent": true`, unless its last report showed it drained. `drain` then tries the machine's own port.
+A refusal shows that it has stopped, so a dead process is still drained with no complaint. Anything else fails the command once the machine has been silent for 20 s. The drain itself stands, and `remove` still takes the machine, so a host that is
+switched off can be retired. Trusting the last report before the cut was weighed, but it is up to a second old, and an origin that has restarted has none.
 
 **Cost.** About 10 s for each drain during such a match.
 
 **Options, by reading.** A write at SIGTERM would miss a host that is switched off. Writing at once while draining would count deliveries whose receipts are still on their way.
 
-**Tests.** `delivery_writing.loses_nothing_if…`, `Status.AMachineIsDrainedOnlyOnce…`, `Restart.ADrainWaitsUntil…` and `Restart.ADrainFailsIf…`.
+**Tests.** `delivery_writing.loses_nothing_if…`, `Status.AMachineIsDrainedOnlyOnce…`, `Status.ASilentMachine…`, `Restart.ADrainCallsASilent…`, `Restart.ADrainWaitsUntil…` and `Restart.ADrainFailsIf…`.

@@ -20,6 +20,7 @@ double rounded(double value, double steps) {
 
 void machine_summary::add(const machine_status& machine) {
   ++machines_;
+  viewers_ += machine.viewers;
   if (machine.report != nullptr) {
     add_figures(*machine.report);
   }
@@ -47,7 +48,7 @@ void machine_summary::add_load(const status_report& report) {
 
 void machine_summary::add_figures(const status_report& report) {
   ++reporting_;
-  viewers_ += report.viewers();
+  places_ += report.viewers();
   feed_lag_ms_ = std::max<millis>(feed_lag_ms_, report.feed_lag_ms());
   const double window_s = std::max(report.window_ms(), 1U) / 1000.0;
   segments_per_s_ += static_cast<double>(report.segments()) / window_s;
@@ -75,7 +76,7 @@ std::string_view machine_summary::state() const {
   if (serving_ == 0) {
     return "unknown";
   }
-  if (viewers_ >= limit_ || refused_per_s_ > 0) {
+  if (places_ >= limit_ || refused_per_s_ > 0) {
     return "full";
   }
   // A machine works out its delay when a period ends, so the waits can show a slow burst first.

@@ -17,6 +17,7 @@ struct machine_status {
   const status_report* report = nullptr;  // null unless one has come lately
   bool silent = false;                    // known to be: lacking its report is not enough
   std::string problem;                    // empty unless it reports, and something is wrong with it
+  std::uint32_t viewers = 0;              // as count_viewers() gives them
 };
 
 class machine_summary {
@@ -52,6 +53,7 @@ class machine_summary {
   std::map<shortage, std::uint64_t> viewers_short_of_;
 
   std::uint64_t viewers_ = 0;
+  std::uint64_t places_ = 0;
   millis feed_lag_ms_ = 0;
   double segments_per_s_ = 0;
   double plain_per_s_ = 0;

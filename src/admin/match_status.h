@@ -30,6 +30,7 @@ struct match_figures {
   /// The time of its impression totals. Empty if this origin cannot give them.
   std::optional<millis> totals_as_of_ms;
   bool totals_final = false;
+  bool counts_deliveries = false;
 
   /// `now_ms` is cluster time.
   [[nodiscard]] match_state state(millis now_ms) const;

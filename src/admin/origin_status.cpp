@@ -6,6 +6,7 @@
 #include <set>
 
 #include "admin/status.h"
+#include "admin/viewer_count.h"
 #include "cluster/map_json.h"
 #include "sessions/model/shard_layout.h"
 
@@ -317,20 +318,39 @@ std::optional<std::uint32_t> origin_status::viewers_left(node_id edge, const mac
   return current ? std::optional(machine.report->viewers() + machine.report->lingering()) : std::nullopt;
 }
 
+bool origin_status::last_reported_drained(node_id edge) const {
+  const auto last = reports_.find(edge);
+  return last != reports_.end() && !last->second.report.holds_deliveries() &&
+         viewers_left(edge, {.report = &last->second.report}) == 0U;
+}
+
+origin_status::network_facts origin_status::survey(const std::vector<match_figures>& matches) const {
+  std::vector<const status_report*> reports;
+  for (node_id id = 0; view_.knows(id); ++id) {
+    reports.push_back(view_.node(id).state() == cluster::removed ? nullptr : recent_report(id));
+  }
+  return {cluster::shards_by_node(view_.map()), count_viewers(reports),
+          std::ranges::any_of(matches, [](const match_figures& match) {
+            return match.counts_deliveries && match.segments > 0 && !match.totals_final;
+          })};
+}
+
 /// Also adds the site's machines to `network`.
-json origin_status::describe_site(site_id id, const std::vector<int>& shards,
-                                  machine_summary& network) const {
+json origin_status::describe_site(site_id id, const network_facts& known, machine_summary& network) const {
   machine_summary summary;
   json silent = json::array();
   json unhealthy = json::array();
   json draining = json::array();
   json drained = json::array();
   for (const node_id edge : view_.machines_of(id)) {
-    const machine_status machine = status_of(edge);
+    machine_status machine = status_of(edge);
+    machine.viewers = known.viewers.at(edge);
     summary.add(machine);
     network.add(machine);
     const std::string& name = view_.node(edge).name();
     const bool holds_deliveries = machine.report != nullptr && machine.report->holds_deliveries();
+    // One that is only cut off is as silent as one that has stopped.
+    const bool may_hold_some = machine.silent && known.delivering && !last_reported_drained(edge);
     if (!machine.drained) {
       if (machine.silent) {
         silent.push_back(name);
@@ -338,13 +358,17 @@ json origin_status::describe_site(site_id id, const std::vector<int>& shards,
         unhealthy.push_back({{"name", name}, {"problem", machine.problem}});
       }
     } else if (const auto viewers = viewers_left(edge, machine);
-               shards.at(edge) == 0 && viewers == 0U && !holds_deliveries) {
+               known.shards.at(edge) == 0 && viewers == 0U && !holds_deliveries && !may_hold_some) {
       drained.push_back(name);
     } else {
-      draining.push_back(
-          {{"name", name}, {"shards", shards.at(edge)}, {"viewers", viewers ? json(*viewers) : json()}});
+      draining.push_back({{"name", name},
+                          {"shards", known.shards.at(edge)},
+                          {"viewers", viewers ? json(*viewers) : json()}});
       if (holds_deliveries) {
         draining.back()["holds_deliveries"] = true;
+      }
+      if (may_hold_some) {
+        draining.back()["silent"] = true;
       }
     }
   }
@@ -422,10 +446,11 @@ millis origin_status::shown_time_ms() const {
 json origin_status::snapshot() const {
   machine_summary machines;
   json sites = json::array();
-  const std::vector<int> shards = cluster::shards_by_node(view_.map());
+  const std::vector<match_figures> figures = facts_.matches();
+  const network_facts known = survey(figures);
   for (site_id id = 0; id < static_cast<site_id>(view_.map().sites_size()); ++id) {
     if (!view_.machines_of(id).empty()) {
-      sites.push_back(describe_site(id, shards, machines));
+      sites.push_back(describe_site(id, known, machines));
     }
   }
   json origins = json::array();
@@ -434,7 +459,6 @@ json origin_status::snapshot() const {
   }
   json matches = json::array();
   json lost = json::array();
-  const std::vector<match_figures> figures = facts_.matches();
   for (const match_figures& match : figures) {
     matches.push_back(match.to_json(shown_time_ms()));
     for (const auto& loss : view_.map().losses()) {

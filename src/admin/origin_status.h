@@ -65,6 +65,13 @@ class origin_status {
     std::optional<millis> relayed_since_ms;  // if it came through another origin
   };
 
+  /// What describing one site needs to know of the whole network.
+  struct network_facts {
+    std::vector<int> shards;             // by node
+    std::vector<std::uint32_t> viewers;  // by node
+    bool delivering = false;             // some edge may have deliveries to store
+  };
+
   void on_report(node_id from, std::string_view bytes);
   void take_relayed(const relayed_report& relayed);
   void add_relaying(status_report& own) const;
@@ -79,8 +86,10 @@ class origin_status {
   [[nodiscard]] bool listened_long_enough() const;
   [[nodiscard]] const status_report* recent_report(node_id node) const;
   [[nodiscard]] machine_status status_of(node_id edge) const;
-  [[nodiscard]] util::json describe_site(site_id id, const std::vector<int>& shards,
+  [[nodiscard]] util::json describe_site(site_id id, const network_facts& known,
                                          machine_summary& network) const;
+  [[nodiscard]] network_facts survey(const std::vector<match_figures>& matches) const;
+  [[nodiscard]] bool last_reported_drained(node_id edge) const;
   [[nodiscard]] std::optional<std::uint32_t> viewers_left(node_id edge, const machine_status& machine) const;
   [[nodiscard]] util::json describe_origin(node_id id) const;
   [[nodiscard]] util::json describe_etcd() const;

@@ -51,6 +51,9 @@ status_report summarise(const std::deque<reading>& window) {
   const reading& now = window.back();
   status_report report;
   report.set_viewers(now.figures.viewers);
+  if (now.figures.census) {
+    *report.mutable_census() = *now.figures.census;
+  }
   report.set_capacity(now.figures.capacity);
   if (now.figures.limit < now.figures.capacity) {
     report.set_limit(now.figures.limit);

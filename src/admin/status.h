@@ -7,6 +7,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "admin/required_keys.h"
 #include "cluster/gossip.h"
@@ -44,7 +45,8 @@ struct edge_figures {
   bool holds_deliveries = false;
   bool healthy = true;
   std::optional<millis> cluster_ms;
-  millis current_for_ms = 0;  // without a break
+  millis current_for_ms = 0;            // without a break
+  std::optional<viewer_census> census;  // without it, each place counts as a viewer
 };
 
 class edge_status {

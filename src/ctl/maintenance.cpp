@@ -10,6 +10,7 @@
 #include "cluster/map_json.h"
 #include "ctl/operator_client.h"
 #include "ctl/rotation_checks.h"
+#include "io/port_probe.h"
 
 namespace touchline::ctl {
 namespace {
@@ -131,7 +132,23 @@ void maintenance::send_command(const name_list& names, std::string_view what,
   }
 }
 
-std::string maintenance::drain_blocker(const name_list& machines, std::uint64_t& viewers) {
+std::string maintenance::unheard_blocker(const std::string& machine) {
+  const util::json entry = entries({machine}).at(0);
+  if (io::refuses_connections(http::endpoint_of(entry.at("url").get<std::string>()),
+                              std::chrono::milliseconds(request_timeout_ms))) {
+    return "";  // it has stopped already
+  }
+  if (entry.value("silent", false)) {
+    throw std::runtime_error(fmt::format(
+        "{} is out of service, but the origins cannot hear it, so it may have deliveries to store. If it is "
+        "running, mend its links and run this again. To stop or remove it gives them up",
+        machine));
+  }
+  return fmt::format("the origins cannot tell whether {} has deliveries to store", machine);
+}
+
+std::string maintenance::drain_blocker(const name_list& machines, silent_machines silent,
+                                       std::uint64_t& viewers) {
   const util::json status = request_cluster(origins_, "GET", "/v1/status");
   std::map<std::string, util::json> left_at;
   for (const util::json& site : status.at("sites")) {
@@ -147,6 +164,11 @@ std::string maintenance::drain_blocker(const name_list& machines, std::uint64_t&
     util::json& left = left_at[name];
     if (left["viewers"].is_null()) {
       return fmt::format("the origins cannot tell whether {} has viewers", name);
+    }
+    if (left.value("silent", false) && silent == silent_machines::awaited) {
+      if (std::string blocker = unheard_blocker(name); !blocker.empty()) {
+        return blocker;
+      }
     }
     // Viewers who stay go on adding to them.
     if (left["viewers"] == 0 && left.value("holds_deliveries", false)) {
@@ -213,9 +235,9 @@ std::uint64_t maintenance::await_drained(const name_list& machines, silent_machi
   await_handover(machines, silent);
   std::uint64_t viewers = 0;
   poll_until_clear(limits_.for_viewers_ms, [&] {
-    return drain_blocker(machines, viewers).empty() && viewers == 0 ? "" : "viewers may remain";
+    return drain_blocker(machines, silent, viewers).empty() && viewers == 0 ? "" : "viewers may remain";
   });
-  await([&] { return drain_blocker(machines, viewers); });
+  await([&] { return drain_blocker(machines, silent, viewers); });
   return viewers;
 }
 

@@ -22,8 +22,8 @@ struct maintenance_limits {
 
 class maintenance {
  public:
-  /// Whether to wait for the shards of a machine that has fallen silent. The others may need it to be removed
-  /// before they can recover them.
+  /// Whether to wait for the shards and deliveries of a machine that has fallen silent. The others may need
+  /// it to be removed before they can recover its shards.
   enum class silent_machines : std::uint8_t { awaited, left };
 
   maintenance(cluster_file file, maintenance_limits limits);
@@ -66,7 +66,10 @@ class maintenance {
   std::string etcd_blocker(const util::json& status, millis within_ms);
   std::vector<util::json> entries(const name_list& machines);
   /// Sets `viewers` to those of these drained machines. If it cannot, it says why.
-  std::string drain_blocker(const name_list& machines, std::uint64_t& viewers);
+  std::string drain_blocker(const name_list& machines, silent_machines silent, std::uint64_t& viewers);
+  /// For a machine that the origins cannot hear, and that may hold deliveries. It throws if waiting is no
+  /// use.
+  std::string unheard_blocker(const std::string& machine);
   /// Polls until `blocker` gives empty text. Gives the last blocker if time runs out.
   static std::string poll_until_clear(millis limit_ms, const std::function<std::string()>& blocker);
   void await(const std::function<std::string()>& blocker) const;

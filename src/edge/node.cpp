@@ -5,6 +5,7 @@
 #include "admin/status.h"
 #include "edge/delivery/delivery_core.h"
 #include "edge/delivery/logo_queue.h"
+#include "edge/delivery/viewer_census.h"
 #include "edge/routes/backup_routes.h"
 #include "edge/routes/match_lookup.h"
 #include "edge/routes/router.h"
@@ -188,7 +189,8 @@ class node final : viewer_link {
             .holds_deliveries = sessions::metrics().pending_deliveries.Value() > 0,
             .healthy = problem().empty(),
             .cluster_ms = edge_.time.now_ms(),
-            .current_for_ms = feed_->current_for_ms()};
+            .current_for_ms = feed_->current_for_ms(),
+            .census = take_census(edge_.viewers, *feed_, edge_.clock.now_ms())};
   }
 
   millis feed_lag_ms_ = 0;

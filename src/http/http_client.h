@@ -8,6 +8,7 @@
 
 #include "http/http_fields.h"
 #include "io/loop.h"
+#include "io/socket.h"
 
 namespace touchline::io {
 class tls_client;
@@ -30,6 +31,8 @@ struct url_parts {
 };
 /// Both are empty if it is not an http or https URL.
 url_parts split_url(std::string_view url);
+/// Where a connection for that URL goes.
+io::endpoint endpoint_of(std::string_view url);
 
 /// Its views need last only until send() returns.
 struct client_request {

@@ -33,6 +33,11 @@ client_response response_from(const http_message& head, std::string_view body) {
 }  // namespace
 
 /// Whatever runs the callback does nothing after it, since the callback may destroy this object.
+io::endpoint endpoint_of(std::string_view url) {
+  const std::string origin = split_url(url).origin;
+  return io::split_endpoint(authority_of(origin), origin.starts_with("https") ? "443" : "80");
+}
+
 class http_connection::state final : public io::watcher {
  public:
   state(io::loop& owner, std::string_view origin, http_client_options options)
@@ -127,7 +132,7 @@ class http_connection::state final : public io::watcher {
       return;
     }
     const bool secure = origin_.starts_with("https");
-    const io::endpoint to = io::split_endpoint(authority_of(origin_), secure ? "443" : "80");
+    const io::endpoint to = endpoint_of(origin_);
     dialer_.dial(
         loop_, to, options_.source_address,
         [this, secure, host = to.host, request, redial_ms](io::unique_fd socket, const std::string& failure) {

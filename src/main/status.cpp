@@ -79,6 +79,11 @@ void print_machines(const json& site) {
     fmt::print("{}: NOT HEALTHY. {}\n", machine.value("name", ""), machine.value("problem", ""));
   }
   for (const json& machine : site.value("draining", json::array())) {
+    if (machine.value("silent", false)) {
+      fmt::print("draining: {}, which is silent, and may have deliveries to store\n",
+                 machine.value("name", ""));
+      continue;
+    }
     fmt::print("draining: {}, with {} shards and {} viewers left{}\n", machine.value("name", ""),
                machine.value("shards", 0),
                machine.at("viewers").is_null() ? "unknown" : machine.at("viewers").dump(),

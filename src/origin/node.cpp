@@ -164,7 +164,8 @@ class node {
                          .lag_ms = encoder.present ? std::optional(encoder.lag_ms) : std::nullopt,
                          .left_out = encoder.left_out,
                          .totals_as_of_ms = totals ? std::optional(totals->complete_as_of_ms) : std::nullopt,
-                         .totals_final = totals && totals->is_final});
+                         .totals_final = totals && totals->is_final,
+                         .counts_deliveries = head.info.choices().pixels()});
     }
     return figures;
   }

@@ -533,6 +533,38 @@ TEST_F(Status, AMachineIsDrainedOnlyOnceItHasNoShardAndNobodyUsesIt) {
   EXPECT_EQ(lists(), json({json::array(), json::array({"a-m0"})}));
 }
 
+TEST_F(Status, ASilentMachineIsNotCalledDrainedWhileItMayHoldDeliveries) {
+  const auto drained = [&] {
+    link.connected = false;
+    run_with_all(5);
+    return !snapshot()["sites"][0]["drained"].empty();
+  };
+  run_with_all(2);
+  change_state(0, cluster::draining);
+  matches = {{.id = 1, .name = "final", .segments = 1, .ended = true}};
+  EXPECT_TRUE(drained());
+  matches[0].counts_deliveries = true;
+  EXPECT_FALSE(drained());
+  EXPECT_EQ(snapshot()["sites"][0]["draining"][0]["silent"], true);
+
+  figures = {.epoch = view.map().epoch()};
+  link.connected = true;
+  run_with_all(2);
+  EXPECT_TRUE(drained()) << "it had stored all before it fell silent";
+}
+
+TEST_F(Status, AViewerWithTwoPlacesIsCountedWhereItIsWatching) {
+  figures.census.emplace().set_unnamed(68);
+  figures.census->add_quiet(1);
+  figures.census->add_quiet(2);
+  others[1].set_viewers(1);
+  others[1].mutable_census()->add_present(2);
+  run_with_all(2);
+  EXPECT_EQ(snapshot()["sites"][0]["viewers"], 69);
+  EXPECT_EQ(snapshot()["sites"][1]["viewers"], 1);
+  EXPECT_EQ(snapshot()["network"]["viewers"], 70);
+}
+
 TEST_F(Status, LostImpressionsAreListedByTheirMatchsName) {
   matches = {{.id = 1, .name = "cup"}, {.id = 2, .name = "final"}};
   cluster::cluster_map next = view.map();

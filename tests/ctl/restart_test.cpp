@@ -50,6 +50,9 @@ class Restart : public ::testing::Test {
                          {"shards", 0},
                          {"url", file.nodes.front().url}});
       }
+      if (!silent_at.empty()) {
+        nodes[0].update({{"silent", true}, {"url", silent_at}});
+      }
       reply.json(200, util::dump({{"epoch", commands.size()}, {"sites", json::array()}, {"nodes", nodes}}));
     } else if (of == release::v0_4 && request.verb == http::method::post &&
                request.parameter("after") != std::to_string(commands.size())) {
@@ -64,6 +67,10 @@ class Restart : public ::testing::Test {
         --reports_with_deliveries;
         status["sites"] = json::parse(
             R"([{"drained": [], "draining": [{"name": "a", "viewers": 0, "holds_deliveries": true}]}])");
+      }
+      if (!silent_at.empty()) {
+        status["sites"] =
+            json::parse(R"([{"drained": [], "draining": [{"name": "a", "viewers": 0, "silent": true}]}])");
       }
       reply.json(200, util::dump(status));
     }
@@ -93,6 +100,7 @@ class Restart : public ::testing::Test {
   cluster_file file;
   std::string holder;
   int reports_with_deliveries = 0;
+  std::string silent_at;  // the URL of machine a, if the origins cannot hear it
   name_list commands;
   name_list restarted;
 };
@@ -135,6 +143,20 @@ TEST_F(Restart, ADrainFailsIfTheMachineCannotStoreItsDeliveries) {
   EXPECT_THAT(
       [&] { serve_during([&] { maintenance(file, {.timeout_ms = 0, .for_viewers_ms = 0}).drain({"a"}); }); },
       testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("a has deliveries")));
+}
+
+TEST_F(Restart, ADrainCallsASilentMachineSafeOnlyIfItHasStopped) {
+  add_origin(release::current);
+  add_origin(release::current);
+  silent_at = file.nodes.back().url;
+  file.nodes.pop_back();
+  const auto drain = [&] { serve_during([&] { maintenance(file, {}).drain({"a"}); }); };
+  EXPECT_THAT(drain, testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("may have deliveries")));
+  EXPECT_NO_THROW(serve_during([&] {
+    maintenance(file, {}).drain({"a"}, maintenance::silent_machines::left);
+  })) << "it can still be removed";
+  servers.pop_back();
+  EXPECT_NO_THROW(drain());
 }
 
 TEST_F(Restart, TheLeaseIsTakenAtWhicheverOriginKeepsOne) {

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 
 #include "placement/match_day.h"
 
@@ -231,23 +230,6 @@ TEST_P(moves, count_nobody_twice_for_long_after_a_site_has_thawed) {
     places += day.sites.viewers_at(site);
   }
   EXPECT_EQ(places, day.audience.viewers.size());
-}
-
-/// The old place is kept for 2.5 s in case the viewer goes back, and the status counts places.
-TEST_P(moves, known_issue_count_nobody_twice_just_after_a_site_has_thawed) {
-  match_day day({.seed = GetParam()});
-  day.fill(50);
-  const std::vector<node_id> frozen = day.sites[0].view.machines_of(0);
-  std::ranges::for_each(frozen, [&](node_id id) { day.sites.world[id].pause(); });
-  day.run_s(8);
-  std::ranges::for_each(frozen, [&](node_id id) { day.sites.world[id].resume(); });
-  day.run_s(1);
-  std::size_t places = 0;
-  for (site_id site = 0; std::cmp_less(site, day.sites.map.sites_size()); ++site) {
-    places += day.sites.viewers_at(site);
-  }
-  ASSERT_GE(places, day.audience.viewers.size());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(places, day.audience.viewers.size()), "places");
 }
 
 TEST_P(moves, leave_no_slots_behind_when_viewers_keep_failing_over) {

@@ -97,9 +97,14 @@ void delivery_core::settle(const session_id& session) {
 
 void delivery_core::release(const session_id& session) {
   viewer_slot* viewer = viewers_.find(session);
-  if (viewer != nullptr && viewer->requests == 0 &&
+  if (viewer == nullptr) {
+    return;
+  }
+  if (viewer->requests == 0 &&
       (!viewer->connected || clock_.now_ms() - viewer->heard_ms > segment_period_ms)) {
-    viewers_.release(*viewer);
+    viewers_.hand_over(*viewer);
+  } else {
+    viewer->visit.note_other_place(clock_.now_ms());
   }
 }
 

@@ -123,7 +123,7 @@ void segment_admission::redirect(const http::response_handle& reply, const sessi
   const std::string folder = track == 0 ? "" : fmt::format("tracks/{}/", track);
   edge_.urls.redirect(reply, session, to, fmt::format("{}{}.m4s", folder, number), query);
   if (viewer_slot* viewer = edge_.viewers.find(session.session)) {
-    edge_.viewers.release(*viewer);
+    edge_.viewers.hand_over(*viewer);
   }
 }
 

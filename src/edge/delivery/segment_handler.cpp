@@ -86,6 +86,7 @@ void segment_handler::hold(const session_request& request, viewer_slot& viewer, 
   const millis now_ms = edge_.clock.now_ms();
   // The viewer's clock has been running since it sent the request, not since this machine read it.
   const millis arrived_ms = request.reply.open() ? request.reply.arrived_ms() : now_ms;
+  viewer.visit.note_request(arrived_ms);
   const bool early = !request.match.has_come(number, query.part);
   const segment_request held{
       .reply = request.reply,

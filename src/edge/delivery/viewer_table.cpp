@@ -5,7 +5,6 @@
 namespace touchline::edge {
 namespace {
 
-constexpr millis silence_ms = 30'000;
 constexpr millis quiet_ms = 2 * segment_period_ms;
 constexpr millis sweep_every_ms = 1000;
 
@@ -35,7 +34,8 @@ viewer_slot& viewer_table::take(const session_claims& session, bool just_joined)
            .lease = sessions_.attach(session, just_joined),
            .taken = true,
            .arriving = just_joined,
-           .heard_ms = now_ms};
+           .heard_ms = now_ms,
+           .visit = {now_ms, just_joined}};
   session_text(session.session).copy(taken.session_text.data(), taken.session_text.size());
   by_session_.emplace(session.session, &taken);
   by_lease_.resize(std::max<std::size_t>(by_lease_.size(), taken.lease + 1));
@@ -61,6 +61,13 @@ void viewer_table::release(viewer_slot& held) {
   recycle_if_done(held);
 }
 
+void viewer_table::hand_over(viewer_slot& held) {
+  if (const millis now_ms = clock_.now_ms(); held.visit.counts(now_ms)) {
+    handovers_.push_back({held.place.session.session, now_ms});
+  }
+  release(held);
+}
+
 void viewer_table::request_ended(viewer_slot& held) {
   --held.requests;
   recycle_if_done(held);
@@ -84,9 +91,12 @@ void viewer_table::for_each(const std::function<bool(const placement::viewer_slo
 
 void viewer_table::release_silent() {
   const millis now_ms = clock_.now_ms();
+  while (!handovers_.empty() && now_ms - handovers_.front().at_ms >= viewer_visit::handover_ms) {
+    handovers_.pop_front();
+  }
   quiet_ = 0;
   for (viewer_slot& each : all_) {
-    if (each.taken && each.heard_ms <= now_ms - silence_ms) {
+    if (each.taken && each.heard_ms <= now_ms - place_lifetime_ms) {
       release(each);
     }
     if (each.heard_ms <= now_ms - sweep_every_ms) {

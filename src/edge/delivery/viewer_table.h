@@ -13,6 +13,7 @@
 
 #include "edge/delivery/parts_sent.h"
 #include "edge/delivery/session_quota.h"
+#include "edge/delivery/viewer_visit.h"
 #include "model/types.h"
 #include "placement/placement_service.h"
 #include "sessions/session_store.h"
@@ -41,10 +42,16 @@ struct viewer_slot {
   session_quota fetches;              // beyond it, its requests go ahead of nobody's
   std::unique_ptr<parts_sent> parts;  // null until it asks for one
   std::uint64_t newest_request = 0;
+  viewer_visit visit;
 };
 
 class viewer_table {
  public:
+  struct handover {
+    session_id session;
+    millis at_ms = 0;
+  };
+
   viewer_table(util::scheduler& clock, sessions::session_store& sessions);
 
   /// A slot's address is stable until it has been released and has no requests.
@@ -55,6 +62,8 @@ class viewer_table {
   /// The session must not have one.
   viewer_slot& take(const session_claims& session, bool just_joined);
   void release(viewer_slot& held);
+  /// Releases it because the viewer is watching at another machine.
+  void hand_over(viewer_slot& held);
   void request_ended(viewer_slot& held);
   void stop_expecting(viewer_slot& held) { arriving_ -= std::exchange(held.arriving, false) ? 1 : 0; }
 
@@ -68,6 +77,9 @@ class viewer_table {
   [[nodiscard]] const std::map<site_id, std::uint32_t>& by_nearest_site() const { return by_nearest_site_; }
 
   [[nodiscard]] const std::map<shard_id, std::uint32_t>& by_shard() const { return by_shard_; }
+  /// Spare ones included.
+  [[nodiscard]] const std::deque<viewer_slot>& slots() const { return all_; }
+  [[nodiscard]] const std::deque<handover>& recent_handovers() const { return handovers_; }
 
  private:
   void recycle_if_done(viewer_slot& held);
@@ -77,6 +89,7 @@ class viewer_table {
   sessions::session_store& sessions_;
   std::deque<viewer_slot> all_;
   std::vector<viewer_slot*> spare_;
+  std::deque<handover> handovers_;
   absl::flat_hash_map<session_id, viewer_slot*> by_session_;
   std::vector<viewer_slot*> by_lease_;
   std::map<site_id, std::uint32_t> by_nearest_site_;

@@ -1,0 +1,66 @@
+#include "edge/delivery/viewer_census.h"
+
+#include <algorithm>
+#include <vector>
+
+namespace touchline::edge {
+namespace {
+
+/// In each list of a report, or a mass reconnect would send every session's id to the origins each second.
+constexpr int max_names = 256;
+
+struct named_viewer {
+  std::uint64_t name = 0;
+  bool probably_here = false;  // decides, if there is no room for its name
+};
+
+/// The lowest names are kept, so that two machines mostly name the same viewers. Returns how many of the
+/// rest to count.
+std::uint32_t list(std::vector<named_viewer> viewers, google::protobuf::RepeatedField<std::uint64_t>& names) {
+  std::ranges::sort(viewers, {}, &named_viewer::name);
+  std::uint32_t unnamed = 0;
+  for (const named_viewer& each : viewers) {
+    if (names.size() < max_names) {
+      names.Add(each.name);
+    } else if (each.probably_here) {
+      ++unnamed;
+    }
+  }
+  return unnamed;
+}
+
+bool has_missed_a_segment(const viewer_slot& viewer, const feed::follower& feed, millis now_ms) {
+  const feed::match* match = feed.find(viewer.place.session.match);
+  const millis segment_ms = match != nullptr ? match->newest_seal().duration_ms() : 0;
+  return viewer.connected && viewer.visit.quiet_ms(now_ms) > 2 * std::max(segment_ms, segment_period_ms);
+}
+
+}  // namespace
+
+admin::viewer_census take_census(const viewer_table& viewers, const feed::follower& feed, millis now_ms) {
+  std::uint32_t unnamed = 0;
+  std::vector<named_viewer> present;
+  std::vector<named_viewer> quiet;
+  for (const viewer_slot& each : viewers.slots()) {
+    if (!each.taken || !each.visit.counts(now_ms)) {
+      continue;
+    }
+    const std::uint64_t name = each.place.session.session.random;
+    if (each.visit.is_quiet(now_ms)) {
+      quiet.push_back({name, !has_missed_a_segment(each, feed, now_ms)});
+    } else if (each.visit.may_be_shared(now_ms)) {
+      present.push_back({name, true});
+    } else {
+      ++unnamed;
+    }
+  }
+  for (const viewer_table::handover& each : viewers.recent_handovers()) {
+    quiet.push_back({each.session.random, false});
+  }
+  admin::viewer_census census;
+  unnamed += list(std::move(present), *census.mutable_present());
+  census.set_unnamed(unnamed + list(std::move(quiet), *census.mutable_quiet()));
+  return census;
+}
+
+}  // namespace touchline::edge

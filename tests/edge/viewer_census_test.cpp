@@ -1,0 +1,95 @@
+// The status counts each viewer once, from reports that the machines make at different moments.
+#include "edge/delivery/viewer_census.h"
+
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "admin/viewer_count.h"
+#include "edge/simulated_network.h"
+
+namespace touchline::testing {
+namespace {
+
+struct viewer_census : ::testing::Test {
+  void begin(std::uint32_t people) {
+    net.start_match(1);
+    net.join(1, people, 4000);
+    for (node_id id = 0; id < reports.size(); ++id) {
+      net.world.run_for(330);
+      keep_reporting(id);
+    }
+    net.run_s(10);
+    ASSERT_EQ(net.viewers.size(), people);
+  }
+  void keep_reporting(node_id id) {
+    simulated_edge& edge = net.edges[id];
+    reports[id].set_viewers(edge.core.context().viewers.count());
+    *reports[id].mutable_census() =
+        edge::take_census(edge.core.context().viewers, edge.feed, edge.host.now_ms());
+    reported_ms[id] = net.world.now_ms();
+    edge.host.after(1000, [this, id] { keep_reporting(id); });
+  }
+  /// Adds up the reports of the last 3 s ten times a second, as an origin would.
+  void watch_for_s(int seconds) {
+    for (int step = 0; step < 10 * seconds; ++step) {
+      net.world.run_for(100);
+      std::vector<const admin::status_report*> recent;
+      std::uint32_t places = 0;
+      for (node_id id = 0; id < reports.size(); ++id) {
+        recent.push_back(net.world.now_ms() - reported_ms[id] < 3000 ? &reports[id] : nullptr);
+        places += recent.back() != nullptr ? reports[id].viewers() : 0;
+      }
+      counts = admin::count_viewers(recent);
+      totals.insert(std::reduce(counts.begin(), counts.end()));
+      most_places = std::max(most_places, places);
+    }
+  }
+  void freeze_first_for_s(int seconds) {
+    net.edges[0].host.pause();
+    watch_for_s(seconds);
+    net.edges[0].host.resume();
+    watch_for_s(90);
+    EXPECT_EQ(most_places > net.viewers.size(), seconds * millis{1000} < edge::place_lifetime_ms);
+    EXPECT_EQ(std::reduce(counts.begin(), counts.end()), net.viewers.size());
+  }
+
+  simulated_network net{{.sites = 3, .machines = 1, .capacity = 3000}};
+  std::array<admin::status_report, 3> reports;
+  std::array<millis, 3> reported_ms{};
+  std::vector<std::uint32_t> counts;
+  std::set<std::uint32_t> totals;
+  std::uint32_t most_places = 0;
+};
+
+TEST_F(viewer_census, is_exact_while_viewers_leave_a_running_machine_and_come_back) {
+  begin(90);
+  net.edges[0].feed.set_state(false, true);
+  watch_for_s(10);
+  EXPECT_EQ(counts[0], 0U);
+  net.edges[0].feed.set_state(true, false);
+  net.edges[1].feed.set_state(false, true);
+  net.edges[2].feed.set_state(false, true);
+  watch_for_s(60);
+  EXPECT_EQ(counts[0], 90U);
+  EXPECT_GT(most_places, 90U);
+  EXPECT_THAT(totals, ::testing::ElementsAre(90));
+}
+
+struct viewer_census_after_a_freeze : viewer_census, ::testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(seconds, viewer_census_after_a_freeze, ::testing::Values(3, 5, 8, 28, 70));
+
+TEST_P(viewer_census_after_a_freeze, counts_nobody_twice) {
+  begin(90);
+  freeze_first_for_s(GetParam());
+  EXPECT_EQ(*totals.rbegin(), 90U);
+}
+
+TEST_F(viewer_census, counts_nobody_twice_when_too_many_move_to_be_named) {
+  begin(1500);
+  freeze_first_for_s(8);
+  EXPECT_EQ(*totals.rbegin(), 1500U);
+}
+
+}  // namespace
+}  // namespace touchline::testing
