@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "media/fmp4.h"
+#include "media/parts.h"
+#include "media/retiming.h"
 #include "pixels/real_video.h"
 #include "rehearsal/checker/picture_check.h"
 #include "rehearsal/checker/response_checker.h"
@@ -336,6 +338,27 @@ TEST(LadderVideo, InPartsLoopsWithNoHoleInAnyTrack) {
       EXPECT_EQ(now.tracks[index].decode_time + now.tracks[index].duration,
                 next.tracks.at(index).decode_time);
     }
+  }
+}
+
+TEST(LadderVideo, ExpectsThePictureToGoOnFromTheEndOfASegmentThatClosedShort) {
+  ladder_video multiplex(resized(settings(), {.parts = 4, .ladder = {"180:50"}}));
+  const std::string first = multiplex.segment(0)->bytes;
+  const auto ticks = [](std::string_view bytes) {
+    return static_cast<std::int64_t>(media::read_fragments(bytes).tracks.at(0).duration);
+  };
+  model::retiming moved;
+  moved.set_track_id(1);
+  moved.set_shift(ticks(media::split_parts(first, 4).front()) - ticks(first));
+  wire::segment published;
+  multiplex.describe(published, 1);
+  for (const segment_number number : {1, 2}) {
+    published.Clear();
+    published.set_number(number);
+    multiplex.describe(published);
+    EXPECT_EQ(
+        published.renditions(0).digest(),
+        read_spliced(media::retime(multiplex.segment(number)->bytes, {&moved, 1}, 12'800))->base_digest);
   }
 }
 

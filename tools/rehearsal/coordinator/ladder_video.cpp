@@ -10,7 +10,9 @@
 #include "media/fmp4.h"
 #include "media/multiplex.h"
 #include "media/parts.h"
+#include "media/retiming.h"
 #include "media/segment_template.h"
+#include "media/silence.h"
 #include "pixels/base_encoding.h"
 #include "pixels/layout.h"
 #include "rehearsal/checker/feed_log.h"
@@ -225,13 +227,41 @@ std::optional<publishing::base_segment> ladder_video::segment(segment_number num
   return made;
 }
 
-void ladder_video::describe(wire::segment& published, std::uint32_t parts_kept) const {
-  for (const track& each : tracks_) {
-    std::string bytes = streams_[each.stream].segment(published.number());
+/// The picture goes on from its last frame, and the sound by the whole frames that keep it nearest in step.
+void ladder_video::close_up(std::string_view kept, std::string_view next) {
+  const auto& timescales = streams_.front().timescales;
+  const track& picture = tracks_.front();
+  for (track& each : tracks_) {
+    const media::init_info info{.track_id = each.id, .timescale = timescales.at(each.id)};
+    const media::segment_timing last = media::read_segment(kept, info).value();
+    const auto lost = static_cast<std::int64_t>(media::read_segment(next, info).value().decode_time -
+                                                last.decode_time - last.duration);
+    const std::int64_t adjoining = each.moved.shift() - lost;
+    const std::int64_t in_step =
+        media::rescale(picture.moved.shift(), timescales.at(picture.id), info.timescale);
+    const std::int64_t frames =
+        each.video ? 0 : media::rescale(in_step - adjoining, media::aac_frame_samples, 1);
+    each.moved.set_track_id(each.id);
+    each.moved.set_lead(static_cast<std::int32_t>(frames * media::aac_frame_samples));
+    each.moved.set_shift(adjoining + each.moved.lead());
+    each.moved.set_frame_duration(media::aac_frame_samples);
+    each.moved.set_aac_channels(1);
+  }
+}
+
+void ladder_video::describe(wire::segment& published, std::uint32_t parts_kept) {
+  std::string kept;
+  for (track& each : tracks_) {
+    kept = streams_[each.stream].segment(published.number());
     if (parts_kept > 0) {
-      const std::string_view last = media::split_parts(bytes, parts_).at(parts_kept - 1);
-      bytes.resize(last.data() + last.size() - bytes.data());
+      const std::string_view last = media::split_parts(kept, parts_).at(parts_kept - 1);
+      kept.resize(last.data() + last.size() - kept.data());
     }
+    const std::string bytes =
+        each.moved.shift() == 0
+            ? kept
+            : media::retime(kept, {&each.moved, 1}, streams_[each.stream].timescales.at(each.id));
+    each.moved.clear_lead();
     if (!each.video) {
       published.add_commentaries()->set_digest(digest_of_sound(bytes, each.id));
     } else if (!pixels_) {
@@ -242,6 +272,9 @@ void ladder_video::describe(wire::segment& published, std::uint32_t parts_kept) 
       const std::size_t pictures = media::samples_of(bytes, each.id).size();
       rendition.set_pictures(each.pictures[published.number() % clip_segments].at(pictures - 1));
     }
+  }
+  if (parts_kept > 0) {
+    close_up(kept, streams_.front().segment(published.number() + 1));
   }
 }
 

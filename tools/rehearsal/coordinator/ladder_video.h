@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "model/match.pb.h"
 #include "publishing/sources.h"
 #include "rehearsal/scenario/scenario.h"
 #include "rehearsal/wire.pb.h"
@@ -20,8 +21,9 @@ class ladder_video final : public publishing::video_source {
   explicit ladder_video(const scenario& settings);
 
   std::optional<publishing::base_segment> segment(segment_number number) override;
-  /// Adds what viewers must get of each track. `parts_kept` is 0 unless the segment closed short.
-  void describe(wire::segment& published, std::uint32_t parts_kept = 0) const;
+  /// Adds what viewers must get of each track. `parts_kept` is 0 unless the segment closed short, and
+  /// the segments that are described from then on must start where it ends.
+  void describe(wire::segment& published, std::uint32_t parts_kept = 0);
 
  private:
   /// One series of files.
@@ -41,11 +43,13 @@ class ladder_video final : public publishing::video_source {
     bool video = false;
     /// With pixels: for each of the clip's segments, a digest of its first 1, 2, 3... pictures.
     std::vector<std::vector<std::uint64_t>> pictures;
+    model::retiming moved;  // in the next segment
   };
 
   void read_hls(const std::filesystem::path& folder, const std::string& name);
   void read_multiplex(std::string_view file);
   void add(stream read);
+  void close_up(std::string_view kept, std::string_view next);
 
   bool pixels_;
   std::uint32_t parts_;

@@ -33,7 +33,7 @@ class match_publisher {
   void events_sending(std::span<const overlay::event> events);
 
   coordinator_context& context_;
-  const ladder_video* ladder_;
+  ladder_video* ladder_;
   std::function<void()> on_started_;
   feed_log log_;
   std::vector<millis> parts_sent_ms_;  // of the segment that is being sent
