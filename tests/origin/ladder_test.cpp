@@ -434,9 +434,30 @@ TEST_F(Ladder, InOrderThatDiesBetweenItsTracksGivesWayToABackup) {
               }},
          6);
   encode({.streams = "MS", .started_ms = 900, .folder = "backup/", .in_order = true}, 16);
-  EXPECT_EQ(play().at(0), "H0 H1 H2 | " + names('M', 3, 7));
+  EXPECT_THAT(play(), ElementsAre("H0 H1 | " + names('M', 2, 7), "E0 E1 | " + names('S', 2, 7)));
   EXPECT_LT(sealed_ms(3), 6000 + 4500 + 500);
 }
+
+class HalfSent : public Ladder, public ::testing::WithParamInterface<std::tuple<char, millis>> {};
+
+TEST_P(HalfSent, GivesWayToTheBackupsWholeSegment) {
+  const auto [first_lost, backup_ms] = GetParam();
+  main = {.folder = "main/", .in_order = true};
+  main.lateness_ms = [this, first_lost](char name, int number) {
+    return number == 4 && main.streams.find(name) >= main.streams.find(first_lost) ? std::nullopt
+                                                                                   : std::optional<millis>(0);
+  };
+  encode(main, 10);
+  encode({.started_ms = backup_ms, .folder = "backup/", .in_order = true}, 16);
+  const std::vector<std::string> tracks = play();
+  for (std::size_t id = 0; const char name : main.streams) {
+    EXPECT_EQ(tracks.at(id++), names(name, 0, 3) + " | " + names(name, 2, 7));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, HalfSent,
+                         ::testing::Combine(::testing::Values('M', 'E', 'S'),
+                                            ::testing::Values(3700, 4005, 4900)));
 
 TEST_F(Ladder, ABackupThatKeepsRestartingTakesNothingFromTheLiveEncoder) {
   encode({.folder = "main/", .in_order = true}, 58);

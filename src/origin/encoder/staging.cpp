@@ -10,6 +10,7 @@
 #include "origin/encoder/ladder.h"
 #include "origin/encoder/part_files.h"
 #include "origin/encoder/runs.h"
+#include "origin/encoder/tracks.h"
 #include "util/bytes.h"
 
 namespace touchline::origin::encoder {
@@ -118,14 +119,41 @@ std::optional<drop_cause> cause_to_drop_track(const encoder_state& state, const 
   return std::nullopt;
 }
 
-/// Had it come at its run's quickest, it would have been here before the live encoder's newest. Without
-/// capture times a run that has paused would look like that for good.
-bool is_backlog_behind(const encoder_run& active, const encoder_run& run, const media_span& span) {
-  return run.has_capture_offset_ms() &&
-         span.end_ms() + run.anchor_ms() <= newest_span(active).end_ms() + active.anchor_ms() + jitter_ms;
+/// The live encoder sends in order, and has sent only some tracks of the segment that is to be sealed next.
+bool is_half_sent(encoder_state& state) {
+  const encoder_run* leader = find_run(state, state.active_run());
+  return leader != nullptr && is_in_order(*leader) && leader->has_sealed() &&
+         adjoins(leader->sealed(), newest_span(*leader)) && !followers_are_ready(state, newest_span(*leader));
 }
 
-std::optional<drop_cause> cause_to_drop(encoder_state& state, const staged_segment& segment, millis now_ms) {
+/// The rest of a half-sent segment has been given up, and a backup has every track of its own.
+bool backup_replaces_half_sent(const encoder_state& state, millis now_ms) {
+  const encoder_run& leader = *find_run(state, state.active_run());
+  return has_waited_for_tracks(state, {&leader.newest(), newest_span(leader)}, now_ms) &&
+         std::ranges::any_of(state.runs(), [&state](const encoder_run& run) {
+           return run.standby() && !in_active_ladder(state, run) && can_lead(state, run.init()) &&
+                  has_staged(state, run.id());
+         });
+}
+
+/// Whether the live encoder has brought nearly all that a backup's segment shows. One that comes when the
+/// live one's next is due is kept until that has come.
+bool is_covered(const encoder_state& state, const encoder_run& backup, const queued_segment& offered,
+                bool half_sent) {
+  const encoder_run& live = *find_run(state, state.active_run());
+  const media_span& brought = half_sent ? live.sealed() : newest_span(live);
+  const millis rest_ms = std::min(period_ms(live) - jitter_ms, max_takeover_gap_ms);
+  // Had it come at its run's quickest, it would have been here first. Without capture times a run that has
+  // paused would look like that for good.
+  const bool is_backlog =
+      backup.has_capture_offset_ms() &&
+      offered.span.end_ms() + backup.anchor_ms() <= brought.end_ms() + live.anchor_ms() + jitter_ms;
+  return offered.span.arrived_ms() <= brought.arrived_ms() + rest_ms || is_backlog ||
+         was_filmed_by(state, live, backup, offered, rest_ms + brought.end_ms() - newest_span(live).end_ms());
+}
+
+std::optional<drop_cause> cause_to_drop(encoder_state& state, const staged_segment& segment, bool half_sent,
+                                        millis now_ms) {
   encoder_run* run = find_run(state, segment.run());
   const auto span = run == nullptr ? std::nullopt : span_of(segment, run->init());
   if (!span) {
@@ -145,26 +173,27 @@ std::optional<drop_cause> cause_to_drop(encoder_state& state, const staged_segme
        now_ms - std::max(run->created_ms(), active->created_ms()) > track_wait_ms)) {
     run->set_standby(true);
   }
-  // A backup's segment that comes when the live one's next is due is kept until that has come.
-  const millis covered_ms = std::min(period_ms(*active) - jitter_ms, max_takeover_gap_ms);
-  const bool is_covered = segment.arrived_ms() <= active->newest().arrived_ms() + covered_ms ||
-                          is_backlog_behind(*active, *run, *span) ||
-                          was_filmed_by(state, *active, *run, {&segment, *span}, covered_ms);
-  return run->standby() && is_covered ? std::optional(drop_cause::standby) : std::nullopt;
+  return run->standby() && is_covered(state, *run, {&segment, *span}, half_sent)
+             ? std::optional(drop_cause::standby)
+             : std::nullopt;
 }
 
 void drop_unwanted(encoder_state& state, millis now_ms, std::vector<dropped_segment>& dropped) {
+  const bool half_sent = is_half_sent(state);
+  const bool replaced = half_sent && backup_replaces_half_sent(state, now_ms);
   int without_init = 0;
   erase_from(*state.mutable_staged(), [&](const staged_segment& segment) {
+    const encoder_run* run = find_run(state, segment.run());
     // `left_out` already says why. It is kept for a moment, as a restarted encoder's playlist may say
     // otherwise.
-    if (const encoder_run* run = find_run(state, segment.run());
-        run != nullptr && !is_carried(state, run->init())) {
+    if (run != nullptr && !is_carried(state, run->init())) {
       return now_ms - segment.staged_ms() > track_wait_ms;
     }
     std::optional<drop_cause> cause;
-    if (segment.run() != 0) {
-      cause = cause_to_drop(state, segment, now_ms);
+    if (replaced && run != nullptr && in_active_ladder(state, *run)) {
+      cause = drop_cause::too_late;
+    } else if (segment.run() != 0) {
+      cause = cause_to_drop(state, segment, half_sent, now_ms);
     } else if (!segment.duplicate() && !segment.awaits_listing() &&
                (now_ms - segment.staged_ms() > max_init_wait_ms || ++without_init > max_without_init)) {
       cause = drop_cause::no_init;
