@@ -9,7 +9,7 @@ from .rig import Response, Rig, until
 
 
 class Viewer:
-    def __init__(self, rig: Rig, match: str, edge: Node, index: int) -> None:
+    def __init__(self, rig: Rig, match: str, edge: Node, index: int, pixels: bool = False) -> None:
         self.name = f"viewer-{index}"
         self.sponsor = ("aurora", "kestrel")[index % 2]
         self.init = b""
@@ -17,6 +17,7 @@ class Viewer:
         self.overlays: list[Any] = []
         self.confirmed: set[int] = set()
         self._rig = rig
+        self._pixels = pixels
         self._urls: list[str] = rig.join(match, edge, self.name, self.sponsor)["urls"]
         self._receipts: dict[int, str] = {}
 
@@ -28,7 +29,7 @@ class Viewer:
                 time.monotonic() < deadline
             ), f"{self.name} is stuck at segment {len(self.bases)}: {response}"
             if response.status == 200:
-                self._keep(segment.parse(response.body, pixels=None))
+                self._keep(segment.parse(response.body, self._pixels))
                 self._acknowledge()
         until(self._acknowledge)
         self.init = until(lambda: self._request("GET", "/init.mp4"), lambda init: init.status == 200).body

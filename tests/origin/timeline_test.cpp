@@ -27,7 +27,7 @@ using testing::hls_output;
 /// With noise, so that no two samples are the same.
 constexpr const char* picture = "-f lavfi -i testsrc=size=64x36:rate=25:d=30,noise=alls=20:allf=t";
 constexpr const char* sound = "-f lavfi -i anoisesrc=r=48000:d=30:seed=1";
-constexpr const char* codecs = "-c:v libx264 -preset ultrafast -pix_fmt yuv420p -c:a aac";
+constexpr const char* codecs = "-c:v libx264 -preset ultrafast -pix_fmt yuv420p -c:a aac -aac_coder fast";
 constexpr double half_a_frame_ms = 512 / 48.0;
 constexpr int planned = testing::chunked_output::parts;
 
@@ -35,7 +35,7 @@ hls_output encode(const std::string& inputs) {
   return testing::encode_hls(inputs + " " + codecs);
 }
 
-enum class layout : std::uint8_t { one_file, separate_files, multiplex };
+enum class layout : std::uint8_t { one_file, separate_files, multiplex, late_picture, late_sound };
 
 /// One entry for each file that an encoder writes.
 const std::vector<hls_output>& files_of(layout kind) {
@@ -51,6 +51,9 @@ const std::vector<hls_output>& files_of(layout kind) {
   static const std::map<layout, std::vector<hls_output>> files{
       {layout::one_file, {encode(fmt::format("{} {}", picture, sound))}},
       {layout::separate_files, {encode(picture), encode(fmt::format("{} -s 32x18", picture)), encode(sound)}},
+      {layout::late_picture,
+       {encode(fmt::format("-itsoffset 1.2 {} -vsync passthrough", picture)), encode(sound)}},
+      {layout::late_sound, {encode(picture), encode(fmt::format("-itsoffset 0.7 {}", sound))}},
       {layout::multiplex, {multiplex()}}};
   return files.at(kind);
 }
@@ -124,6 +127,9 @@ class Timeline : public ::testing::Test {
         remember(files[track], index);
         if (kind == layout::multiplex) {
           stream(label, files[track], index, index == last ? last_parts : planned);
+          continue;
+        }
+        if (is_lost(track, index)) {
           continue;
         }
         rig.send(0, upload_segment(rig.at(0), "final", label, files[track].segments.at(index)));
@@ -258,6 +264,7 @@ class Timeline : public ::testing::Test {
   std::map<std::string, double> source_ends_ms;  // by the sample that ends there
   millis own_time_ms = rig.wall_ms() - 600'000;
   int encoders = 0;
+  std::function<bool(std::size_t track, int index)> is_lost = [](std::size_t, int) { return false; };
 };
 
 class Restarts : public Timeline, public ::testing::WithParamInterface<std::tuple<layout, unsigned>> {};
@@ -287,6 +294,45 @@ TEST_F(Timeline, VideoThatNeverBreaksIsServedAsItWasPublished) {
   for (track_id track = 0; track < 3; ++track) {
     EXPECT_TRUE(served(3, track) == files_of(layout::separate_files).at(track).segments.at(5));
   }
+}
+
+TEST_F(Timeline, SoundThatIsCutFarFromItsPictureIsStillJoined) {
+  for (const layout kind : {layout::late_sound, layout::late_picture, layout::late_sound}) {
+    upload(kind, 0, 3);
+    expect_in_step(next() - 1, 1);
+  }
+  for (segment_number number = 1; number < next(); ++number) {
+    SCOPED_TRACE(number);
+    expect_to_carry_on(number, 0);
+    expect_to_carry_on(number, 1);
+    expect_true_seal(number, 1);
+  }
+  EXPECT_LT(model::retimings(sealed(4), 1).at(0).lead(), -48'000);
+  EXPECT_GT(model::retimings(sealed(8), 1).at(0).lead(), 24'000);
+}
+
+TEST_F(Timeline, ATrackThatIsFilledInAtABridgeOrAfterItIsMovedToo) {
+  is_lost = [](std::size_t track, int index) { return track != 0 && (index == 2 || index == 9); };
+  upload(layout::separate_files, 6, 9);
+  upload(layout::separate_files, 0, 5);
+  ASSERT_EQ(next(), 10U);
+  for (const segment_number number : {3, 6}) {
+    EXPECT_TRUE(sealed(number).tracks(1).substituted() && sealed(number).tracks(2).substituted());
+  }
+  for (segment_number number = 1; number < next(); ++number) {
+    for (const track_id track : {1, 2}) {
+      const played_stream now = played(number, track).front();
+      const media::segment_timing before = played(number - 1, track).front().timing;
+      // Silence ends at the frame nearest to the picture's end, and the encoder cuts up to a frame after
+      // that.
+      EXPECT_NEAR(now.ms(now.timing.decode_time), now.ms(before.decode_time + before.duration),
+                  3 * half_a_frame_ms)
+          << number;
+    }
+  }
+  expect_in_step(9, 2);
+  EXPECT_EQ(model::init_hash(sealed(9), 1), model::init_hash(sealed(0), 1));
+  EXPECT_EQ(model::discontinuities(sealed(9)), 0U);
 }
 
 TEST_F(Timeline, NumberedSegmentsMayJumpEitherWay) {
