@@ -84,7 +84,7 @@ class node final : viewer_link {
                              util::random_u64()},
                .on_wait = [this](millis wait_ms) { status_.record_wait(wait_ms); },
                .takes_viewers = [this] { return !status_.missed_a_rotation(); },
-               .cannot_draw = [this] { return compositor_.painter().fails_a_match(); }}),
+               .painter = &compositor_.painter()}),
         playlists_(edge_),
         joins_(edge_, context.settings.sign_in.max_sessions),
         sessions_(edge_),
@@ -139,9 +139,10 @@ class node final : viewer_link {
     if (status_.missed_a_rotation()) {
       return std::string(admin::retired_keys_problem);
     }
-    return feed_->current() && session_store_->ready() && status_.required().leased()
-               ? painter_problem()
-               : "This node is catching up or has lost the feed. Use another, or wait.";
+    if (!feed_->current() || !session_store_->ready() || !status_.required().leased()) {
+      return "This node is catching up or has lost the feed. Use another, or wait.";
+    }
+    return edge_.placement.should_be_avoided() ? painter_problem() : "";
   }
 
   admin::node_facts facts(const cluster::cluster_clock& time) {

@@ -45,7 +45,8 @@ admission_controller::admission_controller(util::scheduler& clock, cluster::map_
 }
 
 std::optional<session_id> admission_controller::admit(const admission_request& viewer, need wanted) {
-  if (own_load().room_for(wanted) == 0 || !(viewer.connected || machine_.accepts_promptly())) {
+  if (own_load().room_for(wanted) == 0 || !(viewer.connected || machine_.accepts_promptly()) ||
+      (viewer.avoids_impaired && machine_.painter() == painter_state::impaired)) {
     return std::nullopt;
   }
   if (wanted == need::roomy) {
@@ -62,6 +63,14 @@ std::optional<session_id> admission_controller::admit(const admission_request& v
 }
 
 load admission_controller::own_load() const {
+  load own = own_places();
+  const painter_state painter = machine_.painter();
+  own.sound = painter == painter_state::sound ? own.machines : 0;
+  own.impaired = painter == painter_state::impaired ? own.machines : 0;
+  return own;
+}
+
+load admission_controller::own_places() const {
   const std::uint32_t viewers = machine_.viewer_count();
   if (map_.node(map_.self()).state() != cluster::active || home_shards_.empty() ||
       !machine_.takes_viewers()) {

@@ -25,6 +25,7 @@ struct admission_request {
   std::uint64_t key = 0;         // orders the sites, and for a move the machines
   std::optional<node_id> owner;  // of a joiner's combination: there its composite need not travel
   std::optional<site_id> avoids;
+  bool avoids_impaired = false;  // set by the search, for each pass
 };
 
 class admission_controller {
@@ -53,6 +54,7 @@ class admission_controller {
     millis by_ms = 0;
   };
 
+  [[nodiscard]] load own_places() const;
   void release_no_shows();
   void find_home_shards();
   void show_capacity() const;

@@ -70,6 +70,7 @@ std::optional<site_id> candidate_picker::next_site(const admission_request& view
   const auto open = [&](site_id site) {
     return !absl::c_linear_search(left.tried_sites, site) && site != viewer.avoids &&
            (!current.late_sites_only || loads_.site_is_late(site)) &&
+           (!viewer.avoids_impaired || !loads_.site_is_impaired(site)) &&
            (site == map_.own_site() || current.doubts_hints ||
             loads_.site_may_have_room(site, current.wanted));
   };
@@ -111,7 +112,7 @@ std::optional<node_id> candidate_picker::next_site_peer(const admission_request&
                              ? peer != map_.self() && map_.node(peer).state() == cluster::active
                              : hint.room_for(current.wanted) > 0;
     if (hopeful && home.value_or(peer) == peer && !absl::c_linear_search(left.tried_machines, peer) &&
-        answers(peer, current.wanted)) {
+        (!viewer.avoids_impaired || !hint.wholly_impaired()) && answers(peer, current.wanted)) {
       const bool over_share = hint.viewers >= fair_share(site.viewers, weight(hint), weight(site));
       const bool over_mean = viewer.joining && std::uint64_t{hint.viewers} * weight(site) >
                                                    std::uint64_t{site.viewers} * weight(hint);

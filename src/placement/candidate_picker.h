@@ -22,8 +22,12 @@ struct pass {
   bool doubts_hints = false;
   bool own_site_only = false;
   bool late_sites_only = false;
-  bool rate_limited = false;  // as a pass that doubts hints always is
+  bool rate_limited = false;      // as a pass that doubts hints always is
+  bool accepts_impaired = false;  // even for a match that needs the painter
 };
+
+/// Video with black bands is better than none.
+constexpr pass last_resort{.wanted = need::slot, .accepts_impaired = true};
 
 /// Where a search may still look.
 struct scope {

@@ -19,6 +19,8 @@ load& load::operator+=(const load& other) {
   bound += other.bound;
   machines += other.machines;
   link_room += other.link_room;
+  sound += other.sound;
+  impaired += other.impaired;
   std::ranges::transform(room, other.room, room.begin(), std::plus{});
   return *this;
 }
@@ -29,6 +31,8 @@ wire::load to_wire(const load& known) {
   message.set_bound(known.bound);
   message.set_machines(known.machines);
   message.set_link_room(known.link_room);
+  message.set_sound(known.sound);
+  message.set_impaired(known.impaired);
   message.mutable_room()->Add(known.room.begin(), known.room.end());
   return message;
 }
@@ -37,7 +41,9 @@ load from_wire(const wire::load& message) {
   load known{.viewers = message.viewers(),
              .bound = message.bound(),
              .machines = message.machines(),
-             .link_room = message.link_room()};
+             .link_room = message.link_room(),
+             .sound = message.sound(),
+             .impaired = message.impaired()};
   std::copy_n(message.room().begin(), std::min<std::size_t>(message.room_size(), need_count),
               known.room.begin());
   return known;

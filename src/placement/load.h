@@ -27,6 +27,9 @@ struct load {
   /// Free places by need. In a site's sum, a machine over its bound does not offset the others.
   std::array<std::uint32_t, need_count> room{};
   std::int64_t link_room = 0;  // see viewer_host. Here a machine with too many does offset the others.
+  /// Machines that have passed a trial of their painter, and that have failed it. See viewer_host.
+  std::uint32_t sound = 0;
+  std::uint32_t impaired = 0;
 
   [[nodiscard]] std::uint32_t room_for(need wanted) const {
     return room.at(static_cast<std::size_t>(wanted));
@@ -35,6 +38,7 @@ struct load {
   [[nodiscard]] bool full_by_lateness() const {
     return room_for(need::on_time) == 0 && room_for(need::slot) > 0;
   }
+  [[nodiscard]] bool wholly_impaired() const { return impaired > 0 && impaired >= machines; }
   /// Counts a viewer who has been sent there, ahead of the next report.
   void expect_one();
   load& operator+=(const load& other);

@@ -61,6 +61,16 @@ load load_table::of_own_site() const {
   return sum;
 }
 
+load load_table::of_network() const {
+  load sum = of_own_site();
+  for (const auto& [site, about] : sites_) {
+    if (site != map_.own_site() && within(about.heard_ms, hint_life_ms)) {
+      sum += about.known;
+    }
+  }
+  return sum;
+}
+
 bool load_table::own_site_is_late() const {
   int late_less_on_time = 0;
   for (const node_id peer : map_.machines_of(map_.own_site())) {
@@ -80,6 +90,14 @@ bool load_table::site_may_have_room(site_id site, need wanted) const {
 bool load_table::site_is_late(site_id site) const {
   const hint* about = fresh_hint(site);
   return about != nullptr && about->known.full_by_lateness();
+}
+
+bool load_table::site_is_impaired(site_id site) const {
+  if (site == map_.own_site()) {
+    return of_own_site().wholly_impaired();
+  }
+  const hint* about = fresh_hint(site);
+  return about != nullptr && about->known.wholly_impaired();
 }
 
 bool load_table::may_have_room(need wanted) const {

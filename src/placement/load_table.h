@@ -21,6 +21,7 @@ class load_table {
   /// Exact for this machine. Empty for a peer that is dead or out of service.
   [[nodiscard]] load of_peer(node_id peer) const;
   [[nodiscard]] load of_own_site() const;
+  [[nodiscard]] load of_network() const;
   /// It has slots, but most of its machines are too late to fill theirs. The rest would be too, if they took
   /// every join.
   [[nodiscard]] bool own_site_is_late() const;
@@ -28,6 +29,7 @@ class load_table {
   [[nodiscard]] bool site_may_have_room(site_id site, need wanted) const;
   /// Another site, which has slots.
   [[nodiscard]] bool site_is_late(site_id site) const;
+  [[nodiscard]] bool site_is_impaired(site_id site) const;
   /// In any site, this one included.
   [[nodiscard]] bool may_have_room(need wanted) const;
   [[nodiscard]] bool site_reports(site_id site) const { return fresh_hint(site) != nullptr; }

@@ -34,6 +34,7 @@ void write(const admission_request& viewer, wire::ask& out) {
   out.set_first_choice(viewer.session.first_choice.packed());
   out.set_choice(viewer.choice.packed());
   out.set_key(viewer.key);
+  out.set_avoids_impaired(viewer.avoids_impaired);
   if (viewer.avoids) {
     out.set_avoids(*viewer.avoids);
   }
@@ -45,7 +46,8 @@ admission_request read(const wire::ask& message) {
           .choice = combination::unpack(message.choice()),
           .joining = !message.has_moving(),
           .key = message.key(),
-          .avoids = message.has_avoids() ? std::optional(message.avoids()) : std::nullopt};
+          .avoids = message.has_avoids() ? std::optional(message.avoids()) : std::nullopt,
+          .avoids_impaired = message.avoids_impaired()};
 }
 
 }  // namespace
@@ -120,6 +122,8 @@ void placement_search::advance(std::uint64_t id) {
 std::optional<node_id> placement_search::next_candidate(search& active) {
   while (!active.passes.empty()) {
     const pass current = active.passes.front();
+    active.viewer.avoids_impaired =
+        !current.accepts_impaired && machine_.needs_painter(active.viewer.session.match);
     // Out of hops or of time, a search still looks in its own site, which costs next to nothing.
     if (current.own_site_only ||
         active.sites_tried >= (current.doubts_hints ? max_sites_doubted : max_sites_tried) ||
@@ -199,9 +203,9 @@ void placement_search::on_request(node_id from, const wire::ask& request) {
     reply(from, message);
   };
   if (!is_site_peer(from)) {
-    plan passes{{wanted}};
+    plan passes{{.wanted = wanted, .accepts_impaired = !viewer.avoids_impaired}};
     if (wanted == need::any_slot) {
-      passes.push_back({wanted, true});
+      passes.push_back({.wanted = wanted, .doubts_hints = true, .accepts_impaired = !viewer.avoids_impaired});
     }
     find(viewer, std::move(passes), {.only_site = map_.own_site()}, answer);
   } else if (const auto session = admission_.admit(viewer, wanted)) {

@@ -30,8 +30,9 @@ plan join_plan(bool site_is_late) {
           {.wanted = need::slot, .own_site_only = true},
           {.wanted = need::on_time},
           {.wanted = need::slot},
-          {.wanted = need::any_slot},
-          {.wanted = need::any_slot, .doubts_hints = true}};
+          last_resort,
+          {.wanted = need::any_slot, .accepts_impaired = true},
+          {.wanted = need::any_slot, .doubts_hints = true, .accepts_impaired = true}};
 }
 
 /// Other sites may be behind the same bottleneck, and the last to notice it would get the whole crowd. So one
@@ -41,7 +42,8 @@ plan join_plan_for_full_network() {
   return {{.wanted = need::slot, .own_site_only = true},
           {.wanted = need::roomy},
           {.wanted = need::slot, .late_sites_only = true},
-          {.wanted = need::on_time, .rate_limited = true}};
+          {.wanted = need::on_time, .rate_limited = true},
+          {.wanted = need::slot, .own_site_only = true, .accepts_impaired = true}};
 }
 
 class bounded_placement final : public placement_service {
@@ -126,6 +128,13 @@ class bounded_placement final : public placement_service {
     }
   }
 
+  [[nodiscard]] bool should_be_avoided() const override {
+    if (machine_.painter() != painter_state::impaired) {
+      return false;
+    }
+    const load network = loads_.of_network();
+    return network.sound > 0 && network.impaired <= network.sound;
+  }
   [[nodiscard]] bool has_time_in_hand() const override {
     return admission_.own_load().room_for(need::on_time) > 0 && !admission_.bounds().running_late() &&
            machine_.on_time();

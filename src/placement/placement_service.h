@@ -33,6 +33,9 @@ struct pressure {
   millis late_ms = 0;              // from a base arriving to the slowest 1% having their segment
 };
 
+/// Whether a machine can draw overlays into the picture. It finds out only while a match needs that.
+enum class painter_state : std::uint8_t { untried, sound, impaired };
+
 /// The machine that viewers are placed on.
 class viewer_host {
  public:
@@ -44,8 +47,9 @@ class viewer_host {
   [[nodiscard]] virtual bool serving() const = 0;
   /// If not, it is sent no viewer, even as a last resort.
   [[nodiscard]] virtual bool takes_viewers() const { return true; }
-  /// It can send video but no overlays, so its viewers go to any machine that has room for them.
-  [[nodiscard]] virtual bool impaired() const { return false; }
+  /// An impaired machine is the last resort for matches that need the painter, and as good as any for others.
+  [[nodiscard]] virtual painter_state painter() const { return painter_state::untried; }
+  [[nodiscard]] virtual bool needs_painter(match_id /*match*/) const { return false; }
   /// The viewers that its loop and the network can serve within the promise, whatever its capacity says.
   [[nodiscard]] virtual std::uint32_t limit() const = 0;
   [[nodiscard]] virtual bool on_time() const { return true; }
@@ -118,6 +122,9 @@ class placement_service {
   /// Frees the viewer's place here and, unless that was its first place, at its session's replicas.
   virtual void leave(const session_id& session) = 0;
 
+  /// It is impaired, and no more machines are than are sound. If most called themselves unhealthy, a load
+  /// balancer would have too few left to send joins to.
+  [[nodiscard]] virtual bool should_be_avoided() const { return false; }
   /// It is under its bound, and on time.
   [[nodiscard]] virtual bool has_time_in_hand() const { return false; }
   [[nodiscard]] virtual std::uint32_t capacity() const = 0;

@@ -83,7 +83,7 @@ void rebalancer::tick() {
   if (ticks_ % ticks_per_second != 0) {
     return;
   }
-  if (machine_.impaired()) {
+  if (machine_.painter() == painter_state::impaired) {
     evacuate();
   }
   if (searching_.empty() && admission_.bounds().running_late() && loads_.may_have_room(need::roomy)) {
@@ -139,7 +139,8 @@ void rebalancer::release_at_returned_machines() {
 void rebalancer::drain() {
   for (const viewer_slot& viewer : slots_where([](const viewer_slot&) { return true; })) {
     if (viewer.movable) {
-      if (!start(viewer, reason::drain, {{need::on_time}, {need::slot}}) && !searching_.empty()) {
+      if (!start(viewer, reason::drain, {{need::on_time}, {need::slot}, last_resort}) &&
+          !searching_.empty()) {
         return;
       }
     } else if (const auto to = failover_.successor(viewer.session.session, avoided(viewer))) {
@@ -150,7 +151,9 @@ void rebalancer::drain() {
 
 /// Unlike a drain, it leaves those for whom there is no better place.
 void rebalancer::evacuate() {
-  for (const viewer_slot& viewer : slots_where([](const viewer_slot& each) { return each.movable; })) {
+  for (const viewer_slot& viewer : slots_where([this](const viewer_slot& each) {
+         return each.movable && machine_.needs_painter(each.session.match);
+       })) {
     if (!start(viewer, reason::impaired, {{need::on_time}})) {
       return;
     }
@@ -168,8 +171,8 @@ void rebalancer::relocate_displaced() {
   bool hopeful = true;
   for (const viewer_slot& viewer : displaced) {
     if (hopeful && over_bound > 0 && viewer.movable) {
-      hopeful =
-          start(viewer, reason::displaced, over_limit > 0 ? plan{{need::on_time}, {need::slot}} : relief);
+      hopeful = start(viewer, reason::displaced,
+                      over_limit > 0 ? plan{{need::on_time}, {need::slot}, last_resort} : relief);
       over_bound -= hopeful ? 1 : 0;
       over_limit -= hopeful && over_limit > 0 ? 1 : 0;
     } else if (over_limit == 0 && searching_.empty() &&

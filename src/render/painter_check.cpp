@@ -42,6 +42,7 @@ void painter_check::try_again() {
   run_([failure] { *failure = draw_trial_band(); },
        [this, failure](double /*cpu_ms*/) {
          trying_ = false;
+         tried_ = true;
          failure_ = *failure;
          if (!failure_.empty()) {
            log::error("this machine cannot draw bands", {{"cause", failure_}});

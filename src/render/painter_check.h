@@ -18,8 +18,11 @@ class painter_check {
 
   /// Why the last trial failed. Empty if it did not, or there has been none.
   [[nodiscard]] const std::string& failure() const { return failure_; }
-  /// It has failed, and a match that has not ended has overlays in the picture.
-  [[nodiscard]] bool fails_a_match() const { return !failure_.empty() && !open_matches_.empty(); }
+  /// That match has overlays in the picture, and has not ended.
+  [[nodiscard]] bool needed_by(match_id match) const { return open_matches_.contains(match); }
+  /// There has been a trial, and some match still needs the painter.
+  [[nodiscard]] bool has_verdict() const { return tried_ && !open_matches_.empty(); }
+  [[nodiscard]] bool fails_a_match() const { return has_verdict() && !failure_.empty(); }
   /// For whoever has failed to draw.
   void try_again();
 
@@ -27,6 +30,7 @@ class painter_check {
   executor run_;
   std::set<match_id> open_matches_;
   std::string failure_;
+  bool tried_ = false;
   bool trying_ = false;
   util::timer retry_;
 };

@@ -26,6 +26,8 @@ class simulated_machine final : public placement::viewer_host {
 
   [[nodiscard]] std::uint32_t viewer_count() const override { return places.size(); }
   [[nodiscard]] bool serving() const override { return has_feed; }
+  [[nodiscard]] placement::painter_state painter() const override { return painter_is; }
+  [[nodiscard]] bool needs_painter(match_id /*match*/) const override { return match_has_bands; }
   [[nodiscard]] std::uint32_t limit() const override {
     return link_full ? viewer_count()
                      : static_cast<std::uint32_t>(static_cast<double>(tune::max_write_ms()) /
@@ -99,6 +101,8 @@ class simulated_machine final : public placement::viewer_host {
   std::unique_ptr<placement::placement_service> service;
   std::function<void(std::size_t viewer, node_id to)> redirect_now;
   bool has_feed = true;
+  placement::painter_state painter_is = placement::painter_state::untried;
+  bool match_has_bands = false;
   bool link_full = false;
   bool silent_when_behind = true;  // false for one that is slow at compositing, and still answers 204
   double ms_per_write = 0;

@@ -10,7 +10,7 @@ delivery_core::delivery_core(const delivery_context& context)
     : clock_(context.clock),
       outage_(context.outage),
       takes_viewers_(context.takes_viewers),
-      cannot_draw_(context.cannot_draw),
+      painter_(context.painter),
       health_(context.clock, context.peers, context.view, context.gossip),
       urls_(context.view, context.signer),
       viewers_(context.clock, context.sessions),
@@ -49,6 +49,13 @@ void delivery_core::choose_keepalive_targets() {
     fallbacks.insert(route.begin() + 1, serving() ? route.end() : route.begin() + 1);
   }
   health_.send_keepalives_to({fallbacks.begin(), fallbacks.end()});
+}
+
+placement::painter_state delivery_core::painter() const {
+  if (painter_ == nullptr || !painter_->has_verdict()) {
+    return placement::painter_state::untried;
+  }
+  return painter_->fails_a_match() ? placement::painter_state::impaired : placement::painter_state::sound;
 }
 
 placement::pressure delivery_core::take_window() {

@@ -4,6 +4,7 @@
 
 #include "edge/delivery/segment_handler.h"
 #include "edge/delivery/standby_handler.h"
+#include "render/painter_check.h"
 
 namespace touchline::edge {
 
@@ -25,7 +26,7 @@ struct delivery_context {
   /// Hears the wait of every request that was held until its segment came.
   std::function<void(millis)> on_wait;
   std::function<bool()> takes_viewers = [] { return true; };
-  std::function<bool()> cannot_draw = [] { return false; };
+  const render::painter_check* painter = nullptr;
 };
 
 class delivery_core final : placement::viewer_host {
@@ -43,8 +44,11 @@ class delivery_core final : placement::viewer_host {
   // This machine as placement sees it.
   [[nodiscard]] std::uint32_t viewer_count() const override { return viewers_.count(); }
   [[nodiscard]] bool serving() const override { return !outage_.cut_off(); }
-  [[nodiscard]] bool takes_viewers() const override { return takes_viewers_() && !impaired(); }
-  [[nodiscard]] bool impaired() const override { return cannot_draw_(); }
+  [[nodiscard]] bool takes_viewers() const override { return takes_viewers_(); }
+  [[nodiscard]] placement::painter_state painter() const override;
+  [[nodiscard]] bool needs_painter(match_id match) const override {
+    return painter_ != nullptr && painter_->needed_by(match);
+  }
   [[nodiscard]] std::uint32_t limit() const override { return load_.limit(); }
   [[nodiscard]] bool on_time() const override { return load_.delay_ms() <= on_time_ms; }
   [[nodiscard]] bool network_is_full() const override {
@@ -74,7 +78,7 @@ class delivery_core final : placement::viewer_host {
   util::scheduler& clock_;
   const feed::outage_monitor& outage_;
   std::function<bool()> takes_viewers_;
-  std::function<bool()> cannot_draw_;
+  const render::painter_check* painter_;
   cluster::peer_health health_;
   session_urls urls_;
   viewer_table viewers_;
