@@ -8,7 +8,7 @@ groups:
         for: 30s
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.node }} does not answer, or is cut off if its /healthz does. Start it again, with its disk or an empty one, or mend its links."
+          summary: "{{ $labels.node }} does not answer, or refuses the token. Start it again, with its disk or an empty one. If it runs, its /healthz gives the cause."
 
       - alert: TouchlineSiteDown
         expr: max by (site) (up{job="touchline", role="edge"}) == 0

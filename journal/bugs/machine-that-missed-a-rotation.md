@@ -39,10 +39,23 @@ metrics are needed most. But an edge can tell being cut off from an outage of th
 So tokens are now held under a lease of 10 s, and a node starts without one. These renew it:
 - The origins' word on the keys, which they now give even before the first rotation. It is dated in cluster time, so word that lay unread in a frozen node renews nothing.
 - For a site without the feed, the same word from nearby sites, in their answers to that survey. It counts only while the site is not cut off, so a minority cannot vouch for itself.
-- For an origin, a read of etcd, or most edges reporting no newer keys. One edge cannot make an origin stand down, or whoever had broken into it could prevent its own removal.
+- For an origin, a read of etcd, or most of the edges that it hears reporting no newer keys. One edge cannot make an origin stand down, or whoever had broken into it could prevent its own removal.
 - Three seconds of unbroken feed, since origins of 0.5.0 say nothing until the first rotation.
 
-A node is healthy only once it has the lease, which adds up to a second to a start. The price is that a node which is cut off has no metrics after 10 s. Its log and `/healthz` remain.
+A node is healthy only once it has the lease, which adds up to a second to a start.
+
+**The lease at first blinded operators.** An independent checker, a model, left one origin and one site of four running, with no rotation at all. `touchline status` gave no table, where 0.5.0 did.
+The origin wanted the word of most edges, living or not. And a cut-off edge refused its scrapes, so it raised `TouchlineNodeDown` and could never raise `TouchlineFeedLost`.
+
+Both cannot be had in full. To a node that hears nobody with newer keys, the retired token and the present one look the same, so it must give both the same. We divided it thus:
+- Silent edges no longer count against a lone origin. So while any origin hears any edge, the status and all metrics work. The majority had bought little, since the edges beside
+  such an origin already took the token on its word, and served its status.
+- A node that hears nobody takes no token, but anyone may read eight gauges of its health at `/healthz/metrics`. They say little more than `/healthz` does. It redirects scrapes there, so a
+  Prometheus that was set up for 0.5.0 needs no change. At first it redirected every client, but a script that follows redirects would then see 200 for a retired token, and report that it still works.
+
+So a node that hears nobody shows no figures of its audience, and an origin and edges that were passed over and cut off together still take the retired token among themselves. The second could be closed by
+letting only an origin that most edges confirm vouch for others. But that group looks just like the survivors of a large outage, who would lose their status. A longer lease for `/metrics` alone would
+let a retired token read for that long, and still fail in a long incident.
 
 A lease from the origins alone would be simpler, but their outage would then make Prometheus report every site as down, and `touchline status` would fail at the last origin.
 The retired token still works for up to 10 s after the others get their keys, and for as long as none of the nodes that a node hears has them.
@@ -50,6 +63,6 @@ The retired token still works for up to 10 s after the others get their keys, an
 We also weighed having the origins announce their tokens' digests, so that a stale node could serve metrics to the new token. Any edge that relays them
 could then name its own operator's token to the others.
 
-**Test.** `Status.AnEdgeThatHearsNoOriginRefusesATokenThatWasRetiredByForce` and the four after it, `Keys.WithNoOriginEdgesTellEachOther…`,
+**Test.** `Status.AnEdgeThatHearsNoOriginRefusesATokenThatWasRetiredByForce` and the five after it, `Keys.WithNoOriginEdgesTellEachOther…`,
 `Status.AnEdgeThatHearsNoOriginRefusesARetiredToken`, `RequiredKeys.*`, `Status.AnEdgeStandsDownOnlyForKeysThatTheOriginsRequire`, `Status.AnEdgeThatLacksOnlyAFinishRetiresThatSecretsOldValueAndServes`, and the end of
 `Keys.EachHostRunsOnWhatItsRoleNeedsAndARotationWaitsForIt`.

@@ -142,16 +142,18 @@ void origin_status::list_cuts(json& problems) const {
 }
 
 /// For an origin that is left alone. An edge can only withhold its word, so none can lock the operator out.
+/// Silent edges have no say, since the status is needed most when most are down.
 void origin_status::renew_keys_by_edges() {
   std::size_t edges = 0;
   std::vector<const status_report*> agreeing;
   for (node_id id = 0; view_.knows(id); ++id) {
-    if (view_.node(id).role() != cluster::edge || view_.node(id).state() != cluster::active) {
+    const status_report* report = recent_report(id);
+    if (view_.node(id).role() != cluster::edge || view_.node(id).state() != cluster::active ||
+        report == nullptr) {
       continue;
     }
     ++edges;
-    if (const status_report* report = recent_report(id);
-        report != nullptr && report->keys_generation() <= facts_.keys.generation) {
+    if (report->keys_generation() <= facts_.keys.generation) {
       agreeing.push_back(report);
     }
   }

@@ -58,8 +58,7 @@ std::string_view required_keys::doubt_about(std::string_view token) const {
              "new one.";
     }
     if (!leased() && held->accepts(token)) {
-      return "This node hears no origin and too few edges, so it cannot tell whether that token has been "
-             "retired. Ask another.";
+      return unconfirmed_keys_problem;
     }
   }
   return "";

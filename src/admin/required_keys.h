@@ -19,6 +19,9 @@
 namespace touchline::admin {
 
 using cluster::retired_keys_problem;
+constexpr std::string_view unconfirmed_keys_problem =
+    "This node hears no origin and too few edges, so it cannot tell whether that token has been retired. Ask "
+    "another.";
 
 class required_keys {
  public:

@@ -16,9 +16,18 @@
 #include "sessions/model/record.h"
 #include "util/json.h"
 #include "util/metrics.h"
+#include "util/metrics_subset.h"
 
 namespace touchline::admin {
 namespace {
+
+constexpr std::string_view metrics_type = "text/plain; version=0.0.4; charset=utf-8";
+constexpr std::string_view health_metrics_path = "/healthz/metrics";
+/// Anyone may read these, so they only say why a node is unhealthy, and nothing of matches or audiences.
+constexpr auto health_metrics = std::to_array<std::string_view>(
+    {"touchline_clock_error_seconds", "touchline_edge_problem", "touchline_etcd_members_down",
+     "touchline_feed_current", "touchline_feed_cut_off", "touchline_ledger_disk_behind",
+     "touchline_origin_current", "touchline_origin_healthy"});
 
 void serve_health(const http::response_handle& reply, const node_facts& node, bool for_joins) {
   // These let a client on another host measure this node's clocks.
@@ -107,6 +116,16 @@ bool authorise_read(const http::request& request, const http::response_handle& r
 
 bool refuse_doubtful_token(const http::request& request, const http::response_handle& reply,
                            const required_keys& keys) {
+  if (request.path == health_metrics_path) {
+    return false;
+  }
+  // So that the alerts about a node that is cut off still fire. Only a scraper is sent there, since anyone
+  // else would take the 200 to mean that the token is good.
+  if (request.path == "/metrics" && !request.header("X-Prometheus-Scrape-Timeout-Seconds").empty() &&
+      keys.doubt_about(request.bearer()) == unconfirmed_keys_problem) {
+    reply.problem(307, unconfirmed_keys_problem, fmt::format("Location: {}\r\n", health_metrics_path));
+    return true;
+  }
   const std::string_view doubt = request.bearer().empty() ? keys.doubt_about(basic_password(request))
                                                           : keys.doubt_about(request.bearer());
   if (!doubt.empty()) {
@@ -144,6 +163,8 @@ void routes::handle(const http::request& request, http::response_handle reply) {
     serve_health(reply, node_, request.path != "/healthz");
   } else if (request.verb != http::method::get) {
     handle_write(request, path, reply);
+  } else if (request.path == health_metrics_path) {
+    reply.respond({.content_type = metrics_type, .body = util::metrics_text(health_metrics)});
   } else if (page) {
     serve_page(reply, *page);
   } else if (path.empty()) {
@@ -159,7 +180,7 @@ void routes::handle(const http::request& request, http::response_handle reply) {
   } else if (!authorise_read(request, reply, secrets_)) {
     return;
   } else if (request.path == "/metrics") {
-    reply.respond({.content_type = "text/plain; version=0.0.4; charset=utf-8", .body = util::metrics_text()});
+    reply.respond({.content_type = metrics_type, .body = util::metrics_text()});
   } else if (!of_impressions) {
     node_.status(reply);
   } else {

@@ -36,6 +36,7 @@ bool authorise_read(const http::request& request, const http::response_handle& r
                     const cluster::keys& secrets);
 
 /// Answers 503 and returns true if the request carries a token that the node's keys may be too old to judge.
+/// A node that merely hears nobody redirects Prometheus to the few metrics that need no token.
 bool refuse_doubtful_token(const http::request& request, const http::response_handle& reply,
                            const required_keys& keys);
 

@@ -4,8 +4,11 @@
 #include <prometheus/text_serializer.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <ctime>
 #include <fstream>
+
+#include "util/metrics_subset.h"
 
 namespace touchline::util {
 namespace {
@@ -41,6 +44,13 @@ std::string metrics_text() {
   gauge("process_resident_memory_bytes", "Memory that this process holds.")
       .Set(resident_pages * static_cast<double>(sysconf(_SC_PAGESIZE)));
   return prometheus::TextSerializer().Serialize(registry().Collect());
+}
+
+std::string metrics_text(std::span<const std::string_view> names) {
+  std::vector<prometheus::MetricFamily> families = registry().Collect();
+  std::erase_if(families,
+                [names](const auto& family) { return std::ranges::count(names, family.name) == 0; });
+  return prometheus::TextSerializer().Serialize(families);
 }
 
 }  // namespace touchline::util

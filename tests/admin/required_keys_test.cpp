@@ -24,13 +24,12 @@ TEST(RequiredKeys, ANodeThatMissedARotationTakesNoTokenEvenForItsMetrics) {
                                      reply.json(200, "{}");
                                    }
                                  });
-  const auto metrics_status = [&] {
-    auto asked = std::async(std::launch::async, [url = "http://127.0.0.1:" + std::to_string(server.port())] {
-      return http::fetch(
-                 url,
-                 {.target = "/metrics", .headers = "Authorization: Bearer retired\r\n", .timeout_ms = 30'000},
-                 {})
-          .status;
+  const std::string of_scraper = "X-Prometheus-Scrape-Timeout-Seconds: 10\r\n";
+  const auto metrics_status = [&](std::string headers = "") {
+    headers += "Authorization: Bearer retired\r\n";
+    auto asked = std::async(std::launch::async, [&headers,
+                                                 url = "http://127.0.0.1:" + std::to_string(server.port())] {
+      return http::fetch(url, {.target = "/metrics", .headers = headers, .timeout_ms = 30'000}, {}).status;
     });
     while (asked.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {
       harness::run_for(loop, 10);
@@ -38,12 +37,15 @@ TEST(RequiredKeys, ANodeThatMissedARotationTakesNoTokenEvenForItsMetrics) {
     return asked.get();
   };
   EXPECT_EQ(metrics_status(), 503) << "it has heard nobody yet";
+  EXPECT_EQ(metrics_status(of_scraper), 307);
   required.renew({}, std::nullopt);
   EXPECT_EQ(metrics_status(), 200);
+  EXPECT_EQ(metrics_status(of_scraper), 200);
   status_report said;
   said.set_required_keys_generation(2);
   required.hear(1, said);
   EXPECT_EQ(metrics_status(), 503);
+  EXPECT_EQ(metrics_status(of_scraper), 503);
 }
 
 TEST(RequiredKeys, AHostsKeysSayWhichTokenIsTheOldOne) {

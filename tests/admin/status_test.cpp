@@ -490,6 +490,16 @@ TEST_F(Status, AnOriginThatIsLeftAloneTakesTokensWhileMostEdgesHaveNoNewerKeys) 
   EXPECT_NE(origin.required().doubt_about("token"), "");
 }
 
+TEST_F(Status, AnOriginThatIsLeftAloneTakesTokensWhileItHearsOneEdge) {
+  origin_keys = {.operator_token = {{util::sha256("token")}}};
+  others.clear();
+  run_with_all(60);
+  EXPECT_EQ(origin.required().doubt_about("token"), "");
+  link.connected = false;
+  run_with_all(15);
+  EXPECT_EQ(origin.required().doubt_about("token"), unconfirmed_keys_problem);
+}
+
 TEST_F(Status, ADrainedSiteThatIsStoppedIsNoFault) {
   change_state(0, cluster::draining);
   link.connected = false;

@@ -203,6 +203,11 @@ TEST(Keys, WithNoOriginEdgesTellEachOtherWhichTokensAreRetired) {
     return got.status == 200 || got.body.find(words) != std::string::npos;
   };
   EXPECT_TRUE(eventually([&] { return refuses_with("hears no origin"); }));
+  for (const std::string& token : {before.monitor_token, std::string()}) {
+    const std::string health = http("GET", cluster.url("s0-m0") + "/healthz/metrics", token).body;
+    EXPECT_NE(health.find("\ntouchline_feed_current 0"), std::string::npos);
+    EXPECT_EQ(health.find("touchline_capacity"), std::string::npos);
+  }
   cluster.restart("s1-m0");
   cluster.restart("s2-m0");
   EXPECT_TRUE(eventually([&] { return refuses_with("missed a rotation"); }));
