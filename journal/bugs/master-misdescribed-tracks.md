@@ -14,5 +14,9 @@
 - A measured mean would be the card's too, so `AVERAGE-BANDWIDTH` is given only where a mean is stated.
 - `EXT-X-INDEPENDENT-SEGMENTS` is given while every segment has begun with a key frame that is shown first. Looking for an earlier
   frame missed an open GOP, because FFmpeg's HLS muxer moves the key frame's time back. A frame at the same time now counts too.
+- HDR was at first read only from a `colr` box. With `-x265-params transfer=smpte2084`, a common recipe, FFmpeg writes no such box, so the
+  sequence parameter set in the init is now read too. libavcodec could do that, but an origin loads it only for matches with bands, and stepping over
+  the fields before the colours takes under 200 lines. An SEI message that prefers HLG is not read: such video is made to be shown as SDR too.
+  x264 and x265 put no reference picture sets, long-term pictures, PCM or explicit scaling lists in an SPS, so no test covers those branches' results.
 
 **Tests.** `track_details.*`, `tests/encoder/test_master.py` and `master.describes_the_picture_and_never_goes_below_its_stated_rate`.

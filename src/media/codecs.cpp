@@ -6,6 +6,8 @@
 #include <array>
 #include <bit>
 
+#include "media/transfer_characteristics.h"
+
 namespace touchline::media {
 namespace {
 
@@ -168,7 +170,9 @@ model::video_range range_of(const box& sample_entry) {
   constexpr std::uint64_t pq_transfer = 16;  // ITU-T H.273
   constexpr std::uint64_t hlg_transfer = 18;
   const std::string_view colr = find_box(children_of(sample_entry), {"colr"});
-  switch (colr.starts_with("ncl") ? field_reader(colr).skip(6).number(2) : 0) {
+  const std::uint64_t stated =
+      colr.starts_with("ncl") ? field_reader(colr).skip(6).number(2) : unspecified_transfer;
+  switch (stated == unspecified_transfer ? sps_transfer(children_of(sample_entry)) : stated) {
     case pq_transfer:
       return model::pq_range;
     case hlg_transfer:

@@ -19,7 +19,7 @@ std::string_view children_of(const box& sample_entry);
 /// Of sound. 0 if the codec is unknown.
 std::uint32_t channel_count(const box& sample_entry);
 
-/// By its `colr` box.
+/// By its `colr` box, or else its sequence parameter set.
 model::video_range range_of(const box& sample_entry);
 
 /// Of an initialisation segment whose first track is AAC-LC, with its sample rate for a timescale. Otherwise

@@ -162,6 +162,25 @@ TEST(track_details, an_init_can_state_its_role) {
   EXPECT_EQ(track_details(util::read_file(file)).role(), model::description_role);
 }
 
+TEST(track_details, hdr_is_read_from_the_parameter_sets_where_no_box_states_it) {
+  const std::string avc = "-c:v libx264 -x264-params threads=1";
+  const std::string hevc = "-c:v libx265 -x265-params log-level=error:pools=1";
+  for (const std::string& encoder :
+       {"-pix_fmt yuv420p -profile:v baseline " + avc, "-pix_fmt yuv420p10le " + avc + ":tff=1",
+        "-pix_fmt yuv444p -vf setsar=7/5 " + avc + ":cqm4=6,7,8,9,10,11,12,13,14,15,16,17,20,20,20,20",
+        "-pix_fmt yuv420p10le " + hevc,
+        "-pix_fmt yuv444p " + hevc + ":temporal-layers=1:scaling-list=default"}) {
+    for (const auto& [transfer, range] : {std::pair("smpte2084", model::pq_range),
+                                          {"arib-std-b67", model::hlg_range},
+                                          {"bt709", model::sdr_range}}) {
+      const auto made = testing::encode_hls(
+          fmt::format("-f lavfi -i testsrc=s=132x76 -t 0.2 {}:transfer={}", encoder, transfer));
+      ASSERT_EQ(made.init.find("colr"), std::string::npos);
+      EXPECT_EQ(track_details(made.init).range(), range) << encoder << " " << transfer;
+    }
+  }
+}
+
 TEST(track_details, of_a_picture_are_its_range_its_rates_and_its_independence) {
   const auto measure = [](std::string_view options) {
     const auto made = testing::encode_hls(fmt::format(

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "media/h264/bits.h"
+#include "media/transfer_characteristics.h"
 #include "media/unsupported.h"
 
 namespace touchline::media::h264 {
@@ -49,18 +50,10 @@ unsigned read_field_width(bit_reader& in) {
 
 /// Annex E.1.1, as far as the timing.
 double read_frame_rate(bit_reader& in) {
-  constexpr std::uint32_t extended_aspect_ratio = 255;
   if (!in.flag()) {
     return 0;
   }
-  if (in.flag() && in.bits(8) == extended_aspect_ratio) {
-    in.bits(32);
-  }
-  in.bits(in.flag() ? 1 : 0);  // overscan
-  if (in.flag()) {             // signal type
-    in.bits(4);
-    in.bits(in.flag() ? 24 : 0);
-  }
+  read_vui_transfer(in);
   if (in.flag()) {  // chroma location
     in.ue();
     in.ue();
