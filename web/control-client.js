@@ -40,6 +40,7 @@
  * @property {number} [newest_age_ms]
  * @property {number} [lag_ms]
  * @property {number} [discontinuities]
+ * @property {string[]} [empty_tracks]
  * @property {string[]} [left_out]
  */
 /**

@@ -168,6 +168,9 @@ export function drawMatches(matches) {
     if (match.newest_age_ms !== undefined) facts.push(`newest ${seconds(match.newest_age_ms)} ago`);
     if (match.lag_ms !== undefined) facts.push(`encoder lag ${seconds(match.lag_ms)}`);
     if (match.discontinuities) facts.push(`discontinuities: ${count(match.discontinuities)}`);
+    if (match.empty_tracks) {
+      facts.push(`viewers must reload, as the encoder sends nothing like ${match.empty_tracks.join(" or ")}`);
+    }
     if (match.left_out) facts.push(`left out: ${match.left_out.join(", ")}`);
     const details = html("small", {}, facts.join(" · "));
     return html("li", { class: match.state }, `${match.name} `, html("span", {}, match.state), details);

@@ -1,8 +1,11 @@
 #include "admin/match_status.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "model/timeline.h"
+#include "model/tracks.h"
 
 namespace touchline::admin {
 namespace {
@@ -11,6 +14,17 @@ namespace {
 constexpr millis stalled_after_segments = 5;
 /// Twice what own times may be out by.
 constexpr millis max_lag_ms = 1000;
+
+/// Those that the live encoder does not make, and for which no other track can stand in.
+std::vector<std::string> empty_tracks(const model::seal& sealed) {
+  std::vector<std::string> names;
+  for (int id = 0; id < sealed.tracks_size(); ++id) {
+    if (sealed.tracks(id).absent() && model::is_gap(sealed, static_cast<track_id>(id))) {
+      names.push_back(fmt::format("track {} ({})", id, sealed.tracks(id).codecs()));
+    }
+  }
+  return names;
+}
 
 }  // namespace
 
@@ -36,6 +50,9 @@ util::json match_figures::to_json(millis now_ms) const {
   if (newest && !ended) {
     shown["newest_age_ms"] = std::max<millis>(now_ms - newest->sealed_ms(), 0);
     shown["discontinuities"] = model::discontinuities(*newest);
+    if (const std::vector<std::string> empty = empty_tracks(*newest); !empty.empty()) {
+      shown["empty_tracks"] = empty;
+    }
   }
   if (lag_ms && !ended) {
     shown["lag_ms"] = *lag_ms;

@@ -112,6 +112,10 @@ void print_match(const json& match) {
   if (const int discontinuities = match.value("discontinuities", 0); discontinuities > 0) {
     fmt::print(", discontinuities: {}", discontinuities);
   }
+  if (match.contains("empty_tracks")) {
+    fmt::print(", VIEWERS MUST RELOAD, as the encoder sends nothing like {}",
+               fmt::join(match.at("empty_tracks").get<std::vector<std::string>>(), " or "));
+  }
   if (match.contains("left_out")) {
     fmt::print(", LEFT OUT: {}", fmt::join(match.at("left_out").get<std::vector<std::string>>(), ", "));
   }

@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "admin/match_status.h"
 #include "media/fmp4.h"
 #include "model/tracks.h"
 #include "origin/encoder/identity.h"
@@ -330,6 +331,19 @@ TEST_F(Ladder, TheFirstTrackHasGapsWhileOnlyAnotherCodecComes) {
   }
   EXPECT_GE(gaps, 3);
   EXPECT_EQ(label_of(rig.seal(0, head().next() - 1), 0), "H10");
+}
+
+TEST_F(Ladder, TheStatusNamesTheTracksThatABackupHasNothingFor) {
+  encode({.streams = "HZLQE", .folder = "main/"}, 6);
+  encode({.streams = "HE", .started_ms = 900, .folder = "backup/"}, 20);
+  play();
+  const auto shown = [this](segment_number number) {
+    const admin::match_figures match{.newest = std::make_shared<model::seal>(rig.seal(0, number))};
+    return match.to_json(0).value("empty_tracks", std::vector<std::string>());
+  };
+  EXPECT_THAT(shown(2), ElementsAre());
+  EXPECT_THAT(shown(head().next() - 1),
+              ElementsAre(::testing::StartsWith("track 1 (hev1."), "track 3 (ac-3)"));
 }
 
 TEST_F(Ladder, AnAudioDescriptionDoesNotStandInForTheCommentary) {
