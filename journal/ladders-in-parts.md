@@ -33,7 +33,7 @@ Each segment goes to two origins, and both try each write, so etcd sees up to te
 Only a picture with intra slices can carry bands, so later parts are spliced with skip slices alone, and are the same for every
 viewer. Two things followed. The last part's receipt could name a sponsor that the picture never showed, so the edge now remembers
 the first part's. And a 3 s lease at the first part, with 1.6 s of parts to follow, would have broken the second promise by 0.6 s.
-The first part now needs a lease with that much left.
+The first part was made to need a lease with that much left, until [later parts could redraw the bands](bugs/bands-wait-for-a-long-segment.md).
 
 Verifying each part from its segment's start would, by arithmetic, cost three times as much and be slowest at the last part. The
 upload keeps its decoders instead. They run on one thread each, since every frame thread holds back a picture. With B-frames a decoder

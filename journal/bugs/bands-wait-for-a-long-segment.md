@@ -15,7 +15,7 @@ reference. A part's picture therefore agrees with its metadata, and the lease th
 - A B slice that skips would blend the old bands with the new. In a part that redraws, B pictures get a P slice, which copies the newest reference.
 - The rest of that segment's parts redraw too, at 7 to 21 kB each. A part that was sent may not have arrived, and a very short one may have no P picture.
 
-With `touchline ingest --segment-seconds 6 --parts 10` and a change after the first part, the old sponsor showed for 6.0 s at 28c9a5b, and for 0.6 s now.
+With `touchline ingest --segment-seconds 6 --parts 10` and a change after the first part, the old sponsor showed for 6.0 s at 28c9a5b, and for 0.6 s now. ffmpeg and OpenH264 decode that recording to the same bytes.
 
 **The bill.** A segment earns only if its first part showed the sponsor and no later part showed another, or none. A change of language keeps the receipt. Before, a key frame in
 mid-segment could put another sponsor in the picture unnoticed.

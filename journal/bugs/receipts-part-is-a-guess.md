@@ -20,7 +20,8 @@ The origin could wait a round trip before it seals each part, in case the body e
 **What stays.**
 - The guess still puts a receipt in the part with which an encoder's segments usually end. Without it, an app that does not read `previous` would earn nothing from an encoder that always declares too many.
   If such a segment then goes on, its receipt has come before its last part. It still counts once.
-- No segment follows a match's last. A player gets that receipt by asking for the last part again.
+- No segment follows a match's last. A player gets that receipt by asking the same edge for the last part again, after the end. At first that answer earned for the viewer's present choice. The tester of this fix, a model,
+  changed sponsor in between, and billed one that was never shown. It now has the receipt that was owed.
 - A segment earns nothing if the viewer changes edge in the middle, or before it gets what is owed. One edge cannot know what another showed.
 
 **Tests.** `Parts.OneThatEndsBeforeItsDeclaredLastPartEarnsWithTheNext`, `bands_in_parts.a_segment_that_ends_early…` and `counting_deliveries.a_segment_that_closes_after…`.

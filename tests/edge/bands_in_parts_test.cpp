@@ -108,6 +108,18 @@ TEST_F(bands_in_parts, a_segment_that_ends_early_earns_with_the_start_of_the_nex
   }
 }
 
+TEST_F(bands_in_parts, a_short_last_segment_earns_for_the_sponsor_that_was_watched) {
+  open_with(1);
+  part(3, 0);
+  close_with(1);
+  edge.feed.end(1);
+  edge.sessions.set(session.session, nth(1));
+  std::string receipt;
+  net.signer.append_receipt(receipt, session.session, {3, 0, 0});
+  EXPECT_THAT(part(3, 0).viewer_box, HasSubstr(receipt));
+  EXPECT_THAT(part(3, 0).viewer_box, HasSubstr(receipt)) << "the first answer may have been lost";
+}
+
 TEST_F(bands_in_parts, it_earns_nothing_without_its_last_part_or_with_two_sponsors) {
   open_with(2);
   part(3, 0);

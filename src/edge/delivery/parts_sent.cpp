@@ -48,4 +48,9 @@ std::optional<impression> parts_sent::owed_before(const feed::match& match, segm
   return closed && closed->sealed.parts_size() == newest_ ? owed_ : std::nullopt;
 }
 
+std::optional<impression> parts_sent::owed_at_end(const feed::match& match, const shown_part& again) const {
+  const bool last = match.info.ended_ms() != 0 && again.segment + 1 == match.info.segment_count();
+  return last && again.part == newest_ ? owed_before(match, again.segment + 1) : std::nullopt;
+}
+
 }  // namespace touchline::edge

@@ -29,6 +29,9 @@ class parts_sent {
   void owe(const shown_part& sent, const impression& earned);
   /// What the segment before this one earned, if it closed only after its last part had been sent.
   [[nodiscard]] std::optional<impression> owed_before(const feed::match& match, segment_number segment) const;
+  /// The same for a match's last segment, which nothing follows. The player asks for its last part again.
+  [[nodiscard]] std::optional<impression> owed_at_end(const feed::match& match,
+                                                      const shown_part& again) const;
 
  private:
   [[nodiscard]] bool is_of(segment_number segment) const { return newest_ != 0 && segment == segment_; }

@@ -63,8 +63,12 @@ receipts_due settle_receipts(const segment_request& request, const render::deliv
   }
   if (parts != nullptr && request.part != 0) {
     const shown_part sent = part_in(request, ready);
+    const std::optional<impression> owed = parts->owed_at_end(*request.match, sent);
     parts->add(*request.match, sent);
-    if (request.has_bands() && !parts->had_sponsor_throughout(sent)) {
+    if (owed) {  // for what was watched, whatever the viewer has chosen since
+      parts->owe(sent, *owed);
+      due.own = owed;
+    } else if (request.has_bands() && !parts->had_sponsor_throughout(sent)) {
       due.own.reset();
     } else if (shown && !last) {
       parts->owe(sent, *shown);
