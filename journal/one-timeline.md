@@ -51,7 +51,7 @@ was restarted after 8 s. These are the longest stops, on a busy host, and includ
 | Dates jump | 11.2 s | 11.1 s | 3.1 s | 8.3 s | 8.9 s |
 | Dates follow the media (chosen) | 11.2 s | 8.9 s | 3.3 s | 8.4 s | 9.0 s |
 
-The guess that VLC minds the dates was wrong. They follow the media because players of parts [already need that](parts.md), and
+The guess that VLC minds the dates was wrong. They follow the media because players of parts [already need that](ladders-in-parts.md), and
 because one timeline should have one mapping to dates. The price is that dates fall behind the clock by every outage.
 
 ## Results
