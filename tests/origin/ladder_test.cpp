@@ -448,7 +448,8 @@ TEST_F(Ladder, InOrderThatDiesBetweenItsTracksGivesWayToABackup) {
               }},
          6);
   encode({.streams = "MS", .started_ms = 900, .folder = "backup/", .in_order = true}, 16);
-  EXPECT_THAT(play(), ElementsAre("H0 H1 | " + names('M', 2, 7), "E0 E1 | " + names('S', 2, 7)));
+  EXPECT_THAT(play(), ElementsAre("H0 H1 | " + names('M', 2, 7), "E0 E1 | " + names('S', 2, 7),
+                                  "| " + names('S', 2, 7)));
   EXPECT_LT(sealed_ms(3), 6000 + 4500 + 500);
 }
 
