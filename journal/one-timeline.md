@@ -18,8 +18,11 @@ have slowed publishing for the rest of the match, where the second costs somethi
 
 The seal's old fields keep their meaning: the base's own times, and a count of the source's breaks. New fields hold each stream's
 shift, and how many breaks were bridged. So an old edge still serves raw timestamps behind a tag, and an old seal reads as one with
-nothing to move. An old origin drops the new fields, and the next break is then marked. What is not covered is a viewer who moves
-between an old edge and a new one after a break that a new origin bridged. That viewer meets a jump with no tag.
+nothing to move. An old origin drops the new fields, and the next break is then marked.
+
+That was first thought enough, with an upgrade step. A tester then showed that every edge is drained in an upgrade, so after one
+restart every viewer moved from one timeline to the other, with no tag. Edges now report that they retime, and origins mark a break
+as before while they hear one that does not. An old edge that no origin hears at that moment can still disagree with the others.
 
 ## Sound
 

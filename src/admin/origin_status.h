@@ -3,6 +3,7 @@
 // origins pass each other the reports that one of them lacks.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <optional>
@@ -48,6 +49,13 @@ class origin_status {
   [[nodiscard]] util::json snapshot() const;
   /// It has every node's report, or has waited long enough for them.
   [[nodiscard]] bool ready() const;
+  /// No edge that is heard is of a release that serves only the bases' own timestamps.
+  [[nodiscard]] bool edges_retime() const {
+    return std::ranges::none_of(reports_, [this](const auto& each) {
+      return view_.node(each.first).role() != cluster::origin && recent_report(each.first) != nullptr &&
+             !each.second.report.retimes();
+    });
+  }
   [[nodiscard]] bool missed_a_rotation() const { return required_.missed(); }
   [[nodiscard]] const required_keys& required() const { return required_; }
   /// What this origin's keys require of other nodes.

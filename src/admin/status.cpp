@@ -67,6 +67,7 @@ status_report summarise(const std::deque<reading>& window) {
   report.set_short_of(static_cast<std::uint32_t>(worst.short_of));
   report.set_lingering(now.figures.lingering);
   report.set_holds_deliveries(now.figures.holds_deliveries);
+  report.set_retimes(true);
   report.set_epoch(now.figures.epoch);
   report.set_current(now.figures.current);
   report.set_unready(!now.figures.healthy);

@@ -115,6 +115,14 @@ class Status : public ::testing::Test {
   edge_status edge{world[0], link, edge_keys, [this] { return figures; }};
 };
 
+TEST_F(Status, KnowsWhileAnEdgeThatCannotRetimeIsRunning) {
+  run_with_all(2);
+  EXPECT_FALSE(origin.edges_retime());
+  others.erase(1);
+  run_with_all(10);
+  EXPECT_TRUE(origin.edges_retime());
+}
+
 TEST_F(Status, ShowsLoadSpillAndWaitsOfTheLastFourSeconds) {
   world.run_for(5500);
   figures.segments_sent = 200;

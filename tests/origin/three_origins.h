@@ -80,7 +80,8 @@ class three_origins {
     made.time = std::make_unique<cluster::cluster_clock>(node);
     made.time->set(wall_ms());
     made.parts = std::make_unique<publishing>(node, *made.time, node, *made.view, *made.etcd, folder(id),
-                                              publishing_workers{soon, soon, soon, soon, soon, soon});
+                                              publishing_workers{soon, soon, soon, soon, soon, soon},
+                                              [this] { return edges_retime; });
   }
   void kill(node_id id) {
     world[id].kill();
@@ -160,6 +161,7 @@ class three_origins {
   testing::fake_world world;
   testing::fake_etcd_data stored;
   std::array<machine, 3> machines;
+  bool edges_retime = true;
 
  private:
   /// In memory, since these tests flush thousands of files.

@@ -25,9 +25,10 @@ struct publishing_workers {
 
 class publishing {
  public:
-  publishing(util::scheduler& clock, const cluster::cluster_clock& time, rpc::transport& peers,
-             const cluster::map_view& view, etcd& store, const std::filesystem::path& data_dir,
-             const publishing_workers& workers);
+  publishing(
+      util::scheduler& clock, const cluster::cluster_clock& time, rpc::transport& peers,
+      const cluster::map_view& view, etcd& store, const std::filesystem::path& data_dir,
+      const publishing_workers& workers, std::function<bool()> edges_retime = [] { return true; });
 
   [[nodiscard]] metadata_cache& feed() { return metadata_; }
   [[nodiscard]] publish_queue& requests() { return queue_; }

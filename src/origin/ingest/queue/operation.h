@@ -45,6 +45,7 @@ struct publishing_context {
   offload video_worker;
   offload event_worker;
   offload verifier;
+  std::function<bool()> edges_retime;
 };
 
 /// How a request reached this origin.
