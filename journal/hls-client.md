@@ -16,8 +16,8 @@ Each fix had added another guess from outside.
 
 - **An fMP4 segment is opened as a whole file** with its init. The decoder is kept while segments follow each other, so open groups of pictures and sound have no seam.
   MPEG-TS keeps one demuxer, because a frame may span two segments.
-- **Each rendition has a thread.** FFmpeg's public interface cannot reuse a connection, so each file costs a handshake. By arithmetic, three renditions in turn
-  at a round trip of 100 ms would take 2.7 s for each 2 s segment. A far server has not been tried. libcurl would keep connections, but the input's options are FFmpeg's.
+- **Each rendition has a thread.** It also has a connection that libcurl keeps. FFmpeg's public interface cannot reuse one, and
+  with a handshake for each file we [fell behind a far server](bugs/far-hls-server-outran-ingest.md).
 - **Only the chosen variant is fetched.** It is chosen by the master's `RESOLUTION` and `BANDWIDTH`, where FFmpeg probed them all.
 
 We played 12 forms of HLS recording through release 0.5.0 and the new client, among them B-frames, open groups, Opus, byte ranges and a wrap of the timestamps.

@@ -1,8 +1,14 @@
 """`touchline ingest` as a client of HLS: the forms that playlists take, and the faults of live ones."""
 import array
+import base64
+import contextlib
+import gzip
+import itertools
 import re
 import shlex
+import ssl
 import subprocess
+from pathlib import Path
 from typing import Any
 
 from .contribution import H264, PICTURE, TONE, ffmpeg, frame_counts
@@ -101,6 +107,49 @@ class Recordings(HlsCase):
                 self.play(name)
                 self.assertEqual(frame_counts(self.media()), counts(50))
 
+    def test_one_connection_brings_every_segment_with_the_inputs_options(self) -> None:
+        self.package("a.m3u8", "-t 4 -hls_time 1")
+        certificate = self.rig.folder / "certificate.pem"
+        tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        tls.load_cert_chain(certificate, self.rig.folder / "key.pem")
+        basic = "Basic " + base64.b64encode(b"ann@club:word").decode()
+        wanted = {"Authorization": basic, "X-Key": "1", "User-Agent": "club", "Cookie": "a=b"}
+        ports = set()
+
+        class Server(Quiet):
+            protocol_version = "HTTP/1.1"
+
+            def __init__(self, request: Any, *rest: Any, **named: Any) -> None:
+                with contextlib.suppress(OSError), tls.wrap_socket(request, server_side=True) as secure:
+                    super().__init__(secure, *rest, **named)
+
+            def do_GET(self) -> None:
+                is_known = all(self.headers[name] == value for name, value in wanted.items())
+                body = gzip.compress(Path(self.translate_path(self.path)).read_bytes()) if is_known else b""
+                if self.path.endswith(".ts"):
+                    ports.add(self.client_address[1])
+                self.send_response(200 if is_known else 401)
+                self.send_header(
+                    *(("Content-Encoding", "gzip") if is_known else ("WWW-Authenticate", "Basic realm=a"))
+                )
+                self.send_header("Content-Length", str(len(body)))
+                self.end_headers()
+                self.wfile.write(body)
+
+        url = self.serve_folder(Server, threads=True).replace(
+            "http://127.0.0.1", "https://ann@club:word@localhost"
+        )
+        options = (
+            "headers=X-Key: 1",
+            "user_agent=club",
+            "cookies=a=b; path=/",
+            "tls_verify=1",
+            f"ca_file={certificate}",
+        )
+        self.play(url + "/a.m3u8", *(f"--input-option={each}" for each in options))
+        self.assertEqual(frame_counts(self.media()), counts(100))
+        self.assertEqual(len(ports), 1)
+
     def test_packed_audio_is_placed_by_its_tag(self) -> None:
         self.package("v.m3u8", "-t 4 -output_ts_offset 98.6")  # the muxer adds 1.4 s
         frame = b"com.apple.streaming.transportStreamTimestamp\0" + (102 * 90_000).to_bytes(8)
@@ -161,6 +210,25 @@ class Live(HlsCase):
                 self.expect_exit(process, 0, "has started again")
                 self.assertEqual(frame_counts(self.media()), counts(300))
                 self.assertEqual(self.commentaries(), ["#" * 12, "." * 12])
+
+    def test_files_that_each_poll_names_anew_are_not_repeated(self) -> None:
+        self.package("v.m3u8", "-t 4 -hls_time 1")
+        polls = itertools.count(1)
+        playlist = self.folder / "live.m3u8"
+
+        class Packager(Quiet):
+            def do_GET(self) -> None:
+                if self.path == "/live.m3u8":
+                    made = next(polls)
+                    listed = "".join(f"#EXTINF:1,\ntoken{made}-v{number}.ts\n" for number in range(made))
+                    playlist.write_text(
+                        "#EXTM3U\n#EXT-X-TARGETDURATION:1\n" + listed + "#EXT-X-ENDLIST\n" * (made == 4)
+                    )
+                self.path = re.sub(r"token\d-", "", self.path)
+                super().do_GET()
+
+        self.play(self.serve_folder(Packager) + "/live.m3u8")
+        self.assertEqual(frame_counts(self.media()), counts(100))
 
     def test_failed_polls_and_downloads_lose_no_frame(self) -> None:
         self.package("a/v.m3u8", f"-t 8 {FMP4} {LIVE}")

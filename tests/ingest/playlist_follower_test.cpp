@@ -69,6 +69,73 @@ TEST_F(PlaylistFollower, JoinsAnotherPackagersLongWindowNearItsEnd) {
   EXPECT_EQ(poll(window(0, 99, "b{}")), "|b96 b97 b98 b99");
 }
 
+/// Each segment that is due is fetched at once.
+class FetchingFollower : public testing::Test {
+ protected:
+  /// `run` is that of the packager, which decides the segments' bytes.
+  std::string poll(const media_playlist& playlist, int run = 0) {
+    run_now = run;
+    return absl::StrJoin(follower.update(playlist, now_us += second_us), " ",
+                         [this](std::string* out, const due_segment& each) {
+                           follower.note_fetched(each, hash_of(each.listed));
+                           *out += (each.listed.discontinuity ? "|" : "") + each.listed.media.uri;
+                         });
+  }
+
+  [[nodiscard]] std::uint64_t hash_of(const listed_segment& listed) const {
+    return (listed.number * 10) + run_now;
+  }
+
+  playlist_follower follower{-3, [this](const listed_segment& listed) {
+                               ++samples;
+                               return is_deleted ? std::nullopt : std::optional(hash_of(listed));
+                             }};
+  std::int64_t now_us = 0;
+  int run_now = 0;
+  int samples = 0;
+  bool is_deleted = false;
+};
+
+TEST_F(FetchingFollower, FetchesNothingTwiceFromASteadySource) {
+  for (int second = 0; second < 100; ++second) {
+    poll(window(second / 2, (second / 2) + 4));
+  }
+  EXPECT_EQ(samples, 0);
+}
+
+TEST_F(FetchingFollower, RepeatsNothingWhenFilesAreRenamed) {
+  poll(window(0, 3, "a{}"));
+  EXPECT_EQ(poll(window(0, 3, "b{}")), "");
+  EXPECT_EQ(poll(window(1, 4, "c{}")), "c4");
+  EXPECT_EQ(poll(window(3, 4, "d{}"), 1), "|d3 d4");
+}
+
+TEST_F(FetchingFollower, RepeatsNothingForACopyOlderThanTheWholeWindow) {
+  poll(window(0, 2));
+  poll(window(3, 5));
+  EXPECT_EQ(poll(window(0, 2)), "");
+  is_deleted = true;
+  EXPECT_EQ(poll(window(0, 2)), "");
+}
+
+TEST_F(FetchingFollower, FollowsAnEarlyRestartUnderTheSameNames) {
+  poll(window(0, 1));
+  EXPECT_EQ(poll(window(0, 0), 1), "|0");
+  EXPECT_EQ(poll(window(0, 1), 1), "1");
+  EXPECT_EQ(poll(window(0, 0), 2), "|0");
+}
+
+TEST_F(FetchingFollower, AWaitingSegmentTakesItsNewestNameUnlessThePackagerHasRestarted) {
+  poll(window(0, 1, "a{}"));
+  due_segment waiting = follower.update(window(0, 2, "a{}"), now_us).front();
+  poll(window(0, 2, "b{}"));
+  follower.rename(waiting);
+  EXPECT_EQ(waiting.listed.media.uri, "b2");
+  poll(window(0, 2, "c{}"), 1);
+  follower.rename(waiting);
+  EXPECT_EQ(waiting.listed.media.uri, "b2");
+}
+
 /// A packager reuses its names after a restart, and polls have any phase.
 TEST(PlaylistFollowerSimulation, GivesEverySegmentOnceAndNeverDatesOneLate) {
   for (unsigned seed = 0; seed < 300; ++seed) {

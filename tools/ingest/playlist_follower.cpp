@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "util/assert.h"
 #include "util/log.h"
 
 namespace touchline::ingest {
@@ -10,6 +11,7 @@ namespace {
 
 constexpr std::int64_t min_poll_period_us = 250'000;
 constexpr std::int64_t max_poll_period_us = 5'000'000;
+constexpr std::size_t max_hashes = 10'000;
 
 std::int64_t longest_us(const std::vector<listed_segment>& listed) {
   return std::ranges::max_element(listed, {}, &listed_segment::duration_us)->duration_us;
@@ -38,19 +40,60 @@ std::deque<due_segment> playlist_follower::update(const media_playlist& playlist
           return each.media.uri == last.uri && each.media.range == last.range;
         });
     if (newest != listed.end()) {
+      number_anew();
       return take(listed, newest - listed.begin() + 1, true, asked_us);
     }
-  } else if (listed.back().number >= known_.back().number) {
-    const std::int64_t next = known_.back().number + 1 - listed.front().number;
-    if (next < 0) {
-      log::warn("the input's playlist has skipped some segments", {{"segments", -next}});
-    }
-    return take(listed, std::max<std::int64_t>(next, 0), next >= 0 && !setback_, asked_us);
-  } else if (!has_restarted(playlist, asked_us)) {
+  }
+  if (has_restarted(playlist, asked_us)) {
+    log::info("the input's playlist has started again");
+    number_anew();
+    return take(listed, rejoining_index(playlist, asked_us), false, asked_us);
+  }
+  if (listed.back().number < known_.back().number) {
     return {};
   }
-  log::info("the input's playlist has started again");
-  return take(listed, rejoining_index(playlist, asked_us), false, asked_us);
+  const std::int64_t next = known_.back().number + 1 - listed.front().number;
+  if (next < 0) {
+    log::warn("the input's playlist has skipped some segments", {{"segments", -next}});
+  }
+  return take(listed, std::max<std::int64_t>(next, 0), next >= 0 && !setback_, asked_us);
+}
+
+void playlist_follower::rename(due_segment& due) const {
+  const auto same = std::ranges::find(known_, due.listed.number, &listed_segment::number);
+  if (due.numbering == numbering_ && same != known_.end()) {
+    due.listed.media = same->media;
+    due.listed.init = same->init;
+  }
+}
+
+void playlist_follower::note_fetched(const due_segment& due, std::uint64_t hash) {
+  TOUCHLINE_ASSERT(sample_ != nullptr);
+  if (due.numbering == numbering_) {
+    hashes_[due.listed.number] = hash;
+  }
+  if (hashes_.size() > max_hashes) {
+    hashes_.erase(hashes_.begin());
+  }
+}
+
+void playlist_follower::number_anew() {
+  ++numbering_;
+  hashes_.clear();
+}
+
+/// By the newest of its segments whose number we have had.
+playlist_follower::evidence playlist_follower::compare(const std::vector<listed_segment>& listed) {
+  const auto had = std::find_if(listed.rbegin(), listed.rend(),
+                                [this](const listed_segment& each) { return hashes_.contains(each.number); });
+  if (had == listed.rend()) {
+    return evidence::none;
+  }
+  const std::optional<std::uint64_t> hash = sample_(*had);
+  if (!hash) {
+    return evidence::unreadable;
+  }
+  return hash == hashes_.at(had->number) ? evidence::same_bytes : evidence::other_bytes;
 }
 
 std::int64_t playlist_follower::poll_period_us() const {
@@ -68,14 +111,23 @@ bool playlist_follower::is_contradicted(const std::vector<listed_segment>& liste
   });
 }
 
-/// Of a version that ends before the newest segment. A cache's copy overlaps the newest version, and is soon
-/// replaced. A restarted packager's stays behind while it grows.
 bool playlist_follower::has_restarted(const media_playlist& playlist, std::int64_t asked_us) {
   const std::int64_t last_number = playlist.segments.back().number;
+  const bool is_renamed = is_contradicted(playlist.segments);
+  const bool is_behind = last_number < known_.back().number;
+  const evidence found = is_renamed || is_behind ? compare(playlist.segments) : evidence::none;
+  if (found == evidence::other_bytes ||
+      (found == evidence::none && (is_renamed || last_number < known_.front().number))) {
+    return true;
+  }
+  if (!is_behind) {
+    return false;
+  }
+  // A slate may have the same bytes in each run. But a cache's copy is soon replaced, while a restarted
+  // packager's stays behind as it grows.
   setback_ = setback_.value_or(setback{last_number, asked_us});
-  return playlist.ended || last_number < known_.front().number ||
-         (last_number > setback_->last_number &&
-          asked_us - setback_->asked_us >= 2 * longest_us(playlist.segments));
+  return playlist.ended || (last_number > setback_->last_number &&
+                            asked_us - setback_->asked_us >= 2 * longest_us(playlist.segments));
 }
 
 std::int64_t playlist_follower::joining_index(const media_playlist& playlist) const {
@@ -101,7 +153,7 @@ std::deque<due_segment> playlist_follower::take(const std::vector<listed_segment
   // Had the newest been listed for longer than a segment lasts, there would be another.
   std::int64_t offered_us = asked_us - longest_us(listed);
   for (std::int64_t index = std::ssize(listed) - 1; index >= first; --index) {
-    due.push_front({listed[index], std::max(offered_us, known_at_us_.value_or(offered_us))});
+    due.push_front({listed[index], std::max(offered_us, known_at_us_.value_or(offered_us)), numbering_});
     offered_us -= listed[index].duration_us;
   }
   follows_ = follows_ && follows;

@@ -1,18 +1,15 @@
 #include "transcoder/file_client.h"
 
 extern "C" {
+#include <libavutil/avstring.h>
 #include <libavutil/opt.h>
 #include <libavutil/time.h>
 }
-
-#include <curl/curl.h>
 
 #include <array>
 
 namespace touchline::ingest {
 namespace {
-
-constexpr std::int64_t max_file_bytes = std::int64_t{512} << 20;
 
 /// Empty if its protocol has none of that name.
 std::string option_of(AVIOContext& file, const char* name) {
@@ -33,17 +30,10 @@ std::string resolve_uri(const std::string& url, const std::string& uri) {
                ? uri
                : url.substr(0, url.rfind('/') + 1) + uri;
   }
-  const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> parsed(curl_url(), curl_url_cleanup);
-  char* text = nullptr;
-  if (curl_url_set(parsed.get(), CURLUPART_URL, url.c_str(), CURLU_ALLOW_SPACE) == CURLUE_OK &&
-      curl_url_set(parsed.get(), CURLUPART_URL, uri.c_str(), CURLU_ALLOW_SPACE) == CURLUE_OK) {
-    curl_url_get(parsed.get(), CURLUPART_URL, &text, 0);
-  }
-  const std::unique_ptr<char, decltype(&curl_free)> owned(text, curl_free);
-  return text == nullptr ? uri : text;
+  return resolve_on_web(url, uri);
 }
 
-file_client::file_client(const read_settings& settings) : options_(settings.library_options) {
+file_client::file_client(const read_settings& settings) : options_(settings.library_options), web_(settings) {
   const std::string scheme = settings.input.scheme();
   options_["rw_timeout"] = std::to_string(settings.max_silence_us);
   options_.try_emplace("protocol_whitelist", scheme.empty() || scheme == "file"
@@ -53,33 +43,37 @@ file_client::file_client(const read_settings& settings) : options_(settings.libr
 
 fetched_file file_client::get(const std::string& url, std::optional<byte_range> range, std::stop_token stop) {
   const std::int64_t asked_us = av_gettime_relative();
+  const std::string scheme = input_options{.url = url}.scheme();
+  const bool is_on_web = (scheme == "http" || scheme == "https") &&
+                         av_match_list(scheme.c_str(), options_["protocol_whitelist"].c_str(), ',') > 0;
+  fetched_file fetched =
+      is_on_web ? web_.get(url, range, std::move(stop)) : get_by_ffmpeg(url, range, std::move(stop));
+  fetched.asked_us = asked_us;
+  return fetched;
+}
+
+fetched_file file_client::get_by_ffmpeg(const std::string& url, std::optional<byte_range> range,
+                                        std::stop_token stop) {
   av::dictionary options(options_);
-  const bool is_http = url.starts_with("http");
-  if (range && is_http) {
-    options.set("offset", std::to_string(range->offset));
-    options.set("end_offset", std::to_string(range->offset + range->length));
-  }
   const AVIOInterruptCB interrupt{
       [](void* token) { return static_cast<std::stop_token*>(token)->stop_requested() ? 1 : 0; }, &stop};
   AVIOContext* opened = nullptr;
   std::int64_t result = avio_open2(&opened, url.c_str(), AVIO_FLAG_READ, &interrupt, options.get());
   const av::file file(opened);
-  if (result >= 0 && range && !is_http) {
+  if (result >= 0 && range) {
     result = avio_seek(opened, range->offset, SEEK_SET);
   }
-  fetched_file fetched = result < 0 ? fetched_file{.error = static_cast<int>(result)}
-                                    : read(*file, url, range ? std::optional(range->length) : std::nullopt);
-  fetched.asked_us = asked_us;
-  return fetched;
+  return result < 0 ? fetched_file{.error = static_cast<int>(result)}
+                    : read(*file, url, range ? std::optional(range->length) : std::nullopt);
 }
 
 fetched_file file_client::read(AVIOContext& file, const std::string& url,
                                std::optional<std::int64_t> length) {
-  if (std::string cookies = option_of(file, "cookies"); !cookies.empty()) {
-    options_["cookies"] = std::move(cookies);
-  }
   const std::string location = option_of(file, "location");
   fetched_file fetched{.url = location.empty() ? url : location, .asked_us = av_gettime_relative()};
+  for (const std::string& each : {url, fetched.url}) {
+    web_.add_cookies(options_["cookies"] + "\n" + option_of(file, "cookies"), each);
+  }
   std::array<std::uint8_t, 65536> buffer{};
   for (std::int64_t left = length.value_or(INT64_MAX); left > 0;) {
     const int count =

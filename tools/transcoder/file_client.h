@@ -1,20 +1,10 @@
-// Fetches the files of a playlist or manifest whole, through FFmpeg's protocols and with the input's options.
+// Fetches the files of a playlist or manifest whole, with the input's options.
 // It keeps cookies. A source on the web cannot name a local file, nor a local one the web.
 #pragma once
 
-#include <stop_token>
-
-#include "ingest/source_playlist.h"
-#include "transcoder/read_settings.h"
+#include "transcoder/web_client.h"
 
 namespace touchline::ingest {
-
-struct fetched_file {
-  int error = 0;              // of FFmpeg's
-  std::string bytes;          // as many as came
-  std::string url;            // after redirects
-  std::int64_t asked_us = 0;  // monotonic
-};
 
 /// The URL of a URI that is in the file at `url`.
 std::string resolve_uri(const std::string& url, const std::string& uri);
@@ -29,7 +19,10 @@ class file_client {
   fetched_file read(AVIOContext& file, const std::string& url, std::optional<std::int64_t> length = {});
 
  private:
+  fetched_file get_by_ffmpeg(const std::string& url, std::optional<byte_range> range, std::stop_token stop);
+
   std::map<std::string, std::string> options_;
+  web_client web_;
 };
 
 }  // namespace touchline::ingest

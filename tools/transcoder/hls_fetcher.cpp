@@ -13,6 +13,7 @@ extern "C" {
 
 #include "media/box_writer.h"
 #include "media/hls_playlist.h"
+#include "util/bytes.h"
 #include "util/log.h"
 
 namespace touchline::ingest {
@@ -45,7 +46,7 @@ hls_fetcher::hls_fetcher(playlist_address address, const fetched_file& first, fi
       client_(std::move(client)),
       settings_(settings),
       left_out_(left_out),
-      follower_(settings.live_start_index),
+      follower_(settings.live_start_index, std::bind_front(&hls_fetcher::sample, this)),
       asked_us_(first.asked_us) {
   accept(first);
   is_recording_ = has_ended_;
@@ -135,7 +136,8 @@ void hls_fetcher::accept(const fetched_file& file) {
 
 /// One attempt. False if the server is given up.
 bool hls_fetcher::fetch_next() {
-  const due_segment& due = due_.front();
+  due_segment& due = due_.front();
+  follower_.rename(due);
   // A packager that has restarted may write another init or key under the same name.
   if (due.listed.discontinuity || due.offered_us - last_offered_us_ > 2 * due.listed.duration_us) {
     init_ = key_ = {};
@@ -160,6 +162,9 @@ bool hls_fetcher::fetch_next() {
   }
   segment.follows = follows_ && !due.listed.discontinuity && segment.init == given_init_;
   follows_ = error == 0 && !segment.bytes.empty();
+  if (follows_ && !has_ended_) {
+    follower_.note_fetched(due, util::stable_hash(segment.bytes));
+  }
   given_init_ = segment.init;
   last_offered_us_ = due.offered_us;
   skip_us_ = 0;
@@ -191,6 +196,11 @@ int hls_fetcher::download(const listed_segment& listed, fetched_segment& segment
     segment.bytes = std::move(file.bytes);
   }
   return file.error;
+}
+
+std::optional<std::uint64_t> hls_fetcher::sample(const listed_segment& listed) {
+  const fetched_file file = get(listed.media, listed.number);
+  return file.error == 0 ? std::optional(util::stable_hash(file.bytes)) : std::nullopt;
 }
 
 fetched_file hls_fetcher::get(const hls_resource& resource, std::int64_t number) {

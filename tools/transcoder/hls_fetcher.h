@@ -62,6 +62,7 @@ class hls_fetcher {
   void skip_to_start();
   bool fetch_next();
   int download(const listed_segment& listed, fetched_segment& segment);
+  std::optional<std::uint64_t> sample(const listed_segment& listed);
   fetched_file get(const hls_resource& resource, std::int64_t number);
   int refresh(kept_file& kept, const hls_resource& resource, std::int64_t number);
   [[nodiscard]] bool is_lost(const due_segment& due, int error) const;
