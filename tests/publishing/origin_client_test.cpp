@@ -51,5 +51,30 @@ TEST_F(SlowUpload, GoesToASecondOriginOnlyOnceItHasStopped) {
   EXPECT_TRUE(run(1500, false));
 }
 
+/// An origin hangs up on a body that has stopped coming, as these then do.
+TEST_F(SlowUpload, TheOriginsAreBlamedOnlyOnceTheBodysOwnStallIsOver) {
+  origin_client client(loop, urls, {}, [] { return credentials{"publisher"}; });
+  client.send({.verb = "PUT", .target = "/", .body = "a", .unfinished = true},
+              [](int, const std::string&) {});
+  run(600, true);
+  calls = {};
+  const auto hang_up_often = [this] {
+    testing::internal::CaptureStderr();
+    util::timer pace(loop);
+    pace.every(20, [this, count = 0]() mutable {
+      for (const io::unique_fd& listener : listeners) {
+        if (io::unique_fd(accept4(listener.get(), nullptr, nullptr, 0)) && ++count == 7) {
+          loop.stop();
+        }
+      }
+    });
+    loop.run();
+    return testing::internal::GetCapturedStderr();
+  };
+  EXPECT_EQ(hang_up_often(), "");
+  client.append("b", true);
+  EXPECT_NE(hang_up_often().find("no origin is taking the feed"), std::string::npos);
+}
+
 }  // namespace
 }  // namespace touchline::publishing

@@ -47,8 +47,8 @@ void origin_client::send(origin_request request, callback done) {
   request_ = std::move(request);
   chunked_ = request_.unfinished;
   done_ = std::move(done);
-  began_ms_ = loop_.now_ms();
-  failures_ = 0;
+  began_ms_ = appended_ms_ = loop_.now_ms();
+  failures_ = origins_failures_ = 0;
   refusal_.reset();
   for (route& each : routes_) {
     each.failed = false;
@@ -91,6 +91,7 @@ void origin_client::ask(std::size_t index) {
 void origin_client::append(std::string_view bytes, bool last) {
   request_.body += bytes;
   request_.unfinished = !last;
+  appended_ms_ = loop_.now_ms();
   for (route& each : routes_) {
     each.connection->send_chunk(bytes, last);
   }
@@ -151,7 +152,9 @@ void origin_client::on_response(std::size_t index, const http::client_response& 
   last_failure_ =
       fmt::format("{}: {}", routes_[index].origin,
                   response.status == 0 ? std::string(response.error) : read_problem(response.body).detail);
-  if (++failures_ % failures_between_warnings == 2 * routes_.size()) {
+  ++failures_;
+  const bool has_stalled = request_.unfinished && loop_.now_ms() - appended_ms_ > silence_ms;
+  if (!has_stalled && ++origins_failures_ % failures_between_warnings == 2 * routes_.size()) {
     log::warn("no origin is taking the feed; still trying",
               {{"status", response.status}, {"cause", last_failure_}});
   }

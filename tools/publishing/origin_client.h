@@ -93,9 +93,11 @@ class origin_client {
   credential_source publisher_;
   std::vector<route> routes_;
   std::size_t next_ = 0;
-  millis began_ms_ = 0;  // of the present request, as are the next two
+  millis began_ms_ = 0;  // of the present request, as are the next four
+  millis appended_ms_ = 0;
   std::size_t failures_ = 0;
-  std::optional<refusal> refusal_;  // the first
+  std::size_t origins_failures_ = 0;  // not those of an upload whose own source has stalled
+  std::optional<refusal> refusal_;    // the first
   std::string last_failure_ = "none has answered yet";
   origin_request request_;
   bool chunked_ = false;
