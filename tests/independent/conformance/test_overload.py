@@ -16,8 +16,6 @@ nft 'add rule ip t c ct state new meta skgid 1 ct mark set 1'
 setpriv --regid 40000 --clear-groups chrt --fifo 1 true"""
 # These depend on what else the host does, above all with the one core that the edges are left.
 _UNJUDGED = ("delay.video", "delay.confirmation", "delay.overlays", "overload.late", "overload.silent")
-# A known issue, which shows only now and then: the squeeze holds up a stock player's response.
-_UNJUDGED_TOO = ("preferences.sent_stale",)
 
 
 class KnownIssue(unittest.TestCase):
@@ -29,7 +27,7 @@ class KnownIssue(unittest.TestCase):
             self.skipTest(f"it needs root, traffic control and real-time scheduling: {probe.stderr}")
         run = [sys.executable, "-B", "-m", "independent", "run", os.environ["TOUCHLINE_PROGRAM"]]
         options = [f"--suite={suite}", f"--seed={seed}", "--machines=1", "--partitions", "--excuse-busy-host"]
-        known = ["--known-issue=overload.too_few_on_time", "--unjudged", *_UNJUDGED, *_UNJUDGED_TOO]
+        known = ["--known-issue=overload.too_few_on_time", "--unjudged", *_UNJUDGED]
         self.assertEqual(subprocess.call(["unshare", "--net", *run, *options, *known]), 0)
 
     def test_overload(self) -> None:
