@@ -8,7 +8,7 @@ weighed by reading the code. Only the chosen ones were built.
 **What "whole" means.** Handing a response to the socket proves nothing: the kernel takes a whole segment at once. Waiting for the
 player's next request misses its last segment, and every player that opens a connection for each. So the edge asks the kernel
 whether anything is unacknowledged, at the next response, at the close, or in the sweep that visits each connection anyway. One trap: a
-stream that fails drops its queue, and then looks as empty as one that succeeded. Hence two steps in `delivery_watch`.
+stream that fails drops its queue, and then looks as empty as one that succeeded. Each response is now [followed by its offsets](exchanges.md).
 
 **Where it is kept.** A counter at each edge would count a retry at another edge twice. A second list in every record would
 enlarge the records of matches without pixels. The list lies in the record's control part, which is absent unless used and

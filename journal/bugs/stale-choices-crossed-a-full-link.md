@@ -1,6 +1,6 @@
 # A response that a full link held up showed choices that were over 4 s old
 
-Partly open.
+Open for native players, which a reset harms more than the old choices do.
 
 **Found by** the independent check, which a model wrote. It saw this in 4 of 16 squeezes. Its rule was then eased to judge an answer's first byte.
 
@@ -9,27 +9,61 @@ changed its choices.
 
 **Cause.** A lease was checked when a response was written, and the kernel went on repeating that response for up to a minute.
 
-**Fix.** Once the edge knows of a newer version, a response to a request with `wait` expires 3.9 s after the start of the last lease that held its own, but not before
-its segment's length has passed. If it is unacknowledged then, the connection is reset, which discards what the kernel holds. The player asks again, and gets the new choices.
-The check's rule judges the last byte again.
+**The first fix** reset the connection, which discards what the kernel holds, if a response was unacknowledged 3.9 s after the start of the last lease that held its
+version. It had two bugs, which a delivery tester, a model, found on real processes.
+- A displaced viewer's slot is released during a long download, and its lease with it. So after a failover six viewers on slow lines were reset 23 times, with no change at all.
+- ffmpeg and Chromium's own player took the short body for a whole one, and stopped for good.
 
-**The first fix had two bugs,** which a delivery tester, a model, found on real processes.
-- A response also expired if its lease was not renewed. A displaced viewer's slot is released during a long download, so after a failover six viewers on slow lines were reset 23
-  times, with no change at all.
-- Stock players' responses expired too. ffmpeg and Chromium's own player took the short body for a whole one, and stopped for good.
+**The second** reset only requests with `wait`, and only once the edge knew of a change. That took not knowing for "no", and left out every stock player.
 
-**What remains.** A stock player's response is never cut, nor is one whose edge has not heard of the change.
+**Fix.** A response lasts while the replicas go on confirming its version, and at least for its segment's length. A download that has outlived its slot reads the session from the
+replicas itself, which was the real want behind the 23 resets. The server asks the kernel first, so a response that has arrived causes no read. Every client is
+reset, except the players that the trials below showed to be harmed (`reset_tolerance`).
 
-We reset one of six segments under ffmpeg 5.1, from a stand-in server, three times at each point:
+Two more ways round the expiry were closed by [following each response by its own offsets](../exchanges.md): a second request on the connection replaced the first one's expiry, and a
+client that had finished sending had its socket closed, with the response still in the kernel.
 
-| Reset | ffmpeg |
-|---|---|
-| Before any byte | Asks again, and has all 300 frames |
-| After the head | Does not ask again, and has 250 |
-| In the middle of the body | Does not ask again, and has 100 to 250 |
+On real processes, each client had a line of its own on which a segment of 136 KB took 10 s, and changed its choice at another edge after about 1 s:
 
-So once the head has left, the edge can give ffmpeg only the old choices or a hole. Resetting only what is wholly unacknowledged should be no safer, since on a full link the head
-may be in the queue ahead of the reset. A reset for players that fetch by script, which can ask again, was not tried.
+| Client | 0.5.0 | Now |
+|---|---|---|
+| With `wait` | Cut at 5.2 s | Cut at 5.2 s |
+| Without | Whole, with old choices, at 10.4 s | Cut at 5.2 s |
+| Either, at an edge that is cut off from every node | Whole, with old choices, at 10.4 s | Cut at 5.2 s |
+| No change, with or without a slot | Whole | Whole |
+| No change, at that cut-off edge | Whole | Cut at 5.2 s, since the edge cannot tell |
+
+Those times include 1.1 s in the line's queue.
+
+**What a reset does to players.** A stand-in server held one segment of a live stream for 3 s, and then reset it. Each cell is one run.
+
+| Reset | Before any byte | After the head | In the middle of the body |
+|---|---|---|---|
+| hls.js, Shaka and video.js in Chromium | Ask again | Ask again | Ask again |
+| GStreamer 1.22, both demuxers | Ask again | Ask again | Stop for good |
+| Chromium's own `<video>` | Asks again | Stops for good | Stops for good |
+| VLC 3.0 | Asks again | Does not ask again | Does not ask again |
+| ffmpeg 5.1 and mpv 0.35 | Skip the segment | Skip the segment | Stop for good |
+
+In an earlier trial ffmpeg did ask again before any byte. The old GStreamer demuxer and Chromium resume half a body with `Range`, and a segment with other choices does not fit
+what they have. Android's and Apple's players were not run, and are treated as GStreamer is. By its source, Android's also resumes at an offset.
+
+**A wrong guess.** The first column suggested that every native player could be reset until its first byte had arrived. On a real cluster, with each segment's first packet
+dropped for 11.5 s, they all did play on. But a path that has lost everything for seconds may well lose the reset, which TCP sends only once. With resets dropped too:
+
+| Longest still picture | Never reset | Reset before the first byte |
+|---|---|---|
+| GStreamer | 9.5 to 12.3 s | 8.7 to 14.1 s |
+| Chromium's own | 11.2 s | 43 s |
+| VLC | 8.2 s | To the end, 44 s |
+| ffplay | 12.3 s | To the end, 50 s |
+
+The three players in script stood still for 7 s at most. So only those with a time-out of their own are reset. Before resetting a native player, the server waits until TCP's last copy of the first
+packet should have been acknowledged, or that could arrive ahead of the reset.
+
+hls.js in WebKitGTK seemed to stop for good at a reset. Its log said why: with only a loopback, that browser calls itself offline, and hls.js then waits to be online. Told that it was, it played on.
+
+**What remains** is in [the guarantees](../../docs/guarantees.md#segments-that-are-held-up).
 
 **Options, from reading.**
 
@@ -38,7 +72,12 @@ may be in the queue ahead of the reset. A reset for players that fetch by script
 | `TCP_USER_TIMEOUT` of 1 s | It ends slow downloads of right answers, and does not end one that keeps moving. |
 | Reset as soon as the change is known | Most downloads would have ended in time. |
 | Reset a client that is slow to read, too | ffmpeg reads a segment as it plays it, and does not ask again. Such a client is spared. |
+| Reset only clients that are known to survive it | The promise would not be the default. The price is that an unknown native player is reset in mid-body. |
+| Keep a lease for as long as a response is followed | Every viewer who had moved would hold a second one until its old connection was looked at. |
+| Confirm a change only once the old responses have arrived | The viewer sees the same picture, and hears of the change later. Another edge could not know when to confirm. |
+| Keep the bytes back until the socket can send them | A segment of 4 KB is all in flight at once, and a large one's sample sizes have left with its first bytes. |
 
-**Cost.** A download that is already slower than its video can be cut short if its viewer has just changed choices. A frozen edge resets nothing.
+**Cost.** A download that is already slower than its video can be cut short if its viewer has just changed choices, or its edge has lost its replicas.
 
-**Tests.** `expiry.*` on real sockets, and `response_expiry.*`.
+**Tests.** `expiry.*` on real sockets, and `response_expiry.*`, which has the expected failure. The independent check's squeezes judge
+`preferences.sent_stale` again, and three of three passed. It had shown in about one of four, so that alone proves little.
