@@ -75,7 +75,10 @@ A player still stops if an outage outlasts its buffer, and then resumes only at 
 a target duration. When that was 6 s, it once stood for 1.3 s after a takeover. On an overloaded host one takeover took 9.2 s,
 and GStreamer, VLC and mpv then needed 1.3 to 1.8 s more.
 
-The same runs found that [a takeover could begin with silence](bugs/takeover-began-with-silence.md). The rehearsal also had to learn
+With every fix, `tests/takeover` played a 720p ladder three times whole and once in parts, on a busy host. The backup took over
+3.5 to 5.2 s after the kill. From then on no player stopped for over 0.2 s whole, or 0.8 s in parts, and each bill was exact.
+
+Its first runs found that [a takeover could begin with silence](bugs/takeover-began-with-silence.md). The rehearsal also had to learn
 the rule: after two segments of real video had closed short, it reported 760 wrong answers that were right.
 
 Fragments' sequence numbers are not rewritten. VLC logs their jump, and plays on.

@@ -45,7 +45,6 @@ class _PlainRig(Rig):
         ExitStack.__init__(self)
         self.folder = folder or Path(self.enter_context(tempfile.TemporaryDirectory()))
         self.folder.mkdir(exist_ok=True)
-        self.folder.chmod(0o755)
         self.port = launch.reserve_ports()
         options = f"--no-feed --port={self.port} --sites=3 --machines=1 --threads=1"
         self.enter_context(launch.up(program, self.folder / "cluster", *options.split()))

@@ -4,6 +4,7 @@ import functools
 import http.server
 import os
 import subprocess
+import tempfile
 import threading
 import time
 from contextlib import ExitStack
@@ -76,8 +77,8 @@ class Player:
         self.log = folder / f"{name}.log"
         self._stack = stack
         self._output = stack.enter_context(self.log.open("wb"))
-        home = folder / name
-        home.mkdir(0o700)
+        # TMPDIR may be closed to the player's user.
+        home = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/tmp", ignore_cleanup_errors=True)))
         if _UNPRIVILEGED:
             os.chown(home, 65534, 65534)
         self._environment = {
