@@ -27,7 +27,9 @@ So a standby's segment is dropped if its own time says that the live encoder has
 statement too. A backup that states nothing is still judged by arrival, and a restarted encoder is never held back.
 
 **What remains.** Segments begin at key frames, so two encoders that cut at different frames cannot join exactly. Up to 0.5 s is
-repeated so that at most 1.5 s is lost.
+repeated so that at most 1.5 s is lost. To repeat nothing would lose up to a whole segment, which
+[was a bug too](takeover-gap-with-long-segments.md), so the cure is for both encoders to cut alike.
+`Takeover.KnownIssueABackupThatCutsAtOtherFramesRepeatsNoPicture` is an expected failure.
 
 **Tests.** `Ladder.AnEncoderThatDeliversInBurstsIsNotReplacedBetweenThem`,
 `Takeover.ByABackupWithABacklogRepeatsNothing`, `LateTakeover` and `Takeover.ByABackupWhoseClockIsAnHourSlowLosesNoPicture`.

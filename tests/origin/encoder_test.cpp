@@ -310,15 +310,16 @@ INSTANTIATE_TEST_SUITE_P(, Backup,
 class Takeover : public Encoder {
  protected:
   /// The live encoder dies after segment 9. The backup states its capture times.
-  std::string play_with_backup(const std::function<millis(int)>& lateness_ms, millis clock_error_ms = 0) {
+  std::string play_with_backup(const std::function<millis(int)>& lateness_ms, millis first_captured_ms = 0) {
     on_time(main, 0, 9);
     init_at(1000, {'C', 0, "", "backup/init.mp4"});
     for (int number = 0; number < 15; ++number) {
       upload_at(main.due_ms(number) + lateness_ms(number), "", [=, this](const publish_queue& at) {
-        return upload_segment(
-            at, "final",
-            {fmt::format("backup/{}.m4s", number), {}, began_ms + clock_error_ms + (millis{2000} * number)},
-            stream('C').segments.at(number));
+        return upload_segment(at, "final",
+                              {fmt::format("backup/{}.m4s", number),
+                               {},
+                               began_ms + first_captured_ms + (millis{2000} * number)},
+                              stream('C').segments.at(number));
       });
     }
     return play();
@@ -356,6 +357,15 @@ TEST_P(LateTakeover, ByABackupThatStatesItsDelayRepeatsNoPicture) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, LateTakeover, ::testing::Values(1600, 3000, 7000, 15'000));
+
+/// To skip its segment would lose more picture than a takeover may.
+TEST_F(Takeover, KnownIssueABackupThatCutsAtOtherFramesRepeatsNoPicture) {
+  ASSERT_THAT(play_with_backup([](int) { return 7000; }, -650),
+              ::testing::StartsWith(names('A', 0, 9) + " | C"));
+  const millis repeated_ms = own_time_ms(9) + 2000 - own_time_ms(10);
+  ASSERT_LE(repeated_ms, 500);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(repeated_ms, 0), "");
+}
 
 TEST_F(Takeover, ByABackupWhoseClockIsAnHourSlowLosesNoPicture) {
   EXPECT_EQ(play_with_backup([](int) { return 100; }, -3'600'000),
