@@ -13,6 +13,7 @@ Each bug has [an entry of its own](bugs/README.md).
 | [send-window](send-window.md) | Keeping the queue for a full network in the edge | Its rule for loss, by [stalls-and-thin-links](stalls-and-thin-links.md) |
 | [stalls-and-thin-links](stalls-and-thin-links.md) | When the send window makes video late by itself | |
 | [load-rules](load-rules.md) | The real player in the simulator, and what each rule gains by itself | |
+| [what-should-fit](what-should-fit.md) | Audiences that fit by arithmetic and not in practice, as seeded tests | |
 | [bounded-loads](bounded-loads.md) | Placement designs, and whether a lost site cascades | |
 | [placement-rules](placement-rules.md) | Every rule for joins, moves and deadlines in 0.4.0 | |
 | [late-or-plain](late-or-plain.md) | How long a viewer waits for an overlay before going without | |
@@ -75,6 +76,7 @@ Each bug has [an entry of its own](bugs/README.md).
 |---|---|---|
 | [why-the-promises-hold](why-the-promises-hold.md) | Each rule of the design, and the failure that it prevents | |
 | [ledger-storage](ledger-storage.md) | A log of whole batches in SQLite | |
+| [ledger-records](ledger-records.md) | Types for the ledger's records, and room for more kinds | |
 | [ledger-audits](ledger-audits.md) | Repair and totals when every session changes every 2 s | Its counts of messages and flushes, by [level-mesh](level-mesh.md) |
 | [ledger-handover](ledger-handover.md) | Changing a shard's replicas without a leader | |
 | [preference-order](preference-order.md) | Ordering changes without a clock | |
@@ -99,6 +101,10 @@ Each bug has [an entry of its own](bugs/README.md).
 | [parts](parts.md) | Segments in parts | |
 | [ladders-in-parts](ladders-in-parts.md) | A ladder in parts, with bands, and what players made of it | |
 | [ingest-command](ingest-command.md) | What reads a contribution feed, and how it is dated | |
+| [hls-client](hls-client.md) | Following an HLS source without FFmpeg | |
+| [encoder-ids](encoder-ids.md) | An id for each encoder, in place of guesses | |
+| [one-timeline](one-timeline.md) | Media time that goes on across encoders | |
+| [likes-and-roles](likes-and-roles.md) | Which track may stand in for which | |
 
 ## Overlays
 
@@ -133,6 +139,7 @@ Each bug has [an entry of its own](bugs/README.md).
 | [rehearsed-networks](rehearsed-networks.md) | Distance, thin links and a shared queue on one host | |
 | [partitions-on-one-host](partitions-on-one-host.md) | Real partitions between processes | |
 | [rehearsing-real-video](rehearsing-real-video.md) | Ladders and bands under load | |
+| [good-share](good-share.md) | A figure that refusing joins cannot improve, and cheaper checks of real video | |
 | [stock-players-test](stock-players-test.md) | Why one browser test failed now and then | |
 | [reading-the-code](reading-the-code.md) | What a newcomer found | |
 | [peer-benchmark](peer-benchmark.md) | Measuring against nginx and Varnish | Its figures and its floor, by [roofline](roofline.md) |
