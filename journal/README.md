@@ -30,6 +30,7 @@ Each bug has [an entry of its own](bugs/README.md).
 | Entry | Subject | Superseded |
 |---|---|---|
 | [delivery-core](delivery-core.md) | One cache, one scheduler and one request handler | Its overload rules, by [load-controller](load-controller.md) |
+| [exchanges](exchanges.md) | An exchange apart from its connection, and streamed bodies | |
 | [sharing](sharing.md) | How widely to share composites | |
 | [makers](makers.md) | Who renders each composite, and who covers for whom | Its caches, by [delivery-core](delivery-core.md) |
 | [placement-by-combination](placement-by-combination.md) | Placing a viewer on the owner of its combination | |

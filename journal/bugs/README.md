@@ -14,7 +14,7 @@ An entry that is not marked open may still end with a part that remains.
 | [backup-across-the-final-bill](backup-across-the-final-bill.md) | A backup during which a match became final could never export that bill |  |
 | [backup-named-an-erased-member](backup-named-an-erased-member.md) | A backup made after an erasure still tied the member to her sessions |  |
 | [backup-outlasted-etcds-history](backup-outlasted-etcds-history.md) | With many events stored, a backup outlasted etcd's history |  |
-| [backup-replaces-a-bursty-encoder](backup-replaces-a-bursty-encoder.md) | A backup unseated a healthy encoder whose source comes in bursts |  |
+| [backup-replaces-a-bursty-encoder](backup-replaces-a-bursty-encoder.md) | A backup unseated a healthy encoder whose source comes in bursts | Partly open |
 | [bands-wait-for-a-long-segment](bands-wait-for-a-long-segment.md) | In parts, a segment of over 2 s showed the old bands for more than 4 s |  |
 | [browsers-playlists-were-short](browsers-playlists-were-short.md) | Browsers started with a playlist of two target durations |  |
 | [change-after-a-pause-stalls-a-modest-line](change-after-a-pause-stalls-a-modest-line.md) | A change after a long pause stalled the player module on a line with little room |  |
@@ -127,7 +127,7 @@ An entry that is not marked open may still end with a part that remains.
 | [new-init-in-an-hls-source](new-init-in-an-hls-source.md) | A new init in an HLS source made ingest publish garbage |  |
 | [no-processor-left-for-a-lost-site](no-processor-left-for-a-lost-site.md) | Edges admitted viewers until their processor was full, so a lost site made video late | Partly open |
 | [no-score-after-the-end](no-score-after-the-end.md) | The watch page had no score after the end, or waited for good |  |
-| [no-seeking-in-fmp4-playlists](no-seeking-in-fmp4-playlists.md) | `ss` and `stream_loop` fail with an HLS recording in fMP4 |  |
+| [no-seeking-in-fmp4-playlists](no-seeking-in-fmp4-playlists.md) | `ss` and `stream_loop` failed with an HLS recording in fMP4 |  |
 | [official-taken-for-a-player](official-taken-for-a-player.md) | A referee with a numeric id was taken for the player with that number |  |
 | [old-match-retired-its-namesake](old-match-retired-its-namesake.md) | Work meant for a deleted match was done to a later match of the same name |  |
 | [old-revocations-tie-in-a-restore](old-revocations-tie-in-a-restore.md) | Restoring a backup of 0.4.0 undid that release's later revocations |  |
@@ -221,7 +221,7 @@ An entry that is not marked open may still end with a part that remains.
 | [sponsor-changed-within-a-segment](sponsor-changed-within-a-segment.md) | A change of sponsors rewrote parts that had already been served |  |
 | [sponsor-link-missed-its-band](sponsor-link-missed-its-band.md) | On a phone on its side, the sponsor's link missed its band |  |
 | [squeeze-keeps-too-few-on-time](squeeze-keeps-too-few-on-time.md) | A squeeze keeps under a third of the simplest players who fit on time | Open |
-| [stale-choices-crossed-a-full-link](stale-choices-crossed-a-full-link.md) | A response that a full link held up showed choices that were over 4 s old |  |
+| [stale-choices-crossed-a-full-link](stale-choices-crossed-a-full-link.md) | A response that a full link held up showed choices that were over 4 s old | Partly open |
 | [stale-copy-of-the-matches](stale-copy-of-the-matches.md) | A node answered from an old copy of the matches as if it were current |  |
 | [stale-read-kept-an-origin-out](stale-read-kept-an-origin-out.md) | One stale read from etcd would keep an origin out, or be believed |  |
 | [stall-closed-a-segment-short](stall-closed-a-segment-short.md) | A stall of 1.7 s lost the rest of a segment in parts |  |

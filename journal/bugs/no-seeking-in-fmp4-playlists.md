@@ -1,7 +1,9 @@
-# `ss` and `stream_loop` fail with an HLS recording in fMP4
+# `ss` and `stream_loop` failed with an HLS recording in fMP4
 
-Open. **Found by** a developer, a model, while checking another fix. With `ss`, no picture is decoded. With `stream_loop`, it plays once. 0.4.0 does the same.
+**Found by** a developer, a model, while checking another fix. With `ss`, no picture was decoded. With `stream_loop`, it played once. 0.4.0 did the same.
 
-**Cause,** not traced: FFmpeg's MP4 demuxer seems to lose its place when the playlist seeks. No fix has been tried.
+**Cause,** not traced: FFmpeg's MP4 demuxer seemed to lose its place when the playlist sought.
 
-It has no test.
+**Fix.** [Our own HLS client](../hls-client.md) applies both options by choosing segments, so the demuxer never seeks.
+
+**Test.** `test_hls_sources.py` plays a recording with each option.
