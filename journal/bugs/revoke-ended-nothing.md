@@ -21,9 +21,10 @@ write for each join would make joins depend on one more quorum.
 We had been wrong that such a session leaves no trace. Its shard has none, but every join is stored in its member's record. An id does not name its member, so the new lookup
 asks each shard that holds members, 64 at most, and each searches its records of that match. At 1.2 million viewers that is 19,000 records a shard. It adds nothing to a join, and is right for
 sessions of earlier releases. The command revokes first and looks afterwards, so a failed lookup stops nothing. It leaves out matches whose totals are final, which would have to be read from disk.
+The search stops at the first match that cannot answer, since matches share their replicas. It at first went on, and with those down took 38 s for nine matches.
 
 A member is looked up by their own record, and `--undo` says if they were not revoked. Both still exit with 0, since a member may be shut out before joining, and a repeat must succeed.
 
 We also weighed check digits in the id, which would call every earlier id mistyped, and the replicas' memory of recent fetches, which lasts only 10 s.
 
-**Tests.** `SignIn.ASessionIsRevokedWhicheverMatchItIsOf` and `SignIn.RevokeTellsAMistypedIdFromARealOne`.
+**Tests.** `SignIn.ASessionIsRevokedWhicheverMatchItIsOf`, `SignIn.RevokeWaitsOnlyOnceForReplicasThatAreDown` and `SignIn.RevokeTellsAMistypedIdFromARealOne`.

@@ -41,8 +41,9 @@ std::optional<std::vector<std::string>> matches_joined(const ctl::cluster_file& 
         joined.push_back(match);
       }
     } catch (const std::runtime_error& error) {
-      fmt::print(stderr, "{} could not be searched: {}\n", match, error.what());
+      fmt::print(stderr, "{} could not be searched, so the search stops there: {}\n", match, error.what());
       all_answered = false;
+      break;  // matches share their replicas, so each would wait for them in vain
     }
   }
   return all_answered || !joined.empty() ? std::optional(joined) : std::nullopt;

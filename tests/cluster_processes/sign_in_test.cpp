@@ -149,6 +149,20 @@ TEST(SignIn, RevokeTellsAMistypedIdFromARealOne) {
   EXPECT_EQ(revoke({"--member", "ana", "--undo"}), "0: The member may watch again.\n");
 }
 
+TEST(SignIn, RevokeWaitsOnlyOnceForReplicasThatAreDown) {
+  running_cluster cluster(1, 1);
+  cluster.create_match("final");
+  cluster.create_match("derby");
+  cluster.kill("s0-m0");
+  const outcome result = run_program({"revoke", "--cluster", cluster.dir(), "--member", "ana"});
+  EXPECT_EQ(result.status, 0);
+  EXPECT_THAT(result.output, HasSubstr("can no longer join"));
+  EXPECT_THAT(result.output, ::testing::Not(HasSubstr("no session")));
+  const std::string failure = "could not be searched";
+  EXPECT_THAT(result.output, HasSubstr(failure));
+  EXPECT_EQ(result.output.find(failure), result.output.rfind(failure));
+}
+
 TEST(SignIn, ARequestThatIsHeldWhenItsMemberIsRevokedIsRefused) {
   const running_cluster cluster(3, 1);
   cluster.create_match("final");
