@@ -13,7 +13,7 @@ and what has been served cannot change.
 | Have the encoder send empty boxes while it waits | Only `touchline ingest` would. |
 | **Wait while the upload is connected** | Chosen. |
 
-**Fix.** The origin that has the upload renews the segment in etcd, about 0.6 s before the others would close it. So a broken connection, and an origin that is frozen or cut off, still close it at 1.7 s,
+**Fix.** The origin that has the upload renews the segment in etcd, about 0.6 s before the others would close it. So a broken connection, and an origin that is frozen or cut off, still close it within 1.7 s,
 and steady video costs no write. A machine that loses power leaves its connection open, so renewals end after the 4.5 s at which any encoder counts as stopped. For one that sends in order they end
 after the 30 s that its tracks are waited for. A backup's takeover closes the segment at once.
 
@@ -23,5 +23,9 @@ after the 30 s that its tracks are waited for. A backup's takeover closes the se
 connected. It also plays stalls of 2 s, and requires that with no fault one of under 4 s loses nothing. The rehearsal's checker had the same rule, which was overlooked
 until its stall of 5 s made 40 viewers late. It has the same allowance and the same new demand.
 
-**Tests.** `Parts.ASourceThatStallsLosesNoPartWhileItsUploadIsConnected` and the three after it, `Multiplex.AStallInMidSegmentLosesNothing`, and `Stall` in `test_parts.py`. With the default deadlines,
+A review of that change, by a model, found that the allowance went on while the upload's origin was frozen. It now ends when that origin is frozen or cut off. The rehearsal needs no such rule, since
+its publisher sends each segment to two origins. The review also showed that the 1.7 s run from the last renewal, and not from the newest part as the manual said. With a silent source, and
+its origin frozen 1.2 s after the last part, a segment closed at 2.9 s. Any renewal must outlast the fault that ends it, and a shorter one would let a slow write to etcd lose video.
+
+**Tests.** `Parts.ASourceThatStallsLosesNoPartWhileItsUploadIsConnected` and the four after it, `Multiplex.AStallInMidSegmentLosesNothing`, and `Stall` in `test_parts.py`. With the default deadlines,
 `touchline ingest` lost no frame to stalls of 3 s and 11 s, once each.

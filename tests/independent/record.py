@@ -76,7 +76,7 @@ class Spell:
     """A stretch of time in which something was wrong."""
 
     # fault (within the model), outage (beyond it), encoder_stall, busy_host or relief (from starvation).
-    # A wrong_clock, cut_off, silent or killed is named by the addresses of its nodes.
+    # A wrong_clock, cut_off, silent, killed or held (frozen or cut off) is named by its nodes' addresses.
     # The kinds of overload are in judge/overload.py.
     kind: str
     name: str

@@ -173,6 +173,16 @@ TEST(Parts, NorDoesAnOriginThatHasItButCannotWrite) {
   EXPECT_LT(100 + rig.time_to_close_ms(), tune::abandoned_after_ms() + 150);
 }
 
+TEST(Parts, AnOriginThatFailsAmidAStallHoldsTheSegmentForNoLongerThanItsLastRenewal) {
+  for (millis stall_ms = 1000; stall_ms < 3000; stall_ms += 100) {
+    parted_origins rig;
+    const auto upload = rig.upload_half(0);
+    rig.world.run_for(stall_ms);
+    rig.etcd(0).reachable = false;
+    EXPECT_LT(rig.time_to_close_ms(), tune::abandoned_after_ms() + 150) << stall_ms;
+  }
+}
+
 TEST(Parts, AnOriginThatIsStillLoadingSealsKnowsASegmentThatClosedShort) {
   parted_origins rig;
   rig.part(0, 0, 0);

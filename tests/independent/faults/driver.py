@@ -2,8 +2,8 @@
 import asyncio
 import random
 from collections import Counter
-from contextlib import asynccontextmanager, suppress
-from typing import AsyncIterator
+from contextlib import asynccontextmanager, contextmanager, suppress
+from typing import AsyncIterator, Iterator
 
 from ..cluster import Node
 from ..record import Spell, now_ms
@@ -64,19 +64,27 @@ class Driver:
         self.day.stage.sink(Spell(kind, name, began, self.healthy_at))
         await asyncio.sleep(_CALM_S + self.dice.uniform(0, 2))
 
+    @contextmanager
+    def _held(self, nodes: list[Node]) -> Iterator[None]:
+        began = now_ms()
+        yield
+        self.day.stage.sink(Spell("held", " ".join(node.address for node in nodes), began, now_ms()))
+
     @asynccontextmanager
     async def broken(self, how: str, nodes: list[Node]) -> AsyncIterator[None]:
         machines = self.machines
         if how == "freeze":
             machines.freeze(nodes)
-            yield
+            with self._held(nodes):
+                yield
             machines.wake(nodes)
         elif how in NETWORK_FAULTS:
             assert machines.network
             machines.network.cut(nodes, [node for node in self.cluster.nodes if node not in nodes])
             if how == "isolate":
                 machines.network.cut_clients_from(nodes)
-            yield
+            with self._held(nodes):
+                yield
             machines.network.heal()
         else:
             if how == "rollback":

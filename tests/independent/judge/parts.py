@@ -65,6 +65,17 @@ def _judge_answers(match: Match, requests: list[Exchange], base: Stored) -> Iter
             yield Finding("publishing.forgotten", f"{request}, with no gap and no rival: {request.body}")
 
 
+def _held_open_until(history: History, upload: Exchange) -> int:
+    """When it ended, or its origin was frozen or cut off for too long to keep the segment open."""
+    stops = [
+        spell.began
+        for spell in history.during("held", upload.sent_at[-1], upload.ended)
+        if upload.node in spell.name.split()
+        and spell.ended > max(spell.began, upload.sent_at[-1]) + _CLOSE_MS + _ELECTION_MS
+    ]
+    return min([upload.ended, *stops])
+
+
 def _judge_short(history: History, match: Match, requests: list[Exchange], base: Stored) -> Iterator[Finding]:
     number = number_in(requests[0])
     troubled = history.during("fault", base.sent, base.complete + _CLOSE_MS)
@@ -93,7 +104,8 @@ def _judge_short(history: History, match: Match, requests: list[Exchange], base:
         newest = max([base.complete, *(at for times in sendings for at in times if at < first.ended - 300)])
         # Only a publisher that sent no further part excuses a delay. An origin that took none does not.
         stalled = (one for one in requests if parts_sent(one) == base.parts and one.began < first.ended)
-        if (connected_ms := max((one.ended - newest for one in stalled), default=0)) >= _STALL_MS.start:
+        connected_ms = max((_held_open_until(history, one) - newest for one in stalled), default=0)
+        if connected_ms >= _STALL_MS.start:
             allowed += min(connected_ms, _STALLED_CLOSE_MS - _CLOSE_MS)
         if first.ended > newest + allowed:
             yield Finding(

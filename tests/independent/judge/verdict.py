@@ -132,7 +132,8 @@ def _spell_table(history: History) -> list[str]:
     ]
     lines = ["        began   s  wait_ms  publish_ms  plain  totals_lag_ms  busy  what"]
     whole = Spell("", "the whole record", history.exchanges[0].began, history.exchanges[-1].ended)
-    for spell in [*(spell for spell in history.spells if spell.kind not in ("busy_host", "killed")), whole]:
+    listed = (spell for spell in history.spells if spell.kind not in ("busy_host", "killed", "held"))
+    for spell in [*listed, whole]:
         span = range(spell.began - 2000, spell.ended + 3000)
         freshest: dict[int, int] = {}
         for began, lag, _ in (reading for reading in lags if reading[0] in span):

@@ -83,18 +83,26 @@ class Parts(Planting):
         self.finds("parts.needlessly_short")
 
     def test_a_stall_is_waited_out_only_while_its_upload_is_connected(self) -> None:
-        def rules(sent: int, connected_until: int, served_at: int) -> list[str]:
+        def rules(sent: int, connected_until: int, served_at: int, *spells: Spell) -> list[str]:
             self.setUp()
+            self.first.url = f"http://origin:1{self.first.path}"
             self.first.sent = b"".join(PARTS[:sent]).decode("latin-1")
             self.first.sent_at = [10_000, 10_000, 13_500][:sent]
             self.first.ended, self.record.gets[5].ended = connected_until, served_at
             self.record.entries[-1].began = self.record.entries[-1].ended = 16_000
-            return [finding.rule for finding in judge_parts(History(self.record.entries))]
+            return [finding.rule for finding in judge_parts(History([*self.record.entries, *spells]))]
 
         self.assertEqual(rules(2, 16_000, 15_000), [])
         self.assertEqual(rules(2, 16_000, 15_200), ["parts.closed_late"])
         self.assertEqual(rules(2, 10_500, 12_400), ["parts.closed_late"])
         self.assertEqual(rules(3, 16_000, 12_400), ["parts.needlessly_short", "parts.closed_late"])
+        for node, thawed, served_at, found in (
+            ("origin:1", 18_000, 13_400, []),
+            ("origin:1", 18_000, 13_600, ["parts.closed_late"]),
+            ("origin:1", 12_000, 15_000, []),
+            ("origin:2", 18_000, 15_000, []),
+        ):
+            self.assertEqual(rules(2, 16_000, served_at, Spell("held", node, 11_200, thawed)), found)
 
 
 class Deliveries(Planting):
