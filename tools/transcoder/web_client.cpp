@@ -37,17 +37,24 @@ std::string escaped(const std::string& url) {
 }
 
 /// A `Set-Cookie` value as a line of a cookie file, which is the only form that binds it to one host.
-std::string cookie_line(absl::string_view cookie, const std::string& host) {
+std::string cookie_line(absl::string_view cookie, const std::string& url) {
+  std::array<char, 256> host{};
+  std::array<char, 4096> path{};
+  av_url_split(nullptr, 0, nullptr, 0, host.data(), host.size(), nullptr, path.data(), path.size(),
+               url.c_str());
+  const std::string file = path.data();
+  const std::string folder = file.substr(0, file.rfind('/', file.find('?')));
   using field = std::pair<std::string, std::string>;
   const field halves = absl::StrSplit(absl::StripAsciiWhitespace(cookie), absl::MaxSplits(';', 1));
   const field own = absl::StrSplit(halves.first, absl::MaxSplits('=', 1));
-  std::map<std::string, std::string> attributes{{"path", "/"}};
+  std::map<std::string, std::string> attributes{{"path", folder.empty() ? "/" : folder}};
   for (const absl::string_view each : absl::StrSplit(halves.second, ';')) {
     const field attribute = absl::StrSplit(absl::StripAsciiWhitespace(each), absl::MaxSplits('=', 1));
     attributes[absl::AsciiStrToLower(attribute.first)] = attribute.second;
   }
   const std::string domain = attributes["domain"];  // FFmpeg wants its port too
-  return fmt::format("{}\t{}\t{}\t{}\t0\t{}\t{}", domain.empty() ? host : domain.substr(0, domain.find(':')),
+  return fmt::format("{}\t{}\t{}\t{}\t0\t{}\t{}",
+                     domain.empty() ? host.data() : domain.substr(0, domain.find(':')),
                      domain.empty() ? "FALSE" : "TRUE", attributes["path"],
                      attributes.contains("secure") ? "TRUE" : "FALSE", own.first, own.second);
 }
@@ -132,10 +139,8 @@ web_client::web_client(const web_client& other) : web_client(other.settings_) {
 }
 
 void web_client::add_cookies(const std::string& cookies, const std::string& url) {
-  std::array<char, 256> host{};
-  av_url_split(nullptr, 0, nullptr, 0, host.data(), host.size(), nullptr, nullptr, 0, url.c_str());
   for (const absl::string_view cookie : absl::StrSplit(cookies, '\n', absl::SkipWhitespace())) {
-    curl_easy_setopt(handle_.get(), CURLOPT_COOKIELIST, cookie_line(cookie, host.data()).c_str());
+    curl_easy_setopt(handle_.get(), CURLOPT_COOKIELIST, cookie_line(cookie, url).c_str());
   }
 }
 
