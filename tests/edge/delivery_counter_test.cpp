@@ -60,6 +60,22 @@ TEST_F(counting_deliveries, a_segment_that_closes_after_its_parts_have_come_coun
   EXPECT_THAT(store.delivered, ::testing::ElementsAre(7));
 }
 
+TEST_F(counting_deliveries, parts_are_remembered_for_as_long_as_their_segment_is_open) {
+  callback(7, 1)();
+  world.run_for(100'000);
+  close(7, 2);
+  world.run_for(20'000);
+  callback(7, 2)();
+  EXPECT_THAT(store.delivered, ::testing::ElementsAre(7));
+
+  callback(8, 1)();
+  world.run_for(100'000);
+  EXPECT_EQ(store.expected.use_count(), 2);
+  match.info.set_deleted(true);
+  world.run_for(31'000);
+  EXPECT_EQ(store.expected.use_count(), 1);
+}
+
 TEST_F(counting_deliveries, one_is_expected_for_as_long_as_its_response_is_followed) {
   std::function<void()> followed = callback(7, 0);
   EXPECT_EQ(store.expected.use_count(), 2);

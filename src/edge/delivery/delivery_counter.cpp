@@ -6,7 +6,12 @@ namespace touchline::edge {
 namespace {
 
 constexpr millis sweep_ms = 1000;
+/// From the newest delivery, or from the segment's closing if that was later.
 constexpr millis abandoned_after_ms = 30'000;
+
+bool may_yet_close(const feed::match& match, segment_number number) {
+  return number >= match.next() && match.info.ended_ms() == 0 && !match.info.deleted();
+}
 
 }  // namespace
 
@@ -51,6 +56,9 @@ bool delivery_counter::count_if_whole(session_id session, parts_delivered& seen)
 /// A segment that ends before its declared last part closes after all of its parts have been delivered.
 void delivery_counter::sweep() {
   absl::erase_if(incomplete_, [this, now_ms = clock_.now_ms()](auto& each) {
+    if (may_yet_close(*each.second.match, each.second.shown.segment)) {
+      each.second.updated_ms = now_ms;
+    }
     return count_if_whole(std::get<session_id>(each.first), each.second) ||
            now_ms - each.second.updated_ms >= abandoned_after_ms;
   });
