@@ -17,6 +17,12 @@ The origin could wait a round trip before it seals each part, in case the body e
 
 **A wrong guess.** A receipt in the next segment was first ruled out, because released players take a box's receipt to be that segment's. Under a name of its own they ignore it.
 
+**Two later faults.**
+- An edge forgot a viewer's parts 30 s after the last, even if the segment was still open, which a stalled `touchline ingest` allows for just as long. A checker, a model, found `delivered` short
+  in 2 of 8 plays with a stall of 35 s, and in 2 of 2 with an outage. The 30 s now start only when the segment closes.
+- The guess learnt from segments that had closed short, unless a jump in time followed them, which bases without timestamps never show. In the independent check (`parts`, seed 7, 30 viewers), two
+  such segments in a row put the next one's receipt in its third part of four. A seal now says that it closed short. Asking for more segments before trusting the guess would only have made that rarer.
+
 **What stays.**
 - The guess still puts a receipt in the part with which an encoder's segments usually end. Without it, an app that does not read `previous` would earn nothing from an encoder that always declares too many.
   If such a segment then goes on, its receipt has come before its last part. It still counts once.
@@ -24,4 +30,4 @@ The origin could wait a round trip before it seals each part, in case the body e
   changed sponsor in between, and billed one that was never shown. It now has the receipt that was owed.
 - A segment earns nothing if the viewer changes edge in the middle, or before it gets what is owed. One edge cannot know what another showed.
 
-**Tests.** `Parts.OneThatEndsBeforeItsDeclaredLastPartEarnsWithTheNext`, `bands_in_parts.a_segment_that_ends_early…` and `counting_deliveries.a_segment_that_closes_after…`.
+**Tests.** `Parts.OneThatEndsBeforeItsDeclaredLastPartEarnsWithTheNext`, `bands_in_parts.a_segment_that_ends_early…`, `last_part.*` and `counting_deliveries.*`.

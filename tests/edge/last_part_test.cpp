@@ -12,6 +12,7 @@ struct last_part : ::testing::Test {
     sealed.set_number(match.next());
     sealed.set_source_discontinuities(discontinuities);
     sealed.set_planned_parts(declared);
+    sealed.set_closed_short(closed_short);
     sealed.set_duration_ms(parts * part_ms);
     while (sealed.parts_size() < parts) {
       sealed.add_parts()->set_duration_ms(part_ms);
@@ -36,6 +37,7 @@ struct last_part : ::testing::Test {
   int declared = 4;
   int part_ms = 500;
   int discontinuities = 0;
+  bool closed_short = false;
 };
 
 TEST_F(last_part, is_the_declared_one_after_short_segments) {
@@ -50,6 +52,13 @@ TEST_F(last_part, is_the_declared_one_however_many_segments_were_abandoned) {
   for (; discontinuities < 50; ++discontinuities) {
     publish(1);
   }
+  EXPECT_EQ(parts_to_earn(), 4);
+}
+
+TEST_F(last_part, is_the_declared_one_after_segments_that_closed_short_with_no_jump_in_time) {
+  closed_short = true;
+  publish(2);
+  publish(3);
   EXPECT_EQ(parts_to_earn(), 4);
 }
 

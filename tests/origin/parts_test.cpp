@@ -136,6 +136,19 @@ TEST(Parts, AnAbandonedSegmentClosesShortAndKeepsItsNumber) {
   EXPECT_EQ(rig.part(1, 1, 0).status, 201);
 }
 
+TEST(Parts, ASealSaysWhetherThePublisherEndedItsSegment) {
+  parted_origins rig;
+  const auto upload = rig.upload_half(0);
+  upload->on_end();
+  rig.world.run_for(200);
+  rig.part(0, 1, 0);
+  rig.part(0, 2, 0);
+  rig.world.run_for(200);
+  EXPECT_EQ(rig.seal(0, 0).parts_size(), 2);
+  EXPECT_FALSE(rig.seal(0, 0).closed_short());
+  EXPECT_TRUE(rig.seal(0, 1).closed_short());
+}
+
 TEST(Parts, ASourceThatStallsLosesNoPartWhileItsUploadIsConnected) {
   for (const millis stall_ms : {1700, 2000, 3000, 4400}) {
     parted_origins rig;

@@ -24,8 +24,8 @@ bool reaches_usual_length(const feed::match& match, const model::seal& sealed, i
     if (earlier.planned_parts() != sealed.planned_parts()) {
       break;
     }
-    // One that a discontinuity follows was broken off, and says nothing of where the encoder ends them.
-    if (earlier.source_discontinuities() == later->source_discontinuities()) {
+    // One that closed short, or that a discontinuity follows, says nothing of where the encoder ends them.
+    if (!earlier.closed_short() && earlier.source_discontinuities() == later->source_discontinuities()) {
       (earlier.parts_size() <= parts ? in_no_longer : in_longer) += earlier.parts_size();
     }
     later = &earlier;

@@ -116,22 +116,25 @@ void closing::close_short(const match_metadata& match) {
   if (!secure(base)) {
     return;
   }
-  commit_and_go_on(
-      match.id(), close_as(match, base, describe_parts(match.video(), *base.bytes, open.planned_parts())),
-      [this, number = open.number(), parts = open.parts_size()] {
-        closed_short().Increment();
-        log::warn("a segment closed short", {{"match", match_name()}, {"segment", number}, {"parts", parts}});
-      });
+  commit_and_go_on(match.id(),
+                   close_as(match, base, describe_parts(match.video(), *base.bytes, open.planned_parts()),
+                            ended_by::origins),
+                   [this, number = open.number(), parts = open.parts_size()] {
+                     closed_short().Increment();
+                     log::warn("a segment closed short",
+                               {{"match", match_name()}, {"segment", number}, {"parts", parts}});
+                   });
 }
 
-transaction closing::close_as(const match_metadata& match, const blob& base,
-                              std::vector<model::part> parts) const {
+transaction closing::close_as(const match_metadata& match, const blob& base, std::vector<model::part> parts,
+                              ended_by ender) const {
   video_head head = match.video();
   segment_facts segment{.hash = base.hash,
                         .bytes = base.bytes->size(),
                         .place = place_published(head, *base.bytes, head.open().time_ms()),
                         .parts = std::move(parts),
-                        .planned_parts = head.open().planned_parts()};
+                        .planned_parts = head.open().planned_parts(),
+                        .closed_short = ender == ended_by::origins};
   if (head.encoders().open_run() != 0) {
     segment.tracks = encoder::close_open_segment(*head.mutable_encoders(),
                                                  encoder::describe_segment(base.hash, *base.bytes),

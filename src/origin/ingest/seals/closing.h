@@ -25,11 +25,13 @@ class closing : public operation {
   static void register_metrics();
 
  protected:
+  enum class ended_by : std::uint8_t { publisher, origins };
+
   /// Takes the next step towards closing the open segment with the parts that it has. It does not answer.
   void close_short(const match_metadata& match);
   /// Closes the open segment with these bytes, which must be secure and begin with the parts that it has.
   [[nodiscard]] transaction close_as(const match_metadata& match, const blob& base,
-                                     std::vector<model::part> parts) const;
+                                     std::vector<model::part> parts, ended_by ender) const;
 
  private:
   std::map<std::string, shared_bytes> parts_;  // by hash

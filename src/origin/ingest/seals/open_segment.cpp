@@ -48,7 +48,7 @@ bool sealing::close_open(const match_metadata& match, const blob& base, const ar
     return false;
   }
   if (open_takes_bands(match, base, arrived) && secure(base)) {
-    commit(match.id(), close_as(match, base, parts), sealed(201, open.number()));
+    commit(match.id(), close_as(match, base, parts, ended_by::publisher), sealed(201, open.number()));
   }
   return true;
 }

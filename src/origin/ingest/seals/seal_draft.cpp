@@ -78,6 +78,7 @@ model::seal make_seal(const video_head& head, const seal_facts& facts, const eve
       head.has_open() ? head.open().sponsors() : head.info().choices().sponsor_records();
   sealed.mutable_parts()->Add(facts.segment.parts.begin(), facts.segment.parts.end());
   sealed.set_planned_parts(facts.segment.planned_parts);
+  sealed.set_closed_short(facts.segment.closed_short);
   sealed.set_part_target_ms(head.previous().part_target_ms() != 0 || facts.segment.opens || !place.timing
                                 ? head.previous().part_target_ms()
                                 : manifest::choose_part_target_ms(sealed));

@@ -18,6 +18,7 @@ struct segment_facts {
   std::vector<model::track> tracks;
   std::vector<model::part> parts;
   std::uint32_t planned_parts = 0;
+  bool closed_short = false;
   bool opens = false;  // more parts are to come, so there is no base yet
 };
 
