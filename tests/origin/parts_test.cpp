@@ -53,7 +53,7 @@ class parted_origins : public three_origins {
     return sink;
   }
   millis time_to_close_ms() {
-    return world.run_until([this] { return next(2) == 1; }, 20'000);
+    return world.run_until([this] { return feed(2).head(first_match) && next(2) == 1; }, 20'000);
   }
   std::string base(node_id id, segment_number number) { return read(id, seal(id, number).base_hash()); }
   segment_number next(node_id id) { return feed(id).head(first_match)->next; }
