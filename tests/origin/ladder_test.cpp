@@ -386,6 +386,18 @@ TEST_F(Ladder, TrickPlayAndOtherAnglesAreLeftOutAndListed) {
   EXPECT_EQ(encoder_status_of(head()).standby_encoders, 0U);
 }
 
+TEST_F(Ladder, ACommentaryIsSilentUntilARestartedEncodersSoundComes) {
+  encode({.streams = "Ha"}, 14);
+  encode({.streams = "Mb", .started_ms = 20'000, .lateness_ms = losing("bbb.....")}, 16);
+  // The picture does not wait for a track that it has not seen yet, so b3 is too late.
+  EXPECT_EQ(play().at(1), names('a', 0, 6) + " | - - - - " + names('b', 4, 7));
+  for (segment_number number = 0; number < head().next(); ++number) {
+    ASSERT_FALSE(model::is_gap(rig.seal(0, number), 1)) << number;
+    const auto [start_ms, end_ms] = served_ms(number, 1);
+    EXPECT_NEAR(end_ms - start_ms, 2000, 100) << number;
+  }
+}
+
 TEST_F(Ladder, ALoneCommentaryThatIsLostIsSilentMeanwhile) {
   encode({.streams = "HE",
           .lateness_ms =

@@ -271,8 +271,16 @@ bool fill_with_silence(model::track_media& media, const model::track_media& last
   return true;
 }
 
+/// The init of the track's last segment, if the run that made it is still known and is no multiplex.
+const encoder_init* former_init(const encoder_state& state, const model::track& track) {
+  const encoder_run* run = find_in(state.runs(), [&track](const encoder_run& each) {
+    return each.init().hash() == track.media().init_hash();
+  });
+  return run == nullptr ? nullptr : &run->init();
+}
+
 void fill_gaps(const encoder_state& state, const std::vector<supplier>& suppliers, const media_span& led,
-               track_set& set) {
+               bool in_parts, track_set& set) {
   for (std::size_t id = 0; id < set.tracks.size(); ++id) {
     model::track& track = set.tracks[id];
     if (!track.media().hashes().empty()) {
@@ -281,14 +289,24 @@ void fill_gaps(const encoder_state& state, const std::vector<supplier>& supplier
     const published_track& known = state.tracks(static_cast<int>(id));
     const supplier* from = supplier_of(suppliers, known);
     set.late_starts[id] = 0;
-    if (const model::track* lender = lender_for(set.tracks, track, is_twin)) {
-      borrow(set, id, *lender);
-    } else if (id != 0 && from != nullptr && from->member < 0 &&
-               fill_with_silence(*track.mutable_media(), known.track().media(), from->init(), led, set)) {
-      track.set_substituted(true);
-    } else if (const model::track* other = lender_for(set.tracks, track, is_better_than_nothing)) {
-      borrow(set, id, *other);
-    } else {
+    const auto borrowed = [&](const auto& may_lend) {
+      const model::track* lender = lender_for(set.tracks, track, may_lend);
+      if (lender != nullptr) {
+        borrow(set, id, *lender);
+      }
+      return lender != nullptr;
+    };
+    const auto silenced = [&](const encoder_init* init) {
+      track.set_substituted(
+          id != 0 && init != nullptr &&
+          fill_with_silence(*track.mutable_media(), known.track().media(), *init, led, set));
+      return track.substituted();
+    };
+    const bool filled = borrowed(is_twin) ||
+                        (from != nullptr && from->member < 0 && silenced(&from->init())) ||
+                        borrowed(is_better_than_nothing) ||
+                        (from == nullptr && !in_parts && silenced(former_init(state, track)));
+    if (!filled) {
       track.mutable_media()->set_duration_ms(static_cast<std::uint32_t>(duration_ms(led)));
     }
   }
@@ -354,7 +372,7 @@ track_set take_tracks(encoder_state& state, const queued_segment& led) {
     track.set_absent(set.tracks.size() > 1 &&
                      (!present || (share.empty() && has_dropped_out(*from->run, leader, led.span))));
   }
-  fill_gaps(state, suppliers, led.span, set);
+  fill_gaps(state, suppliers, led.span, led.segment->planned_parts() > 0, set);
   if (set.tracks[0].media().hashes_size() != 1) {
     // A seal must have a base. Viewers of track 0 are not given one that is unlike it.
     const model::track& base = *find_in(set.tracks, [&led](const model::track& each) {
