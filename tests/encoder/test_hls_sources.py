@@ -60,6 +60,14 @@ class Recordings(HlsCase):
         tone = array.array("h", ffmpeg("-i - -ac 1 -ar 8000 -f s16le", self.sound_tracks()[0]))
         self.assertGreater(min(max(tone[at : at + 20]) for at in range(2000, 30000, 20)), 2000)
 
+    def test_a_byte_order_mark_is_refused_by_name(self) -> None:
+        self.package("a.m3u8", "-t 2")
+        playlist = self.folder / "a.m3u8"
+        playlist.write_text(playlist.read_text(), encoding="utf-8-sig")
+        process = self.ingest(str(playlist))
+        self.expect_exit(process, 2)
+        self.assertIn("byte order mark", self.log(process))
+
     def test_a_start_and_a_loop(self) -> None:
         for kind in ("mpegts", "fmp4"):
             with self.subTest(kind):

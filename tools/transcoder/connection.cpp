@@ -18,6 +18,8 @@ constexpr std::int64_t min_time_out_us = 2'000'000;
 /// For formats whose bytes cannot be seen. It is more than a demuxer holds back, and gives at the close.
 constexpr std::int64_t packets_of_progress = 8;
 
+constexpr unsigned utf8_byte_order_mark = 0xefbbbf;
+
 bool is_over_tcp(const std::string& scheme) {
   return scheme == "tcp" || scheme == "tls" || scheme.starts_with("http") || scheme.starts_with("rtmp") ||
          scheme.starts_with("rtsp");
@@ -79,7 +81,13 @@ void connection::open() {
     open_bytes();
   }
   if (format_ == nullptr) {
-    check(av_probe_input_buffer2(bytes(), &format_, location, nullptr, 0, 0));
+    const int probed = av_probe_input_buffer2(bytes(), &format_, location, nullptr, 0, 0);
+    if (probed == AVERROR_INVALIDDATA && avio_rb24(bytes()) == utf8_byte_order_mark) {
+      throw std::runtime_error(fmt::format(
+          "{} starts with a byte order mark, which a playlist may not have. Save it as plain UTF-8",
+          settings_.input.shown()));
+    }
+    check(probed);
   }
   is_file_ = is("dash") || (bytes_ && avio_size(bytes_.get()) > 0);
 }
