@@ -17,7 +17,10 @@ The origin could wait a round trip before it seals each part, in case the body e
 
 **A wrong guess.** A receipt in the next segment was first ruled out, because released players take a box's receipt to be that segment's. Under a name of its own they ignore it.
 
-**Two later faults.**
+**Three later faults.**
+- Delivered parts were kept apart by sponsor. A checker, a model, watched a short last segment with two sponsors, changed back and asked for its last part again. That completed the
+  first sponsor's set, so `delivered` was one too high. A part with another sponsor now starts the set afresh. Counting only parts that could earn a receipt was ruled out,
+  since it would miss parts that are fetched out of order. A part that came plain, and is fetched again with the sponsor, still completes its set.
 - An edge forgot a viewer's parts 30 s after the last, even if the segment was still open, which a stalled `touchline ingest` allows for just as long. A checker, a model, found `delivered` short
   in 2 of 8 plays with a stall of 35 s, and in 2 of 2 with an outage. The 30 s now start only when the segment closes.
 - The guess learnt from segments that had closed short, unless a jump in time followed them, which bases without timestamps never show. In the independent check (`parts`, seed 7, 30 viewers), two

@@ -60,6 +60,24 @@ TEST_F(counting_deliveries, a_segment_that_closes_after_its_parts_have_come_coun
   EXPECT_THAT(store.delivered, ::testing::ElementsAre(7));
 }
 
+TEST_F(counting_deliveries, asking_again_does_not_make_two_sponsors_one) {
+  callback(7, 1, 0)();
+  callback(7, 2, 1)();
+  close(7, 2);
+  callback(7, 2, 0)();
+  world.run_for(3000);
+  EXPECT_THAT(store.delivered, ::testing::IsEmpty());
+}
+
+TEST_F(counting_deliveries, asking_again_with_another_sponsor_does_not_undo_a_whole_segment) {
+  callback(7, 1, 0)();
+  callback(7, 2, 0)();
+  close(7, 2);
+  callback(7, 2, 1)();
+  world.run_for(3000);
+  EXPECT_THAT(store.delivered, ::testing::ElementsAre(7));
+}
+
 TEST_F(counting_deliveries, parts_are_remembered_for_as_long_as_their_segment_is_open) {
   callback(7, 1)();
   world.run_for(100'000);

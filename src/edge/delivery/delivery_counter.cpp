@@ -31,7 +31,11 @@ std::function<void()> delivery_counter::callback_for(const segment_request& requ
 }
 
 void delivery_counter::add_part(session_id session, const parts_delivered& one) {
-  const auto entry = incomplete_.try_emplace({session, one.shown.segment, one.shown.sponsor}, one).first;
+  const auto entry = incomplete_.try_emplace({session, one.shown.segment}, one).first;
+  if (entry->second.shown.sponsor != one.shown.sponsor) {
+    count_if_whole(session, entry->second);  // it may have closed since the last sweep
+    entry->second = one;
+  }
   entry->second.parts |= one.parts;
   entry->second.updated_ms = one.updated_ms;
   if (count_if_whole(session, entry->second)) {

@@ -21,7 +21,7 @@ class delivery_counter {
   std::function<void()> callback_for(const segment_request& request, impression shown);
 
  private:
-  /// Those of one segment that reached one session with one sponsor.
+  /// Those of one segment that reached one session since its sponsor last changed.
   struct parts_delivered {
     const feed::match* match = nullptr;
     impression shown;
@@ -37,7 +37,7 @@ class delivery_counter {
 
   util::scheduler& clock_;
   sessions::session_store& sessions_;
-  absl::flat_hash_map<std::tuple<session_id, segment_number, std::uint16_t>, parts_delivered> incomplete_;
+  absl::flat_hash_map<std::pair<session_id, segment_number>, parts_delivered> incomplete_;
   util::timer sweep_;
 };
 
