@@ -22,7 +22,8 @@ nothing to move. An old origin drops the new fields, and the next break is then 
 
 That was first thought enough, with an upgrade step. A tester then showed that every edge is drained in an upgrade, so after one
 restart every viewer moved from one timeline to the other, with no tag. Edges now report that they retime, and origins mark a break
-as before while they hear one that does not. An old edge that no origin hears at that moment can still disagree with the others.
+as before while any edge's last report says that it does not, until that edge is upgraded or removed. At first only recent reports counted, and an old edge that was
+frozen during a break came back with other timestamps. One that the origin has not heard since the origin itself started can still disagree with the others.
 
 ## Sound
 

@@ -49,10 +49,11 @@ class origin_status {
   [[nodiscard]] util::json snapshot() const;
   /// It has every node's report, or has waited long enough for them.
   [[nodiscard]] bool ready() const;
-  /// No edge that is heard is of a release that serves only the bases' own timestamps.
+  /// No edge last reported a release that serves only the bases' own timestamps. A silent one may come back.
   [[nodiscard]] bool edges_retime() const {
     return std::ranges::none_of(reports_, [this](const auto& each) {
-      return view_.node(each.first).role() != cluster::origin && recent_report(each.first) != nullptr &&
+      const cluster::node_entry& node = view_.node(each.first);
+      return node.role() != cluster::origin && node.state() != cluster::removed &&
              !each.second.report.retimes();
     });
   }

@@ -115,11 +115,19 @@ class Status : public ::testing::Test {
   edge_status edge{world[0], link, edge_keys, [this] { return figures; }};
 };
 
-TEST_F(Status, KnowsWhileAnEdgeThatCannotRetimeIsRunning) {
+TEST_F(Status, KnowsWhileAnEdgeThatCannotRetimeMayServe) {
   run_with_all(2);
   EXPECT_FALSE(origin.edges_retime());
+  others[1].set_retimes(true);
+  run_with_all(1);
+  EXPECT_TRUE(origin.edges_retime());
+  others[1].set_retimes(false);
+  run_with_all(1);
   others.erase(1);
   run_with_all(10);
+  change_state(1, cluster::dead);
+  EXPECT_FALSE(origin.edges_retime()) << "it may only be frozen";
+  change_state(1, cluster::removed);
   EXPECT_TRUE(origin.edges_retime());
 }
 
