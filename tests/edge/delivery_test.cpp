@@ -330,6 +330,31 @@ TEST_P(delivery, a_stock_player_that_reloads_its_playlist_is_noted_as_waiting_on
   }
 }
 
+TEST_P(delivery, a_scripts_live_playlist_starts_at_the_first_receipt_but_has_three_segments) {
+  simulated_network& net = start({.machines = 1}, 1);
+  simulated_edge& machine = net.edges[0];
+  feed::match& match = machine.feed.match(1);
+  while (match.next() < 12) {
+    feed::held_seal held;
+    held.sealed.set_number(match.next());
+    held.sealed.set_duration_ms(segment_period_ms);
+    held.sealed.set_target_duration_s(6);
+    match.seals.push_back(std::make_shared<feed::held_seal>(held));
+  }
+  edge::playlist_handler playlists(machine.core.context());
+  const std::vector<http::http_field> fields{{"User-Agent", "Mozilla/5.0"}, {"Origin", "https://a.example"}};
+  const auto master = [&](segment_number first_receipt) {
+    session_claims session = net.viewers.front().session;
+    session.first_receipt = first_receipt;
+    playlists.master({{.fields = fields}, by_hand.emplace_back().open(machine), session, match});
+    return by_hand.back().last.value().viewer_box;
+  };
+  EXPECT_THAT(master(6), ::testing::HasSubstr("/live.m3u8?from=6\n"));
+  EXPECT_THAT(master(12), ::testing::HasSubstr("/live.m3u8?from=9\n"));
+  match.info.set_ended_ms(1);
+  EXPECT_THAT(master(6), ::testing::HasSubstr("/live.m3u8\n"));
+}
+
 TEST_P(delivery, a_change_while_the_composite_is_being_made_gets_the_new_one) {
   simulated_network& net = start({.machines = 1}, 1, {.render_ms = 100});
   simulated_network::viewer& who = net.viewers.front();
