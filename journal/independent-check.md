@@ -706,3 +706,15 @@ Seeds 3201 to 3210, with partitions and wrong clocks, side by side on one host w
 - **The other half of `ladders` failed by the check's own mistake,** with 25 `pictures.frames_lost`. The judge took a track's frame length from the first two consecutive segments that anyone had fetched, and here an
   encoder was killed between those. Every later pair, with 50 frames of 512 ticks, then differed. A pair whose timeline goes backwards is now a finding itself, and sets no length.
   Going by the commonest length was tried first, and a reviewer showed that it missed a loss in most segments.
+
+### Fifteen runs, up to d9c1b6b5
+
+A model that wrote none of the changes made them with new seeds, partitions and wrong clocks, and recorded 1.46 million exchanges in all. Fourteen had no violation:
+`sites` (33581, 60317, 84211), `viewers` (41889), `origins` (17729, 72883), `members` (66107, 73051), `parts` (14657, 28467, 39971, 90803) and `ladders` (51349, 95123).
+
+**`viewers` with seed 20593 failed by the check's own mistake,** with one `bytes.plain_or_not`. A session replaced another while a site was silent, and had no receipt for a segment that was
+published 2.1 s after its join. The judge wanted one from the second segment on, but [the manual](../docs/security.md#what-one-member-can-take) has allowed 3 s there since 0.5.0.
+For such a join during a fault the judge now asks for exactly that, with self-tests at 3,000 and 3,001 ms. The same record, judged again, has no violation.
+
+The code's bound is in segments, though: `horizon_above` withholds the two after the newest that has a receipt. By reading, a join just after a segment could so go without for nearly 4 s.
+No run has shown that, and the judge would report it.

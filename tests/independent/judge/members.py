@@ -9,6 +9,7 @@ from .impressions import Book, counted_in
 _SESSIONS = 5
 _SEGMENTS_BEFORE_JOIN = 5
 _TRANSIT_MS = 300
+_SILENT_REPLICA_MS = 3000
 _ENDING_MS = 4000  # An ended session loses its place within 3 s.
 
 
@@ -29,8 +30,11 @@ def _is_over_limit(history: History, join: Exchange, by: int) -> bool:
 
 
 def must_earn(history: History, viewer: Viewer, number: int) -> bool:
-    """A session that replaces another does not earn what that one may have."""
+    """A session that replaces another does not earn what that one may have, even at a silent replica."""
     if _is_over_limit(history, viewer.join, viewer.join.ended):
+        if any(history.during(kind, viewer.join.began, viewer.join.ended) for kind in ("fault", "outage")):
+            base = viewer.match.segments.get(number)
+            return base is not None and base.sent > viewer.join.ended + _SILENT_REPLICA_MS
         base = viewer.match.segments.get(number - 1)
         return base is not None and base.sent > viewer.join.ended
     return _is_recent(viewer, number)

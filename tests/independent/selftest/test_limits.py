@@ -44,6 +44,19 @@ class Members(Planting):
         self.fetches(self.joins(1, 12_400, 6)[0], 12_800, receipt="r")
         self.finds()
 
+    def test_a_session_that_replaces_another_in_a_fault_earns_after_3_s(self) -> None:
+        for count, after_ms, fault_ends, rules in (
+            (5, 3000, 11_000, ()),
+            (5, 3001, 11_000, ("bytes.plain_or_not",)),
+            (5, 3000, 8500, ("bytes.plain_or_not",)),
+            (4, 3000, 11_000, ("bytes.plain_or_not",)),
+        ):
+            self.record.entries.append(Spell("fault", "a site is frozen", 8000, fault_ends))
+            name = self.joins(count, self.record.puts[5].began - after_ms - 10, 3)[-1]
+            body = served(5, version=0, own={"session": name, "receipt": None})
+            self.record.add("aside", "GET", f"{SESSION}/5.m4s", 12_500, 200, body=body, actor=name)
+            self.finds(*rules)
+
     def test_only_a_sixth_join_is_refused_or_ends_an_earlier_session(self) -> None:
         for count, began, rules in (
             (5, 200, ()),
