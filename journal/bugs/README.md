@@ -60,6 +60,7 @@ An entry that is not marked open may still end with a part that remains.
 | [edge-stayed-slow-beside-an-idle-link](edge-stayed-slow-beside-an-idle-link.md) | With real video on a shared link, one edge stayed slow while the link was idle | Partly open |
 | [edge-that-could-not-draw-was-healthy](edge-that-could-not-draw-was-healthy.md) | An edge that could not draw was healthy, and served no video |  |
 | [edges-called-themselves-slow-with-nobody-late](edges-called-themselves-slow-with-nobody-late.md) | Edges called themselves slow with nobody late |  |
+| [empty-fragment-reordered-tracks](empty-fragment-reordered-tracks.md) | A fragment with no samples changed the order of a segment's tracks |  |
 | [ends-of-a-recording](ends-of-a-recording.md) | `touchline ingest` published other ends of a recording than the right ones |  |
 | [erased-member-locked-out-by-a-clock](erased-member-locked-out-by-a-clock.md) | A member who was erased while the clocks were ahead could not join again |  |
 | [erasures-stop-backups](erasures-stop-backups.md) | Erasures made a slow backup fail |  |

@@ -113,6 +113,8 @@ class fragment_reader {
         return;
       }
       track = found_.tracks.insert(track, {.track_id = id});
+    } else if (is_empty(*track)) {  // tracks are in the order of their first samples
+      track = std::rotate(track, track + 1, found_.tracks.end());
     }
     found_.absolute_offsets = found_.absolute_offsets || (flags & has_base_offset) != 0;
     header.skip(width_if(flags & has_base_offset, 8) + width_if(flags & has_description_index));
