@@ -1,4 +1,5 @@
 """A member earns in at most five sessions at a time, and nothing from long before a join."""
+import re
 from collections import defaultdict
 from typing import Iterator
 
@@ -29,10 +30,19 @@ def _is_over_limit(history: History, join: Exchange, by: int) -> bool:
     return len(history.rival_joins(join, by)) >= _SESSIONS
 
 
+def _an_edge_may_be_silent(history: History, join: Exchange) -> bool:
+    """Not under a fault that names origins, etcd members or encoders, and no edge."""
+    return any(
+        re.search(r"-m\d", spell.name) or not re.search("origin|etcd|encoder", spell.name)
+        for kind in ("fault", "outage")
+        for spell in history.during(kind, join.began, join.ended)
+    )
+
+
 def must_earn(history: History, viewer: Viewer, number: int) -> bool:
     """A session that replaces another does not earn what that one may have, even at a silent replica."""
     if _is_over_limit(history, viewer.join, viewer.join.ended):
-        if any(history.during(kind, viewer.join.began, viewer.join.ended) for kind in ("fault", "outage")):
+        if _an_edge_may_be_silent(history, viewer.join):
             base = viewer.match.segments.get(number)
             return base is not None and base.sent > viewer.join.ended + _SILENT_REPLICA_MS
         base = viewer.match.segments.get(number - 1)
