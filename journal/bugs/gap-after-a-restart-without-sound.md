@@ -5,7 +5,7 @@ the AAC track had `EXT-X-GAP` for two to four segments, where the manual promise
 
 **Cause.** Silence was made for the init of the run that supplies the track. Until a segment of the new encoder's sound arrives, no run does.
 
-**Fix.** Such a track gets silence for the init of its last segment. That comes after borrowing any ordinary commentary in the same codec,
+**Fix.** Such a track gets silence for the init of its last segment, unless that was another track's. That comes after borrowing any ordinary commentary in the same codec,
 since a backup that lacks one commentary for good should give its listeners another.
 
 **Options.** Keeping each track's init in the stored state would also cover a backup with no sound at all, for as long as it plays. It was not tried.

@@ -271,12 +271,10 @@ bool fill_with_silence(model::track_media& media, const model::track_media& last
   return true;
 }
 
-/// The init of the track's last segment, if the run that made it is still known and is no multiplex.
-const encoder_init* former_init(const encoder_state& state, const model::track& track) {
-  const encoder_run* run = find_in(state.runs(), [&track](const encoder_run& each) {
-    return each.init().hash() == track.media().init_hash();
-  });
-  return run == nullptr ? nullptr : &run->init();
+/// The init of the run that last supplied the track, unless the track has since borrowed another's.
+const encoder_init* former_init(const encoder_state& state, const published_track& known) {
+  const encoder_run* run = find_run(state, known.run());
+  return run != nullptr && run->init().hash() == known.track().media().init_hash() ? &run->init() : nullptr;
 }
 
 void fill_gaps(const encoder_state& state, const std::vector<supplier>& suppliers, const media_span& led,
@@ -305,7 +303,7 @@ void fill_gaps(const encoder_state& state, const std::vector<supplier>& supplier
     const bool filled = borrowed(is_twin) ||
                         (from != nullptr && from->member < 0 && silenced(&from->init())) ||
                         borrowed(is_better_than_nothing) ||
-                        (from == nullptr && !in_parts && silenced(former_init(state, track)));
+                        (from == nullptr && !in_parts && silenced(former_init(state, known)));
     if (!filled) {
       track.mutable_media()->set_duration_ms(static_cast<std::uint32_t>(duration_ms(led)));
     }
