@@ -43,7 +43,11 @@ void priority_arbiter::charge(priority ran, std::int64_t elapsed_us, priority_se
     }
     each.backlogged_us += elapsed_us;
     if (each.backlogged_us >= max_starvation_us) {
-      const std::int64_t earned_us = elapsed_us * min_share_percent[level] / 100;
+      // Of the whole wait, since a share of one short turn would round to nothing.
+      const auto share_of = [level](std::int64_t span_us) {
+        return span_us * min_share_percent[level] / 100;
+      };
+      const std::int64_t earned_us = share_of(each.backlogged_us) - share_of(each.backlogged_us - elapsed_us);
       const std::int64_t used_us = level == index_of(ran) ? elapsed_us : 0;
       each.owed_us = std::clamp(each.owed_us + earned_us - used_us, -max_owed_us, max_owed_us);
     }
