@@ -44,7 +44,8 @@ struct local_cluster::state {
         file(ctl::describe(folder.settings(),
                            options.program.empty() ? ctl::server_program() : options.program)),
         processes(file.nodes.size()),
-        cores(options.cores) {
+        cores(options.cores),
+        origin_cores(options.origin_cores.empty() ? options.cores : options.origin_cores) {
     if (options.steppable_clocks) {
       clocks.emplace(options.dir / "clocks", file, options.step_hold_ms);
     }
@@ -86,8 +87,9 @@ struct local_cluster::state {
       process.earlier_cpu_s += process.child->cpu_s();
       process.earlier_peak_mib = std::max(process.earlier_peak_mib, process.child->peak_rss_mib());
     }
-    process.child = std::make_unique<ctl::child_process>(ctl::child_options{
-        clocks ? clocks->command_for(node) : node.argv, folder.log_file(name), cores, group_of(name)});
+    process.child = std::make_unique<ctl::child_process>(
+        ctl::child_options{clocks ? clocks->command_for(node) : node.argv, folder.log_file(name),
+                           node.role == ctl::process_role::edge ? cores : origin_cores, group_of(name)});
     node.pid = process.child->pid();
     if (clocks) {
       clocks->started(node.pid);
@@ -134,6 +136,7 @@ struct local_cluster::state {
   ctl::cluster_file file;
   std::vector<node_process> processes;  // in the order of file.nodes
   std::vector<int> cores;
+  std::vector<int> origin_cores;
   std::optional<stepped_clocks> clocks;
   std::map<std::string, gid_t> groups;
   std::vector<std::string> starting;  // started, not killed on purpose, and not yet seen healthy

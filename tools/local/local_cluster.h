@@ -32,6 +32,7 @@ struct local_cluster_options {
   bool steppable_clocks = false;       // see stepped_clocks.h
   std::optional<millis> step_hold_ms;  // their clock_step_hold_ms, so that a test need not wait an hour
   std::vector<int> cores;              // every node is confined to these, if there are any
+  std::vector<int> origin_cores;       // origins and etcd are confined to these instead, if there are any
   /// As in the settings file, for a new cluster.
   bool https = false;
   std::string certificate_file;

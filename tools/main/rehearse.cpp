@@ -109,6 +109,8 @@ action declare(CLI::App& app) {
   app.add_flag("--no-distance", settings.no_distance, "Put no delay between sites")->excludes(cluster);
   add_cores_option(app, "--server-cpus", settings.server_cores, "Confine the nodes to these cores")
       ->excludes(cluster);
+  add_cores_option(app, "--origin-cpus", settings.origin_cores, "Confine the origins to these cores instead")
+      ->excludes(cluster);
   add_cores_option(app, "--worker-cpus", settings.worker_cores, "Confine the viewers to these cores");
   auto* workers =
       app.add_option("--workers", settings.workers, "Processes that play viewers (enough for the audience)")

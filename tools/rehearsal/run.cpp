@@ -90,6 +90,7 @@ class own_cluster {
         .emulate_distance = !options.no_distance,
         .steppable_clocks = std::ranges::count(settings.happenings, action::clock, &happening::what) > 0,
         .cores = options.server_cores,
+        .origin_cores = options.origin_cores,
         .https = settings.network.https});
     nodes_->wait_until_healthy(start_timeout_ms);
     share_network(settings.network, !options.no_distance);

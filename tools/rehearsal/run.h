@@ -21,6 +21,7 @@ struct run_options {
   std::uint32_t threads = 0;
   std::uint16_t first_port = 8100;
   std::vector<int> server_cores;
+  std::vector<int> origin_cores;
   std::vector<int> worker_cores;
   millis start_at_ms = 0;
   bool no_distance = false;
