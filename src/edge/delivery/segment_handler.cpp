@@ -98,7 +98,8 @@ void segment_handler::hold(const session_request& request, viewer_slot& viewer, 
       .track = request.track,
       .part = query.part,
       .has_wait = query.has_wait,
-      .survives_reset = query.has_wait ? reset_tolerance::always : reset_tolerance_of(request.http),
+      // One that asks with `wait` follows the failover rules.
+      .survives_reset = query.has_wait ? reset_tolerance::always : quirks_of(request.http).survives_reset,
       .early = early,
       .hops = query.hops};
   if (std::exchange(viewer.redirect_due, false) && !edge_.sessions.leased(viewer.lease, now_ms) &&

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "edge/delivery/answer_deadlines.h"
-#include "edge/delivery/reset_tolerance.h"
 #include "edge/delivery/viewer_table.h"
+#include "edge/routes/player_quirks.h"
 #include "feed/follower.h"
 #include "http/response_handle.h"
 #include "model/tracks.h"

@@ -1,24 +1,55 @@
 #include "edge/routes/player_quirks.h"
 
+#include <algorithm>
+#include <array>
+
 namespace touchline::edge {
+namespace {
+
+using enum reset_tolerance;
+
+struct native_player {
+  std::string_view product;  // anywhere in User-Agent
+  player_quirks quirks;
+};
+
+constexpr player_quirks mpv{.keeps_init = true, .takes_one_url = true, .survives_reset = never};
+constexpr player_quirks of_a_device{.survives_reset = before_first_byte};
+
+constexpr auto native_players = std::to_array<native_player>({
+    {"Lavf/",
+     {.keeps_init = true, .reads_default_from_init = true, .takes_one_url = true, .survives_reset = never}},
+    {"libmpv", mpv},
+    {"mpv ", mpv},
+    {"VLC/", {.takes_one_url = true, .survives_reset = never}},
+    {"GStreamer", {.takes_one_url = true, .survives_reset = before_first_byte}},
+    {"AppleCoreMedia", of_a_device},
+    {"ExoPlayer", of_a_device},
+    {"AndroidXMedia3", of_a_device},
+    {"Dalvik", of_a_device},
+});
+
+}  // namespace
 
 player_quirks quirks_of(const http::request& request) {
   const std::string_view agent = request.header("User-Agent");
   const auto names = [agent](std::string_view product) {
     return agent.find(product) != std::string_view::npos;
   };
-  if (agent.starts_with("Mozilla/")) {
-    const bool from_media_element = !request.header("Range").empty();  // scripts ask for a playlist whole
-    const bool from_page = !request.header("Origin").empty() || !request.header("Referer").empty();
-    return {.takes_one_url = from_media_element && names("Chrome/"),
-            .in_browser = true,
-            .in_page = from_page && !from_media_element};
+  const auto* const known = std::ranges::find_if(native_players, names, &native_player::product);
+  player_quirks quirks = known != native_players.end() ? known->quirks : player_quirks{};
+  // Scripts ask for playlists and segments whole. A browser's own <video> asks for a range.
+  const bool asks_for_range = !request.header("Range").empty();
+  if (asks_for_range) {
+    quirks.survives_reset = never;
   }
-  const bool is_ffmpeg = agent.starts_with("Lavf/");
-  const bool on_libavformat = is_ffmpeg || agent.starts_with("libmpv") || agent.starts_with("mpv ");
-  return {.keeps_init = on_libavformat,
-          .reads_default_from_init = is_ffmpeg,
-          .takes_one_url = on_libavformat || names("VLC/") || agent.starts_with("GStreamer")};
+  if (agent.starts_with("Mozilla/")) {
+    const bool from_page = !request.header("Origin").empty() || !request.header("Referer").empty();
+    quirks.takes_one_url |= asks_for_range && names("Chrome/");
+    quirks.in_browser = true;
+    quirks.in_page = from_page && !asks_for_range;
+  }
+  return quirks;
 }
 
 }  // namespace touchline::edge

@@ -1,9 +1,17 @@
-// What the player behind a request needs of its playlists, where that differs from what HLS asks for.
+// What the player behind a request needs, where that differs from what HLS and HTTP ask for.
 #pragma once
 
 #include "http/messages.h"
 
 namespace touchline::edge {
+
+/// When a player survives a reset, and asks for the segment again. A reset is the only way to take back a
+/// segment that the kernel has. journal/bugs/stale-choices-crossed-a-full-link.md has what each player did.
+enum class reset_tolerance : std::uint8_t {
+  always,
+  before_first_byte,  // it parses a segment as it comes
+  never,              // it also skips the segment, or hangs if the network loses the reset
+};
 
 struct player_quirks {
   /// It keeps the rendition that it starts with, and ignores any later EXT-X-MAP.
@@ -17,6 +25,7 @@ struct player_quirks {
   bool in_browser = false;
   /// It is a page's script, and not the browser's or the television's own player.
   bool in_page = false;
+  reset_tolerance survives_reset = reset_tolerance::always;
 };
 
 player_quirks quirks_of(const http::request& request);
