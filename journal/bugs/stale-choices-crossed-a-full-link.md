@@ -18,7 +18,7 @@ version. It had two bugs, which a delivery tester, a model, found on real proces
 
 **Fix.** A response lasts while the replicas go on confirming its version, and at least for its segment's length. A download that has outlived its slot reads the session from the
 replicas itself, which was the real want behind the 23 resets. The server asks the kernel first, so a response that has arrived causes no read. Every client is
-reset, except the players that the trials below showed to be harmed (`reset_tolerance`).
+reset, except the players that the trials below showed to be harmed (`player_quirks`).
 
 Two more ways round the expiry were closed by [following each response by its own offsets](../exchanges.md): a second request on the connection replaced the first one's expiry, and a
 client that had finished sending had its socket closed, with the response still in the kernel.
@@ -76,6 +76,12 @@ hls.js in WebKitGTK seemed to stop for good at a reset. Its log said why: with o
 | Keep a lease for as long as a response is followed | Every viewer who had moved would hold a second one until its old connection was looked at. |
 | Confirm a change only once the old responses have arrived | The viewer sees the same picture, and hears of the change later. Another edge could not know when to confirm. |
 | Keep the bytes back until the socket can send them | A segment of 4 KB is all in flight at once, and a large one's sample sizes have left with its first bytes. |
+
+**Streamed bodies do not close it.** They were the last idea left: write a native player's segment piece by piece, each under a lease of its own, as the socket drains.
+That was ruled out by reasoning, and not run. The choices are in a segment's first piece, in its boxes and in the bands of its key frame. That piece is written under a good
+lease, and the link holds it up afterwards. From then on TCP can only deliver those same bytes, or reset the connection. So the player still gets old choices late, and
+the only gain would be a redraw later in that segment, for matches in parts. Ending the body early is no better than a reset, since the old bytes come first.
+Withdrawing one response needs a transport that can drop bytes that it has sent, such as QUIC's `RESET_STREAM`, which none of these players uses for HLS.
 
 **Cost.** A download that is already slower than its video can be cut short if its viewer has just changed choices, or its edge has lost its replicas.
 
