@@ -17,10 +17,12 @@ The origin could wait a round trip before it seals each part, in case the body e
 
 **A wrong guess.** A receipt in the next segment was first ruled out, because released players take a box's receipt to be that segment's. Under a name of its own they ignore it.
 
-**Three later faults.**
+**Four later faults.**
 - Delivered parts were kept apart by sponsor. A checker, a model, watched a short last segment with two sponsors, changed back and asked for its last part again. That completed the
-  first sponsor's set, so `delivered` was one too high. A part with another sponsor now starts the set afresh. Counting only parts that could earn a receipt was ruled out,
+  first sponsor's set, so `delivered` was one too high. A part with another sponsor then started the set afresh. Counting only parts that could earn a receipt was ruled out,
   since it would miss parts that are fetched out of order. A part that came plain, and is fetched again with the sponsor, still completes its set.
+- That left `delivered` one too low, as a reader, a model, saw. A part that was fetched again with another sponsor wiped out a set that went on to be complete. So did a later copy whose
+  connection reported first. Copies are now ordered as they were sent, and a segment counts if, from some request on, each part's first copy had the same sponsor.
 - An edge forgot a viewer's parts 30 s after the last, even if the segment was still open, which a stalled `touchline ingest` allows for just as long. A checker, a model, found `delivered` short
   in 2 of 8 plays with a stall of 35 s, and in 2 of 2 with an outage. The 30 s now start only when the segment closes.
 - The guess learnt from segments that had closed short, unless a jump in time followed them, which bases without timestamps never show. In the independent check (`parts`, seed 7, 30 viewers), two

@@ -78,6 +78,38 @@ TEST_F(counting_deliveries, asking_again_with_another_sponsor_does_not_undo_a_wh
   EXPECT_THAT(store.delivered, ::testing::ElementsAre(7));
 }
 
+TEST_F(counting_deliveries, asking_again_with_another_sponsor_does_not_undo_the_first_parts) {
+  close(7, 3);
+  callback(7, 1, 0)();
+  callback(7, 2, 0)();
+  callback(7, 1, 1)();
+  callback(7, 3, 0)();
+  EXPECT_THAT(store.delivered, ::testing::ElementsAre(7));
+}
+
+TEST_F(counting_deliveries, the_order_of_sending_decides_and_not_that_of_the_reports) {
+  close(7, 2);
+  close(8, 2);
+  callback(7, 1, 0)();
+  const auto first_copy = callback(7, 2, 0);
+  callback(7, 2, 1)();
+  first_copy();
+
+  callback(8, 1, 0)();
+  const auto with_another = callback(8, 2, 1);
+  callback(8, 2, 0)();
+  with_another();
+  EXPECT_THAT(store.delivered, ::testing::ElementsAre(7));
+}
+
+TEST_F(counting_deliveries, a_segment_that_is_started_again_counts_for_the_new_sponsor) {
+  close(7, 2);
+  callback(7, 1, 0)();
+  callback(7, 1, 1)();
+  callback(7, 2, 1)();
+  EXPECT_THAT(store.delivered, ::testing::ElementsAre(7));
+}
+
 TEST_F(counting_deliveries, parts_are_remembered_for_as_long_as_their_segment_is_open) {
   callback(7, 1)();
   world.run_for(100'000);

@@ -1,12 +1,15 @@
 #include "edge/delivery/delivery_counter.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace touchline::edge {
 namespace {
 
 constexpr millis sweep_ms = 1000;
-/// From the newest delivery, or from the segment's closing if that was later.
+/// Changes of sponsor within one segment, beyond which the oldest are forgotten.
+constexpr std::size_t max_runs = 8;
+/// From the newest part, or from the segment's closing if that was later.
 constexpr millis abandoned_after_ms = 30'000;
 
 bool may_yet_close(const feed::match& match, segment_number number) {
@@ -20,51 +23,90 @@ std::function<void()> delivery_counter::callback_for(const segment_request& requ
     return nullptr;
   }
   const session_claims& claims = request.viewer->place.session;
-  return [this, match = request.match, session = claims.session, shown, part = request.part,
-          expected = sessions_.expect_delivery(claims.match, claims.session)] {
-    if (part == 0) {
-      sessions_.note_delivery(match->info.id(), session, shown);
-    } else {
-      add_part(session, {match, shown, 1ULL << part, expected, clock_.now_ms()});
-    }
-  };
+  auto expected = sessions_.expect_delivery(claims.match, claims.session);
+  if (request.part == 0) {
+    return [this, match = claims.match, session = claims.session, shown, expected = std::move(expected)] {
+      sessions_.note_delivery(match, session, shown);
+    };
+  }
+  const segment_key key{claims.session, shown.segment};
+  return [this, key, run_id = note_sent(key, request, shown), part = request.part,
+          expected = std::move(expected)] { note_arrived(key, run_id, part); };
 }
 
-void delivery_counter::add_part(session_id session, const parts_delivered& one) {
-  const auto entry = incomplete_.try_emplace({session, one.shown.segment}, one).first;
-  if (entry->second.shown.sponsor != one.shown.sponsor) {
-    count_if_whole(session, entry->second);  // it may have closed since the last sweep
-    entry->second = one;
+std::uint64_t delivery_counter::note_sent(const segment_key& key, const segment_request& request,
+                                          impression shown) {
+  segment_in_parts& seen = incomplete_[key];
+  if (seen.runs.empty()) {
+    seen.match = request.match;
+    seen.expected = sessions_.expect_delivery(request.viewer->place.session.match, key.first);
   }
-  entry->second.parts |= one.parts;
-  entry->second.updated_ms = one.updated_ms;
-  if (count_if_whole(session, entry->second)) {
-    incomplete_.erase(entry);
-  } else if (!sweep_.pending()) {
+  if (seen.runs.empty() || seen.runs.back().shown.sponsor != shown.sponsor) {
+    if (seen.runs.size() == max_runs) {
+      seen.runs.erase(seen.runs.begin());
+    }
+    seen.runs.push_back({.id = ++runs_begun_, .shown = shown});
+  }
+  seen.runs.back().sent.set(request.part);
+  seen.updated_ms = clock_.now_ms();
+  if (!sweep_.pending()) {
     sweep_.every(sweep_ms, [this] { sweep(); });
   }
+  return seen.runs.back().id;
 }
 
-bool delivery_counter::count_if_whole(session_id session, parts_delivered& seen) {
-  const auto closed = seen.match->find(seen.shown.segment);
-  const bool whole = closed && std::cmp_equal(seen.parts.count(), closed->sealed.parts_size());
-  if (whole) {
-    sessions_.note_delivery(seen.match->info.id(), session, seen.shown);
+void delivery_counter::note_arrived(const segment_key& key, std::uint64_t run_id, std::uint16_t part) {
+  const auto entry = incomplete_.find(key);
+  if (entry == incomplete_.end()) {
+    return;
   }
-  if (closed) {
-    seen.expected.reset();
+  segment_in_parts& seen = entry->second;
+  if (auto* const found = std::ranges::find(seen.runs, run_id, &run::id); found != seen.runs.end()) {
+    found->arrived.set(part);
+    seen.updated_ms = clock_.now_ms();
   }
-  return whole;
+  if (count_if_whole(key, seen)) {
+    incomplete_.erase(entry);
+  }
+}
+
+delivery_counter::part_set delivery_counter::shown_from(std::span<const run> runs) {
+  part_set shown;
+  part_set with_it;
+  part_set with_another;
+  for (const run& each : runs) {
+    if (each.shown.sponsor == runs.front().shown.sponsor) {
+      with_it |= each.sent;
+      shown |= each.arrived & ~with_another;
+    } else {
+      with_another |= each.sent & ~with_it;
+    }
+  }
+  return shown;
+}
+
+bool delivery_counter::count_if_whole(const segment_key& key, segment_in_parts& seen) {
+  const auto closed = seen.match->find(key.second);
+  if (!closed) {
+    return false;
+  }
+  seen.expected.reset();
+  for (std::span<const run> runs = seen.runs; !runs.empty(); runs = runs.subspan(1)) {
+    if (std::cmp_equal(shown_from(runs).count(), closed->sealed.parts_size())) {
+      sessions_.note_delivery(seen.match->info.id(), key.first, runs.front().shown);
+      return true;
+    }
+  }
+  return false;
 }
 
 /// A segment that ends before its declared last part closes after all of its parts have been delivered.
 void delivery_counter::sweep() {
   absl::erase_if(incomplete_, [this, now_ms = clock_.now_ms()](auto& each) {
-    if (may_yet_close(*each.second.match, each.second.shown.segment)) {
+    if (may_yet_close(*each.second.match, each.first.second)) {
       each.second.updated_ms = now_ms;
     }
-    return count_if_whole(std::get<session_id>(each.first), each.second) ||
-           now_ms - each.second.updated_ms >= abandoned_after_ms;
+    return count_if_whole(each.first, each.second) || now_ms - each.second.updated_ms >= abandoned_after_ms;
   });
   if (incomplete_.empty()) {
     sweep_.stop();

@@ -1,8 +1,13 @@
 // Tells the session store of segments that reach a player whole with the sponsor in the picture, whether they
 // come in one response or in parts.
+//
+// A player shows the first copy that it gets of each part, unless it starts the segment again. So a segment
+// counts if, from some request on, the first copy of every part had the same sponsor, and all have arrived.
+// Copies are ordered by when they were sent, since connections report their arrival in any order.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <bitset>
 #include <functional>
@@ -17,27 +22,43 @@ class delivery_counter {
   delivery_counter(util::scheduler& clock, sessions::session_store& sessions)
       : clock_(clock), sessions_(sessions), sweep_(clock) {}
 
-  /// For the `on_delivered` of a response that shows a sponsor. Empty if it cannot count.
+  /// For the `on_delivered` of a response that shows a sponsor, and is about to be sent. Empty if it cannot
+  /// count.
   std::function<void()> callback_for(const segment_request& request, impression shown);
 
  private:
-  /// Those of one segment that reached one session since its sponsor last changed.
-  struct parts_delivered {
-    const feed::match* match = nullptr;
+  using part_set = std::bitset<media::max_parts + 1>;
+  using segment_key = std::pair<session_id, segment_number>;
+
+  /// Parts that were sent one after another with one sponsor.
+  struct run {
+    std::uint64_t id = 0;
     impression shown;
-    std::bitset<media::max_parts + 1> parts;
+    part_set sent;
+    part_set arrived;
+  };
+
+  /// What one session has been sent of one segment.
+  struct segment_in_parts {
+    const feed::match* match = nullptr;
+    absl::InlinedVector<run, 1> runs;
     std::shared_ptr<void> expected;  // while the segment is open, and these may prove to be all of it
     millis updated_ms = 0;
   };
 
-  void add_part(session_id session, const parts_delivered& one);
-  /// True if it counted the segment, because that has closed and these are all of its parts.
-  bool count_if_whole(session_id session, parts_delivered& seen);
+  /// Returns the id of its run.
+  std::uint64_t note_sent(const segment_key& key, const segment_request& request, impression shown);
+  void note_arrived(const segment_key& key, std::uint64_t run_id, std::uint16_t part);
+  /// The parts whose first copy in those runs has arrived, with the first run's sponsor.
+  static part_set shown_from(std::span<const run> runs);
+  /// True if it counted the segment, because that has closed and all of its parts were shown.
+  bool count_if_whole(const segment_key& key, segment_in_parts& seen);
   void sweep();
 
   util::scheduler& clock_;
   sessions::session_store& sessions_;
-  absl::flat_hash_map<std::pair<session_id, segment_number>, parts_delivered> incomplete_;
+  absl::flat_hash_map<segment_key, segment_in_parts> incomplete_;
+  std::uint64_t runs_begun_ = 0;
   util::timer sweep_;
 };
 
