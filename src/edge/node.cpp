@@ -1,4 +1,5 @@
 #include "edge/node.h"
+#include "manifest/targets.h"
 
 #include <sys/resource.h>
 
@@ -58,11 +59,16 @@ class node final : viewer_link {
                   }
                 }),
         feed_(feed::make_edge_feed(context)),
-        session_store_(sessions::make_edge_sessions(context, *feed_,
-                                                    [this](match_id id) {
-                                                      const feed::match* match = feed_->find(id);
-                                                      return match != nullptr ? &match->as_ended() : nullptr;
-                                                    })),
+        session_store_(sessions::make_edge_sessions(
+            context, *feed_,
+            [this](match_id id) {
+              const feed::match* match = feed_->find(id);
+              return match != nullptr ? &match->as_ended() : nullptr;
+            },
+            [this](match_id id) {
+              const feed::match* match = feed_->find(id);
+              return match != nullptr ? manifest::usual_segment_ms(*match) : segment_period_ms;
+            })),
         signer_(context.settings.secrets.session_keys),
         status_(context.loop, *feed_, context.settings.secrets, [this] { return figures(); }),
         compositing_threads_(context.loop, context.settings.threads, "composite"),

@@ -30,7 +30,7 @@ class edge_sessions_impl final : public edge_sessions {
         quorum_(context.clock, channel_, shards_),
         relay_(context.clock, channel_, shards_, context.view),
         deliveries_(context.clock, quorum_, context.random),
-        leases_(context.clock, quorum_, relay_, deliveries_, context.counts_deliveries),
+        leases_(context.clock, quorum_, relay_, deliveries_, context.counts_deliveries, context.segment_ms),
         delegated_(context.clock, channel_, shards_, context.view, gossip),
         client_(delegated_),
         posted_(context.clock, channel_, shards_, context.view, leases_, client_),
@@ -179,7 +179,8 @@ std::unique_ptr<edge_sessions> make_edge_sessions(const session_context& context
 
 std::unique_ptr<edge_sessions> make_edge_sessions(
     const cluster::node_context& node, cluster::gossip& gossip,
-    std::function<const model::match_info*(match_id)> find_match) {
+    std::function<const model::match_info*(match_id)> find_match,
+    std::function<millis(match_id)> segment_ms) {
   const auto highest = [find_match, known = match_id{0}]() mutable {
     while (find_match(known + 1) != nullptr) {
       ++known;
@@ -195,7 +196,7 @@ std::unique_ptr<edge_sessions> make_edge_sessions(
     return match != nullptr && receipts_closed(*match, time.proven_ms().value_or(0));
   };
   return make_edge_sessions({node.loop, node.peers, node.view, node.time, util::random_u64(), closed, highest,
-                             cluster::open_revocations(node), counts_deliveries},
+                             cluster::open_revocations(node), counts_deliveries, std::move(segment_ms)},
                             gossip,
                             store::make_sqlite_disk(node.loop, node.settings.data_dir / "ledger.db",
                                                     claim_of(node.settings.owner)));

@@ -30,7 +30,7 @@ class edge_sessions : public session_store {
 /// `find_match` gives null for a match that this machine has not heard of.
 std::unique_ptr<edge_sessions> make_edge_sessions(
     const cluster::node_context& node, cluster::gossip& gossip,
-    std::function<const model::match_info*(match_id)> find_match);
+    std::function<const model::match_info*(match_id)> find_match, std::function<millis(match_id)> segment_ms);
 std::unique_ptr<edge_sessions> make_edge_sessions(const session_context& context, cluster::gossip& gossip,
                                                   std::unique_ptr<store::disk> disk,
                                                   storage_limits limits = {});

@@ -24,6 +24,8 @@ struct session_context {
   cluster::revocation_storage revocations;
   /// False only if the match is known not to have its overlay in the picture. Edges only.
   std::function<bool(match_id)> counts_deliveries = [](match_id) { return false; };
+  /// How long the match's segments are at present. It is never 0. Edges only.
+  std::function<millis(match_id)> segment_ms = [](match_id) { return segment_period_ms; };
 };
 
 struct storage_limits {

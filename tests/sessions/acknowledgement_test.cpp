@@ -145,6 +145,7 @@ TEST_F(Acknowledgement, OfTwoThatComeBeforeTheLeaseTheLowerVersionCounts) {
 }
 
 TEST_F(Acknowledgement, AnEndedSessionsPostConfirmsExactlyWhatIsCounted) {
+  cluster.segment_ms = 1000;  // so that a lease covers two more
   const sessions::lease_id lease = at(replicas[4]).attach(viewer, true);
   at(replicas[4]).acknowledge(lease, {7, 0, 0});  // so that the lease covers 9
   world.run_for(1000);

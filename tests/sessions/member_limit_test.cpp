@@ -204,8 +204,39 @@ TEST_F(MemberLimit, WithAReplicaSilentASixthJoinEarnsOnlyAfterAllThatItMayTake) 
   }
   const admission_result sixth = join(home, new_session());
   EXPECT_EQ(sixth.ended, ids{oldest.session});
-  EXPECT_EQ(sixth.first_receipt, newest + 3) << "two more segments can come within a lease";
+  EXPECT_EQ(sixth.first_receipt, newest + 1) << "no lease can take a later one without a read";
   EXPECT_EQ(acknowledge(oldest, newest - 6), outcome::confirmed);
+}
+
+TEST_F(MemberLimit, WithAReplicaSilentASixthJoinEarnsEverySegmentThatComesOver3sLater) {
+  for (const millis segment_ms : {500, 1000, 1920, 2000, 2002, 3840, 6000}) {
+    for (const millis join_after_ms : {0, 100, 400, 700, 1200}) {
+      SCOPED_TRACE(::testing::Message() << segment_ms << " ms segments, a join after " << join_after_ms);
+      cluster.segment_ms = segment_ms;
+      ++member;
+      newest += 100;
+      const session_claims oldest{.session = {0, 0, random()}, .match = match, .member = member};
+      ASSERT_EQ(join(home, oldest).status, admission_status::admitted);
+      for (std::uint32_t joins = 1; joins < limit; ++joins) {
+        ASSERT_EQ(join(home, new_session()).status, admission_status::admitted);
+      }
+      const sessions::lease_id lease = at(home).attach(oldest, true);
+      millis came_ms = 0;
+      util::timer segments(world[home]);
+      segments.every(segment_ms, [&] {
+        came_ms = world[home].now_ms();
+        at(home).acknowledge(lease, {++newest, 0, 0});
+      });
+      world.run_for(3 * segment_ms + join_after_ms);
+      cut_off_last_two();
+      const admission_result sixth = join(home, new_session());
+      ASSERT_EQ(sixth.ended, ids{oldest.session});
+      const millis last_forgone_ms = came_ms + (millis{sixth.first_receipt} - 1 - newest) * segment_ms;
+      EXPECT_LE(last_forgone_ms - world[home].now_ms(), 3000);
+      at(home).detach(lease);
+      world.heal();
+    }
+  }
 }
 
 TEST_F(MemberLimit, WithAReplicaSilentASessionThatNeverAcknowledgedEarnsNothingThatTheSixthMay) {
@@ -231,6 +262,7 @@ TEST_F(MemberLimit, WithAReplicaSilentASessionThatNeverAcknowledgedEarnsNothingT
 }
 
 TEST_F(MemberLimit, ASilentReplicaEarnsNothingOfABacklogThatTheSixthJoinMayEarn) {
+  cluster.segment_ms = 1000;  // so that a lease covers two more
   const session_claims oldest{.session = viewer.session, .match = match, .member = member};
   ASSERT_EQ(join(home, oldest).status, admission_status::admitted);
   for (std::uint32_t joins = 1; joins < limit; ++joins) {
@@ -262,6 +294,7 @@ TEST_F(MemberLimit, ASilentReplicaEarnsNothingOfABacklogThatTheSixthJoinMayEarn)
 }
 
 TEST_F(MemberLimit, ASixthJoinEarnsFromJustAfterWhatSilentReplicasHaveTaken) {
+  cluster.segment_ms = 1000;  // so that a lease covers two more
   const session_claims oldest{.session = viewer.session, .match = match, .member = member};
   ASSERT_EQ(join(home, oldest).status, admission_status::admitted);
   for (std::uint32_t joins = 1; joins < limit; ++joins) {

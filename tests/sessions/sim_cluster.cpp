@@ -77,6 +77,7 @@ void sim_cluster::start(node_id id, bool stale_map) {
   sessions::session_context context{world[id],  world[id],      *born.view,
                                     *born.time, world.random(), [this](match_id) { return receipts_closed; }};
   context.counts_deliveries = [this](match_id) { return counts_deliveries; };
+  context.segment_ms = [this](match_id) { return segment_ms; };
   if (born.view->node(id).role() == cluster::edge) {
     born.edge = sessions::make_edge_sessions(
         context, born, std::make_unique<fake_disk>(world, id, born.media), options_.limits);

@@ -77,10 +77,11 @@ class sim_cluster {
   node_id add_machine(site_id site);
 
   fake_world world;
-  bool counts_deliveries = false;       // for every match
-  bool receipts_closed = false;         // for every match, as all edges see it
-  bool origins_have_matches = true;     // as soon as they start
-  std::optional<node_id> without_maps;  // an origin that has lost etcd, or an edge without a feed
+  bool counts_deliveries = false;         // for every match
+  millis segment_ms = segment_period_ms;  // for every match
+  bool receipts_closed = false;           // for every match, as all edges see it
+  bool origins_have_matches = true;       // as soon as they start
+  std::optional<node_id> without_maps;    // an origin that has lost etcd, or an edge without a feed
 
  private:
   void spread(node_id from, bool upward, const std::string& bytes);

@@ -45,12 +45,14 @@ void insert_if_room(run_list& runs, const impression& seen) {
 }  // namespace
 
 lease_table::lease_table(util::scheduler& clock, quorum_client& quorum, origin_relay& relay,
-                         delivery_writer& deliveries, std::function<bool(match_id)> counts_deliveries)
+                         delivery_writer& deliveries, std::function<bool(match_id)> counts_deliveries,
+                         std::function<millis(match_id)> segment_ms)
     : clock_(clock),
       quorum_(quorum),
       relay_(relay),
       deliveries_(deliveries),
       counts_deliveries_(std::move(counts_deliveries)),
+      segment_ms_(std::move(segment_ms)),
       tick_timer_(clock),
       urgent_timer_(clock),
       wake_timer_(clock) {}
@@ -180,7 +182,7 @@ void lease_table::queue_ack(lease_id lease, impression seen) {
   }
   insert_if_room(acks[held.ack_place].runs, seen);
   acks[held.ack_place].beyond_horizon |= seen.segment >= held.horizon;
-  held.in->horizon = std::max(held.in->horizon, horizon_above(seen.segment));
+  held.in->highest_ack = std::max(held.in->highest_ack.value_or(0), seen.segment);
 }
 
 void lease_table::take_confirmed(lease_id lease, std::vector<segment_number>& out) {
@@ -212,7 +214,7 @@ bool lease_table::post(match_id match, shard_id shard, const session_key& key, c
     waiting.posted[waiting.acks.size()] = std::move(done);
     waiting.acks.emplace_back(key, lease_ref{lease, slots_[lease].generation}, runs,
                               last >= slots_[lease].horizon);
-    waiting.horizon = std::max(waiting.horizon, horizon_above(last));
+    waiting.highest_ack = std::max(waiting.highest_ack.value_or(0), last);
     waiting.schedule->send_acks_by(now_ms + posted_wait_ms());
     return true;
   }
@@ -338,7 +340,7 @@ void lease_table::add_record(round& batch, lease_ref ref, const session_key& key
 lease_table::round lease_table::begin_round(const group& from, millis now_ms) const {
   return {.shard = from.shard,
           .match = from.match,
-          .horizon = from.horizon,
+          .horizon = from.highest_ack ? horizon_above(*from.highest_ack, segment_ms_(from.match)) : 0,
           .sent_ms = now_ms,
           .mark = mark_of(from)};
 }

@@ -35,7 +35,7 @@ namespace touchline::sessions {
 class lease_table {
  public:
   lease_table(util::scheduler& clock, quorum_client& quorum, origin_relay& relay, delivery_writer& deliveries,
-              std::function<bool(match_id)> counts_deliveries);
+              std::function<bool(match_id)> counts_deliveries, std::function<millis(match_id)> segment_ms);
 
   lease_id attach(const session_claims& session, bool just_joined);
   void detach(lease_id lease);
@@ -92,9 +92,9 @@ class lease_table {
     std::vector<queued_acks> acks;
     posted_acks posted;
     std::vector<lease_ref> urgent;
-    millis renewed_ms = 0;       // the sending of the last full round that succeeded
-    millis first_ack_ms = 0;     // when the oldest of `acks` was queued
-    segment_number horizon = 0;  // above every acknowledgement that has been queued
+    millis renewed_ms = 0;                      // the sending of the last full round that succeeded
+    millis first_ack_ms = 0;                    // when the oldest of `acks` was queued
+    std::optional<segment_number> highest_ack;  // that has ever been queued
     bool counts_deliveries = false;
     bool holds_mark = false;
     bool quorum_has_mark = false;
@@ -174,6 +174,7 @@ class lease_table {
   origin_relay& relay_;
   delivery_writer& deliveries_;
   std::function<bool(match_id)> counts_deliveries_;
+  std::function<millis(match_id)> segment_ms_;
   std::vector<slot> slots_;
   std::vector<lease_id> free_;
   absl::flat_hash_map<lease_id, run_list> unleased_acks_;

@@ -79,7 +79,7 @@ class posting : public std::enable_shared_from_this<posting> {
     wire::batch batch = batch_of(session_.match, session_.session);
     if (!seen_.empty()) {
       pack_mark(*batch.mutable_records(),
-                receipt_horizon{horizon_above(std::ranges::max(seen_, {}, &impression::segment).segment)});
+                receipt_horizon{std::ranges::max(seen_, {}, &impression::segment).segment + 1});
     }
     batch.set_query(wire::whole_records);
     handlers.on_answer = [self = shared_from_this()](const wire::answer& answer) {

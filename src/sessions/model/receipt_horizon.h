@@ -25,9 +25,13 @@ struct receipt_horizon {
   bool operator==(const receipt_horizon&) const = default;
 };
 
-/// It also covers the next two segments, so that their receipts need not wait for a read.
-inline segment_number horizon_above(segment_number segment) {
-  return segment + 3;
+/// A horizon also covers the segments that are due within this time, so that their receipts need not wait for
+/// a read. A session that replaces another may have to forgo those, and is promised a receipt for every
+/// segment that comes 3 s after its join. The other half second is for a segment that comes late.
+constexpr millis horizon_reach_ms = 2500;
+
+inline segment_number horizon_above(segment_number segment, millis segment_ms) {
+  return segment + 1 + static_cast<segment_number>(horizon_reach_ms / segment_ms);
 }
 
 }  // namespace touchline::sessions
