@@ -61,7 +61,7 @@ def note_fault(options: argparse.Namespace) -> bool:
         asyncio.run(asyncio.wait_for(until_healthy(Cluster(options.cluster)), RECOVERY_S))
     except TimeoutError:
         kind = "no_recovery"
-    print(json.dumps(vars(record.Spell(kind, options.name, began, record.now_ms()))))
+    print(json.dumps(vars(record.Spell(kind, options.name, began, record.now_ms(), edges=options.edges))))
     return True
 
 
@@ -178,6 +178,7 @@ def _parser() -> argparse.ArgumentParser:
     command.add_argument(
         "--seconds", type=int, default=5, help="when to start waiting for every node's health"
     )
+    command.add_argument("--edges", nargs="*", default=[], metavar="NAME", help="the edges that it hurts")
     command.add_argument("--outage", action="store_true", help="it is beyond the fault model")
 
     command = commands.add_parser("judge", parents=[judging], help="judge a record in one or more files")

@@ -83,6 +83,7 @@ class Spell:
     began: int
     ended: int
     mbit_s: float = 0  # What the network to the viewers carried, if that was limited.
+    edges: list[str] = field(default_factory=list)  # Those that a fault or outage stopped, cut off or slowed.
 
     def touches(self, began: int, ended: int) -> bool:
         return self.began <= ended and began <= self.ended

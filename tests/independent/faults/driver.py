@@ -3,7 +3,7 @@ import asyncio
 import random
 from collections import Counter
 from contextlib import asynccontextmanager, contextmanager, suppress
-from typing import AsyncIterator, Iterator
+from typing import AsyncIterator, Iterable, Iterator
 
 from ..cluster import Node
 from ..record import Spell, now_ms
@@ -22,6 +22,7 @@ class Driver:
         self.day, self.machines, self.cluster = day, machines, day.stage.cluster
         self.dice = day.stage.dice("faults")
         self.healthy_at = 0  # When the last spell ended.
+        self._hurt: list[Node] = []  # In the present spell.
 
     def site(self) -> list[Node]:
         """One site, or one machine in a network too small to lose a site."""
@@ -50,9 +51,9 @@ class Driver:
         return [player for player in self.day.audience.watching if player.session.machine in nodes]
 
     @asynccontextmanager
-    async def spell(self, name: str, kind: str = "fault") -> AsyncIterator[None]:
-        """Records the spell, which lasts until every node is healthy again."""
-        began = now_ms()
+    async def spell(self, name: str, kind: str = "fault", slowed: Iterable[Node] = ()) -> AsyncIterator[None]:
+        """Records the spell, which lasts until every node is healthy again, and the edges that it hurt."""
+        began, self._hurt = now_ms(), list(slowed)
         print(f"{began} {name}", flush=True)
         yield
         with suppress(TimeoutError):
@@ -61,7 +62,8 @@ class Driver:
         if limit.expired():
             self.day.stage.sink(Spell("no_recovery", name, began, now_ms()))
         self.healthy_at = now_ms()
-        self.day.stage.sink(Spell(kind, name, began, self.healthy_at))
+        edges = [edge.name for edge in self.cluster.edges if edge in self._hurt]
+        self.day.stage.sink(Spell(kind, name, began, self.healthy_at, edges=edges))
         await asyncio.sleep(_CALM_S + self.dice.uniform(0, 2))
 
     @contextmanager
@@ -73,6 +75,7 @@ class Driver:
     @asynccontextmanager
     async def broken(self, how: str, nodes: list[Node]) -> AsyncIterator[None]:
         machines = self.machines
+        self._hurt += nodes
         if how == "freeze":
             machines.freeze(nodes)
             with self._held(nodes):

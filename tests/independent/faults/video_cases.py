@@ -74,7 +74,9 @@ async def _fill_link(driver: Driver, network: Network, kbit_s_each: int) -> None
             player.client.close()
 
     until = now_ms() + 1000 * _FULL_LINK_S
-    async with driver.spell(f"the link of {names(site)} is full at {kbit_s_each} kbit/s each", "outage"):
+    async with driver.spell(
+        f"the link of {names(site)} is full at {kbit_s_each} kbit/s each", "outage", site
+    ):
         with network.capped(site, _ON_FULL_LINK * kbit_s_each):
             await asyncio.gather(*map(watch, range(_ON_FULL_LINK)))
 

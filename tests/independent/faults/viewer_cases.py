@@ -117,7 +117,7 @@ async def two_neighbouring_sites_go_silent(driver: Driver) -> None:
 async def machines_are_starved(driver: Driver) -> None:
     """One machine, and then every edge, runs for a tenth of the time."""
     for nodes in ([driver.dice.choice(driver.cluster.edges)], driver.cluster.edges):
-        async with driver.spell(f"starved: {names(nodes)}"):
+        async with driver.spell(f"starved: {names(nodes)}", slowed=nodes):
             await driver.machines.starve(nodes, 0.1, 8)
             relieved = now_ms() + 1000 * _RELIEF_S
     await asyncio.sleep((relieved + 4000 - now_ms()) / 1000)

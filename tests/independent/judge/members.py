@@ -1,5 +1,4 @@
 """A member earns in at most five sessions at a time, and nothing from long before a join."""
-import re
 from collections import defaultdict
 from typing import Iterator
 
@@ -31,11 +30,8 @@ def _is_over_limit(history: History, join: Exchange, by: int) -> bool:
 
 
 def _an_edge_may_be_silent(history: History, join: Exchange) -> bool:
-    """Not under a fault that names origins, etcd members or encoders, and no edge."""
     return any(
-        re.search(r"-m\d", spell.name) or not re.search("origin|etcd|encoder", spell.name)
-        for kind in ("fault", "outage")
-        for spell in history.during(kind, join.began, join.ended)
+        spell.edges for kind in ("fault", "outage") for spell in history.during(kind, join.began, join.ended)
     )
 
 

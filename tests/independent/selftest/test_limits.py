@@ -45,14 +45,14 @@ class Members(Planting):
         self.finds()
 
     def test_a_session_that_replaces_another_in_a_fault_earns_after_3_s(self) -> None:
-        for count, after_ms, nodes, fault_ends, rules in (
-            (5, 3000, "s3-m0 origin1", 11_000, ()),
-            (5, 3001, "s3-m0", 11_000, ("bytes.plain_or_not",)),
-            (5, 3000, "s3-m0", 8500, ("bytes.plain_or_not",)),
-            (4, 3000, "s3-m0", 11_000, ("bytes.plain_or_not",)),
-            (5, 3000, "origin1 etcd1", 11_000, ("bytes.plain_or_not",)),
+        for count, after_ms, edges, fault_ends, rules in (
+            (5, 3000, ["s3-m0"], 11_000, ()),
+            (5, 3001, ["s3-m0"], 11_000, ("bytes.plain_or_not",)),
+            (5, 3000, ["s3-m0"], 8500, ("bytes.plain_or_not",)),
+            (4, 3000, ["s3-m0"], 11_000, ("bytes.plain_or_not",)),
+            (5, 3000, [], 11_000, ("bytes.plain_or_not",)),
         ):
-            self.record.entries.append(Spell("fault", f"frozen: {nodes}", 8000, fault_ends))
+            self.record.entries.append(Spell("fault", "frozen: s3-m0", 8000, fault_ends, edges=edges))
             name = self.joins(count, self.record.puts[5].began - after_ms - 10, 3)[-1]
             body = served(5, version=0, own={"session": name, "receipt": None})
             self.record.add("aside", "GET", f"{SESSION}/5.m4s", 12_500, 200, body=body, actor=name)
