@@ -176,6 +176,10 @@ void origin_status::tick() {
   own.set_unready(!facts_.problem().empty());
   own.set_problem(own_problem());
   own.set_keys_generation(facts_.keys.generation);
+  own.set_features(features_of(view_.self()));
+  for (node_id id = 0; view_.knows(id); ++id) {
+    own.add_features_by_node(features_of(id));
+  }
   add_relaying(own);
   facts_.report_to_origins(own.SerializeAsString());
   edges_cut_.Set(own.cut_from_size());
@@ -256,6 +260,43 @@ const status_report* origin_status::recent_report(node_id node) const {
   return found != reports_.end() && clock_.running_ms() - found->second.at_ms < silent_after_ms
              ? &found->second.report
              : nullptr;
+}
+
+cluster::feature_set origin_status::features_of(node_id node) const {
+  if (node == view_.self()) {
+    return cluster::own_features(facts_.keys);
+  }
+  if (const auto found = reports_.find(node); found != reports_.end()) {
+    return found->second.report.features();
+  }
+  cluster::feature_set features = 0;
+  for (const node_id origin : view_.origins()) {
+    const status_report* report = recent_report(origin);
+    if (report != nullptr && std::cmp_less(node, report->features_by_node_size())) {
+      features |= report->features_by_node(static_cast<int>(node));
+    }
+  }
+  return features;
+}
+
+cluster::feature_refusal origin_status::check(cluster::feature wanted) const {
+  std::vector<std::string_view> lacking;
+  bool all_heard = true;
+  for (node_id id = 0; view_.knows(id); ++id) {
+    if (view_.node(id).state() != cluster::removed && (features_of(id) & cluster::bit_of(wanted)) == 0) {
+      lacking.emplace_back(view_.node(id).name());
+      all_heard = all_heard && (id == view_.self() || reports_.contains(id));
+    }
+  }
+  if (lacking.empty()) {
+    return {};
+  }
+  return {
+      all_heard ? 409 : 503,
+      fmt::format("This needs a release that {}{} not reported. Upgrade each node and copy its host's keys "
+                  "folder to it again, or remove the node.",
+                  lacking.front(),
+                  lacking.size() == 1 ? " has" : fmt::format(" and {} more have", lacking.size() - 1))};
 }
 
 machine_status origin_status::status_of(node_id edge) const {

@@ -14,6 +14,7 @@
 #include "admin/match_status.h"
 #include "admin/required_keys.h"
 #include "cluster/cluster_clock.h"
+#include "cluster/features.h"
 #include "cluster/gossip.h"
 #include "cluster/map_view.h"
 #include "http/http_server.h"
@@ -57,6 +58,9 @@ class origin_status {
              !each.second.report.retimes();
     });
   }
+  /// Refuses unless every node that has not been removed last reported the feature. A silent one may come
+  /// back.
+  [[nodiscard]] cluster::feature_refusal check(cluster::feature wanted) const;
   [[nodiscard]] bool missed_a_rotation() const { return required_.missed(); }
   [[nodiscard]] const required_keys& required() const { return required_; }
   /// What this origin's keys require of other nodes.
@@ -94,6 +98,8 @@ class origin_status {
   [[nodiscard]] bool behind() const;
   [[nodiscard]] bool listened_long_enough() const;
   [[nodiscard]] const status_report* recent_report(node_id node) const;
+  /// As it last reported them here, or else to another origin.
+  [[nodiscard]] cluster::feature_set features_of(node_id node) const;
   [[nodiscard]] machine_status status_of(node_id edge) const;
   [[nodiscard]] util::json describe_site(site_id id, const network_facts& known,
                                          machine_summary& network) const;

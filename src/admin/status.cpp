@@ -6,6 +6,7 @@
 
 #include "admin/status.pb.h"
 #include "admin/wait_histogram.h"
+#include "cluster/features.h"
 #include "util/metrics.h"
 
 namespace touchline::admin {
@@ -110,6 +111,7 @@ struct edge_status::state {
     message.set_problem(required.missed() ? std::string(retired_keys_problem)
                                           : problem_of(readings.back().figures));
     message.set_keys_generation(keys.generation);
+    message.set_features(cluster::own_features(keys));
     has_problem.Set(message.problem().empty() ? 0 : 1);
     message.set_snapshot_wanted(clock.now_ms() < wanted_until_ms);
     gossip.tell_origins(cluster::topic::status, message.SerializeAsString());

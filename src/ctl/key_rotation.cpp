@@ -73,7 +73,7 @@ class rotation {
       fs::remove_all(staging_);
     }
     write_copies();
-    if (signs_urls() && request_.step == rotation_step::switch_over && !request_.force) {
+    if (lasts_a_match(request_.secret) && request_.step == rotation_step::switch_over && !request_.force) {
       note_open_matches_if_switched();
     }
   }
@@ -107,8 +107,6 @@ class rotation {
     }
   }
 
-  [[nodiscard]] bool signs_urls() const { return request_.secret == "session_key"; }
-
   void rotate_secret() {
     if (request_.step == rotation_step::start) {
       state_ = {{"next", request_.value.empty() ? cluster::secrets_file::random_secret() : request_.value}};
@@ -116,12 +114,12 @@ class rotation {
       const std::string next = state_.at("next");
       state_ = {{"previous", secrets_.text(request_.secret)}};
       secrets_.set_secret(request_.secret, next);
-    } else if (signs_urls() && !request_.force) {
+    } else if (lasts_a_match(request_.secret) && !request_.force) {
       require_old_sessions_closed();
     }
   }
 
-  /// An edge signs URLs with the old key until the switch reaches it. So the matches to wait for are those
+  /// A node uses the old key until the switch reaches it. So the matches to wait for are those
   /// that are open when every node is first seen to have the switch.
   void note_open_matches(const std::vector<std::string>& open) {
     state_["open_matches"] = open;
@@ -147,7 +145,7 @@ class rotation {
     for (const std::string& match : open) {
       if (std::ranges::count(state_.at("open_matches"), json(match)) > 0) {
         throw std::runtime_error(
-            fmt::format("viewers of '{}' may hold URLs under the old key; finish an hour after it ends, or "
+            fmt::format("viewers of '{}' may need the old key; finish an hour after it ends, or "
                         "give --force to make them join again",
                         match));
       }

@@ -86,6 +86,11 @@ class follower {
   /// Gets one from a site peer or an origin. Null if none has it within a second.
   virtual void fetch(std::string_view hash, std::function<void(shared_bytes)> done) = 0;
 
+  /// The 16 bytes of a seal's key. Nothing if this node lacks the key that it is wrapped under.
+  [[nodiscard]] virtual std::optional<std::string> unwrap(const model::content_key& /*key*/) const {
+    return std::nullopt;
+  }
+
   /// Runs when a match appears, gains segments or parts, or ends, after the feed has been passed on to the
   /// site.
   virtual void watch(std::function<void(const match&)> on_change) = 0;

@@ -81,10 +81,10 @@ void print_what_follows(const ctl::rotation_request& request) {
     fmt::print("{} run: touchline rotate {} switch\n",
                request.secret == ctl::https_authority ? "Give keys/ca.pem to every client, and then" : "Then",
                request.secret);
-  } else if (request.step == ctl::rotation_step::switch_over && request.secret == "session_key") {
+  } else if (request.step == ctl::rotation_step::switch_over && ctl::lasts_a_match(request.secret)) {
     fmt::print(
-        "Then, and again once the matches that it names have closed, run: touchline rotate session_key "
-        "finish\n");
+        "Then, and again once the matches that it names have closed, run: touchline rotate {} finish\n",
+        request.secret);
   } else if (request.step == ctl::rotation_step::switch_over) {
     fmt::print("Once nothing uses the old one, run: touchline rotate {} finish\n", request.secret);
   }

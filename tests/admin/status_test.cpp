@@ -131,6 +131,27 @@ TEST_F(Status, KnowsWhileAnEdgeThatCannotRetimeMayServe) {
   EXPECT_TRUE(origin.edges_retime());
 }
 
+TEST_F(Status, RefusesAFeatureUntilEveryNodeHasReportedIt) {
+  const auto refusal = [this] { return origin.check(cluster::feature::protection); };
+  origin_keys.wrapping_keys = edge_keys.wrapping_keys = {"key"};
+  EXPECT_EQ(refusal().status, 503);
+  run_with_all(2);
+  EXPECT_EQ(refusal().status, 409);
+  for (auto& [id, report] : others) {
+    report.set_features(bit_of(cluster::feature::protection));
+  }
+  run_with_all(1);
+  EXPECT_FALSE(refusal()) << refusal().text;
+
+  edge_keys.wrapping_keys.clear();
+  run_with_all(2);
+  EXPECT_THAT(refusal().text, ::testing::HasSubstr(view.node(0).name() + " has not"));
+  change_state(0, cluster::dead);
+  EXPECT_TRUE(refusal()) << "it may only be frozen";
+  change_state(0, cluster::removed);
+  EXPECT_FALSE(refusal());
+}
+
 TEST_F(Status, ShowsLoadSpillAndWaitsOfTheLastFourSeconds) {
   world.run_for(5500);
   figures.segments_sent = 200;

@@ -79,9 +79,10 @@ class three_origins {
     made.etcd = std::make_unique<testing::fake_etcd>(node, stored);
     made.time = std::make_unique<cluster::cluster_clock>(node);
     made.time->set(wall_ms());
-    made.parts = std::make_unique<publishing>(node, *made.time, node, *made.view, *made.etcd, folder(id),
-                                              publishing_workers{soon, soon, soon, soon, soon, soon},
-                                              [this] { return edges_retime; });
+    made.parts =
+        std::make_unique<publishing>(node, *made.time, node, *made.view, *made.etcd, folder(id),
+                                     publishing_workers{soon, soon, soon, soon, soon, soon},
+                                     origin_services{.edges_retime = [this] { return edges_retime; }});
   }
   void kill(node_id id) {
     world[id].kill();

@@ -34,6 +34,8 @@ struct keys {
   accepted_tokens monitor_token;  // can only read
   std::vector<std::string> member_secrets;
   std::vector<std::string> session_keys;  // 32 bytes each: they sign session URLs and receipts
+  /// 32 bytes each: content keys are stored under them. Empty in a host's copy made by 0.5.0 or earlier.
+  std::vector<std::string> wrapping_keys;
   std::vector<rpc::link_keys> link_keys;
 
   /// Does to a secret that has been switched what its `finish` does.

@@ -67,9 +67,12 @@ secrets_file secrets_file::read(const std::filesystem::path& folder) {
         fmt::format("{} is not JSON with \"version\": {}; copy it again", path, format_version));
   }
   secrets_file file(folder, std::move(stored));
-  // Keys that were made without a monitor token still give every host the same one.
+  // Keys that were made without a monitor token or a wrapping key still give every host the same one.
   if (file.is_operators_copy() && !file.stored_.contains("monitor_token")) {
     file.stored_["monitor_token"] = util::to_hex(util::hmac_sha256(file.text("operator_token"), "monitor"));
+  }
+  if (file.is_operators_copy() && !file.stored_.contains("wrapping_key")) {
+    file.stored_["wrapping_key"] = util::to_hex(util::hmac_sha256(file.text("mesh_key"), "wrapping"));
   }
   file.check();
   return file;
@@ -156,6 +159,7 @@ keys secrets_file::for_node(std::optional<node_id> node) const {
           .monitor_token = tokens("monitor_token"),
           .member_secrets = held("member_secret"),
           .session_keys = converted(held("session_key"), key_from),
+          .wrapping_keys = converted(held("wrapping_key"), key_from),
           .link_keys = node ? link_keys_of(*node) : std::vector<rpc::link_keys>()};
 }
 
@@ -171,7 +175,9 @@ secrets_file secrets_file::for_host(const std::filesystem::path& folder, std::sp
     copy["token_digests"][name] = converted(tokens(name).digests, util::to_hex);
     copy["switched"][name] = tokens(name).switched;
   }
-  for (const auto& [name, needed] : {std::pair("member_secret", !nodes.empty()), {"session_key", has_edge}}) {
+  for (const auto& [name, needed] : {std::pair("member_secret", !nodes.empty()),
+                                     {"session_key", has_edge},
+                                     {"wrapping_key", !nodes.empty()}}) {
     if (needed) {
       copy[name] = text(name);
       copy["rotating"][name] = rotation_of(name);

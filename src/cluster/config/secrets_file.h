@@ -18,8 +18,9 @@
 
 namespace touchline::cluster {
 
-constexpr std::array<std::string_view, 6> secret_names{"publisher_token", "operator_token", "monitor_token",
-                                                       "member_secret",   "session_key",    "mesh_key"};
+constexpr std::array<std::string_view, 7> secret_names{"publisher_token", "operator_token", "monitor_token",
+                                                       "member_secret",   "session_key",    "mesh_key",
+                                                       "wrapping_key"};
 
 /// What clients present. In a host's copy the three tokens are empty.
 struct client_secrets {

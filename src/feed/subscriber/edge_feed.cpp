@@ -1,5 +1,6 @@
 #include "feed/subscriber/edge_feed.h"
 
+#include "cluster/key_wrap.h"
 #include "cluster/map_check.h"
 #include "feed/subscriber/feed_subscriber.h"
 #include "feed/subscriber/saved_feed.h"
@@ -21,6 +22,10 @@ class persistent_subscriber final : public feed_subscriber {
     }
     saved_ = version();
     saves_.every(save_period_ms, [this] { save(); });
+  }
+
+  [[nodiscard]] std::optional<std::string> unwrap(const model::content_key& key) const override {
+    return cluster::unwrap_key(node_.settings.secrets, key.wrapped());
   }
 
  private:

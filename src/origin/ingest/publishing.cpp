@@ -14,7 +14,7 @@ constexpr millis retirement_period_ms = 30'000;
 
 publishing::publishing(util::scheduler& clock, const cluster::cluster_clock& time, rpc::transport& peers,
                        const cluster::map_view& view, etcd& store, const std::filesystem::path& data_dir,
-                       const publishing_workers& workers, std::function<bool()> edges_retime)
+                       const publishing_workers& workers, origin_services services)
     : time_(time),
       local_store_(clock, data_dir / "blobs-1", workers.disk_writer, workers.disk_reader),
       blobs_(clock, peers, view, local_store_),
@@ -22,7 +22,7 @@ publishing::publishing(util::scheduler& clock, const cluster::cluster_clock& tim
       repair_(clock, local_store_, blobs_, [this] { return metadata_.needed_blobs(); }),
       checkpointer_(metadata_, workers.checkpoints),
       queue_({clock, time, view, metadata_, blobs_, checkpointer_, workers.video, workers.events,
-              workers.verifier, std::move(edges_retime)}),
+              workers.verifier, std::move(services)}),
       staged_sealer_(queue_),
       retirement_timer_(clock) {
   sealing::register_metrics();

@@ -25,10 +25,9 @@ struct publishing_workers {
 
 class publishing {
  public:
-  publishing(
-      util::scheduler& clock, const cluster::cluster_clock& time, rpc::transport& peers,
-      const cluster::map_view& view, etcd& store, const std::filesystem::path& data_dir,
-      const publishing_workers& workers, std::function<bool()> edges_retime = [] { return true; });
+  publishing(util::scheduler& clock, const cluster::cluster_clock& time, rpc::transport& peers,
+             const cluster::map_view& view, etcd& store, const std::filesystem::path& data_dir,
+             const publishing_workers& workers, origin_services services = {});
 
   [[nodiscard]] metadata_cache& feed() { return metadata_; }
   [[nodiscard]] publish_queue& requests() { return queue_; }

@@ -8,6 +8,9 @@
 namespace touchline::origin {
 namespace {
 
+/// Nodes report each second, so one that has just started is heard by then.
+constexpr millis max_wait_for_reports_ms = 2500;
+
 constexpr millis retry_pause_ms = 100;
 /// The silence after which a publisher tries another origin.
 constexpr millis publisher_timeout_ms = 500;
@@ -219,6 +222,16 @@ bool operation::follows(std::uint64_t written, std::uint64_t version,
     return true;
   }
   return false;
+}
+
+bool operation::may_use(cluster::feature wanted) {
+  const cluster::feature_refusal refusal = context_.services.check_feature(wanted);
+  if (refusal && (refusal.status != 503 || age_ms() > max_wait_for_reports_ms)) {
+    answer({refusal.status, refusal.text});
+  } else if (refusal) {
+    pause_.once(retry_pause_ms, wake_);
+  }
+  return !refusal;
 }
 
 bool operation::secure(const blob& item) {

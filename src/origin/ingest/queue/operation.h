@@ -19,6 +19,7 @@
 #include <vector>
 
 #include "cluster/cluster_clock.h"
+#include "cluster/features.h"
 #include "model/match_freshness.h"
 #include "model/types.h"
 #include "origin/blobs/replicated_blob_store.h"
@@ -35,6 +36,15 @@ struct publish_result {
   int parts_kept = 0;                     // of a segment that got 409 because it has closed short
 };
 
+class key_supplier;
+
+/// What publishing needs from the rest of its origin.
+struct origin_services {
+  std::function<bool()> edges_retime = [] { return true; };
+  cluster::feature_check check_feature = [](cluster::feature) { return cluster::feature_refusal{}; };
+  key_supplier* content_keys = nullptr;
+};
+
 struct publishing_context {
   util::scheduler& clock;
   const cluster::cluster_clock& time;
@@ -45,7 +55,7 @@ struct publishing_context {
   offload video_worker;
   offload event_worker;
   offload verifier;
-  std::function<bool()> edges_retime;
+  origin_services services;
 };
 
 /// How a request reached this origin.
@@ -112,6 +122,8 @@ class operation : public std::enable_shared_from_this<operation> {
   /// The same for a new segment or event, whose number does not say which match of this name it is for. One
   /// whose date shows that it was not sent before `earliest_ms` may be too new for any earlier match.
   bool follows_namesake(const video_head& head, millis earliest_ms);
+  /// True if every node has the feature. Otherwise it refuses the request, or waits for nodes to report.
+  bool may_use(cluster::feature wanted);
   /// True if the bytes are already safe. Otherwise it starts to make them so.
   bool secure(const blob& item);
   /// The page, or null if it is being read.
