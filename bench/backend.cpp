@@ -60,7 +60,11 @@ class backend {
     }
   }
 
-  static void answer(segment& wanted, combination choice, http::response_handle reply) {
+  void answer(segment& wanted, combination choice, http::response_handle reply) const {
+    if (!options_.folder.empty()) {
+      reply.respond({.headers = wanted.headers});
+      return;
+    }
     shared_bytes& made = wanted.made[choice];
     if (!made) {
       made = share(wanted.composer->composite(choice));
@@ -75,6 +79,7 @@ class backend {
     arrived.composer = std::move(published.composer);
     if (!options_.folder.empty()) {
       add_segment_file(options_.folder, number, arrived.composer->composite({}));
+      arrived.headers += fmt::format("X-Reproxy-URL: /files/{}.m4s\r\n", number);
     }
     for (const auto& [choice, reply] : std::exchange(arrived.held, {})) {
       answer(arrived, choice, reply);
@@ -98,7 +103,8 @@ int main(int argc, char** argv) try {
   CLI::App app("Composites segments for a cache to serve.");
   app.add_option("listen", options.listen, "host:port")->required();
   app.add_option("--forward", options.forward_to, "Other backends' URLs, to pass the feed to");
-  app.add_option("--folder", options.folder, "Where to put each segment's first combination, as a file");
+  app.add_option("--folder", options.folder,
+                 "Where to put each segment's first combination, as a file. Answers then name it");
   CLI11_PARSE(app, argc, argv);
   touchline::util::keep_freed_memory();
   touchline::io::loop loop;

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <map>
 
@@ -17,7 +18,7 @@ constexpr std::size_t viewers_a_port = 8000;
 std::string installed(const std::string& program) {
   const auto path = ctl::find_program(program);
   if (!path) {
-    throw std::runtime_error(program + " is missing: install nginx, libnginx-mod-http-lua and varnish");
+    throw std::runtime_error(program + " is missing: install h2o, nginx, libnginx-mod-http-lua and varnish");
   }
   return *path;
 }
@@ -38,6 +39,7 @@ struct nginx_tuning {
   bool pinned = true;
   bool static_file = false;
   bool https = false;
+  bool large_writes = false;
 };
 
 std::string lock_directives(const nginx_tuning& tuning) {
@@ -67,7 +69,8 @@ void start_nginx(const nginx_tuning& tuning, stage& on, std::size_t viewers) {
   }
   std::string backends;
   for (const std::string& address :
-       on.start_backends(tuning.static_file ? 1 : processes_for(on.load(), viewers), tuning.pinned)) {
+       tuning.static_file ? std::vector{on.start_file_writer()}
+                          : on.start_backends(processes_for(on.load(), viewers), tuning.pinned)) {
     backends += fmt::format("server {} max_fails=0;\n", address);
   }
   std::string listeners;
@@ -86,6 +89,7 @@ void start_nginx(const nginx_tuning& tuning, stage& on, std::size_t viewers) {
        {"@WORKERS@", std::to_string(workers)},
        {"@AFFINITY@", tuning.pinned && can_pin(on.load(), workers) ? affinity_directive(on.load()) : ""},
        {"@CERTIFICATE@", tuning.https ? "ssl_certificate certificate.pem; ssl_certificate_key key.pem;" : ""},
+       {"@RECORDS@", tuning.large_writes ? "ssl_buffer_size 256k;" : ""},
        {"@FILES@", std::to_string(file_limit())},
        {"@BACKENDS@", backends},
        {"@LISTENERS@", listeners},
@@ -138,6 +142,25 @@ void start_varnish(int rush_exponent, stage& on, std::size_t viewers) {
   }
 }
 
+void start_h2o(std::string_view version, stage& on, std::size_t /*viewers*/) {
+  on.issue_certificate();
+  const std::string backend = on.start_file_writer();
+  const std::string address = on.new_address();
+  on.add_edge(address);
+  const auto [host, port] = io::split_endpoint(address);
+  on.start({installed("h2o"), "-c",
+            write_config(on, "h2o.conf",
+                         {{geteuid() == 0 ? "@USER@" : "user: @USER@", geteuid() == 0 ? "root" : ""},
+                          {"@THREADS@", std::to_string(on.load().server_cores.size())},
+                          {"@FILES@", std::to_string(file_limit())},
+                          {"@HOST@", std::string(host)},
+                          {"@PORT@", fmt::to_string(port)},
+                          {"@SCRATCH@", on.path("")},
+                          {"@VERSION@", fmt::format("maximum-version: {}", version)},
+                          {"@SEGMENTS@", on.memory("segments")},
+                          {"@BACKEND@", backend}})});
+}
+
 void start_lean(bool https, stage& on, std::size_t viewers) {
   std::vector<std::string> argv{on.load().programs / "touchline_bench_lean", "--feed", on.new_address()};
   on.add_origin(argv.back());
@@ -165,6 +188,7 @@ std::vector<contender> all_contenders() {
   return {
       {"touchline", "defaults"},
       {.name = "touchline", .tuning = "defaults", .https = true},
+      {.name = "touchline_parts", .tuning = "defaults", .https = true, .in_parts = true},
       {"floor", "the lean server", std::bind_front(start_lean, false)},
       {.name = "floor",
        .tuning = "the lean server",
@@ -180,12 +204,19 @@ std::vector<contender> all_contenders() {
       {"varnish", "rush 3", std::bind_front(start_varnish, 3)},
       {"varnish", "rush 100", std::bind_front(start_varnish, 100)},
       {"nginx_static", "one file", std::bind_front(start_nginx, nginx_tuning{.static_file = true}), true},
+      {"nginx_static", "one file",
+       std::bind_front(start_nginx, nginx_tuning{.static_file = true, .https = true}), true, true},
+      {"nginx_static", "one file, 256 KB writes",
+       std::bind_front(start_nginx, nginx_tuning{.static_file = true, .https = true, .large_writes = true}),
+       true, true},
+      {"h2o", "one file, TLS 1.3", std::bind_front(start_h2o, "TLSv1.3"), true, true},
+      {"h2o", "one file, TLS 1.2", std::bind_front(start_h2o, "TLSv1.2"), true, true},
   };
 }
 
 contender file_server(std::string name, const std::vector<std::string>& command, std::size_t processes) {
   const auto start = [command, processes](stage& on, std::size_t viewers) {
-    on.start_backends(0);
+    on.start_file_writer();
     const std::size_t count = processes > 0 ? processes : processes_for(on.load(), viewers);
     for (std::size_t index = 0; index < count; ++index) {
       std::vector<std::string> argv = command;

@@ -15,6 +15,8 @@ struct contender {
   /// It only delivers a file, so all its viewers make the same choices.
   bool one_combination = false;
   bool https = false;
+  /// Segments are published in parts, and viewers get them as they are made.
+  bool in_parts = false;
 
   /// Its row in the results.
   [[nodiscard]] std::string row() const { return https ? name + "_https" : name; }

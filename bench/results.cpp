@@ -3,6 +3,8 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <cmath>
+#include <limits>
 #include <set>
 
 #include "search.h"
@@ -10,7 +12,7 @@
 namespace touchline::bench {
 namespace {
 
-constexpr std::string_view row = "{:<14} {:>8} {:>8}  {}\n";
+constexpr std::string_view row = "{:<16} {:>8} {:>8}  {}\n";
 
 std::size_t per_core(const workload& load, std::size_t viewers) {
   return viewers / load.server_cores.size();
@@ -50,13 +52,49 @@ std::string ratio_row(const results& found, const std::string& other) {
   return fmt::format(row, "over " + other, ratio(true), ratio(false), "");
 }
 
+/// What each further viewer took, between the smallest audience and the largest that were served rightly.
+std::string kib_a_viewer(std::vector<trial> trials) {
+  std::erase_if(trials, [](const trial& run) { return !run.fault.empty(); });
+  const auto [fewest, most] = std::ranges::minmax_element(trials, {}, &trial::viewers);
+  return trials.empty() || most->viewers < fewest->viewers * 3 / 2
+             ? "-"
+             : fmt::format("{:.0f}", (most->use.rss_bytes - fewest->use.rss_bytes) / 1024 /
+                                         static_cast<double>(most->viewers - fewest->viewers));
+}
+
+/// Processor time is compared on the first audience, which is the same for all, in each one's cheapest
+/// tuning.
+std::string hd_table(const workload& load, const results& found) {
+  constexpr std::string_view hd_row = "{:<16} {:>8} {:>8} {:>14} {:>13}  {}\n";
+  std::string table = load.line_mbit_s > 0
+                          ? fmt::format("1080p over HTTPS, on lines of {} Mbit/s\n", load.line_mbit_s)
+                          : "1080p over HTTPS\n";
+  table += fmt::format(hd_row, "server", "viewers", "us a MB", "Gbit/s a core", "KiB a viewer",
+                       "tuning and headline");
+  for (const auto& trials : found.searches) {
+    double us_a_mb = std::numeric_limits<double>::quiet_NaN();
+    for (const trial& run : trials) {
+      if (run.viewers == trials.front().viewers && run.fault.empty()) {
+        us_a_mb = std::fmin(us_a_mb, run.use.us_a_mb());
+      }
+    }
+    const trial* best = best_of(trials);
+    table += fmt::format(
+        hd_row, trials.front().name, best != nullptr ? std::to_string(per_core(load, best->viewers)) : "-",
+        fmt::format("{:.0f}", us_a_mb), fmt::format("{:.1f}", 8000 / us_a_mb), kib_a_viewer(trials),
+        best != nullptr ? fmt::format("{}, {:.0f} ms", best->tuning, *best->headline_ms) : "no trial passed");
+  }
+  return table;
+}
+
 double each(double total, std::size_t count) {
   return total / static_cast<double>(std::max<std::size_t>(count, 1));
 }
 
 util::json trial_json(const trial& run) {
-  return {{"server", run.name},     {"tuning", run.tuning}, {"viewers", run.viewers}, {"https", run.https},
-          {"passed", run.passed()}, {"fault", run.fault},   {"report", run.report}};
+  return {{"server", run.name},           {"tuning", run.tuning},           {"viewers", run.viewers},
+          {"https", run.https},           {"passed", run.passed()},         {"fault", run.fault},
+          {"us_a_mb", run.use.us_a_mb()}, {"rss_bytes", run.use.rss_bytes}, {"report", run.report}};
 }
 
 util::json floor_json(const workload& load, const trial& best) {
@@ -73,10 +111,10 @@ util::json floor_json(const workload& load, const trial& best) {
 std::string results_table(const workload& load, const results& found) {
   std::string table =
       fmt::format("\nViewers a core with the slowest 1% under {} ms; {} cores serve and {} watch; {}\n",
-                  limit_ms, load.server_cores.size(), load.viewer_cores.size(),
+                  load.limit_ms, load.server_cores.size(), load.viewer_cores.size(),
                   load.ordinary_mtu ? "MTU 1500" : "loopback's own MTU");
-  if (load.match.parts > 1) {
-    table += fmt::format("Each segment came in {} parts\n", load.match.parts);
+  if (load.hd) {
+    return table + hd_table(load, found);
   }
   table += fmt::format(row, "server", "HTTPS", "plain", "tuning and headline");
   std::set<std::string> shown;
@@ -105,7 +143,9 @@ std::string results_table(const workload& load, const results& found) {
 util::json results_json(const workload& load, const results& found) {
   util::json all{{"viewers_per_core", util::json::object()},
                  {"viewers_per_core_https", util::json::object()},
-                 {"limit_ms", limit_ms},
+                 {"limit_ms", load.limit_ms},
+                 {"hd", load.hd},
+                 {"line_mbit_s", load.line_mbit_s},
                  {"server_cores", load.server_cores},
                  {"viewer_cores", load.viewer_cores},
                  {"segment_bytes", load.match.max_segment_bytes},

@@ -27,7 +27,8 @@ struct bracket {
 
   /// The guess must shrink the bracket by a fair part.
   [[nodiscard]] double next_after(const trial& run, double precision) const {
-    const double factor = std::clamp(std::pow(limit_ms / wait_of(run), growth_power), 1 / 2.0, max_growth);
+    const double factor =
+        std::clamp(std::pow(run.limit_ms / wait_of(run), growth_power), 1 / 2.0, max_growth);
     const double guess = static_cast<double>(run.viewers) * factor;
     if (passed == 0 || std::isinf(failed)) {
       return std::clamp(guess, passed * (1 + precision), failed / (1 + precision));

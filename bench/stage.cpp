@@ -62,10 +62,12 @@ std::string stage::new_address() {
 
 std::filesystem::path stage::start(const std::vector<std::string>& argv,
                                    std::optional<std::size_t> pinned_as) {
+  return start_on(pinned_as ? std::vector{load_.server_cores.at(*pinned_as)} : load_.server_cores, argv);
+}
+
+std::filesystem::path stage::start_on(const std::vector<int>& cores, const std::vector<std::string>& argv) {
   auto log = path(
       fmt::format("{}-{}.log", std::filesystem::path(argv.at(0)).filename().string(), processes_.size()));
-  const std::vector<int> cores =
-      pinned_as ? std::vector{load_.server_cores.at(*pinned_as)} : load_.server_cores;
   processes_.emplace_back(ctl::child_options{.argv = argv, .log = log, .cores = cores});
   return log;
 }
@@ -91,6 +93,14 @@ std::vector<std::string> stage::start_backends(std::size_t count, bool pinned) {
   start(origin);
   add_origin(origin[1]);
   return addresses;
+}
+
+std::string stage::start_file_writer() {
+  std::string address = new_address();
+  start_on(load_.viewer_cores,
+           {load_.programs / "touchline_bench_backend", address, "--folder", memory("segments")});
+  add_origin(address);
+  return address;
 }
 
 void stage::add_origin(const std::string& address) {

@@ -1,4 +1,5 @@
-// The processes and files of one trial. Every process runs on the server's cores, and is stopped at the end.
+// The processes and files of one trial. They run on the server's cores unless that is said, and are
+// stopped at the end.
 #pragma once
 
 #include <list>
@@ -27,6 +28,9 @@ class stage {
   void issue_certificate();
   /// One compositing backend for each of `count` cores, and one more to take the feed. Returns the former.
   std::vector<std::string> start_backends(std::size_t count, bool pinned = false);
+  /// For a server that only delivers files. A backend on the viewers' cores takes the feed, and puts each
+  /// segment in memory("segments"). It answers a viewer's request with that file's name, once it is there.
+  std::string start_file_writer();
   /// The publisher will call this one.
   void add_origin(const std::string& address);
   /// Viewers will be spread evenly over these.
@@ -42,6 +46,8 @@ class stage {
   [[nodiscard]] const workload& load() const { return load_; }
 
  private:
+  std::filesystem::path start_on(const std::vector<int>& cores, const std::vector<std::string>& argv);
+
   const workload& load_;
   std::filesystem::path folder_;
   std::filesystem::path memory_;

@@ -10,10 +10,14 @@
 
 namespace touchline::bench {
 
-constexpr double limit_ms = 300;
+/// The product plays real video at this rate, and the other servers a stand-in of the same size.
+constexpr std::size_t hd_kbit_s = 6000;
 
 struct workload {
   publishing::match_settings match;
+  bool hd = false;
+  double line_mbit_s = 0;  // of each viewer; 0 is loopback's own speed
+  double limit_ms = 300;
   double choice_skew = 1.1;
   std::uint32_t peak_s = 10;  // after everyone has joined
   std::vector<int> server_cores;
