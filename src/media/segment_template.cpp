@@ -7,6 +7,7 @@
 #include "media/multiplex.h"
 #include "media/silence.h"
 #include "media/unsupported.h"
+#include "util/assert.h"
 
 namespace touchline::media {
 namespace {
@@ -18,6 +19,11 @@ constexpr std::size_t max_samples = 20'000;
 
 void copy_field(field_reader& from, std::string& out, std::size_t width_bytes) {
   append_number(out, from.number(width_bytes), width_bytes);
+}
+
+bool copy_sample(std::string_view sample, std::string& out) {
+  out += sample;
+  return false;
 }
 
 }  // namespace
@@ -43,7 +49,29 @@ class segment_template::builder {
     return *this;
   }
 
+  /// Any tables that the segment had give way to new ones.
+  builder& protect_with(std::optional<sample_protector> protect) {
+    if (protect) {
+      protect_.emplace(*protect);
+    }
+    return *this;
+  }
+
   std::vector<piece> build() {
+    write_segment();
+    end_piece(false);
+    return std::move(pieces_);
+  }
+
+  /// For a rewriter that leaves no gaps.
+  std::string build_whole() {
+    write_segment();
+    TOUCHLINE_ASSERT(pieces_.empty());
+    return std::move(unshared_);
+  }
+
+ private:
+  void write_segment() {
     std::string_view rest = segment_;
     while (const auto next = take_box(rest)) {
       if (next->type == "moof") {
@@ -53,12 +81,10 @@ class segment_template::builder {
       }
     }
     require(rest.empty() && samples_ > 0, "it is not an fMP4 media segment");
-    end_piece(false);
-    return std::move(pieces_);
   }
 
- private:
   struct track_header {
+    std::uint32_t id = 0;
     bool rewritten = false;
     std::uint64_t default_duration = 0;
     std::uint64_t default_size = 0;
@@ -77,6 +103,7 @@ class segment_template::builder {
     first_gap_ = gaps_;
     data_.assign(1, {});
     data_bytes_ = 0;
+    tables_.clear();
     append_box(head_, "moof", [&] {
       for (std::string_view rest = moof.content; const auto child = take_box(rest);) {
         if (child->type == "traf") {
@@ -98,10 +125,12 @@ class segment_template::builder {
     head_ += "mdat";
 
     if (patches_.empty()) {
-      unshared_ += std::exchange(head_, {});
+      unshared_ += protect_ ? cenc::add_tables(head_, tables_) : head_;
+      head_.clear();
     } else {
       end_piece(false);
-      pieces_.push_back({share(std::exchange(head_, {})), std::exchange(patches_, {})});
+      pieces_.push_back({share(std::exchange(head_, {})), std::exchange(patches_, {}), false,
+                         std::exchange(tables_, {}), std::exchange(gap_owners_, {})});
     }
     for (std::string& between_gaps : data_) {
       const bool gap_follows = &between_gaps != &data_.back();
@@ -131,7 +160,10 @@ class segment_template::builder {
     field_reader fields(find_box(traf, {"tfhd"}));
     const std::uint64_t flags = fields.skip(1).number(3);
     require((flags & has_base_offset) == 0, "its samples have absolute offsets");
-    track_header track{.rewritten = fields.u32() == track_id_,
+    const std::uint32_t track_id = fields.u32();
+    tables_.resize(protect_ ? tables_.size() + 1 : 0);
+    track_header track{.id = track_id,
+                       .rewritten = track_id == track_id_,
                        .base_offset = (flags & base_is_moof) != 0 ? moof_offset_ : next_offset_};
     fields.skip(width_if(flags & has_description_index));
     track.default_duration = (flags & has_default_duration) != 0 ? fields.u32() : frame_duration_;
@@ -150,7 +182,7 @@ class segment_template::builder {
           append_number(head_, separates_ ? separate_track_id : id, 4);
           head_ += header.rest();
         });
-      } else {
+      } else if (!protect_ || !cenc::is_table(child->type)) {
         head_ += child->whole;
         start_field = child->type == "tfdt" ? head_.size() - 8 : start_field;
       }
@@ -183,7 +215,7 @@ class segment_template::builder {
     }
     for (std::uint32_t index = 0; index < count; ++index) {
       copy_field(fields, head_, width_if(flags & has_durations));
-      write_sample((flags & has_sizes) != 0 ? fields.u32() : track.default_size, track.rewritten);
+      write_sample((flags & has_sizes) != 0 ? fields.u32() : track.default_size, track);
       copy_field(fields, head_, width_if(flags & has_sample_flags));
       copy_field(fields, head_, width_if(flags & has_composition_offsets));
     }
@@ -214,7 +246,7 @@ class segment_template::builder {
     data_bytes_ += silent_frame_.size();
   }
 
-  void write_sample(std::size_t size, bool rewritten) {
+  void write_sample(std::size_t size, const track_header& track) {
     require(size > 0 && size <= unclaimed_bytes_ && next_offset_ <= segment_.size() - size, damaged);
     const std::string_view sample = segment_.substr(next_offset_, size);
     next_offset_ += size;
@@ -223,10 +255,16 @@ class segment_template::builder {
     std::string& out = data_.back();
     const std::size_t start = out.size();
     const std::size_t gaps_before = gaps_;
-    if (rewritten) {
+    if (track.rewritten) {
       gaps_ += rewrite_(sample, out) ? 1 : 0;
     } else if (!separates_) {
       out += sample;
+    }
+    if (auto map = protect_ ? (*protect_)(track.id, std::span(out).subspan(start)) : std::nullopt) {
+      if (gaps_ != gaps_before) {
+        gap_owners_.push_back({gaps_before, tables_.size() - 1, tables_.back().size()});
+      }
+      tables_.back().push_back(*std::move(map));
     }
     data_bytes_ += out.size() - start;
     write_growing_field(out.size() - start, gaps_before);
@@ -244,6 +282,7 @@ class segment_template::builder {
   std::string_view segment_;
   std::uint32_t track_id_;
   sample_rewriter rewrite_;
+  std::optional<sample_protector> protect_;
   bool separates_;
   std::size_t unclaimed_bytes_;  // so that runs which overlap cannot multiply the size
   std::size_t samples_ = 0;
@@ -267,12 +306,29 @@ class segment_template::builder {
   std::vector<std::size_t> offset_fields_;
   std::vector<std::string> data_;  // split at its gaps
   std::size_t data_bytes_ = 0;
+  std::vector<cenc::sample_table> tables_;  // by `traf`
+  std::vector<gap_owner> gap_owners_;
 };
 
-segment_template::segment_template(std::string_view segment, std::uint32_t track_id, sample_rewriter rewrite)
-    : pieces_(builder(segment, track_id, rewrite, builder::other_tracks::kept).build()) {}
+segment_template::segment_template(std::string_view segment, std::uint32_t track_id, sample_rewriter rewrite,
+                                   std::optional<sample_protector> protect)
+    : pieces_(
+          builder(segment, track_id, rewrite, builder::other_tracks::kept).protect_with(protect).build()) {}
 
-segment_template::buffers segment_template::fill(std::span<const buffers> gaps) const {
+std::vector<cenc::sample_table> segment_template::piece::tables_with(
+    std::span<const cenc::subsample_map> gap_maps) const {
+  std::vector<cenc::sample_table> filled = tables;
+  for (const auto& [gap, table, sample] : gap_owners) {
+    TOUCHLINE_ASSERT(gap < gap_maps.size());
+    for (const cenc::subsample& each : gap_maps[gap]) {
+      cenc::append(filled[table][sample], each);
+    }
+  }
+  return filled;
+}
+
+segment_template::buffers segment_template::fill(std::span<const buffers> gaps,
+                                                 std::span<const cenc::subsample_map> gap_maps) const {
   std::vector<std::size_t> bytes_before{0};
   std::size_t count = pieces_.size();
   for (const buffers& gap : gaps) {
@@ -293,7 +349,8 @@ segment_template::buffers segment_template::fill(std::span<const buffers> gaps) 
       for (const patch& field : each.patches) {
         add_to_u32(patched, field.at, bytes_before.at(field.end_gap) - bytes_before.at(field.first_gap));
       }
-      chain.push_back(share(std::move(patched)));
+      chain.push_back(share(each.tables.empty() ? std::move(patched)
+                                                : cenc::add_tables(patched, each.tables_with(gap_maps))));
     }
     if (each.gap_follows) {
       chain.insert(chain.end(), next_gap->begin(), next_gap->end());
@@ -320,20 +377,22 @@ std::string separate_track(std::string_view multiplex, std::uint32_t track_id) {
     out += sample;
     return false;
   };
-  const auto pieces = builder(multiplex, track_id, copy, builder::other_tracks::dropped).build();
-  return has_samples ? *pieces.front().bytes : std::string();
+  std::string separate = builder(multiplex, track_id, copy, builder::other_tracks::dropped).build_whole();
+  return has_samples ? std::move(separate) : std::string();
+}
+
+std::string protect_samples(std::string_view segment, sample_protector protect) {
+  using builder = segment_template::builder;
+  return builder(segment, 0, copy_sample, builder::other_tracks::kept).protect_with(protect).build_whole();
 }
 
 std::string with_lead(std::string_view segment, const model::retiming& sound) {
   using builder = segment_template::builder;
-  const auto copy = [](std::string_view sample, std::string& out) {
-    out += sample;
-    return false;
-  };
-  const auto pieces =
-      builder(segment, sound.track_id(), copy, builder::other_tracks::kept).lead_with(sound).build();
-  require(!pieces.empty(), "none of its sound would be left");
-  return *pieces.front().bytes;
+  std::string moved = builder(segment, sound.track_id(), copy_sample, builder::other_tracks::kept)
+                          .lead_with(sound)
+                          .build_whole();
+  require(!moved.empty(), "none of its sound would be left");
+  return moved;
 }
 
 }  // namespace touchline::media

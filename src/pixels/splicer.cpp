@@ -8,6 +8,7 @@
 namespace touchline::pixels {
 namespace {
 
+namespace cenc = media::cenc;
 namespace h264 = media::h264;
 using media::require;
 
@@ -24,9 +25,11 @@ struct splicer::fillers {
 };
 
 splicer::splicer(std::string_view init, std::string_view segment, std::size_t earlier_intra_pictures,
-                 earlier_bands mode)
+                 earlier_bands mode, std::optional<encrypted_base> encryption)
     : track_(h264::read_avc_track(init)),
       places_(track_.stream.sequence.width()),
+      encryption_(std::move(encryption)),
+      mapper_(encryption_ ? std::make_optional<cenc::sample_mapper>(init) : std::nullopt),
       intra_count_(earlier_intra_pictures),
       mode_(mode),
       must_draw_(mode == earlier_bands::redraw),
@@ -38,12 +41,46 @@ media::segment_template splicer::rewrite(std::string_view segment) {
   const std::uint32_t macroblocks = places_.columns * (strip_rows + places_.band_rows);
   const fillers added{black_row(places_.columns), h264::skip_data(h264::slice_type::p, macroblocks),
                       h264::skip_data(h264::slice_type::b, macroblocks)};
-  return {segment, track_.id,
-          [&](std::string_view sample, std::string& out) { return rewrite_picture(sample, added, out); }};
+  std::size_t own_bytes = 0;  // of the latest picture, before the slices that were added
+  const auto rewrite_picture = [&](std::string_view sample, std::string& out) {
+    const std::size_t start = out.size();
+    h264::slice_header picture = copy_picture(sample, out);
+    own_bytes = out.size() - start;
+    return add_slices(std::move(picture), added, out);
+  };
+  if (!mapper_) {
+    return {segment, track_.id, rewrite_picture};
+  }
+  auto cipher = cipher_for_bands();
+  const auto protect = [&](std::uint32_t track_id, std::span<char> sample) {
+    auto map = mapper_->map(track_id, {sample.data(), track_id == track_.id ? own_bytes : sample.size()});
+    if (track_id == track_.id) {
+      for (const cenc::subsample& each : protect_added(sample.subspan(own_bytes), cipher)) {
+        cenc::append(map.value(), each);
+      }
+    }
+    return map;
+  };
+  return {segment, track_.id, rewrite_picture, media::sample_protector(protect)};
 }
 
-bool splicer::rewrite_picture(std::string_view sample, const fillers& added, std::string& out) {
-  h264::slice_header picture = copy_picture(sample, out);
+std::optional<cenc::cbcs_cipher> splicer::cipher_for_bands() const {
+  return encryption_ && encryption_->key_for_bands
+             ? std::make_optional<cenc::cbcs_cipher>(*encryption_->key_for_bands)
+             : std::nullopt;
+}
+
+cenc::subsample_map splicer::protect_added(std::span<char> slices,
+                                           std::optional<cenc::cbcs_cipher>& cipher) const {
+  if (!cipher) {
+    return {{.clear_bytes = slices.size()}};
+  }
+  cenc::subsample_map map = mapper_.value().map(track_.id, {slices.data(), slices.size()}).value();
+  cipher->apply(slices, map);
+  return map;
+}
+
+bool splicer::add_slices(h264::slice_header picture, const fillers& added, std::string& out) {
   require(picture.type != h264::slice_type::i || ++intra_count_ <= max_intra_pictures,
           "a segment has more than 12 key frames");
   picture.type = type_added_to(picture);
@@ -109,12 +146,16 @@ h264::slice_header splicer::copy_picture(std::string_view sample, std::string& o
 
 placed_band splicer::place(const encoded_band& band, const area& where) const {
   placed_band placed{where};
+  auto cipher = cipher_for_bands();
   const std::uint32_t first_row = track_.stream.sequence.rows + strip_rows + where.row;
   for (const h264::slice_header& picture : with_bands_) {
     for (std::uint32_t row = 0; row < where.rows; ++row) {
       std::string slice;
       h264::append_slice(slice, picture, track_.stream.picture,
                          ((first_row + row) * places_.columns) + where.column, band.at(row));
+      if (encryption_) {
+        placed.subsamples.push_back(protect_added(slice, cipher).front());
+      }
       placed.slices.push_back(share(std::move(slice)));
     }
   }
@@ -123,17 +164,22 @@ placed_band splicer::place(const encoded_band& band, const area& where) const {
 
 std::vector<shared_bytes> splicer::splice(std::span<const placed_band* const> bands) const {
   std::vector<media::segment_template::buffers> gaps(with_bands_.size());
+  std::vector<cenc::subsample_map> gap_maps(encryption_ ? gaps.size() : 0);
   for (std::size_t picture = 0; picture < gaps.size(); ++picture) {
     gaps[picture].reserve(bands.size() * places_.band_rows);
     for (std::uint32_t row = 0; row < places_.band_rows; ++row) {
       for (const placed_band* band : bands) {
         if (const area& where = band->where; row >= where.row && row < where.row + where.rows) {
-          gaps[picture].push_back(band->slices.at((picture * where.rows) + row - where.row));
+          const std::size_t index = (picture * where.rows) + row - where.row;
+          gaps[picture].push_back(band->slices.at(index));
+          if (encryption_) {
+            cenc::append(gap_maps[picture], band->subsamples.at(index));
+          }
         }
       }
     }
   }
-  return segment_.fill(gaps);
+  return segment_.fill(gaps, gap_maps);
 }
 
 }  // namespace touchline::pixels

@@ -3,12 +3,17 @@
 //
 // A later part can *redraw* the bands, for a player that has others. H.264 lets a picture mix types of slice,
 // so its first P picture that is a reference takes the same intra slices.
+//
+// The base may be encrypted, since only its slice headers are read. The slices that are added then stay
+// clear, unless the splicer is given the key: see docs/protection.md for which players need which.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
 
+#include "media/cenc/encryption.h"
 #include "media/h264/avc_track.h"
 #include "media/segment_template.h"
 #include "pixels/band_encoder.h"
@@ -19,7 +24,12 @@ namespace touchline::pixels {
 /// A band's slices, for their place in one segment.
 struct placed_band {
   area where;
-  std::vector<shared_bytes> slices;  // by picture, then by row
+  std::vector<shared_bytes> slices;                // by picture, then by row
+  std::vector<media::cenc::subsample> subsamples;  // one for each of those, if the base is encrypted
+};
+
+struct encrypted_base {
+  std::optional<media::cenc::cipher_key> key_for_bands;
 };
 
 enum class earlier_bands : std::uint8_t { repeat, redraw };
@@ -30,7 +40,8 @@ class splicer {
   /// Throws media::unsupported if the headers show that the video cannot take bands. `segment` may be one
   /// part, with `earlier_intra_pictures` in the parts before it.
   splicer(std::string_view init, std::string_view segment, std::size_t earlier_intra_pictures = 0,
-          earlier_bands mode = earlier_bands::repeat);
+          earlier_bands mode = earlier_bands::repeat,
+          std::optional<encrypted_base> encryption = std::nullopt);
 
   [[nodiscard]] const layout& places() const { return places_; }
   /// With none, it only repeats the bands of the part before, and needs none of its own.
@@ -42,13 +53,18 @@ class splicer {
  private:
   struct fillers;
   media::segment_template rewrite(std::string_view segment);
-  bool rewrite_picture(std::string_view sample, const fillers& added, std::string& out);
+  bool add_slices(media::h264::slice_header picture, const fillers& added, std::string& out);
+  [[nodiscard]] std::optional<media::cenc::cbcs_cipher> cipher_for_bands() const;
+  [[nodiscard]] media::cenc::subsample_map protect_added(
+      std::span<char> slices, std::optional<media::cenc::cbcs_cipher>& cipher) const;
   [[nodiscard]] media::h264::slice_type type_added_to(const media::h264::slice_header& picture) const;
   media::h264::slice_header copy_picture(std::string_view sample, std::string& out) const;
 
   media::h264::avc_track track_;
   layout places_;
-  std::size_t intra_count_;  // with those of earlier parts
+  std::optional<encrypted_base> encryption_;
+  std::optional<media::cenc::sample_mapper> mapper_;  // if that is set
+  std::size_t intra_count_;                           // with those of earlier parts
   earlier_bands mode_;
   bool must_draw_;  // no reference picture has these bands yet
   std::vector<media::h264::slice_header> with_bands_;

@@ -1,5 +1,6 @@
 #include "media/h264/avc_track.h"
 
+#include <array>
 #include <vector>
 
 #include "media/box_writer.h"
@@ -48,12 +49,21 @@ located_track locate(std::string_view init) {
   return track;
 }
 
-std::string take_parameter_set(field_reader& fields, std::uint64_t count_mask) {
-  require((fields.number(1) & count_mask) == 1, "it does not have one SPS and one PPS");
-  const std::uint64_t size = fields.number(2);
-  std::string nal(fields.rest().substr(0, size));
-  require(!fields.skip(size).overran(), "its avcC box is damaged");
-  return nal;
+std::vector<std::string_view> take_parameter_sets(field_reader& fields, std::uint64_t count_mask) {
+  std::vector<std::string_view> units(fields.number(1) & count_mask);
+  for (std::string_view& nal : units) {
+    const std::uint64_t size = fields.number(2);
+    nal = fields.rest().substr(0, size);
+    require(!fields.skip(size).overran(), "its avcC box is damaged");
+  }
+  return units;
+}
+
+/// Its SPS units, and its PPS units.
+std::array<std::vector<std::string_view>, 2> split_configuration(std::string_view configuration) {
+  field_reader fields(configuration);
+  require((fields.skip(4).number(1) & 3) == 3, "its NAL units do not have 4-byte lengths");
+  return {take_parameter_sets(fields, 0x1f), take_parameter_sets(fields, 0xff)};
 }
 
 }  // namespace
@@ -63,12 +73,28 @@ avc_track read_avc_track(std::string_view init) {
   avc_track track{.configuration = std::string(locate(init).configuration)};
   require(info && info->kind == model::video_track, "it is not fragmented MP4 with one video track");
   track.id = info->track_id;
-  field_reader fields(track.configuration);
-  require((fields.skip(4).number(1) & 3) == 3, "its NAL units do not have 4-byte lengths");
-  track.sps = take_parameter_set(fields, 0x1f);
-  track.pps = take_parameter_set(fields, 0xff);
+  const auto [sequences, pictures] = split_configuration(track.configuration);
+  require(sequences.size() == 1 && pictures.size() == 1, "it does not have one SPS and one PPS");
+  track.sps = sequences.front();
+  track.pps = pictures.front();
   track.stream = {read_sps(track.sps), read_pps(track.pps)};
   return track;
+}
+
+std::vector<parameter_sets> read_configuration(std::string_view configuration) {
+  const auto [sequences, pictures] = split_configuration(configuration);
+  std::vector<parameter_sets> streams;
+  for (const std::string_view sps : sequences) {
+    const sequence_parameters sequence = read_sps(sps, accepted::for_headers);
+    for (const std::string_view pps : pictures) {
+      if (const picture_parameters picture = read_pps(pps, accepted::for_headers);
+          picture.sequence_id == sequence.id) {
+        streams.push_back({sequence, picture});
+      }
+    }
+  }
+  require(!streams.empty(), "its avcC box lacks an SPS or a PPS");
+  return streams;
 }
 
 std::string resize_init(std::string_view init, std::uint32_t rows, std::uint32_t crop_bottom) {

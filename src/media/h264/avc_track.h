@@ -1,9 +1,10 @@
-// The H.264 track of an fMP4 initialisation segment (ISO 14496-15, 5.3). Both functions throw `unsupported`.
+// The H.264 track of an fMP4 initialisation segment (ISO 14496-15, 5.3). These functions throw `unsupported`.
 #pragma once
 
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "media/h264/parameter_sets.h"
 
@@ -19,6 +20,9 @@ struct avc_track {
 
 /// The only video track, which must have one SPS and one PPS.
 avc_track read_avc_track(std::string_view init);
+
+/// Each PPS in the content of an `avcC` box, with its SPS, as `accepted::for_headers`.
+std::vector<parameter_sets> read_configuration(std::string_view configuration);
 
 /// The same initialisation segment, for pictures with this many rows of macroblocks.
 std::string resize_init(std::string_view init, std::uint32_t rows, std::uint32_t crop_bottom);

@@ -29,6 +29,15 @@ std::string unescape(std::string_view nal) {
   return rbsp;
 }
 
+std::size_t escaped_size(std::string_view nal, std::size_t rbsp_bytes) {
+  std::size_t size = 0;
+  for (int zeros = 0; rbsp_bytes > 0 && size < nal.size(); ++size) {
+    rbsp_bytes -= zeros < 2 || nal[size] != prevention_byte ? 1 : 0;
+    zeros = nal[size] == 0 ? zeros + 1 : 0;
+  }
+  return size;
+}
+
 void append_nal(std::string& out, std::string_view rbsp) {
   const std::size_t start = out.size();
   append_number(out, 0, 4);

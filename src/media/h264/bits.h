@@ -9,6 +9,8 @@ namespace touchline::media::h264 {
 
 /// Removes emulation prevention bytes.
 std::string unescape(std::string_view nal);
+/// How many of its bytes unescape() turns into the first `rbsp_bytes`.
+std::size_t escaped_size(std::string_view nal, std::size_t rbsp_bytes);
 /// Appends a NAL unit as an MP4 sample holds it: a 4-byte length, then `rbsp` with emulation prevention.
 void append_nal(std::string& out, std::string_view rbsp);
 

@@ -10,7 +10,9 @@
 namespace touchline::media::h264 {
 namespace {
 
+constexpr std::uint32_t baseline_profile = 66;
 constexpr std::uint32_t main_profile = 77;
+constexpr std::uint32_t extended_profile = 88;
 constexpr std::uint32_t high_profile = 100;
 constexpr std::uint32_t max_side_macroblocks = 256;
 constexpr std::size_t level_bit = 24;
@@ -62,32 +64,75 @@ double read_frame_rate(bit_reader& in) {
   return tick == 0 ? 0 : in.bits(32) / (2.0 * tick);
 }
 
-located_sps locate(std::string_view rbsp) {
+void require_for_bands(accepted video, bool condition, const char* otherwise) {
+  require(condition || video != accepted::for_bands, otherwise);
+}
+
+void skip_scaling_list(bit_reader& in, int size) {
+  for (std::int64_t scale = 8; size > 0 && scale != 0; --size) {
+    scale = (scale + in.se()) % 256;
+  }
+}
+
+/// The fields that the profiles from High up have.
+void read_sample_format(bit_reader& in, accepted video, sequence_parameters& values) {
+  const std::uint32_t chroma_format = in.ue();
+  values.separate_planes = chroma_format == 3 && in.flag();
+  values.has_chroma = chroma_format != 0 && !values.separate_planes;
+  const std::array extras{in.ue(), in.ue(), in.bits(1)};  // two bit depths, and lossless coding
+  require_for_bands(video, chroma_format == 1 && std::ranges::max(extras) == 0, "it is not 8-bit 4:2:0");
+  const bool has_matrices = in.flag();
+  require_for_bands(video, !has_matrices, "it has scaling matrices");
+  for (int list = 0; has_matrices && list < (chroma_format == 3 ? 12 : 8); ++list) {
+    if (in.flag()) {
+      skip_scaling_list(in, list < 6 ? 16 : 64);
+    }
+  }
+}
+
+void read_order_count(bit_reader& in, accepted video, sequence_parameters& values) {
+  const std::uint32_t type = in.ue();
+  require_for_bands(video, type != 1, "its picture order count is of type 1");
+  values.order_count_bits = type == 0 ? read_field_width(in) : 0;
+  if (type == 1) {
+    values.order_count_deltas = !in.flag();
+    in.se();
+    in.se();
+    for (std::uint32_t offsets = in.ue(); offsets > 0; --offsets) {
+      in.se();
+    }
+  }
+}
+
+located_sps locate(std::string_view rbsp, accepted video = accepted::for_bands) {
   located_sps sps;
   sequence_parameters& values = sps.values;
   bit_reader in(rbsp);
   in.bits(8);
   const std::uint32_t profile = in.bits(8);
-  require(profile == main_profile || profile == high_profile, "its H.264 profile is neither Main nor High");
+  require_for_bands(video, profile == main_profile || profile == high_profile,
+                    "its H.264 profile is neither Main nor High");
   in.bits(8);
   values.level = in.bits(8);
-  in.ue();
-  if (profile == high_profile) {
-    require(in.ue() == 1 && in.ue() == 0 && in.ue() == 0 && !in.flag(), "it is not 8-bit 4:2:0");
-    require(!in.flag(), "it has scaling matrices");
+  values.id = in.ue();
+  if (profile != baseline_profile && profile != main_profile && profile != extended_profile) {
+    read_sample_format(in, video, values);
   }
   values.frame_num_bits = read_field_width(in);
-  const std::uint32_t order_count_type = in.ue();
-  require(order_count_type != 1, "its picture order count is of type 1");
-  values.order_count_bits = order_count_type == 0 ? read_field_width(in) : 0;
+  read_order_count(in, video, values);
   values.reference_frames = in.ue();
   in.flag();
   values.columns = in.ue() + 1;
   sps.height_at = in.position();
   values.rows = in.ue() + 1;
-  require(std::max(values.columns, values.rows) <= max_side_macroblocks, "it is larger than 4096 pixels");
+  require_for_bands(video, std::max(values.columns, values.rows) <= max_side_macroblocks,
+                    "it is larger than 4096 pixels");
   sps.flags_at = in.position();
-  require(in.flag(), "it is interlaced");
+  values.interlaced = !in.flag();
+  if (video == accepted::for_headers) {
+    return sps;
+  }
+  require(!values.interlaced, "it is interlaced");
   in.flag();
   if (in.flag()) {
     const std::array crop{in.ue(), in.ue(), in.ue(), in.ue()};  // left, right, top and bottom, in pairs
@@ -116,31 +161,39 @@ std::uint32_t level_for(const sequence_parameters& values, std::uint32_t rows) {
 
 }  // namespace
 
-sequence_parameters read_sps(std::string_view nal) {
-  return locate(unescape(nal)).values;
+sequence_parameters read_sps(std::string_view nal, accepted video) {
+  return locate(unescape(nal), video).values;
 }
 
-picture_parameters read_pps(std::string_view nal) {
+picture_parameters read_pps(std::string_view nal, accepted video) {
   const std::string rbsp = unescape(nal);
   bit_reader in(rbsp);
   picture_parameters values;
   in.bits(8);
   values.id = in.ue();
-  in.ue();
-  require(in.flag(), "it does not use CABAC");
-  require(!in.flag(), "it is interlaced");
+  values.sequence_id = in.ue();
+  values.cabac = in.flag();
+  require_for_bands(video, values.cabac, "it does not use CABAC");
+  values.bottom_order_count = in.flag();
+  require_for_bands(video, !values.bottom_order_count, "it is interlaced");
   require(in.ue() == 0, "it has slice groups");
-  values.default_references = in.ue() + 1;
-  in.ue();
+  values.default_references = {in.ue() + 1, in.ue() + 1};
   values.weighted_prediction = in.flag();
-  require(in.bits(2) != 1, "its B pictures have explicit weights");
+  values.weighted_b_pictures = in.bits(2) == 1;
+  require_for_bands(video, !values.weighted_b_pictures, "its B pictures have explicit weights");
   values.initial_qp = 26 + in.se();
-  require(values.initial_qp >= 0 && values.initial_qp <= 51, "its PPS is damaged");
+  require_for_bands(video, values.initial_qp >= 0 && values.initial_qp <= 51, "its PPS is damaged");
   in.se();
   const std::int32_t chroma_qp_offset = in.se();
-  require(in.flag(), "its slices cannot turn deblocking off");
-  require(!in.flag(), "it uses constrained intra prediction");
-  require(!in.flag(), "it has redundant pictures");
+  values.controls_deblocking = in.flag();
+  const bool constrains_intra = in.flag();
+  values.redundant_pictures = in.flag();
+  if (video == accepted::for_headers) {
+    return values;
+  }
+  require(values.controls_deblocking, "its slices cannot turn deblocking off");
+  require(!constrains_intra, "it uses constrained intra prediction");
+  require(!values.redundant_pictures, "it has redundant pictures");
   const bool extended = in.remaining() > 0;
   require(!extended || !in.flag(), "it uses the 8x8 transform");
   require(!extended || !in.flag(), "it has scaling matrices");

@@ -13,6 +13,7 @@ namespace {
 constexpr std::size_t max_header_bytes = 512;
 constexpr std::uint32_t end_of_list_changes = 3;
 constexpr std::uint32_t deblocking_off = 1;
+constexpr const char* unknown_pps = "a slice uses a PPS that the initialisation segment lacks";
 
 /// Table 9-44: the range of the less probable symbol, by context state and by quarter of the whole range.
 constexpr std::array<std::array<std::uint8_t, 4>, 63> lps_range{
@@ -43,28 +44,49 @@ void skip_codes(bit_reader& in, int count) {
   }
 }
 
+/// From colour_plane_id to redundant_pic_cnt.
+void skip_picture_order(bit_reader& in, bool idr, const parameter_sets& stream) {
+  const auto& [sps, pps] = stream;
+  in.bits(sps.separate_planes ? 2 : 0);
+  in.bits(sps.frame_num_bits);
+  const bool is_field = sps.interlaced && in.flag();
+  in.bits(is_field ? 1 : 0);
+  skip_codes(in, idr ? 1 : 0);
+  in.bits(sps.order_count_bits);
+  skip_codes(in, sps.order_count_deltas ? 1 : 0);
+  const bool counts_order = sps.order_count_bits != 0 || sps.order_count_deltas;
+  skip_codes(in, counts_order && pps.bottom_order_count && !is_field ? 1 : 0);
+  skip_codes(in, pps.redundant_pictures ? 1 : 0);
+}
+
+void skip_weights(bit_reader& in, std::span<const std::uint32_t> references, bool has_chroma) {
+  skip_codes(in, has_chroma ? 2 : 1);
+  for (std::uint32_t left : references) {
+    for (; left > 0; --left) {
+      skip_codes(in, in.flag() ? 2 : 0);
+      skip_codes(in, has_chroma && in.flag() ? 4 : 0);
+    }
+  }
+}
+
 /// From direct_spatial_mv_pred_flag to the end of pred_weight_table().
-void skip_prediction(bit_reader& in, slice_type type, const picture_parameters& pps) {
+void skip_prediction(bit_reader& in, slice_type type, const parameter_sets& stream) {
   if (type == slice_type::i) {
     return;
   }
   in.bits(type == slice_type::b ? 1 : 0);
-  std::uint32_t references = pps.default_references;
+  std::array by_list = stream.picture.default_references;
+  const std::span references = std::span(by_list).first(list_count(type));
   if (in.flag()) {
-    references = in.ue() + 1;
-    skip_codes(in, list_count(type) - 1);
+    std::ranges::generate(references, [&in] { return in.ue() + 1; });
   }
   for (int list = 0; list < list_count(type); ++list) {
     for (const bool changed = in.flag(); changed && in.ue() != end_of_list_changes;) {
       in.ue();
     }
   }
-  if (type == slice_type::p && pps.weighted_prediction) {
-    skip_codes(in, 2);
-    for (; references > 0; --references) {
-      skip_codes(in, in.flag() ? 2 : 0);
-      skip_codes(in, in.flag() ? 4 : 0);
-    }
+  if (type == slice_type::p ? stream.picture.weighted_prediction : stream.picture.weighted_b_pictures) {
+    skip_weights(in, references, stream.sequence.has_chroma);
   }
 }
 
@@ -90,19 +112,23 @@ slice_header read_header(std::string_view rbsp, bit_reader& in, const parameter_
   require(header.type <= slice_type::i, "it has switching slices");
 
   const std::size_t identity_at = in.position();
-  require(in.ue() == stream.picture.id, "a slice uses a PPS that the initialisation segment lacks");
-  in.bits(stream.sequence.frame_num_bits);
-  skip_codes(in, idr ? 1 : 0);
-  in.bits(stream.sequence.order_count_bits);
+  require(in.ue() == stream.picture.id, unknown_pps);
+  skip_picture_order(in, idr, stream);
   header.identity.copy(rbsp, identity_at, in.position());
 
-  skip_prediction(in, header.type, stream.picture);
+  skip_prediction(in, header.type, stream);
   const std::size_t marking_at = in.position();
   if (header.is_reference()) {
     skip_marking(in, idr);
   }
   header.marking.copy(rbsp, marking_at, in.position());
   return header;
+}
+
+/// All that follows dec_ref_pic_marking().
+void skip_header_end(bit_reader& in, slice_type type, const picture_parameters& pps) {
+  skip_codes(in, pps.cabac && type != slice_type::i ? 2 : 1);  // cabac_init_idc and slice_qp_delta
+  skip_codes(in, pps.controls_deblocking && in.ue() != deblocking_off ? 2 : 0);
 }
 
 }  // namespace
@@ -124,22 +150,34 @@ slice_header read_slice_header(std::string_view nal, const parameter_sets& strea
   return read_header(rbsp, in, stream);
 }
 
-std::string allow_other_types(std::string_view nal, const parameter_sets& stream) {
-  const std::string rbsp = unescape(nal);
+std::size_t slice_header_bytes(std::string_view nal, std::span<const parameter_sets> known) {
+  const std::string rbsp = unescape(nal.substr(0, max_header_bytes));
   bit_reader start(rbsp);
   start.bits(8);
   skip_codes(start, 2);  // first_mb_in_slice and slice_type
+  const auto stream = std::ranges::find(known, start.ue(), [](const auto& each) { return each.picture.id; });
+  require(stream != known.end(), unknown_pps);
+  bit_reader in(rbsp);
+  skip_header_end(in, read_header(rbsp, in, *stream).type, stream->picture);
+  return escaped_size(nal, (in.position() + 7) / 8);
+}
+
+std::string allow_other_types(std::string_view nal, const parameter_sets& stream) {
+  const std::string rbsp = unescape(nal.substr(0, max_header_bytes));
+  bit_reader start(rbsp);
+  start.bits(8);
+  skip_codes(start, 2);
   bit_reader end(rbsp);
   const slice_header slice = read_header(rbsp, end, stream);
-  skip_codes(end, slice.type == slice_type::i ? 1 : 2);  // cabac_init_idc and slice_qp_delta
-  skip_codes(end, end.ue() == deblocking_off ? 0 : 2);
+  skip_header_end(end, slice.type, stream.picture);
 
   bit_writer header;
   header.bits(slice.nal_header, 8).ue(slice.first_macroblock).ue(static_cast<std::uint32_t>(slice.type));
   header.copy(rbsp, start.position(), end.position());
   std::string rewritten;
-  append_nal(rewritten, header.finish(true) + rbsp.substr((end.position() + 7) / 8));
-  return rewritten.substr(4);
+  append_nal(rewritten, header.finish(true));
+  // A header's last byte is never 0, so the data needs the same emulation prevention as before.
+  return rewritten.substr(4).append(nal.substr(escaped_size(nal, (end.position() + 7) / 8)));
 }
 
 slice_data read_intra_data(std::string_view nal, const parameter_sets& stream) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -42,7 +43,11 @@ struct slice_header {
 
 slice_header read_slice_header(std::string_view nal, const parameter_sets& stream);
 
-/// The same slice, without its claim that all of its picture's slices have its type (7.4.3).
+/// How much of the NAL unit comes before the first byte that is all slice data. `known` has each PPS.
+std::size_t slice_header_bytes(std::string_view nal, std::span<const parameter_sets> known);
+
+/// The same slice, without its claim that all of its picture's slices have its type (7.4.3). Its data is
+/// copied as it is, and so may be encrypted.
 std::string allow_other_types(std::string_view nal, const parameter_sets& stream);
 
 /// A slice without its header, and without emulation prevention. It fits wherever its macroblocks have the

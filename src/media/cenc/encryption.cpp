@@ -1,0 +1,192 @@
+#include "media/cenc/encryption.h"
+
+#include <algorithm>
+#include <array>
+
+#include "media/box_writer.h"
+#include "media/fragment_flags.h"
+#include "media/h264/avc_track.h"
+#include "media/h264/slices.h"
+#include "media/segment_template.h"
+#include "media/unsupported.h"
+
+namespace touchline::media::cenc {
+namespace {
+
+constexpr std::size_t entry_list_header_bytes = 8;
+constexpr std::size_t visual_entry_bytes = 78;
+constexpr std::size_t nal_length_bytes = 4;
+constexpr std::uint32_t scheme_version = 0x10000;
+
+enum class content : std::uint8_t { picture, sound, other };
+
+content content_of(std::string_view trak) {
+  const std::string_view handler = field_reader(find_box(trak, {"mdia", "hdlr"})).skip(8).rest().substr(0, 4);
+  if (handler == "vide" || handler == "auxv" || handler == "pict") {
+    return content::picture;
+  }
+  return handler == "soun" ? content::sound : content::other;
+}
+
+std::vector<h264::parameter_sets> parameter_sets_of(std::string_view trak) {
+  std::string_view entries =
+      field_reader(find_box(trak, {"mdia", "minf", "stbl", "stsd"})).skip(entry_list_header_bytes).rest();
+  const auto entry = take_box(entries);
+  require(entry && (entry->type == "avc1" || entry->type == "avc3"), "its pictures are not H.264");
+  require(entries.empty(), "a track has several sample descriptions");
+  return h264::read_configuration(
+      find_box(field_reader(entry->content).skip(visual_entry_bytes).rest(), {"avcC"}));
+}
+
+/// Slices of the Extended profile, and of further layers or views.
+bool is_unusual_slice(std::string_view nal) {
+  constexpr std::array types{2, 3, 4, 19, 20, 21};
+  return std::ranges::count(types, static_cast<int>(h264::type_of(nal))) > 0;
+}
+
+void append_scheme(std::string& out, std::string_view format, content kind, const model::content_key& key) {
+  append_box(out, "frma", [&] { out += format; });
+  append_box(out, "schm", [&] {
+    append_number(out, 0, 4);
+    out += "cbcs";
+    append_number(out, scheme_version, 4);
+  });
+  append_box(out, "schi", [&] {
+    append_box(out, "tenc", [&] {
+      append_number(out, version_1, 4);
+      append_number(out, kind == content::picture ? 0x10 | skipped_video_blocks : 0, 2);
+      append_number(out, 1, 1);  // samples are protected
+      append_number(out, 0, 1);  // and have no IVs of their own
+      out += key.id();
+      append_number(out, key.iv().size(), 1);
+      out += key.iv();
+    });
+  });
+}
+
+void append_protected_entries(std::string& out, std::string_view stsd, content kind,
+                              const model::content_key& key) {
+  out += stsd.substr(0, entry_list_header_bytes);
+  std::string_view entries = field_reader(stsd).skip(entry_list_header_bytes).rest();
+  while (const auto entry = take_box(entries)) {
+    append_box(out, kind == content::picture ? "encv" : "enca", [&] {
+      out += entry->content;
+      append_box(out, "sinf", [&] { append_scheme(out, entry->type, kind, key); });
+    });
+  }
+}
+
+/// Copies `boxes`, and has `rewrite` append the content of each of that type.
+template <class Rewrite>
+void copy_boxes(std::string& out, std::string_view boxes, std::string_view type, const Rewrite& rewrite) {
+  while (const auto next = take_box(boxes)) {
+    if (next->type == type) {
+      append_box(out, type, [&] { rewrite(next->content); });
+    } else {
+      out += next->whole;
+    }
+  }
+}
+
+void append_protected_trak(std::string& out, std::string_view trak, const model::content_key& key) {
+  const content kind = content_of(trak);
+  if (kind == content::other) {
+    out += trak;
+    return;
+  }
+  copy_boxes(out, trak, "mdia", [&](std::string_view mdia) {
+    copy_boxes(out, mdia, "minf", [&](std::string_view minf) {
+      copy_boxes(out, minf, "stbl", [&](std::string_view stbl) {
+        copy_boxes(out, stbl, "stsd",
+                   [&](std::string_view stsd) { append_protected_entries(out, stsd, kind, key); });
+      });
+    });
+  });
+}
+
+}  // namespace
+
+sample_mapper::sample_mapper(std::string_view init) {
+  for (std::string_view rest = find_box(init, {"moov"}); const auto child = take_box(rest);) {
+    if (child->type != "trak") {
+      continue;
+    }
+    const content kind = content_of(child->content);
+    const bool is_new =
+        tracks_
+            .try_emplace(field_after_dates(find_box(child->content, {"tkhd"})), kind != content::other,
+                         kind == content::picture ? parameter_sets_of(child->content)
+                                                  : std::vector<h264::parameter_sets>())
+            .second;
+    require(is_new, "two of its tracks have one id");
+  }
+  require(!tracks_.empty(), "it is not fragmented MP4, or no initialisation segment came before it");
+}
+
+std::optional<subsample_map> sample_mapper::map(std::uint32_t track_id, std::string_view sample) const {
+  const auto found = tracks_.find(track_id);
+  require(found != tracks_.end(), "it has a track that its initialisation segment lacks");
+  const auto& [encrypted, video] = found->second;
+  if (!encrypted) {
+    return std::nullopt;
+  }
+  subsample_map map;
+  for (const std::string_view nal : h264::split_sample(video.empty() ? "" : sample)) {
+    require(!is_unusual_slice(nal), "it has data partitions, layers or views");
+    const std::size_t clear_bytes = h264::is_slice(nal) ? h264::slice_header_bytes(nal, video) : nal.size();
+    append(map, {nal_length_bytes + clear_bytes, nal.size() - clear_bytes});
+  }
+  return map;
+}
+
+std::string encrypt_segment(std::string_view init, std::string_view segment, const cipher_key& secret) {
+  const sample_mapper mapper(init);
+  cbcs_cipher cipher(secret);
+  return protect_samples(segment, [&](std::uint32_t track_id, std::span<char> sample) {
+    auto map = mapper.map(track_id, {sample.data(), sample.size()});
+    if (map) {
+      cipher.apply(sample, *map);
+    }
+    return map;
+  });
+}
+
+std::string protect_init(std::string_view init, const model::content_key& key) {
+  std::string out;
+  copy_boxes(out, init, "moov", [&](std::string_view moov) {
+    copy_boxes(out, moov, "trak", [&](std::string_view trak) { append_protected_trak(out, trak, key); });
+    for (const model::drm_signal& signal : key.signals()) {
+      out += signal.pssh();
+    }
+  });
+  return out;
+}
+
+std::string key_id_pssh(std::string_view system_id, std::string_view key_id) {
+  std::string out;
+  append_box(out, "pssh", [&] {
+    append_number(out, version_1, 4);
+    out += system_id;
+    append_number(out, 1, 4);
+    out += key_id;
+    append_number(out, 0, 4);
+  });
+  return out;
+}
+
+std::optional<std::string> check_encryptable(std::string_view init, std::optional<std::string_view> segment) {
+  try {
+    const sample_mapper mapper(init);
+    if (segment) {
+      protect_samples(*segment, [&mapper](std::uint32_t track_id, std::span<char> sample) {
+        return mapper.map(track_id, {sample.data(), sample.size()});
+      });
+    }
+    return std::nullopt;
+  } catch (const unsupported& cause) {
+    return std::string("This match is protected, and this video cannot be encrypted: ") + cause.what() +
+           ". Send H.264 in fMP4, as `touchline ingest` does.";
+  }
+}
+
+}  // namespace touchline::media::cenc

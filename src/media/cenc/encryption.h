@@ -1,0 +1,51 @@
+// Encrypts fMP4 by the `cbcs` scheme. Every track of picture or sound is encrypted, or the call throws
+// `unsupported`. Lengths, slice headers, captions and `emsg` boxes stay clear, as does any track of text or
+// data.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "media/cenc/cbcs.h"
+#include "media/h264/parameter_sets.h"
+#include "model/match.pb.h"
+
+namespace touchline::media::cenc {
+
+/// Finds what the scheme protects in the samples that go with one clear initialisation segment.
+class sample_mapper {
+ public:
+  explicit sample_mapper(std::string_view init);
+
+  /// Nothing if the track stays clear. It reads only bytes that stay clear, so the sample may be encrypted.
+  [[nodiscard]] std::optional<subsample_map> map(std::uint32_t track_id, std::string_view sample) const;
+
+ private:
+  struct track {
+    bool encrypted = false;
+    std::vector<h264::parameter_sets> video;  // empty for sound
+  };
+
+  std::map<std::uint32_t, track> tracks_;
+};
+
+/// `segment` may be one part. Parts that are encrypted and then joined are the same as their segment,
+/// encrypted.
+std::string encrypt_segment(std::string_view init, std::string_view segment, const cipher_key& secret);
+
+/// The initialisation segment for what is encrypted under that key, with each of its systems' `pssh` boxes.
+std::string protect_init(std::string_view init, const model::content_key& key);
+
+/// A `pssh` box that names a key to that DRM system, and says nothing else.
+std::string key_id_pssh(std::string_view system_id, std::string_view key_id);
+
+/// Nothing if the initialisation segment can be encrypted, with that segment if one is given. Otherwise, a
+/// message for its publisher.
+std::optional<std::string> check_encryptable(std::string_view init,
+                                             std::optional<std::string_view> segment = {});
+
+}  // namespace touchline::media::cenc
