@@ -53,6 +53,7 @@ def main() -> None:
     parser.add_argument("--hosts", nargs="+", required=True, help="shared evenly among the sites, in order")
     parser.add_argument("--viewer-hosts", nargs="+", help="these play all the viewers, in place of --hosts")
     parser.add_argument("--machines", type=int, default=25, help="edges in each site")
+    parser.add_argument("--threads", type=int, default=1, help="of each edge")
     parser.add_argument("--origins", nargs=3, required=True)
     parser.add_argument("--coordinator", required=True)
     parser.add_argument("--workers", type=int, default=2, help="processes of viewers on each host")
@@ -66,7 +67,7 @@ def main() -> None:
             f"--dir={folder}",
             f"--sites={options.sites}",
             f"--machines={options.machines}",
-            "--threads=1",
+            f"--threads={options.threads}",
         ]
         + [f"--hosts={','.join(hosts)}", f"--origins={','.join(options.origins)}", "--emulate-distance"]
         + make_certificate(folder, hosts + options.origins)
