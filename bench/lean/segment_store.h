@@ -1,7 +1,8 @@
-// The segments that the lean server's threads share. Whichever thread first wants a composite makes it, so
-// each is made once on the host, and no thread waits while it has other work.
+// The segments that the lean server's threads share. Any thread may make any composite that is wanted, so
+// each is made once on the host, and a slow core is left only its writes.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <map>
 #include <memory>
@@ -20,6 +21,28 @@ class shared_segment {
         arrived_ms(arrived_here_ms),
         composer_(std::move(published.composer)),
         composites_(index_of(last_choice()) + 1) {}
+
+  /// Leaves these for threads that run out of work, which take them from the back.
+  void offer(std::vector<combination> wanted) {
+    const std::lock_guard lock(mutex_);
+    offers_.push_back(std::move(wanted));
+  }
+  /// One that no thread has begun.
+  std::optional<combination> take_offer() {
+    const std::lock_guard lock(mutex_);
+    for (std::vector<combination>& offer : offers_) {
+      while (!offer.empty() && composites_[index_of(offer.back())].claimed) {
+        offer.pop_back();
+      }
+    }
+    const auto longest = std::ranges::max_element(offers_, {}, &std::vector<combination>::size);
+    if (longest == offers_.end() || longest->empty()) {
+      return std::nullopt;
+    }
+    const combination taken = longest->back();
+    longest->pop_back();
+    return taken;
+  }
 
   /// Makes the composite, unless another thread has begun to. Returns whether it did.
   bool try_to_make(combination choice) {
@@ -66,6 +89,8 @@ class shared_segment {
 
   std::unique_ptr<overlay::compositor> composer_;
   std::vector<composite> composites_;
+  std::mutex mutex_;
+  std::vector<std::vector<combination>> offers_;
 };
 
 class segment_store {

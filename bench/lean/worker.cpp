@@ -4,7 +4,9 @@
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 
+#include <algorithm>
 #include <iostream>
+#include <ranges>
 #include <thread>
 
 #include "../burst_log.h"
@@ -146,32 +148,50 @@ void worker::take_segments() {
   flush_due_ = clock::now() + flush_after_burst;
 }
 
+/// The slowest 1% are then those who each cost a composite, so they are many composites from the end.
+std::vector<combination> worker::most_wanted_first(const by_combination& held) {
+  std::vector<std::pair<std::size_t, combination>> sizes;
+  for (const auto& [choice, group] : held) {
+    sizes.emplace_back(group.size(), choice);
+  }
+  std::ranges::sort(sizes, std::greater(), &std::pair<std::size_t, combination>::first);
+  const auto choices = std::views::values(sizes);
+  return {choices.begin(), choices.end()};
+}
+
 void worker::write_burst(shared_segment& segment, const by_combination& held) {
   const double began_us = thread_cpu_us();
   burst_figures cost;
-  std::vector<const by_combination::value_type*> elsewhere;
-  const auto write_all = [&](const by_combination::value_type& group) {
-    const shared_bytes& composite = segment.bytes_of(group.first);
-    const std::string choices = overlay::choice_members(segment.match.choices(), group.first);
-    for (viewer* who : group.second) {
+  std::vector<combination> elsewhere;
+  const auto write_all = [&](combination choice) {
+    const std::vector<viewer*>& group = held.at(choice);
+    const shared_bytes& composite = segment.bytes_of(choice);
+    const std::string choices = overlay::choice_members(segment.match.choices(), choice);
+    for (viewer* who : group) {
       answer(*who, segment, composite, choices);
     }
-    cost.answers += group.second.size();
+    cost.answers += group.size();
   };
-  for (const auto& group : held) {
-    if (!segment.is_ready(group.first)) {
+  const auto make = [&](combination choice) {
+    if (!segment.is_ready(choice)) {
       const double from_us = thread_cpu_us();
-      cost.composites += segment.try_to_make(group.first) ? 1 : 0;
+      cost.composites += segment.try_to_make(choice) ? 1 : 0;
       cost.compositing_us += thread_cpu_us() - from_us;
     }
-    if (segment.is_ready(group.first)) {
-      write_all(group);
+  };
+  const std::vector<combination> wanted = most_wanted_first(held);
+  segment.offer(wanted);
+  for (const combination choice : wanted) {
+    make(choice);
+    if (segment.is_ready(choice)) {
+      write_all(choice);
     } else {
-      elsewhere.push_back(&group);
+      elsewhere.push_back(choice);
     }
   }
-  for (const auto* group : elsewhere) {
-    write_all(*group);
+  std::ranges::for_each(elsewhere, write_all);
+  while (const auto offered = segment.take_offer()) {
+    make(*offered);
   }
   const double ended_us = thread_cpu_us();
   std::cout << fmt::format("{} {:.0f} {} {:.0f} {:.0f}\n", cost.answers,

@@ -54,6 +54,7 @@ class worker {
   bool take_request(viewer& who, std::string_view request);
   void take_posted_receipts(viewer& who, std::string_view request);
   void take_segments();
+  static std::vector<combination> most_wanted_first(const by_combination& held);
   void write_burst(shared_segment& segment, const by_combination& held);
   void answer(viewer& who, const shared_segment& segment, const shared_bytes& composite,
               std::string_view choices);
