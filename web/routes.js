@@ -31,6 +31,8 @@ export class Refusal extends Error {
     this.status = answer.status;
     /** False if something on the way has answered, such as a proxy. */
     this.byService = problemOf(answer) !== null;
+    /** The match may not be shown in the viewer's country, and `message` says so. */
+    this.blackout = problemOf(answer)?.blackout === true;
   }
 }
 

@@ -104,6 +104,8 @@ export class Session {
   /** When the last Touchline-Pause ends. */
   #askAt = 0;
   #servedBy = "";
+  /** The newest segment that came as a slate. */
+  #lastSlate = -1;
   /** @type {string | null} */
   #load = null;
   /** @type {Map<number, Held>} What the waits brought, until the player gets that far. */
@@ -156,6 +158,11 @@ export class Session {
       sender: this.#sender,
       attempt: this.#attempt,
     };
+  }
+
+  /** The match may not be shown in this country: from when a slate arrives, until the last has been played. */
+  get blackedOut() {
+    return (this.playing ?? 0) <= this.#lastSlate;
   }
 
   /** The mean length of the listed segments. NaN if there are none. */
@@ -427,6 +434,7 @@ export class Session {
     for (; ; polled = true) {
       const answer = await this.#reader.read(read, this.#until(signal));
       this.#confirm(answer.headers.get("Touchline-Acked")?.split(",").map(Number) ?? []);
+      this.#lastSlate = Math.max(this.#lastSlate, Number(answer.headers.get("Touchline-Blackout") ?? -1));
       const load = answer.headers.get("Touchline-Load");
       if (load !== this.#load) this.onLoad((this.#load = load));
       if (answer.status === 204 && !(load && performance.now() - firstSentAt > limitMs)) continue;

@@ -32,6 +32,7 @@ export class Controls {
   load = null;
 
   #video;
+  #session;
   #hls;
   #timer;
   #position = 0;
@@ -40,8 +41,10 @@ export class Controls {
   /**
    * @param {HTMLVideoElement} video
    * @param {import('hls.js').default} hls
+   * @param {import('./session.js').Session} session
    */
-  constructor(video, hls) {
+  constructor(video, hls, session) {
+    this.#session = session;
     this.#video = video;
     this.#hls = hls;
     connectButtons(video);
@@ -63,6 +66,9 @@ export class Controls {
     const video = this.#video;
     if (video.currentTime !== this.#position || video.paused) this.#advancedAt = performance.now();
     this.#position = video.currentTime;
+    // What was buffered before a blackout is neither seen nor heard.
+    byId("screen").classList.toggle("blacked-out", this.#session.blackedOut);
+    video.volume = this.#session.blackedOut ? 0 : 1;
     const notice = this.#notice();
     notify(notice);
     byId("pause").textContent = video.paused ? "Play" : "Pause";
@@ -75,6 +81,7 @@ export class Controls {
     const { ended, buffered, readyState, HAVE_CURRENT_DATA } = this.#video;
     const playlist = this.#hls.latestLevelDetails;
     if (ended) return ENDED;
+    if (this.#session.blackedOut) return "This match may not be shown in your country at the moment.";
     const started = buffered.length > 0 || readyState >= HAVE_CURRENT_DATA;
     if (started && performance.now() - this.#advancedAt < STALLED_AFTER_MS) return "";
     if (!this.connected || !navigator.onLine) return OFFLINE;

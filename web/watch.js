@@ -107,7 +107,7 @@ class Viewing {
         this.#fail(error, Boolean(saved?.session));
       },
     });
-    const controls = new Controls(video, player.hls);
+    const controls = new Controls(video, player.hls, session);
     session.onConnection = (connected) => (controls.connected = connected);
     session.onLoad = (load) => (controls.load = load);
 

@@ -172,6 +172,9 @@ void origin_status::tick() {
   if (const std::optional<millis> now_ms = time_.now_ms()) {
     own.set_sent_ms(*now_ms);
   }
+  if (const auto common = common_features()) {
+    own.set_common_features(*common);
+  }
   sites_.announce(cluster::topic::keys, own.SerializeAsString());
   own.set_unready(!facts_.problem().empty());
   own.set_problem(own_problem());
@@ -277,6 +280,21 @@ cluster::feature_set origin_status::features_of(node_id node) const {
     }
   }
   return features;
+}
+
+std::optional<cluster::feature_set> origin_status::common_features() const {
+  cluster::feature_set common = features_of(view_.self());
+  for (node_id id = 0; view_.knows(id); ++id) {
+    if (view_.node(id).state() == cluster::removed) {
+      continue;
+    }
+    if (features_of(id) != 0 || reports_.contains(id)) {
+      common &= features_of(id);
+    } else if (!listened_long_enough()) {
+      return std::nullopt;
+    }
+  }
+  return common;
 }
 
 cluster::feature_refusal origin_status::check(cluster::feature wanted) const {

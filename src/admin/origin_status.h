@@ -100,6 +100,8 @@ class origin_status {
   [[nodiscard]] const status_report* recent_report(node_id node) const;
   /// As it last reported them here, or else to another origin.
   [[nodiscard]] cluster::feature_set features_of(node_id node) const;
+  /// Those that no node is known to lack. Nothing while some may be about to report.
+  [[nodiscard]] std::optional<cluster::feature_set> common_features() const;
   [[nodiscard]] machine_status status_of(node_id edge) const;
   [[nodiscard]] util::json describe_site(site_id id, const network_facts& known,
                                          machine_summary& network) const;

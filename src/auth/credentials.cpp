@@ -19,8 +19,10 @@ using boost::endian::big_uint64_t;
 using mac = std::array<unsigned char, crypto_shorthash_siphashx24_BYTES>;
 
 constexpr std::uint8_t receipt_format = 1;
-/// A token is `token_fields`, then from format 2 `member_fields` and any `sponsor_field`s, then the MAC.
+/// A token is `token_fields`, then from format 2 `member_fields`, in format 3 `country_fields`, any
+/// `sponsor_field`s, and the MAC. Releases up to 0.5.0 refuse format 3, so only a country calls for it.
 constexpr std::uint8_t token_format = 2;
+constexpr std::uint8_t format_with_country = 3;
 
 /// Each kind of credential has its own half of a key, so one can never pass for the other.
 enum class key_half : std::uint8_t { token = 0, receipt = crypto_shorthash_siphashx24_KEYBYTES };
@@ -46,6 +48,11 @@ struct token_fields {
 struct member_fields {
   big_uint32_t first_receipt = 0;
   big_uint64_t member = 0;
+};
+
+struct country_fields {
+  country_code country;
+  std::uint8_t spare = 0;
 };
 
 using sponsor_field = big_uint48_t;
@@ -83,7 +90,8 @@ struct signed_reservation {
 static_assert(sizeof(bound_reservation) != sizeof(bound_receipt));
 static_assert(8 * sizeof(sponsor_field) == sponsor_filter::hash_bits);
 static_assert((sizeof(token_fields) + sizeof(mac)) % 3 == 0 && sizeof(member_fields) % 3 == 0 &&
-                  sizeof(sponsor_field) % 3 == 0 && sizeof(signed_receipt) % 3 == 0,
+                  sizeof(country_fields) % 3 == 0 && sizeof(sponsor_field) % 3 == 0 &&
+                  sizeof(signed_receipt) % 3 == 0,
               "whole base64 groups, so that there is one spelling");
 
 template <class Fields>
@@ -124,10 +132,13 @@ std::string decode(std::string_view text) {
 }  // namespace
 
 std::string credentials::token_for(const session_claims& session) const {
-  std::string bytes(bytes_of(token_fields{token_format, session_fields(session.session), session.match,
-                                          static_cast<std::uint16_t>(session.nearest_site),
-                                          session.first_choice.packed()}));
+  std::string bytes(bytes_of(token_fields{
+      session.country.known() ? format_with_country : token_format, session_fields(session.session),
+      session.match, static_cast<std::uint16_t>(session.nearest_site), session.first_choice.packed()}));
   bytes += bytes_of(member_fields{session.first_receipt, session.member});
+  if (session.country.known()) {
+    bytes += bytes_of(country_fields{session.country});
+  }
   for (const std::uint64_t hash : session.sponsors.name_hashes) {
     bytes += bytes_of(sponsor_field(hash));
   }
@@ -146,7 +157,7 @@ std::optional<session_claims> credentials::read_token(std::string_view token) co
     return std::nullopt;
   }
   const auto fields = take<token_fields>(body);
-  if (fields.format > token_format) {
+  if (fields.format > format_with_country) {
     return std::nullopt;
   }
   const auto of_member = take<member_fields>(body);
@@ -156,6 +167,9 @@ std::optional<session_claims> credentials::read_token(std::string_view token) co
                         .first_choice = combination::unpack(fields.first_choice),
                         .first_receipt = of_member.first_receipt,
                         .member = of_member.member};
+  if (fields.format == format_with_country) {
+    claims.country = take<country_fields>(body).country;
+  }
   while (!body.empty()) {
     claims.sponsors.name_hashes.push_back(take<sponsor_field>(body));
   }

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
 
+#include "model/territories.h"
 #include "util/bytes.h"
 #include "util/json.h"
 
@@ -236,6 +237,28 @@ check read_entitlement(const json& claims, const entitlement& wanted) {
   return std::nullopt;
 }
 
+check read_screens(const json& claims, member& into) {
+  const json given = claim_named(claims, usual_claim(claims, "screens"));
+  if (given.is_null()) {
+    return std::nullopt;
+  }
+  const json screens = given.is_string() ? util::parse_json(given.get<std::string>()).value_or(given) : given;
+  if (!screens.is_number() || screens < 1 || screens > cluster::highest_session_limit ||
+      screens != screens.get<std::uint32_t>()) {
+    return fault("The member token's 'screens' is {}. It must be a whole number from 1 to {}.", shown(given),
+                 cluster::highest_session_limit);
+  }
+  into.screens = screens.get<std::uint32_t>();
+  return std::nullopt;
+}
+
+void read_country(const json& claims, member& into) {
+  const json given = claim_named(claims, usual_claim(claims, "country"));
+  const auto country = given.is_string() ? model::parse_country(given.get<std::string>()) : std::nullopt;
+  into.country = country.value_or(country_code{});
+  into.unreadable_country = !country && !given.is_null() && given != "";
+}
+
 std::variant<member, token_fault> read_member(const json& claims, const token_rules& rules) {
   const std::optional<member_id> id = member_named_in(claims, rules.cluster_id);
   if (!id) {
@@ -252,6 +275,10 @@ std::variant<member, token_fault> read_member(const json& claims, const token_ru
   if (found.sponsors && found.sponsors->size() > sponsor_filter::max_names) {
     return fault("The member token lists over {} sponsors. List fewer.", sponsor_filter::max_names);
   }
+  if (const check failed = read_screens(claims, found)) {
+    return *failed;
+  }
+  read_country(claims, found);
   return found;
 }
 

@@ -25,6 +25,11 @@ struct member {
   member_id id = 0;
   allow_list matches;
   allow_list sponsors;
+  std::optional<std::uint32_t> screens;  // in place of max_sessions
+  country_code country;
+  /// The claim is there, and is no country's code. Some providers' is free text, so it matters only to a
+  /// match that has territories.
+  bool unreadable_country = false;
 };
 
 struct token_rules {

@@ -13,6 +13,7 @@ namespace touchline::cluster {
 /// Nodes exchange these numbers, so none is ever changed or used again. They are below 64.
 enum class feature : std::uint8_t {
   protection = 0,
+  territories = 1,
   count,  // stays last
 };
 

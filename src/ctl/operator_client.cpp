@@ -152,4 +152,13 @@ util::json read_promptly(const cluster_file& cluster, const std::string& target)
   return cluster_call(cluster, {.target = target}, prompt_answer_ms).run();
 }
 
+std::uint64_t match_version(const cluster_file& origins, const std::string& match) {
+  const util::json listed = request_cluster(origins, "GET", "/v1/matches");
+  std::uint64_t version = 0;
+  for (const util::json& each : listed.at("matches")) {
+    version = each.at("match") == match ? each.value("version", version) : version;
+  }
+  return version;
+}
+
 }  // namespace touchline::ctl

@@ -33,4 +33,7 @@ util::json request_cluster(const cluster_file& cluster, std::string_view verb, c
 /// The same for a GET that nodes answer at once: it asks the next node too whenever the last is slow.
 util::json read_promptly(const cluster_file& cluster, const std::string& target);
 
+/// What a write to the match must say that it follows. 0 if there is no such match.
+std::uint64_t match_version(const cluster_file& origins, const std::string& match);
+
 }  // namespace touchline::ctl

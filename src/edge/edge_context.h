@@ -41,6 +41,7 @@ struct session_request {
   const session_claims& session;
   const feed::match& match;
   track_id track = 0;
+  country_code country;  // the viewer's, for access.h
 };
 
 /// In one query, or one header of confirmations.

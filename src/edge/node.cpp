@@ -43,6 +43,7 @@ http::http_server_options server_options(const cluster::node_settings& settings,
           .key_file = settings.key_file,
           .certificate_use = {settings.public_host, settings.ca_file},
           .ticket_secrets = [&settings] { return settings.secrets.session_keys; },
+          .proxy_protocol_from = io::parse_networks(settings.geo.proxy_protocol_from),
           .time_ms = [&time] { return time.now_ms(); }};
 }
 
@@ -97,8 +98,10 @@ class node final : viewer_link {
         backups_(context, *feed_, *session_store_),
         sign_in_(context),
         operations_(context.settings.secrets, sign_in_, session_store_->impressions(), facts(context.time)),
-        router_(edge_, sign_in_,
-                {core_.segments(), core_.standbys(), playlists_, joins_, sessions_, operations_}) {
+        territories_(edge_, context.settings.geo, status_),
+        router_(
+            edge_, sign_in_,
+            {core_.segments(), core_.standbys(), playlists_, joins_, sessions_, operations_, territories_}) {
     feed_->tell_stranded_sites([this] { return status_.keys_note(); });
     feed_->watch([this, &loop = context.loop, &time = context.time,
                   started_ms = context.loop.now_ms()](const feed::match& match) {
@@ -217,6 +220,7 @@ class node final : viewer_link {
   backup_routes backups_;
   auth::sign_in sign_in_;
   admin::routes operations_;
+  territory_gate territories_;
   router router_;
 };
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "http/proxied_callers.h"
 #include "http/server_connection.h"
 #include "io/listener.h"
 #include "util/metrics.h"
@@ -41,6 +42,7 @@ struct http_server::state {
         // After the clients that it has: or those who give up and dial again would crowd them out too.
         listener(owner, util::priority::handshakes, context.options.listen,
                  [this](io::unique_fd socket, bool out_of_files) { admit(std::move(socket), out_of_files); }),
+        proxied(owner, context.options.request_timeout_ms, std::bind_front(&state::open, this)),
         sweeper(owner),
         deferral(owner) {
     if (context.options.write_threads > 1) {
@@ -60,7 +62,7 @@ struct http_server::state {
 
   void admit(io::unique_fd socket, bool out_of_files) {
     ++accepted;
-    if (out_of_files || context.open_connections >= context.options.max_connections) {
+    if (out_of_files || context.open_connections + proxied.size() >= context.options.max_connections) {
       if (context.standbys.empty()) {
         reject(socket);
         return;
@@ -68,10 +70,19 @@ struct http_server::state {
       // The newest, whose player will be the longest in asking again.
       context.standbys.back().give_up_place();
     }
+    const io::ip_address peer = io::ip_address::of_peer(socket.get());
+    if (io::is_among(peer, context.options.proxy_protocol_from)) {
+      proxied.add(std::move(socket), listener.ready_after_ms(), peer);
+    } else {
+      open(std::move(socket), listener.ready_after_ms(), peer);
+    }
+  }
+
+  void open(io::unique_fd socket, millis connected_after_ms, const io::ip_address& peer) {
     if (context.unused.empty()) {
       context.unused.push_back(&connections.emplace_back(context));
     }
-    context.unused.back()->open(std::move(socket), tls ? tls->accept() : nullptr, listener.ready_after_ms());
+    context.unused.back()->open(std::move(socket), tls ? tls->accept() : nullptr, connected_after_ms, peer);
     context.unused.pop_back();
   }
 
@@ -99,6 +110,7 @@ struct http_server::state {
     for (server_connection& connection : connections) {
       connection.sweep(now_ms, running_ms);
     }
+    proxied.sweep();
     const download_stats drained = context.window.downloads();
     connections_gauge.Set(static_cast<double>(context.open_connections));
     buffered_gauge.Set(static_cast<double>(context.buffered_bytes));
@@ -121,6 +133,7 @@ struct http_server::state {
   std::deque<server_connection> connections;
   std::optional<write_threads> writers;  // after the connections, so that it stops before they go
   io::listener listener;
+  proxied_callers proxied;
   std::uint64_t accepted = 0;
   util::timer sweeper;
   util::timer deferral;

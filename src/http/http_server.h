@@ -52,6 +52,8 @@ struct http_server_options {
   /// Servers that share one resume each other's TLS sessions. It is asked every second: see
   /// io::ticket_secrets.
   std::function<std::vector<std::string>()> ticket_secrets;
+  /// A connection from these may begin with a PROXY header, which says whose it is.
+  std::vector<io::ip_network> proxy_protocol_from;
   /// Unix time, for `Date`. It is asked every second. While it has no answer, the host's clock is used.
   std::function<std::optional<millis>()> time_ms;
 };

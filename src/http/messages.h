@@ -11,6 +11,7 @@
 
 #include "http/http_fields.h"
 #include "http/traffic_class.h"
+#include "io/ip_address.h"
 #include "util/types.h"
 
 namespace touchline::http {
@@ -26,6 +27,7 @@ struct request {
   std::string_view query;  // after the '?', not decoded
   std::string_view body;   // with any Content-Encoding undone
   http_fields fields;
+  io::ip_address peer;  // of the connection, or as its PROXY header says
 
   /// Empty if absent. Names compare without case.
   [[nodiscard]] std::string_view header(std::string_view name) const;

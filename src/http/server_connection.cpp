@@ -26,7 +26,9 @@ millis time_earned_ms(std::size_t bytes) {
 server_connection::server_connection(server_context& server)
     : server_(server), stream_(server.owner.client_poller(), *this) {}
 
-void server_connection::open(io::unique_fd socket, io::tls_session session, millis connected_after_ms) {
+void server_connection::open(io::unique_fd socket, io::tls_session session, millis connected_after_ms,
+                             const io::ip_address& peer) {
+  peer_ = peer;
   server_.owner.client_poller().set_level(*this, session ? priority::handshakes : priority::prompt_reads);
   stream_.open(std::move(socket), std::move(session));
   ++server_.open_connections;

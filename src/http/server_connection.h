@@ -66,7 +66,8 @@ class server_connection final : public io::watcher,
   explicit server_connection(server_context& server);
 
   /// The client connected no earlier than `connected_after_ms`.
-  void open(io::unique_fd socket, io::tls_session session, millis connected_after_ms);
+  void open(io::unique_fd socket, io::tls_session session, millis connected_after_ms,
+            const io::ip_address& peer);
   void sweep(millis now_ms, millis running_ms);
   /// Closes a standby at once.
   void give_up_place();
@@ -157,6 +158,7 @@ class server_connection final : public io::watcher,
 
   server_context& server_;
   io::stream stream_;
+  io::ip_address peer_;
   http_reader<true> reader_;
   std::string input_;  // received, and not yet parsed
   arrival_tracker arrival_;

@@ -21,14 +21,15 @@ method method_named(std::string_view name) {
   return name == "DELETE" ? method::del : method::other;
 }
 
-request request_from(const http_message& message, std::string_view body) {
+request request_from(const http_message& message, std::string_view body, const io::ip_address& peer = {}) {
   const std::string_view path = message.target.substr(0, message.target.find('?'));
   return {.verb = method_named(message.method),
           .head_only = message.method == "HEAD",
           .path = path.empty() ? "/" : path,
           .query = message.target.substr(std::min(path.size() + 1, message.target.size())),
           .body = body,
-          .fields = {message.fields.data(), message.fields.size()}};
+          .fields = {message.fields.data(), message.fields.size()},
+          .peer = peer};
 }
 
 refusal refusal_for(read_outcome outcome) {
@@ -191,7 +192,7 @@ void server_connection::complete_request(const http_message& message) {
   guarded([&] {
     const auto sink = std::exchange(sink_, nullptr);
     if (!sink) {
-      server_.on_request(request_from(message, body), current().handle());
+      server_.on_request(request_from(message, body, peer_), current().handle());
       return;
     }
     if (!body.empty()) {

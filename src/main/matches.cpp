@@ -34,11 +34,7 @@ int list(const matches_options& options) {
 
 int remove(const matches_options& options) {
   const ctl::cluster_file origins = ctl::origins_of(ctl::read_cluster_file(options.cluster));
-  const util::json listed = ctl::request_cluster(origins, "GET", "/v1/matches");
-  std::uint64_t version = 0;
-  for (const util::json& match : listed.at("matches")) {
-    version = match.at("match") == options.match ? match.value("version", version) : version;
-  }
+  const std::uint64_t version = ctl::match_version(origins, options.match);
   ctl::request_cluster(
       origins, "DELETE",
       fmt::format("/v1/matches/{}?force={}&after={}", options.match, options.force, version));

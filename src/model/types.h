@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <utility>
 
+#include "model/country.h"
 #include "model/sponsor_filter.h"
 #include "util/types.h"
 
@@ -64,6 +65,7 @@ struct session_claims {
   segment_number first_receipt = 0;  // earlier segments have no receipt
   member_id member = 0;
   sponsor_filter sponsors;
+  country_code country;  // if the member's token claimed one
 };
 
 }  // namespace touchline

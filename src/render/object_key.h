@@ -14,6 +14,7 @@ struct source_key {
   std::uint16_t track = 0;
   std::uint16_t part = 0;  // counted from 1; 0 is the whole segment
   bool redraws = false;    // a later part that draws the bands again, for a player that may have others
+  bool slate = false;      // for a viewer who is blacked out: its timing, with none of its picture or sound
 
   auto operator<=>(const source_key&) const = default;
 };

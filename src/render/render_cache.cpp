@@ -162,8 +162,10 @@ void render_cache::prepare(const source_key& key, const feed::match& match, shar
   try {
     if (base && held) {
       // Like the cost that it is weighed against, this is for one part.
-      source_bytes_[{key.match, key.track}] =
-          base->size() / (key.part == 0 ? std::max(held->sealed.parts_size(), 1) : 1);
+      if (!key.slate) {
+        source_bytes_[{key.match, key.track}] =
+            base->size() / (key.part == 0 ? std::max(held->sealed.parts_size(), 1) : 1);
+      }
       store_.charge(from, base->size());
       from.prepared =
           model::is_separate_audio(held->sealed, key.track)

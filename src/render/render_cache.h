@@ -24,6 +24,7 @@ struct delivery {
   std::optional<combination> variant;  // nothing for the plain segment
   buffer_chain body;                   // empty if not even the source could be had
   bool redraws = false;                // as its source_key says
+  bool slate = false;                  // likewise
 };
 
 class delivery_sink {

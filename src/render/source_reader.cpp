@@ -5,6 +5,7 @@
 #include "feed/blobs/base_reader.h"
 #include "media/retiming.h"
 #include "media/segment_template.h"
+#include "media/slate.h"
 #include "media/unsupported.h"
 #include "model/timeline.h"
 #include "model/tracks.h"
@@ -41,6 +42,24 @@ read_callback retiming(const model::seal& sealed, const source_key& key, read_ca
   };
 }
 
+read_callback slating(feed::follower& feed, std::string init_hash, read_callback done) {
+  return [&feed, init_hash = std::move(init_hash), done = std::move(done)](const shared_bytes& base) {
+    if (init_hash.empty()) {
+      done(nullptr);
+      return;
+    }
+    feed::read_joined(feed, {init_hash}, [base, done](const shared_bytes& init) {
+      shared_bytes slate;
+      try {
+        slate = base && init ? share(media::slate_of(*init, *base)) : nullptr;
+      } catch (const media::unsupported& cause) {
+        log::warn("a segment can have no slate, so a blackout is a refusal", {{"cause", cause.what()}});
+      }
+      done(std::move(slate));
+    });
+  };
+}
+
 }  // namespace
 
 void read_source(feed::follower& feed, const feed::match& match, const source_key& key, read_callback done) {
@@ -48,6 +67,9 @@ void read_source(feed::follower& feed, const feed::match& match, const source_ke
   if (!held || key.part > held->sealed.parts_size() || model::is_gap(held->sealed, key.track, key.part)) {
     done(nullptr);
     return;
+  }
+  if (key.slate) {
+    done = slating(feed, model::init_hash(held->sealed, key.track), std::move(done));
   }
   if (!model::retimings(held->sealed, key.track).empty()) {
     done = retiming(held->sealed, key, std::move(done));

@@ -78,6 +78,16 @@ TEST(credentials, any_changed_character_is_refused) {
   EXPECT_FALSE(signer.read_token(token + "A"));
 }
 
+TEST(credentials, a_token_carries_a_country_beside_its_sponsors) {
+  session_claims abroad = session;
+  abroad.country = {{'I', 'E'}};
+  abroad.sponsors.add("zest");
+  const session_claims read = signer.read_token(signer.token_for(abroad)).value();
+  EXPECT_EQ(read.country.text(), "IE");
+  EXPECT_EQ(read.sponsors.name_hashes, abroad.sponsors.name_hashes);
+  EXPECT_FALSE(signer.read_token(signer.token_for(session)).value().country.known());
+}
+
 TEST(credentials, another_clusters_are_refused) {
   const std::vector<std::string> other_keys{std::string(32, 'k')};
   const credentials other(other_keys);

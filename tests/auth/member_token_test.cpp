@@ -227,5 +227,20 @@ TEST_F(MemberToken, AKeyMayHaveASignByteOrdinaryBase64AndNoId) {
   }
 }
 
+TEST_F(MemberToken, gives_the_members_screens_and_country) {
+  const auto with = [this](const json& claims) {
+    return std::get<member>(read(hs256_token(claims_with(claims), secret)));
+  };
+  EXPECT_EQ(with({{"screens", 2}}).screens, 2);
+  EXPECT_EQ(with({{"custom:screens", "3"}}).screens, 3);
+  EXPECT_EQ(with(json::object()).screens, std::nullopt);
+  for (const json& wrong : {json(0), json(-1), json(1.5), json(101), json(1e30), json("two"), json(true)}) {
+    EXPECT_THAT(cause_with({{"screens", wrong}}), HasSubstr("a whole number from 1 to 100")) << wrong;
+  }
+  EXPECT_EQ(with({{"https://tv.example/country", "ie"}}).country.text(), "IE");
+  EXPECT_TRUE(with({{"country", "Ireland"}}).unreadable_country);
+  EXPECT_FALSE(with({{"country", ""}}).unreadable_country);
+}
+
 }  // namespace
 }  // namespace touchline::auth

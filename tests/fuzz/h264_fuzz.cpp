@@ -6,6 +6,7 @@
 #include "media/h264/avc_track.h"
 #include "media/h264/slices.h"
 #include "media/segment_template.h"
+#include "media/slate.h"
 #include "media/unsupported.h"
 
 namespace {
@@ -60,6 +61,8 @@ void fuzz_one(std::string_view input) {
   std::string escaped;
   h264::append_nal(escaped, input.substr(0, 256));
   require(h264::unescape(escaped.substr(4)) == input.substr(0, 256));
+
+  unless_refused([input] { return media::slate_of(input, input); });
 
   const auto track = unless_refused([input] { return h264::read_avc_track(input); });
   if (!track) {

@@ -48,6 +48,7 @@ struct server_fixture : ::testing::Test {
 
   void handle(const request& incoming, response_handle reply) {
     bodies.emplace_back(incoming.body);
+    peers.push_back(incoming.peer);
     if (incoming.path == "/v1/hold") {
       held.push_back(reply);
     } else if (incoming.path == "/v1/large") {
@@ -102,6 +103,7 @@ struct server_fixture : ::testing::Test {
   std::optional<http_server> server;
   std::string address;
   std::vector<std::string> bodies;
+  std::vector<io::ip_address> peers;
   std::vector<response_handle> held;
   shared_bytes large = share(util::random_bytes(std::size_t{12} << 20));
 };

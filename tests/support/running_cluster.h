@@ -45,9 +45,9 @@ struct answer {
   [[nodiscard]] util::json json() const { return util::parse_json(body).value_or(nullptr); }
 };
 
-constexpr std::array kept_headers{"Location",          "Retry-After",     "Content-Type",
-                                  "Touchline-Arrived", "Touchline-Acked", "Access-Control-Allow-Origin",
-                                  "Touchline-Load"};
+constexpr std::array kept_headers{"Location",          "Retry-After",       "Content-Type",
+                                  "Touchline-Arrived", "Touchline-Acked",   "Access-Control-Allow-Origin",
+                                  "Touchline-Load",    "Touchline-Blackout"};
 
 /// One request. It follows no redirect. `headers` is whole lines, each ending in CRLF.
 inline answer http(std::string_view verb, const std::string& url, std::string_view token = {},

@@ -39,6 +39,7 @@ struct local_cluster_options {
   std::string key_file;
   std::string ca_file;
   cluster::sign_in_settings sign_in;
+  cluster::geo_settings geo;
   cluster::etcd_section etcd;
 };
 

@@ -40,6 +40,7 @@ cluster::settings_file plan(const local_cluster_options& options, const std::fil
                               .ca_file = options.ca_file,
                               .emulate_distance = options.emulate_distance,
                               .sign_in = options.sign_in,
+                              .geo = options.geo,
                               .etcd = options.etcd,
                               .path = path};
   ctl::cluster_layout nodes(file, options.first_port, false);

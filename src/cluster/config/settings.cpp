@@ -103,6 +103,8 @@ node_settings settings_for(const settings_file& file, const std::string& node_na
   settings.owner.cluster_id = secrets.cluster_id();
   settings.sign_in = file.sign_in;
   settings.sign_in.jwks_ca_file = file.resolve(file.sign_in.jwks_ca_file);
+  settings.geo = file.geo;
+  settings.geo.database = file.resolve(file.geo.database);
   settings.etcd = access_for(file, node);
   settings.etcd_members = members_of(file);
   const certificate_paths certificate = certificate_of(file, node);

@@ -14,6 +14,8 @@
 
 namespace touchline::cluster {
 
+constexpr std::uint32_t highest_session_limit = 100;
+
 /// Which members' tokens are accepted, and what one member may do.
 struct sign_in_settings {
   std::string jwks_url;
@@ -24,6 +26,14 @@ struct sign_in_settings {
   std::string sponsors_claim;
   bool accept_member_secret = false;
   std::uint32_t max_sessions = 5;
+};
+
+/// How an edge finds a viewer's address, and its country.
+struct geo_settings {
+  std::string database;
+  std::vector<std::string> proxy_protocol_from;
+  std::vector<std::string> trusted_proxies;
+  std::string country_header;
 };
 
 struct etcd_access {
@@ -59,6 +69,7 @@ struct node_settings {
   std::filesystem::path keys_dir;
   keys secrets;  // replaced in place when they are rotated
   sign_in_settings sign_in;
+  geo_settings geo;
   etcd_access etcd;  // origins and etcd members; one certificate serves as server, peer and client
   /// Empty if an existing etcd is named. Member k runs on the machine of origin k.
   std::vector<etcd_member_address> etcd_members;

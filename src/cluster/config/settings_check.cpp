@@ -8,6 +8,7 @@
 
 #include "cluster/config/settings_file.h"
 #include "http/http_client.h"
+#include "io/ip_address.h"
 
 namespace touchline::cluster {
 namespace {
@@ -38,6 +39,7 @@ class checker {
       check_ports(node);
     }
     check_sign_in();
+    check_geo();
     check_whole();
   }
 
@@ -100,7 +102,6 @@ class checker {
   }
 
   void check_sign_in() const {
-    constexpr std::uint32_t highest_session_limit = 100;
     const sign_in_settings& sign_in = file_.sign_in;
     require(sign_in.max_sessions >= 1 && sign_in.max_sessions <= highest_session_limit, 0,
             "max_sessions under [sign_in] must be from 1 to {}", highest_session_limit);
@@ -110,6 +111,18 @@ class checker {
             sign_in.jwks_url);
     require(sign_in.jwks_url.empty() || !sign_in.issuer.empty(), 0,
             "with jwks_url, give issuer under [sign_in]: the 'iss' of the provider's tokens");
+  }
+
+  void check_geo() const {
+    const geo_settings& geo = file_.geo;
+    for (const auto& networks : {geo.proxy_protocol_from, geo.trusted_proxies}) {
+      for (const std::string& network : networks) {
+        require(io::ip_network::parse(network).has_value(), 0,
+                "'{}' under [geo] is not an IP address, or a network such as 10.0.0.0/24", network);
+      }
+    }
+    require(geo.country_header.empty() || !geo.trusted_proxies.empty(), 0,
+            "with country_header, give trusted_proxies under [geo]: those that may send it");
   }
 
   void check_whole() const {

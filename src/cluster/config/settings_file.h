@@ -64,6 +64,7 @@ struct settings_file {
   std::string ca_file;
   bool emulate_distance = false;
   sign_in_settings sign_in;
+  geo_settings geo;
   etcd_section etcd;
   std::vector<site_section> sites;
   std::vector<node_section> nodes;

@@ -143,12 +143,16 @@ settings_file parse_settings_file(std::string_view text, const std::filesystem::
     read_section(*sign_in, sign_in_table, "in [sign_in]", file.sign_in);
     top.erase("sign_in");
   }
+  if (const toml::table* geo = top["geo"].as_table()) {
+    read_section(*geo, geo_table, "in [geo]", file.geo);
+    top.erase("geo");
+  }
   if (const toml::table* etcd = top["etcd"].as_table()) {
     read_section(*etcd, etcd_settings, "in [etcd]", file.etcd);
     top.erase("etcd");
   }
-  read_section(top, top_settings, "at the top of the file, beside [sign_in], [etcd], [[site]] and [[node]]",
-               file);
+  read_section(top, top_settings,
+               "at the top of the file, beside [sign_in], [geo], [etcd], [[site]] and [[node]]", file);
   check_settings_file(file);
   return file;
 }

@@ -64,6 +64,17 @@ constexpr auto sign_in_table = std::to_array<setting<sign_in_settings>>({
      "What one member may hold at a time in one match, from 1 to 100. A further join ends one."},
 });
 
+constexpr auto geo_table = std::to_array<setting<geo_settings>>({
+    {"database", &geo_settings::database, "path",
+     "A MaxMind DB file of countries or cities, on every edge's host. It is read again when it changes."},
+    {"proxy_protocol_from", &geo_settings::proxy_protocol_from, "IP networks",
+     "Balancers whose connections to an edge may begin with a PROXY header, such as \"10.0.0.0/24\"."},
+    {"trusted_proxies", &geo_settings::trusted_proxies, "IP networks",
+     "HTTP proxies whose X-Forwarded-For and country_header an edge believes."},
+    {"country_header", &geo_settings::country_header, "",
+     "The header in which those proxies give a viewer's country. They must remove the viewer's own."},
+});
+
 constexpr auto etcd_settings = std::to_array<setting<etcd_section>>({
     {"endpoints", &etcd_section::endpoints, "URLs",
      "An existing etcd to use, in place of nodes with the role etcd."},

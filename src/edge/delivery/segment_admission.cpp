@@ -58,19 +58,20 @@ bool segment_admission::hold_hedge(const session_request& request,
   const auto heard_again = [this, machine, last_keepalive_ms] {
     return edge_.health.last_keepalive_ms(machine) != last_keepalive_ms;
   };
-  hedges_.wait(
-      heard_again, left_ms,
-      [this, heard_again, no_better, retry = std::move(retry), query = std::string(request.http.query),
-       reply = request.reply, session = request.session, &match = request.match, track = request.track] {
-        if (heard_again()) {
-          stayed_.Increment();
-          const std::string wait = no_better ? fmt::format("Touchline-Wait: {}\r\n", segment_period_ms) : "";
-          reply.respond(
-              {.status = 204, .headers = fmt::format("{}Touchline-Stay: 1\r\n{}", http::no_store, wait)});
-        } else if (reply.open()) {
-          retry({{.query = query}, reply, session, match, track});
-        }
-      });
+  hedges_.wait(heard_again, left_ms,
+               [this, heard_again, no_better, retry = std::move(retry),
+                query = std::string(request.http.query), reply = request.reply, session = request.session,
+                &match = request.match, track = request.track, country = request.country] {
+                 if (heard_again()) {
+                   stayed_.Increment();
+                   const std::string wait =
+                       no_better ? fmt::format("Touchline-Wait: {}\r\n", segment_period_ms) : "";
+                   reply.respond({.status = 204,
+                                  .headers = fmt::format("{}Touchline-Stay: 1\r\n{}", http::no_store, wait)});
+                 } else if (reply.open()) {
+                   retry({{.query = query}, reply, session, match, track, country});
+                 }
+               });
   return true;
 }
 

@@ -101,7 +101,8 @@ void segment_handler::hold(const session_request& request, viewer_slot& viewer, 
       // One that asks with `wait` follows the failover rules.
       .survives_reset = query.has_wait ? reset_tolerance::always : quirks_of(request.http).survives_reset,
       .early = early,
-      .hops = query.hops};
+      .hops = query.hops,
+      .country = request.country};
   if (std::exchange(viewer.redirect_due, false) && !edge_.sessions.leased(viewer.lease, now_ms) &&
       redirect_for_lease(held)) {
     return;
@@ -121,8 +122,9 @@ void segment_handler::hold(const session_request& request, viewer_slot& viewer, 
 }
 
 void segment_handler::advance(id which) {
-  const segment_request& request = *held_.find(which);
+  segment_request& request = *held_.find(which);
   viewer_slot& viewer = *request.viewer;
+  request.slate = request.needs_slate();
   if (edge_.sessions.ended(viewer.lease)) {
     refuse_ended(request.reply);
     edge_.viewers.release(viewer);
@@ -182,7 +184,7 @@ void segment_handler::await_object(id which) {
   segment_request& request = *held_.find(which);
   viewer_slot& viewer = *request.viewer;
   request.now = step::await_object;
-  const bool wants_plain = load_.plain_only() && !request.is_audio();
+  const bool wants_plain = request.slate || (load_.plain_only() && !request.is_audio());
   const auto variant =
       wants_plain ? std::nullopt : request.variant_for(edge_.sessions.last_known(viewer.lease).choice);
   request.variant = variant.value_or(combination{});

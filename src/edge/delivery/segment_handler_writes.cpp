@@ -12,6 +12,7 @@ void segment_handler::deliver(const render::object_key& key, render::delivery re
                       !first->viewer->fetches.exceeded(edge_.clock.now_ms()) &&
                       (first->has_wait ? first->pressed(edge_.clock.now_ms()) : ready.waiters.size() == 1);
   ready.redraws = key.source.redraws;
+  ready.slate = key.source.slate;
   queue_.add(key.variant, std::move(ready), prompt);
 }
 

@@ -1,6 +1,7 @@
 // One GET {n}.m4s that has been admitted and not yet answered.
 #pragma once
 
+#include "edge/access.h"
 #include "edge/delivery/answer_deadlines.h"
 #include "edge/delivery/viewer_table.h"
 #include "edge/routes/player_quirks.h"
@@ -31,8 +32,10 @@ struct segment_request {
   bool has_wait = false;
   reset_tolerance survives_reset = reset_tolerance::always;
   bool redraws = false;   // as in render::source_key
+  bool slate = false;     // likewise
   bool early = false;     // it came before the segment did
   std::uint8_t hops = 0;  // times that machines have redirected it, for want of a lease or of room
+  country_code country;
 
   [[nodiscard]] bool segment_exists() const { return match->has_come(number, part); }
   [[nodiscard]] std::shared_ptr<const feed::held_seal> seal() const {
@@ -40,11 +43,15 @@ struct segment_request {
   }
   [[nodiscard]] bool is_audio() const { return model::is_separate_audio(match->newest_seal(), track); }
   [[nodiscard]] render::object_key key() const {
-    return {{match->info.id(), number, track, part, redraws}, variant};
+    return {{match->info.id(), number, track, part, redraws, slate}, variant};
   }
   [[nodiscard]] bool has_bands() const { return !is_audio() && match->info.choices().pixels(); }
   /// A first part draws the bands. The later ones only repeat them, unless they are asked to redraw.
   [[nodiscard]] bool may_repeat_bands() const { return part > 1 && has_bands(); }
+  /// A blackout lasts to the end of a segment, since the real parts would not decode after a slate's.
+  [[nodiscard]] bool needs_slate() const {
+    return is_blacked_out(*match, country) || (part > 1 && viewer->last_slate == number);
+  }
   /// Since its segment reached the site.
   [[nodiscard]] millis age_ms(millis now_ms) const;
   /// Half of the time that it may take has gone.

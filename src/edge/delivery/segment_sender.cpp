@@ -40,6 +40,8 @@ bool refuse_missing(const edge_context& edge, const segment_request& request, co
     refuse_absent_part(edge, request, seal->sealed);
   } else if (seal != nullptr && model::is_gap(seal->sealed, request.track, request.part)) {
     request.reply.problem(404, "The encoder sent nothing for this track and number. Go on to the next.");
+  } else if (ready.slate && ready.body.empty()) {  // none can be made in its format
+    refuse_blacked_out(request.reply, request.country);
   } else if (!request.reply.open() || ready.body.empty() || seal == nullptr) {
     request.reply.problem(503, "This machine could not get that segment's video. Ask the next URL.");
   } else {
@@ -119,6 +121,9 @@ segment_sender::segment_sender(const edge_context& edge, load_controller& load, 
 bool segment_sender::send(const segment_request& request, const render::delivery& ready) {
   const viewer_slot& viewer = *request.viewer;
   const auto seal = request.seal();
+  if (ready.slate != request.needs_slate()) {
+    return false;
+  }
   if (refuse_missing(edge_, request, ready, seal.get())) {
     return true;
   }
@@ -184,6 +189,11 @@ void segment_sender::send_video(const segment_request& request, const render::de
       request.has_wait && pause_ms > 0) {
     responses_.add_header(response, "Touchline-Pause", pause_ms);
   }
+  if (ready.slate) {
+    viewer.last_slate = request.number;
+    responses_.add_header(response, "Touchline-Blackout", request.number);
+    slates_.Increment(completes ? 1 : 0);
+  }
   add_load(response, *request.match, request.number + (completes ? 1 : 0));
   if (!seal.sealed.tracks().empty()) {
     responses_.add_header(response, "Touchline-Track", request.track);
@@ -198,7 +208,7 @@ void segment_sender::send_video(const segment_request& request, const render::de
         request.early || viewer.told_to_retry ||
         (request.now == segment_request::step::send && now_ms - request.arrived_ms > on_time_ms);
     load_.segment_sent(seal.sealed.duration_ms(), live ? std::optional(wait_ms) : std::nullopt, plain);
-    stats_.sent(plain, request.early ? std::optional(wait_ms) : std::nullopt);
+    stats_.sent(plain && !ready.slate, request.early ? std::optional(wait_ms) : std::nullopt);
   }
   viewer.told_to_retry = false;
 }

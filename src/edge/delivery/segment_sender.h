@@ -38,6 +38,8 @@ class segment_sender {
   delivery_stats& stats_;
   response_builder responses_;
   delivery_counter deliveries_;
+  prometheus::Counter& slates_ = util::counter("touchline_slates_sent_total",
+                                               "Segments sent as slates, to viewers who are blacked out.");
 };
 
 }  // namespace touchline::edge

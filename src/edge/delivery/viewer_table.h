@@ -36,6 +36,7 @@ struct viewer_slot {
   bool told_to_retry = false;  // its last answer was a 204 for a segment that existed
   node_id came_from = 0;       // if it is displaced
   std::optional<node_id> moving_to;
+  std::optional<segment_number> last_slate;
   millis heard_ms = 0;
   millis lease_wanted_ms = 0;         // 0 unless a segment is waiting for its lease
   session_quota quota;                // of composites that are made for it alone

@@ -99,7 +99,12 @@ void join_handler::join_with(const feed::match& match, const auth::member& membe
     refuse_sponsor(reply);
     return;
   }
-  pending_join join{{.match = match.info.id(), .first_choice = parsed.choice, .member = member.id}, reply};
+  pending_join join{{.match = match.info.id(),
+                     .first_choice = parsed.choice,
+                     .member = member.id,
+                     .country = member.country},
+                    reply,
+                    member.screens.value_or(max_sessions_)};
   for (const std::string& name : member.sponsors.value_or(std::vector<std::string>())) {
     join.claims.sponsors.add(name);
   }
@@ -125,10 +130,10 @@ void join_handler::review(util::wait_id which) {
 }
 
 void join_handler::place(const pending_join& join) {
-  if (std::uint32_t& in_flight = in_flight_[join.claims.member]; in_flight < max_sessions_) {
+  if (std::uint32_t& in_flight = in_flight_[join.claims.member]; in_flight < join.max_sessions) {
     ++in_flight;
   } else {
-    refuse_too_many(join.reply);
+    refuse_too_many(join);
     return;
   }
   edge_.placement.join(
@@ -168,7 +173,7 @@ void join_handler::admit(const pending_join& join) {
   edge_.sessions.admit({.match = join.claims.match,
                         .member = join.claims.member,
                         .session = join.claims.session,
-                        .max_sessions = max_sessions_,
+                        .max_sessions = join.max_sessions,
                         .shard_count = founding_shards != 0 ? founding_shards : shard_count,
                         .newest = newest(*match),
                         .first_receipt = newest(*match) - std::min(newest(*match), max_receipts_before_join),
@@ -191,7 +196,7 @@ void join_handler::conclude(pending_join join, const sessions::admission_result&
   }
   edge_.placement.leave(join.claims.session);
   if (result.status == sessions::admission_status::too_many) {
-    refuse_too_many(join.reply);
+    refuse_too_many(join);
   } else {
     refer_elsewhere(join.reply, "Too few of the replicas that count this member's sessions answered.");
   }
@@ -203,12 +208,12 @@ void join_handler::count_out(member_id member) {
   }
 }
 
-void join_handler::refuse_too_many(const http::response_handle& reply) {
+void join_handler::refuse_too_many(const pending_join& join) {
   over_limit_.Increment();
-  reply.problem(
-      429,
-      fmt::format("This member is joining more than {} times at once. Try again in a moment.", max_sessions_),
-      "Retry-After: 1\r\n");
+  join.reply.problem(429,
+                     fmt::format("This member is joining more than {} times at once. Try again in a moment.",
+                                 join.max_sessions),
+                     "Retry-After: 1\r\n");
 }
 
 void join_handler::welcome(const pending_join& join, const feed::match& match) {

@@ -43,6 +43,7 @@ class join_handler {
   struct pending_join {
     session_claims claims;
     http::response_handle reply;
+    std::uint32_t max_sessions = 0;  // of its member
     node_id machine = 0;
   };
 
@@ -57,7 +58,7 @@ class join_handler {
   void conclude(pending_join join, const sessions::admission_result& result);
   void welcome(const pending_join& join, const feed::match& match);
   void count_out(member_id member);
-  void refuse_too_many(const http::response_handle& reply);
+  void refuse_too_many(const pending_join& join);
 
   edge_context edge_;
   std::uint32_t max_sessions_;

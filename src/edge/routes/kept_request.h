@@ -12,7 +12,12 @@ namespace touchline::edge {
 class kept_request {
  public:
   explicit kept_request(const session_request& from)
-      : copy_(from.http), reply_(from.reply), session_(from.session), match_(from.match), track_(from.track) {
+      : copy_(from.http),
+        reply_(from.reply),
+        session_(from.session),
+        match_(from.match),
+        track_(from.track),
+        country_(from.country) {
     for (const http::http_field& field : from.http.fields) {
       fields_.push_back({keep(field.name), keep(field.value)});
     }
@@ -24,7 +29,7 @@ class kept_request {
   kept_request(const kept_request&) = delete;
   kept_request& operator=(const kept_request&) = delete;
 
-  [[nodiscard]] session_request get() const { return {copy_, reply_, session_, match_, track_}; }
+  [[nodiscard]] session_request get() const { return {copy_, reply_, session_, match_, track_, country_}; }
 
  private:
   std::string_view keep(std::string_view text) { return texts_.emplace_back(text); }
@@ -36,6 +41,7 @@ class kept_request {
   session_claims session_;
   const feed::match& match_;
   track_id track_;
+  country_code country_;
 };
 
 }  // namespace touchline::edge

@@ -92,14 +92,18 @@ void router::join(const http::request& request, std::string_view match, http::re
   if (reply.drop_if_abandoned()) {
     return;
   }
-  members_.authorise(
-      request.bearer(), match, reply,
-      [this, name = std::string(match), body = std::string(request.body), reply](const auth::member& member) {
-        with_match(edge_.clock, edge_.feed, name, freshness::any, reply,
-                   [this, member, body, reply](const feed::match& found) {
-                     to_.joins.join(found, member, body, reply);
-                   });
-      });
+  members_.authorise(request.bearer(), match, reply,
+                     [this, name = std::string(match), body = std::string(request.body),
+                      located = to_.territories.country_of(request), reply](const auth::member& member) {
+                       with_match(edge_.clock, edge_.feed, name, freshness::any, reply,
+                                  [this, member, body, located, reply](const feed::match& found) {
+                                    to_.territories.pass(
+                                        found, member, located, reply,
+                                        [this, &found, body, reply](const auth::member& passed) {
+                                          to_.joins.join(found, passed, body, reply);
+                                        });
+                                  });
+                     });
 }
 
 void router::of_session(const http::request& request, std::string_view rest, http::response_handle reply) {
@@ -126,7 +130,11 @@ void router::of_session(const http::request& request, std::string_view rest, htt
     refuse_not_current(reply);
     return;
   }
-  const session_request checked{request, reply, *session, *match};
+  const session_request checked{.http = request,
+                                .reply = reply,
+                                .session = *session,
+                                .match = *match,
+                                .country = to_.territories.country_of(request, session->country)};
   if (!answered_if_closed(edge_, *match, reply)) {
     check_and_dispatch(checked, rest.substr(std::min(rest.size(), token.size() + 1)));
   }

@@ -11,6 +11,7 @@
 #include "edge/routes/request_throttle.h"
 #include "edge/routes/session_gate.h"
 #include "edge/routes/session_routes.h"
+#include "edge/routes/territory_gate.h"
 
 namespace touchline::edge {
 
@@ -23,6 +24,7 @@ class router {
     join_handler& joins;
     session_routes& sessions;
     admin::routes& operations;
+    territory_gate& territories;
   };
 
   router(const edge_context& edge, auth::sign_in& members, handlers to)

@@ -97,6 +97,10 @@ std::vector<parameter_sets> read_configuration(std::string_view configuration) {
   return streams;
 }
 
+parameter_sets read_first_stream(std::string_view init) {
+  return read_configuration(locate(init).configuration).front();
+}
+
 std::string resize_init(std::string_view init, std::uint32_t rows, std::uint32_t crop_bottom) {
   const located_track located = locate(init);
   const std::string old_sps = read_avc_track(init).sps;

@@ -24,6 +24,9 @@ avc_track read_avc_track(std::string_view init);
 /// Each PPS in the content of an `avcC` box, with its SPS, as `accepted::for_headers`.
 std::vector<parameter_sets> read_configuration(std::string_view configuration);
 
+/// The first of those, for the only video track.
+parameter_sets read_first_stream(std::string_view init);
+
 /// The same initialisation segment, for pictures with this many rows of macroblocks.
 std::string resize_init(std::string_view init, std::uint32_t rows, std::uint32_t crop_bottom);
 

@@ -14,7 +14,6 @@ constexpr std::uint32_t baseline_profile = 66;
 constexpr std::uint32_t main_profile = 77;
 constexpr std::uint32_t extended_profile = 88;
 constexpr std::uint32_t high_profile = 100;
-constexpr std::uint32_t max_side_macroblocks = 256;
 constexpr std::size_t level_bit = 24;
 /// Assumed for the level, if the stream does not give its rate.
 constexpr double max_frames_a_second = 60;
@@ -80,7 +79,8 @@ void read_sample_format(bit_reader& in, accepted video, sequence_parameters& val
   values.separate_planes = chroma_format == 3 && in.flag();
   values.has_chroma = chroma_format != 0 && !values.separate_planes;
   const std::array extras{in.ue(), in.ue(), in.bits(1)};  // two bit depths, and lossless coding
-  require_for_bands(video, chroma_format == 1 && std::ranges::max(extras) == 0, "it is not 8-bit 4:2:0");
+  values.is_8_bit_420 = chroma_format == 1 && std::ranges::max(extras) == 0;
+  require_for_bands(video, values.is_8_bit_420, "it is not 8-bit 4:2:0");
   const bool has_matrices = in.flag();
   require_for_bands(video, !has_matrices, "it has scaling matrices");
   for (int list = 0; has_matrices && list < (chroma_format == 3 ? 12 : 8); ++list) {

@@ -9,6 +9,7 @@
 namespace touchline::media::h264 {
 
 constexpr std::uint32_t macroblock_pixels = 16;
+constexpr std::uint32_t max_side_macroblocks = 256;
 
 struct sequence_parameters {
   std::uint32_t id = 0;
@@ -22,6 +23,7 @@ struct sequence_parameters {
   std::uint32_t crop_bottom = 0;
   double frames_a_second = 0;  // 0 if it does not say
   // These differ only in video that cannot take bands.
+  bool is_8_bit_420 = true;
   bool has_chroma = true;
   bool separate_planes = false;
   bool interlaced = false;

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "media/boxes.h"
+#include "media/h264/cabac.h"
 #include "media/unsupported.h"
 
 namespace touchline::media::h264 {
@@ -14,25 +15,6 @@ constexpr std::size_t max_header_bytes = 512;
 constexpr std::uint32_t end_of_list_changes = 3;
 constexpr std::uint32_t deblocking_off = 1;
 constexpr const char* unknown_pps = "a slice uses a PPS that the initialisation segment lacks";
-
-/// Table 9-44: the range of the less probable symbol, by context state and by quarter of the whole range.
-constexpr std::array<std::array<std::uint8_t, 4>, 63> lps_range{
-    {{128, 176, 208, 240}, {128, 167, 197, 227}, {128, 158, 187, 216}, {123, 150, 178, 205},
-     {116, 142, 169, 195}, {111, 135, 160, 185}, {105, 128, 152, 175}, {100, 122, 144, 166},
-     {95, 116, 137, 158},  {90, 110, 130, 150},  {85, 104, 123, 142},  {81, 99, 117, 135},
-     {77, 94, 111, 128},   {73, 89, 105, 122},   {69, 85, 100, 116},   {66, 80, 95, 110},
-     {62, 76, 90, 104},    {59, 72, 86, 99},     {56, 69, 81, 94},     {53, 65, 77, 89},
-     {51, 62, 73, 85},     {48, 59, 69, 80},     {46, 56, 66, 76},     {43, 53, 63, 72},
-     {41, 50, 59, 69},     {39, 48, 56, 65},     {37, 45, 54, 62},     {35, 43, 51, 59},
-     {33, 41, 48, 56},     {32, 39, 46, 53},     {30, 37, 43, 50},     {29, 35, 41, 48},
-     {27, 33, 39, 45},     {26, 31, 37, 43},     {24, 30, 35, 41},     {23, 28, 33, 39},
-     {22, 27, 32, 37},     {21, 26, 30, 35},     {20, 24, 29, 33},     {19, 23, 27, 31},
-     {18, 22, 26, 30},     {17, 21, 25, 28},     {16, 20, 23, 27},     {15, 19, 22, 25},
-     {14, 18, 21, 24},     {14, 17, 20, 23},     {13, 16, 19, 22},     {12, 15, 18, 21},
-     {12, 14, 17, 20},     {11, 14, 16, 19},     {11, 13, 15, 18},     {10, 12, 15, 17},
-     {10, 12, 14, 16},     {9, 11, 13, 15},      {9, 11, 12, 14},      {8, 10, 12, 14},
-     {8, 9, 11, 13},       {7, 9, 11, 12},       {7, 9, 10, 12},       {7, 8, 10, 11},
-     {6, 8, 9, 11},        {6, 7, 9, 10},        {6, 7, 8, 9}}};
 
 int list_count(slice_type type) {
   return type == slice_type::i ? 0 : 1 + static_cast<int>(type == slice_type::b);
@@ -189,31 +171,19 @@ slice_data read_intra_data(std::string_view nal, const parameter_sets& stream) {
   return {qp, rbsp.substr((in.position() + 7) / 8)};
 }
 
-/// CABAC (9.3.4) of "skipped, and not the end of the slice" for each macroblock. Both are the more probable
-/// symbol, so the low end of the interval stays at 0 until the last, and all that comes out is zeros.
 slice_data skip_data(slice_type type, std::uint32_t macroblocks) {
-  // The state of mb_skip_flag's first context, at this QP and with cabac_init_idc 0.
-  constexpr std::int32_t qp = 26;
-  std::size_t state = type == slice_type::p ? 6 : 29;
-  std::uint32_t range = 510;
-  bit_writer out;
-  const auto renormalise = [&] {
-    for (; range < 256; range *= 2) {
-      out.flag(false);
-    }
-  };
-  for (std::uint32_t index = 0; index < macroblocks; ++index) {
-    renormalise();
-    range -= lps_range.at(state).at(range >> 6 & 3);
-    state = std::min(state + 1, lps_range.size() - 1);
-    renormalise();
-    range -= 2;
+  // The first context of mb_skip_flag, with cabac_init_idc 0.
+  cabac_context skipped = type == slice_type::p ? cabac_context(23, 33) : cabac_context(18, 64);
+  cabac_writer out;
+  for (std::uint32_t left = macroblocks; left > 0; --left) {
+    out.decision(skipped, true);
+    out.terminate(left == 1);
   }
-  return {qp, out.bits(range | 1, 9).finish(false)};
+  return {cabac_qp, out.finish()};
 }
 
-void append_slice(std::string& out, const slice_header& sibling, const picture_parameters& pps,
-                  std::uint32_t first_macroblock, const slice_data& data) {
+bit_writer write_slice_header(const slice_header& sibling, const picture_parameters& pps,
+                              std::uint32_t first_macroblock, std::int32_t qp) {
   bit_writer header;
   header.bits(sibling.nal_header, 8).ue(first_macroblock).ue(static_cast<std::uint32_t>(sibling.type));
   header.append(sibling.identity);
@@ -231,11 +201,19 @@ void append_slice(std::string& out, const slice_header& sibling, const picture_p
     header.ue(0).ue(0).bits(0, 2);  // no weights
   }
   header.append(sibling.marking);
-  if (sibling.type != slice_type::i) {
+  if (sibling.type != slice_type::i && pps.cabac) {
     header.ue(0);  // cabac_init_idc
   }
-  header.se(data.qp - pps.initial_qp).ue(deblocking_off);
-  append_nal(out, header.finish(true) + data.bytes);
+  header.se(qp - pps.initial_qp);
+  if (pps.controls_deblocking) {
+    header.ue(deblocking_off);
+  }
+  return header;
+}
+
+void append_slice(std::string& out, const slice_header& sibling, const picture_parameters& pps,
+                  std::uint32_t first_macroblock, const slice_data& data) {
+  append_nal(out, write_slice_header(sibling, pps, first_macroblock, data.qp).finish(true) + data.bytes);
 }
 
 }  // namespace touchline::media::h264

@@ -62,7 +62,10 @@ slice_data read_intra_data(std::string_view nal, const parameter_sets& stream);
 /// For a P or B slice whose macroblocks all stay as they are in the reference pictures.
 slice_data skip_data(slice_type type, std::uint32_t macroblocks);
 
-/// Appends a slice of the same picture and type as `sibling`, as an MP4 sample holds it.
+/// Of a slice of the same picture and type as `sibling`.
+bit_writer write_slice_header(const slice_header& sibling, const picture_parameters& pps,
+                              std::uint32_t first_macroblock, std::int32_t qp);
+/// Appends such a slice with CABAC's data, as an MP4 sample holds it.
 void append_slice(std::string& out, const slice_header& sibling, const picture_parameters& pps,
                   std::uint32_t first_macroblock, const slice_data& data);
 

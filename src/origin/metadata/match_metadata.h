@@ -38,6 +38,7 @@ namespace subject {
 /// Also counts as edited by each new segment, since an init is meant for the segment after it.
 inline const std::string init = "init";
 inline const std::string delay = "delay";
+inline const std::string rights = "rights";
 inline const std::string deletion = "deletion";
 inline std::string sponsor(const std::string& id) {
   return "sponsors/" + id;

@@ -8,8 +8,10 @@
 #include <utility>
 
 #include "admin/numbers.h"
+#include "model/territories.h"
 #include "origin/ingest/requests/match_admin_requests.h"
 #include "origin/ingest/requests/requests.h"
+#include "origin/ingest/requests/rights_requests.h"
 #include "origin/ingest/requests/sponsor_requests.h"
 #include "origin/ingest/routes/encoder_routes.h"
 #include "origin/ingest/routes/segment_upload.h"
@@ -95,6 +97,18 @@ parsed_request read_sponsor(const publish_queue& at, const http::request& reques
                 request.verb == method::put ? std::optional<std::string>(request.body) : std::nullopt);
 }
 
+parsed_request read_territories(const publish_queue& at, const http::request& request,
+                                const path_parts& path) {
+  if (request.verb == method::get) {
+    return read_rights(at, match_of(path));
+  }
+  auto parsed = model::parse_territories(request.body);
+  if (const auto* error = std::get_if<std::string>(&parsed)) {
+    return publish_result{400, *error};
+  }
+  return change_rights(at, match_of(path), std::get<model::territories>(std::move(parsed)));
+}
+
 parsed_request read_listing(const publish_queue& at, const http::request& /*request*/,
                             const path_parts& /*path*/) {
   return list_matches(at);
@@ -129,6 +143,8 @@ constexpr auto routes = std::to_array<route>({
     {"events", role::publisher, read_events, method::post, "events"},
     {"end", role::publisher, read_end, method::post, "end"},
     {"delay", role::operator_only, read_delay_request, method::put, "delay"},
+    {"rights", role::operator_only, read_territories, method::put, "rights"},
+    {"rights", role::operator_or_monitor, read_territories, method::get, "rights"},
     {"sponsor", role::operator_only, read_sponsor, method::put, "sponsors/*"},
     {"sponsor", role::operator_only, read_sponsor, method::del, "sponsors/*"},
     {"sponsor", role::operator_only, read_sponsor, method::put, "sponsors/*/logo"},

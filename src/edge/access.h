@@ -1,0 +1,25 @@
+// Who may have what. Every route that gives out picture or sound, or a way to get them, asks here, and need
+// not know the reasons. Whether a session has ended is for routes/session_gate.h, which comes first.
+//
+// - A viewer outside the match's territories is *blacked out*: it cannot join, and its segments are slates.
+//   That is judged as each segment is sent, by the newest rule that the edge has and by no clock.
+#pragma once
+
+#include "edge/edge_context.h"
+#include "model/territories.h"
+
+namespace touchline::edge {
+
+inline bool is_blacked_out(const feed::match& match, country_code country) {
+  return match.info.choices().has_rights() && !model::admits(match.info.choices().rights(), country);
+}
+
+/// Whether the request may be sent to a cache, which would give it the video without asking.
+inline bool may_fetch_elsewhere(const edge_context& /*edge*/, const session_request& request) {
+  return !is_blacked_out(request.match, request.country);
+}
+
+/// 403, with the reason.
+void refuse_blacked_out(const http::response_handle& reply, country_code country);
+
+}  // namespace touchline::edge
