@@ -23,6 +23,7 @@ bool move_node(node_entry& node, const node_entry& listed) {
   node.add_former_addresses(addresses_of(node));
   node.set_peer_address(listed.peer_address());
   node.set_public_url(listed.public_url());
+  node.set_region(listed.region());
   return true;
 }
 
@@ -49,17 +50,25 @@ std::string why_unusable(const cluster_map& map, const map_view& view) {
 bool set_addresses(cluster_map& map, const cluster_map& roster) {
   bool changed = false;
   for (int id = 0; id < std::min(map.nodes_size(), roster.nodes_size()); ++id) {
-    changed |= move_node(*map.mutable_nodes(id), roster.nodes(id));
+    node_entry& node = *map.mutable_nodes(id);
+    changed |= move_node(node, roster.nodes(id)) || node.region() != roster.nodes(id).region();
+    node.set_region(roster.nodes(id).region());
   }
+  changed |= map.origin_rtt_ms() != roster.origin_rtt_ms();
+  map.set_origin_rtt_ms(roster.origin_rtt_ms());
   return changed;
 }
 
 void readdress(cluster_map& map, const cluster_map& roster) {
+  map.set_origin_rtt_ms(std::max(map.origin_rtt_ms(), roster.origin_rtt_ms()));
   for (int id = 0; id < std::min(map.nodes_size(), roster.nodes_size()); ++id) {
     node_entry& node = *map.mutable_nodes(id);
     const std::string listed = addresses_of(roster.nodes(id));
     if (std::ranges::count(node.former_addresses(), listed) == 0) {
       move_node(node, roster.nodes(id));
+      if (node.region().empty()) {
+        node.set_region(roster.nodes(id).region());
+      }
     } else if (listed != addresses_of(node)) {
       log::warn(
           "the settings file has a former address, which is not used",

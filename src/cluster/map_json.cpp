@@ -4,12 +4,19 @@
 #include <set>
 #include <vector>
 
+#include "cluster/origin_timings.h"
+
 namespace touchline::cluster {
 namespace {
 
 /// Throws if the document has the wrong shape.
 std::optional<cluster_map> read_roster(const util::json& document) {
   cluster_map roster;
+  const util::json rtt_ms = document.value("origin_rtt_ms", util::json(0U));
+  if (!rtt_ms.is_number_unsigned() || rtt_ms > max_origin_rtt_ms) {
+    return std::nullopt;
+  }
+  roster.set_origin_rtt_ms(rtt_ms.get<std::uint32_t>());
   std::map<std::string, std::uint32_t> sites;
   for (const util::json& listed : document.at("sites")) {
     site_entry& site = *roster.add_sites();
@@ -31,6 +38,7 @@ std::optional<cluster_map> read_roster(const util::json& document) {
       return std::nullopt;
     }
     node.set_role(role);
+    node.set_region(role == origin ? listed.value("region", "") : "");
     node.set_site(role == edge ? sites.at(listed.at("site").get<std::string>()) : 0);
   }
   return roster;
@@ -68,8 +76,14 @@ util::json to_json(const cluster_map& map) {
                      {"state", node_state_Name(node.state())},
                      {"silent", node.state() == dead || node.silent()},
                      {"shards", shards.at(nodes.size())}});
+    if (!node.region().empty()) {
+      nodes.back()["region"] = node.region();
+    }
   }
-  return {{"epoch", map.epoch()}, {"sites", std::move(sites)}, {"nodes", std::move(nodes)}};
+  return {{"epoch", map.epoch()},
+          {"origin_rtt_ms", map.origin_rtt_ms()},
+          {"sites", std::move(sites)},
+          {"nodes", std::move(nodes)}};
 }
 
 std::optional<cluster_map> roster_from_json(const util::json& document) {

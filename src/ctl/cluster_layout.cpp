@@ -67,9 +67,10 @@ void cluster_layout::add_edge(const std::string& site, const std::string& host) 
   add_node({.name = fmt::format("{}-m{}", site, site_size), .site = site, .host = host});
 }
 
-void cluster_layout::add_origin(const std::string& host) {
+void cluster_layout::add_origin(const std::string& host, const std::string& region) {
   const auto index = std::ranges::count(file_.nodes, process_role::origin, &node_section::role);
-  add_node({.name = fmt::format("origin{}", index), .role = process_role::origin, .host = host});
+  add_node(
+      {.name = fmt::format("origin{}", index), .role = process_role::origin, .host = host, .region = region});
   if (file_.etcd.endpoints.empty()) {
     add_node({.name = fmt::format("etcd{}", index), .role = process_role::etcd, .host = host});
   }

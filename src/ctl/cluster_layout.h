@@ -11,8 +11,6 @@
 
 namespace touchline::ctl {
 
-constexpr std::uint32_t origin_count = 3;
-
 /// Appends to a settings file. Each node takes the next two ports that are free on its host.
 class cluster_layout {
  public:
@@ -23,7 +21,7 @@ class cluster_layout {
   /// Named SITE-mN.
   void add_edge(const std::string& site, const std::string& host);
   /// originN, and etcdN beside it unless the file names an existing etcd.
-  void add_origin(const std::string& host);
+  void add_origin(const std::string& host, const std::string& region = {});
 
  private:
   void add_node(cluster::node_section node);

@@ -21,12 +21,20 @@ halves split_once(const std::string& text, char at) {
   return absl::StrSplit(text, absl::MaxSplits(at, 1));
 }
 
+halves region_and_host(const std::string& origin) {
+  return origin.find('=') == std::string::npos ? halves("", origin) : split_once(origin, '=');
+}
+
 /// Loopback addresses and names can all be one machine, so their ports must not repeat.
 bool has_loopback_host(const host_plan& plan) {
   const auto any_loopback = [](const auto& hosts) {
     return std::ranges::any_of(hosts, cluster::is_loopback);
   };
-  return any_loopback(plan.origins) || std::ranges::any_of(plan.sites, any_loopback, &site_plan::hosts);
+  const auto is_local = [](const std::string& origin) {
+    return cluster::is_loopback(region_and_host(origin).second);
+  };
+  return std::ranges::any_of(plan.origins, is_local) ||
+         std::ranges::any_of(plan.sites, any_loopback, &site_plan::hosts);
 }
 
 std::string as_address(const std::string& host) {
@@ -102,13 +110,16 @@ void apply_plan(const host_plan& plan, cluster::settings_file& file) {
       nodes.add_edge(site.name, as_address(site.hosts[machine % site.hosts.size()]));
     }
   }
-  for (const std::string& host : plan.origins) {
-    nodes.add_origin(as_address(host));
+  for (const std::string& origin : plan.origins) {
+    const auto [region, host] = region_and_host(origin);
+    nodes.add_origin(as_address(host), region);
   }
 }
 
 void check_host_spread(const cluster::settings_file& file) {
-  check_share(by_host(file, process_role::origin, &cluster::node_section::name), origin_count, "the origins");
+  check_share(by_host(file, process_role::origin, &cluster::node_section::name),
+              std::ranges::count(file.nodes, process_role::origin, &cluster::node_section::role),
+              "the origins");
   // A shard has one replica in each of three sites, or of five if there are that many. With fewer, its three
   // replicas may be on any three edges.
   const auto kept_apart =

@@ -26,8 +26,8 @@ std::vector<site_plan> assign_hosts(std::uint32_t sites, const std::vector<std::
 
 struct host_plan {
   std::vector<site_plan> sites;
-  std::vector<std::string> origins;
-  std::uint32_t machines = 0;  // edges in each site, spread over its hosts; 0 is one on each
+  std::vector<std::string> origins;  // each [REGION=]HOST
+  std::uint32_t machines = 0;        // edges in each site, spread over its hosts; 0 is one on each
   std::uint16_t first_port = 8100;
   std::uint64_t seed = 1;  // these three place the sites that have no place
   double min_rtt_ms = 10;

@@ -38,9 +38,9 @@ ctl::host_plan complete_plan(const init_options& options) {
   if (plan.sites.empty()) {
     throw std::runtime_error("name the sites with --site, or with --sites and --hosts");
   }
-  if (!options.add && plan.origins.size() != ctl::origin_count) {
+  if (!options.add && plan.origins.size() != 3 && plan.origins.size() != 5) {
     throw std::runtime_error(
-        "give --origins three hosts; to try things out, one host may be named three times");
+        "give --origins three or five hosts; to try things out, one host may be named three times");
   }
   return plan;
 }
@@ -161,7 +161,11 @@ int run(const init_options& options) {
 void declare_new_cluster_options(CLI::App& app, init_options& options, CLI::Option* add) {
   cluster::settings_file& file = options.file;
   for (CLI::Option* option : {
-           app.add_option("--origins", options.plan.origins, "The three origin hosts")->delimiter(','),
+           app.add_option("--origins", options.plan.origins,
+                          "Three or five origin hosts, each HOST or REGION=HOST")
+               ->delimiter(','),
+           app.add_option("--origin-rtt-ms", file.origin_rtt_ms,
+                          "The longest round trip between origins, if over 20 ms"),
            app.add_option("--etcd", file.etcd.endpoints, "URLs of an existing etcd")->delimiter(','),
            app.add_option("--capacity", file.capacity, "Viewers that one edge admits (what its cores allow)"),
            app.add_option("--threads", file.threads, "Threads of one edge (its share of the host's cores)"),
@@ -213,6 +217,7 @@ action declare(CLI::App& app) {
   app.footer(R"(Examples:
   touchline init --dir live --origins o1,o2,o3 --site london=a1,a2@0,0 --site paris=b1,b2@8,-6 --site oslo=c1,c2@9,22
   touchline init --dir big --origins o1,o2,o3 --sites 40 --machines 25 --hosts edge{1..120}
+  touchline init --dir wide --origins eu=o1,us=o2,asia=o3 --origin-rtt-ms 150 --sites 5 --hosts edge{1..5}
   touchline init --dir live --add --site london=a3)");
   return [options] { return run(*options); };
 }

@@ -49,9 +49,12 @@ class simulated_feed {
   static constexpr segment_number retained = 150;
 
   /// Sites lie on a line, with round trips of 10 to 80 ms. Origins are 10 to 80 ms from them.
-  simulated_feed(site_id sites, node_id machines, std::uint64_t seed = 1) : world(seed), machines_(machines) {
+  /// With `origin_gap_ms`, each origin is a region, and lies that much further along the line than the last.
+  simulated_feed(site_id sites, node_id machines, std::uint64_t seed = 1, double origin_gap_ms = 0)
+      : world(seed), machines_(machines), origin_gap_ms_(origin_gap_ms) {
     for (const node_id origin : origins) {
       add_node("o" + std::to_string(origin), cluster::origin, 0);
+      roster_.mutable_nodes()->rbegin()->set_region(origin_gap_ms > 0 ? "r" + std::to_string(origin) : "");
     }
     for (site_id site = 0; site < sites; ++site) {
       roster_.add_sites()->set_x(10 + 70.0 * site / sites);
@@ -210,7 +213,8 @@ class simulated_feed {
   cluster::cluster_map map;
   agreed_feed agreed;
   std::size_t cache_bytes = default_cache_bytes;
-  std::map<site_id, int> bases_entering;  // sent to each site from outside it
+  std::map<site_id, int> bases_entering;   // sent to each site from outside it
+  std::map<site_id, node_id> last_feeder;  // the origin that last sent it one
   int bases_within_sites = 0;
 
  private:
@@ -230,7 +234,7 @@ class simulated_feed {
   }
   [[nodiscard]] site_id site_of(node_id id) const { return roster_.nodes(static_cast<int>(id)).site(); }
   [[nodiscard]] double place_of(node_id id) const {
-    return id < origins.size() ? 0 : roster_.sites(static_cast<int>(site_of(id))).x();
+    return id < origins.size() ? id * origin_gap_ms_ : roster_.sites(static_cast<int>(site_of(id))).x();
   }
   std::string store(const std::string& bytes) {
     std::string hash = util::sha256(bytes);
@@ -250,11 +254,15 @@ class simulated_feed {
         world.connected(from, to)) {
       ++(from < origins.size() || site_of(from) != site_of(to) ? bases_entering[site_of(to)]
                                                                : bases_within_sites);
+      if (from < origins.size()) {
+        last_feeder[site_of(to)] = from;
+      }
     }
     return true;
   }
 
   node_id machines_;
+  double origin_gap_ms_;
   cluster::cluster_map roster_;
   std::vector<running> nodes_;
 };

@@ -8,7 +8,9 @@ import signal
 import sys
 import tempfile
 import time
+from contextlib import nullcontext
 from pathlib import Path
+from typing import ContextManager
 
 from . import record
 from .cluster import Cluster
@@ -20,6 +22,8 @@ from .faults.network import Network
 from .judge import verdict
 from .judge.history import History
 from .recorder import activities, crowd, lineups, recording
+
+_REGIONS = 3
 
 
 def judge(options: argparse.Namespace) -> bool:
@@ -76,8 +80,10 @@ def run(options: argparse.Namespace) -> bool:
     }
     options.lineup = special.get(options.suite, lineups.WHOLE)
     options.viewers = options.viewers or options.lineup.viewers
+    options.partitions |= options.origin_rtt_ms > 0
     if options.partitions:
         Network.prepare()
+    apart = [f"--regions={_REGIONS}", f"--origin-rtt-ms={options.origin_rtt_ms}"]
     with launch.up(
         options.program,
         folder,
@@ -85,6 +91,8 @@ def run(options: argparse.Namespace) -> bool:
         f"--sites={options.sites}",
         f"--machines={options.machines}",
         *(options.lineup.settings or [f"--capacity={options.viewers}"]),
+        *([f"--origins={options.origins}"] if options.origins != 3 else []),
+        *(apart if options.origin_rtt_ms else []),
         f"--port={options.port or launch.reserve_ports()}",
     ):
         cluster = Cluster(folder)
@@ -96,14 +104,25 @@ def run(options: argparse.Namespace) -> bool:
         machines.give_own_clocks([cluster.origins[0], *cluster.edges[2:4]], options.faketime)
     options.records = [folder / "record.jsonl.gz"]
     try:
-        machines.start(cluster.nodes)
-        asyncio.run(_record_faults(options, cluster, machines))
+        with _distance(options.origin_rtt_ms, cluster, machines):
+            machines.start(cluster.nodes)
+            asyncio.run(_record_faults(options, cluster, machines))
     finally:
         machines.kill(cluster.nodes)
     passed = judge(options)
     if passed and not options.keep:
         shutil.rmtree(folder)
     return passed
+
+
+def _distance(rtt_ms: int, cluster: Cluster, machines: Machines) -> ContextManager[None]:
+    """Each site stands beside one region of origins, and is that far from the other regions' origins."""
+    if not rtt_ms or not machines.network:
+        return nullcontext()
+    machines.regions = cluster.origin_regions(_REGIONS)
+    sites = list(cluster.sites.values())
+    beside = [sum(sites[first::_REGIONS], []) for first in range(_REGIONS)]
+    return machines.network.apart(list(zip(machines.regions, beside)), rtt_ms)
 
 
 async def _record_faults(options: argparse.Namespace, cluster: Cluster, machines: Machines) -> None:
@@ -154,6 +173,10 @@ def _parser() -> argparse.ArgumentParser:
     )
     command.add_argument("--random", type=int, default=0, help="how many more faults to draw from the seed")
     command.add_argument("--partitions", action="store_true", help="as root, under `unshare --net`")
+    command.add_argument("--origins", type=int, choices=(3, 5), default=3)
+    command.add_argument(
+        "--origin-rtt-ms", type=int, default=0, help="three regions, that far apart. It implies --partitions"
+    )
     command.add_argument("--faketime", metavar="LIBRARY", help="libfaketimeMT.so.1, to set clocks wrong")
     command.add_argument("--keep", action="store_true", help="keep the record and the logs of a pass too")
 

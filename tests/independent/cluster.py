@@ -73,6 +73,10 @@ class Cluster:
             edge.site: [mate for mate in self.edges if mate.site == edge.site] for edge in self.edges
         }
 
+    def origin_regions(self, count: int) -> list[list[Node]]:
+        """The origins and etcd members of each, as `touchline up --regions` deals them out."""
+        return [self.origins[first::count] + self.etcd[first::count] for first in range(count)]
+
     def member_token(self, name: str) -> str:
         return jwt({"sub": name, "exp": int(time.time()) + 6 * 3600}, self.member_secret)
 

@@ -24,8 +24,9 @@ std::string untimed(const std::string& figures) {
 
 class match_day {
  public:
-  explicit match_day(std::uint64_t seed) : rig_(seed) {
+  match_day(std::uint64_t seed, const origin_layout& layout) : rig_(seed, layout) {
     world().network = {.loss = 0.1, .duplication = 0.05, .jitter_ms = 20, .reorder = true};
+    rig_.spread_out();
     for (std::uint64_t seq = 1; seq <= events; ++seq) {
       // Stamps tie, go backwards, and fall exactly on own times.
       const auto nominal_ms = static_cast<millis>(seq * segments * spacing_ms / events);
@@ -39,7 +40,7 @@ class match_day {
 
   void play() {
     for (millis spent_ms = 0; confirmed_segments_ < segments && spent_ms < 600'000; spent_ms += 5) {
-      if (world().chance(0.03)) {
+      if (world().chance(rig_.layout.rtt_ms == 0 ? 0.03 : 0.005)) {
         change_faults();
       }
       drive_events();
@@ -66,7 +67,7 @@ class match_day {
       figures = overlay::timed_figures(model.figures(before), sealed.time_ms(), figures, before);
       ASSERT_EQ(sealed.figures(), figures);
       ASSERT_EQ(untimed(sealed.figures()), model.figures(before));
-      for (node_id id = 0; id < 3; ++id) {
+      for (node_id id = 0; id < rig_.machines.size(); ++id) {
         ASSERT_EQ(rig_.seal(id, number).SerializeAsString(), sealed.SerializeAsString());
         ASSERT_EQ(rig_.read(id, sealed.base_hash()), std::to_string(number));
       }
@@ -80,6 +81,7 @@ class match_day {
   };
 
   testing::fake_world& world() { return rig_.world; }
+  node_id any_origin() { return static_cast<node_id>(world().between(0, std::ssize(rig_.machines) - 1)); }
   static millis own_time_ms(segment_number number) { return 1000 + number * spacing_ms; }
 
   [[nodiscard]] std::uint64_t allowed(segment_number number, std::uint64_t feed_length) const {
@@ -103,7 +105,7 @@ class match_day {
   }
 
   void attempt(attempts& made, const std::function<submission(publish_queue&)>& request) {
-    const auto id = static_cast<node_id>(world().between(0, 2));
+    const auto id = any_origin();
     if (!world()[id].killed() && !world()[id].paused() &&
         (made.open.empty() || world().now_ms() - made.last_ms >= hedge_ms)) {
       made.last_ms = world().now_ms();
@@ -140,7 +142,7 @@ class match_day {
 
   void heal() {
     world().heal();
-    for (node_id id = 0; id < 3; ++id) {
+    for (node_id id = 0; id < rig_.machines.size(); ++id) {
       if (world()[id].killed()) {
         rig_.start(id);
       }
@@ -152,17 +154,22 @@ class match_day {
 
   void change_faults() {
     heal();
-    const auto id = static_cast<node_id>(world().between(0, 2));
-    rig_.etcd(id).one_way_ms = world().between(1, 25);
+    const auto id = any_origin();
+    const std::vector<node_id> region = rig_.region_of(id);
+    rig_.etcd(id).one_way_ms = world().between(1, 25) + rig_.etcd_distance_ms(id);
     rig_.etcd(id).runs_twice = world().chance(0.3);
-    const std::array<std::function<void()>, 6> faults{
-        [&] { rig_.kill(id); },
-        [&] { std::exchange(wiped_, true) ? rig_.kill(id) : rig_.wipe(id); },
-        [&] { world()[id].pause(); },
-        [&] { world().isolate({id}); },
-        [&] { rig_.etcd(id).reachable = false; },
-        [&] { rig_.etcd(id).loses_answers = true; }};
-    faults.at(world().random() % faults.size())();
+    const bool may_wipe = !wiped_;
+    const std::array<std::function<void(node_id)>, 6> faults{
+        [&](node_id each) { rig_.kill(each); },
+        [&](node_id each) {
+          wiped_ = true;
+          may_wipe ? rig_.wipe(each) : rig_.kill(each);
+        },
+        [&](node_id each) { world()[each].pause(); },
+        [&](node_id) { world().isolate(region); },
+        [&](node_id each) { rig_.etcd(each).reachable = false; },
+        [&](node_id each) { rig_.etcd(each).loses_answers = true; }};
+    std::ranges::for_each(region, faults.at(world().random() % faults.size()));
   }
 
   three_origins rig_;
@@ -177,13 +184,22 @@ class match_day {
   bool wiped_ = false;
 };
 
-TEST(PrefixRule, HoldsThroughFaultsOnEverySeed) {
-  for (std::uint64_t seed = 1; seed <= 200 && !HasFailure(); ++seed) {
+void play_seeds(std::uint64_t seeds, const origin_layout& layout) {
+  for (std::uint64_t seed = 1; seed <= seeds && !::testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    match_day day(seed);
+    match_day day(seed, layout);
     day.play();
     day.judge();
   }
+}
+
+TEST(PrefixRule, HoldsThroughFaultsOnEverySeed) {
+  play_seeds(200, {});
+}
+
+TEST(PrefixRule, HoldsAsWholeRegionsFail) {
+  play_seeds(15, {{"eu", "us", "asia"}, 150});
+  play_seeds(15, {{"eu", "eu", "us", "us", "asia"}, 150});
 }
 
 }  // namespace

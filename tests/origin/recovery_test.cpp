@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "cluster/origin_timings.h"
 #include "three_origins.h"
 #include "util/files.h"
 
@@ -106,7 +107,7 @@ TEST(Currency, OutlastsAnElectionButNotAnOutage) {
   rig.etcd(0).reachable = false;
   rig.world.run_for(700);
   EXPECT_TRUE(rig.feed(0).current());
-  rig.world.run_for(feed::origin_lease_ms - 700);
+  rig.world.run_for(cluster::origin_timings().lease_ms - 700);
   EXPECT_FALSE(rig.feed(0).current());
   rig.etcd(0).reachable = true;
   rig.world.run_for(200);
@@ -119,7 +120,7 @@ TEST(Currency, AfterAFreezeWaitsForWhatItMissed) {
     rig.drop_commit_notices();
     rig.world.run_for(phase_ms);
     rig.world[2].pause();
-    rig.world.run_for(feed::origin_lease_ms);
+    rig.world.run_for(cluster::origin_timings().lease_ms);
     rig.put(0, 0, 1000);
     rig.world[2].resume();
     ASSERT_LT(rig.world.run_until([&] { return rig.feed(2).current(); }, 200), 200);
@@ -132,7 +133,7 @@ TEST(Currency, EndsIfEtcdGoesBackInTime) {
   const auto before = rig.stored;
   rig.put(0, 0, 1000);
   rig.stored = before;
-  rig.world.run_for(feed::origin_lease_ms + 100);
+  rig.world.run_for(cluster::origin_timings().lease_ms + 100);
   EXPECT_FALSE(rig.feed(0).current());
 }
 
@@ -141,7 +142,7 @@ TEST(Currency, OutlivesOneStaleRead) {
   const auto before = rig.stored;
   ASSERT_EQ(rig.put(0, 0, 1000).status, 201);
   rig.etcd(0).stale = before;
-  rig.world.run_for(2 * feed::origin_lease_ms);
+  rig.world.run_for(2 * cluster::origin_timings().lease_ms);
   ASSERT_FALSE(rig.etcd(0).stale);
   EXPECT_TRUE(rig.feed(0).current());
   EXPECT_EQ(rig.put(0, 1, 2000).status, 201);

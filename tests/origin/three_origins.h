@@ -1,4 +1,5 @@
-// Three origins' publishing halves on one simulated clock, network and etcd, each with a real folder.
+// Three origins' publishing halves, or as many as a layout has, on one simulated clock, network and etcd,
+// each with a real folder.
 #pragma once
 
 #include <fmt/format.h>
@@ -30,6 +31,11 @@ inline std::string notes(std::uint64_t first, std::uint64_t last, millis time_ms
   return lines;
 }
 
+struct origin_layout {
+  std::vector<std::string> regions{"", "", ""};  // of each origin. etcd's leader is in the first
+  millis rtt_ms = 0;                             // between regions
+};
+
 class three_origins {
  public:
   using pending = std::shared_ptr<std::optional<publish_result>>;
@@ -42,11 +48,15 @@ class three_origins {
     std::unique_ptr<publishing> parts;
   };
 
-  explicit three_origins(std::uint64_t seed = 1) : world(seed) {
+  explicit three_origins(std::uint64_t seed = 1, origin_layout where = {})
+      : world(seed), layout(std::move(where)), machines(layout.regions.size()) {
+    if (layout.rtt_ms > 0) {
+      spread_out();
+    }
     for (node_id id = 0; id < machines.size(); ++id) {
       start(id);
     }
-    world.run_for(50);
+    world.run_for(50 + (2 * layout.rtt_ms));
     create(0, "final");
   }
   three_origins(const three_origins&) = delete;
@@ -58,10 +68,12 @@ class three_origins {
 
   void start(node_id id, bool has_map = true) {
     cluster::cluster_map map;
+    map.set_origin_rtt_ms(layout.rtt_ms);
     for (std::size_t place = 0; place < machines.size(); ++place) {
       auto& entry = *map.add_nodes();
       entry.set_name(fmt::format("origin{}", place));
       entry.set_role(cluster::origin);
+      entry.set_region(layout.regions[place]);
     }
     if (has_map) {
       map.add_shards();
@@ -77,6 +89,7 @@ class three_origins {
     machine& made = machines.at(id);
     made.view = std::make_unique<cluster::map_view>(id, map);
     made.etcd = std::make_unique<testing::fake_etcd>(node, stored);
+    made.etcd->one_way_ms += etcd_distance_ms(id);
     made.time = std::make_unique<cluster::cluster_clock>(node);
     made.time->set(wall_ms());
     made.parts =
@@ -94,6 +107,27 @@ class three_origins {
   }
   bool becomes_healthy(node_id id) {
     return world.run_until([&] { return machines.at(id).parts->healthy(); }, 5000) <= 5000;
+  }
+
+  /// Undoes any change to the network's distances.
+  void spread_out() {
+    world.network.distance_ms = [this](node_id from, node_id to) {
+      return layout.regions.at(from) == layout.regions.at(to) ? 0 : layout.rtt_ms / 2;
+    };
+  }
+  /// Each way. A call costs one round trip in the leader's region, and two elsewhere.
+  [[nodiscard]] millis etcd_distance_ms(node_id id) const {
+    return layout.regions.at(id) == layout.regions.front() ? layout.rtt_ms / 2 : layout.rtt_ms;
+  }
+  /// The origins that fail together with this one: itself alone, if it names no region.
+  [[nodiscard]] std::vector<node_id> region_of(node_id id) const {
+    std::vector<node_id> ids;
+    for (node_id other = 0; other < machines.size(); ++other) {
+      if (other == id || (!layout.regions[id].empty() && layout.regions[other] == layout.regions[id])) {
+        ids.push_back(other);
+      }
+    }
+    return ids;
   }
 
   [[nodiscard]] std::filesystem::path folder(node_id id) const { return root_ / std::to_string(id); }
@@ -161,7 +195,8 @@ class three_origins {
 
   testing::fake_world world;
   testing::fake_etcd_data stored;
-  std::array<machine, 3> machines;
+  origin_layout layout;
+  std::vector<machine> machines;
   bool edges_retime = true;
 
  private:

@@ -62,7 +62,8 @@ struct local_cluster::state {
         addresses[first_machine_group + machine] = file.node(name).host;
       }
     }
-    if (!set_source_addresses(addresses).empty()) {
+    if (!set_source_addresses(addresses).empty() ||
+        (folder.settings().origin_rtt_ms > 0 && !mark_packets_between(addresses).empty())) {
       groups.clear();
     }
   }

@@ -29,6 +29,9 @@ struct local_cluster_options {
   double min_rtt_ms = 10;
   double max_rtt_ms = 80;
   bool emulate_distance = false;
+  std::uint32_t origins = 3;
+  std::uint32_t regions = 0;           // the origins are dealt out to this many, r0 upward
+  std::uint32_t origin_rtt_ms = 0;     // the setting alone: it delays nothing
   bool steppable_clocks = false;       // see stepped_clocks.h
   std::optional<millis> step_hold_ms;  // their clock_step_hold_ms, so that a test need not wait an hour
   std::vector<int> cores;              // every node is confined to these, if there are any

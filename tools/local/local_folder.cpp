@@ -39,6 +39,7 @@ cluster::settings_file plan(const local_cluster_options& options, const std::fil
                               .key_file = options.key_file,
                               .ca_file = options.ca_file,
                               .emulate_distance = options.emulate_distance,
+                              .origin_rtt_ms = options.origin_rtt_ms,
                               .sign_in = options.sign_in,
                               .geo = options.geo,
                               .etcd = options.etcd,
@@ -56,8 +57,9 @@ cluster::settings_file plan(const local_cluster_options& options, const std::fil
   }
   // With a core set aside for each edge, each keeps to its own. Edges that share cores do better unpinned.
   file.pin_edges = file.nodes.size() == options.cores.size() && options.threads <= 1;
-  for (std::uint32_t origin = 0; origin < ctl::origin_count; ++origin) {
-    nodes.add_origin(addresses.next());
+  for (std::uint32_t origin = 0; origin < options.origins; ++origin) {
+    nodes.add_origin(addresses.next(),
+                     options.regions == 0 ? "" : fmt::format("r{}", origin % options.regions));
   }
   return file;
 }

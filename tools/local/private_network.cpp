@@ -9,6 +9,7 @@
 
 #include <atomic>
 #include <fstream>
+#include <ranges>
 #include <system_error>
 
 #include "ctl/child_process.h"
@@ -131,6 +132,23 @@ std::string set_source_addresses(const std::map<gid_t, std::string>& addresses) 
                                    "iif != lo ip saddr != {{ {0} }} ip daddr != {{ {0} }} notrack\n}}\n"
                                    "chain sources {{\ntype nat hook postrouting priority srcnat;\n{1}}}\n",
                                    tracked, rules));
+}
+
+std::string mark_packets_between(const std::map<gid_t, std::string>& addresses) {
+  const std::string all = fmt::format("{{ {} }}", fmt::join(addresses | std::views::values, ", "));
+  std::string rules;
+  for (const auto& [group, address] : addresses) {
+    rules += fmt::format("ct state new meta skgid {} ip daddr {} ip daddr != {} ct mark set 1\n", group, all,
+                         address);
+  }
+  // The connection's own route is loopback, whose packets would be too large for any other.
+  return replace_table(
+      "touchline_distance",
+      fmt::format("chain far {{\ntype route hook output priority mangle;\n{}"
+                  "ct mark 1 meta mark set 1 tcp flags syn tcp option maxseg size set 1460\n}}\n"
+                  "chain arrived {{\ntype filter hook prerouting priority raw;\n"
+                  "iif != lo ip saddr {} notrack\n}}\n",
+                  rules, all));
 }
 
 }  // namespace touchline::local

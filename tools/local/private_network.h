@@ -34,5 +34,8 @@ std::string set_partitions(const std::vector<partition>& partitions);
 /// etcd cannot be told which address to connect from, so all its members would seem to be 127.0.0.1. This
 /// gives the connections of each Unix group's processes the address of their machine.
 std::string set_source_addresses(const std::map<gid_t, std::string>& addresses);
+/// Marks the packets between those machines, so that the routing rule `between_machines` selects them.
+std::string mark_packets_between(const std::map<gid_t, std::string>& addresses);
+constexpr const char* between_machines = "fwmark 1";
 
 }  // namespace touchline::local

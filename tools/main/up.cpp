@@ -118,6 +118,11 @@ action declare(CLI::App& app) {
       ->check(CLI::Range(1, 1024));
   app.add_flag("--own-addresses", cluster.own_addresses, "Give each machine a loopback address of its own");
   app.add_flag("--emulate-distance", cluster.emulate_distance, "Put 10 to 80 ms of round trip between sites");
+  app.add_option("--origins", cluster.origins, "Origins (3)")->check(CLI::IsMember({3, 5}));
+  app.add_option("--regions", cluster.regions, "Deal the origins out to this many regions")
+      ->check(CLI::Range(1, 5));
+  app.add_option("--origin-rtt-ms", cluster.origin_rtt_ms,
+                 "Time the origins for this round trip. It adds no delay");
   app.add_flag("--steppable-clocks", cluster.steppable_clocks,
                "Let 'echo +360 > DIR/clocks/NAME' put that node's wall clock 360 s ahead");
   app.add_flag("--https", cluster.https, "Serve HTTPS under the cluster's own authority");

@@ -88,6 +88,8 @@ class own_cluster {
         .min_rtt_ms = settings.network.min_rtt_ms,
         .max_rtt_ms = settings.network.max_rtt_ms,
         .emulate_distance = !options.no_distance,
+        .regions = settings.network.origin_rtt_ms > 0 ? 3U : 0U,
+        .origin_rtt_ms = settings.network.origin_rtt_ms,
         .steppable_clocks = std::ranges::count(settings.happenings, action::clock, &happening::what) > 0,
         .cores = options.server_cores,
         .origin_cores = options.origin_cores,
@@ -98,7 +100,8 @@ class own_cluster {
   }
 
   local::local_cluster& nodes() { return *nodes_; }
-  shared_network* network() { return network_.get(); }
+  /// Null unless it has a shared queue.
+  shared_network* network() { return has_queue_ ? network_.get() : nullptr; }
   [[nodiscard]] const std::filesystem::path& dir() const { return dir_; }
 
   void stop(bool keep_logs) {
@@ -113,12 +116,17 @@ class own_cluster {
 
  private:
   void share_network(const network_settings& settings, bool site_distances) {
+    has_queue_ = settings.shared_mbit_s > 0;
+    if (settings.origin_rtt_ms > 0 && !nodes().etcd_has_own_addresses()) {
+      throw std::runtime_error("origin_rtt_ms cannot be applied here: it needs root and nftables");
+    }
     try {
-      network_ = settings.shared_mbit_s > 0
+      network_ = has_queue_ || settings.origin_rtt_ms > 0
                      ? std::make_unique<shared_network>(settings, nodes().file(), site_distances)
                      : nullptr;
     } catch (const std::runtime_error& error) {
-      throw std::runtime_error(fmt::format("shared_mbit_s cannot be applied here: {}", error.what()));
+      throw std::runtime_error(fmt::format("{} cannot be applied here: {}",
+                                           has_queue_ ? "shared_mbit_s" : "origin_rtt_ms", error.what()));
     }
   }
 
@@ -128,7 +136,7 @@ class own_cluster {
       addresses.push_back(nodes().file().node(name).host);
     }
     if (const std::string problem =
-            mbit_s > 0 ? local::limit_links(network_ ? local::delay_line::device : "lo", addresses, mbit_s)
+            mbit_s > 0 ? local::limit_links(has_queue_ ? local::delay_line::device : "lo", addresses, mbit_s)
                        : "";
         !problem.empty()) {
       throw std::runtime_error("link_mbit_s cannot be applied here: " + problem);
@@ -137,6 +145,7 @@ class own_cluster {
 
   std::filesystem::path dir_;
   bool temporary_;
+  bool has_queue_ = false;
   std::unique_ptr<shared_network> network_;  // the nodes need it until they have stopped
   std::optional<local::local_cluster> nodes_;
 };
@@ -146,11 +155,12 @@ void prepare_network(const scenario& settings) {
     return each.what == action::isolate || each.what == action::cut;
   };
   const bool needed = settings.network.link_mbit_s > 0 || settings.network.shared_mbit_s > 0 ||
+                      settings.network.origin_rtt_ms > 0 ||
                       std::ranges::any_of(settings.happenings, partitions);
   const std::string problem = needed ? local::enter_private_network() : "";
   if (!problem.empty()) {
-    throw std::runtime_error("isolate, cut, link_mbit_s and shared_mbit_s cannot be applied here: " +
-                             problem);
+    throw std::runtime_error(
+        "isolate, cut, origin_rtt_ms, link_mbit_s and shared_mbit_s cannot be applied here: " + problem);
   }
 }
 
@@ -162,6 +172,9 @@ std::vector<std::string> conditions_of_running_cluster(const network_settings& n
       "CPU and memory are not counted"};
   if (network.link_mbit_s > 0) {
     conditions.emplace_back("link_mbit_s was not applied: the cluster's links are its own");
+  }
+  if (network.origin_rtt_ms > 0) {
+    conditions.emplace_back("origin_rtt_ms was not applied: the cluster's origins are where they are");
   }
   if (network.shared_mbit_s > 0) {
     conditions.emplace_back("shared_mbit_s was not applied: the cluster's network is its own");

@@ -128,6 +128,7 @@ node_settings settings_for(const settings_file& file, const std::string& node_na
 
 cluster_map roster_of(const settings_file& file) {
   cluster_map roster;
+  roster.set_origin_rtt_ms(file.origin_rtt_ms);
   absl::flat_hash_map<std::string_view, site_id> site_ids;
   for (const site_section& site : file.sites) {
     site_ids[site.name] = site.id;
@@ -144,6 +145,7 @@ cluster_map roster_of(const settings_file& file) {
     entry.set_name(node.name);
     entry.set_role(node.role == process_role::edge ? node_role::edge : node_role::origin);
     entry.set_site(site_ids[node.site]);
+    entry.set_region(node.region);
     entry.set_peer_address(host_and_port(node.host, node.peer_port));
     entry.set_public_url(file.url_of(node));
   }

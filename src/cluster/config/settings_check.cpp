@@ -7,6 +7,8 @@
 #include <algorithm>
 
 #include "cluster/config/settings_file.h"
+#include "cluster/origin_timings.h"
+#include "cluster/regions.h"
 #include "http/http_client.h"
 #include "io/ip_address.h"
 
@@ -41,6 +43,7 @@ class checker {
     check_sign_in();
     check_geo();
     check_whole();
+    check_regions();
   }
 
  private:
@@ -123,6 +126,21 @@ class checker {
     }
     require(geo.country_header.empty() || !geo.trusted_proxies.empty(), 0,
             "with country_header, give trusted_proxies under [geo]: those that may send it");
+  }
+
+  void check_regions() const {
+    for (const node_section& node : file_.nodes) {
+      require(node.region.empty() || node.role == process_role::origin, node.line,
+              "only origins have a region, which their etcd members share; take 'region' out of '{}'",
+              node.name);
+      require(node.region.empty() || is_plain_name(node.region), node.line,
+              "'{}' cannot name a region; use letters, digits, dots, dashes and underscores", node.region);
+    }
+    require(file_.origin_rtt_ms <= max_origin_rtt_ms, 0,
+            "origin_rtt_ms must be at most {}; choose regions that are nearer to each other",
+            max_origin_rtt_ms);
+    const std::string problem = region_problem(roster_of(file_));
+    require(problem.empty(), 0, "{}", problem);
   }
 
   void check_whole() const {

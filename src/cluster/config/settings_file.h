@@ -38,6 +38,8 @@ struct node_section {
   std::uint32_t burst_mbit_s = 0;
   std::string certificate_file;
   std::string key_file;
+  std::string region;
+  bool removed = false;
   std::uint32_t line = 0;
 };
 
@@ -63,6 +65,7 @@ struct settings_file {
   std::string key_file;
   std::string ca_file;
   bool emulate_distance = false;
+  std::uint32_t origin_rtt_ms = 0;
   sign_in_settings sign_in;
   geo_settings geo;
   etcd_section etcd;

@@ -41,6 +41,8 @@ constexpr auto top_settings = std::to_array<setting<settings_file>>({
     {"key_file", &settings_file::key_file, "path", "The PEM private key of that certificate."},
     {"ca_file", &settings_file::ca_file, "path",
      "An authority that commands trust for HTTPS, beside the cluster's own and the system's."},
+    {"origin_rtt_ms", &settings_file::origin_rtt_ms, "ms",
+     "The longest round trip between origins, up to 200. Their timings follow from it. 0 suits up to 20."},
     {"emulate_distance", &settings_file::emulate_distance, "",
      "Delays messages between sites by half their round trip. For rehearsals only."},
 });
@@ -99,6 +101,8 @@ constexpr auto node_settings_table = std::to_array<setting<node_section>>({
      "Its place among the edges and origins, or among the etcd members, from 0. Checked as a site's is."},
     {"role", &node_section::role, "", "edge, origin or etcd. Etcd member k belongs beside origin k."},
     {"site", &node_section::site, "", "The site of an edge. It cannot change."},
+    {"region", &node_section::region, "",
+     "The region of an origin. Origins that can fail together have the same one."},
     {"host", &node_section::host, "", "The name or IP address by which other nodes reach it."},
     {"port", &node_section::port, "port", "For viewers, publishers and operators, or for etcd's clients.",
      true},

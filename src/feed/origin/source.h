@@ -12,10 +12,6 @@
 
 namespace touchline::feed {
 
-/// How long a read of the heads keeps an origin current, counted from when it was sent. It outlasts an etcd
-/// election.
-constexpr millis origin_lease_ms = 1000;
-
 struct match_head {
   model::match_info info;
   segment_number first = 0;         // the oldest within retention

@@ -201,7 +201,7 @@ bool heartbeats::hear(node_id from, const wire::beat& beat) {
     site_peers_.merge(beat.last_seen());
     relay_selector_.answered(from, vouching || !current());
   } else if (vouching) {
-    upstream_selector_.vouched(from);
+    upstream_selector_.vouched(from, clock_.now_ms() - beat.vouched_ms());
   }
   for (const wire::note& note : beat.site_notes()) {
     if (note.from() != view_.self() && view_.knows(note.from())) {

@@ -16,6 +16,7 @@ constexpr millis usual_request_delay_ms = 120;
 /// Lets a site peer's heartbeat overtake an origin's when this node has only just started.
 constexpr millis min_request_delay_ms = 20;
 constexpr millis retry_ms = 250;
+constexpr millis same_distance_ms = 25;
 /// A slow link between sites.
 constexpr std::size_t bytes_per_ms = std::size_t{10} << 10;
 
@@ -97,7 +98,12 @@ millis catch_up::request_delay_ms() const {
 
 const catch_up::claim& catch_up::best_claim() const {
   return *std::ranges::min_element(unmet_, {}, [&](const claim& made) {
-    return std::tuple(std::ranges::count(requested_from_, made.by), kind_of(view_, made.by), -made.heard_ms);
+    const peer_kind kind = kind_of(view_, made.by);
+    // An origin's heartbeat is as old as the round trip to it.
+    const millis trip_ms =
+        kind == peer_kind::origin && made.vouched_ms ? made.heard_ms - *made.vouched_ms : 0;
+    return std::tuple(std::ranges::count(requested_from_, made.by), kind, trip_ms / same_distance_ms,
+                      -made.heard_ms);
   });
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/origin_timings.h"
 #include "util/bytes.h"
 
 namespace touchline::origin {
@@ -29,7 +30,7 @@ replicated_blob_store::replicated_blob_store(util::scheduler& clock, rpc::transp
 }
 
 std::size_t replicated_blob_store::copies_needed() const {
-  return std::clamp<std::size_t>(view_.origins().size(), 1, 2);
+  return (view_.origins().size() / 2) + 1;
 }
 
 std::vector<node_id> replicated_blob_store::other_origins() const {
@@ -39,12 +40,13 @@ std::vector<node_id> replicated_blob_store::other_origins() const {
 }
 
 rpc::call_options replicated_blob_store::call_for(const blob_message& request, millis timeout_ms) const {
+  const cluster::origin_timings distance(view_.map());
   return {.on = bulk,
           .request = request.SerializeAsString(),
           .peers = [this] { return other_origins(); },
           .fanout = rpc::all_peers,
-          .retry_ms = retry_ms,
-          .timeout_ms = timeout_ms,
+          .retry_ms = retry_ms + distance.rtt_ms,
+          .timeout_ms = timeout_ms + distance.slow_start_ms,
           .expected_reply_bytes = request.type() == blob_message::want ? last_blob_bytes_ : 0};
 }
 

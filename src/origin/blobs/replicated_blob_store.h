@@ -1,5 +1,5 @@
-// Bytes that must outlive any one origin machine. They go to every origin, and are safe once two have flushed
-// them, so the slowest disk or a dead origin costs no time.
+// Bytes that must outlive whatever etcd outlives, a region included (cluster/regions.h). They go to every
+// origin, and are safe once a majority have flushed them, so the slowest disk or a dead origin costs no time.
 #pragma once
 
 #include <functional>

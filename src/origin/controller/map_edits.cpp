@@ -9,6 +9,7 @@
 
 #include "cluster/map_check.h"
 #include "cluster/map_view.h"
+#include "cluster/regions.h"
 #include "cluster/revocations.h"
 #include "sessions/model/quorum.h"
 #include "sessions/origin_sessions.h"
@@ -192,6 +193,9 @@ std::optional<map_refusal> apply_roster(cluster::cluster_map& map, const cluster
     return refusal;
   }
   const bool changed = cluster::set_addresses(next, roster) || next.nodes_size() > map.nodes_size();
+  if (const std::string problem = cluster::region_problem(next); !problem.empty()) {
+    return map_refusal{409, problem + "."};
+  }
   if (map.roster_epoch() > follows) {
     return changed ? std::optional(overtaken()) : std::nullopt;
   }

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "rpc/retry.h"
+#include "util/types.h"
 
 namespace touchline::origin {
 
@@ -91,6 +92,8 @@ class etcd {
   virtual void run(const transaction& work, callback done) = 0;
   /// For a `done` that finds its answer damaged: the next call goes to another member first.
   virtual void change_member() {}
+  /// That origin has just written a match's video head. etcd's leader is kept near the one that writes most.
+  virtual void note_video_write(node_id /*origin*/) {}
 
   /// For callers that try until they are answered.
   rpc::retry_budget& retries() { return retries_; }

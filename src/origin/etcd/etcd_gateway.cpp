@@ -9,12 +9,15 @@
 namespace touchline::origin {
 namespace {
 
-constexpr millis call_timeout_ms = 2000;
 /// etcd gives up first, after 6 or 7 s.
 constexpr millis request_timeout_ms = 10'000;
 constexpr millis min_hedge_after_ms = 80;
+constexpr millis max_hedge_after_ms = 1000;
+constexpr millis avoid_damage_ms = 60'000;
 constexpr std::size_t max_open_requests = 8;
 constexpr std::size_t max_error_bytes = 200;
+/// What a member tells its waiting reads as soon as it knows of a new leader.
+constexpr std::string_view leader_changed = "etcdserver: leader changed";
 constexpr std::string_view json_header = "Content-Type: application/json\r\n";
 
 }  // namespace
@@ -69,13 +72,13 @@ void etcd_gateway::run(const transaction& work, callback done) {
   started.body = encode_transaction(work, prefix_);
   started.kind = work.writes() || work.logged ? &member::writes : &member::reads;
   started.done = std::move(done);
-  started.deadline.once(call_timeout_ms, [this, id, &started] {
+  started.deadline.once(timings_.etcd_timeout_ms, [this, id, &started] {
     failures_.Increment();
     const std::string cause = started.error.empty() ? why_silent() : started.error;
     log::warn("etcd did not answer", {{"cause", cause}});
     finish(id, {.error = cause});
   });
-  started.pause.once(hedge_after_ms(), [this] { send_all_due(); });
+  started.pause.once(hedge_after_ms(started), [this] { send_all_due(); });
   send_if_due(id, started);
 }
 
@@ -90,10 +93,22 @@ std::string etcd_gateway::why_silent() const {
 void etcd_gateway::change_member() {
   const auto next = std::ranges::find(members_, preferred_, [](member& each) { return &each; }) + 1;
   preferred_ = next == members_.end() ? &members_.front() : &*next;
+  damage_seen_.once(avoid_damage_ms, [] {});
 }
 
-millis etcd_gateway::hedge_after_ms() const {
-  return std::clamp(static_cast<millis>(4 * usual_answer_ms_), min_hedge_after_ms, call_timeout_ms / 2);
+void etcd_gateway::own_member_answers() {
+  if (timings_.rtt_ms > 0 && !damage_seen_.pending()) {
+    preferred_ = &members_.front();
+  }
+}
+
+millis etcd_gateway::distance_ms(const call& pending) const {
+  return pending.kind == &member::writes ? timings_.etcd_write_ms : timings_.etcd_read_ms;
+}
+
+millis etcd_gateway::hedge_after_ms(const call& pending) const {
+  return distance_ms(pending) +
+         std::clamp(static_cast<millis>(4 * usual_answer_ms_), min_hedge_after_ms, max_hedge_after_ms);
 }
 
 void etcd_gateway::send_all_due() {
@@ -143,7 +158,7 @@ void etcd_gateway::send(std::uint64_t id, call& pending, std::unique_ptr<attempt
   repeats_.Increment(pending.attempts > 0 ? 1 : 0);
   const attempt_id which{id, pending.attempts++};
   attempts_[which] = std::move(copy);
-  pending.pause.once(hedge_after_ms(), [this] { send_all_due(); });
+  pending.pause.once(hedge_after_ms(pending), [this] { send_all_due(); });
   http_.send(to.url,
              {.verb = "POST",
               .target = "/v3/kv/txn",
@@ -156,8 +171,8 @@ void etcd_gateway::send(std::uint64_t id, call& pending, std::unique_ptr<attempt
 void etcd_gateway::on_response(attempt_id which, member& from, const http::client_response& response) {
   if (const auto ended = attempts_.extract(which);
       ended && response.status == 200 && calls_.contains(which.first)) {
-    usual_answer_ms_ +=
-        (static_cast<double>(loop_.now_ms() - ended.mapped()->sent_ms) - usual_answer_ms_) / 8;
+    const millis took_ms = loop_.now_ms() - ended.mapped()->sent_ms - distance_ms(*calls_.at(which.first));
+    usual_answer_ms_ += (static_cast<double>(std::max<millis>(took_ms, 0)) - usual_answer_ms_) / 8;
   }
   // Until a member has started, its port is closed or gives the member's own reports.
   if (response.header("Content-Type").starts_with("application/json")) {
@@ -165,6 +180,9 @@ void etcd_gateway::on_response(attempt_id which, member& from, const http::clien
     from.redial.reset();
   } else {
     mark_down(from);
+  }
+  if (response.status != 200 && response.body.find(leader_changed) != std::string_view::npos) {
+    forget_writes_at(from);
   }
   const auto found = calls_.find(which.first);
   if (found == calls_.end()) {
@@ -210,8 +228,12 @@ void etcd_gateway::mark_down(member& which) {
 
 void etcd_gateway::note_term(std::int64_t term) {
   if (const std::int64_t before = std::exchange(term_, term); before != term && before != 0) {
-    std::erase_if(attempts_, [](const auto& each) { return &each.second->share == &each.second->at.writes; });
+    std::ranges::for_each(members_, [this](const member& each) { forget_writes_at(each); });
   }
+}
+
+void etcd_gateway::forget_writes_at(const member& which) {
+  std::erase_if(attempts_, [&which](const auto& each) { return &each.second->share == &which.writes; });
 }
 
 void etcd_gateway::finish(std::uint64_t id, outcome result) {

@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "cluster/config/settings.h"
+#include "cluster/origin_timings.h"
 #include "http/http_client.h"
 #include "origin/etcd/etcd.h"
 #include "rpc/retry.h"
@@ -31,6 +32,9 @@ class etcd_gateway final : public etcd {
 
   void run(const transaction& work, callback done) override;
   void change_member() override;
+  void set_timings(const cluster::origin_timings& timings) { timings_ = timings; }
+  /// The first endpoint, which is on this machine, has answered a read. A far member costs a round trip more.
+  void own_member_answers();
 
  private:
   struct call;
@@ -61,8 +65,10 @@ class etcd_gateway final : public etcd {
   void on_failure(call& pending, const member& from);
   void mark_down(member& which);
   void note_term(std::int64_t term);
+  void forget_writes_at(const member& which);
   void finish(std::uint64_t id, outcome result);
-  [[nodiscard]] millis hedge_after_ms() const;
+  [[nodiscard]] millis distance_ms(const call& pending) const;
+  [[nodiscard]] millis hedge_after_ms(const call& pending) const;
   [[nodiscard]] std::string why_silent() const;
 
   io::loop& loop_;
@@ -70,7 +76,9 @@ class etcd_gateway final : public etcd {
   std::deque<member> members_;
   member* preferred_ = nullptr;  // it answered last
   std::int64_t term_ = 0;        // Raft's, as of the last answer
-  double usual_answer_ms_ = 0;
+  double usual_answer_ms_ = 0;   // beyond what distance explains
+  cluster::origin_timings timings_;
+  util::timer damage_seen_{loop_};  // pending for a while after change_member()
   std::uint64_t calls_made_ = 0;
   std::map<std::uint64_t, std::unique_ptr<call>> calls_;
   std::map<attempt_id, std::unique_ptr<attempt>> attempts_;  // those that may still be answered

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "cluster/config/keys.h"
+#include "cluster/origin_timings.h"
 #include "origin/etcd/etcd_membership.h"
 #include "origin/etcd/member_disk.h"
 #include "origin/etcd/report_server.h"
@@ -135,7 +136,7 @@ std::vector<std::string> command_line(const cluster::node_settings& settings,
       "--initial-cluster-state=" + start.state,
       // Video waits for an election, so they are quick, and a member that was cut off cannot force one.
       "--heartbeat-interval=50",
-      "--election-timeout=300",
+      fmt::format("--election-timeout={}", cluster::origin_timings(settings.roster).election_ms),
       "--pre-vote=true",
       // The check would refuse a member's return for 5 s after any other's.
       "--strict-reconfig-check=false",

@@ -17,7 +17,6 @@ namespace {
 
 using util::json;
 
-constexpr millis probe_timeout_ms = 500;
 constexpr millis report_timeout_ms = 2000;
 constexpr millis change_timeout_ms = 3000;
 constexpr int checks_for_agreement = 40;
@@ -27,16 +26,17 @@ std::string peer_url_of(const json& member) {
   return member.value("/peerURLs/0"_json_pointer, "");
 }
 
-bool refuses_connections(std::string_view url) {
+bool refuses_connections(std::string_view url, millis timeout_ms) {
   return io::refuses_connections(io::split_endpoint(url.substr(url.rfind('/') + 1)),
-                                 std::chrono::milliseconds(probe_timeout_ms));
+                                 std::chrono::milliseconds(timeout_ms));
 }
 
 }  // namespace
 
 etcd_membership::etcd_membership(const cluster::node_settings& settings)
     : client_{.tls = http::make_tls_client(settings.etcd.ca_file, settings.etcd.certificate_file,
-                                           settings.etcd.key_file)} {
+                                           settings.etcd.key_file)},
+      timings_(settings.roster) {
   for (const cluster::etcd_member_address& member : settings.etcd_members) {
     if (member.name == settings.name) {
       self_ = member;
@@ -57,14 +57,14 @@ http::fetched etcd_membership::post(const std::string& url, std::string_view tar
 
 member_report etcd_membership::probe(const cluster::etcd_member_address& other) const {
   // An etcd that has not had a quorum since it started answers on its peer port only.
-  if (http::fetch(other.peer_url, {.target = "/version", .timeout_ms = probe_timeout_ms}, client_).status !=
-      0) {
+  if (http::fetch(other.peer_url, {.target = "/version", .timeout_ms = timings_.member_probe_ms}, client_)
+          .status != 0) {
     const json linearizable_read = json::parse(encode_transaction({.reads = {{.first = "probe"}}}, ""));
     const bool has_quorum =
-        post(other.client_url, "/v3/kv/txn", linearizable_read, probe_timeout_ms).status == 200;
+        post(other.client_url, "/v3/kv/txn", linearizable_read, timings_.member_probe_ms).status == 200;
     return {other.name, has_quorum ? member_phase::working : member_phase::running};
   }
-  if (!refuses_connections(other.peer_url)) {
+  if (!refuses_connections(other.peer_url, timings_.member_probe_ms)) {
     return {other.name, member_phase::silent};
   }
   const http::fetched answer =

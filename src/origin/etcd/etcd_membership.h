@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/config/settings.h"
+#include "cluster/origin_timings.h"
 #include "http/http_client.h"
 #include "origin/etcd/etcd_startup.h"
 #include "util/json.h"
@@ -40,6 +41,7 @@ class etcd_membership {
   cluster::etcd_member_address self_;
   std::vector<cluster::etcd_member_address> others_;
   http::http_client_options client_;
+  cluster::origin_timings timings_;
 };
 
 }  // namespace touchline::origin

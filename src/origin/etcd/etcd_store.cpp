@@ -57,8 +57,15 @@ etcd_store::etcd_store(const cluster::node_context& node, const cluster::peer_st
       locator_(node.loop, root_, node.settings.owner, node.settings.etcd_members.empty() ? nullptr : &guard_,
                std::move(on_change)),
       space_(node.loop, node.settings, client_options(node.settings)),
-      members_(node.loop, node.settings, client_options(node.settings)),
-      leader_(node.loop, node.settings, client_options(node.settings)) {}
+      members_(node.loop, node.settings, client_options(node.settings),
+               [this] { root_.own_member_answers(); }),
+      leader_(node.loop, node.settings, node.view, client_options(node.settings)) {
+  const auto follow_map = [this, &view = node.view] {
+    root_.set_timings(cluster::origin_timings(view.map()));
+  };
+  follow_map();
+  node.view.watch(follow_map);
+}
 
 void etcd_store::run(const transaction& work, callback done) {
   // If the newest revision only erases, a crash while etcd compacts it can make the revision fall
@@ -68,7 +75,7 @@ void etcd_store::run(const transaction& work, callback done) {
   guarded.guard = store_id_;
   guarded.reads_on_conflict.push_back({.first = store_id_.key});
   root_.run(guarded, [this, sent_ms = clock_.now_ms(), done = std::move(done)](outcome result) {
-    leader_.note_answer(clock_.now_ms() - sent_ms);
+    leader_.note_answer(clock_.now_ms() - sent_ms, result.term);
     if (result.answered() && !result.held) {
       const std::vector<key_value> found = std::move(result.reads.back());
       result.reads.pop_back();

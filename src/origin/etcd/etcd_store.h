@@ -22,6 +22,7 @@ class etcd_store final : public etcd {
 
   void run(const transaction& work, callback done) override;
   void change_member() override { root_.change_member(); }
+  void note_video_write(node_id origin) override { leader_.note_video_write(origin); }
   /// Why nothing can be stored although etcd answers, and the mend. Empty if all is well.
   [[nodiscard]] std::string problem() const;
   [[nodiscard]] const std::vector<etcd_member>& members() const { return members_.members(); }

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "cluster/origin_timings.h"
+#include "cluster/regions.h"
 #include "util/json.h"
 #include "util/log.h"
 
@@ -11,8 +13,7 @@ namespace touchline::origin {
 namespace {
 
 constexpr millis slow_ms = 100;
-constexpr millis round_ms = 700;
-/// How long sampling goes on after a slow answer.
+/// How long sampling goes on after the last reason for it.
 constexpr millis watch_ms = 3000;
 constexpr millis move_timeout_ms = 2000;
 /// One slow flush is not worth an election.
@@ -64,24 +65,61 @@ std::optional<std::size_t> better_leader(const std::vector<member_sample>& befor
              : std::nullopt;
 }
 
-leader_monitor::leader_monitor(io::loop& loop, const cluster::node_settings& settings,
-                               http::http_client_options client)
-    : loop_(loop),
-      members_(settings.etcd_members.empty() ? std::vector<std::string>() : settings.etcd.endpoints),
-      http_(loop, std::move(client)),
-      next_round_(loop) {}
+bool is_fit_to_lead(const member_sample& before, const member_sample& after) {
+  return mean_flush_ms(before, after).value_or(slow_ms) < slow_ms / 2.0;
+}
 
-void leader_monitor::note_answer(millis took_ms) {
-  if (took_ms > slow_ms && members_.size() > 1) {
-    slow_answer_ms_ = loop_.now_ms();
-    if (!next_round_.pending()) {
-      after_.clear();
-      sample();
-    }
+leader_monitor::leader_monitor(io::loop& loop, const cluster::node_settings& settings,
+                               const cluster::map_view& view, http::http_client_options client)
+    : loop_(loop), view_(view), writers_(loop, view), http_(loop, std::move(client)), next_round_(loop) {
+  for (const cluster::etcd_member_address& member : settings.etcd_members) {
+    members_.push_back(member.client_url);
+  }
+}
+
+void leader_monitor::note_answer(millis took_ms, std::int64_t term) {
+  if (term > term_) {
+    term_ = term;
+    leader_.reset();
+  }
+  if (took_ms > slow_ms + cluster::origin_timings(view_.map()).etcd_read_ms) {
+    watch();
+  }
+}
+
+void leader_monitor::note_video_write(node_id origin) {
+  writers_.note(origin);
+  if (origin != view_.self() || !wants_own_member()) {
+    return;
+  }
+  if (leader_ && own_fit_id_ && next_round_.pending()) {
+    log::info("etcd's leader is far from the encoders, and is asked to hand over",
+              {{"member", members_.at(*leader_)}});
+    move(*leader_, *own_fit_id_);
+    next_round_.stop();  // it would still show the old leader
+  } else {
+    watch();
+  }
+}
+
+bool leader_monitor::wants_own_member() const {
+  if (view_.origins().size() != members_.size() || cluster::region_count(view_.map()) < 2) {
+    return false;
+  }
+  return writers_.favour_own_member(leader_ ? std::optional(view_.origins().at(*leader_)) : std::nullopt);
+}
+
+void leader_monitor::watch() {
+  watch_until_ms_ = loop_.now_ms() + watch_ms;
+  if (members_.size() > 1 && !next_round_.pending()) {
+    after_.clear();
+    own_fit_id_.reset();
+    sample();
   }
 }
 
 void leader_monitor::sample() {
+  const millis round_ms = cluster::origin_timings(view_.map()).member_sample_ms;
   before_ = std::exchange(after_, std::vector<member_sample>(members_.size()));
   for (std::size_t place = 0; place < members_.size(); ++place) {
     http_.send(members_[place], {.target = "/metrics", .timeout_ms = round_ms},
@@ -95,20 +133,28 @@ void leader_monitor::sample() {
 }
 
 void leader_monitor::judge() {
+  const auto leading = std::ranges::find_if(after_, &member_sample::leads);
+  leader_ = leading == after_.end() ? std::nullopt : std::optional(leading - after_.begin());
   const std::optional<std::size_t> better = better_leader(before_, after_);
   verdicts_ = better ? verdicts_ + 1 : 0;
   if (better && verdicts_ == verdicts_needed) {
     verdicts_ = 0;
-    move(std::ranges::find_if(after_, &member_sample::leads) - after_.begin(), after_[*better].id);
+    log::warn("etcd's leader has a slow disk, and is asked to hand over",
+              {{"member", members_.at(*leader_)}});
+    move(*leader_, after_[*better].id);
   }
-  if (loop_.now_ms() - slow_answer_ms_ < watch_ms) {
+  const auto own =
+      static_cast<std::size_t>(std::ranges::find(view_.origins(), view_.self()) - view_.origins().begin());
+  if (own < before_.size() && after_[own].flushes != before_[own].flushes) {
+    own_fit_id_ = is_fit_to_lead(before_[own], after_[own]) ? std::optional(after_[own].id) : std::nullopt;
+  }
+  if (loop_.now_ms() < watch_until_ms_) {
     sample();
   }
 }
 
 // Only the leader obeys, so it does no harm that every origin asks.
 void leader_monitor::move(std::size_t from, std::uint64_t to) {
-  log::warn("etcd's leader has a slow disk, and is asked to hand over", {{"member", members_.at(from)}});
   http_.send(members_.at(from),
              {.verb = "POST",
               .target = "/v3/maintenance/transfer-leadership",

@@ -14,8 +14,9 @@ constexpr millis timeout_ms = 2000;
 }  // namespace
 
 member_monitor::member_monitor(io::loop& loop, const cluster::node_settings& settings,
-                               http::http_client_options client)
+                               http::http_client_options client, std::function<void()> on_own_answer)
     : clock_(loop),
+      on_own_answer_(std::move(on_own_answer)),
       read_(encode_transaction({.reads = {{.first = "member-probe"}}}, settings.etcd.prefix)),
       http_(loop, std::move(client)),
       asking_(loop) {
@@ -30,6 +31,7 @@ member_monitor::member_monitor(io::loop& loop, const cluster::node_settings& set
     own_folder_ = settings.data_dir.parent_path() / members_[own_].name;
   }
   if (members_.empty()) {
+    own_ = 0;
     urls_ = settings.etcd.endpoints;
     for (const std::string& url : urls_) {
       members_.push_back({.name = url});
@@ -55,6 +57,9 @@ void member_monitor::ask(std::size_t member) {
   http_.send(urls_.at(member),
              {.verb = "POST", .target = "/v3/kv/txn", .body = read_, .timeout_ms = timeout_ms},
              [this, member, keys, sent_ms = clock_.running_ms()](const http::client_response& response) {
+               if (member == own_ && response.status == 200) {
+                 on_own_answer_();
+               }
                if (member == own_) {
                  own_keys_.Set(response.status == 200 ? keys : 0);
                }

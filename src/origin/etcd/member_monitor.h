@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include <functional>
 #include "cluster/config/settings.h"
 #include "http/http_client.h"
 #include "model/etcd_member.h"
@@ -15,7 +16,8 @@ namespace touchline::origin {
 
 class member_monitor {
  public:
-  member_monitor(io::loop& loop, const cluster::node_settings& settings, http::http_client_options client);
+  member_monitor(io::loop& loop, const cluster::node_settings& settings, http::http_client_options client,
+                 std::function<void()> on_own_answer);
 
   [[nodiscard]] const std::vector<etcd_member>& members() const { return members_; }
   /// The member on this machine runs, and has not answered since this origin started.
@@ -26,6 +28,7 @@ class member_monitor {
   void ask(std::size_t member);
 
   util::scheduler& clock_;
+  std::function<void()> on_own_answer_;
   std::string read_;
   std::vector<std::string> urls_;
   std::vector<etcd_member> members_;

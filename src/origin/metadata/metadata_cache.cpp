@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "cluster/origin_timings.h"
 #include "util/log.h"
 #include "util/metrics.h"
 
@@ -24,13 +25,14 @@ constexpr std::size_t max_known_writes = 4096;
 metadata_cache::metadata_cache(util::scheduler& clock, rpc::transport& peers, const cluster::map_view& view,
                                etcd& store, replicated_blob_store& blobs)
     : clock_(clock), peers_(peers), view_(view), store_(store), blobs_(blobs), next_poll_(clock) {
-  peers_.listen_for<commit_notice>(
-      rpc::channel::origin, [this](node_id, const commit_notice& notice) { on_commit_notice(notice); });
+  peers_.listen_for<commit_notice>(rpc::channel::origin, [this](node_id from, const commit_notice& notice) {
+    on_commit_notice(from, notice);
+  });
   poll();
 }
 
 bool metadata_cache::current() const {
-  return age_ms() < feed::origin_lease_ms;
+  return age_ms() < cluster::origin_timings(view_.map()).lease_ms;
 }
 
 millis metadata_cache::age_ms() const {
@@ -114,6 +116,7 @@ void metadata_cache::commit(match_id id, transaction work, etcd::callback done) 
       broadcast_commit(work, result.at);
       for (const auto& [key, value] : work.puts) {
         absorb(key_value{key, value, result.at});
+        note_writer(view_.self(), key);
         note_write(result.at);
       }
     }
@@ -218,14 +221,21 @@ void metadata_cache::poll() {
     load_page_of_heads(*unread_heads_);
     return;
   }
-  refresh({}, [this, sent_ms = clock_.now_ms()](const outcome& result) { on_polled(sent_ms, result); });
+  // Far from the leader a read outlasts the period, and the next does not wait for it.
+  if (++open_polls_ * poll_period_ms <= cluster::origin_timings(view_.map()).etcd_read_ms) {
+    next_poll_.once(poll_period_ms, [this] { poll(); });
+  }
+  refresh({}, [this, sent_ms = clock_.now_ms()](const outcome& result) {
+    --open_polls_;
+    on_polled(sent_ms, result);
+  });
 }
 
 void metadata_cache::on_polled(millis sent_ms, const outcome& result) {
   static auto& current_gauge =
       util::gauge("touchline_origin_current", "1 while this origin has just read the feed from etcd");
   if (result.answered()) {
-    polled_ms_ = sent_ms;
+    polled_ms_ = std::max(polled_ms_.value_or(sent_ms), sent_ms);
     settle();
   }
   if (was_current_ && !current()) {
@@ -237,7 +247,9 @@ void metadata_cache::on_polled(millis sent_ms, const outcome& result) {
   current_gauge.Set(was_current_ ? 1 : 0);
   // After a failure, the poll will take two reads.
   const millis period_ms = result.answered() ? poll_period_ms : poll_period_ms / 2;
-  next_poll_.once(std::max<millis>(0, sent_ms + period_ms - clock_.now_ms()), [this] { poll(); });
+  if (!next_poll_.pending()) {
+    next_poll_.once(std::max<millis>(0, sent_ms + period_ms - clock_.now_ms()), [this] { poll(); });
+  }
 }
 
 void metadata_cache::broadcast_commit(const transaction& work, revision at) {
@@ -256,15 +268,22 @@ void metadata_cache::broadcast_commit(const transaction& work, revision at) {
   }
 }
 
-void metadata_cache::on_commit_notice(const commit_notice& notice) {
+void metadata_cache::on_commit_notice(node_id from, const commit_notice& notice) {
   newest_ = std::max(newest_, notice.revision());
   const auto absorbs = [&](const auto& entry) {
+    note_writer(from, entry.key());
     return absorb(key_value{entry.key(), entry.value(), notice.revision()});
   };
   if (!notice.entries().empty() && std::ranges::all_of(notice.entries(), absorbs)) {
     note_write(notice.revision());
   }
   settle();
+}
+
+void metadata_cache::note_writer(node_id origin, const std::string& key) {
+  if (const auto written = parse_key(key); written && written->kind == record::video_head) {
+    store_.note_video_write(origin);
+  }
 }
 
 bool metadata_cache::absorb(const key_value& entry) {

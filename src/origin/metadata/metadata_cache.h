@@ -70,7 +70,8 @@ class metadata_cache final : public feed::source {
   [[nodiscard]] bool knows_every_write_to(revision last) const;
   void note_write(revision at);
   void broadcast_commit(const transaction& work, revision at);
-  void on_commit_notice(const commit_notice& notice);
+  void on_commit_notice(node_id from, const commit_notice& notice);
+  void note_writer(node_id origin, const std::string& key);
   /// False if this release cannot read it.
   bool absorb(const key_value& entry);
   outcome absorb(outcome result);
@@ -95,6 +96,7 @@ class metadata_cache final : public feed::source {
   bool expects_unknown_writes_ = true;  // the last read found some, as every read of a shared etcd may
   std::optional<key_range> unread_heads_ = all_heads(0);  // at the start
   millis answered_ms_ = clock_.now_ms();                  // when etcd last gave an answer that was believed
+  int open_polls_ = 0;
   std::optional<millis> polled_ms_;
   std::optional<millis> complete_poll_ms_;  // the last poll all of whose seals are held
   std::optional<match_id> highest_at_edges_ = 0;

@@ -4,7 +4,7 @@ from typing import Awaitable, Callable
 
 from ..record import Spell, now_ms
 from ..recorder.session import Session
-from . import member_cases, origin_cases, overload_cases, video_cases, viewer_cases
+from . import member_cases, origin_cases, overload_cases, region_cases, video_cases, viewer_cases
 from .driver import NETWORK_FAULTS, PROCESS_FAULTS, Driver, names
 
 _REPAIR_S = 52  # Dead after 20 s, and repaired within 30 s more.
@@ -157,10 +157,10 @@ async def random_fault(driver: Driver) -> None:
             [dice.choice(driver.cluster.edges)],
             driver.site(),
             driver.neighbours(),
-            driver.origin_machine(),
+            driver.origin_region(),
             [dice.choice(driver.origin_machine())],
-            driver.neighbours() + driver.origin_machine(),
-            driver.neighbours() + driver.origin_machine(),
+            driver.neighbours() + driver.origin_region(),
+            driver.neighbours() + driver.origin_region(),
         ]
     )
     seconds = dice.choice([dice.uniform(0, 1), dice.uniform(1, 5), dice.uniform(5, 10), dice.uniform(19, 27)])
@@ -185,6 +185,7 @@ SUITES: dict[str, tuple[Callable[[Driver], Awaitable[None]], ...]] = {
     ),
     "viewers": viewer_cases.CASES,
     "origins": origin_cases.CASES,
+    "regions": region_cases.CASES,
     "members": member_cases.CASES,
     "parts": (*video_cases.CASES, whole_cluster_restarts, site_loses_the_origins),
     "ladders": (*video_cases.CASES, video_cases.encoders_are_killed, video_cases.a_link_is_full),

@@ -44,6 +44,10 @@ class Driver:
     def origin_machine(self) -> list[Node]:
         return list(self.dice.choice(list(zip(self.cluster.origins, self.cluster.etcd))))
 
+    def origin_region(self) -> list[Node]:
+        """One origin machine, if there are no regions."""
+        return self.dice.choice(self.machines.regions) if self.machines.regions else self.origin_machine()
+
     def others(self, nodes: list[Node]) -> list[Node]:
         return [edge for edge in self.cluster.edges if edge not in nodes]
 

@@ -34,6 +34,7 @@ class Machines:
     def __init__(self, folder: Path, network: Network | None) -> None:
         self.network = network
         self.own_clocks: list[Node] = []
+        self.regions: list[list[Node]] = []  # Origins and etcd members that fail together.
         self._found_dead: list[str] = []
         self._folder = folder
         self._children: dict[Node, subprocess.Popen[bytes]] = {}

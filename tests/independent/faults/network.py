@@ -5,10 +5,14 @@ a connection leads to. Packets are dropped on arrival, so that the sender sees s
 """
 import socket
 import subprocess
+import sys
 from contextlib import contextmanager
+from itertools import permutations
+from pathlib import Path
 from typing import Iterable, Iterator, Literal
 
 from ..cluster import Cluster, Node
+from . import delay_line
 
 Side = Literal["ingress", "egress"]
 
@@ -31,6 +35,10 @@ def _ip(command: str) -> None:
 
 def _set(members: Iterable[int]) -> str:
     return "{" + ",".join(map(str, members)) + "}"
+
+
+def _ports(nodes: list[Node]) -> str:
+    return _set(port for node in nodes for port in (node.port, node.port + 1))
 
 
 class Network:
@@ -59,6 +67,35 @@ class Network:
 
     def group_of(self, node: Node) -> int:
         return _FIRST_GROUP + self._nodes.index(node)
+
+    @contextmanager
+    def apart(self, regions: list[tuple[list[Node], list[Node]]], rtt_ms: int) -> Iterator[None]:
+        """Each region is its origins' machines and its edges. Only edges are never far from each other."""
+        rules = "\n".join(
+            f"meta l4proto tcp ct mark {_set(map(self.group_of, near))} "
+            f"ct original proto-dst {_ports(far)} meta mark set 1"
+            for (origins, edges), (far_origins, far_edges) in permutations(regions, 2)
+            for near, far in ((origins, far_origins + far_edges), (edges, far_origins))
+            if near
+        )
+        command = [sys.executable, delay_line.__file__, str(rtt_ms / 2)]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as line:
+            assert line.stdout
+            line.stdout.readline()
+            _ip(f"link set {delay_line.DEVICE} mtu 65535 txqueuelen 32767 up")
+            for option in ("route_localnet", "accept_local"):
+                Path(f"/proc/sys/net/ipv4/conf/{delay_line.DEVICE}/{option}").write_text("1")
+            _ip(f"route add default dev {delay_line.DEVICE} table 10")
+            _ip("rule add pref 20 lookup local")
+            _ip("rule del pref 0")
+            _ip("rule add pref 10 fwmark 1 iif lo lookup 10")
+            _nft(
+                f"""table ip check {{
+                       chain far {{ type route hook output priority 1; {rules}
+                       }}
+                     }}"""
+            )
+            yield
 
     def cut(self, side: list[Node], other: list[Node]) -> None:
         self._drop(map(self.group_of, side), other)
@@ -110,8 +147,7 @@ class Network:
         _tc(f"qdisc replace {self._queue} tbf rate {mbit_s}mbit burst 15k latency {_QUEUE_MS}ms")
 
     def _drop(self, callers: Iterable[int], called: list[Node]) -> None:
-        ports = _set(port for node in called for port in (node.port, node.port + 1))
         _nft(
             f"add rule ip check cuts meta l4proto tcp ct mark {_set(callers)} "
-            f"ct original proto-dst {ports} drop"
+            f"ct original proto-dst {_ports(called)} drop"
         )

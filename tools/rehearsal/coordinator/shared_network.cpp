@@ -2,6 +2,7 @@
 
 #include <arpa/inet.h>
 
+#include "local/private_network.h"
 #include "rehearsal/scenario/viewer_address.h"
 
 namespace touchline::rehearsal {
@@ -18,6 +19,7 @@ shared_network::shared_network(const network_settings& settings, const ctl::clus
       names_(cluster, {}),
       site_distances_(site_distances),
       edges_(sites_of_edges()),
+      origins_(origin_addresses()),
       queue_(settings.shared_mbit_s, settings.shared_queue_ms),
       line_(line_options(), queue_) {
   if (settings.other_downloads > 0) {
@@ -35,10 +37,22 @@ absl::flat_hash_map<local::ipv4_address, site_id> shared_network::sites_of_edges
   return sites;
 }
 
+std::vector<local::ipv4_address> shared_network::origin_addresses() const {
+  std::vector<local::ipv4_address> addresses;
+  for (const node_index node : names_.origins()) {
+    addresses.push_back(inet_network(names_.file().nodes[node].host.c_str()));
+  }
+  return addresses;
+}
+
 local::delay_line_options shared_network::line_options() const {
-  local::delay_line_options options{
-      .selectors = {fmt::format("from {}", viewer_network), fmt::format("to {}", viewer_network)},
-      .path = std::bind_front(&shared_network::path, this)};
+  local::delay_line_options options{.selectors = {local::between_machines},
+                                    .path = std::bind_front(&shared_network::path, this)};
+  if (settings_.shared_mbit_s == 0) {
+    return options;
+  }
+  options.selectors.push_back(fmt::format("from {}", viewer_network));
+  options.selectors.push_back(fmt::format("to {}", viewer_network));
   if (settings_.shared_by_nodes || settings_.link_mbit_s > 0) {  // a link's cap is on one device
     for (const auto& [address, site] : edges_) {
       options.selectors.push_back("from " + dotted(address));
@@ -47,13 +61,17 @@ local::delay_line_options shared_network::line_options() const {
   return options;
 }
 
-/// Nodes apply the distance between them themselves.
+/// Nodes apply the distance between sites themselves. An origin's machine sends through the line only to
+/// another's.
 local::packet_path shared_network::path(local::ipv4_address from, local::ipv4_address to) const {
   if (const std::optional<site_id> nearest = nearest_site_of(to)) {
     return {.delay = one_way(*nearest, from), .queued = true};
   }
   if (const std::optional<site_id> nearest = nearest_site_of(from)) {
     return {.delay = one_way(*nearest, to)};
+  }
+  if (std::ranges::count(origins_, from) > 0) {
+    return {.delay = std::chrono::microseconds(settings_.origin_rtt_ms * 500)};
   }
   return {.queued = settings_.shared_by_nodes && to != coordinator_address};
 }

@@ -1,5 +1,6 @@
 // The network of a scenario with `shared_mbit_s`: real round trips between viewers and edges, one queue on
-// the way to the viewers, and other people's downloads in it.
+// the way to the viewers, and other people's downloads in it. With `origin_rtt_ms`, or with only that, it has
+// real round trips between the origins' machines.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -31,6 +32,7 @@ class shared_network {
 
  private:
   [[nodiscard]] absl::flat_hash_map<local::ipv4_address, site_id> sites_of_edges() const;
+  [[nodiscard]] std::vector<local::ipv4_address> origin_addresses() const;
   [[nodiscard]] local::delay_line_options line_options() const;
   [[nodiscard]] local::packet_path path(local::ipv4_address from, local::ipv4_address to) const;
   [[nodiscard]] std::chrono::microseconds one_way(site_id nearest, local::ipv4_address server) const;
@@ -39,6 +41,7 @@ class shared_network {
   name_table names_;
   bool site_distances_;
   absl::flat_hash_map<local::ipv4_address, site_id> edges_;
+  std::vector<local::ipv4_address> origins_;
   local::shared_queue queue_;
   local::delay_line line_;
   std::optional<local::downloads> downloads_;

@@ -19,9 +19,10 @@ struct network_settings {
   std::uint32_t capacity = 0;
   double min_rtt_ms = 10;
   double max_rtt_ms = 80;
-  double viewer_rtt_ms = 0;  // to the nearest site
-  double link_mbit_s = 0;    // what one edge can send; 0 for no limit
-  double shared_mbit_s = 0;  // one queue on the way from all edges to viewers; 0 for none
+  double viewer_rtt_ms = 0;         // to the nearest site
+  std::uint32_t origin_rtt_ms = 0;  // if set, each origin is a region, that far from the others
+  double link_mbit_s = 0;           // what one edge can send; 0 for no limit
+  double shared_mbit_s = 0;         // one queue on the way from all edges to viewers; 0 for none
   double shared_queue_ms = 100;
   bool shared_by_nodes = false;  // what edges send to other nodes passes it too
   std::uint32_t other_downloads = 0;

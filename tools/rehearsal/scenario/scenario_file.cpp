@@ -9,6 +9,7 @@
 #include <sstream>
 #include <stdexcept>
 
+#include "cluster/origin_timings.h"
 #include "media/parts.h"
 #include "rehearsal/scenario/scenario.h"
 #include "util/files.h"
@@ -125,14 +126,16 @@ class section {
 };
 
 void read_network(const toml::node& node, network_settings& network) {
-  const section table(node, "[network]",
-                      {"sites", "machines_per_site", "capacity", "rtt_ms", "viewer_rtt_ms", "link_mbit_s",
-                       "shared_mbit_s", "shared_queue_ms", "shared_by_nodes", "other_downloads", "https"});
+  const section table(
+      node, "[network]",
+      {"sites", "machines_per_site", "capacity", "rtt_ms", "viewer_rtt_ms", "origin_rtt_ms", "link_mbit_s",
+       "shared_mbit_s", "shared_queue_ms", "shared_by_nodes", "other_downloads", "https"});
   table.required("sites", network.sites, 1, 1000);
   table.required("machines_per_site", network.machines_per_site, 1, 1000);
   table.required("capacity", network.capacity, 1, max_viewers);
   table.range("rtt_ms", network.min_rtt_ms, network.max_rtt_ms, 0, 10000);
   table.optional("viewer_rtt_ms", network.viewer_rtt_ms, 0, 10000);
+  table.optional("origin_rtt_ms", network.origin_rtt_ms, 0, cluster::max_origin_rtt_ms);
   table.optional("link_mbit_s", network.link_mbit_s, 0, max_mbit_s);
   table.optional("shared_mbit_s", network.shared_mbit_s, 0, max_mbit_s);
   table.optional("shared_queue_ms", network.shared_queue_ms, 0, 10000);

@@ -238,7 +238,7 @@ bool operation::secure(const blob& item) {
   if (secured_hashes_.contains(item.hash)) {
     return true;
   }
-  timeout_cause_ = "two origins have not flushed the bytes";
+  timeout_cause_ = "too few origins have flushed the bytes";
   context_.blobs.secure(
       item, then([this, hash = item.hash](const std::string& error) {
         if (error.empty()) {

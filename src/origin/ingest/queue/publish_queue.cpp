@@ -1,5 +1,7 @@
 #include "origin/ingest/queue/publish_queue.h"
 
+#include "cluster/origin_timings.h"
+
 namespace touchline::origin {
 namespace {
 
@@ -24,7 +26,8 @@ void publish_queue::submit(submission job, operation::callback done) {
   waiting.bytes += job.bytes;
   job.request->begin(
       job.source.value_or(request_source{context_.clock.now_ms()}),
-      job.timeout_ms + time_to_move_ms(job.bytes), [this] { wake(); }, std::move(done));
+      job.timeout_ms + time_to_move_ms(job.bytes) + cluster::origin_timings(context_.view.map()).sealing_ms,
+      [this] { wake(); }, std::move(done));
   auto& queue = lanes_[{job.request->match_name(), job.queue}];
   queue.push_back(std::move(job));
   queue.front().request->advance();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/origin_timings.h"
 #include "model/tunables.h"
 #include "origin/encoder/state.h"
 
@@ -70,7 +71,8 @@ void abandonment_monitor::check(const video_head& head, progress& seen) {
   const millis silence_ms = allowed_silence_ms(head.open());
   const millis last_ms = seen.part_ms + std::max(allowed_stall_ms(head), silence_ms);
   const millis due_ms = std::min(seen.part_or_renewal_ms + silence_ms, last_ms);
-  if (now_ms >= due_ms) {
+  // A part that has come in time may still be on its way between the origins.
+  if (now_ms >= due_ms + cluster::origin_timings(context.view.map()).sealing_ms) {
     write(close_abandoned(requests_, head.info(), open));
   } else if (due_ms < last_ms && due_ms - now_ms <= tune::abandoned_after_ms() / 3 &&
              requests_.uploads().has({head.info().name(), head.open().parts().rbegin()->hash()})) {

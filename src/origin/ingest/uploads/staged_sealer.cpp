@@ -1,5 +1,6 @@
 #include "origin/ingest/uploads/staged_sealer.h"
 
+#include "cluster/origin_timings.h"
 #include "origin/encoder/playout.h"
 #include "origin/encoder/staging.h"
 #include "origin/encoder/status.h"
@@ -11,7 +12,6 @@ namespace touchline::origin {
 namespace {
 
 constexpr millis check_period_ms = 50;
-constexpr millis takeover_ms = 200;
 
 }  // namespace
 
@@ -74,7 +74,8 @@ void staged_sealer::check(const match_metadata& match, watched_match& watched) {
     watched.due_since_ms = context.clock.now_ms();
   }
   if (due->segment.origin() == context.view.self() ||
-      context.clock.now_ms() - watched.due_since_ms >= takeover_ms) {
+      context.clock.now_ms() - watched.due_since_ms >=
+          cluster::origin_timings(context.view.map()).staged_takeover_ms) {
     watched.sealing = true;
     requests_.submit(seal_staged(requests_, match.video().info(), watched.due_id),
                      [&watched](const publish_result&) { watched.sealing = false; });

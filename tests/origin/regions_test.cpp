@@ -1,0 +1,96 @@
+// Origins that are far apart, in regions that fail as a whole.
+#include "cluster/regions.h"
+#include "origin/etcd/video_writers.h"
+#include "three_origins.h"
+
+namespace touchline::origin {
+namespace {
+
+const origin_layout three_regions{{"eu", "us", "asia"}, 150};
+const origin_layout five_origins{{"eu", "eu", "us", "us", "asia"}, 150};
+
+cluster::cluster_map map_of(const std::vector<std::string>& regions) {
+  cluster::cluster_map map;
+  for (const std::string& region : regions) {
+    cluster::node_entry& node = *map.add_nodes();
+    node.set_role(cluster::origin);
+    node.set_region(region);
+  }
+  return map;
+}
+
+TEST(Regions, ASegmentIsConfirmedAfterTwoRoundTrips) {
+  three_origins rig(1, three_regions);
+  const millis began_ms = rig.world.now_ms();
+  ASSERT_EQ(rig.put(0, 0, 1000).status, 201);
+  EXPECT_LE(rig.world.now_ms() - began_ms, (2 * three_regions.rtt_ms) + 10);
+}
+
+TEST(Regions, TwoDisksInOneRegionConfirmNothing) {
+  three_origins rig(1, five_origins);
+  rig.world.isolate(rig.region_of(0));
+  EXPECT_EQ(rig.put(0, 0, 1000).status, 503);
+}
+
+TEST(Regions, AConfirmedSegmentOutlivesTheRegionThatTookItIn) {
+  for (const origin_layout& layout : {three_regions, five_origins}) {
+    three_origins rig(1, layout);
+    rig.world.cut({0}, rig.region_of(2));
+    ASSERT_EQ(rig.put(0, 0, 1000, "the goal").status, 201);
+    std::ranges::for_each(rig.region_of(0), [&rig](node_id id) { rig.wipe(id); });
+    rig.world.run_for(2000);
+    EXPECT_EQ(rig.read(2, rig.seal(2, 0).base_hash()), "the goal");
+    EXPECT_EQ(rig.put(2, 1, 3000).status, 201);
+  }
+}
+
+// Each of the other origin's writes costs the reader a second read, since it has not heard of it.
+TEST(Regions, AFarOriginStaysCurrentWhileAnotherWrites) {
+  three_origins rig(1, {three_regions.regions, 200});
+  ASSERT_TRUE(rig.becomes_healthy(1));
+  rig.drop_commit_notices();
+  for (std::uint64_t number = 0; number < 10; ++number) {
+    rig.send(0, put_segment(rig.at(0), "final", number, 1000 + static_cast<millis>(number), "video"));
+    ASSERT_GT(rig.world.run_until([&] { return !rig.feed(1).current(); }, 2030), 2030) << number;
+  }
+}
+
+TEST(Regions, NoneOfThreeMayHoldAMajority) {
+  EXPECT_EQ(cluster::region_problem(map_of({"a", "a", "b", "b", "c"})), "");
+  EXPECT_EQ(cluster::region_problem(map_of({"a", "a", "b", "c"})), "");
+  EXPECT_EQ(cluster::region_problem(map_of({"a", "a", "a", "b"})), "");
+  EXPECT_TRUE(cluster::region_problem(map_of({"a", "a", "a", "b", "c"})).starts_with("3 of the 5 origins"));
+}
+
+class VideoWriters : public ::testing::Test {
+ protected:
+  /// Each of these origins seals a segment every 2 s.
+  void play(int segments, const std::vector<node_id>& origins) {
+    for (; segments > 0; --segments) {
+      world.run_for(segment_period_ms);
+      std::ranges::for_each(origins, [this](node_id id) { writers.note(id); });
+    }
+  }
+
+  testing::fake_world world{1};
+  cluster::map_view view{0, map_of(five_origins.regions)};
+  video_writers writers{world[0], view};
+};
+
+TEST_F(VideoWriters, TheLeaderFollowsAnEncoderWithinTenSeconds) {
+  play(100, {2});
+  play(1, {0});
+  EXPECT_FALSE(writers.favour_own_member(2));
+  play(5, {0});
+  EXPECT_TRUE(writers.favour_own_member(2));
+  EXPECT_FALSE(writers.favour_own_member(1)) << "it is in this region already";
+}
+
+TEST_F(VideoWriters, TwoEncodersLeaveTheLeaderWithEither) {
+  play(100, {2, 0});
+  EXPECT_FALSE(writers.favour_own_member(2));
+  EXPECT_TRUE(writers.favour_own_member(4));
+}
+
+}  // namespace
+}  // namespace touchline::origin
