@@ -30,7 +30,8 @@ const REFUSALS = {
 };
 
 /** @param {Error} error */
-export const explain = (error) => (error instanceof Refusal && !error.blackout && REFUSALS[error.status]) || error.message;
+export const explain = (error) =>
+  (error instanceof Refusal && !error.blackout && REFUSALS[error.status]) || error.message;
 
 /** @type {Record<number, string | undefined>} */
 const REFUSED_CHANGES = {

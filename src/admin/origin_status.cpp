@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "admin/shared_sessions.h"
 #include "admin/status.h"
 #include "admin/viewer_count.h"
 #include "cluster/map_json.h"
@@ -280,6 +281,16 @@ cluster::feature_set origin_status::features_of(node_id node) const {
     }
   }
   return features;
+}
+
+std::vector<shared_session> origin_status::shared_sessions() const {
+  std::vector<shared_session> all;
+  for (node_id id = 0; view_.knows(id); ++id) {
+    if (const status_report* report = recent_report(id)) {
+      all.insert(all.end(), report->shared().begin(), report->shared().end());
+    }
+  }
+  return most_shared(std::move(all));
 }
 
 std::optional<cluster::feature_set> origin_status::common_features() const {
@@ -563,7 +574,7 @@ json origin_status::snapshot() const {
           {"sites", std::move(sites)},     {"origins", std::move(origins)},
           {"matches", std::move(matches)}, {"lost", std::move(lost)},
           {"etcd", std::move(etcd)},       {"problems", std::move(problems)},
-          {"unready", unready_nodes()}};
+          {"unready", unready_nodes()},    {"shared_sessions", to_json(shared_sessions())}};
 }
 
 }  // namespace touchline::admin

@@ -102,6 +102,7 @@ class origin_status {
   [[nodiscard]] cluster::feature_set features_of(node_id node) const;
   /// Those that no node is known to lack. Nothing while some may be about to report.
   [[nodiscard]] std::optional<cluster::feature_set> common_features() const;
+  [[nodiscard]] std::vector<shared_session> shared_sessions() const;
   [[nodiscard]] machine_status status_of(node_id edge) const;
   [[nodiscard]] util::json describe_site(site_id id, const network_facts& known,
                                          machine_summary& network) const;

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "admin/shared_sessions.h"
 #include "admin/status.pb.h"
 #include "admin/wait_histogram.h"
 #include "util/metrics.h"
@@ -67,6 +68,9 @@ status_report summarise(const std::deque<reading>& window) {
   report.set_short_of(static_cast<std::uint32_t>(worst.short_of));
   report.set_lingering(now.figures.lingering);
   report.set_holds_deliveries(now.figures.holds_deliveries);
+  for (shared_session& each : most_shared(now.figures.shared)) {
+    *report.add_shared() = std::move(each);
+  }
   report.set_retimes(true);
   report.set_epoch(now.figures.epoch);
   report.set_current(now.figures.current);

@@ -4,6 +4,17 @@
 
 namespace touchline::edge {
 
+bool admit_draw(const edge_context& edge, viewer_slot& viewer, const model::seal& sealed, track_id track,
+                int part, const http::response_handle& reply) {
+  if (edge.screens.draw(viewer, sealed, track, part)) {
+    return true;
+  }
+  reply.problem(429,
+                "This session is being played on several screens, and is for one. Join again on each screen.",
+                "Retry-After: 2\r\n");
+  return false;
+}
+
 void refuse_blacked_out(const http::response_handle& reply, country_code country) {
   reply.problem_with(
       403,

@@ -3,6 +3,7 @@
 //
 // - A viewer outside the match's territories is *blacked out*: it cannot join, and its segments are slates.
 //   That is judged as each segment is sent, by the newest rule that the edge has and by no clock.
+// - A session that is played on several screens gets about one screen's worth of video (screen_limit.h).
 #pragma once
 
 #include "edge/edge_context.h"
@@ -15,9 +16,14 @@ inline bool is_blacked_out(const feed::match& match, country_code country) {
 }
 
 /// Whether the request may be sent to a cache, which would give it the video without asking.
-inline bool may_fetch_elsewhere(const edge_context& /*edge*/, const session_request& request) {
-  return !is_blacked_out(request.match, request.country);
+inline bool may_fetch_elsewhere(const edge_context& edge, const session_request& request) {
+  return !is_blacked_out(request.match, request.country) && !edge.screens.holds(request.session.session);
 }
+
+/// Call it for each segment of video, or part (from 1), that is about to be sent or pointed to. It answers
+/// 429 and returns false if the session has had its share.
+bool admit_draw(const edge_context& edge, viewer_slot& viewer, const model::seal& sealed, track_id track,
+                int part, const http::response_handle& reply);
 
 /// 403, with the reason.
 void refuse_blacked_out(const http::response_handle& reply, country_code country);

@@ -7,6 +7,7 @@
 #include "cluster/peer_health.h"
 #include "edge/delivery/viewer_table.h"
 #include "edge/load/rendition_cap.h"
+#include "edge/screen_limit.h"
 #include "edge/session_urls.h"
 #include "feed/follower.h"
 #include "feed/relay/outage_monitor.h"
@@ -32,6 +33,7 @@ struct edge_context {
   const session_urls& urls;
   viewer_table& viewers;
   rendition_cap& renditions;
+  screen_limit& screens;
 };
 
 /// A request under a session's URL whose token has been checked.

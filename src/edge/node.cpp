@@ -200,7 +200,8 @@ class node final : viewer_link {
             .healthy = problem().empty(),
             .cluster_ms = edge_.time.now_ms(),
             .current_for_ms = feed_->current_for_ms(),
-            .census = take_census(edge_.viewers, *feed_, edge_.clock.now_ms())};
+            .census = take_census(edge_.viewers, *feed_, edge_.clock.now_ms()),
+            .shared = edge_.screens.report()};
   }
 
   millis feed_lag_ms_ = 0;

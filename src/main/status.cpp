@@ -137,6 +137,12 @@ void print_details(const json& status) {
     }
   }
   std::ranges::for_each(status.at("matches"), print_match);
+  for (const json& shared : status.value("shared_sessions", json::array())) {
+    fmt::print(
+        "SHARED: session {} of {} asks for {} copies, and is held to one.{}\n", shared.value("session", ""),
+        shared.value("match", ""), shared.value("copies", 0),
+        shared.at("member").is_null() ? "" : " Its member's id is " + shared.value("member", "") + ".");
+  }
   for (const json& loss : status.at("lost")) {
     const json& count = loss.at("impressions");
     fmt::print("LOST: {} impressions of match {}, with shard {}\n",

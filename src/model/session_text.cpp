@@ -1,5 +1,7 @@
 #include "model/session_text.h"
 
+#include <fmt/format.h>
+
 #include <array>
 #include <boost/endian/conversion.hpp>
 
@@ -23,6 +25,10 @@ std::optional<session_id> parse_session(std::string_view text) {
   const auto* data = reinterpret_cast<const unsigned char*>(bytes->data());
   return session_id{boost::endian::load_big_u32(data), boost::endian::load_big_u32(data + 4),
                     boost::endian::load_big_u64(data + 8)};
+}
+
+std::string member_text(member_id member) {
+  return member == 0 ? "" : fmt::format("{:016x}", member);
 }
 
 }  // namespace touchline

@@ -12,4 +12,7 @@ namespace touchline {
 std::string session_text(const session_id& session);
 std::optional<session_id> parse_session(std::string_view text);
 
+/// 16 hex digits, or none if the member is not known.
+std::string member_text(member_id member);
+
 }  // namespace touchline

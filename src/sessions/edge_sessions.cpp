@@ -30,7 +30,8 @@ class edge_sessions_impl final : public edge_sessions {
         quorum_(context.clock, channel_, shards_),
         relay_(context.clock, channel_, shards_, context.view),
         deliveries_(context.clock, quorum_, context.random),
-        leases_(context.clock, quorum_, relay_, deliveries_, context.counts_deliveries, context.segment_ms),
+        leases_(context.clock, context.view.self(), quorum_, relay_, deliveries_, context.counts_deliveries,
+                context.segment_ms),
         delegated_(context.clock, channel_, shards_, context.view, gossip),
         client_(delegated_),
         posted_(context.clock, channel_, shards_, context.view, leases_, client_),
@@ -70,6 +71,10 @@ class edge_sessions_impl final : public edge_sessions {
     return leases_.attach(session, just_joined);
   }
   void detach(lease_id lease) override { leases_.detach(lease); }
+  void note_draw(lease_id lease, segment_number number) override { leases_.note_draw(lease, number); }
+  void on_sharing(std::function<void(lease_id, sharing)> handler) override {
+    leases_.on_sharing(std::move(handler));
+  }
   void note_fetch(lease_id lease) override { leases_.note_fetch(lease); }
   void note_waiting(lease_id lease) override { leases_.note_waiting(lease); }
   void ask_if_hung_up(std::function<bool(lease_id)> hung_up) override {

@@ -101,6 +101,12 @@ constexpr millis lease_ms = 3000;
 /// A session that this machine serves. Small numbers, reused after detach().
 using lease_id = std::uint32_t;
 
+/// Of a session that goes on drawing several copies of the video: see replica/copy_counter.h.
+struct sharing {
+  std::uint32_t edges = 0;  // that it draws from
+  std::uint32_t copies = 0;
+};
+
 class session_store {
  public:
   virtual ~session_store() = default;
@@ -114,6 +120,10 @@ class session_store {
 
   /// The viewer has asked for a segment. Of a member's sessions, one that has not lately is ended first.
   virtual void note_fetch(lease_id lease) = 0;
+  /// The viewer wants a copy of that segment's video, which is ready. The next round tells the replicas.
+  virtual void note_draw(lease_id lease, segment_number number) = 0;
+  /// Runs whenever a replica says so of a session that is served here, which it does in every round.
+  virtual void on_sharing(std::function<void(lease_id, sharing)> handler) = 0;
   /// The viewer is still waiting for a late segment, so it is idle for no longer than one that watches.
   virtual void note_waiting(lease_id lease) = 0;
   /// `hung_up` says whether the viewer has closed its newest request unanswered, which counts as leaving.

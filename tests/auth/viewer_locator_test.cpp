@@ -27,10 +27,10 @@ struct locating : ::testing::Test {
   }
 
   testing::fake_world world{1};
-  std::optional<viewer_locator> locator{
-      std::in_place, world[0],
-      cluster::geo_settings{
-          .database = countries, .trusted_proxies = {"10.0.0.0/29", "fd00::/8"}, .country_header = "CF-IPCountry"}};
+  std::optional<viewer_locator> locator{std::in_place, world[0],
+                                        cluster::geo_settings{.database = countries,
+                                                              .trusted_proxies = {"10.0.0.0/29", "fd00::/8"},
+                                                              .country_header = "CF-IPCountry"}};
 };
 
 TEST_F(locating, finds_addresses_of_both_versions) {
@@ -52,7 +52,8 @@ TEST_F(locating, believes_nothing_that_a_viewer_wrote) {
   EXPECT_EQ(country_of(in_sweden, forged), "SE");
   EXPECT_EQ(country_of("10.0.0.8", forged), "");
   EXPECT_EQ(country_of(proxy, {{"X-Forwarded-For", "81.2.69.142, 89.160.20.112:4711,fd00::1"}}), "SE");
-  EXPECT_EQ(country_of(proxy, {{"X-Forwarded-For", in_britain}, {"X-Forwarded-For", "[2001:218::1]:80"}}), "JP");
+  EXPECT_EQ(country_of(proxy, {{"X-Forwarded-For", in_britain}, {"X-Forwarded-For", "[2001:218::1]:80"}}),
+            "JP");
   EXPECT_EQ(country_of(proxy, {{"X-Forwarded-For", "81.2.69.142, unknown"}}), "");
 }
 
@@ -75,7 +76,10 @@ TEST_F(locating, keeps_its_database_until_a_whole_one_replaces_it) {
   EXPECT_EQ(country_of(in_britain), "GB");
 
   std::string renamed = util::read_file(countries);
-  renamed.replace(renamed.find("\x42" "GB") + 1, 2, "FR");  // a text of two bytes
+  renamed.replace(renamed.find("\x42"
+                               "GB") +
+                      1,
+                  2, "FR");  // a text of two bytes
   util::write_file(file, renamed);
   world.run_for(6000);
   EXPECT_EQ(country_of(in_britain), "FR");
@@ -96,8 +100,9 @@ TEST(territories, keep_an_unknown_country_out_only_by_an_allow_list) {
 }
 
 TEST(territories, that_could_be_misread_are_refused) {
-  for (const char* body : {R"({"allow": ["UK"]})", R"({"deny": ["GBR"]})", R"({"deny": [44]})", R"({"deny": "GB"})",
-                           R"({"allow": ["GB"], "deny": ["US"]})", R"({"block": []})", "{}", "[[]]", ""}) {
+  for (const char* body :
+       {R"({"allow": ["UK"]})", R"({"deny": ["GBR"]})", R"({"deny": [44]})", R"({"deny": "GB"})",
+        R"({"allow": ["GB"], "deny": ["US"]})", R"({"block": []})", "{}", "[[]]", ""}) {
     EXPECT_TRUE(std::holds_alternative<std::string>(model::parse_territories(body))) << body;
   }
 }

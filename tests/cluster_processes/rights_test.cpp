@@ -19,7 +19,10 @@ class Rights : public ::testing::Test {
  protected:
   void SetUp() override {
     cluster.create_match("final");
-    ASSERT_EQ(cluster.ask_origins("PUT", "/v1/matches/final/init", cluster.file().publisher_token, video.init).status / 100, 2);
+    ASSERT_EQ(cluster.ask_origins("PUT", "/v1/matches/final/init", cluster.file().publisher_token, video.init)
+                      .status /
+                  100,
+              2);
     cluster.publish_segment("final", 0, video.segments[0], start_ms);
   }
 
@@ -56,12 +59,14 @@ class Rights : public ::testing::Test {
     EXPECT_TRUE(got.body.ends_with(video.segments[number])) << got.status;
   }
 
-  const hls_output video = encode_hls("-f lavfi -i testsrc2=s=160x96:r=25:d=8 -f lavfi -i sine=d=8 -pix_fmt yuv420p");
-  running_cluster cluster{{.sites = 3,
-                           .machines = 1,
-                           .capacity = 100,
-                           .geo = {.database = TOUCHLINE_SOURCE_DIR "/tests/auth/sample/GeoIP2-Country-Test.mmdb",
-                                   .trusted_proxies = {"127.0.0.0/8"}}}};
+  const hls_output video =
+      encode_hls("-f lavfi -i testsrc2=s=160x96:r=25:d=8 -f lavfi -i sine=d=8 -pix_fmt yuv420p");
+  running_cluster cluster{
+      {.sites = 3,
+       .machines = 1,
+       .capacity = 100,
+       .geo = {.database = TOUCHLINE_SOURCE_DIR "/tests/auth/sample/GeoIP2-Country-Test.mmdb",
+               .trusted_proxies = {"127.0.0.0/8"}}}};
   const millis start_ms = wall_ms() - 6000;
 };
 
@@ -72,7 +77,10 @@ TEST_F(Rights, black_out_a_country_in_mid_match_through_a_lost_site_until_they_a
 
   EXPECT_THAT(set_rights(R"({"allow": ["UK"]})").body, HasSubstr("United Kingdom"));
   EXPECT_EQ(set_rights(R"({"allow": ["ie", "GB"]})").body, R"({"allow":["GB","IE"]})");
-  EXPECT_EQ(http("PUT", cluster.url("origin0") + "/v1/matches/final/rights?after=0", cluster.file().operator_token, R"({"deny": []})").status, 409);
+  EXPECT_EQ(http("PUT", cluster.url("origin0") + "/v1/matches/final/rights?after=0",
+                 cluster.file().operator_token, R"({"deny": []})")
+                .status,
+            409);
   cluster.publish_segment("final", 1, video.segments[1], start_ms + 2000);
   expect_slate(get(by_claim, 1, from_britain), 1);
   expect_slate(get(by_claim, 0), 0);

@@ -10,8 +10,9 @@ void fuzz_one(std::string_view input) {
   require(whole.size <= input.size() && (whole.read != incomplete || input.size() < max_proxy_header_bytes));
   for (std::size_t size = 0; size < std::min(input.size(), max_proxy_header_bytes); ++size) {
     const proxy_header early = read_proxy_header(input.substr(0, size));
-    require(early.read == incomplete ? whole.read != complete || size < whole.size
-                                     : early.read == whole.read && early.size == whole.size && early.client == whole.client);
+    require(early.read == incomplete
+                ? whole.read != complete || size < whole.size
+                : early.read == whole.read && early.size == whole.size && early.client == whole.client);
   }
   if (const auto network = touchline::io::ip_network::parse(input)) {
     require(network->contains(network->first));

@@ -16,7 +16,8 @@ using testing::encode_hls;
 constexpr std::string_view frame_hashes = "-an -fps_mode passthrough -f framemd5";
 
 std::string match_of(std::string_view picture, std::string_view size = "322x182") {
-  return fmt::format("-f lavfi -i {}=s={}:r=25:d=6 -f lavfi -i sine=d=6:r=48000 -pix_fmt yuv420p ", picture, size);
+  return fmt::format("-f lavfi -i {}=s={}:r=25:d=6 -f lavfi -i sine=d=6:r=48000 -pix_fmt yuv420p ", picture,
+                     size);
 }
 
 /// One for each frame, with its times and its hash.
@@ -54,9 +55,11 @@ TEST_P(slate, stands_in_for_one_segment_and_leaves_every_time_and_other_frame_as
 }
 
 TEST(slate_of, a_base_takes_bands) {
-  const testing::hls_output real = encode_hls(pixels::moving_picture(25, 2) + " " + pixels::base_arguments(360));
+  const testing::hls_output real =
+      encode_hls(pixels::moving_picture(25, 2) + " " + pixels::base_arguments(360));
   const pixels::banded_match match;
-  const std::string composite = pixels::join(match.prepare(real.init, slate_of(real.init, real.segments[0]))->plain());
+  const std::string composite =
+      pixels::join(match.prepare(real.init, slate_of(real.init, real.segments[0]))->plain());
   const std::string corner = pixels::samples_in(pixels::composite_init(real.init) + composite, "64:64:0:0");
   EXPECT_EQ(corner.size(), 50 * 64 * 64 * 3 / 2);
   EXPECT_EQ(corner.find_first_not_of("\x20\x80"), std::string::npos);

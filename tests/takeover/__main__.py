@@ -9,11 +9,9 @@ order and with the right sound, within a second of the backup's first segment. T
 `--short` is for a busy machine. It has small pictures, and judges what was played but not how soon.
 """
 import argparse
-import http.client
 import os
 import re
 import sys
-import tempfile
 import threading
 import time
 from collections import Counter
@@ -21,37 +19,19 @@ from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
-from urllib.parse import urlsplit
 
 from encoder.rig import CATALOGUE, Rig, now_ms, until
 from encoder.viewer import Viewer
-from independent.cluster import Cluster
-from independent.faults import launch
 
 from .players import COMMANDS, Player, serve_page
 from .processes import kill, start
+from .rig import PlainRig
 from .source import FRAMES_PER_S, broadcast
 
 _MAX_STOP_S = 1
 _MAX_REPEAT_S = 0.5  # these two are in docs/publishing.md
 _MAX_LOSS_S = 1.5
 _SHORT_TUNABLES = "render_deadline_ms=20000,old_render_ms=20000,lease_timeout_ms=2000"
-
-
-class _PlainRig(Rig):
-    """On HTTP, as each player has a different way to trust a certificate, or none."""
-
-    def __init__(self, program: Path, folder: Path | None) -> None:
-        ExitStack.__init__(self)
-        self.folder = folder or Path(self.enter_context(tempfile.TemporaryDirectory()))
-        self.folder.mkdir(exist_ok=True)
-        self.port = launch.reserve_ports()
-        options = f"--no-feed --port={self.port} --sites=3 --machines=1 --threads=1"
-        self.enter_context(launch.up(program, self.folder / "cluster", *options.split()))
-        self.cluster = Cluster(self.folder / "cluster")
-
-    def connect(self, url: str, timeout_s: float = 20, source: str = "") -> Any:
-        return http.client.HTTPConnection(urlsplit(url).netloc, timeout=timeout_s)
 
 
 @dataclass
@@ -108,7 +88,7 @@ def _await_play(players: list[Player], frame: int) -> None:
     until(lambda: [each.name for each in players if is_behind(each)], lambda behind: not behind, 90)
 
 
-def _play(rig: _PlainRig, stack: ExitStack, options: argparse.Namespace) -> list[str]:
+def _play(rig: PlainRig, stack: ExitStack, options: argparse.Namespace) -> list[str]:
     match = rig.create_match(CATALOGUE | {"languages": ["en", "es"], "compositor": "pixels"})
     edge = rig.cluster.edges[0]
     rungs = ["240", "180"] if options.short else ["720", "480", "360"]
@@ -179,7 +159,7 @@ def main() -> None:
     options = parser.parse_args()
     if options.short:
         os.environ["TOUCHLINE_TUNABLES"] = _SHORT_TUNABLES
-    with _PlainRig(options.program, options.folder) as rig, ExitStack() as stack:
+    with PlainRig(options.program, options.folder) as rig, ExitStack() as stack:
         faults = _play(rig, stack, options)
     sys.exit("\n".join(faults) or None)
 

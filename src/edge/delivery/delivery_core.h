@@ -82,6 +82,7 @@ class delivery_core final : placement::viewer_host {
   cluster::peer_health health_;
   session_urls urls_;
   viewer_table viewers_;
+  screen_limit screens_;
   rendition_cap renditions_;
   load_controller load_;
   delivery_stats stats_;

@@ -150,7 +150,9 @@ bool segment_sender::send(const segment_request& request, const render::delivery
       lacks_bands(request, ready)) {
     return false;
   }
-  send_video(request, ready, *seal, chosen, now_ms);
+  if (admit_draw(edge_, *request.viewer, seal->sealed, request.track, request.part, request.reply)) {
+    send_video(request, ready, *seal, chosen, now_ms);
+  }
   return true;
 }
 

@@ -13,6 +13,7 @@
 
 #include "edge/delivery/parts_sent.h"
 #include "edge/delivery/session_quota.h"
+#include "edge/delivery/viewer_draws.h"
 #include "edge/delivery/viewer_visit.h"
 #include "model/types.h"
 #include "placement/placement_service.h"
@@ -44,6 +45,7 @@ struct viewer_slot {
   std::unique_ptr<parts_sent> parts;  // null until it asks for one
   std::uint64_t newest_request = 0;
   viewer_visit visit;
+  viewer_draws draws;
 };
 
 class viewer_table {

@@ -34,12 +34,15 @@ namespace touchline::sessions {
 /// The methods are those of `session_store`.
 class lease_table {
  public:
-  lease_table(util::scheduler& clock, quorum_client& quorum, origin_relay& relay, delivery_writer& deliveries,
-              std::function<bool(match_id)> counts_deliveries, std::function<millis(match_id)> segment_ms);
+  lease_table(util::scheduler& clock, node_id self, quorum_client& quorum, origin_relay& relay,
+              delivery_writer& deliveries, std::function<bool(match_id)> counts_deliveries,
+              std::function<millis(match_id)> segment_ms);
 
   lease_id attach(const session_claims& session, bool just_joined);
   void detach(lease_id lease);
   void note_fetch(lease_id lease);
+  void note_draw(lease_id lease, segment_number number);
+  void on_sharing(std::function<void(lease_id, sharing)> handler) { on_sharing_ = std::move(handler); }
   void note_waiting(lease_id lease);
   void ask_if_hung_up(std::function<bool(lease_id)> hung_up) { hung_up_ = std::move(hung_up); }
   /// Nothing unless the session has asked this machine for a segment, and still holds a lease here.
@@ -81,6 +84,17 @@ class lease_table {
     run_list runs;
     bool beyond_horizon = false;
   };
+  struct draw {
+    segment_number number = 0;
+    std::uint32_t copies = 0;
+  };
+  using draw_list = absl::InlinedVector<draw, 2>;
+  /// Of a lease that was given up before its next round. To leave is no way to go uncounted.
+  struct parting_draws {
+    session_key key;
+    lease_ref of;
+    draw_list draws;
+  };
   /// Who waits for those that were posted, by their place among the acknowledgements.
   using posted_acks = std::map<std::size_t, std::function<void(bool)>>;
   /// The sessions that share their replicas and their match, and so a batch.
@@ -92,6 +106,7 @@ class lease_table {
     std::vector<queued_acks> acks;
     posted_acks posted;
     std::vector<lease_ref> urgent;
+    std::vector<parting_draws> parted;
     millis renewed_ms = 0;                      // the sending of the last full round that succeeded
     millis first_ack_ms = 0;                    // when the oldest of `acks` was queued
     std::optional<segment_number> highest_ack;  // that has ever been queued
@@ -112,6 +127,7 @@ class lease_table {
     preferences known;
     absl::InlinedVector<segment_number, 4> confirmed;
     millis valid_until_ms = 0;
+    draw_list draws;  // since its last round
     std::optional<millis> fetched_ms;
     millis asked_until_ms = 0;  // what `valid_until_ms` will be once the rounds on their way are answered
     std::shared_ptr<group> in;
@@ -130,6 +146,7 @@ class lease_table {
     millis sent_ms = 0;
     std::string records;
     std::string idle;
+    wire::draw_report drawn;
     std::vector<lease_ref> leases;
     std::vector<run_list> acks;  // less those that a replica has refused
     posted_acks posted;
@@ -144,32 +161,44 @@ class lease_table {
     std::function<void(bool)> done;
   };
 
+  static std::optional<millis> time_since(std::optional<millis> then_ms, millis now_ms) {
+    return then_ms ? std::optional(now_ms - *then_ms) : std::nullopt;
+  }
+
+  // lease_table.cpp: slots, their delivery marks, and those who wait for a lease.
   slot* resolve(lease_ref ref);
   [[nodiscard]] std::vector<lease_id> leases_of(match_id match, shard_id shard, const session_key& key) const;
-  void tick();
   /// Takes the mark if its group needs that, and asks for the lease unless that has been done.
   void want(lease_id lease);
   void release_idle_mark(group& of, millis now_ms);
   [[nodiscard]] std::optional<delivery_mark> mark_of(const group& of) const;
+  void wake_waiters();
+
+  // lease_table_receipts.cpp
   void queue_ack(lease_id lease, impression seen);
   void queue_unleased_acks(lease_id lease);
+  round take_acks(group& from, millis now_ms);
+  void send_deferred(round& read);
+  void confirm(const round& batch);
+  static void confirm_run(slot& held, const run& stored);
+
+  // lease_table_rounds.cpp
+  void tick();
   void send_due_round(const std::shared_ptr<group>& of, round_schedule::round_kind due, millis now_ms);
   void renew_soon(lease_id lease);
   void renew_urgent();
-  void add_record(round& batch, lease_ref ref, const session_key& key, std::span<const run> runs = {});
-  round take_acks(group& from, millis now_ms);
   void renew_all(const std::shared_ptr<group>& due, millis now_ms);
   void ask_for_ends(const group& lapsed, millis now_ms);
   [[nodiscard]] round begin_round(const group& from, millis now_ms) const;
-  void send_deferred(round& read);
+  void add_record(round& batch, lease_ref ref, const session_key& key, std::span<const run> runs = {});
+  /// Moves them to the newest record.
+  static void add_draws(round& batch, draw_list& draws);
   void send(round batch, std::function<void()> on_renewed = nullptr);
   void learn(round& batch, const wire::answer& answer);
   void extend(const round& batch);
-  void confirm(const round& batch);
-  static void confirm_run(slot& held, const run& stored);
-  void wake_waiters();
 
   util::scheduler& clock_;
+  node_id self_;
   quorum_client& quorum_;
   origin_relay& relay_;
   delivery_writer& deliveries_;
@@ -184,6 +213,8 @@ class lease_table {
   std::vector<std::shared_ptr<group>> urgent_groups_;
   std::vector<waiter> waiters_;
   std::function<void(lease_id)> on_change_ = [](lease_id) {};
+  std::function<void(lease_id, sharing)> on_sharing_ = [](lease_id, sharing) {};
+  std::uint64_t draw_reports_ = 0;
   std::function<bool(lease_id)> hung_up_ = [](lease_id) { return false; };
   util::timer tick_timer_;
   util::timer urgent_timer_;

@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "sessions/replica/copy_counter.h"
 #include "sessions/replica/presence_log.h"
 #include "sessions/replica/shard_replica.h"
 
@@ -56,6 +57,7 @@ class replica_server {
   millis recover_after_ms_;
   std::uint64_t incarnation_;
   presence_log presence_{context_.clock};
+  copy_counter copies_{context_.clock};
   std::map<shard_id, shard_replica> replicas_;
   std::function<millis(shard_id)> date_of_;
   std::function<void(shard_id)> on_loss_;

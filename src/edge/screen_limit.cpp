@@ -1,0 +1,92 @@
+#include "edge/screen_limit.h"
+
+#include <cmath>
+
+#include "model/session_text.h"
+#include "util/log.h"
+
+namespace touchline::edge {
+namespace {
+
+/// Two rounds may be lost.
+constexpr millis hold_ms = 7000;
+/// A little over one, so that the last player of a crowd can get back to the live edge.
+constexpr double screens_allowed = 1.1;
+
+}  // namespace
+
+screen_limit::screen_limit(util::scheduler& clock, sessions::session_store& sessions, viewer_table& viewers,
+                           const feed::follower& feed)
+    : clock_(clock), sessions_(sessions), feed_(feed), sweep_(clock) {
+  sessions_.on_sharing([this, &viewers](sessions::lease_id lease, sessions::sharing news) {
+    if (const viewer_slot* viewer = viewers.find_by_lease(lease)) {
+      on_sharing(viewer->place.session, news);
+    }
+  });
+}
+
+bool screen_limit::draw(viewer_slot& viewer, const model::seal& sealed, track_id track, int part) {
+  const millis now_ms = clock_.now_ms();
+  // Later parts are of no use without the first.
+  if (part <= 1 &&
+      !viewer.draws.is_refetch(sealed.number(), track, sessions_.last_known(viewer.lease).version, now_ms)) {
+    sessions_.note_draw(viewer.lease, sealed.number());
+  }
+  if (!holds(viewer.place.session.session)) {
+    return true;
+  }
+  hold& held = held_.at(viewer.place.session.session);
+  if (held.used_until_ms > now_ms + segment_period_ms) {
+    refused_.Increment();
+    return false;
+  }
+  const double video_ms = part == 0 ? sealed.duration_ms() : sealed.parts(part - 1).duration_ms();
+  held.used_until_ms = std::max(held.used_until_ms, now_ms - segment_period_ms) +
+                       std::lround(video_ms * held.edges / screens_allowed);
+  return true;
+}
+
+std::vector<admin::shared_session> screen_limit::report() const {
+  std::vector<admin::shared_session> all;
+  for (const auto& [session, held] : held_) {
+    all.push_back(held.described);
+  }
+  return all;
+}
+
+void screen_limit::on_sharing(const session_claims& session, sessions::sharing news) {
+  const auto [entry, is_new] = held_.try_emplace(session.session);
+  hold& held = entry->second;
+  held.edges = std::max(news.edges, 1U);
+  held.heard_ms = clock_.now_ms();
+  held.described.set_copies(news.copies);
+  if (session.member != 0) {  // a place that is only reserved does not say
+    held.described.set_member(session.member);
+  }
+  if (!is_new) {
+    return;
+  }
+  const feed::match* match = feed_.find(session.match);
+  held.used_until_ms = held.heard_ms;
+  held.described.set_session(session_text(session.session));
+  held.described.set_match(match != nullptr ? match->info.name() : "");
+  log::warn("a session is on several screens, and is held to one", {{"session", held.described.session()},
+                                                                    {"match", held.described.match()},
+                                                                    {"member", member_text(session.member)},
+                                                                    {"copies", news.copies}});
+  held_gauge_.Set(static_cast<double>(held_.size()));
+  if (!sweep_.pending()) {
+    sweep_.every(segment_period_ms / 2, [this] { release_lapsed(); });
+  }
+}
+
+void screen_limit::release_lapsed() {
+  absl::erase_if(held_,
+                 [this](const auto& each) { return clock_.now_ms() - each.second.heard_ms > hold_ms; });
+  held_gauge_.Set(static_cast<double>(held_.size()));
+  if (held_.empty()) {
+    sweep_.stop();
+  }
+}
+
+}  // namespace touchline::edge

@@ -1,0 +1,48 @@
+// Holds a shared session to about one screen's worth of video. The session's replicas decide that it is
+// shared (sessions/replica/copy_counter.h), and say how many edges it draws from. Each of those gives it an
+// equal part. A hold lapses unless rounds renew it: not knowing is no reason to take a viewer's video away.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "admin/status.pb.h"
+#include "edge/delivery/viewer_table.h"
+#include "feed/follower.h"
+
+namespace touchline::edge {
+
+class screen_limit {
+ public:
+  screen_limit(util::scheduler& clock, sessions::session_store& sessions, viewer_table& viewers,
+               const feed::follower& feed);
+
+  /// Counts the viewer's demand for a segment of video, or for a part (from 1). False if it may not have it.
+  bool draw(viewer_slot& viewer, const model::seal& sealed, track_id track, int part);
+  [[nodiscard]] bool holds(const session_id& session) const {
+    return !held_.empty() && held_.contains(session);
+  }
+  [[nodiscard]] std::vector<admin::shared_session> report() const;
+
+ private:
+  struct hold {
+    admin::shared_session described;
+    std::uint32_t edges = 1;
+    millis heard_ms = 0;
+    millis used_until_ms = 0;
+  };
+
+  void on_sharing(const session_claims& session, sessions::sharing news);
+  void release_lapsed();
+
+  util::scheduler& clock_;
+  sessions::session_store& sessions_;
+  const feed::follower& feed_;
+  absl::flat_hash_map<session_id, hold> held_;  // not in the slot, which a viewer can give up at will
+  util::timer sweep_;
+  prometheus::Gauge& held_gauge_ =
+      util::gauge("touchline_shared_sessions", "Sessions that this edge is holding to one screen.");
+  prometheus::Counter& refused_ =
+      util::counter("touchline_shared_refusals_total", "Requests for video that such sessions were refused.");
+};
+
+}  // namespace touchline::edge

@@ -1,0 +1,118 @@
+#include "sessions/replica/copy_counter.h"
+
+#include <algorithm>
+
+#include "sessions/model/record_codec.h"
+
+namespace touchline::sessions {
+namespace {
+
+constexpr std::uint32_t several_copies = 3;
+/// Draws that are this far apart have nothing to do with each other. It covers a long segment and two rounds.
+constexpr millis memory_ms = 12'000;
+/// Longer than any failover or refetch, and short enough to try twice in 30 s.
+constexpr millis streak_ms = 14'000;
+/// So that one segment which is tried again and again is no streak.
+constexpr std::uint32_t min_copied_segments = 3;
+/// An edge that has reported no draw in three rounds has no share.
+constexpr millis edge_memory_ms = 3 * segment_period_ms;
+constexpr std::size_t max_segments = 256;
+
+std::uint16_t second_of(millis time_ms) {
+  return static_cast<std::uint16_t>(time_ms / 1000);
+}
+
+bool is_old(std::uint16_t second, millis now_ms) {
+  return static_cast<std::uint16_t>(second_of(now_ms) - second) > memory_ms / 1000;
+}
+
+}  // namespace
+
+void copy_counter::observe(shard_id shard, const wire::batch& batch, wire::answer& answer) {
+  if (!batch.has_drawn()) {
+    return;
+  }
+  now_ms_ = clock_.now_ms();
+  forget_old();
+  const wire::draw_report& report = batch.drawn();
+  last_report& last = reports_[{report.edge(), shard}];
+  // An edge that has restarted counts from 1 again, and is believed once its old reports are forgotten.
+  const bool is_new = report.serial() > last.serial || now_ms_ - last.heard_ms > memory_ms;
+  last = is_new ? last_report{report.serial(), now_ms_} : last;
+  std::span<const std::uint32_t> draws(report.draws().data(), is_new ? report.draws_size() : 0);
+  record_reader records(batch.records());
+  for (std::uint32_t index = 0; (!draws.empty() || !streaks_.empty()) && records.next(); ++index) {
+    for (; draws.size() >= 3 && draws[0] == index; draws = draws.subspan(3)) {
+      count(records.key(), report.edge(), draws[1], draws[2]);
+    }
+    if (!streaks_.empty()) {
+      name_if_shared(records.key(), index, answer);
+    }
+  }
+}
+
+void copy_counter::count(const session_key& key, node_id edge, segment_number number, std::uint32_t copies) {
+  auto& segments = recent_[key];
+  const auto old = [this](const drawn_segment& each) { return is_old(each.second, now_ms_); };
+  segments.erase(std::ranges::remove_if(segments, old).begin(), segments.end());
+  auto* drawn = std::ranges::find(segments, number, &drawn_segment::number);
+  if (drawn == segments.end()) {
+    if (segments.size() == max_segments) {
+      segments.erase(segments.begin());
+    }
+    drawn = &segments.emplace_back(drawn_segment{number});
+  }
+  const std::uint32_t before = drawn->copies;
+  *drawn = {number,
+            static_cast<std::uint16_t>(std::min<std::uint64_t>(std::uint64_t{before} + copies, UINT16_MAX)),
+            second_of(now_ms_)};
+  const bool copied = drawn->copies >= several_copies;
+  if (!copied && !streaks_.contains(key)) {
+    return;
+  }
+  streak& going = streaks_[key];
+  if (copied && (going.edges.empty() || now_ms_ - going.last_ms > memory_ms)) {
+    going = {.since_ms = now_ms_};
+  }
+  going.edges[edge] = now_ms_;
+  going.segments += before == 0 ? 1 : 0;
+  if (!copied) {
+    return;
+  }
+  going.last_ms = now_ms_;
+  going.copied_segments += before < several_copies ? 1 : 0;
+  if (!going.shared && now_ms_ - going.since_ms >= streak_ms) {
+    going.shared = going.copied_segments >= std::max(going.segments / 2, min_copied_segments);
+    going.since_ms = now_ms_;
+    going.segments = going.copied_segments = 0;
+  }
+}
+
+void copy_counter::name_if_shared(const session_key& key, std::uint32_t index, wire::answer& answer) {
+  const auto found = streaks_.find(key);
+  if (found == streaks_.end() || !found->second.shared || now_ms_ - found->second.last_ms > memory_ms) {
+    return;
+  }
+  wire::shared_session& named = *answer.add_shared();
+  named.set_index(index);
+  named.set_edges(static_cast<std::uint32_t>(std::ranges::count_if(
+      found->second.edges, [this](const auto& each) { return now_ms_ - each.second <= edge_memory_ms; })));
+  for (const drawn_segment& each : recent_[key]) {
+    named.set_copies(std::max<std::uint32_t>(named.copies(), each.copies));
+  }
+}
+
+void copy_counter::forget_old() {
+  if (now_ms_ - swept_ms_ < memory_ms) {
+    return;
+  }
+  swept_ms_ = now_ms_;
+  absl::erase_if(recent_, [this](const auto& each) {
+    return std::ranges::all_of(each.second,
+                               [this](const drawn_segment& one) { return is_old(one.second, now_ms_); });
+  });
+  absl::erase_if(streaks_, [this](const auto& each) { return now_ms_ - each.second.last_ms > memory_ms; });
+  absl::erase_if(reports_, [this](const auto& each) { return now_ms_ - each.second.heard_ms > memory_ms; });
+}
+
+}  // namespace touchline::sessions

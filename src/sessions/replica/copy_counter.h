@@ -1,0 +1,61 @@
+// Finds the sessions that are played on several screens, wherever their edges are. Every lease round says
+// which segments of video each session has drawn, and a replica adds them up.
+//
+// It counts copies of one segment, and not bytes. One screen may draw at any rate, to catch up or to rewind,
+// and from any number of edges. It may take a segment twice, for a hedge, and now and then more often. A
+// session is *shared* only once it has gone on taking most of its segments three times or more.
+//
+// It lives in memory, since a few rounds rebuild it. A round that is lost or late only lowers the count.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <map>
+
+#include "sessions/model/record.h"
+#include "sessions/sessions.pb.h"
+#include "util/scheduler.h"
+
+namespace touchline::sessions {
+
+class copy_counter {
+ public:
+  explicit copy_counter(const util::scheduler& clock) : clock_(clock) {}
+
+  /// Counts a lease round's draws, and names its shared sessions in the answer. Ignores any other batch.
+  void observe(shard_id shard, const wire::batch& batch, wire::answer& answer);
+
+ private:
+  struct drawn_segment {
+    segment_number number = 0;
+    std::uint16_t copies = 0;
+    std::uint16_t second = 0;  // of the last copy; it wraps round
+  };
+  /// From a session's first third copy, for as long as more follow.
+  struct streak {
+    millis since_ms = 0;
+    millis last_ms = 0;
+    std::uint32_t segments = 0;
+    std::uint32_t copied_segments = 0;  // those that reached a third copy
+    bool shared = false;
+    std::map<node_id, millis> edges;  // with when each last reported a draw
+  };
+  struct last_report {
+    std::uint64_t serial = 0;
+    millis heard_ms = 0;
+  };
+
+  void count(const session_key& key, node_id edge, segment_number number, std::uint32_t copies);
+  void name_if_shared(const session_key& key, std::uint32_t index, wire::answer& answer);
+  void forget_old();
+
+  const util::scheduler& clock_;
+  millis now_ms_ = 0;  // of the batch in hand
+  millis swept_ms_ = 0;
+  absl::flat_hash_map<session_key, absl::InlinedVector<drawn_segment, 8>> recent_;
+  absl::flat_hash_map<session_key, streak> streaks_;
+  absl::flat_hash_map<std::pair<node_id, shard_id>, last_report> reports_;
+};
+
+}  // namespace touchline::sessions

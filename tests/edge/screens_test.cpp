@@ -1,0 +1,167 @@
+// One session, used as one player or as several would use it, beside a crowd with the real player.
+#include <ranges>
+
+#include "edge/simulated_crowd.h"
+#include "support/recorded_reply.h"
+
+namespace touchline::testing {
+namespace {
+
+struct dated_reply final : recorded_reply {
+  explicit dated_reply(millis now_ms) : asked_ms(now_ms) {}
+  [[nodiscard]] millis arrived_ms() override { return asked_ms; }
+
+  millis asked_ms;
+};
+
+struct screens : ::testing::TestWithParam<std::uint64_t> {
+  screens() {
+    crowd.join(20, 2000);
+    crowd.run_s(8);
+    world.run_for(world.between(0, segment_period_ms));
+  }
+
+  void ask(node_id at, segment_number number, std::string query = {}) {
+    simulated_edge& edge = crowd.servers.edges[at % crowd.servers.edges.size()];
+    edge.host.after(0, [this, &edge, number, query = std::move(query)] {
+      edge.core.segments().get({{.query = query},
+                                {replies.emplace_back(edge.host.now_ms()), 0},
+                                session,
+                                edge.feed.match(session.match)},
+                               number);
+    });
+  }
+  /// As the edge that serves it does for a request, in a track or part that the simulated feed lacks.
+  void draw(segment_number number, track_id track, int part) {
+    const edge::edge_context& edge = crowd.servers.edges[0].core.context();
+    model::seal sealed;
+    sealed.set_number(number);
+    for (int added = 0; added < part; ++added) {
+      sealed.add_parts()->set_duration_ms(segment_period_ms / 7);
+    }
+    edge::viewer_slot* slot = edge.viewers.find(session.session);
+    slot = slot != nullptr ? slot : &edge.viewers.take(session, true);
+    slot->heard_ms = edge.clock.now_ms();
+    EXPECT_TRUE(edge.screens.draw(*slot, sealed, track, part));
+  }
+  /// Runs `fetch` with each newest segment. Gives how many screens' worth was sent.
+  double watch(millis seconds, const std::function<void(segment_number)>& fetch) {
+    const std::size_t first = replies.size();
+    for (millis second = 0; second < seconds; second += 2) {
+      fetch(crowd.servers.published() - 1);
+      crowd.run_s(2);
+    }
+    const auto sent = std::ranges::count(replies | std::views::drop(first), 200, &recorded_reply::status);
+    return static_cast<double>(sent) * 2 / static_cast<double>(seconds);
+  }
+  /// Clients on that many edges, from the second on, up to three segments apart.
+  auto clients(std::uint32_t count, std::uint32_t edges) {
+    return [=, this](segment_number newest) {
+      for (std::uint32_t client = 0; client < count; ++client) {
+        world.at(world.now_ms() + world.between(0, 1500),
+                 [=, this] { ask(1 + (client % edges), newest - (client % 3)); });
+      }
+    };
+  }
+  [[nodiscard]] bool was_refused() const {
+    return std::ranges::count(replies, 429, &recorded_reply::status) > 0;
+  }
+  [[nodiscard]] std::vector<admin::shared_session> report(node_id at) const {
+    return crowd.servers.edges[at].core.context().screens.report();
+  }
+
+  std::deque<dated_reply> replies;
+  simulated_crowd crowd{{.sites = 6, .seed = GetParam()}};
+  fake_world& world = crowd.servers.world;
+  const session_claims session{
+      .session = {0, 1, GetParam()}, .match = simulated_cluster::match, .member = 1001};
+};
+INSTANTIATE_TEST_SUITE_P(seeds, screens, ::testing::Range<std::uint64_t>(1, 7));
+
+TEST_P(screens, a_crowd_on_one_session_is_held_to_one_and_named_through_a_lost_site) {
+  EXPECT_GT(watch(10, clients(60, 5)), 55);
+  watch(14, clients(60, 5));
+  EXPECT_NEAR(watch(60, clients(60, 5)), 1.1, 0.2);
+  ASSERT_EQ(report(1).size(), 1);
+  EXPECT_EQ(report(1)[0].member(), session.member);
+  EXPECT_NEAR(report(1)[0].copies(), 60, 6);
+
+  crowd.servers.silence(0);  // the session's first replica
+  EXPECT_NEAR(watch(60, clients(60, 5)), 1.1, 0.2);
+}
+
+TEST_P(screens, three_are_found_whether_or_not_any_edge_sees_more_than_one) {
+  const std::uint32_t edges = GetParam() % 2 == 0 ? 1 : 3;
+  watch(26, clients(3, edges));
+  EXPECT_NEAR(watch(60, clients(3, edges)), 1.1, 0.2);
+}
+
+TEST_P(screens, giving_up_the_place_after_each_segment_hides_nothing) {
+  const auto come_and_go = [this](segment_number newest) {
+    for (millis client = 0; client < 4; ++client) {
+      world.at(world.now_ms() + (client * 500), [=, this] { ask(1, newest); });
+      world.at(world.now_ms() + (client * 500) + 400, [this] {
+        edge::viewer_table& viewers = crowd.servers.edges[1].core.context().viewers;
+        if (edge::viewer_slot* slot = viewers.find(session.session)) {
+          viewers.release(*slot);
+        }
+      });
+    }
+  };
+  watch(28, come_and_go);
+  EXPECT_NEAR(watch(60, come_and_go), 1.1, 0.2);
+}
+
+TEST_P(screens, the_last_of_a_crowd_has_its_video_back) {
+  watch(30, clients(10, 5));
+  watch(22, clients(1, 1));
+  EXPECT_EQ(watch(20, clients(1, 1)), 1);
+  EXPECT_TRUE(report(1).empty());
+}
+
+TEST_P(screens, one_may_hedge_every_segment_behind_a_balancer_and_now_and_then_fail_over_too) {
+  const double sent = watch(120, [this](segment_number newest) {
+    for (std::int64_t copy = newest % 5 == 0 ? 4 : 2; copy > 0; --copy) {
+      ask(static_cast<node_id>(world.between(0, 5)), newest);
+    }
+  });
+  EXPECT_DOUBLE_EQ(sent, 2.4);
+}
+
+TEST_P(screens, one_may_catch_up_at_any_speed_and_go_back_again) {
+  crowd.run_s(280);
+  segment_number next = 0;
+  const double sent = watch(120, [&](segment_number newest) {
+    for (std::uint64_t count = 0; count < 3 * GetParam(); ++count) {
+      next = next > newest ? newest - 130 : next;
+      ask(next, next);
+      ++next;
+    }
+  });
+  EXPECT_EQ(sent, 3 * GetParam());
+}
+
+TEST_P(screens, one_may_try_the_same_segment_for_a_minute) {
+  EXPECT_EQ(watch(60, [this](segment_number /*newest*/) { ask(1, 2); }), 1);
+}
+
+TEST_P(screens, one_may_take_parts_and_refetch_its_buffer_in_another_rendition_at_every_segment) {
+  watch(90, [this](segment_number newest) {
+    for (const segment_number number : {newest - 3, newest - 2, newest - 1, newest}) {
+      for (int part = 1; part <= 7; ++part) {
+        draw(number, newest % 3, part);
+      }
+    }
+  });
+  EXPECT_TRUE(report(0).empty());
+}
+
+TEST_P(screens, rounds_that_are_lost_or_sent_twice_do_not_add_copies) {
+  world.network.loss = 0.1;
+  world.network.duplication = 0.5;
+  EXPECT_GT(watch(60, clients(2, 2)), 1.5);
+  EXPECT_FALSE(was_refused());
+}
+
+}  // namespace
+}  // namespace touchline::testing
