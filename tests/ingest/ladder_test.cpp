@@ -36,7 +36,7 @@ TEST(Ladder, NeverUpscalesARequestedRung) {
 TEST(Ladder, CutsAtWholeFramesAndHalvesHighRates) {
   const ladder ntsc = plan_ladder({1280, 720, {60000, 1001}}, {});
   EXPECT_EQ(ntsc.segment_frames, 120);
-  EXPECT_EQ(ntsc.start_us(1000), 2'002'000'000);
+  EXPECT_EQ(ntsc.time_us(1000 * ntsc.segment_frames), 2'002'000'000);
   EXPECT_EQ(plan_ladder({1280, 720, {100, 1}}, {.segment_s = 1}).segment_frames, 50);
 }
 

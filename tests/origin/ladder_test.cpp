@@ -1,16 +1,19 @@
 // A ladder as ffmpeg writes it, uploaded to three simulated origins with parts of it late or lost.
+#include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
 #include <random>
 
 #include "admin/match_status.h"
 #include "media/fmp4.h"
+#include "media/late_start.h"
 #include "model/tracks.h"
 #include "origin/encoder/identity.h"
 #include "origin/encoder/status.h"
+#include "origin/encoder/twins.h"
 #include "origin/ingest/uploads/encoder_requests.h"
+#include "sealed_tracks.h"
 #include "support/ffmpeg.h"
-#include "three_origins.h"
 
 namespace touchline::origin {
 namespace {
@@ -20,7 +23,7 @@ using ::testing::ElementsAre;
 /// H, M and L are pictures from high to low, and D is one whose segments last 2.2 s. X and Y have
 /// segments of 6 s, and V starts 1.9 s late. G has a key frame every 1.92 s, so ffmpeg's first segment of
 /// each 48 s has two. E, F and S are sound, as are the letters from a to o. Z is H in HEVC, T has one frame
-/// in 2 s, and Q is sound in AC-3.
+/// in 2 s, and Q is sound in AC-3. P and U are pictures, and R is sound, whose timestamps count from 1970.
 testing::hls_output encode_stream(char name) {
   const auto picture = [](std::string_view source, double segment_s = 2) {
     return testing::encode_hls_every(
@@ -32,7 +35,20 @@ testing::hls_output encode_stream(char name) {
     return testing::encode_hls(
         fmt::format("-f lavfi -i sine=f={}:r={} -t {} -c:a aac", hertz, rate, seconds));
   };
+  const auto from_1970 = [](testing::hls_output output) {
+    for (std::string& segment : output.segments) {
+      segment = media::with_late_start(
+          segment, std::uint64_t{1'800'000'000} * media::read_init(output.init)->timescale);
+    }
+    return output;
+  };
   switch (name) {
+    case 'P':
+      return from_1970(picture("-i testsrc=size=64x36:rate=5"));
+    case 'U':
+      return from_1970(picture("-i testsrc2=size=64x36:rate=5"));
+    case 'R':
+      return from_1970(sound(660));
     case 'H':
       return picture("-i testsrc=size=256x144:rate=5");
     case 'M':
@@ -102,6 +118,8 @@ struct ladder_encoder {
   /// Tags for its master playlist, up to their URI, in place of the usual ones.
   std::map<char, std::string> tags;
   millis master_lateness_ms = 0;
+  /// If it is not empty, each segment names its first frame in this source.
+  std::string source;
 
   [[nodiscard]] std::string file(std::size_t track, int number) const {
     const std::string name = fmt::format("live_{}{}", track, number);
@@ -135,11 +153,13 @@ class Ladder : public ::testing::Test {
       const millis due_ms = first_ms + (number * period_ms) + (name == 'G' ? 1840 - (80 * (number % 24)) : 0);
       if (const auto late_ms = from.lateness_ms(name, number)) {
         upload_at(due_ms + *late_ms, [=](const publish_queue& at) {
-          return upload_segment(at, "final",
-                                {.path = from.folder + from.file(track, number),
-                                 .init_name = from.in_order ? playlist.init_uri : "",
-                                 .in_order = from.in_order},
-                                stream(name).segments.at(number));
+          return upload_segment(
+              at, "final",
+              {.path = from.folder + from.file(track, number),
+               .init_name = from.in_order ? playlist.init_uri : "",
+               .in_order = from.in_order,
+               .source_frame = from.source.empty() ? "" : fmt::format("{}{}", from.source, number)},
+              stream(name).segments.at(number));
         });
       }
       if (number < from.listed_until) {
@@ -157,7 +177,7 @@ class Ladder : public ::testing::Test {
         master += fmt::format("{},URI=\"live_{}.m3u8\"\n", from.tags.at(name), track);
         continue;
       }
-      master += name == 'E' || name == 'Q' || name == 'F' || name == 'S' || name >= 'a'
+      master += name == 'E' || name == 'Q' || name == 'R' || name == 'F' || name == 'S' || name >= 'a'
                     ? fmt::format("#EXT-X-MEDIA:LANGUAGE=\"{}\",URI=\"live_{}.m3u8\"\n",
                                   name == 'E' ? "ENG" : "ger", track)
                     : fmt::format("#EXT-X-STREAM-INF:BANDWIDTH=1\nlive_{}.m3u8\n", track);
@@ -177,18 +197,7 @@ class Ladder : public ::testing::Test {
       action();
     }
     rig.world.run_for(8000);
-    std::vector<std::string> tracks;
-    for (segment_number number = 0; number < head().next(); ++number) {
-      const model::seal sealed = rig.seal(0, number);
-      const bool broken =
-          number > 0 && sealed.source_discontinuities() != rig.seal(0, number - 1).source_discontinuities();
-      tracks.resize(std::max(sealed.tracks_size(), 1));
-      for (std::size_t id = 0; id < tracks.size(); ++id) {
-        tracks[id] += fmt::format("{}{}{}", tracks[id].empty() ? "" : " ", broken ? "| " : "",
-                                  label_of(sealed, static_cast<track_id>(id)));
-      }
-    }
-    return tracks;
+    return describe_tracks(rig, std::bind_front(&Ladder::label_of, this));
   }
   std::string label_of(const model::seal& sealed, track_id id) {
     std::string label;
@@ -485,6 +494,82 @@ TEST_P(HalfSent, GivesWayToTheBackupsWholeSegment) {
 INSTANTIATE_TEST_SUITE_P(, HalfSent,
                          ::testing::Combine(::testing::Values('M', 'E', 'S'),
                                             ::testing::Values(3700, 4005, 4900)));
+
+class Twins : public Ladder, public ::testing::WithParamInterface<unsigned> {
+ protected:
+  ladder_encoder twin(std::string streams, millis started_ms, std::string source = "truck") {
+    return {.streams = std::move(streams),
+            .started_ms = started_ms,
+            .folder = encoder::new_id(head(), "twin") + "/",
+            .in_order = !source.empty(),
+            .source = source};
+  }
+  std::vector<std::string> play_unbroken() {
+    std::vector<std::string> tracks = play();
+    for (std::string& track : tracks) {
+      track = absl::StrReplaceAll(track, {{"| ", ""}});
+    }
+    EXPECT_EQ(encoder_status_of(head()).discontinuities, 0U);
+    return tracks;
+  }
+};
+
+/// Each stalls at random and then sends its backlog, and one dies between two of its tracks.
+TEST_P(Twins, GiveEverySegmentOnceAsSoonAsEitherHasAllItsTracks) {
+  constexpr int segments = 20;
+  std::mt19937 random(GetParam());
+  std::vector<millis> soonest_ms(segments, std::numeric_limits<millis>::max());
+  for (unsigned index = 0; index < 2; ++index) {
+    ladder_encoder each = twin("HMLES", index * static_cast<millis>(50 + (random() % 3000)));
+    const int dies_at = index == GetParam() % 2 ? static_cast<int>(40 + (random() % 40)) : 1000;
+    std::vector<millis> late_ms{0, 0, 0, 0, 0};
+    while (late_ms.size() < segments) {
+      late_ms.push_back(std::max<millis>(late_ms.back() - 1900, random() % 4 == 0 ? random() % 7000 : 0));
+    }
+    for (int number = 0; number < std::min(segments, dies_at / 5); ++number) {
+      soonest_ms[number] =
+          std::min(soonest_ms[number], each.started_ms + (2000 * (number + 1)) + late_ms[number]);
+    }
+    each.lateness_ms = [&](char name, int number) {
+      return (number * 5) + static_cast<int>(each.streams.find(name)) < dies_at
+                 ? std::optional(late_ms[number])
+                 : std::nullopt;
+    };
+    encode(each, 2 * segments);
+  }
+  ASSERT_EQ(play_unbroken(), whole("HMLES", segments - 1));
+  for (int number = 4; number < segments; ++number) {
+    EXPECT_LE(sealed_ms(number), soonest_ms[number] + encoder::twin_wait_ms + 300) << number;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, Twins, ::testing::Range(0U, 30U));
+
+TEST_F(Twins, AreKnownByTimestampsThatCountFrom1970) {
+  ladder_encoder live = twin("PR", 0, "");
+  live.lateness_ms = [](char, int number) { return number == 4 ? std::nullopt : std::optional<millis>(0); };
+  encode(live, 30);
+  encode(twin("UR", 2700, ""), 16);
+  EXPECT_THAT(play(), ElementsAre(names('P', 0, 3) + " | U4 | " + names('P', 5, 14),
+                                  names('R', 0, 3) + " | R4 | " + names('R', 5, 14)));
+  EXPECT_EQ(encoder_status_of(head()).discontinuities, 0U);
+}
+
+TEST_F(Twins, OfWhichOneLacksARenditionChangePlacesOnlyOnceTheOtherHasStopped) {
+  ladder_encoder live = twin("HLE", 0);
+  live.lateness_ms = [](char, int number) { return number < 3 ? 0 : 1500; };
+  encode(live, 16);
+  encode(twin("LE", 100), 24);
+  EXPECT_EQ(play().at(0), names('H', 0, 7) + " | " + names('L', 8, 11));
+}
+
+TEST_F(Twins, AreNotEncodersOfTwoSourcesWithTheSameTimestamps) {
+  ladder_encoder live = twin("HE", 0);
+  live.lateness_ms = [](char, int number) { return number < 3 ? 0 : 1500; };
+  encode(live, 24);
+  encode(twin("HE", 100, "studio"), 24);
+  EXPECT_EQ(play(), whole("HE", 11));
+}
 
 TEST_F(Ladder, ABackupThatKeepsRestartingTakesNothingFromTheLiveEncoder) {
   encode({.folder = "main/", .in_order = true}, 58);

@@ -1,6 +1,8 @@
 // A ladder that comes as one multiplex in parts, at three simulated origins.
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "media/fmp4.h"
 #include "media/multiplex.h"
 #include "model/tracks.h"
@@ -28,11 +30,13 @@ chunked_output encode_ladder(std::string_view pattern, std::string_view sizes, i
                   pattern, second_sound_s, sizes));
 }
 
-/// B has its rungs in the other order. S's second commentary stops after 7 s. O has one track.
+/// B has its rungs in the other order. S's second commentary stops after 7 s. O has one track. K is A with
+/// a key frame in each part.
 const chunked_output& stream(char name) {
   static const std::map<char, chunked_output> streams{
       {'A', encode_ladder("testsrc", "-s:v:1 64x36")},
       {'B', encode_ladder("testsrc2", "-s:v:0 64x36")},
+      {'K', encode_ladder("testsrc", "-s:v:1 64x36 -g 2")},
       {'S', encode_ladder("testsrc", "-s:v:1 64x36", 7)},
       {'O', testing::encode_multiplex(
                 "-f lavfi -i testsrc=size=64x36:rate=5:d=20 -c:v libx264 -preset ultrafast")}};
@@ -54,6 +58,7 @@ struct live_encoder {
   bool in_order = false;
   std::vector<upload> uploads;
   std::map<int, publish_result> answers;  // the first for each segment
+  std::optional<int> joined_source_at;    // if it names its frames: the source's segment that is its first
 };
 
 class multiplex_rig : public three_origins {
@@ -157,9 +162,11 @@ class multiplex_rig : public three_origins {
   }
 
   std::shared_ptr<http::body_sink> open_upload(live_encoder& from, node_id id, int index) {
-    const segment_label label{.path = fmt::format("{}{}.m4s", from.folder, index),
-                              .captured_ms = from.started_ms + (index * segment_period_ms),
-                              .in_order = from.in_order};
+    const segment_label label{
+        .path = fmt::format("{}{}.m4s", from.folder, index),
+        .captured_ms = from.started_ms + (index * segment_period_ms),
+        .in_order = from.in_order,
+        .source_frame = from.joined_source_at ? std::to_string(*from.joined_source_at + index) : ""};
     return make_part_sink(
         at(id), planned,
         {[=, this](const arrived_parts& arrived) { return upload_part(at(id), match, label, arrived); },
@@ -261,6 +268,119 @@ TEST(Multiplex, AStandbyTakesOverFromAnEncoderThatDiesInMidSegmentAndEachTrackKe
   EXPECT_EQ(rig.sealed(6).tracks(0).width(), 128U);
   EXPECT_EQ(model::id_in_multiplex(rig.sealed(6), 0), 2U);
   EXPECT_TRUE(rig.head().has_open());
+}
+
+class TwinsInParts : public ::testing::TestWithParam<int> {
+ protected:
+  /// The twin joins the source two segments late, and gets each part that much later than the live encoder.
+  void start(char twins_stream, millis behind_ms) {
+    live = &add('A', "a/", 0);
+    rig.play(4000);
+    twin = &add(twins_stream, "b/", 2);
+    twin->started_ms = live->started_ms + 4000 + behind_ms;
+  }
+  live_encoder& add(char name, const std::string& folder, int joined_at) {
+    live_encoder& added = rig.add_encoder(stream(name), folder);
+    added.in_order = true;
+    added.joined_source_at = joined_at;
+    streams.emplace_back(name, joined_at);
+    return added;
+  }
+  void play_until_live_has_sent(int chunks) {
+    while (live->sent < chunks) {
+      rig.play(20);
+    }
+  }
+  /// The source's parts that viewers get, in order. Each encoder must begin with a key frame.
+  std::vector<int> shown() {
+    std::vector<int> numbers;
+    for (segment_number number = 0; number < rig.head().next(); ++number) {
+      const model::seal sealed = rig.sealed(number);
+      EXPECT_EQ(sealed.source_discontinuities(), sealed.bridged_discontinuities());
+      const std::string base = rig.read(0, sealed.base_hash());
+      EXPECT_TRUE(media::read_fragments(base).tracks.at(0).starts_with_key_frame);
+      for (const std::string_view part : media::split_parts(base, planned)) {
+        numbers.push_back(number_of(part));
+      }
+    }
+    return numbers;
+  }
+  int number_of(std::string_view part) {
+    for (const auto& [name, joined_at] : streams) {
+      const std::vector<std::string>& chunks = stream(name).chunks;
+      if (const auto found = std::ranges::find(chunks, part); found != chunks.end()) {
+        return static_cast<int>(found - chunks.begin()) + (joined_at * planned);
+      }
+    }
+    return -1;
+  }
+  static std::vector<int> all_before(int end) {
+    std::vector<int> numbers(end);
+    std::iota(numbers.begin(), numbers.end(), 0);
+    return numbers;
+  }
+  /// Where the newest part that viewers can get ends on the match's timeline.
+  millis shown_ms() {
+    millis total_ms = 0;
+    for (segment_number number = 0; number < rig.head().next(); ++number) {
+      total_ms += rig.sealed(number).duration_ms();
+    }
+    return total_ms + (rig.head().has_open() ? rig.head().open().parts_size() * part_ms : 0);
+  }
+
+  multiplex_rig rig;
+  live_encoder* live = nullptr;
+  live_encoder* twin = nullptr;
+  std::vector<std::pair<char, int>> streams;
+};
+
+TEST_P(TwinsInParts, LoseNoFrameAndLittleTimeWhereverTheLiveOneStops) {
+  const millis behind_ms = std::array{0, 150, -150, 900, 5000}.at(GetParam() / planned);
+  start('K', behind_ms);
+  play_until_live_has_sent(35 + (GetParam() % planned));
+  live->paused = true;
+  millis worst_ms = 0;
+  while (twin->sent < 52) {
+    rig.play(20);
+    worst_ms = std::max(worst_ms, rig.wall_ms() - live->started_ms - shown_ms());
+  }
+  rig.play(200);
+  EXPECT_EQ(shown(), all_before(60));
+  EXPECT_LE(worst_ms, std::max<millis>(behind_ms, 0) + (3 * part_ms));
+  EXPECT_TRUE(rig.head().has_open());
+}
+
+INSTANTIATE_TEST_SUITE_P(, TwinsInParts, ::testing::Range(0, 5 * planned));
+
+TEST_F(TwinsInParts, RepeatNothingWhenTheOneThatStoppedSendsItsBacklog) {
+  start('K', 0);
+  play_until_live_has_sent(37);
+  live->paused = true;
+  rig.play(5000);
+  live->paused = false;
+  play_until_live_has_sent(72);
+  rig.play(200);
+  EXPECT_EQ(shown(), all_before(70));
+}
+
+TEST_F(TwinsInParts, LoseTheRestOfASegmentIfTheTwinsPartsCannotFollowOthers) {
+  start('B', 0);
+  play_until_live_has_sent(37);
+  live->paused = true;
+  rig.play(10'200);
+  std::vector<int> expected = all_before(60);
+  expected.erase(expected.begin() + 37, expected.begin() + 40);
+  EXPECT_EQ(shown(), expected);
+}
+
+TEST_F(TwinsInParts, RepeatNothingAfterTheirSourceWasSilentForLong) {
+  start('K', 900);
+  play_until_live_has_sent(37);
+  live->started_ms += 40'000;
+  rig.play(950);
+  twin->started_ms += 40'000 - 2000;
+  play_until_live_has_sent(62);
+  EXPECT_EQ(shown(), all_before(60));
 }
 
 TEST(Multiplex, DatesRunEvenlyWhenOwnTimesStep) {

@@ -6,8 +6,8 @@
 #include "model/tracks.h"
 #include "origin/encoder/status.h"
 #include "origin/ingest/uploads/encoder_requests.h"
+#include "sealed_tracks.h"
 #include "support/multiplex.h"
-#include "three_origins.h"
 
 namespace touchline::origin {
 namespace {
@@ -75,18 +75,7 @@ class Packager : public ::testing::TestWithParam<unsigned> {
       rig.send(id, make(rig.at(id)));
     }
     rig.world.run_for(12'000);
-    std::vector<std::string> tracks;
-    for (segment_number number = 0; number < head().next(); ++number) {
-      const model::seal sealed = rig.seal(0, number);
-      const bool broken =
-          number > 0 && sealed.source_discontinuities() != rig.seal(0, number - 1).source_discontinuities();
-      tracks.resize(std::max(sealed.tracks_size(), 1));
-      for (std::size_t id = 0; id < tracks.size(); ++id) {
-        tracks[id] += (broken ? " |" : "") + label_of(sealed, static_cast<track_id>(id));
-      }
-    }
-    std::ranges::for_each(tracks, [](std::string& track) { track.erase(0, 1); });
-    return tracks;
+    return describe_tracks(rig, std::bind_front(&Packager::label_of, this));
   }
   std::string label_of(const model::seal& sealed, track_id id) {
     std::string text;
@@ -98,7 +87,7 @@ class Packager : public ::testing::TestWithParam<unsigned> {
         text += '!';
       }
     }
-    return text;
+    return text.erase(0, 1);
   }
   static auto are_whole(std::string_view names, int last) {
     std::vector<std::string> tracks;

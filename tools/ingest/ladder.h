@@ -1,6 +1,7 @@
 // Chooses what to encode from a source: the rungs, their bit rates, the frame rate and the segment length.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -45,10 +46,13 @@ struct ladder {
   std::int64_t part_frames = 0;  // of all but a segment's last part; 0 for whole segments
 
   [[nodiscard]] bool in_parts() const { return part_frames != 0; }
-  [[nodiscard]] std::int64_t parts() const { return (segment_frames + part_frames - 1) / part_frames; }
-  /// Where a segment starts on the media timeline.
-  [[nodiscard]] std::int64_t start_us(std::int64_t segment) const {
-    return segment * segment_frames * rate.seconds * 1'000'000 / rate.frames;
+  /// To declare for a segment of this length. One part would make it a whole segment.
+  [[nodiscard]] std::int64_t parts_in(std::int64_t frames) const {
+    return std::max<std::int64_t>((frames + part_frames - 1) / part_frames, 2);
+  }
+  /// Where a frame starts on the media timeline.
+  [[nodiscard]] std::int64_t time_us(std::int64_t frame) const {
+    return frame * rate.seconds * 1'000'000 / rate.frames;
   }
 };
 

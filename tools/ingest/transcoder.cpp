@@ -21,6 +21,10 @@ void transcoder::stop() {
   process_->signal(SIGTERM);
 }
 
+void transcoder::set_standing_by(bool standing_by) {
+  process_->signal(standing_by ? SIGUSR1 : SIGUSR2);
+}
+
 void transcoder::on_output(std::string_view bytes) {
   unread_ += bytes;
   std::string_view rest = unread_;

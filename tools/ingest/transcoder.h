@@ -25,6 +25,8 @@ class transcoder {
 
   /// Closes the input. What has been read of a live one is still encoded.
   void stop();
+  /// While it stands by, each of its parts starts with a key frame. Only after its first file.
+  void set_standing_by(bool standing_by);
 
  private:
   void on_output(std::string_view bytes);

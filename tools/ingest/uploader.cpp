@@ -116,6 +116,7 @@ void uploader::on_answer(int status, const std::string& body) {
     const role now = status == 409 ? role::standby : role::live;
     if (std::exchange(role_, now) != now) {
       status == 409 ? log::info("standing by", {{"cause", problem.detail}}) : log::info("publishing");
+      options_.on_role(now == role::standby);
     }
   } else if (status == 409 && role_ == role::live) {
     log::warn("a file was not used", {{"file", name}, {"cause", problem.detail}});

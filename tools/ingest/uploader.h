@@ -22,6 +22,7 @@ constexpr millis max_backlog_ms = feed::retention_ms;
 struct upload_options {
   std::string folder;   // /v1/matches/{match}/hls/{this encoder}/
   std::string headers;  // for every request
+  std::function<void(bool standing_by)> on_role = [](bool) {};
 };
 
 class uploader {

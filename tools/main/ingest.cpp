@@ -20,7 +20,7 @@ constexpr const char* examples = R"(Examples:
   touchline ingest --cluster run --match derby --input rtmp://0.0.0.0/live/$STREAM_KEY --listen
 
 Create the match first. It stays open when the input ends, so the command can be run again. A second one for
-the same match stands by, and takes over when the first stops.)";
+the same match stands by. If both read the same live source, losing either costs no frame.)";
 
 /// Shorter ones gain little, and could be too short to hold any sound.
 constexpr int max_parts = 10;
@@ -53,6 +53,8 @@ bool publish(const ingest_options& options, const destination& to, const ingest:
   }
   upload.headers += fmt::format("Touchline-Target-Duration: {}\r\n", ingest::target_duration_s(ladder));
   io::loop loop;
+  std::optional<ingest::transcoder> transcoder;
+  upload.on_role = [&transcoder](bool standing_by) { transcoder->set_standing_by(standing_by); };
   std::string failure;
   const auto note = [&failure](std::string error) { failure = failure.empty() ? std::move(error) : failure; };
   publishing::origin_client origins(loop, to.origins, {}, to.publisher);
@@ -60,16 +62,17 @@ bool publish(const ingest_options& options, const destination& to, const ingest:
     note(std::move(error));
     loop.stop();
   });
-  ingest::transcoder transcoder(loop, {options.input, ladder, options.delay_ms},
-                                {.file = [&](ingest::hls_file file) { uploader.add(std::move(file)); },
-                                 .finished =
-                                     [&](std::string error) {
-                                       note(std::move(error));
-                                       uploader.finish();
-                                     }});
+  transcoder.emplace(
+      loop, ingest::transcoding_job{options.input, ladder, options.delay_ms},
+      ingest::transcoder_observer{.file = [&](ingest::hls_file file) { uploader.add(std::move(file)); },
+                                  .finished =
+                                      [&](std::string error) {
+                                        note(std::move(error));
+                                        uploader.finish();
+                                      }});
   bool interrupted = false;
   for (const int signal : {SIGINT, SIGTERM}) {
-    loop.on_signal(signal, [&] { std::exchange(interrupted, true) ? loop.stop() : transcoder.stop(); });
+    loop.on_signal(signal, [&] { std::exchange(interrupted, true) ? loop.stop() : transcoder->stop(); });
   }
   loop.run();
   if (!failure.empty()) {

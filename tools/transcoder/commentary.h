@@ -3,10 +3,12 @@
 // it.
 #pragma once
 
+#include <optional>
+
 #include "ingest/sound_buffer.h"
+#include "ingest/source_grid.h"
 #include "transcoder/av.h"
 #include "transcoder/downmix.h"
-#include "transcoder/muxer.h"
 
 namespace touchline::ingest {
 
@@ -17,6 +19,8 @@ class commentary {
 
   /// False if it cannot be converted.
   bool add(AVFrame& sound, AVCodecID codec);
+  /// Before the first take(): its frames start this many samples after the output does.
+  void start_after(std::int64_t samples) { taken_ += samples; }
   /// The next frame, or null if it is not due. The output starts at `start_us` on the source's timeline, and
   /// has pictures for `length_us`. At the end nothing more is waited for.
   av::frame take(std::int64_t start_us, std::int64_t length_us, bool ending);

@@ -1,4 +1,5 @@
 // `touchline-transcoder`, which `touchline ingest` runs: see ingest/transcoding.h. SIGTERM closes the input.
+// SIGUSR1 says that another encoder is live, and SIGUSR2 that this one is.
 #include <fmt/core.h>
 
 #include <atomic>
@@ -12,6 +13,7 @@ namespace touchline::ingest {
 namespace {
 
 std::atomic<bool> stopping = false;
+std::atomic<bool> standing_by = false;
 
 void send(transcoding_report report) {
   std::cout << serialize(std::move(report)) << std::flush;
@@ -20,7 +22,9 @@ void send(transcoding_report report) {
 /// The process ends here, with the reader's thread perhaps still using the pipeline.
 [[noreturn]] void transcode(const transcoding_job& job) {
   av::log_errors(job.input.url);
-  pipeline work(job, [] { return stopping.load(); }, [](hls_file file) { send({.file = std::move(file)}); });
+  pipeline work(
+      job, [] { return stopping.load(); }, [] { return standing_by.load(); },
+      [](hls_file file) { send({.file = std::move(file)}); });
   try {
     work.run();
     std::quick_exit(0);
@@ -35,7 +39,9 @@ void send(transcoding_report report) {
 
 int main(int argc, char** argv) {
   try {
-    if (std::signal(SIGTERM, [](int) { touchline::ingest::stopping = true; }) == SIG_ERR) {
+    const auto note_role = [](int signal) { touchline::ingest::standing_by = signal == SIGUSR1; };
+    if (std::signal(SIGTERM, [](int) { touchline::ingest::stopping = true; }) == SIG_ERR ||
+        std::signal(SIGUSR1, note_role) == SIG_ERR || std::signal(SIGUSR2, note_role) == SIG_ERR) {
       throw std::runtime_error("the process could not be set up");
     }
     touchline::ingest::transcode(touchline::ingest::from_argument(argc == 2 ? argv[1] : ""));

@@ -1,23 +1,17 @@
 #include "transcoder/muxer.h"
 
-extern "C" {
-#include <libavutil/avstring.h>
-}
-
-#include <absl/strings/str_join.h>
 #include <fmt/format.h>
 
-#include <stdexcept>
+#include <algorithm>
 
 #include "ingest/sound_buffer.h"
+#include "ingest/track_files.h"
 
 namespace touchline::ingest {
 namespace {
 
 /// x264 would otherwise hold back about a dozen frames.
 constexpr const char* no_lookahead = ":rc-lookahead=0:sync-lookahead=0:mbtree=0";
-/// Not a file's protocol, so that the HLS muxer renames nothing. No URL in it is opened.
-constexpr std::string_view folder = "pipe:/";
 
 av::codec make_encoder(const std::string& name) {
   const AVCodec* kind = avcodec_find_encoder_by_name(name.c_str());
@@ -25,62 +19,21 @@ av::codec make_encoder(const std::string& name) {
   return av::codec(avcodec_alloc_context3(kind));
 }
 
-/// Closes it.
-std::string take_bytes(AVIOContext* memory) {
-  std::uint8_t* bytes = nullptr;
-  const int size = avio_close_dyn_buf(memory, &bytes);
-  std::string copy(bytes, bytes + size);
-  av_free(bytes);
-  return copy;
-}
-
-/// For a multiplex's `btrt` boxes. A segment may also spend the encoder's buffer, which holds one second, and
-/// Apple's players allow it a quarter over the stated peak. The HLS muxer ignores this, and adds a tenth to
-/// the mean in its master playlist.
-void state_rates(AVStream& stream, const rung& which, const ladder& plan) {
-  auto* rates = reinterpret_cast<AVCPBProperties*>(
-      av_stream_new_side_data(&stream, AV_PKT_DATA_CPB_PROPERTIES, sizeof(AVCPBProperties)));
-  av::check(rates == nullptr ? AVERROR(ENOMEM) : 0, "describe a track");
-  const std::int64_t mean = std::int64_t{which.kbit_s} * 1000;
-  const std::int64_t most = mean + av_rescale(mean, AV_TIME_BASE, plan.start_us(1));
-  *rates = {.max_bitrate = std::max(mean, most * 4 / 5), .avg_bitrate = mean, .buffer_size = mean};
-}
-
-std::string variants_of(const ladder& plan) {
-  std::vector<std::string> variants;
-  variants.reserve(plan.rungs.size() + plan.languages.size());
-  for (std::size_t index = 0; index < plan.rungs.size(); ++index) {
-    variants.push_back(
-        fmt::format("v:{0},name:v{0}{1}", index, plan.languages.empty() ? "" : ",agroup:commentary"));
-  }
-  for (std::size_t index = 0; index < plan.languages.size(); ++index) {
-    const std::string& language = plan.languages[index];
-    variants.push_back(fmt::format("a:{0},name:a{0},agroup:commentary{1}{2}", index,
-                                   language.empty() ? "" : ",language:" + language,
-                                   index == 0 ? ",default:yes" : ""));
-  }
-  return absl::StrJoin(variants, " ");
-}
-
 }  // namespace
 
-muxer::muxer(ladder plan, const rung_frames& first, std::function<void(hls_file)> on_file)
+muxer::muxer(ladder plan, const rung_frames& first, file_callback on_file)
     : plan_(std::move(plan)), on_file_(std::move(on_file)) {
-  AVFormatContext* context = nullptr;
-  av::check(avformat_alloc_output_context2(&context, nullptr, plan_.in_parts() ? "mp4" : "hls",
-                                           fmt::format("{}%v.m3u8", folder).c_str()),
-            "make a muxer");
-  context_.reset(context);
-  context_->max_interleave_delta = 0;
   for (std::size_t index = 0; index < first.size(); ++index) {
     add_rung(plan_.rungs[index], *first[index]);
   }
   for (std::size_t index = 0; index < plan_.languages.size(); ++index) {
     add_commentary();
   }
-  av::dictionary options;
-  plan_.in_parts() ? set_up_multiplex(options) : set_up_files(options);
-  av::check(avformat_write_header(context, options.get()), "start the output");
+  const std::size_t tracks_a_file = plan_.in_parts() ? encoders_.size() : 1;
+  for (std::size_t track = 0; track < encoders_.size(); track += tracks_a_file) {
+    writers_.emplace_back(std::span(encoders_).subspan(track, tracks_a_file),
+                          plan_.time_us(plan_.segment_frames));
+  }
 }
 
 void muxer::add_rung(const rung& which, const AVFrame& first) {
@@ -99,10 +52,10 @@ void muxer::add_rung(const rung& which, const AVFrame& first) {
   encoder->sample_aspect_ratio = {1, 1};
   av_reduce(&encoder->framerate.num, &encoder->framerate.den, plan_.rate.frames, plan_.rate.seconds, INT_MAX);
   encoder->time_base = av_inv_q(encoder->framerate);
-  encoder->gop_size = static_cast<int>(plan_.segment_frames);
+  encoder->gop_size = static_cast<int>(2 * plan_.segment_frames);  // so only is_key_frame() makes one
+  options.set("forced-idr", "1");
   encoder->bit_rate = encoder->rc_max_rate = encoder->rc_buffer_size = which.kbit_s * 1000;
   add_track(std::move(encoder), options);
-  state_rates(*context_->streams[context_->nb_streams - 1], which, plan_);
 }
 
 void muxer::add_commentary() {
@@ -120,68 +73,80 @@ void muxer::add_commentary() {
 void muxer::add_track(av::codec encoder, av::dictionary& options) {
   encoder->flags |= AV_CODEC_FLAG_GLOBAL_HEADER;
   av::check(avcodec_open2(encoder.get(), nullptr, options.get()), "start an encoder");
-  AVStream* stream = avformat_new_stream(context_.get(), nullptr);
-  av::check(avcodec_parameters_from_context(stream->codecpar, encoder.get()), "describe a track");
-  stream->time_base = encoder->time_base;
-  stream->avg_frame_rate = encoder->framerate;
   encoders_.push_back(std::move(encoder));
 }
 
-void muxer::set_up_files(av::dictionary& options) {
-  options.set("hls_time", fmt::format("{}us", plan_.start_us(1)));
-  options.set("hls_segment_type", "fmp4");
-  options.set("master_pl_name", "master.m3u8");
-  // The muxer fills in %v there only if there are several tracks.
-  options.set("hls_fmp4_init_filename", encoders_.size() > 1 ? "%v_init.mp4" : "v0_init.mp4");
-  options.set("hls_segment_filename", fmt::format("{}%v_%d.m4s", folder));
-  options.set("var_stream_map", variants_of(plan_));
-  context_->opaque = this;
-  context_->io_open = [](AVFormatContext* context, AVIOContext** file, const char* url, int, AVDictionary**) {
-    const int result = avio_open_dyn_buf(file);
-    static_cast<muxer*>(context->opaque)->open_files_[*file] = av_basename(url);
-    return result;
+void muxer::begin_segment(const segment_plan& next) {
+  unsent_.push_back(next);
+}
+
+bool muxer::is_key_frame(std::int64_t frame) const {
+  const segment_plan& segment = unsent_.back();
+  const std::int64_t offset = frame - segment.first_frame;
+  return offset == 0 || (plan_.in_parts() && segment.parts_stand_alone && offset % plan_.part_frames == 0);
+}
+
+std::int64_t muxer::next_cut() const {
+  const std::int64_t end_frame = unsent_.front().end_frame();
+  return plan_.in_parts() ? std::min(sent_frames_ + plan_.part_frames, end_frame) : end_frame;
+}
+
+void muxer::add(std::size_t track, AVFrame* frame) {
+  AVCodecContext* encoder = encoders_[track].get();
+  const bool is_picture = encoder->codec_type == AVMEDIA_TYPE_VIDEO;
+  if (is_picture && frame != nullptr) {
+    frame->pict_type = is_key_frame(frame->pts) ? AV_PICTURE_TYPE_I : AV_PICTURE_TYPE_NONE;
+    frames_ = frame->pts + 1;
+  }
+  av::check(avcodec_send_frame(encoder, frame), "encode a frame");
+  for (;;) {
+    av::packet packet(av_packet_alloc());
+    const int result = avcodec_receive_packet(encoder, packet.get());
+    if (result == AVERROR(EAGAIN) || result == AVERROR_EOF) {
+      break;
+    }
+    av::check(result, "encode a frame");
+    packet->duration = is_picture ? 1 : packet->duration;
+    writers_[plan_.in_parts() ? 0 : track].add(plan_.in_parts() ? track : 0, std::move(packet));
+  }
+  const auto is_ready = [this](const fragment_writer& each) {
+    return each.reaches(next_cut(), encoders_.front()->time_base);
   };
-  context_->io_close2 = [](AVFormatContext* context, AVIOContext* file) {
-    return static_cast<muxer*>(context->opaque)->close_file(file);
-  };
-}
-
-int muxer::close_file(AVIOContext* file) {
-  on_file_({.name = std::move(open_files_.extract(file).mapped()), .bytes = take_bytes(file)});
-  return 0;
-}
-
-void muxer::set_up_multiplex(av::dictionary& options) {
-  options.set("movflags", "frag_keyframe+empty_moov+delay_moov+default_base_moof+skip_trailer");
-  options.set("use_editlist", "0");
-  // A microsecond short, so that rounding never adds a frame.
-  options.set("frag_duration",
-              std::to_string((plan_.part_frames * plan_.rate.seconds * 1'000'000 / plan_.rate.frames) - 1));
-  av::check(avio_open_dyn_buf(&context_->pb), "start the output");
-  context_->pb->seekable = 0;
-  cutter_.emplace(plan_, on_file_);
-}
-
-void muxer::cut_multiplex() {
-  if (std::uint8_t* bytes = nullptr; cutter_ && avio_get_dyn_buf(context_->pb, &bytes) > 0) {
-    cutter_->add(take_bytes(std::exchange(context_->pb, nullptr)));
-    av::check(avio_open_dyn_buf(&context_->pb), "continue the output");
-    context_->pb->seekable = 0;
+  while (!unsent_.empty() && std::ranges::all_of(writers_, is_ready)) {
+    cut(next_cut(), false);
   }
 }
 
-void muxer::add(std::size_t track, const AVFrame* frame) {
-  AVCodecContext* encoder = encoders_[track].get();
-  av::check(avcodec_send_frame(encoder, frame), "encode a frame");
-  const av::packet packet(av_packet_alloc());
-  for (int result = 0; (result = avcodec_receive_packet(encoder, packet.get())) != AVERROR(EAGAIN) &&
-                       result != AVERROR_EOF;) {
-    av::check(result, "encode a frame");
-    packet->stream_index = static_cast<int>(track);
-    packet->duration = encoder->codec_type == AVMEDIA_TYPE_VIDEO ? 1 : packet->duration;
-    av_packet_rescale_ts(packet.get(), encoder->time_base, context_->streams[track]->time_base);
-    av::check(av_interleaved_write_frame(context_.get(), packet.get()), "write a frame");
-    cut_multiplex();
+void muxer::cut(std::int64_t end_frame, bool is_last) {
+  const segment_plan& segment = unsent_.front();
+  const bool starts = sent_frames_ == segment.first_frame;
+  const bool ends = is_last || end_frame == segment.end_frame();
+  const bool is_first = sent_frames_ == 0;
+  for (std::size_t track = 0; is_first && track < writers_.size(); ++track) {
+    on_file_(init_file(plan_, track, writers_[track].init()), nullptr);
+  }
+  for (std::size_t track = 0; track < writers_.size(); ++track) {
+    hls_file file{.name = segment_name(plan_, track, segment.index),
+                  .bytes = writers_[track].cut(end_frame, encoders_.front()->time_base),
+                  .headers = plan_.in_parts()
+                                 ? fmt::format("Touchline-Parts: {}\r\n", plan_.parts_in(segment.frames))
+                                 : "",
+                  .continues = !starts,
+                  .unfinished = !ends};
+    if (!file.bytes.empty() || !starts) {  // the last segment can be too short for any sound
+      on_file_(std::move(file), starts ? &segment : nullptr);
+    }
+  }
+  if (is_first && !plan_.in_parts()) {
+    for (std::size_t track = 0; track < writers_.size(); ++track) {
+      on_file_(media_playlist(plan_, track, segment.index, false), nullptr);
+    }
+    on_file_(master_playlist(plan_), nullptr);
+  }
+  sent_frames_ = end_frame;
+  last_sent_index_ = segment.index;
+  if (ends) {
+    unsent_.pop_front();
   }
 }
 
@@ -189,10 +154,11 @@ void muxer::finish() {
   for (std::size_t track = 0; track < encoders_.size(); ++track) {
     add(track, nullptr);
   }
-  av::check(av_write_trailer(context_.get()), "end the output");
-  cut_multiplex();
-  if (cutter_) {
-    cutter_->add({});
+  while (!unsent_.empty()) {
+    cut(std::min(next_cut(), frames_), next_cut() >= frames_);
+  }
+  for (std::size_t track = 0; last_sent_index_ >= 0 && track < writers_.size(); ++track) {
+    on_file_(media_playlist(plan_, track, last_sent_index_, true), nullptr);
   }
 }
 

@@ -1,47 +1,58 @@
-// Encodes every track, and gives the files for the origins: each track's own HLS files, or for parts, one
-// multiplex. All are made in memory. The rungs are the first tracks, and the commentaries follow.
+// Encodes every track, and gives the files for the origins: each track's own, or for parts, one multiplex.
+// The rungs are the first tracks, and the commentaries follow.
 #pragma once
 
+#include <deque>
 #include <functional>
-#include <map>
-#include <optional>
 #include <vector>
 
-#include "ingest/multiplex_cutter.h"
+#include "ingest/hls_file.h"
+#include "transcoder/fragment_writer.h"
 #include "transcoder/picture_filter.h"
 
 namespace touchline::ingest {
 
-/// Of one frame of AAC.
-constexpr int samples_a_frame = 1024;
+struct segment_plan {
+  std::int64_t index = -1;
+  std::int64_t first_frame = 0;  // of the output
+  std::int64_t frames = 0;
+  std::string source_frame;        // names the first in a live source
+  bool parts_stand_alone = false;  // each starts with a key frame, and so can follow another encoder's
+
+  [[nodiscard]] std::int64_t end_frame() const { return first_frame + frames; }
+};
 
 class muxer {
  public:
-  /// `first` gives each rung's size.
-  muxer(ladder plan, const rung_frames& first, std::function<void(hls_file)> on_file);
-  muxer(const muxer&) = delete;
-  muxer& operator=(const muxer&) = delete;
-  ~muxer() = default;
+  /// The plan is null unless the file starts a segment.
+  using file_callback = std::function<void(hls_file, const segment_plan*)>;
 
+  /// `first` gives each rung's size.
+  muxer(ladder plan, const rung_frames& first, file_callback on_file);
+
+  /// Before its first frame.
+  void begin_segment(const segment_plan& next);
   /// `pts` counts frames or samples from 0, and has no holes. Tracks wait for each other, so all must go on.
-  void add(std::size_t track, const AVFrame* frame);
+  void add(std::size_t track, AVFrame* frame);
   void finish();
 
  private:
   void add_rung(const rung& which, const AVFrame& first);
   void add_commentary();
   void add_track(av::codec encoder, av::dictionary& options);
-  void set_up_files(av::dictionary& options);
-  void set_up_multiplex(av::dictionary& options);
-  void cut_multiplex();
-  int close_file(AVIOContext* file);
+  [[nodiscard]] bool is_key_frame(std::int64_t frame) const;
+  /// Where the part or the whole segment that is due next ends.
+  [[nodiscard]] std::int64_t next_cut() const;
+  void cut(std::int64_t end_frame, bool is_last);
 
   ladder plan_;
-  std::function<void(hls_file)> on_file_;
-  std::unique_ptr<AVFormatContext, decltype(&avformat_free_context)> context_{nullptr, avformat_free_context};
+  file_callback on_file_;
   std::vector<av::codec> encoders_;
-  std::map<AVIOContext*, std::string> open_files_;
-  std::optional<multiplex_cutter> cutter_;
+  std::deque<fragment_writer> writers_;  // one for each track, or one for all
+  std::deque<segment_plan> unsent_;
+  std::int64_t frames_ = 0;
+  std::int64_t sent_frames_ = 0;
+  std::int64_t last_sent_index_ = -1;
 };
 
 }  // namespace touchline::ingest

@@ -8,6 +8,7 @@
 #include <stdexcept>
 
 #include "transcoder/demuxer.h"
+#include "transcoder/picture_digest.h"
 #include "transcoder/picture_losses.h"
 #include "util/log.h"
 
@@ -35,7 +36,7 @@ void log_plan(const ladder& plan) {
                          {"rungs", absl::StrJoin(plan.rungs, ",", describe)},
                          {"audio_streams", plan.languages.size()},
                          {"languages", absl::StrJoin(plan.languages, ",")},
-                         {"parts", plan.in_parts() ? plan.parts() : 1},
+                         {"parts", plan.in_parts() ? plan.parts_in(plan.segment_frames) : 1},
                          {"pixels", plan.pixels}});
 }
 
@@ -46,9 +47,11 @@ int decoder_threads(const transcoding_job& job, frame_rate rate) {
 
 }  // namespace
 
-pipeline::pipeline(transcoding_job job, std::function<bool()> stopping, std::function<void(hls_file)> on_file)
+pipeline::pipeline(transcoding_job job, std::function<bool()> stopping, std::function<bool()> standing_by,
+                   std::function<void(hls_file)> on_file)
     : job_(std::move(job)),
       stopping_(std::move(stopping)),
+      standing_by_(std::move(standing_by)),
       on_file_(std::move(on_file)),
       reader_(job_.input, job_.ladder.languages.size(), left_out_, stopping_) {}
 
@@ -93,6 +96,10 @@ void pipeline::run() {
 
 void pipeline::add(const timed_packet& next) {
   position_us_ = next.position_us;
+  if (next.packet.track == picture_track &&
+      (shifts_us_.empty() || shifts_us_.rbegin()->second != next.shift_us)) {
+    shifts_us_[shifts_us_.empty() ? std::numeric_limits<std::int64_t>::min() : next.time_us] = next.shift_us;
+  }
   undecoded_us_ += muxer_ && next.packet.track == picture_track ? next.packet.data->duration : 0;
   decoders_[next.packet.track].add(next.packet);
   if (next.packet.track == picture_track && undecoded_us_ > max_decoder_delay_us()) {
@@ -147,6 +154,7 @@ void pipeline::add_picture(AVFrame& picture, const stream_format& stream) {
     left_out_.add("rotation by other than right angles");
   }
   captions_.take_from(picture);
+  attach_digest(picture);
   filter(&picture);
 }
 
@@ -188,6 +196,7 @@ void pipeline::show(rung_frames frames) {
   const std::int64_t slack_us = frame_us() * 3 / 4;
   repeat_until(time_us - slack_us);
   shown_ = std::move(frames);
+  times_shown_ = 0;
   if (time_us > start_us_ + length_us() - slack_us) {
     encode_frame();
   }
@@ -200,12 +209,37 @@ void pipeline::repeat_until(std::int64_t time_us) {
   }
 }
 
+std::int64_t pipeline::number_in_source() const {
+  const std::int64_t time_us = shown_.front()->pts;
+  return source_frame_number(plan_.rate, time_us - std::prev(shifts_us_.upper_bound(time_us))->second) +
+         times_shown_;
+}
+
+void pipeline::begin_segment() {
+  segment_ = {.index = segment_.index + 1, .first_frame = frames_, .frames = plan_.segment_frames};
+  if (source_.live) {
+    const std::int64_t number = number_in_source();
+    segment_.source_frame = fmt::format("{}-{}", number, digest_of(*shown_.front()));
+    segment_.parts_stand_alone = standing_by_();
+    if (segment_.index != 0) {
+      segment_.frames = frames_to_next_cut(plan_, number);
+    } else {
+      for (commentary& each : commentaries_) {
+        each.start_after(samples_to_next_sound(plan_.rate, number));
+      }
+    }
+  }
+  muxer_->begin_segment(segment_);
+}
+
 void pipeline::encode_frame() {
+  if (frames_ == segment_.end_frame()) {
+    begin_segment();
+  }
   const std::string captions = captions_.due_before(start_us_ + length_us() + (frame_us() * 3 / 4));
   for (std::size_t track = 0; track < shown_.size(); ++track) {
     const av::frame frame(av_frame_clone(shown_[track].get()));
     frame->pts = frames_;
-    frame->pict_type = AV_PICTURE_TYPE_NONE;
     if (!captions.empty()) {
       std::memcpy(av_frame_new_side_data(frame.get(), AV_FRAME_DATA_A53_CC, captions.size())->data,
                   captions.data(), captions.size());
@@ -213,6 +247,7 @@ void pipeline::encode_frame() {
     muxer_->add(track, frame.get());
   }
   ++frames_;
+  ++times_shown_;
   encode_sound(false);
 }
 
@@ -224,11 +259,14 @@ void pipeline::encode_sound(bool ending) {
   }
 }
 
-void pipeline::publish(hls_file file) {
-  if (const auto index = segment_index(file.name); index && !file.continues) {
-    const millis received_ms = reader_.arrival_ms(start_us_ + plan_.start_us(*index));
+void pipeline::publish(hls_file file, const segment_plan* starts) {
+  if (starts != nullptr) {
+    const millis received_ms = reader_.arrival_ms(start_us_ + plan_.time_us(starts->first_frame));
     file.captured_ms = received_ms - job_.delay_ms.value_or(source_.live ? default_live_delay_ms : 0);
     file.headers += fmt::format("Touchline-Received: {}\r\n{}", received_ms, left_out_.header());
+    if (!starts->source_frame.empty()) {
+      file.headers += fmt::format("Touchline-Source-Frame: {}\r\n", starts->source_frame);
+    }
   }
   on_file_(std::move(file));
 }

@@ -1,21 +1,25 @@
 // From the reader's packets to the files for the origins. The output has a constant frame rate and starts at
-// 0, so a segment's place on the source's timeline follows from its index.
+// 0. A live source is cut on its grid (ingest/source_grid.h), from the end of the second segment on. The
+// first has the usual length, since the origins take a match's part target from it.
 #pragma once
 
 #include <deque>
 #include <limits>
+#include <map>
 
 #include "ingest/transcoding.h"
 #include "transcoder/caption_queue.h"
 #include "transcoder/commentary.h"
 #include "transcoder/decoder.h"
+#include "transcoder/muxer.h"
 #include "transcoder/reader.h"
 
 namespace touchline::ingest {
 
 class pipeline {
  public:
-  pipeline(transcoding_job job, std::function<bool()> stopping, std::function<void(hls_file)> on_file);
+  pipeline(transcoding_job job, std::function<bool()> stopping, std::function<bool()> standing_by,
+           std::function<void(hls_file)> on_file);
 
   /// Until the input ends or is closed. Throws if it cannot go on.
   void run();
@@ -28,7 +32,10 @@ class pipeline {
   void repeat_until(std::int64_t time_us);
   void encode_frame();
   void encode_sound(bool ending);
-  void publish(hls_file file);
+  void begin_segment();
+  /// Of the next frame of the output.
+  [[nodiscard]] std::int64_t number_in_source() const;
+  void publish(hls_file file, const segment_plan* starts);
   /// Of the output so far.
   [[nodiscard]] std::int64_t length_us() const;
   [[nodiscard]] std::int64_t frame_us() const;
@@ -37,6 +44,7 @@ class pipeline {
 
   transcoding_job job_;
   std::function<bool()> stopping_;
+  std::function<bool()> standing_by_;
   std::function<void(hls_file)> on_file_;
   omissions left_out_;
   reader reader_;
@@ -48,7 +56,11 @@ class pipeline {
   std::optional<orientation> coded_orientation_;  // which holds until the next key frame
   std::optional<picture_filter> filter_;
   std::optional<muxer> muxer_;
+  segment_plan segment_;
+  std::map<std::int64_t, std::int64_t>
+      shifts_us_;  // as in timed_packet, by where on the timeline each begins
   rung_frames shown_;
+  std::int64_t times_shown_ = 0;
   std::int64_t start_us_ = 0;     // of the output, on the source's timeline
   std::int64_t position_us_ = 0;  // of that timeline
   std::int64_t sound_end_us_ = std::numeric_limits<std::int64_t>::min();  // on it

@@ -92,7 +92,8 @@ void reader::add(source_packet packet) {
   const std::int64_t time_us = place(packet, now_us);
   queued_bytes_ += weight_of(packet);
   std::deque<timed_packet>& queue = queues_[packet.track];
-  queue.push_back({std::move(packet), time_us, std::max(timeline_.position_us(), picture_us_), picture_us_});
+  queue.push_back({std::move(packet), time_us, std::max(timeline_.position_us(), picture_us_), picture_us_,
+                   timeline_.picture_shift_us()});
   changed_.notify_all();
   while (is_full()) {
     wait(lock);

@@ -26,6 +26,7 @@ struct timed_packet {
   // When it was read: where the timeline had got to, and the newest picture.
   std::int64_t position_us = 0;
   std::int64_t picture_us = 0;
+  std::int64_t shift_us = 0;  // from the picture's own timestamps to the timeline
 };
 
 /// Nothing interrupts a read from a silent pipe, so the thread is not joined: the process ends first.

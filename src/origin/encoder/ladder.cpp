@@ -67,10 +67,6 @@ bool is_of_another_encoder(const encoder_state& state, const encoder_run& leader
   return listed ? !*listed : encoder_of(run).empty() && is_nearer_a_backup(state, leader, run);
 }
 
-bool ran_together(const encoder_run& a, const encoder_run& b) {
-  return std::min(a.heard_ms(), b.heard_ms()) >= std::max(a.created_ms(), b.created_ms());
-}
-
 /// An id or a master playlist stands for paths, which a restart uses again. So it speaks of these two
 /// runs only if no other run with the path of either ran beside the other.
 bool is_declared_with(const encoder_state& state, const encoder_run& leader, const encoder_run& run) {
@@ -140,9 +136,13 @@ void choose_first_leader(encoder_state& state) {
 
 }  // namespace
 
+bool in_one_ladder(const encoder_run& a, const encoder_run& b) {
+  return ladder_of(a) == ladder_of(b);
+}
+
 bool in_active_ladder(const encoder_state& state, const encoder_run& run) {
   const encoder_run* leader = find_run(state, state.active_run());
-  return leader != nullptr && ladder_of(*leader) == ladder_of(run);
+  return leader != nullptr && in_one_ladder(*leader, run);
 }
 
 bool is_in_use(const encoder_state& state, const encoder_run& run, millis now_ms) {
@@ -170,6 +170,14 @@ std::vector<encoder_run*> active_ladder(encoder_state& state) {
         run->init().arrived_ms(), run->id());
   });
   return runs;
+}
+
+void activate(encoder_state& state, encoder_run& run) {
+  run.set_joined_midway(run.joined_midway() || run.standby());
+  for (encoder_run* before : active_ladder(state)) {
+    before->set_standby(true);
+  }
+  state.set_active_run(run.id());
 }
 
 void gather_ladder(encoder_state& state) {

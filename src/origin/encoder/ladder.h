@@ -9,6 +9,7 @@
 
 namespace touchline::origin::encoder {
 
+bool in_one_ladder(const encoder_run& a, const encoder_run& b);
 /// True for the leader too.
 bool in_active_ladder(const encoder_state& state, const encoder_run& run);
 
@@ -19,6 +20,9 @@ std::vector<encoder_run*> active_ladder(encoder_state& state);
 /// Viewers get it, or it is a backup's that is still coming. Nothing that it needs may be forgotten.
 bool is_in_use(const encoder_state& state, const encoder_run& run, millis now_ms);
 bool is_in_use(const encoder_state& state, const std::string& init_path, millis now_ms);
+
+/// Makes it the leader. The ladder that was active stands by.
+void activate(encoder_state& state, encoder_run& run);
 
 /// Adds the runs that the encoder says are the leader's. Where it leaves doubt, they must keep step with it.
 void gather_ladder(encoder_state& state);

@@ -2,6 +2,7 @@
 
 #include "origin/encoder/ladder.h"
 #include "origin/encoder/tracks.h"
+#include "origin/encoder/twins.h"
 
 namespace touchline::origin::encoder {
 namespace {
@@ -14,8 +15,9 @@ void extend_run(encoder_run& run, const staged_segment& closed, millis closed_ms
   grown.set_end_ms(grown.end_ms() + added_ms);
   grown.set_arrived_ms(later(grown.arrived_ms()));
   for (media_span& span : *run.mutable_spans()) {
-    if (span.start_ms() == grown.start_ms()) {
-      span = grown;
+    if (span.fingerprint() == grown.fingerprint()) {  // a twin's can start before what was sealed of it
+      span.set_end_ms(grown.end_ms());
+      span.set_arrived_ms(grown.arrived_ms());
     }
   }
   *run.mutable_sealed() = grown;
@@ -34,11 +36,24 @@ bool is_one_stream(encoder_state& state) {
   return active_ladder(state).size() == 1;
 }
 
-bool may_open(encoder_state& state, std::uint64_t staged_id) {
-  const staged_segment* part =
-      find_in(state.staged(), [staged_id](const staged_segment& each) { return each.id() == staged_id; });
-  return part != nullptr && part->run() != 0 && part->run() == state.active_run() &&
-         part->run() == state.sealed_run() && is_one_stream(state);
+bool may_open(encoder_state& state, std::uint64_t staged_id, const std::vector<model::part>& open,
+              millis newest_part_ms) {
+  staged_segment* parts = find_in(*state.mutable_staged(),
+                                  [staged_id](const staged_segment& each) { return each.id() == staged_id; });
+  const encoder_run* run = parts == nullptr ? nullptr : find_run(state, parts->run());
+  if (run == nullptr) {
+    return false;
+  }
+  const auto span = span_of(*parts, run->init());
+  if (const auto until_ms = shown_until_ms(state, *run); until_ms && span) {
+    const millis grown_ms =
+        open.empty() ? 0 : length_ms(open, 0) - duration_ms(find_run(state, state.sealed_run())->sealed());
+    const millis waited_ms =
+        span->end_ms() - newest_part_ms - std::max(*until_ms + grown_ms, span->start_ms());
+    parts->set_staged_ms(parts->staged_ms() - waited_ms);
+    return waited_ms >= twin_wait_ms;
+  }
+  return run->id() == state.active_run() && run->id() == state.sealed_run() && is_one_stream(state);
 }
 
 std::vector<model::track> close_open_segment(encoder_state& state, const staged_segment& closed,

@@ -5,6 +5,7 @@
 #include "origin/encoder/ladder.h"
 #include "origin/encoder/part_files.h"
 #include "origin/encoder/staging.h"
+#include "origin/encoder/twins.h"
 
 namespace touchline::origin::encoder {
 namespace {
@@ -56,16 +57,20 @@ std::string_view cause_of_start(const encoder_run& run) {
   return run.joined_midway() ? "encoder_switched" : "encoder_restarted";
 }
 
-}  // namespace
-
-std::optional<due_segment> take_due_segment(encoder_state& state, millis now_ms) {
+std::optional<due_segment> take_from_active(encoder_state& state, millis now_ms) {
   encoder_run* run = find_run(state, state.active_run());
   const run_queue queue = run == nullptr ? run_queue{} : queue_of(state, *run);
   if (queue.first == nullptr) {
     return std::nullopt;
   }
   due_segment due{.segment = *queue.first};
-  if (state.sealed_run() != run->id()) {
+  if (const auto until_ms = shown_until_ms(state, *run)) {
+    if (starts_before(queue.span, *until_ms)) {
+      due.overlaps = true;
+      return due;
+    }
+    due.break_cause = leaves_no_hole(queue.span, *until_ms) ? twin_took_over : cause_of_start(*run);
+  } else if (state.sealed_run() != run->id()) {
     if (!may_start(*run, queue, now_ms) || may_be_of_parts(state, *run, now_ms)) {
       return std::nullopt;
     }
@@ -102,6 +107,13 @@ std::optional<due_segment> take_due_segment(encoder_state& state, millis now_ms)
   due.tracks = std::move(set);
   state.set_sealed_run(run->id());
   return due;
+}
+
+}  // namespace
+
+std::optional<due_segment> take_due_segment(encoder_state& state, millis now_ms) {
+  std::optional<due_segment> due = take_from_active(state, now_ms);
+  return due || !give_way_to_twin(state, now_ms) ? due : take_from_active(state, now_ms);
 }
 
 bool has_segments_to_seal(const encoder_state& state) {

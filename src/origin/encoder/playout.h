@@ -16,6 +16,8 @@ struct due_segment {
   millis own_time_ms = 0;
   std::string_view break_cause;  // empty if it carries on from its run's last
   track_set tracks;
+  /// It is a twin's, and viewers have had its first parts. It stays staged, and only `segment` is set.
+  bool overlaps = false;
 };
 
 /// Takes the next segment out of a settled state, if it is due.

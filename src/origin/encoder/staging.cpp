@@ -11,6 +11,7 @@
 #include "origin/encoder/part_files.h"
 #include "origin/encoder/runs.h"
 #include "origin/encoder/tracks.h"
+#include "origin/encoder/twins.h"
 #include "util/bytes.h"
 
 namespace touchline::origin::encoder {
@@ -93,11 +94,8 @@ void choose_active_run(encoder_state& state, millis now_ms) {
     encoder_run* run = find_run(state, segment.run());
     if (run != nullptr && can_lead(state, run->init()) && (!ladder_lives || in_active_ladder(state, *run)) &&
         (vacant || may_take_over(*active, *run, now_ms - segment.staged_ms()))) {
-      run->set_joined_midway(run->joined_midway() || run->standby() || ladder_lives);
-      for (encoder_run* before : ladder) {
-        before->set_standby(true);
-      }
-      state.set_active_run(run->id());
+      run->set_joined_midway(run->joined_midway() || ladder_lives);
+      activate(state, *run);
       return;
     }
   }
@@ -152,6 +150,13 @@ bool is_covered(const encoder_state& state, const encoder_run& backup, const que
          was_filmed_by(state, live, backup, offered, rest_ms + brought.end_ms() - newest_span(live).end_ms());
 }
 
+/// A twin that is far ahead leaves room for the live encoder.
+bool crowds_staging(const encoder_state& state, const encoder_run& twin, const media_span& span,
+                    millis until_ms) {
+  return !in_active_ladder(state, twin) && state.staged_size() > max_staged_segments / 2 &&
+         span.start_ms() > until_ms + media::max_hole_ms && span.start_ms() == newest_span(twin).start_ms();
+}
+
 std::optional<drop_cause> cause_to_drop(encoder_state& state, const staged_segment& segment, bool half_sent,
                                         millis now_ms) {
   encoder_run* run = find_run(state, segment.run());
@@ -161,6 +166,12 @@ std::optional<drop_cause> cause_to_drop(encoder_state& state, const staged_segme
   }
   if (run->has_sealed() && span->start_ms() < run->sealed().start_ms()) {
     return drop_cause::too_late;
+  }
+  if (const auto until_ms = shown_until_ms(state, *run)) {
+    run->set_standby(!in_active_ladder(state, *run));
+    return is_spent(*run, {&segment, *span}, *until_ms) || crowds_staging(state, *run, *span, *until_ms)
+               ? std::optional(drop_cause::standby)
+               : std::nullopt;
   }
   const auto cause = cause_to_drop_track(state, *run, segment, *span, now_ms);
   const encoder_run* active = find_run(state, state.active_run());

@@ -1,5 +1,5 @@
 // Which segments are kept, and which encoder viewers get. One ladder is active. Another takes over only once
-// the active one has ended or fallen silent, so two encoders are never interleaved.
+// the active one has ended or fallen silent, so two encoders are never interleaved, unless they are twins.
 #pragma once
 
 #include <string>

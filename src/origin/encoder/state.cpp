@@ -5,6 +5,7 @@
 #include "model/types.h"
 #include "origin/encoder/description.h"
 #include "origin/metadata/fingerprints.h"
+#include "overlay/input/event_time.h"
 
 namespace touchline::origin::encoder {
 namespace {
@@ -62,6 +63,9 @@ std::optional<media_span> span_of(const staged_segment& segment, const encoder_i
   span.set_end_ms(span.start_ms() + std::max<millis>(timing->duration_ms, 1));
   span.set_arrived_ms(segment.arrived_ms());
   span.set_fingerprint(identity_of(segment).substr(0, fingerprint_bytes));
+  const bool counts_from_1970 = span.start_ms() >= overlay::min_unix_ms;
+  span.set_source_frame(segment.source_frame() == 0 && counts_from_1970 ? span.start_ms()
+                                                                        : segment.source_frame());
   return span;
 }
 
@@ -84,6 +88,10 @@ bool can_lead(const encoder_state& state, const encoder_init& init) {
 bool adjoins(const media_span& earlier, const media_span& later) {
   return later.start_ms() > earlier.start_ms() &&
          std::abs(later.start_ms() - earlier.end_ms()) <= media::max_hole_ms;
+}
+
+bool ran_together(const encoder_run& a, const encoder_run& b) {
+  return std::min(a.heard_ms(), b.heard_ms()) >= std::max(a.created_ms(), b.created_ms());
 }
 
 millis period_ms(const encoder_run& run) {

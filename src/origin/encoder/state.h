@@ -11,6 +11,7 @@
 //   anchor      when its first frame was filmed
 //   ladder      which runs are tracks of one encoder
 //   staging     which segments are kept, and which run viewers get
+//   twins       which encoders are in step, so that either's segment will do
 //   playout     which segment is sealed next, and when
 //   tracks      what each track plays in that seal
 //   parts       when a segment is sealed before all of it has come
@@ -131,6 +132,9 @@ bool can_lead(const encoder_state& state, const encoder_init& init);
 
 /// Whether `later` starts where `earlier` ends.
 bool adjoins(const media_span& earlier, const media_span& later);
+
+/// Whether each was heard after the other began.
+bool ran_together(const encoder_run& a, const encoder_run& b);
 
 /// How often its segments are due.
 millis period_ms(const encoder_run& run);

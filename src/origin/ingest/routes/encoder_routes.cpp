@@ -85,6 +85,12 @@ std::optional<publish_result> read_segment_headers(const http::request& request,
     return publish_result{400, "Touchline-Target-Duration is a whole number of seconds, from 1 to 60."};
   }
   label.segment.target_duration_s = static_cast<std::uint32_t>(target_s);
+  const std::string_view playlists = request.header("Touchline-Playlists");
+  if (!playlists.empty() && playlists != "whole") {
+    return publish_result{400, "Touchline-Playlists is `whole`, or is left out."};
+  }
+  label.segment.whole_playlists = !playlists.empty();
+  label.segment.source_frame = request.header("Touchline-Source-Frame");
   label.segment.init_name = request.header("Touchline-Init");
   label.segment.delay_ms = delay_ms;
   label.segment.in_order = request.header("Touchline-In-Order") == "1";

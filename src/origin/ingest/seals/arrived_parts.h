@@ -14,6 +14,14 @@ struct arrived_parts {
   std::vector<blob> parts;    // never the last, which goes with all of the segment's bytes
   /// Shared by the upload's requests, so that no part is decoded twice. Null for a whole segment.
   std::shared_ptr<band_verifier> verifier = planned > 1 ? std::make_shared<band_verifier>() : nullptr;
+
+  [[nodiscard]] blob joined() const {
+    std::string bytes;
+    for (const blob& part : parts) {
+      bytes += *part.bytes;
+    }
+    return blob::of(std::move(bytes));
+  }
 };
 
 }  // namespace touchline::origin

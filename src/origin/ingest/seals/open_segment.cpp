@@ -3,17 +3,6 @@
 #include "origin/ingest/seals/sealing.h"
 
 namespace touchline::origin {
-namespace {
-
-blob joined(const std::vector<blob>& parts) {
-  std::string bytes;
-  for (const blob& part : parts) {
-    bytes += *part.bytes;
-  }
-  return blob::of(std::move(bytes));
-}
-
-}  // namespace
 
 bool sealing::extend_open(const match_metadata& match, const arrived_parts& arrived) {
   const model::seal& open = match.video().open();
@@ -27,7 +16,7 @@ bool sealing::extend_open(const match_metadata& match, const arrived_parts& arri
   if (stored) {
     answer(sealed(200, open.number()));
   } else if ((!match.video().info().choices().pixels() ||
-              open_takes_bands(match, joined(arrived.parts), arrived)) &&
+              open_takes_bands(match, arrived.joined(), arrived)) &&
              secure(*given)) {
     video_head head = match.video();
     *head.mutable_open()->add_parts() =

@@ -47,6 +47,11 @@ model::track sole_track_of(const video_head& head, const media::segment_timing& 
   return track;
 }
 
+bool keeps_parts_out_of_playlists(const encoder_state& state) {
+  const encoder_run* run = encoder::find_run(state, state.sealed_run());
+  return run != nullptr && run->newest().whole_playlists();
+}
+
 model::seal make_seal(const video_head& head, const seal_facts& facts, const event_applier::result& applied) {
   const segment_position& place = facts.segment.place;
   model::seal sealed;
@@ -79,7 +84,8 @@ model::seal make_seal(const video_head& head, const seal_facts& facts, const eve
   sealed.mutable_parts()->Add(facts.segment.parts.begin(), facts.segment.parts.end());
   sealed.set_planned_parts(facts.segment.planned_parts);
   sealed.set_closed_short(facts.segment.closed_short);
-  sealed.set_part_target_ms(head.previous().part_target_ms() != 0 || facts.segment.opens || !place.timing
+  sealed.set_part_target_ms(head.previous().part_target_ms() != 0 || facts.segment.opens || !place.timing ||
+                                    keeps_parts_out_of_playlists(head.encoders())
                                 ? head.previous().part_target_ms()
                                 : manifest::choose_part_target_ms(sealed));
   sealed.set_caption_channels(head.previous().caption_channels() | place.caption_channels);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "origin/encoder/twins.h"
 #include "util/log.h"
 #include "util/metrics.h"
 
@@ -13,7 +14,18 @@ prometheus::Counter& discontinuities(std::string_view cause) {
                        "Segments that did not carry on from the one before", {{"cause", std::string(cause)}});
 }
 
+prometheus::Counter& twin_takeovers() {
+  return util::counter(
+      "touchline_twin_takeovers_total",
+      "Times that an encoder went on from another's last frame, with nothing lost or repeated");
+}
+
 void report_discontinuity(const std::string& match, segment_number number, std::string_view cause) {
+  if (cause == encoder::twin_took_over) {
+    twin_takeovers().Increment();
+    log::info("the live encoder's twin took over", {{"match", match}, {"segment", number}});
+    return;
+  }
   discontinuities(cause).Increment();
   log::warn("discontinuity", {{"match", match}, {"segment", number}, {"cause", cause}});
 }
@@ -63,6 +75,7 @@ publish_result match_has_ended(const match_metadata& match) {
 void sealing::register_metrics() {
   closing::register_metrics();
   tracks_filled_in();
+  twin_takeovers();
   for (const char* cause : {"encoder_restarted", "encoder_switched", "new_init", "numbers_skipped",
                             "long_segment", "timestamps_jumped"}) {
     discontinuities(cause);

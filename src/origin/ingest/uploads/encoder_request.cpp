@@ -3,8 +3,10 @@
 #include <array>
 
 #include "media/late_start.h"
+#include "media/parts.h"
 #include "origin/encoder/identity.h"
 #include "origin/encoder/parts.h"
+#include "origin/encoder/twins.h"
 #include "origin/ingest/uploads/encoder_requests.h"
 #include "util/json.h"
 #include "util/log.h"
@@ -74,13 +76,24 @@ void encoder_request::save(const match_metadata& match, video_head head, const d
 }
 
 bool encoder_request::seal_if_due(const match_metadata& match, video_head head,
-                                  const dropped_segments& dropped, std::uint64_t id, const blob* first_part) {
+                                  const dropped_segments& dropped, std::uint64_t id,
+                                  const blob* first_parts) {
   encoder_state& state = *head.mutable_encoders();
   auto due = encoder::take_due_segment(state, cluster_time_ms());
+  blob known = first_parts != nullptr ? *first_parts : blob{};
+  if (due && due->overlaps && due->segment.id() == id) {
+    const auto rest = drop_shown_parts(match, state, due->segment, {due->segment.hash(), known.bytes});
+    if (!rest) {
+      return true;
+    }
+    known = *rest;
+    due = encoder::take_due_segment(state, cluster_time_ms());
+  }
   const auto is_own = [id](const encoder::taken_segment& each) { return each.segment.id() == id; };
   // Players learn of another init from a whole segment.
   if (!due || std::ranges::none_of(due->tracks.taken, is_own) ||
-      (first_part != nullptr && (due->init.hash() != head.init().hash() || due->init.late_start() != 0))) {
+      (first_parts != nullptr && (due->init.hash() != head.init().hash() || due->init.late_start() != 0 ||
+                                  !encoder::is_one_stream(state)))) {
     return false;
   }
   put_in_force(head, due->init);
@@ -92,17 +105,40 @@ bool encoder_request::seal_if_due(const match_metadata& match, video_head head,
   segment_facts segment{due->segment.hash(), due->segment.size(), place, due->tracks.tracks};
   if (const std::uint32_t planned = due->segment.planned_parts();
       planned != 0 && encoder::is_one_stream(state)) {
-    const shared_bytes bytes = first_part != nullptr ? first_part->bytes : bytes_of({segment.hash});
-    if (!bytes) {
+    const shared_bytes bytes = bytes_of({segment.hash, known.bytes});
+    const auto is_secure = [this](std::string_view part) { return secure(blob::of(std::string(part))); };
+    if (!bytes ||
+        (first_parts != nullptr && !std::ranges::all_of(media::split_parts(*bytes, planned), is_secure))) {
       return true;
     }
     segment.parts = describe_parts(head, *bytes, planned);
     segment.planned_parts = planned;
-    segment.opens = first_part != nullptr;
+    segment.opens = first_parts != nullptr;
     state.set_open_run(segment.opens ? state.active_run() : 0);
   }
   seal(match, std::move(head), segment, [this, dropped] { report(dropped); });
   return true;
+}
+
+std::optional<blob> encoder_request::drop_shown_parts(const match_metadata& match, encoder_state& state,
+                                                      const staged_segment& segment, const blob& whole) {
+  if (match.video().has_open()) {
+    close_short(match);  // until then viewers may get more
+    return std::nullopt;
+  }
+  const shared_bytes bytes = bytes_of(whole);
+  if (!bytes) {
+    return std::nullopt;
+  }
+  const std::vector<std::string_view> parts = media::split_parts(*bytes, segment.planned_parts());
+  const std::size_t shown = encoder::count_shown(state, segment, parts);
+  if (shown == parts.size()) {
+    unstage(match, segment, refusal_for(drop_cause::standby));
+    return std::nullopt;
+  }
+  const blob rest = blob::of(bytes->substr(static_cast<std::size_t>(parts[shown].data() - bytes->data())));
+  encoder::drop_shown(state, segment.id(), shown, rest.hash, *rest.bytes);
+  return secure(rest) ? std::optional(rest) : std::nullopt;
 }
 
 bool encoder_request::all_take_bands(const match_metadata& match, const encoder_state& state,

@@ -30,13 +30,16 @@ class encoder_request : public sealing {
   dropped_segments settle(video_head& head) const;
   void save(const match_metadata& match, video_head head, const dropped_segments& dropped,
             const publish_result& result);
-  /// Seals the segment with this id, if it is the one that is due. `first_part` is for a segment of which
-  /// that is all that has come, and which is left open.
+  /// Seals the segment with this id, if it is the one that is due. `first_parts` is for a segment of which
+  /// those are all that has come, and which is left open.
   bool seal_if_due(const match_metadata& match, video_head head, const dropped_segments& dropped,
-                   std::uint64_t id, const blob* first_part = nullptr);
+                   std::uint64_t id, const blob* first_parts = nullptr);
 
  private:
   void step(const match_metadata& match) final;
+  /// Takes the parts that viewers have had off a twin's staged segment, and gives the rest once that is safe.
+  std::optional<blob> drop_shown_parts(const match_metadata& match, encoder_state& state,
+                                       const staged_segment& segment, const blob& whole);
   bool all_take_bands(const match_metadata& match, const encoder_state& state,
                       const encoder::track_set& tracks);
   /// True once all that the seal names is safe: silences, and segments with their late starts added.

@@ -2,6 +2,7 @@
 
 #include "manifest/presentation.h"
 #include "media/codecs.h"
+#include "media/init_format.h"
 #include "media/late_start.h"
 #include "media/multiplex.h"
 #include "media/track_details.h"
@@ -94,6 +95,7 @@ class init_upload final : public encoder_request {
             ? as_served(init_)
             : encoder::describe_init(init_.hash, media::read_init(*init_.bytes).value_or(media::init_info{}));
     init.set_path(label_.path);
+    init.set_format(media::read_format(*init_.bytes).digest);
     init.set_late_start(late_start_);
     init.set_aac_channels(init.track_ids_size() == 1 ? media::aac_channels(*init_.bytes, init.timescale())
                                                      : 0);

@@ -32,6 +32,8 @@ struct segment_label {
   std::optional<millis> received_ms;    // when the first frame reached the encoder
   bool in_order = false;                // see encoder::is_in_order()
   std::uint32_t target_duration_s = 0;  // for viewers' playlists; 0 if the encoder does not say
+  std::string source_frame;             // names its first frame in the source (origin/encoder/twins.h)
+  bool whole_playlists = false;         // playlists are not to list its parts
 };
 submission upload_segment(const publish_queue& at, std::string name, const segment_label& label,
                           std::string bytes, arrived_parts arrived = {});

@@ -6,6 +6,7 @@
 #include "origin/encoder/part_files.h"
 #include "origin/encoder/parts.h"
 #include "origin/encoder/runs.h"
+#include "origin/encoder/twins.h"
 #include "origin/ingest/uploads/encoder_request.h"
 #include "origin/ingest/uploads/encoder_requests.h"
 #include "pixels/verification.h"
@@ -35,6 +36,12 @@ void adopt_init_in_force(video_head& head, const staged_segment& segment) {
   encoder::add_init(*head.mutable_encoders(), encoder::describe_init(in_force.hash(), info));
 }
 
+/// Sound has no other frames, so this is so of the pictures.
+bool starts_with_key_frames(std::string_view part) {
+  return std::ranges::all_of(media::read_fragments(part).tracks,
+                             &media::track_samples::starts_with_key_frame);
+}
+
 /// Brings a segment, or as much of one as has come.
 class media_upload : public encoder_request {
  public:
@@ -50,6 +57,8 @@ class media_upload : public encoder_request {
     segment_.set_id(signature());
     segment_.set_path(label.path);
     segment_.set_target_duration_s(label.target_duration_s);
+    segment_.set_source_frame(label.source_frame.empty() ? 0 : util::stable_hash(label.source_frame));
+    segment_.set_whole_playlists(label.whole_playlists);
     segment_.set_origin(context.view.self());
     if (label.delay_ms) {
       segment_.set_delay_ms(*label.delay_ms);
@@ -67,6 +76,7 @@ class media_upload : public encoder_request {
     if (const auto parts = media::split_parts(*base_.bytes, arrived_.planned); !parts.empty()) {
       segment_.set_planned_parts(arrived_.planned);
       segment_.set_first_part_hash(util::sha256(parts.front()));
+      segment_.set_parts_stand_alone(std::ranges::all_of(parts, starts_with_key_frames));
     }
   }
 
@@ -74,6 +84,25 @@ class media_upload : public encoder_request {
   [[nodiscard]] const blob& base() const { return base_; }
   [[nodiscard]] const arrived_parts& arrived() const { return arrived_; }
   [[nodiscard]] const staged_segment& segment() const { return segment_; }
+
+  /// The upload from the open segment's first part on. That is a later one than its own first, if it is a
+  /// twin's that took over in mid-segment.
+  [[nodiscard]] std::pair<blob, arrived_parts> from_open_segment(const match_metadata& match) const {
+    const model::seal& open = match.video().open();
+    if (open.parts().empty() || open.parts(0).hash() == segment_.first_part_hash()) {
+      return {base_, arrived_};
+    }
+    const std::vector<std::string_view> parts = media::split_parts(*base_.bytes, arrived_.planned);
+    const auto first = std::ranges::find_if(parts, [&open](std::string_view part) {
+      return part.size() == open.parts(0).size() && util::sha256(part) == open.parts(0).hash();
+    });
+    if (first == parts.end()) {
+      return {base_, arrived_};
+    }
+    const std::ptrdiff_t shown = std::min(first - parts.begin(), std::ssize(arrived_.parts));
+    return {blob::of(base_.bytes->substr(static_cast<std::size_t>(first->data() - base_.bytes->data()))),
+            {open.planned_parts(), {arrived_.parts.begin() + shown, arrived_.parts.end()}}};
+  }
 
   /// As after a restore from a backup. No other encoder's init must be guessed for it then.
   [[nodiscard]] bool lacks_named_init(const encoder_state& state) const {
@@ -96,12 +125,12 @@ class media_upload : public encoder_request {
   }
 
   /// Its encoder can only be told now. A segment whose init is not known yet is verified when it is due,
-  /// and so is sound, whose picture may be yet to come.
+  /// and so are sound, whose picture may be yet to come, and a twin's copy, which is seldom used.
   bool fits_its_run(const match_metadata& match, encoder_state& state) {
     const auto own = std::ranges::find(*state.mutable_staged(), signature(), &staged_segment::id);
     const encoder_run* run = encoder::find_run(state, own->run());
     if (run == nullptr || run->init_guessed() || run->init().hash().empty() ||
-        !model::is_video(run->init()) ||
+        !model::is_video(run->init()) || encoder::shown_until_ms(state, *run) ||
         (!run->has_sealed() && run->spans_size() == 1 && encoder::shares_folder(state, own->path()))) {
       return true;
     }
@@ -142,7 +171,7 @@ class segment_upload final : public media_upload {
       answer_if_fresh({412, "The init that Touchline-Init names is not here. Send it, and go on."});
     } else if (segment().first_sequence() > 1 && encoder::is_known_part(stored, segment())) {
       answer_if_fresh(refusal_for(drop_cause::part));  // which spares a write for each
-    } else if (stored.open_run() != 0 && close_open(match, base(), arrived())) {
+    } else if (stored.open_run() != 0 && closes_open(match)) {
       return;
     } else if (const encoder_run* original = second_copy_of(stored)) {
       answer(outcome_of_repeat(match, *original));
@@ -150,6 +179,11 @@ class segment_upload final : public media_upload {
                                                     has_room_once_settled(match.video()))) {
       keep(match);
     }
+  }
+
+  bool closes_open(const match_metadata& match) {
+    const auto [bytes, parts] = from_open_segment(match);
+    return close_open(match, bytes, parts);
   }
 
   /// A segment in parts goes to two origins at once, and the slower needs no write to know it for a repeat.
@@ -215,21 +249,21 @@ class segment_upload final : public media_upload {
   }
 };
 
-/// Its base is the first part. If it cannot be sealed it is passed over, and the whole segment will bring it.
+/// Its base is all the parts so far. If they cannot be sealed they are passed over, and come again with the
+/// next.
 class part_upload final : public media_upload {
  public:
   using media_upload::media_upload;
 
  private:
   void update(const match_metadata& match) override {
-    if (!extend_open(match, arrived()) && !open(match)) {
+    if (!extend_open(match, from_open_segment(match).second) && !open(match)) {
       answer_if_fresh(accepted(200));
     }
   }
 
   bool open(const match_metadata& match) {
-    if (arrived().parts.size() > 1 || match.video().info().ended_ms() != 0 ||
-        lacks_named_init(match.video().encoders())) {
+    if (match.video().info().ended_ms() != 0 || lacks_named_init(match.video().encoders())) {
       return false;
     }
     if (!is_for_this_match(match.video())) {
@@ -237,7 +271,10 @@ class part_upload final : public media_upload {
     }
     video_head head = match.video();
     const dropped_segments dropped = stage(head);
-    return encoder::may_open(*head.mutable_encoders(), signature()) &&
+    const millis newest_part_ms =
+        describe_part(head, *arrived().parts.back().bytes, 0, arrived().planned).duration_ms();
+    return encoder::may_open(*head.mutable_encoders(), signature(),
+                             {head.open().parts().begin(), head.open().parts().end()}, newest_part_ms) &&
            (!fits_its_run(match, *head.mutable_encoders()) || !secure(base()) ||
             seal_if_due(match, head, dropped, signature(), &base()));
   }
@@ -256,8 +293,8 @@ submission upload_segment(const publish_queue& at, std::string name, const segme
 submission upload_part(const publish_queue& at, std::string name, const segment_label& label,
                        arrived_parts arrived) {
   const std::size_t size = arrived.parts.back().bytes->size();
-  blob first = arrived.parts.front();
-  return {std::make_shared<part_upload>(at.context(), std::move(name), label, std::move(first),
+  blob so_far = arrived.joined();
+  return {std::make_shared<part_upload>(at.context(), std::move(name), label, std::move(so_far),
                                         std::move(arrived)),
           lane::video, size, encoder_timeout_ms};
 }

@@ -1,0 +1,142 @@
+#include "origin/encoder/twins.h"
+
+#include <set>
+
+#include "origin/encoder/description.h"
+#include "origin/encoder/identity.h"
+#include "origin/encoder/ladder.h"
+#include "origin/encoder/staging.h"
+#include "origin/encoder/tracks.h"
+#include "util/assert.h"
+
+namespace touchline::origin::encoder {
+namespace {
+
+/// Spans are rounded to milliseconds. This is less than half of the shortest frame.
+constexpr millis rounding_ms = 5;
+
+/// From the times of `live` to those of `run`, at the latest frame that both have named. A source that is
+/// played again has the same frames, so the two must have brought it at about the same time.
+std::optional<millis> offset_ms(const encoder_run& live, const encoder_run& run) {
+  for (const media_span& own : run.spans() | std::views::reverse) {
+    for (const media_span& other : live.spans() | std::views::reverse) {
+      if (own.source_frame() != 0 && own.source_frame() == other.source_frame() &&
+          std::abs(own.arrived_ms() - other.arrived_ms()) <= max_stall_ms) {
+        return own.start_ms() - other.start_ms();
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+using format_and_language = std::pair<std::string, std::string>;
+
+format_and_language format_of(const encoder_state& state, const encoder_run& run) {
+  return {run.init().format(), describe_track(state, run.init()).language()};
+}
+
+/// Whether the active ladder has had the segment that comes next for long enough, in each of these formats.
+bool has_waited_with(encoder_state& state, const std::multiset<format_and_language>& wanted, millis now_ms) {
+  std::multiset<format_and_language> offered;
+  for (const encoder_run* run : active_ladder(state)) {
+    const std::vector<queued_segment> queue = staged_in(state, *run);
+    if (!queue.empty() && now_ms - queue.front().segment->staged_ms() >= twin_wait_ms) {
+      offered.insert(format_of(state, *run));
+    }
+  }
+  return std::ranges::includes(offered, wanted) &&
+         followers_are_ready(state, staged_in(state, *find_run(state, state.active_run())).front().span);
+}
+
+}  // namespace
+
+std::optional<millis> shown_until_ms(const encoder_state& state, const encoder_run& run) {
+  const encoder_run* sealed = find_run(state, state.sealed_run());
+  if (sealed == nullptr || encoder_of(run).empty() || encoder_of(*sealed).empty() ||
+      encoder_of(run) == encoder_of(*sealed)) {
+    return std::nullopt;
+  }
+  for (const encoder_run& live : state.runs()) {
+    const bool is_comparable = in_one_ladder(live, *sealed) && ran_together(live, run) &&
+                               model::is_video(live.init()) == model::is_video(run.init());
+    if (const auto offset = is_comparable ? offset_ms(live, run) : std::nullopt) {
+      return sealed->sealed().end_ms() + *offset;
+    }
+  }
+  return std::nullopt;
+}
+
+bool starts_before(const media_span& span, millis until_ms) {
+  return span.start_ms() < until_ms - rounding_ms;
+}
+
+bool leaves_no_hole(const media_span& span, millis until_ms) {
+  return span.start_ms() <= until_ms + rounding_ms;
+}
+
+bool is_spent(const encoder_run& run, const queued_segment& offered, millis until_ms) {
+  if (!model::is_video(run.init())) {
+    return is_behind(offered.span, until_ms);  // any frame of sound can be cut
+  }
+  return offered.segment->parts_stand_alone() ? offered.span.end_ms() <= until_ms + rounding_ms
+                                              : starts_before(offered.span, until_ms);
+}
+
+bool give_way_to_twin(encoder_state& state, millis now_ms) {
+  for (const encoder_run& run : state.runs()) {
+    const std::vector<queued_segment> queue = staged_in(state, run);
+    if (queue.empty() || now_ms - queue.front().segment->staged_ms() < twin_wait_ms ||
+        in_active_ladder(state, run) || !can_lead(state, run.init())) {
+      continue;
+    }
+    if (const auto until_ms = shown_until_ms(state, run);
+        !until_ms || !leaves_no_hole(queue.front().span, *until_ms)) {
+      continue;
+    }
+    std::multiset<format_and_language> wanted;
+    for (const encoder_run* live : active_ladder(state)) {
+      wanted.insert(format_of(state, *live));
+    }
+    encoder_state trial = state;
+    activate(trial, *find_run(trial, run.id()));
+    gather_ladder(trial);
+    if (has_waited_with(trial, wanted, now_ms)) {
+      choose_leader(trial, now_ms);
+      state = std::move(trial);
+      return true;
+    }
+  }
+  return false;
+}
+
+std::size_t count_shown(const encoder_state& state, const staged_segment& segment,
+                        std::span<const std::string_view> parts) {
+  const encoder_run& run = *find_run(state, segment.run());
+  const auto until_ms = shown_until_ms(state, run);
+  const auto is_new = [&](std::string_view part) {
+    const auto span = span_of(describe_segment({}, part), run.init());
+    return span && until_ms && !starts_before(*span, *until_ms);
+  };
+  return static_cast<std::size_t>(std::ranges::find_if(parts, is_new) - parts.begin());
+}
+
+void drop_shown(encoder_state& state, std::uint64_t staged_id, std::size_t shown, std::string hash,
+                std::string_view rest) {
+  staged_segment* segment = find_in(*state.mutable_staged(),
+                                    [staged_id](const staged_segment& each) { return each.id() == staged_id; });
+  TOUCHLINE_ASSERT(segment != nullptr && shown < segment->planned_parts());
+  const encoder_init& init = find_run(state, segment->run())->init();
+  const auto start_ms = [&] { return span_of(*segment, init).value_or(media_span()).start_ms(); };
+  const millis whole_start_ms = start_ms();
+  segment->clear_tracks();
+  segment->MergeFrom(describe_segment(std::move(hash), rest));
+  segment->set_planned_parts(std::max<std::uint32_t>(segment->planned_parts() - shown, 2));
+  if (segment->has_captured_ms()) {
+    segment->set_captured_ms(segment->captured_ms() + start_ms() - whole_start_ms);
+  }
+  if (segment->has_received_ms()) {
+    segment->set_received_ms(segment->received_ms() + start_ms() - whole_start_ms);
+  }
+}
+
+}  // namespace touchline::origin::encoder

@@ -1,0 +1,43 @@
+// Which encoders are in step. A segment can name its first frame in the source: by Touchline-Source-Frame, or
+// by timestamps that count from 1970. Two encoders that have named the same frame are *twins*, and the origins
+// then know exactly how far viewers have got on the timeline of each. So no clock decides what a twin's
+// segment repeats, and any of its segments can follow the other's.
+//
+// The live encoder's copy is waited for a moment, or two that race would change places at every segment.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "origin/encoder/state.h"
+
+namespace touchline::origin::encoder {
+
+/// How long a twin's copy waits for the live encoder's.
+constexpr millis twin_wait_ms = 300;
+/// The break between a segment and its twin's next. Timestamps are moved there, and nothing else changes.
+constexpr std::string_view twin_took_over = "twin_took_over";
+
+/// Where the last seal ends on this run's timeline, or if that is open, where it ended as it opened. Nothing
+/// unless the run's encoder is a twin of the one that made it.
+std::optional<millis> shown_until_ms(const encoder_state& state, const encoder_run& run);
+
+/// Whether viewers have had the start of this picture.
+bool starts_before(const media_span& span, millis until_ms);
+/// Whether it starts no later than where they have got to.
+bool leaves_no_hole(const media_span& span, millis until_ms);
+/// Whether none of a twin's segment can be used without repeating picture.
+bool is_spent(const encoder_run& run, const queued_segment& offered, millis until_ms);
+
+/// Makes a twin active, if it has had every track of what comes next for long enough. False if none has.
+bool give_way_to_twin(encoder_state& state, millis now_ms);
+
+/// How many of a twin's parts viewers have had from the other encoder.
+std::size_t count_shown(const encoder_state& state, const staged_segment& segment,
+                        std::span<const std::string_view> parts);
+/// Puts what is left without them in the staged segment's place.
+void drop_shown(encoder_state& state, std::uint64_t staged_id, std::size_t shown, std::string hash,
+                std::string_view rest);
+
+}  // namespace touchline::origin::encoder
