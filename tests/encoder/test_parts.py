@@ -116,10 +116,10 @@ class Stall(PatientCase):
         source.play(frames[:180])
         time.sleep(self.stall_s)
         source.play(frames[180:], backlog=100)
-        until(lambda: self.published() >= 5)
+        until(lambda: self.published() >= 6)
         self.rig.request_anywhere("POST", self.match + "/end", b"", self.rig.cluster.publisher_token)
         _, init, segments = self.download(self.session + "/live.m3u8")
-        self.assertEqual(frame_counts(init + b"".join(segments[:5])), [each % 100 for each in range(250)])
+        self.assertEqual(frame_counts(init + b"".join(segments[:6])), [each % 100 for each in range(265)])
 
 
 def outlive_two_origins(case: Case) -> tuple[Camera, str, list[int]]:

@@ -112,7 +112,7 @@ class Redialling(SourceCase):
             self.ingest(source.url, "--end"),
         ]
         source.send(ffmpeg(f"{PICTURE} -t 8 {H264} {TS}"))
-        until(lambda: self.published() == 3)
+        until(lambda: self.published() == 4)
         source.reset()
         source.close()
         until(lambda: "is tried again" in self.log(waiting[-1]))
@@ -121,5 +121,5 @@ class Redialling(SourceCase):
             self.assertIsNone(process.poll(), self.log(process))
             process.terminate()
             self.expect_exit(process, 0)
-        until(lambda: self.published() == 4)
+        until(lambda: self.published() == 5)
         self.assertNotIn(b"ENDLIST", self.get(self.session + "/live.m3u8"))

@@ -3,6 +3,7 @@ import re
 import subprocess
 import time
 from typing import Any
+from itertools import accumulate
 from urllib.parse import urljoin
 
 from independent import segment
@@ -74,10 +75,13 @@ class SourceCase(PatientCase):
 
     def errors_ms(self, filmed_ms: list[int]) -> list[int]:
         """Of each segment: its own time, less when it was filmed."""
-        segments = self.download(self.session + "/live.m3u8")[2]
+        playlist, _, segments = self.download(self.session + "/live.m3u8")
+        lengths = (round(25 * float(each)) for each in re.findall(r"#EXTINF:([\d.]+)", playlist))
+        *starts, end = accumulate(lengths, initial=0)
+        self.assertEqual(end, len(filmed_ms))
         return [
-            segment.parse(each).overlay["time"] - at
-            for each, at in zip(segments, filmed_ms[::50], strict=True)
+            segment.parse(each).overlay["time"] - filmed_ms[start]
+            for each, start in zip(segments, starts, strict=True)
         ]
 
 
@@ -416,7 +420,7 @@ class PartTarget(SourceCase):
                 process = self.ingest(source.url, f"--parts={parts}")
                 source.send(stream)
             self.expect_exit(process, 0)
-            until(lambda: self.published() == 2 * run + 2)
+            until(lambda: self.published() == 3 * run + 3)
             playlist = self.get(self.session + "/live.m3u8").decode()
             self.assertEqual(re.findall(r"PART-TARGET=(.*)", playlist), targets)
             durations = [float(each) for each in re.findall(r"PART:DURATION=([\d.]+)", playlist)]

@@ -163,6 +163,28 @@ TEST(Events, ABatchMayOverlapTheFeedAndRepeatItself) {
   EXPECT_EQ(rig.post(2, "").text, R"({"stored_through":5})");
 }
 
+std::string frame(std::uint64_t seq, std::string_view players = R"({"id":"9","x":1,"y":2})") {
+  return fmt::format(R"({{"seq":{},"time":1,"type":"tracking","players":[{}]}})", seq, players) + "\n";
+}
+
+TEST(Events, ATrackersGlitchHoldsUpNothingAndIsReported) {
+  three_origins rig;
+  const std::string_view far = R"({"id":"9","x":9999,"y":2})";
+  EXPECT_EQ(rig.post(0, frame(1, far)).status, 400) << "nothing shows that this feed can be right";
+  EXPECT_THAT(rig.post(0, frame(1, far) + frame(2) + note(3, 1)).text,
+              HasSubstr(R"("stored_through":3,"not_shown":{"frames":1,"first":"line 1: a position)"));
+  std::uint64_t seq = 4;
+  for (const std::string_view glitch :
+       {R"({"id":"9","x":1,"y":null})", R"({"id":"9","x":1,"y":2},{"id":"9","x":3,"y":4})",
+        R"({"id":"9","x":70,"y":2},{"id":"4","x":3,"y":50})"}) {
+    EXPECT_THAT(rig.post(seq % 3, frame(seq, glitch)).text, HasSubstr("not_shown")) << glitch;
+    ++seq;
+  }
+  EXPECT_EQ(rig.post(0, notes(7, 251, 1) + frame(252, far)).status, 200);
+  EXPECT_EQ(rig.post(1, frame(253, far)).status, 400) << "the feed has changed its units";
+  EXPECT_EQ(rig.post(1, frame(252, far)).status, 200) << "a repeat";
+}
+
 TEST(PublishQueue, RefusesWhatItCannotQueue) {
   three_origins rig;
   rig.etcd(0).reachable = false;

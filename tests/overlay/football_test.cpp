@@ -4,6 +4,7 @@
 
 #include <ctime>
 
+#include "overlay/input/event_content.h"
 #include "overlay/folded_match.h"
 #include "overlay/match/timed_figures.h"
 
@@ -197,6 +198,15 @@ TEST_F(football, tracking_in_other_units_is_refused) {
   EXPECT_THAT(error_of_frame({{0.1, 0.5}, {0.3, 0.2}, {0.5, 1.02}, {0.9, -0.01}}), HasSubstr("fractions"));
   EXPECT_THAT(error_of_frame({{5, 34}, {30, 55}, {52, 34}, {75, 12}}), HasSubstr("from a corner"));
   EXPECT_THAT(error_of_frame({{5, 50}, {30, 85}, {50, 50}, {70, 15}}), HasSubstr("from a corner"));
+}
+
+TEST_F(football, a_glitch_among_sound_frames_keeps_its_place_and_moves_nobody) {
+  const event_batch batch = parse_events(
+      R"({"seq":1,"time":1,"type":"tracking","players":[{"id":"h9","x":1,"y":2}]})" "\n"
+      R"({"seq":2,"time":2,"type":"tracking","players":[{"id":"h9","x":70,"y":2},{"id":"a4","x":3,"y":50}]})");
+  ASSERT_EQ(batch.events.size(), 2U);
+  EXPECT_THAT(batch.glitches.at(2), HasSubstr("line 2: the positions look measured from a corner"));
+  EXPECT_NE(read_content(json::parse(batch.events[1].canonical)).error, "");
 }
 
 TEST_F(football, no_place_where_players_really_go_is_taken_for_other_units) {

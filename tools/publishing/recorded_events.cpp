@@ -31,6 +31,9 @@ recorded_events::recorded_events(std::string_view json_lines) {
     throw std::runtime_error(batch.error.empty() ? "it has no events; write one JSON object a line"
                                                  : batch.error);
   }
+  if (!batch.glitches.empty()) {
+    log::warn("some tracking frames will not be shown", {{"frames", batch.glitches.size()}, {"first", batch.glitches.begin()->second}});
+  }
   std::set<std::string> types;
   for (std::size_t index = 0; index < batch.events.size(); ++index) {
     warn_of_unknown_type(batch.events[index], batch.lines[index], types);

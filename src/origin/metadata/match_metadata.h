@@ -92,6 +92,7 @@ class match_metadata {
   [[nodiscard]] const video_head& video() const { return video_; }
   [[nodiscard]] revision video_at() const { return video_at_; }
   [[nodiscard]] std::uint64_t stored_through() const { return events_.stored_through(); }
+  [[nodiscard]] std::uint64_t last_sound_frame() const { return events_.last_sound_frame(); }
   [[nodiscard]] revision events_at() const { return events_at_; }
 
   /// When this origin first saw the match, which was created before then.

@@ -3,10 +3,12 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <set>
 
 #include "overlay/input/event_spelling.h"
 #include "overlay/input/events.h"
 #include "overlay/input/labels.h"
+#include "overlay/input/tracking_units.h"
 
 namespace touchline::overlay {
 namespace {
@@ -45,6 +47,8 @@ class content_reader {
       fail(R"("type" must be text, such as "tracking", "goal", "card" or "retract")");
     } else if (type == "tracking") {
       content_.frame = read_frame(object);
+      fail(check_units(*content_.frame));
+      content_.is_glitch = !content_.error.empty();
     } else if (type == "period") {
       content_.period = read_period(member(object, "period"));
     } else if (incident::kind_Parse(type.get<std::string>(), &kind)) {
@@ -95,10 +99,15 @@ class content_reader {
       fail(fmt::format(R"("players" must be a list of at most {})", max_players_a_frame));
       return frame;
     }
+    std::set<std::pair<json, std::string>> placed;
     for (const json& player : players) {
       std::string id = read_name(member(player, "id"), "id");
-      if (auto at = read_spot(player); at && !is_official(member(player, "team"))) {
-        frame.players.push_back({std::move(id), side_named(member(player, "team")), std::move(*at)});
+      const json& team = member(player, "team");
+      if ((team.is_null() || side_named(team) != no_side) && !placed.emplace(team, id).second) {
+        fail(fmt::format("the frame has the player {} twice on one side; give each an id of their own", excerpt(id)));
+      }
+      if (auto at = read_spot(player); at && !is_official(team)) {
+        frame.players.push_back({std::move(id), side_named(team), std::move(*at)});
       }
     }
     return frame;

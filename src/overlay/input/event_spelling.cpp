@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 #include <stdexcept>
 #include <vector>
 
@@ -159,32 +158,16 @@ void check_tracked_team(const json& player) {
   }
 }
 
-/// The second place would replace the first.
-void check_placed_once(const json& player, std::set<std::pair<json, json>>& placed) {
-  if (!player.is_object() || !player.value("id", json()).is_string()) {
-    return;
-  }
-  const json team = player.value("team", json());
-  if ((team.is_null() || has_name(known().teams, team.get<std::string>())) &&
-      !placed.emplace(team, player.at("id")).second) {
-    throw misspelling(
-        fmt::format("the frame has the player {} twice on one side; give each an id of their own",
-                    excerpt(player.at("id"))));
-  }
-}
-
 void normalise_frame(json& event) {
   if (const auto ball = event.find("ball"); ball != event.end()) {
     normalise_fields(*ball, known().ball_fields);
   }
   if (const auto players = event.find("players"); players != event.end() && players->is_array()) {
-    std::set<std::pair<json, json>> placed;
     for (json& player : *players) {
       normalise_fields(player, known().player_fields);
       normalise_id(player, "id");
       normalise_value(player, "team", known().teams);
       check_tracked_team(player);
-      check_placed_once(player, placed);
     }
   }
 }

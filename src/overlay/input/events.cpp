@@ -3,13 +3,13 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cmath>
 
 #include "overlay/input/event_content.h"
 #include "overlay/input/event_spelling.h"
 #include "overlay/input/event_time.h"
 #include "overlay/input/labels.h"
-#include "overlay/input/tracking_units.h"
 #include "util/json.h"
 
 namespace touchline::overlay {
@@ -44,12 +44,16 @@ std::optional<std::uint64_t> whole_member(const json& object, const char* key) {
   return found->get<std::uint64_t>();
 }
 
+std::string on_line(std::size_t number, std::string_view error) {
+  return fmt::format("line {}: {}", number, error);
+}
+
 class batch_reader {
  public:
   explicit batch_reader(numbering seqs) : seqs_(seqs) {}
 
   /// Returns what is wrong with the line, if anything.
-  std::string add(std::string_view line) {
+  std::string add(std::string_view line, std::size_t line_number) {
     if (line.size() > max_event_bytes) {
       return fmt::format("it is over {} bytes; put each event on a line of its own", max_event_bytes);
     }
@@ -79,23 +83,25 @@ class batch_reader {
     }
     (*object)["time"] = stamp.time_ms;
     const event_content content = read_content(*object);
-    if (!content.error.empty()) {
+    if (content.is_glitch) {
+      batch_.glitches.emplace(seq, on_line(line_number, content.error));
+    } else if (!content.error.empty()) {
       return content.error;
+    } else if (content.frame) {
+      batch_.last_sound_frame = std::max(batch_.last_sound_frame, seq);
     }
-    if (std::string error = content.frame ? check_units(*content.frame) : ""; !error.empty()) {
-      return error;
-    }
-    events_.push_back({seq, stamp.time_ms, nlohmann::json(*object).dump()});
+    batch_.events.push_back({seq, stamp.time_ms, nlohmann::json(*object).dump()});
+    batch_.lines.push_back(line_number);
     return {};
   }
 
   [[nodiscard]] int error_status() const { return error_status_; }
-  std::vector<event> events() && { return std::move(events_); }
+  event_batch batch() && { return std::move(batch_); }
 
  private:
   std::string assign_seq(json& object) {
-    const std::uint64_t place = events_.size() + 1;
-    if (events_.empty()) {
+    const std::uint64_t place = batch_.events.size() + 1;
+    if (batch_.events.empty()) {
       numbered_ = object.contains("seq");
     }
     if (object.contains("seq") != numbered_) {
@@ -112,14 +118,13 @@ class batch_reader {
   numbering seqs_;
   bool numbered_ = false;
   int error_status_ = 400;
-  std::vector<event> events_;
+  event_batch batch_;
 };
 
 }  // namespace
 
-event_batch parse_events(std::string_view json_lines, numbering seqs) {
+event_batch parse_with_glitches(std::string_view json_lines, numbering seqs) {
   batch_reader reader(seqs);
-  std::vector<std::size_t> lines;
   std::size_t line_number = 0;
   for (const absl::string_view piece :
        absl::StrSplit(absl::string_view(json_lines.data(), json_lines.size()), '\n')) {
@@ -131,12 +136,19 @@ event_batch parse_events(std::string_view json_lines, numbering seqs) {
     if (line.find_first_not_of(" \t\r") == std::string_view::npos) {
       continue;
     }
-    if (const std::string error = reader.add(line); !error.empty()) {
-      return {.error = fmt::format("line {}: {}", line_number, error), .status = reader.error_status()};
+    if (const std::string error = reader.add(line, line_number); !error.empty()) {
+      return {.error = on_line(line_number, error), .status = reader.error_status()};
     }
-    lines.push_back(line_number);
   }
-  return {.events = std::move(reader).events(), .lines = std::move(lines)};
+  return std::move(reader).batch();
+}
+
+event_batch parse_events(std::string_view json_lines, numbering seqs) {
+  event_batch batch = parse_with_glitches(json_lines, seqs);
+  if (!batch.glitches.empty() && batch.last_sound_frame == 0) {
+    return {.error = batch.glitches.begin()->second, .status = 400};
+  }
+  return batch;
 }
 
 std::optional<event> parse_event(std::string_view line) {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -30,6 +31,9 @@ struct event_batch {
   std::string error;               // "line 3: ...", with the cause and the mend; empty if all is well
   int status = 200;                // with an error: 422 for a stamp in another unit, and otherwise 400
   std::vector<std::size_t> lines;  // each event's line, counted from 1
+  /// Tracking frames that cannot be true, by `seq`, as "line 3: ...". They keep their places, and show nothing.
+  std::map<std::uint64_t, std::string> glitches;
+  std::uint64_t last_sound_frame = 0;  // the highest `seq` of any other tracking frame
 };
 
 enum class numbering : std::uint8_t {
@@ -37,7 +41,11 @@ enum class numbering : std::uint8_t {
   if_absent,  // either every line has one, from 1 with no gaps, or none has and they are numbered from 1
 };
 
+/// A tracker's glitches come among sound frames. Without any, they are the feed's mistake, and an error.
 event_batch parse_events(std::string_view json_lines, numbering seqs = numbering::required);
+
+/// The same for a caller that knows the frames before these, and judges the glitches itself.
+event_batch parse_with_glitches(std::string_view json_lines, numbering seqs = numbering::required);
 
 /// Nothing unless the line is one valid event.
 std::optional<event> parse_event(std::string_view line);

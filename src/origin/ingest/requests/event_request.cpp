@@ -7,6 +7,8 @@
 #include "origin/ingest/requests/requests.h"
 #include "origin/metadata/fingerprints.h"
 #include "overlay/input/events.h"
+#include "util/json.h"
+#include "util/log.h"
 
 namespace touchline::origin {
 namespace {
@@ -18,10 +20,8 @@ constexpr std::size_t max_inline_bytes = std::size_t{32} << 10;
 constexpr std::size_t max_body_on_loop_bytes = std::size_t{8} << 10;
 /// Of events that no segment shows yet. A whole match of tracking is about half of it.
 constexpr std::size_t max_backlog_bytes = std::size_t{256} << 20;
-
-publish_result stored(std::uint64_t through) {
-  return {200, fmt::format(R"({{"stored_through":{}}})", through)};
-}
+/// A frame that cannot be true is a tracker's glitch if a sound one came within so many events before it.
+constexpr std::uint64_t max_glitch_events = 250;
 
 class event_post final : public operation {
  public:
@@ -45,11 +45,11 @@ class event_post final : public operation {
   bool parse() {
     const shared_bytes body = std::exchange(body_, nullptr);
     if (body->size() <= max_body_on_loop_bytes) {
-      parsed_ = overlay::parse_events(*body);
+      parsed_ = overlay::parse_with_glitches(*body);
       return true;
     }
     compute(
-        context().event_worker, [body] { return overlay::parse_events(*body); },
+        context().event_worker, [body] { return overlay::parse_with_glitches(*body); },
         then([this](overlay::event_batch parsed) { parsed_ = std::move(parsed); }));
     return false;
   }
@@ -87,6 +87,14 @@ class event_post final : public operation {
       return std::nullopt;
     }
     return fingerprint_at(*page, (line.seq - 1) % events_a_page) == event_fingerprint(line.canonical);
+  }
+
+  [[nodiscard]] publish_result stored(std::uint64_t through) const {
+    util::json body{{"stored_through", through}};
+    if (!parsed_.glitches.empty()) {
+      body["not_shown"] = {{"frames", parsed_.glitches.size()}, {"first", parsed_.glitches.begin()->second}};
+    }
+    return {200, util::dump(body)};
   }
 
   static publish_result taken(const match_metadata& match, std::uint64_t seq) {
@@ -143,6 +151,13 @@ class event_post final : public operation {
       answer_if_fresh(stored(match.stored_through()));
       return;
     }
+    const std::uint64_t sound_frame = std::max(match.last_sound_frame(), parsed_.last_sound_frame);
+    const auto mistake = parsed_.glitches.upper_bound(
+        std::max(match.stored_through(), sound_frame == 0 ? 0 : sound_frame + max_glitch_events));
+    if (mistake != parsed_.glitches.end()) {
+      answer_if_fresh({400, mistake->second});
+      return;
+    }
     const millis newest_ms =
         std::ranges::max(added.list().events() | std::views::transform(&stored_event::time_ms));
     if (!follows_namesake(match.video(), newest_ms - max_lead_ms)) {
@@ -162,13 +177,18 @@ class event_post final : public operation {
     }
     event_head head;
     head.set_stored_through(match.stored_through() + added.count());
+    head.set_last_sound_frame(sound_frame);
     const std::string head_key = key_of(record::event_head, match.id());
     commit(
         match.id(),
         {.conditions = {{head_key, match.events_at()}},
          .puts = {{key_of(record::batch, match.id(), match.stored_through() + 1), added.SerializeAsString()},
                   {head_key, head.SerializeAsString()}}},
-        stored(head.stored_through()));
+        stored(head.stored_through()), [this] {
+          if (!parsed_.glitches.empty()) {
+            log::warn("a tracking frame is not shown", {{"match", match_name()}, {"cause", parsed_.glitches.begin()->second}});
+          }
+        });
   }
 
   shared_bytes body_;  // until it is parsed
