@@ -23,6 +23,9 @@ A segment that still waits takes its newest name, so an expired session or a hal
 
 **Not covered.** A packager that reuses its names and is never seen to go back, as when it restarts after one segment, has that many skipped.
 A server that gives each session both other names and other bytes, as for a watermark, still repeats a few segments at a new session.
-So does a lasting move to a cache that is over two segments behind, since it looks like a restart during a slate.
+Nothing tells that from a restart with the same numbers, and it has an expected failure.
+
+**A lasting move to a cache that is behind** looks like a restart during a slate, and was taken for one after two segments. The two mistakes do not cost the same: one
+repeats play, and the other pauses a slate. So a playlist whose bytes we have had is now waited for if it is at most a minute behind.
 
 **Tests.** `FetchingFollower` in `tests/ingest/playlist_follower_test.cpp`, and `test_files_that_each_poll_names_anew…` in `tests/encoder/test_hls_sources.py`.

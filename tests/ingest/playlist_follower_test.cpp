@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_join.h>
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -116,6 +117,34 @@ TEST_F(FetchingFollower, RepeatsNothingForACopyOlderThanTheWholeWindow) {
   EXPECT_EQ(poll(window(0, 2)), "");
   is_deleted = true;
   EXPECT_EQ(poll(window(0, 2)), "");
+}
+
+TEST_F(FetchingFollower, RepeatsNothingAfterALastingMoveToACacheThatIsBehind) {
+  for (int last = 2; last <= 20; ++last) {
+    poll(window(last - 2, last));
+  }
+  for (int second = 0; second < 18; ++second) {
+    EXPECT_EQ(poll(window(10 + (second / 2), 12 + (second / 2))), "") << second;
+  }
+  EXPECT_EQ(poll(window(19, 21)), "21");
+}
+
+TEST_F(FetchingFollower, FollowsARestartDuringALongSlate) {
+  for (int last = 2; last <= 100; ++last) {
+    poll(window(last - 2, last));
+  }
+  std::string given;
+  for (int second = 0; second < 8; ++second) {
+    given += poll(window(0, second / 2));
+  }
+  EXPECT_TRUE(given.starts_with("|0")) << given;
+}
+
+/// A packager that restarts with the same numbers looks just the same.
+TEST_F(FetchingFollower, KnownIssueRepeatsNothingWhenANewSessionHasOtherNamesAndOtherBytes) {
+  poll(window(0, 3, "a{}"));
+  const std::string given = poll(window(1, 4, "b{}"), 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(given, "b4"), "");
 }
 
 TEST_F(FetchingFollower, FollowsAnEarlyRestartUnderTheSameNames) {

@@ -358,14 +358,17 @@ TEST_P(LateTakeover, ByABackupThatStatesItsDelayRepeatsNoPicture) {
 
 INSTANTIATE_TEST_SUITE_P(, LateTakeover, ::testing::Values(1600, 3000, 7000, 15'000));
 
-/// To skip its segment would lose more picture than a takeover may.
-TEST_F(Takeover, KnownIssueABackupThatCutsAtOtherFramesRepeatsNoPicture) {
-  ASSERT_THAT(play_with_backup([](int) { return 7000; }, -650),
+class OtherCuts : public Takeover, public ::testing::WithParamInterface<millis> {};
+
+TEST_P(OtherCuts, OfABackupThatRunsBehindRepeatNoPicture) {
+  ASSERT_THAT(play_with_backup([](int) { return 7000; }, GetParam()),
               ::testing::StartsWith(names('A', 0, 9) + " | C"));
-  const millis repeated_ms = own_time_ms(9) + 2000 - own_time_ms(10);
-  ASSERT_LE(repeated_ms, 500);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(repeated_ms, 0), "");
+  const millis lost_ms = own_time_ms(10) - own_time_ms(9) - 2000;
+  EXPECT_GE(lost_ms, 0);
+  EXPECT_LE(lost_ms, 2000);
 }
+
+INSTANTIATE_TEST_SUITE_P(, OtherCuts, ::testing::Values(-250, -450, -650, -850, -1500, -2200));
 
 TEST_F(Takeover, ByABackupWhoseClockIsAnHourSlowLosesNoPicture) {
   EXPECT_EQ(play_with_backup([](int) { return 100; }, -3'600'000),

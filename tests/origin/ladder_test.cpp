@@ -587,6 +587,15 @@ TEST_F(Ladder, ATakeoverWithLongSegmentsLosesAtMostTwoAndAHalfSeconds) {
   EXPECT_THAT(play(), ElementsAre(names('X', 0, 3) + " | " + names('Y', 3, 6)));
 }
 
+TEST_F(Ladder, ATakeoverLosesNoMoreBecauseTheLiveEncodersLastSegmentWasLate) {
+  encode({.streams = "X",
+          .folder = "main/",
+          .lateness_ms = [](char, int number) { return number == 3 ? 3000 : 0; }},
+         24);
+  encode({.streams = "Y", .started_ms = 5000, .folder = "backup/"}, 42);
+  EXPECT_THAT(play(), ElementsAre(names('X', 0, 3) + " | " + names('Y', 3, 6)));
+}
+
 TEST_F(Ladder, ATrackThatRestartsAloneStandsByAndIsNotWaitedFor) {
   encode({.streams = "HM",
           .lateness_ms =

@@ -4,8 +4,8 @@
 
 #include <ctime>
 
-#include "overlay/input/event_content.h"
 #include "overlay/folded_match.h"
+#include "overlay/input/event_content.h"
 #include "overlay/match/timed_figures.h"
 
 namespace touchline::overlay {
@@ -202,7 +202,8 @@ TEST_F(football, tracking_in_other_units_is_refused) {
 
 TEST_F(football, a_glitch_among_sound_frames_keeps_its_place_and_moves_nobody) {
   const event_batch batch = parse_events(
-      R"({"seq":1,"time":1,"type":"tracking","players":[{"id":"h9","x":1,"y":2}]})" "\n"
+      R"({"seq":1,"time":1,"type":"tracking","players":[{"id":"h9","x":1,"y":2}]})"
+      "\n"
       R"({"seq":2,"time":2,"type":"tracking","players":[{"id":"h9","x":70,"y":2},{"id":"a4","x":3,"y":50}]})");
   ASSERT_EQ(batch.events.size(), 2U);
   EXPECT_THAT(batch.glitches.at(2), HasSubstr("line 2: the positions look measured from a corner"));

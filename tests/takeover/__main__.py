@@ -2,7 +2,8 @@
 
 Two `touchline ingest` make a ladder with two commentaries from one live feed, with overlays in the picture.
 hls.js, GStreamer, VLC and mpv play it in Spanish, and the live encoder is killed. Each player must go on, in
-order and with the right sound, within a second of the backup's first segment. The bill must be exact.
+order and with the right sound, within a second of the backup's first segment. Every rendition must have each
+frame of the feed once, and the bill must be exact.
 
     cd tests && python3 -m takeover ../build/release/touchline
 
@@ -10,6 +11,7 @@ order and with the right sound, within a second of the backup's first segment. T
 """
 import argparse
 import os
+import random
 import re
 import sys
 import threading
@@ -19,18 +21,17 @@ from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
+from urllib.parse import urljoin, urlsplit
 
 from encoder.rig import CATALOGUE, Rig, now_ms, until
 from encoder.viewer import Viewer
 
-from .players import COMMANDS, Player, serve_page
+from .players import COMMANDS, Player, frames_in, serve_page
 from .processes import kill, start
 from .rig import PlainRig
 from .source import FRAMES_PER_S, broadcast
 
 _MAX_STOP_S = 1
-_MAX_REPEAT_S = 0.5  # these two are in docs/publishing.md
-_MAX_LOSS_S = 1.5
 _SHORT_TUNABLES = "render_deadline_ms=20000,old_render_ms=20000,lease_timeout_ms=2000"
 
 
@@ -58,14 +59,32 @@ def _judge_player(player: Player, times: _Times, short: bool) -> list[str]:
         f"steps of {min(steps_s):.2f} to {max(steps_s):.2f} s; heard {sorted(heard)}"
     )
     # A player that is short of time drops frames.
-    max_step_s = _MAX_LOSS_S + _MAX_STOP_S * (4 if short else 1)
+    max_step_s = _MAX_STOP_S * (4 if short else 1)
     checks = {
         "stopped": not short and max(still_s, silent_s) > _MAX_STOP_S,
-        "repeated picture": min(steps_s) < -_MAX_REPEAT_S,
+        "repeated picture": min(steps_s) < 0,
         "skipped picture": max(steps_s) > max_step_s,
         "played the wrong commentary": heard != {"es"},
     }
     return [f"{player.name} {fault}" for fault, found in checks.items() if found]
+
+
+def _judge_renditions(rig: Rig, master_url: str, rungs: int) -> list[str]:
+    def get(url: str) -> bytes:
+        return rig.request("GET", url).body
+
+    faults = []
+    for name in dict.fromkeys(re.findall(r"^[^#\n].*", get(master_url).decode(), re.M)[:rungs]):
+        url = urljoin(master_url, name)
+        playlist = get(url).decode()
+        files = re.findall(r'MAP:URI="(.*)"', playlist) + re.findall(r"^[^#\n].*", playlist, re.M)
+        numbers = frames_in(b"".join(get(urljoin(url, each)) for each in files))
+        breaks = [pair for pair in zip(numbers, numbers[1:]) if pair[0] is None or pair[1] != pair[0] + 1]
+        print(
+            f"{urlsplit(url).path.rsplit('/', 2)[1:]}: frames {numbers[0]} to {numbers[-1]}; breaks: {breaks}"
+        )
+        faults += [f"{url} lost or repeated frames"] if breaks else []
+    return faults
 
 
 def _judge_bill(rig: Rig, match: str, confirmed: Counter[str]) -> list[str]:
@@ -111,32 +130,37 @@ def _play(rig: PlainRig, stack: ExitStack, options: argparse.Namespace) -> list[
     watching = threading.Thread(target=viewer.watch, args=(300,), daemon=True)
     watching.start()
     until(lambda: viewer.bases)
-    ingest(feeds[1], rig.folder / "backup.log")
+    backup = ingest(feeds[1], rig.folder / "backup.log")
     until(lambda: len(viewer.bases) >= (3 if options.short else 10))
     page = serve_page(stack)
     for player in players:
         player.play(rig.join(match, edge, player.name, language="es")["playlist"], page)
     _await_play(players, 0)
     until(lambda: "standing by" in (rig.folder / "backup.log").read_text())
-    time.sleep(0 if options.short else 10)
+    in_step_by = len(viewer.bases) + 4
+    until(lambda: len(viewer.bases) >= in_step_by)
+    time.sleep(random.uniform(0, 2) + (0 if options.short else 2))
 
     def takeovers() -> float:
-        return rig.count('touchline_discontinuities_total{cause="encoder_switched"}')
+        return rig.count("touchline_twin_takeovers_total")
 
-    kill(live)
+    before = takeovers()  # on a busy host the two can have changed places
+    kill(backup if before % 2 else live)
     killed = time.monotonic()
-    until(takeovers)
+    until(lambda: takeovers() > before)
     took_over = time.monotonic()
     print(f"the backup took over {took_over - killed:.1f} s after the kill")
     _await_play(players, int((took_over - began + (0 if options.short else 20)) * FRAMES_PER_S))
     times = _Times(killed, took_over, time.monotonic())
     faults = [fault for player in players for fault in _judge_player(player, times, options.short)]
-    playlist = rig.request("GET", rig.join(match, edge)["urls"][0] + "/live.m3u8").body.decode()
+    session = rig.join(match, edge)["urls"][0]
+    playlist = rig.request("GET", session + "/live.m3u8").body.decode()
     if "#EXT-X-DISCONTINUITY\n" in playlist or "#EXT-X-PROGRAM-DATE-TIME" not in playlist:
         faults.append("the playlist has a discontinuity, or no dates")
 
     rig.request_anywhere("POST", match + "/end", b"", rig.cluster.publisher_token)
     watching.join()
+    faults += _judge_renditions(rig, session + "/master.m3u8", len(rungs))
     browser = players[0]
     until(lambda: "played to the end" in browser.log.read_text())
     acknowledged = sorted({int(each) for each in re.findall(r"confirmed (\d+)\.", browser.log.read_text())})

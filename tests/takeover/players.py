@@ -48,6 +48,16 @@ def serve_page(stack: ExitStack) -> str:
     return f"http://127.0.0.1:{server.server_port}/tests/takeover/page.html"
 
 
+def frames_in(video: bytes) -> list[int | None]:
+    """The number of every frame that a decoder gives."""
+    command = (
+        f"ffmpeg -v error -i - -vsync passthrough -vf scale={_WIDTH}:{_HEIGHT},format=gray -f rawvideo -"
+    )
+    pixels = subprocess.run(command.split(), input=video, stdout=subprocess.PIPE, check=True).stdout
+    rows = range(_WIDTH * (_HEIGHT // 6), len(pixels), _WIDTH * _HEIGHT)
+    return [_frame_number(b"\0" + pixels[at : at + _WIDTH]) for at in rows]
+
+
 def _frame_number(row: bytes) -> int | None:
     """Each rendition has black margins of another width."""
     lit = [at for at, level in enumerate(row) if level > 127]

@@ -11,6 +11,9 @@ namespace {
 
 constexpr std::int64_t min_poll_period_us = 250'000;
 constexpr std::int64_t max_poll_period_us = 5'000'000;
+/// A playlist that is no further behind, with bytes that we have had, is waited for. If it was a restart
+/// after all, that costs only a slate that viewers have seen.
+constexpr std::int64_t max_cache_lag_us = 60'000'000;
 constexpr std::size_t max_hashes = 10'000;
 
 std::int64_t longest_us(const std::vector<listed_segment>& listed) {
@@ -120,10 +123,11 @@ bool playlist_follower::has_restarted(const media_playlist& playlist, std::int64
       (found == evidence::none && (is_renamed || last_number < known_.front().number))) {
     return true;
   }
-  if (!is_behind) {
+  const std::int64_t behind_us = (known_.back().number - last_number) * longest_us(playlist.segments);
+  if (!is_behind || (found == evidence::same_bytes && behind_us <= max_cache_lag_us && !playlist.ended)) {
     return false;
   }
-  // A slate may have the same bytes in each run. But a cache's copy is soon replaced, while a restarted
+  // A slate may have the same bytes in each run. But so old a copy is soon replaced, while a restarted
   // packager's stays behind as it grows.
   setback_ = setback_.value_or(setback{last_number, asked_us});
   return playlist.ended || (last_number > setback_->last_number &&

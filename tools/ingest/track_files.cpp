@@ -7,7 +7,8 @@ namespace touchline::ingest {
 namespace {
 
 std::string name_of(const ladder& plan, std::size_t track) {
-  return track < plan.rungs.size() ? fmt::format("v{}", track) : fmt::format("a{}", track - plan.rungs.size());
+  return track < plan.rungs.size() ? fmt::format("v{}", track)
+                                   : fmt::format("a{}", track - plan.rungs.size());
 }
 
 std::string init_name(const ladder& plan, std::size_t track) {
@@ -23,9 +24,10 @@ std::string playlist_name(const ladder& plan, std::size_t track) {
 hls_file init_file(const ladder& plan, std::size_t track, std::string bytes) {
   return {.name = init_name(plan, track),
           .bytes = std::move(bytes),
-          .headers = plan.in_parts() ? fmt::format("Touchline-Tracks: separate\r\nTouchline-Languages: {}\r\n",
-                                                   absl::StrJoin(plan.languages, ","))
-                                     : ""};
+          .headers = plan.in_parts()
+                         ? fmt::format("Touchline-Tracks: separate\r\nTouchline-Languages: {}\r\n",
+                                       absl::StrJoin(plan.languages, ","))
+                         : ""};
 }
 
 std::string segment_name(const ladder& plan, std::size_t track, std::int64_t index) {

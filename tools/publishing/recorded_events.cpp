@@ -32,7 +32,8 @@ recorded_events::recorded_events(std::string_view json_lines) {
                                                  : batch.error);
   }
   if (!batch.glitches.empty()) {
-    log::warn("some tracking frames will not be shown", {{"frames", batch.glitches.size()}, {"first", batch.glitches.begin()->second}});
+    log::warn("some tracking frames will not be shown",
+              {{"frames", batch.glitches.size()}, {"first", batch.glitches.begin()->second}});
   }
   std::set<std::string> types;
   for (std::size_t index = 0; index < batch.events.size(); ++index) {

@@ -61,14 +61,16 @@ void fragment_writer::add(std::size_t track, av::packet packet) {
 }
 
 bool fragment_writer::reaches(std::int64_t time, AVRational time_base) const {
-  return std::ranges::all_of(
-      tracks_, [&](const track& each) { return av_compare_ts(each.end, each.time_base, time, time_base) >= 0; });
+  return std::ranges::all_of(tracks_, [&](const track& each) {
+    return av_compare_ts(each.end, each.time_base, time, time_base) >= 0;
+  });
 }
 
 std::string fragment_writer::cut(std::int64_t time, AVRational time_base) {
   open_buffer();
   for (track& each : tracks_) {
-    for (; !each.packets.empty() && av_compare_ts(each.packets.front()->pts, each.time_base, time, time_base) < 0;
+    for (; !each.packets.empty() &&
+           av_compare_ts(each.packets.front()->pts, each.time_base, time, time_base) < 0;
          each.packets.pop_front()) {
       AVPacket* packet = each.packets.front().get();
       av_packet_rescale_ts(packet, each.time_base, context_->streams[packet->stream_index]->time_base);

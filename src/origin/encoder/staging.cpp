@@ -22,6 +22,8 @@ constexpr int min_runs_kept = 12;
 constexpr int max_runs_kept = 4 * max_tracks;
 /// The most picture that a takeover may lose.
 constexpr millis max_takeover_gap_ms = segment_period_ms + jitter_ms;
+/// Stated times that are within a frame of each other count as the same.
+constexpr millis frame_ms = 40;
 /// Segments that wait for their init. Later ones are refused, so that the encoder's operator hears of it.
 constexpr int max_without_init = 8;
 constexpr millis max_init_wait_ms = 60'000;
@@ -146,8 +148,16 @@ bool is_covered(const encoder_state& state, const encoder_run& backup, const que
   const bool is_backlog =
       backup.has_capture_offset_ms() &&
       offered.span.end_ms() + backup.anchor_ms() <= brought.end_ms() + live.anchor_ms() + jitter_ms;
-  return offered.span.arrived_ms() <= brought.arrived_ms() + rest_ms || is_backlog ||
-         was_filmed_by(state, live, backup, offered, rest_ms + brought.end_ms() - newest_span(live).end_ms());
+  // One late upload says nothing of the picture in it, so the two are also compared at their recent pace.
+  const bool came_with_it = offered.span.arrived_ms() <= brought.arrived_ms() + rest_ms &&
+                            offered.span.end_ms() + backup.anchor_ms() + backup.lag_ms() <=
+                                brought.end_ms() + live.anchor_ms() + live.lag_ms() + rest_ms;
+  // Stated times are all that is known of a backup that runs behind, so they are taken at their word.
+  const bool runs_behind = offered.span.arrived_ms() > brought.arrived_ms() + period_ms(live) + jitter_ms;
+  const millis unseen_ms = runs_behind ? std::min(period_ms(live) - frame_ms, max_takeover_gap_ms) : rest_ms;
+  return came_with_it || is_backlog ||
+         was_filmed_by(state, live, backup, offered,
+                       unseen_ms + brought.end_ms() - newest_span(live).end_ms());
 }
 
 /// A twin that is far ahead leaves room for the live encoder.

@@ -122,8 +122,8 @@ std::size_t count_shown(const encoder_state& state, const staged_segment& segmen
 
 void drop_shown(encoder_state& state, std::uint64_t staged_id, std::size_t shown, std::string hash,
                 std::string_view rest) {
-  staged_segment* segment = find_in(*state.mutable_staged(),
-                                    [staged_id](const staged_segment& each) { return each.id() == staged_id; });
+  staged_segment* segment = find_in(
+      *state.mutable_staged(), [staged_id](const staged_segment& each) { return each.id() == staged_id; });
   TOUCHLINE_ASSERT(segment != nullptr && shown < segment->planned_parts());
   const encoder_init& init = find_run(state, segment->run())->init();
   const auto start_ms = [&] { return span_of(*segment, init).value_or(media_span()).start_ms(); };

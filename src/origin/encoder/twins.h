@@ -1,7 +1,7 @@
 // Which encoders are in step. A segment can name its first frame in the source: by Touchline-Source-Frame, or
-// by timestamps that count from 1970. Two encoders that have named the same frame are *twins*, and the origins
-// then know exactly how far viewers have got on the timeline of each. So no clock decides what a twin's
-// segment repeats, and any of its segments can follow the other's.
+// by timestamps that count from 1970. Two encoders that have named the same frame are *twins*, and the
+// origins then know exactly how far viewers have got on the timeline of each. So no clock decides what a
+// twin's segment repeats, and any of its segments can follow the other's.
 //
 // The live encoder's copy is waited for a moment, or two that race would change places at every segment.
 #pragma once

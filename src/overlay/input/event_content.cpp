@@ -104,7 +104,8 @@ class content_reader {
       std::string id = read_name(member(player, "id"), "id");
       const json& team = member(player, "team");
       if ((team.is_null() || side_named(team) != no_side) && !placed.emplace(team, id).second) {
-        fail(fmt::format("the frame has the player {} twice on one side; give each an id of their own", excerpt(id)));
+        fail(fmt::format("the frame has the player {} twice on one side; give each an id of their own",
+                         excerpt(id)));
       }
       if (auto at = read_spot(player); at && !is_official(team)) {
         frame.players.push_back({std::move(id), side_named(team), std::move(*at)});

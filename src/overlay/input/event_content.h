@@ -27,7 +27,7 @@ struct event_content {
   std::optional<incident> action;  // without its seq and time
   std::optional<bool> own_goal;    // if a goal says whether it is one
   std::optional<period_state::kind> period;
-  std::string error;  // if not empty, the others mean nothing
+  std::string error;       // if not empty, the others mean nothing
   bool is_glitch = false;  // the error is only in what a tracker measured
 };
 

@@ -31,7 +31,8 @@ struct event_batch {
   std::string error;               // "line 3: ...", with the cause and the mend; empty if all is well
   int status = 200;                // with an error: 422 for a stamp in another unit, and otherwise 400
   std::vector<std::size_t> lines;  // each event's line, counted from 1
-  /// Tracking frames that cannot be true, by `seq`, as "line 3: ...". They keep their places, and show nothing.
+  /// Tracking frames that cannot be true, by `seq`, as "line 3: ...". They keep their places, and show
+  /// nothing.
   std::map<std::uint64_t, std::string> glitches;
   std::uint64_t last_sound_frame = 0;  // the highest `seq` of any other tracking frame
 };

@@ -186,7 +186,8 @@ class event_post final : public operation {
                   {head_key, head.SerializeAsString()}}},
         stored(head.stored_through()), [this] {
           if (!parsed_.glitches.empty()) {
-            log::warn("a tracking frame is not shown", {{"match", match_name()}, {"cause", parsed_.glitches.begin()->second}});
+            log::warn("a tracking frame is not shown",
+                      {{"match", match_name()}, {"cause", parsed_.glitches.begin()->second}});
           }
         });
   }
