@@ -1,0 +1,61 @@
+# Two encoders of one source stand in for each other
+
+## The problem
+
+A backup took over 4.5 s after the live encoder fell silent, at a place that was guessed from arrivals and capture times. Two `ingest`s cut at frames that depended on when each
+had started, so even a perfect guess lost or repeated part of a segment. After a silence of the source, the guess itself could be wrong by 0.9 s.
+
+## Where to cut
+
+These were weighed on paper.
+
+| Cut by | Why not, or why |
+|---|---|
+| The host's clock | Two hosts get a frame at different times. |
+| Asking the origins for the live encoder's phase | It needs a way to name frames all the same, and fails while the origins are away. |
+| The source's key frames | Their spacing is the source's, and need not suit a segment. |
+| **The source's timestamps** | Chosen. A segment ends where the frame's number is a multiple of the segment's length. |
+
+Each segment's length is fixed at its first frame, since an upload in parts declares its parts then. So after a start or a jump, one segment is short. The first keeps its full length, as a match's
+part target comes from it. Numbers wrap with MPEG-TS's 33 bits. Frames of AAC lie on a grid of the same timestamps, so sound needs no cut at a change. After a jump in the source, an encoder that starts
+later has another grid for sound, and a change then cuts or pads one frame of it, as at any [bridge](one-timeline.md).
+
+FFmpeg's HLS muxer cuts sound by its own clock, so it could not follow. The transcoder now cuts the MP4 muxer by hand, for whole segments and parts alike, and writes the playlists itself.
+
+## How origins know twins
+
+Timestamps alone would not do, as any two ffmpegs start at 1.4 s. A segment names its first frame by its number and a hash of the decoded picture. One name in common gives the offset between the
+two encoders' timelines, and all else is arithmetic on those. So a picture that one feed damaged, or a jump, does not part them. An encoder that is locked to the epoch names its frames by its timestamps.
+
+A restarted `ingest` is no twin of its former self, because the two never ran together. Otherwise a rehearsal that played one source again would be taken for a repeat.
+
+## Which copy
+
+The first to come would change places at every segment when the two race. Each change is a seam in the rate control and in the sound's overlapping frames, and in parts it is a short segment.
+So the live encoder's copy has 300 ms of grace, and the twin that wins stays live. The change is made only together with a seal, so no stored state has a live encoder that has sealed nothing.
+
+## Parts
+
+A twin's later parts refer to its own earlier pictures, which differ from the live encoder's.
+
+| Option | Cost |
+|---|---|
+| A key frame in every part | Every viewer pays for it, all the time. |
+| Encoders that make the same bytes | x264's rate control is not repeatable with threads, nor across different starts. |
+| The twin encodes the rest again when asked | Seconds of raw frames in memory, and a burst of work when it can least wait. |
+| **A key frame in every part, only while standing by** | Chosen. Viewers get at most two such segments. |
+
+The origin closes the open segment short, takes the parts that viewers have off the twin's upload, and opens the next segment with the rest. Any upload may now open a segment with several parts, which also
+ends the wait for a whole segment when its first part came a moment too soon. If the new live encoder is lost before the old one has learnt to stand by, the rest of one segment is lost.
+
+## Results
+
+In simulation, `TwinsInParts` stops the live encoder at each part, with the twin from 150 ms ahead to 5 s behind. No part is lost or repeated. Viewers are never more than three parts behind the twin's own pace.
+`Twins` stalls both ladders at random for up to 7 s, and kills one between two tracks. Each segment is sealed within 0.6 s of the sooner copy.
+
+## What is left
+
+- The origins do not compare the quality of copies. One that an encoder patched with repeated frames is taken if it comes 300 ms sooner.
+- A source of over 60 frames a second, or with a varying rate, can leave the two on different frames. They are then ordinary backups.
+- An ordinary backup that runs behind now repeats nothing by its stated times, and loses up to a segment in place of 1.5 s. One that keeps up can still repeat 0.5 s. Taking its times at their word as well was
+  tried: a backup with the same cuts, whose uploads came 400 ms sooner, then lost a whole segment where it had lost nothing.
