@@ -60,7 +60,7 @@ touchline_library(src/backup ctl origin)
 # What tries the server out or breaks it. None of it is in the program that faces the internet.
 touchline_library(tools/player http model PkgConfig::simdjson)
 touchline_library(tools/publishing http overlay)
-touchline_library(tools/local ctl)
+touchline_library(tools/local admin ctl)
 touchline_library(tools/ingest publishing ctl)
 touchline_library(tools/faults local)
 touchline_library(tools/rehearsal faults ingest player render)

@@ -11,7 +11,7 @@ The protocol allows that only beyond the fault model, and every replica was runn
 The run's logs were not kept, so this is from its times, and from a simulation that shows the same.
 
 **Fix.** An edge serves without preferences only if so many replicas have sent it nothing for 2 s since it asked that the rest are no quorum, or if the viewer has waited 2.3 s.
-Until then it redirects the viewer if it can, and otherwise goes on waiting.
+Until then it goes on waiting.
 
 | Evidence of an outage | Longest wait with every edge cut from the others, 8 seeds |
 |---|---|
@@ -19,10 +19,8 @@ Until then it redirects the viewer if it can, and otherwise goes on waiting.
 | No majority has answered for this shard | 11 s: an edge that a viewer is sent to has not asked that shard yet |
 | **Each peer's silence, whatever it was asked about** | 3.2 s |
 
-**Cost.** While replicas take over a second, a viewer who fails over can be late. If they are heard and give no lease, one segment is.
+**Cost.** If replicas are heard and give no lease, one segment is late.
 
-A checker, a model, measured that: with round trips of 1.4 s, 12 of 60 viewers had one segment 3.4 to 3.6 s after its upload. That is a known issue.
+At first the edge also redirected the viewer while it waited. That [made video late](redirects-for-a-lease-went-to-frozen-edges.md).
 
-Beyond the fault model, a tester, a model, froze two edges of three. The third redirected its viewers to the frozen ones, and they had no video for 20 to 23 s. With 0.4.0 it was 21 s.
-
-**Tests.** `slow_replicas.*`, of which one is that expected failure, and `delivery.replicas_that_are_heard_and_give_no_lease_hold_up_one_segment_and_no_more`.
+**Tests.** `slow_replicas.*` and `delivery.replicas_that_are_heard_and_give_no_lease_hold_up_one_segment_and_no_more`.

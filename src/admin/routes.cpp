@@ -39,6 +39,9 @@ void serve_health(const http::response_handle& reply, const node_facts& node, bo
     reply.problem(503, problem, clocks);
   } else if (for_joins && node.draining && node.draining()) {
     reply.problem(503, "This edge has been drained. Use another, or run 'touchline undrain'.", clocks);
+  } else if (for_joins && node.weight) {
+    reply.json(200, R"({"healthy":true})",
+               fmt::format("{}X-Load-Balancing-Endpoint-Weight: {}\r\n", clocks, node.weight()));
   } else {
     reply.json(200, R"({"healthy":true})", clocks);
   }

@@ -57,6 +57,8 @@ struct node_facts {
   blob_reader read_blob;
   /// Edges only. An operator has taken it out of service.
   std::function<bool()> draining;
+  /// Edges only. For a load balancer: how much it can still take, from 1 to 100.
+  std::function<std::uint32_t()> weight;
 };
 
 class routes {

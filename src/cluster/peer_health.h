@@ -20,6 +20,9 @@
 
 namespace touchline::cluster {
 
+/// The origins call a node dead once it has been silent for so long.
+constexpr millis dead_after_ms = 20'000;
+
 class peer_health {
  public:
   peer_health(util::scheduler& clock, rpc::transport& peers, const map_view& view, const gossip& site);

@@ -8,6 +8,7 @@
 #include "cluster/config/host_certificates.h"
 #include "cluster/config/keys.h"
 #include "ctl/child_process.h"
+#include "http/http_client.h"
 #include "util/files.h"
 
 namespace touchline::ctl {
@@ -50,7 +51,11 @@ cluster_layout::cluster_layout(cluster::settings_file& file, std::uint16_t first
     : file_(file), first_port_(first_port), ports_by_host_(ports_by_host) {
   for (const node_section& node : file.nodes) {
     std::uint32_t& next = next_port(node.host);
-    next = std::max({next, node.port + 1U, node.peer_port + 1U});
+    next = std::max({next, node.port + 1U, node.peer_port + 1U, node.agent_port + 1U});
+  }
+  if (const io::endpoint shared = http::endpoint_of(file.shared_url); cluster::is_loopback(shared.host)) {
+    std::uint32_t& next = next_port(shared.host);  // the balancer of `touchline up` follows the last node
+    next += std::to_string(next) == shared.port ? 1 : 0;
   }
 }
 

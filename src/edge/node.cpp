@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include "admin/status.h"
+#include "edge/balancing.h"
 #include "edge/delivery/delivery_core.h"
 #include "edge/delivery/logo_queue.h"
 #include "edge/delivery/viewer_census.h"
@@ -91,7 +92,8 @@ class node final : viewer_link {
                              util::random_u64()},
                .on_wait = [this](millis wait_ms) { status_.record_wait(wait_ms); },
                .takes_viewers = [this] { return !status_.missed_a_rotation(); },
-               .painter = &compositor_.painter()}),
+               .painter = &compositor_.painter(),
+               .shared_urls = context.settings.shared_urls}),
         playlists_(edge_),
         joins_(edge_, context.settings.sign_in.max_sessions),
         sessions_(edge_),
@@ -102,6 +104,9 @@ class node final : viewer_link {
         router_(
             edge_, sign_in_,
             {core_.segments(), core_.standbys(), playlists_, joins_, sessions_, operations_, territories_}) {
+    if (!context.settings.agent_listen.empty()) {
+      agent_.emplace(context.loop, context.settings.agent_listen, [this] { return balancer_weight(edge_); });
+    }
     feed_->tell_stranded_sites([this] { return status_.keys_note(); });
     feed_->watch([this, &loop = context.loop, &time = context.time,
                   started_ms = context.loop.now_ms()](const feed::match& match) {
@@ -171,7 +176,8 @@ class node final : viewer_link {
                     logos_.add(logo, done);
                   });
                 },
-            .draining = [this] { return edge_.view.leaving(); }};
+            .draining = [this] { return edge_.view.leaving(); },
+            .weight = [this] { return balancer_weight(edge_); }};
   }
 
   [[nodiscard]] admin::edge_figures figures() const {
@@ -223,6 +229,7 @@ class node final : viewer_link {
   admin::routes operations_;
   territory_gate territories_;
   router router_;
+  std::optional<balancer_agent> agent_;
 };
 
 }  // namespace

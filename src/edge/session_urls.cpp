@@ -21,6 +21,34 @@ bool is_at(std::string_view url, std::string_view host_and_port) {
 
 }  // namespace
 
+session_urls::session_urls(const cluster::map_view& view, const auth::credentials& signer,
+                           std::vector<std::string> shared_urls)
+    : view_(view), signer_(signer), shared_by_site_(std::move(shared_urls)) {
+  std::ranges::copy_if(shared_by_site_, std::back_inserter(shared_), [this](const std::string& url) {
+    return !url.empty() && std::ranges::count(shared_, url) == 0;
+  });
+}
+
+std::string session_urls::entry(const session_claims& session, node_id machine) const {
+  // A site that was added after this machine's settings were written takes this site's.
+  for (const site_id site : {view_.node(machine).site(), view_.own_site()}) {
+    if (site < shared_by_site_.size() && !shared_by_site_[site].empty()) {
+      return under(shared_by_site_[site], session);
+    }
+  }
+  return under(view_.node(machine).public_url(), session);
+}
+
+std::string_view session_urls::shared_url_of(const http::request& request) const {
+  const auto found = std::ranges::find_if(
+      shared_, [&request](const std::string& url) { return is_at(url, request.header("Host")); });
+  return found == shared_.end() ? std::string_view() : *found;
+}
+
+std::string session_urls::under(std::string_view url, const session_claims& session) const {
+  return fmt::format("{}/v1/s/{}", url, signer_.token_for(session));
+}
+
 std::vector<std::string> session_urls::on(const session_claims& session,
                                           const std::vector<node_id>& machines) const {
   const std::string token = signer_.token_for(session);

@@ -1,4 +1,4 @@
-// A session's URLs on the machines of the cluster, and the redirect to one of them.
+// A session's URLs on the machines of the cluster and under its shared URLs, and the redirect to a machine.
 #pragma once
 
 #include <string>
@@ -13,9 +13,18 @@ namespace touchline::edge {
 
 class session_urls {
  public:
-  session_urls(const cluster::map_view& view, const auth::credentials& signer)
-      : view_(view), signer_(signer) {}
+  /// `shared_urls` is as in the node's settings.
+  session_urls(const cluster::map_view& view, const auth::credentials& signer,
+               std::vector<std::string> shared_urls = {});
 
+  /// The URL for a stock player that has been placed on that machine: under the site's shared URL if it has
+  /// one, or else on the machine.
+  [[nodiscard]] std::string entry(const session_claims& session, node_id machine) const;
+  /// The shared URL that the request was sent to, or empty. Such a player knows no other, so it is never
+  /// redirected.
+  [[nodiscard]] std::string_view shared_url_of(const http::request& request) const;
+  /// The session's URL under that one.
+  [[nodiscard]] std::string under(std::string_view url, const session_claims& session) const;
   /// One for each of these machines that the map knows.
   [[nodiscard]] std::vector<std::string> on(const session_claims& session,
                                             const std::vector<node_id>& machines) const;
@@ -33,6 +42,8 @@ class session_urls {
  private:
   const cluster::map_view& view_;
   const auth::credentials& signer_;
+  std::vector<std::string> shared_by_site_;
+  std::vector<std::string> shared_;  // the different ones
 };
 
 }  // namespace touchline::edge

@@ -42,6 +42,7 @@ struct client_request {
   std::string_view body;
   millis timeout_ms = 5000;  // for connecting, sending and the whole response
   bool chunked = false;      // `body` is empty, and send_chunk() gives it
+  std::string_view host;  // for `Host`, if the server is being reached under another name than its origin's
 };
 
 /// Its views are valid during the callback only.

@@ -122,7 +122,8 @@ class http_connection::state final : public io::watcher {
     const bool has_body = !request.body.empty() || request.verb == "POST" || request.verb == "PUT";
     const std::string length = has_body ? fmt::format("Content-Length: {}\r\n", request.body.size()) : "";
     return fmt::format("{} {} HTTP/1.1\r\nHost: {}\r\n{}{}\r\n", request.verb,
-                       request.target.empty() ? "/" : request.target, authority_of(origin_), request.headers,
+                       request.target.empty() ? "/" : request.target,
+                       request.host.empty() ? authority_of(origin_) : request.host, request.headers,
                        request.chunked ? "Transfer-Encoding: chunked\r\n" : length);
   }
 

@@ -176,6 +176,7 @@ void declare_new_cluster_options(CLI::App& app, init_options& options, CLI::Opti
                "Where hosts store data, if they do not run the service (data, beside the settings)"),
            app.add_option("--listen", file.listen,
                           "The address to listen on (every interface, unless all hosts are loopback)"),
+           app.add_option("--shared-url", file.shared_url, "A URL that leads to any ready edge"),
            app.add_option("--certificate", file.certificate_file,
                           "The hosts' path of a PEM chain, for HTTPS"),
            app.add_option("--key", file.key_file, "The hosts' path of its private key"),

@@ -117,12 +117,14 @@ std::optional<node_id> failover_policy::overflow(const session_id& session, std:
   return std::nullopt;
 }
 
-std::optional<node_id> failover_policy::next_replica(const session_id& session) {
+std::optional<node_id> failover_policy::next_replica(const session_id& session,
+                                                     const std::function<bool(node_id)>& doubts) {
   const cluster::shard_entry* shard = shard_of(map_, session);
   if (shard == nullptr) {
     return successor(session, std::nullopt);
   }
   std::vector<node_id> others(shard->replicas().begin(), shard->replicas().end());
+  std::erase_if(others, [&](node_id replica) { return replica != map_.self() && doubts(replica); });
   const auto own = std::ranges::find(others, map_.self());
   const auto ahead = own == others.end() ? others.begin() : own + 1;
   // Going forward in the replicas' order cannot loop.

@@ -38,8 +38,8 @@ class failover_policy {
   /// For a viewer whom this machine has no room for: somewhere that has room of that kind.
   [[nodiscard]] std::optional<node_id> overflow(const session_id& session, std::optional<site_id> avoids,
                                                 need wanted) const;
-  /// For a viewer whom this machine cannot serve rightly: the next replica.
-  std::optional<node_id> next_replica(const session_id& session);
+  /// For a viewer whom this machine cannot serve rightly: the next replica of which it has no `doubts`.
+  std::optional<node_id> next_replica(const session_id& session, const std::function<bool(node_id)>& doubts);
 
   /// Another machine that is in service and not known to be down.
   [[nodiscard]] bool works(node_id machine) const;

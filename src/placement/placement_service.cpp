@@ -103,8 +103,9 @@ class bounded_placement final : public placement_service {
     return std::nullopt;
   }
 
-  std::optional<node_id> alternative(const session_claims& session) override {
-    return failover_.next_replica(session.session);
+  std::optional<node_id> alternative(const session_claims& session,
+                                     const std::function<bool(node_id)>& doubts) override {
+    return failover_.next_replica(session.session, doubts);
   }
 
   std::optional<node_id> relief(const session_claims& session) override {

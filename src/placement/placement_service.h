@@ -113,8 +113,10 @@ class placement_service {
   virtual std::optional<node_id> redirect_unplaced(const session_claims& session,
                                                    std::optional<site_id> avoids, bool redirected,
                                                    std::uint64_t resource) = 0;
-  /// Where to send a viewer whom this machine cannot serve rightly just now, if anywhere.
-  virtual std::optional<node_id> alternative(const session_claims& session) = 0;
+  /// Where to send a viewer whom this machine cannot serve rightly just now, if anywhere. Never to a machine
+  /// that it `doubts`.
+  virtual std::optional<node_id> alternative(const session_claims& session,
+                                             const std::function<bool(node_id)>& doubts) = 0;
 
   /// For a viewer of a machine that has more than fit: one that would serve it on time, if any is known.
   virtual std::optional<node_id> relief(const session_claims& session) = 0;

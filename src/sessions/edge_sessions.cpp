@@ -90,6 +90,9 @@ class edge_sessions_impl final : public edge_sessions {
     return leases_.preferences_lost(lease);
   }
   [[nodiscard]] bool replicas_silent(lease_id lease) const override { return leases_.replicas_silent(lease); }
+  [[nodiscard]] millis unanswered_ms(node_id replica) const override {
+    return channel_.unanswered_ms(replica);
+  }
   void refresh(lease_id lease, std::function<void(bool)> done) override {
     leases_.refresh(lease, std::move(done));
   }

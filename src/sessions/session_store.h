@@ -142,6 +142,8 @@ class session_store {
   /// Too many of its replicas have sent this machine nothing for 2 s since it asked. Until then they may only
   /// be slow.
   [[nodiscard]] virtual bool replicas_silent(lease_id lease) const = 0;
+  /// For how long that replica has left this machine's requests unanswered, if it has.
+  [[nodiscard]] virtual millis unanswered_ms(node_id /*replica*/) const { return 0; }
   /// Asks the replicas if need be, with others. True as soon as leased() has an answer; false after 400 ms.
   virtual void refresh(lease_id lease, std::function<void(bool)> done) = 0;
   /// Runs when last_known() or ended() changes.

@@ -1,5 +1,5 @@
 // The real player and session client, with replicas that are slow or out of reach.
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "edge/simulated_crowd.h"
 
@@ -31,14 +31,14 @@ TEST_P(slow_replicas, do_not_cost_a_viewer_who_fails_over_its_preferences) {
   EXPECT_EQ(seen.late + seen.behind, 0) << seen;
 }
 
-TEST_P(slow_replicas, known_issue_that_take_over_a_second_make_video_late_but_keep_the_preferences) {
+TEST_P(slow_replicas, that_take_over_a_second_cost_neither_time_nor_the_preferences) {
   answer_in(1400);
   crowd.servers.silence(0);
   const auto seen = crowd.run_s(20);
   EXPECT_EQ(seen.without_preferences, 0);
   EXPECT_GE(seen.segments, 8 * audience) << seen;
   EXPECT_LT(seen.longest_ms, 2 * segment_period_ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seen.late, 0), "seen.late");
+  EXPECT_EQ(seen.late, 0);
 }
 
 TEST_P(slow_replicas, that_never_answer_cost_the_preferences_and_not_the_video) {
@@ -57,6 +57,22 @@ TEST_P(slow_replicas, that_never_answer_cost_the_preferences_and_not_the_video) 
   world.heal();
   crowd.run_s(4);
   EXPECT_EQ(crowd.run_s(4).plain, 0);
+}
+
+TEST(frozen_replicas, are_not_sent_the_viewers_of_the_one_that_is_left) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    simulated_crowd crowd({.sites = 3, .seed = seed});
+    fake_world& world = crowd.servers.world;
+    crowd.join(audience, 2000);
+    crowd.run_s(12);
+    world.run_for(world.between(0, segment_period_ms));
+    const prometheus::Counter& redirects = edge::redirect_counter("no_lease");
+    const double before = redirects.Value();
+    crowd.servers.silence(1);
+    crowd.servers.silence(2);
+    EXPECT_GT(crowd.run_s(18).without_preferences, audience);
+    EXPECT_EQ(redirects.Value(), before) << seed;
+  }
 }
 
 }  // namespace

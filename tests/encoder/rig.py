@@ -74,7 +74,15 @@ class Rig(ExitStack):
         )
         tls = (f"--certificate={certificate}", f"--key={key}", f"--ca={certificate}")
         self.enter_context(
-            launch.up(program, self.folder / "cluster", "--no-feed", f"--port={port}", *tls, *options)
+            launch.up(
+                program,
+                self.folder / "cluster",
+                "--no-feed",
+                "--no-balancer",
+                f"--port={port}",
+                *tls,
+                *options,
+            )
         )
         self.cluster = Cluster(self.folder / "cluster")
         self.proxy_url = f"https://127.0.0.1:{port + 99}"

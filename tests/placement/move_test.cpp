@@ -346,7 +346,7 @@ TEST(redirects, try_every_replica_and_then_end_when_none_can_serve) {
   std::vector<node_id> visited;
   for (std::optional<node_id> at = who.at; at && visited.size() < 100;) {
     visited.push_back(*at);
-    at = day.sites[*at].service->alternative(who.session);
+    at = day.sites[*at].service->alternative(who.session, [](node_id) { return false; });
   }
   ASSERT_LE(visited.size(), 10);
   visited.resize(5);

@@ -80,7 +80,7 @@ def _language(block: bytes) -> str | None:
 class Player:
     """`frames` has each new frame's number, and `sounds` each language heard, after a monotonic time."""
 
-    def __init__(self, stack: ExitStack, name: str, folder: Path) -> None:
+    def __init__(self, stack: ExitStack, name: str, folder: Path, looks_per_s: int = 20) -> None:
         self.name = name
         self.frames: list[tuple[float, int]] = []
         self.sounds: list[tuple[float, str]] = []
@@ -108,7 +108,7 @@ class Player:
         )
         until((home / "pulse/native").exists)
         self._record(
-            f"ffmpeg -v error -probesize 32 -f x11grab -draw_mouse 0 -framerate 20 "
+            f"ffmpeg -v error -probesize 32 -f x11grab -draw_mouse 0 -framerate {looks_per_s} "
             f"-video_size {_SCREEN_WIDTH}x1 -i {self._environment['DISPLAY']}+0,{_HEIGHT // 6} "
             "-threads 1 -vsync passthrough -pix_fmt gray -flush_packets 1 -f rawvideo -",
             _SCREEN_WIDTH,
@@ -120,12 +120,12 @@ class Player:
             self._hear,
         )
 
-    def play(self, url: str, page: str) -> None:
+    def play(self, url: str, page: str = "", commands: dict[str, str] = COMMANDS) -> None:
         only_loopback = "MAP * ~NOTFOUND, EXCLUDE 127.*"
         self._start(
             [
                 word.format(url=url, page=page, only_loopback=only_loopback)
-                for word in COMMANDS[self.name].split()
+                for word in commands[self.name].split()
             ]
         )
 

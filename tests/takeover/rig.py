@@ -19,7 +19,7 @@ class PlainRig(Rig):
         self.folder = folder or Path(self.enter_context(tempfile.TemporaryDirectory()))
         self.folder.mkdir(exist_ok=True)
         self.port = launch.reserve_ports()
-        options = f"--no-feed --port={self.port} --sites={sites} --machines=1 --threads=1"
+        options = f"--no-feed --no-balancer --port={self.port} --sites={sites} --machines=1 --threads=1"
         self.enter_context(launch.up(program, self.folder / "cluster", *options.split()))
         self.cluster = Cluster(self.folder / "cluster")
 

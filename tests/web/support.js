@@ -73,7 +73,7 @@ async function launch(t, env, sites, options) {
 
   const shape = ["--sites", sites, "--machines", 1, "--threads", 1, "--capacity", 100];
   let printed = "";
-  start("up", "--dir", dir, "--own-addresses", ...shape, ...options).stdout.on(
+  start("up", "--dir", dir, "--own-addresses", "--no-balancer", ...shape, ...options).stdout.on(
     "data",
     (text) => (printed += text),
   );

@@ -41,6 +41,11 @@ struct local_cluster_options {
   std::string certificate_file;
   std::string key_file;
   std::string ca_file;
+  std::string shared_url;
+  bool agent_ports = false;  // each edge gets one, after the last node's ports
+  /// With no `shared_url`, a new cluster gets that of balancer.h. Its owner must run the balancer.
+  bool own_balancer = false;
+  cluster::cdn_settings cdn;
   cluster::sign_in_settings sign_in;
   cluster::geo_settings geo;
   cluster::etcd_section etcd;

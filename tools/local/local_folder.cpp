@@ -4,6 +4,7 @@
 
 #include "ctl/cluster_layout.h"
 #include "ctl/site_plane.h"
+#include "local/balancer.h"
 #include "util/bytes.h"
 #include "util/files.h"
 
@@ -60,6 +61,11 @@ cluster::settings_file plan(const local_cluster_options& options, const std::fil
   for (std::uint32_t origin = 0; origin < options.origins; ++origin) {
     nodes.add_origin(addresses.next(),
                      options.regions == 0 ? "" : fmt::format("r{}", origin % options.regions));
+  }
+  file.shared_url =
+      options.shared_url.empty() && options.own_balancer ? balancer_url(file) : options.shared_url;
+  for (std::uint16_t port = file.nodes.back().peer_port; cluster::node_section & node : file.nodes) {
+    node.agent_port = options.agent_ports && node.role == cluster::process_role::edge ? ++port : 0;
   }
   return file;
 }

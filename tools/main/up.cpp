@@ -5,6 +5,7 @@
 #include "ctl/child_process.h"
 #include "ctl/process_restart.h"
 #include "ctl/stop_request.h"
+#include "local/balancer.h"
 #include "local/local_cluster.h"
 #include "main/command.h"
 #include "main/tool_summaries.h"
@@ -18,12 +19,12 @@ constexpr millis start_timeout_ms = 180000;
 constexpr millis watch_period_ms = 250;
 
 struct up_options {
-  local::local_cluster_options cluster;
+  local::local_cluster_options cluster{.own_balancer = true};
   bool no_feed = false;
   const CLI::Option* port = nullptr;
 };
 
-void print_links(const ctl::cluster_file& file, const up_options& options) {
+void print_links(const ctl::cluster_file& file, const std::string& shared_url, const up_options& options) {
   const std::string edge = file.urls(process_role::edge).front();
   const std::string origin = file.urls(process_role::origin).front();
   fmt::print("{} sites, {} edges and {} origins are up. Ctrl-C stops them.\n\n", file.sites.size(),
@@ -33,6 +34,9 @@ void print_links(const ctl::cluster_file& file, const up_options& options) {
                ctl::mint_member_token(file.member_secret, "guest"));
   }
   fmt::print("  Control room  {}/ui/control.html#token={}\n", origin, file.operator_token);
+  if (!shared_url.empty()) {
+    fmt::print("  Shared URL    {} (a join's playlist is there, and outlives any site)\n", shared_url);
+  }
   fmt::print("  Publish to    {}\n", origin);
   fmt::print("  Tokens, URLs  {}\n", (options.cluster.dir / "cluster.json").string());
   fmt::print("  Logs          {}\n", (options.cluster.dir / "logs").string());
@@ -74,6 +78,11 @@ void stop_successors(const local::local_cluster& cluster, const std::filesystem:
 int run(const up_options& options) {
   const ctl::stop_request stop;
   local::local_cluster cluster(options.cluster);
+  const cluster::settings_file settings = cluster::read_settings_file(cluster.file().settings_file);
+  std::optional<local::balancer> balancer;
+  if (options.cluster.own_balancer && settings.shared_url == local::balancer_url(settings)) {
+    balancer.emplace(settings);
+  }
   if (!cluster.wait_until_healthy(start_timeout_ms, [&] { return stop.wait(0); })) {
     return 0;
   }
@@ -88,7 +97,7 @@ int run(const up_options& options) {
     }
     feed = std::make_unique<ctl::child_process>(ctl::child_options{argv, cluster.log_file("feed")});
   }
-  print_links(cluster.file(), options);
+  print_links(cluster.file(), settings.shared_url, options);
   watch(cluster, feed.get(), stop);
   stop_successors(cluster, options.cluster.dir / "cluster.json");
   return 0;
@@ -125,6 +134,10 @@ action declare(CLI::App& app) {
                  "Time the origins for this round trip. It adds no delay");
   app.add_flag("--steppable-clocks", cluster.steppable_clocks,
                "Let 'echo +360 > DIR/clocks/NAME' put that node's wall clock 360 s ahead");
+  app.add_flag("!--no-balancer", cluster.own_balancer,
+               "Run no load balancer, so that a new cluster's playlists are on the edges themselves");
+  app.add_option("--shared-url", cluster.shared_url,
+                 "The URL of your own load balancer, for a new cluster. Each edge gets an agent_port");
   app.add_flag("--https", cluster.https, "Serve HTTPS under the cluster's own authority");
   app.add_option("--certificate", cluster.certificate_file,
                  "Serve HTTPS with this PEM chain, valid for 127.0.0.1")
@@ -137,7 +150,10 @@ action declare(CLI::App& app) {
   app.footer(R"(Examples:
   touchline up --dir /tmp/touchline
   touchline up --sites 4 --machines 3 --dir /tmp/four --capacity 1500 --no-feed --port 9100)");
-  return [options] { return run(*options); };
+  return [options] {
+    options->cluster.agent_ports = !options->cluster.shared_url.empty();
+    return run(*options);
+  };
 }
 
 const command up("up", up_summary, declare);

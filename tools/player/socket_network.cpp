@@ -81,9 +81,15 @@ void socket_connection::send(const http::client_request& request, http::http_con
   outbound_ = true;
   delay_.once(handshakes_ms + round_trip_ms_ - round_trip_ms_ / 2,
               [this, verb = std::string(request.verb), target = std::string(request.target),
-               headers = std::string(request.headers), body = std::string(request.body), left_ms] {
+               headers = std::string(request.headers), body = std::string(request.body),
+               host = std::string(request.host), left_ms] {
                 outbound_ = false;
-                connection_.send({verb, target, headers, body, left_ms},
+                connection_.send({.verb = verb,
+                                  .target = target,
+                                  .headers = headers,
+                                  .body = body,
+                                  .timeout_ms = left_ms,
+                                  .host = host},
                                  [this](const http::client_response& response) { deliver_later(response); });
               });
 }

@@ -152,7 +152,8 @@ void viewer::request_stock_segment() {
   send<&viewer::segment_answered>(
       {.target = fmt::format("{}/{}{}.m4s{}", session_.path(), track_folder(track_), next_,
                              takes_any_rendition_ ? "?rendition=any" : ""),
-       .timeout_ms = stock_timeout_ms});
+       .timeout_ms = stock_timeout_ms,
+       .host = session_.shared_host()});
 }
 
 void viewer::request_playlist() {
@@ -160,7 +161,8 @@ void viewer::request_playlist() {
   next_poll_ms_ = group_.loop().now_ms();
   send<&viewer::playlist_answered>(
       {.target = fmt::format("{}/{}live.m3u8", session_.path(), track_folder(track_)),
-       .timeout_ms = stock_timeout_ms});
+       .timeout_ms = stock_timeout_ms,
+       .host = session_.shared_host()});
 }
 
 std::unique_ptr<edge_connection> viewer::open_connection(std::string origin) {
@@ -215,6 +217,7 @@ void viewer::segment_answered(const http::client_response& response) {
   failures_ = 0;
   session_.urls().served(response.header("Touchline-Site"));
   session_.confirm(response.header("Touchline-Acked"));
+  heed_move(response);
   patient_until_ms_ = group_.loop().now_ms() + patience_of(response);
   const millis pause_ms = kind_ == player_kind::live ? pause_of(response) : 0;
   if (response.status == 200) {
@@ -264,6 +267,7 @@ void viewer::playlist_answered(const http::client_response& response) {
     return;
   }
   failures_ = 0;
+  heed_move(response);
   observer_.listed(*span, connection_->sent_wall_ms(), connection_->origin());
   const segment_number end =
       span->ended ? span->end + 1 : span->end - std::min(span->end, stock_lag_segments);
@@ -309,8 +313,16 @@ void viewer::fail_over() {
   history_.failed_over = true;
   if (kind_ == player_kind::live) {
     session_.urls().fail_over(group_.loop().now_ms());
-  } else {
+  } else if (!reconnections_) {
     session_.urls().rotate();
+  } else if (!session_.shared_host().empty()) {
+    session_.urls().move_to(observer_.join_origin(++*reconnections_));
+  }
+}
+
+void viewer::heed_move(const http::client_response& response) {
+  if (!response.header("Touchline-Move").empty()) {
+    fail_over();
   }
 }
 

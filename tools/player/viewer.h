@@ -35,6 +35,9 @@ class viewer : private hedger::owner {
   viewer(viewer_group& group, viewer_observer& observer, player_kind kind);
 
   void join(std::string_view member_token, const choice_names& names);
+  /// For a stock player, before it joins. It knows only the join's `playlist`, and after a failure can only
+  /// connect to that URL again. A shared URL leads where joins do: to each of the observer's origins in turn.
+  void use_only_playlist_url() { reconnections_ = 0; }
   /// Plays from URLs that need no join.
   void attach(const std::vector<std::string>& urls, segment_number next);
   /// With a goodbye it acknowledges all that it holds and frees its place. Either way, receipts that it has
@@ -98,6 +101,7 @@ class viewer : private hedger::owner {
   void take_segment(const http::client_response& response);
   void take_failure(const http::client_response& response);
   void fail_over();
+  void heed_move(const http::client_response& response);
   void retry();
 
   std::unique_ptr<edge_connection> open_connection(std::string origin) override;
@@ -114,7 +118,8 @@ class viewer : private hedger::owner {
   released_timeouts released_timeouts_;
   hedger hedger_;
   std::unique_ptr<edge_connection> connection_;
-  std::string detour_;  // where a stock player has been sent, for one request
+  std::string detour_;                     // where a stock player has been sent, for one request
+  std::optional<unsigned> reconnections_;  // of a player that has only one URL
   std::unique_ptr<join_request> join_;
   util::timer timer_;
   request_history history_;             // of the next segment

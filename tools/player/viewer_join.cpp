@@ -97,6 +97,12 @@ bool viewer::accept_join(std::string_view body) {
                        joined.value("sites", std::vector<std::string>()))) {
       return false;
     }
+    if (const std::string origin =
+            reconnections_ ? http::split_url(joined.at("playlist").get<std::string>()).origin : "";
+        !origin.empty() && origin != session_.origin()) {
+      session_.set_shared_host(host_of(origin));
+      session_.urls().move_to(connection_->origin());
+    }
   } catch (const util::json::exception&) {
     return false;
   }

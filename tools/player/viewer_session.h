@@ -30,6 +30,9 @@ class viewer_session {
   /// The node that the viewer is at.
   [[nodiscard]] const std::string& origin() const { return routes_.current(); }
   routes& urls() { return routes_; }
+  /// The `Host` of requests for media, if they are made under a shared URL.
+  [[nodiscard]] const std::string& shared_host() const { return shared_host_; }
+  void set_shared_host(std::string_view host) { shared_host_ = host; }
   /// Numbers each attempt at a preference change, so that one that was held up cannot replace a later one.
   void number_attempts();
 
@@ -77,6 +80,7 @@ class viewer_session {
   viewer_observer& observer_;
   routes routes_;
   std::string path_;
+  std::string shared_host_;
   std::vector<receipt> receipts_;
   std::uint64_t sender_ = 0;  // 0 if attempts are not numbered
   std::uint32_t attempts_ = 0;

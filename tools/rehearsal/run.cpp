@@ -23,6 +23,13 @@
 namespace touchline::rehearsal {
 namespace {
 
+/// Nobody looks the name up: each player goes to an edge near it, as under an anycast address.
+std::string shared_url_for(const scenario& settings) {
+  return settings.audience.one_url_share == 0 ? ""
+         : settings.network.https             ? "https://live.invalid"
+                                              : "http://live.invalid";
+}
+
 constexpr millis start_timeout_ms = 180'000;
 
 void print(const std::string& line) {
@@ -93,7 +100,8 @@ class own_cluster {
         .steppable_clocks = std::ranges::count(settings.happenings, action::clock, &happening::what) > 0,
         .cores = options.server_cores,
         .origin_cores = options.origin_cores,
-        .https = settings.network.https});
+        .https = settings.network.https,
+        .shared_url = shared_url_for(settings)});
     nodes_->wait_until_healthy(start_timeout_ms);
     share_network(settings.network, !options.no_distance);
     limit_links(settings.network.link_mbit_s);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/config/certificates.h"
+#include "http/http_client.h"
 #include "util/files.h"
 
 namespace touchline::cluster {
@@ -33,13 +34,24 @@ bool some_node_uses_own_authority(const settings_file& file) {
                              [&](const node_section& node) { return uses_own_authority(file, node); });
 }
 
-/// The host's own, and those in the public URLs of its nodes.
+/// The host's own, those in the public URLs of its nodes and, if it has an edge, those in the shared URLs.
 std::vector<std::string> names_of(const settings_file& file, const std::string& host) {
   std::vector<std::string> names{host};
+  const auto add = [&names](const std::string& name) {
+    if (std::ranges::count(names, name) == 0) {
+      names.push_back(name);
+    }
+  };
   for (const node_section& node : file.nodes) {
-    if (node.host == host && uses_own_authority(file, node) &&
-        std::ranges::count(names, file.public_host_of(node)) == 0) {
-      names.push_back(file.public_host_of(node));
+    if (node.host != host || !uses_own_authority(file, node)) {
+      continue;
+    }
+    add(file.public_host_of(node));
+    for (const site_section& site : file.sites) {
+      if (const std::string& url = file.shared_url_of(site);
+          node.role == process_role::edge && !url.empty()) {
+        add(http::endpoint_of(url).host);
+      }
     }
   }
   return names;

@@ -32,6 +32,8 @@ struct keys {
   accepted_tokens publisher_token;
   accepted_tokens operator_token;
   accepted_tokens monitor_token;  // can only read
+  accepted_tokens cdn_token;      // opens the shared route
+  std::string cdn_secret;         // signs viewers' URLs at the CDN
   std::vector<std::string> member_secrets;
   std::vector<std::string> session_keys;  // 32 bytes each: they sign session URLs and receipts
   /// 32 bytes each: content keys are stored under them. Empty in a host's copy made by 0.5.0 or earlier.

@@ -96,6 +96,10 @@ node_settings settings_for(const settings_file& file, const std::string& node_na
   settings.roster = roster_of(file);
   settings.listen = host_and_port(listen, node.port);
   settings.peer_listen = host_and_port(listen, node.peer_port);
+  settings.agent_listen = node.agent_port == 0 ? "" : host_and_port(listen, node.agent_port);
+  for (const site_section& site : file.sites) {
+    settings.shared_urls.push_back(file.shared_url_of(site));
+  }
   settings.data_dir = std::filesystem::path(file.resolve(file.data_dir)) / node.name;
   settings.keys_dir = file.resolve(file.keys_dir);
   settings.secrets =

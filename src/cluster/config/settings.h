@@ -36,6 +36,13 @@ struct geo_settings {
   std::string country_header;
 };
 
+/// A cache in front of the shared route.
+struct cdn_settings {
+  std::string url;  // empty if there is none
+  std::string carries = "overflow";
+  std::string signing = "md5";
+};
+
 struct etcd_access {
   std::vector<std::string> endpoints;  // https://host:port, this origin's own member first
   std::string ca_file;
@@ -65,6 +72,11 @@ struct node_settings {
   cluster_map roster;
   std::string listen;       // host:port for HTTP, or for an etcd member's clients
   std::string peer_listen;  // host:port for other nodes
+  /// host:port for a load balancer's agent checks, or empty.
+  std::string agent_listen;
+  /// One for each site of the roster, which is empty if that site has none.
+  std::vector<std::string> shared_urls;
+  cdn_settings cdn;
   std::filesystem::path data_dir;
   std::filesystem::path keys_dir;
   keys secrets;  // replaced in place when they are rotated

@@ -32,6 +32,7 @@ class checker {
   explicit checker(const settings_file& file) : file_(file) {}
 
   void run() {
+    check_shared_url(file_.shared_url, 0);
     for (const site_section& site : file_.sites) {
       check_site(site);
     }
@@ -62,6 +63,19 @@ class checker {
             "'{}' cannot name a site; use letters, digits, dots, dashes and underscores", site.name);
     require(machines_.emplace(site.name, 0).second, site.line, "two sites are called '{}'; rename one",
             site.name);
+    check_shared_url(site.shared_url, site.line);
+  }
+
+  void check_shared_url(const std::string& url, std::uint32_t line) const {
+    if (url.empty()) {
+      return;
+    }
+    require(is_origin_url(url), line,
+            "shared_url '{}' must be like https://live.example.com, with no path or final slash", url);
+    for (const node_section& node : file_.nodes) {
+      require(file_.url_of(node) != url, line,
+              "shared_url '{}' is the URL of '{}' alone; give it a name of its own", url, node.name);
+    }
   }
 
   void check_name(const node_section& node) {
@@ -96,7 +110,13 @@ class checker {
   }
 
   void check_ports(const node_section& node) {
-    for (const std::uint16_t port : {node.port, node.peer_port}) {
+    std::vector<std::uint16_t> ports{node.port, node.peer_port};
+    if (node.agent_port != 0) {
+      require(node.role == process_role::edge, node.line,
+              "only edges have an agent_port; take it out of '{}'", node.name);
+      ports.push_back(node.agent_port);
+    }
+    for (const std::uint16_t port : ports) {
       require(port != 0, node.line, "the ports of '{}' must be from 1 to 65535", node.name);
       const auto [holder, added] = ports_.emplace(std::pair(std::string_view(node.host), port), node.name);
       require(added, node.line, "port {} on {} already belongs to '{}'; choose another", port, node.host,

@@ -19,6 +19,7 @@ struct site_section {
   std::uint32_t id = 0;
   double x = 0;
   double y = 0;
+  std::string shared_url;
   std::uint32_t line = 0;
 };
 
@@ -31,6 +32,7 @@ struct node_section {
   std::string host = "127.0.0.1";
   std::uint16_t port = 0;
   std::uint16_t peer_port = 0;
+  std::uint16_t agent_port = 0;
   std::string public_url;
   std::string listen;
   std::uint32_t capacity = 0;
@@ -60,6 +62,7 @@ struct settings_file {
   std::uint32_t threads = 0;
   bool pin_edges = false;
   std::uint32_t burst_mbit_s = 0;
+  std::string shared_url;
   bool https = false;
   std::string certificate_file;
   std::string key_file;
@@ -68,6 +71,7 @@ struct settings_file {
   std::uint32_t origin_rtt_ms = 0;
   sign_in_settings sign_in;
   geo_settings geo;
+  cdn_settings cdn;
   etcd_section etcd;
   std::vector<site_section> sites;
   std::vector<node_section> nodes;
@@ -78,6 +82,10 @@ struct settings_file {
   /// Where clients reach the node.
   [[nodiscard]] std::string url_of(const node_section& node) const;
   [[nodiscard]] std::string public_host_of(const node_section& node) const;
+  /// Empty if it has none.
+  [[nodiscard]] const std::string& shared_url_of(const site_section& site) const {
+    return site.shared_url.empty() ? shared_url : site.shared_url;
+  }
 };
 
 /// Throws std::runtime_error: "FILE:LINE: cause and mend".

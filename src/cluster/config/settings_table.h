@@ -34,6 +34,8 @@ constexpr auto top_settings = std::to_array<setting<settings_file>>({
      "Keeps each edge to its own share of the host's cores. Quicker if each has a whole core to itself."},
     {"burst_mbit_s", &settings_file::burst_mbit_s, "Mbit/s",
      "Caps the pace of an edge's responses. With 0 the edge finds the pace by itself."},
+    {"shared_url", &settings_file::shared_url, "URL",
+     "Leads to any ready edge: a load balancer, an anycast address or a name with several addresses."},
     {"https", &settings_file::https, "",
      "Nodes with no certificate_file serve HTTPS under the cluster's own authority, keys/ca.pem."},
     {"certificate_file", &settings_file::certificate_file, "path",
@@ -93,6 +95,8 @@ constexpr auto site_settings = std::to_array<setting<site_section>>({
     {"x", &site_section::x, "ms",
      "A place on a plane, where the distance between sites is their round trip."},
     {"y", &site_section::y, "ms", "The other coordinate."},
+    {"shared_url", &site_section::shared_url, "URL",
+     "Replaces the value at the top of the file, for viewers who are placed in this site."},
 });
 
 constexpr auto node_settings_table = std::to_array<setting<node_section>>({
@@ -107,6 +111,8 @@ constexpr auto node_settings_table = std::to_array<setting<node_section>>({
     {"port", &node_section::port, "port", "For viewers, publishers and operators, or for etcd's clients.",
      true},
     {"peer_port", &node_section::peer_port, "port", "For other nodes.", true},
+    {"agent_port", &node_section::agent_port, "port",
+     "Where an edge tells HAProxy's agent check how much it can take. With 0 it does not."},
     {"public_url", &node_section::public_url, "URL",
      "Where clients reach this node, and no other. If empty, its host and port."},
     {"listen", &node_section::listen, "IP address", "Replaces the value at the top of the file."},

@@ -12,7 +12,7 @@ delivery_core::delivery_core(const delivery_context& context)
       takes_viewers_(context.takes_viewers),
       painter_(context.painter),
       health_(context.clock, context.peers, context.view, context.gossip),
-      urls_(context.view, context.signer),
+      urls_(context.view, context.signer, context.shared_urls),
       viewers_(context.clock, context.sessions),
       screens_(context.clock, context.sessions, viewers_, context.feed),
       load_(context.clock, context.view, context.link, viewers_, renditions_),

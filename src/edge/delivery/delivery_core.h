@@ -27,6 +27,7 @@ struct delivery_context {
   std::function<void(millis)> on_wait;
   std::function<bool()> takes_viewers = [] { return true; };
   const render::painter_check* painter = nullptr;
+  std::vector<std::string> shared_urls;
 };
 
 class delivery_core final : placement::viewer_host {

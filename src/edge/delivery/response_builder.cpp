@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "edge/balancing.h"
 #include "overlay/compositor.h"
 #include "overlay/input/catalogue.h"
 
@@ -32,7 +33,8 @@ std::string preferences_json(const feed::match& match, const sessions::preferenc
 }
 
 response_builder::response_builder(const edge_context& edge)
-    : signer_(edge.signer),
+    : view_(edge.view),
+      signer_(edge.signer),
       sessions_(edge.sessions),
       common_headers_(fmt::format("{}Touchline-Site: {}\r\n", http::no_store,
                                   edge.urls.sites_of({edge.view.self()}).at(0))) {}
@@ -74,7 +76,7 @@ http::response response_builder::segment(const viewer_slot& viewer, const feed::
   headers_ += "Touchline-Arrived: ";
   append_number(headers_, held.arrived_ms);
   headers_ += "\r\n";
-  append_confirmed(viewer);
+  append_notices(viewer);
   return {.content_type = "video/mp4",
           .headers = headers_,
           .body = box_,
@@ -91,13 +93,13 @@ void response_builder::add_header(http::response& answer, std::string_view name,
 
 http::response response_builder::audio(const viewer_slot& viewer) {
   headers_ = common_headers_;
-  append_confirmed(viewer);
+  append_notices(viewer);
   return {.content_type = "audio/mp4", .headers = headers_, .read_next_promptly = !viewer.place.movable};
 }
 
 http::response response_builder::nothing_yet(const viewer_slot& viewer) {
   headers_ = common_headers_;
-  append_confirmed(viewer);
+  append_notices(viewer);
   return {.status = 204, .headers = headers_, .read_next_promptly = viewer.told_to_retry};
 }
 
@@ -112,7 +114,10 @@ const std::string& response_builder::choice_members(const feed::match& match, co
   return text;
 }
 
-void response_builder::append_confirmed(const viewer_slot& viewer) {
+void response_builder::append_notices(const viewer_slot& viewer) {
+  if (viewer.by_shared_url && view_.leaving()) {
+    headers_ += move_on_headers;
+  }
   confirmed_.clear();
   sessions_.take_confirmed(viewer.lease, confirmed_);
   // A receipt whose confirmation does not fit is repeated by the player, and confirmed then.

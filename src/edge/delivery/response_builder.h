@@ -38,8 +38,10 @@ class response_builder {
 
  private:
   const std::string& choice_members(const feed::match& match, combination choice);
-  void append_confirmed(const viewer_slot& viewer);
+  /// The receipts that have been confirmed, and whether to move.
+  void append_notices(const viewer_slot& viewer);
 
+  const cluster::map_view& view_;
   const auth::credentials& signer_;
   sessions::session_store& sessions_;
   absl::flat_hash_map<std::pair<match_id, combination>, std::string> choice_members_;

@@ -3,6 +3,7 @@
 #include <absl/hash/hash.h>
 #include <fmt/format.h>
 
+#include "edge/balancing.h"
 #include "model/tunables.h"
 
 namespace touchline::edge {
@@ -93,7 +94,13 @@ viewer_slot* segment_admission::admit(const session_request& request, segment_nu
   } else if (number >= request.match.next() || !viewer->place.movable) {  // a move waits for the live edge
     elsewhere = viewer->moving_to;
   }
-  if (elsewhere && edge_.view.knows(*elsewhere)) {
+  const bool by_shared_url = !edge_.urls.shared_url_of(request.http).empty();
+  if (elsewhere && by_shared_url && viewer == nullptr && !edge_.view.leaving()) {
+    placed_elsewhere_.Increment();
+    refuse_newcomer(request.reply);
+    return nullptr;
+  }
+  if (elsewhere && !by_shared_url && edge_.view.knows(*elsewhere)) {
     placed_elsewhere_.Increment();
     // A move has a place reserved, and a stock player asks with no query. The rest go by hints.
     const std::string_view query = request.http.query;
@@ -115,7 +122,9 @@ viewer_slot* segment_admission::admit(const session_request& request, segment_nu
   }
   viewer->heard_ms = edge_.clock.now_ms();
   edge_.sessions.note_fetch(viewer->lease);
-  viewer->place.movable = !viewer->uses_playlist && (viewer->place.movable || request.http.parameter("wait"));
+  viewer->by_shared_url = by_shared_url;
+  viewer->place.movable =
+      !viewer->uses_playlist && !by_shared_url && (viewer->place.movable || request.http.parameter("wait"));
   return viewer;
 }
 

@@ -20,7 +20,7 @@ class segment_admission {
   /// True if the request is a hedge that is not to be served yet. It is then answered "stay" at that
   /// machine's next keepalive, or handed to `retry` if none comes.
   bool hold_hedge(const session_request& request, std::function<void(const session_request&)> retry);
-  /// The viewer's slot, which is made if need be. Null if the viewer has been redirected.
+  /// The viewer's slot, which is made if need be. Null if the viewer has been redirected or refused.
   viewer_slot* admit(const session_request& request, segment_number number, std::uint16_t part,
                      bool redirected);
 

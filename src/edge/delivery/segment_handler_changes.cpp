@@ -70,7 +70,7 @@ void segment_handler::for_each_early(absl::FunctionRef<void(id, const segment_re
 void segment_handler::redirect_now(viewer_slot& viewer) {
   const id which = viewer.newest_request;
   const segment_request* request = held_.find(which);
-  if (request == nullptr || request->segment_exists() || !viewer.moving_to ||
+  if (request == nullptr || request->segment_exists() || !viewer.moving_to || viewer.by_shared_url ||
       !edge_.view.knows(*viewer.moving_to)) {
     return;
   }

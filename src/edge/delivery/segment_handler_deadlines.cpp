@@ -63,7 +63,8 @@ void segment_handler::on_lease_timeout(id which) {
     refuse_cut_off(which);
     return;
   }
-  // Replicas that are heard from are taken to be only slow, for as long as video may be delayed.
+  // Replicas that are heard from are taken to be only slow, for as long as video may be delayed. Another
+  // machine would find them as slow, and start its wait anew.
   const bool outage = edge_.sessions.replicas_silent(request.viewer->lease) ||
                       edge_.clock.now_ms() - request.viewer->lease_wanted_ms >= promised_ms;
   // In an outage, a viewer at the live edge now needs video more than another try. Much later it is behind
@@ -71,7 +72,7 @@ void segment_handler::on_lease_timeout(id which) {
   const millis age_ms = request.age_ms(edge_.clock.now_ms());
   const bool no_time = outage && age_ms > tune::render_deadline_ms() - tune::lease_timeout_ms() &&
                        age_ms < 2 * segment_period_ms;
-  if (!no_time && redirect_for_lease(request)) {
+  if (outage && !no_time && redirect_for_lease(request)) {
     finish(which);
   } else if (edge_.clock.now_ms() - started_ms_ < starting_ms) {
     refuse_cut_off(which);
@@ -88,7 +89,15 @@ void segment_handler::on_lease_timeout(id which) {
 
 bool segment_handler::redirect_for_lease(const segment_request& request) {
   const session_claims session = request.viewer->place.session;
-  const auto other = request.hops < max_hops ? edge_.placement.alternative(session) : std::nullopt;
+  const bool may_redirect = request.hops < max_hops && !request.viewer->by_shared_url;
+  // A replica that does not answer may be frozen, and would hold the viewer's request with no video. It is
+  // only cut off from this machine if the origins have had time to call it dead, and have not.
+  const auto may_be_frozen = [this](node_id replica) {
+    const millis silent_ms = edge_.sessions.unanswered_ms(replica);
+    return silent_ms > tune::lease_timeout_ms() / 2 &&
+           silent_ms < cluster::dead_after_ms + 2 * segment_period_ms;
+  };
+  const auto other = may_redirect ? edge_.placement.alternative(session, may_be_frozen) : std::nullopt;
   if (!other || !edge_.view.knows(*other)) {
     return false;
   }

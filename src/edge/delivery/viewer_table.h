@@ -32,6 +32,7 @@ struct viewer_slot {
   bool connected = false;  // until then it is only a reservation
   bool arriving = false;   // it has just joined, and its first request is expected
   bool uses_playlist = false;
+  bool by_shared_url = false;  // its last request came that way, so it is not to be redirected
   bool quorum_lost = false;    // its replicas could not be reached when last asked
   bool redirect_due = false;   // it got plain for want of a lease, with no time to try another machine
   bool told_to_retry = false;  // its last answer was a 204 for a segment that existed

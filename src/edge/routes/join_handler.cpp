@@ -225,7 +225,8 @@ void join_handler::welcome(const pending_join& join, const feed::match& match) {
       fmt::format(
           R"({{"session":"{}","next_segment":{},"urls":{},"sites":{},"playlist":{},"preferences":{}}})",
           session_text(join.claims.session), newest(match), util::dump(urls),
-          util::dump(edge_.urls.sites_of(route)), util::dump(urls.at(0) + "/master.m3u8"),
+          util::dump(edge_.urls.sites_of(route)),
+          util::dump(edge_.urls.entry(join.claims, join.machine) + "/master.m3u8"),
           preferences_json(match, {0, join.claims.first_choice})),
       http::no_store);
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "admin/numbers.h"
+#include "edge/balancing.h"
 #include "edge/delivery/availability.h"
 #include "edge/routes/join_handler.h"
 #include "edge/routes/match_lookup.h"
@@ -85,19 +86,24 @@ void playlist_handler::find_choice(const session_claims& session, const feed::ma
 void playlist_handler::master(const session_request& request) {
   mark_stock_player(request);
   const feed::match& match = request.match;
-  hold_until(
-      match, 0, std::nullopt, request.reply,
-      [this, &match, player = quirks_of(request.http), session = request.session, reply = request.reply] {
-        find_choice(session, match, [=, this, &match](combination choice) {
-          send_master(reply, session, match, player, choice);
-        });
-      });
+  hold_until(match, 0, std::nullopt, request.reply,
+             [this, &match, player = quirks_of(request.http), session = request.session,
+              reply = request.reply, shared_url = edge_.urls.shared_url_of(request.http)] {
+               find_choice(session, match, [=, this, &match](combination choice) {
+                 send_master(reply, session, match, player, shared_url, choice);
+               });
+             });
 }
 
 void playlist_handler::send_master(const http::response_handle& reply, const session_claims& session,
-                                   const feed::match& match, player_quirks player, combination choice) {
+                                   const feed::match& match, player_quirks player,
+                                   std::string_view shared_url, combination choice) {
   auto urls = edge_.urls.on(session, edge_.placement.route(session, edge_.view.self()));
-  if (urls.size() > 1 && player.takes_one_url) {
+  if (!shared_url.empty()) {
+    urls.insert(urls.begin(), edge_.urls.under(shared_url, session));
+  }
+  // Only a page's script is known to leave the other entries alone until it needs them.
+  if (urls.size() > 1 && (player.takes_one_url || (!shared_url.empty() && !player.in_page))) {
     urls.resize(1);
   }
   // hls.js shuns an entry for five minutes once it has failed, and stops when none is left.
@@ -150,8 +156,10 @@ void playlist_handler::live(const session_request& request) {
         is_out_of_reach);
     return;
   }
+  const bool move_on =
+      !edge_.urls.shared_url_of(request.http).empty() && should_move_on(edge_, request.session);
   hold_until(match, *wanted, part, request.reply,
-             [this, &match, listed, reply = request.reply] { send(reply, match, listed); });
+             [this, &match, listed, move_on, reply = request.reply] { send(reply, match, listed, move_on); });
 }
 
 void playlist_handler::hold_until(const feed::match& match, std::uint64_t segment,
@@ -214,8 +222,8 @@ void playlist_handler::match_changed(const feed::match& match) {
   playlists_.erase(match.info.id());
 }
 
-void playlist_handler::send(const http::response_handle& reply, const feed::match& match,
-                            const form& wanted) {
+void playlist_handler::send(const http::response_handle& reply, const feed::match& match, const form& wanted,
+                            bool move_on) {
   const auto count_from = [&](std::uint64_t first) -> std::size_t {
     return first < match.next() ? std::min<std::size_t>(match.next() - first, match.seals.size()) : 1;
   };
@@ -231,9 +239,9 @@ void playlist_handler::send(const http::response_handle& reply, const feed::matc
         manifest::list_segments(match, {wanted.track, stand_in, most, least}), wanted.alternative));
   }
   const cluster::node_entry& self = edge_.view.node(edge_.view.self());
-  const std::string headers =
-      fmt::format("{}Touchline-Node: {}\r\nTouchline-Site: {}\r\n", http::no_store, self.name(),
-                  edge_.view.map().sites(static_cast<int>(self.site())).name());
+  const std::string headers = fmt::format(
+      "{}Touchline-Node: {}\r\nTouchline-Site: {}\r\n{}", http::no_store, self.name(),
+      edge_.view.map().sites(static_cast<int>(self.site())).name(), move_on ? move_on_headers : "");
   reply.respond(
       {.content_type = playlist_type, .headers = headers, .tail = text, .read_next_promptly = true});
 }

@@ -33,8 +33,9 @@ class playlist_handler {
   void hold_until(const feed::match& match, std::uint64_t segment, std::optional<std::uint64_t> part,
                   const http::response_handle& reply, std::function<void()> answer);
   void send_master(const http::response_handle& reply, const session_claims& session,
-                   const feed::match& match, player_quirks player, combination choice);
-  void send(const http::response_handle& reply, const feed::match& match, const form& wanted);
+                   const feed::match& match, player_quirks player, std::string_view shared_url,
+                   combination choice);
+  void send(const http::response_handle& reply, const feed::match& match, const form& wanted, bool move_on);
   /// Gives the viewer's present choice, or the last that is known here if its replicas do not answer.
   void find_choice(const session_claims& session, const feed::match& match,
                    std::function<void(combination)> done) const;

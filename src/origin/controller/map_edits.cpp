@@ -9,6 +9,7 @@
 
 #include "cluster/map_check.h"
 #include "cluster/map_view.h"
+#include "cluster/peer_health.h"
 #include "cluster/regions.h"
 #include "cluster/revocations.h"
 #include "sessions/model/quorum.h"
@@ -246,7 +247,7 @@ void update_liveness(cluster::cluster_map& map, const silence_of& silence_ms, mi
     if (silent_ms && *silent_ms <= returned_within_ms) {
       set_condition(node, node.state(), false);
       node.clear_unstarted();
-    } else if (std::min(silent_ms.value_or(watched_ms), watched_ms) >= dead_after_ms) {
+    } else if (std::min(silent_ms.value_or(watched_ms), watched_ms) >= cluster::dead_after_ms) {
       set_condition(node, node.state(), true);
     }
   }

@@ -12,8 +12,6 @@
 
 namespace touchline::origin {
 
-constexpr millis dead_after_ms = 20'000;
-
 /// Why a change was not made: an HTTP status, then the cause and the mend. The map is left as it was.
 struct map_refusal {
   int status = 0;

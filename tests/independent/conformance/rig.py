@@ -44,7 +44,13 @@ def shared_cluster() -> Cluster:
     folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
     stack.enter_context(
         launch.up(
-            program(), folder, "--sites=3", "--machines=2", "--no-feed", f"--port={launch.reserve_ports()}"
+            program(),
+            folder,
+            "--sites=3",
+            "--machines=2",
+            "--no-feed",
+            "--no-balancer",
+            f"--port={launch.reserve_ports()}",
         )
     )
     return Cluster(folder)

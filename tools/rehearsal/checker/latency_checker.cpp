@@ -18,7 +18,7 @@ bool is_due(const viewer_record& who, const wire::segment& published) {
 }
 
 timing timed_apart(behaviour kind) {
-  return kind == behaviour::stock ? timing::stock : timing::slow;
+  return uses_playlist(kind) ? timing::stock : timing::slow;
 }
 
 std::optional<shortfall> shortfall_of(const response_record& response, outcome got, bool in_time) {
@@ -61,7 +61,7 @@ std::string describe_misses(const response_record& response, millis from_ms, con
 }  // namespace
 
 std::string describe(const response_record& response, const name_table& names, const match_facts& facts) {
-  constexpr std::array behaviours = {"", "stock ", "slow "};
+  constexpr std::array behaviours = {"", "stock ", "slow ", "one-URL "};
   return fmt::format("segment {} from {} at {:.3f} s, {}session {}", response.number,
                      names.name(response.node),
                      static_cast<double>(response.received_ms - facts.start_ms()) / 1000,
@@ -101,7 +101,7 @@ void latency_checker::time_response(const response_record& response, outcome got
 }
 
 millis latency_checker::expected_request_ms(const viewer_record& who, const wire::segment& published) const {
-  if (who.kind != behaviour::stock) {
+  if (!uses_playlist(who.kind)) {
     return std::max(published.published_ms(), who.joined_ms);
   }
   const wire::segment* listed = facts_.segment(published.number() + player::stock_lag_segments);

@@ -43,7 +43,9 @@ void track_fetcher::send(const std::string& origin) {
     return;
   }
   open(connection_, origin);
-  connection_->send({.target = session_.path() + "/" + waiting_.front().file, .timeout_ms = timeout_ms},
+  connection_->send({.target = session_.path() + "/" + waiting_.front().file,
+                     .timeout_ms = timeout_ms,
+                     .host = session_.shared_host()},
                     [this](const http::client_response& response) { on_response(response); });
   timer_.once(silence_ms, [this] { hedge(); });
 }
@@ -55,12 +57,13 @@ void track_fetcher::hedge() {
   open(hedge_, next == first ? after(first) : next);
   const std::string target =
       fmt::format("{}/{}?hedge=1&from={}", session_.path(), waiting_.front().file, player::host_of(first));
-  hedge_->send({.target = target, .timeout_ms = timeout_ms}, [this](const http::client_response& response) {
-    if (is_final(response.status) || response.status == 307) {
-      connection_ = std::move(hedge_);
-      on_response(response);
-    }
-  });
+  hedge_->send({.target = target, .timeout_ms = timeout_ms, .host = session_.shared_host()},
+               [this](const http::client_response& response) {
+                 if (is_final(response.status) || response.status == 307) {
+                   connection_ = std::move(hedge_);
+                   on_response(response);
+                 }
+               });
   timer_.once(silence_ms, [this] { hedge(); });
 }
 

@@ -13,7 +13,7 @@ namespace {
 constexpr millis join_deadline_ms = 1000;
 
 player::player_kind kind_of(behaviour kind, bool released) {
-  if (kind == behaviour::stock) {
+  if (uses_playlist(kind)) {
     return player::player_kind::stock;
   }
   return released ? player::player_kind::released : player::player_kind::live;
@@ -33,7 +33,7 @@ std::uint64_t wire_bytes(const player::segment_parts& body) {
 
 behaviour virtual_viewer::draw_behaviour(const viewer_context& shared, rng own) {
   const behaviour drawn = shared.population.draw_behaviour(own);
-  return shared.peer && drawn == behaviour::stock ? behaviour::live : drawn;
+  return shared.peer && uses_playlist(drawn) ? behaviour::live : drawn;
 }
 
 combination virtual_viewer::first_choice(const viewer_context& shared, site_id nearest, const rng& own) {
@@ -64,6 +64,9 @@ millis virtual_viewer::arrive() {
   record_.first_join_sent_ms = record_.join_sent_ms = context_.time.now_ms();
   if (!context_.settings.ladder.rungs.empty()) {
     choose_rendition(rng_.fork(renditions));
+  }
+  if (record_.kind == behaviour::one_url) {
+    viewer_.use_only_playlist_url();
   }
   if (context_.peer) {
     const segment_number published = context_.facts.segment_count();
@@ -332,7 +335,7 @@ void virtual_viewer::undelivered(segment_number number, int status, std::string_
     report_finding(topic::sequence, origin,
                    status == 200 ? "its playlist does not list consecutive segments"
                                  : fmt::format("segment {} got {}", number, status));
-  } else if (status != 0 && status != 307 && status != 503) {
+  } else if (status != 0 && (status != 307 || record_.kind == behaviour::one_url) && status != 503) {
     report_finding(topic::error, origin, fmt::format("segment {} got {}", number, status));
   }
 }

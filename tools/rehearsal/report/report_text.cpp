@@ -102,6 +102,7 @@ util::json scenario_json(const scenario& settings) {
             {"other_device_share", population.other_device_share},
             {"leaves_per_hour", population.leaves_per_hour},
             {"playlist_share", population.playlist_share},
+            {"one_url_share", population.one_url_share},
             {"slow_share", population.slow_share},
             {"repeat_ack_share", population.repeat_ack_share}}},
           {"happening", list}};

@@ -52,6 +52,9 @@ behaviour audience::draw_behaviour(rng& from) const {
   if (drawn < settings_.audience.playlist_share) {
     return behaviour::stock;
   }
+  if (drawn >= 1 - settings_.audience.one_url_share) {
+    return behaviour::one_url;
+  }
   return drawn < settings_.audience.playlist_share + settings_.audience.slow_share ? behaviour::slow
                                                                                    : behaviour::live;
 }

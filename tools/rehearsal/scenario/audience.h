@@ -11,7 +11,11 @@
 
 namespace touchline::rehearsal {
 
-enum class behaviour : std::uint8_t { live, stock, slow };
+enum class behaviour : std::uint8_t { live, stock, slow, one_url };
+
+constexpr bool uses_playlist(behaviour kind) {
+  return kind == behaviour::stock || kind == behaviour::one_url;
+}
 
 class audience {
  public:

@@ -55,6 +55,7 @@ struct audience_settings {
   double other_device_share = 0.1;
   double leaves_per_hour = 1;
   double playlist_share = 0;
+  double one_url_share = 0;
   double slow_share = 0;
   double repeat_ack_share = 0.01;
 };

@@ -1,0 +1,44 @@
+#include "edge/balancing.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "io/listener.h"
+
+namespace touchline::edge {
+
+void refuse_newcomer(const http::response_handle& reply) {
+  reply.problem(503, "This machine is full, and another has room. Ask again on a new connection.",
+                fmt::format("Retry-After: 1\r\n{}", move_on_headers));
+}
+
+bool should_move_on(const edge_context& edge, const session_claims& session) {
+  if (edge.view.leaving()) {
+    return true;
+  }
+  // By lot, so that about as many are asked as there are too many, however long they take to go.
+  const std::uint32_t watching = edge.viewers.watching();
+  return watching > edge.placement.limit() && session.session.random % watching >= edge.placement.limit() &&
+         edge.placement.relief(session).has_value();
+}
+
+std::uint32_t balancer_weight(const edge_context& edge) {
+  const std::uint64_t limit = edge.placement.limit();
+  const std::uint64_t room = limit - std::min<std::uint64_t>(limit, edge.viewers.count());
+  return std::clamp<std::uint64_t>(100 * room / std::max(edge.placement.capacity(), 1U), 1, 100);
+}
+
+balancer_agent::balancer_agent(io::loop& loop, const std::string& host_and_port,
+                               std::function<std::uint32_t()> weight)
+    : listener_(std::make_unique<io::listener>(
+          loop, util::priority::reads, host_and_port,
+          [weight = std::move(weight)](io::unique_fd socket, bool /*out_of_files*/) {
+            // A new socket has room for one line. If its caller has gone, the next check will do.
+            const std::string line = fmt::format("{}%\n", weight());
+            static_cast<void>(send(socket.get(), line.data(), line.size(), MSG_NOSIGNAL));
+          })) {}
+
+balancer_agent::~balancer_agent() = default;
+
+}  // namespace touchline::edge

@@ -1,0 +1,23 @@
+"""HAProxy, with the settings that the project ships."""
+import subprocess
+from contextlib import ExitStack
+from pathlib import Path
+
+from takeover.processes import start
+
+_SETTINGS = Path(__file__).parents[2] / "packaging/haproxy.cfg"
+
+
+def start_haproxy(stack: ExitStack, program: Path, cluster: Path, bind: str) -> Path:
+    """Returns its log, which has a line for each request."""
+    servers = subprocess.check_output([program, "haproxy", "--cluster", cluster], text=True)
+    settings = _SETTINGS.read_text().replace(":443 ssl crt /etc/haproxy/live.pem", bind)
+    settings = settings.replace("\nglobal\n", "\nglobal\n  log stdout format raw local0\n  nbthread 2\n")
+    settings = settings.replace("\ndefaults\n", "\ndefaults\n  log global\n  option httplog\n")
+    (cluster / "haproxy.cfg").write_text(settings + servers)
+    log = cluster / "logs/haproxy.log"
+    output = stack.enter_context(log.open("wb"))
+    start(
+        stack, ["/usr/sbin/haproxy", "-db", "-f", str(cluster / "haproxy.cfg")], stdout=output, stderr=output
+    )
+    return log

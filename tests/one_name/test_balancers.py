@@ -1,0 +1,67 @@
+"""A player that knows only the shared URL never meets an error or a redirect."""
+import os
+import signal
+import socket
+import subprocess
+import unittest
+from contextlib import closing
+from urllib.parse import urlsplit
+
+from encoder.rig import frozen, until
+
+from .haproxy import start_haproxy
+from .rig import PlayingRig, StockPlayer, is_ok, listed
+
+_CAPACITY = 10
+
+
+class Balancers(unittest.TestCase):
+    def survive_each_loss(self, rig: PlayingRig) -> None:
+        player = StockPlayer(rig, rig.enter("ann")["playlist"])
+        first = player.site()
+        self.assertEqual({player.site() for _ in range(10)}, {first})
+        with frozen(*rig.cluster.sites[first]):
+            second = player.site()
+            self.assertNotEqual(second, first)
+        until(lambda: rig.get(rig.cluster.sites[first][0].url + "/readyz"), is_ok)
+
+        drain = subprocess.Popen([rig.program, "drain", "--cluster", rig.folder, second])
+        rig.callback(drain.wait)
+        rig.callback(drain.kill)
+        third = until(player.site, lambda site: site != second)
+        os.kill(rig.cluster.sites[third][0].pid, signal.SIGKILL)
+        until(
+            player.site, lambda site: site not in (second, third)
+        )  # the drained one serves until its check fails
+
+    def test_the_balancer_of_up(self) -> None:
+        self.survive_each_loss(self.enterContext(PlayingRig("--sites=5")))
+
+    def test_haproxy(self) -> None:
+        rig = self.enterContext(PlayingRig(f"--sites=5 --capacity={_CAPACITY} --shared-url={{url}}"))
+        start_haproxy(rig, rig.program, rig.folder, urlsplit(rig.spare_url).netloc)
+        self.fill_one_edge(rig)
+        self.survive_each_loss(rig)
+
+    def fill_one_edge(self, rig: PlayingRig) -> None:
+        """As a name with several addresses might."""
+        edge, other = rig.cluster.edges[:2]
+        host = {"Host": urlsplit(rig.spare_url).netloc}
+        playlists = [rig.enter(f"member-{index}", other.url)["playlist"] for index in range(3 * _CAPACITY)]
+        self.assertTrue(all(each.startswith(rig.spare_url + "/v1/s/") for each in playlists))
+        sessions = [edge.url + urlsplit(each).path.removesuffix("master.m3u8") for each in playlists]
+        newest = until(lambda: listed(rig.get(sessions[0] + "live.m3u8", **host)))[-1]
+        answers = [rig.get(each + newest, **host) for each in sessions]
+        self.assertEqual({each.status for each in answers}, {200, 503})
+        self.assertLessEqual(sum(map(is_ok, answers)), 2 * _CAPACITY)
+
+        self.assertEqual(rig.get(edge.url + "/readyz").headers["X-Load-Balancing-Endpoint-Weight"], "1")
+        agent_port = max(node.port for node in rig.cluster.nodes) + 2
+        with closing(socket.create_connection(("127.0.0.1", agent_port))) as agent:
+            self.assertEqual(agent.recv(100), b"1%\n")
+        asked_to_move = until(
+            lambda: sum("Touchline-Move" in rig.get(each + "live.m3u8", **host).headers for each in sessions)
+        )
+        self.assertLess(asked_to_move, len(sessions))
+        for each in playlists:
+            StockPlayer(rig, each).play()
