@@ -4,6 +4,7 @@
 #include "media/slate.h"
 #include "support/ffmpeg.h"
 #include "support/jwt.h"
+#include "support/program.h"
 #include "support/running_cluster.h"
 
 namespace touchline::testing {
@@ -102,6 +103,25 @@ TEST_F(Rights, black_out_a_country_in_mid_match_through_a_lost_site_until_they_a
   EXPECT_EQ(cluster.operate("origin1", "/v1/matches/final/rights").body, R"({"deny":[]})");
   cluster.publish_segment("final", 3, video.segments[3], start_ms + 6000);
   expect_match(get(by_claim, 3), 3);
+}
+
+TEST_F(Rights, come_back_with_a_backup) {
+  const std::filesystem::path folder = cluster.dir() / "backup";
+  ASSERT_THAT(run_program({"rights", "final", "--cluster", cluster.dir(), "--deny", "se,US"}).output,
+              HasSubstr("everywhere but in SE, US"));
+  ASSERT_EQ(run_program({"backup", "--cluster", cluster.dir(), folder}).status, 0);
+  ASSERT_EQ(run_program({"rights", "final", "--cluster", cluster.dir(), "--everywhere"}).status, 0);
+  const std::vector<ctl::node_record> nodes = cluster.file().nodes;
+  for (const ctl::node_record& node : nodes) {
+    cluster.kill(node.name);
+  }
+  ASSERT_EQ(run_program({"restore", "--settings", cluster.file().settings_file, folder}).status, 0);
+  for (const ctl::node_record& node : nodes) {
+    cluster.restart(node.name);
+  }
+  cluster.wait_until_healthy();
+  EXPECT_EQ(join({{"country", "SE"}}).status, 403);
+  EXPECT_EQ(join({{"country", "GB"}}).status, 201);
 }
 
 TEST_F(Rights, a_screens_claim_replaces_the_limit_on_sessions) {

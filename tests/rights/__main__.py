@@ -76,7 +76,9 @@ def _judge(player: Player, blacked_out: tuple[float, float], frames: range) -> l
 
 
 def _play(rig: PlainRig, stack: ExitStack, options: argparse.Namespace) -> list[str]:
-    match = rig.create_match(CATALOGUE | {"languages": ["en", "es"]} | json.loads(options.catalogue))
+    match = rig.create_match(
+        CATALOGUE | {"languages": ["en", "es"], "compositor": "pixels"} | json.loads(options.catalogue)
+    )
     name, edges = match.rsplit("/", 1)[1], rig.cluster.edges
     cluster = ["--cluster", str(rig.folder / "cluster")]
 
@@ -132,9 +134,7 @@ def main() -> None:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("program", type=lambda path: Path(path).resolve())
-    parser.add_argument(
-        "--catalogue", default='{"compositor": "pixels"}', help="more of the match's catalogue"
-    )
+    parser.add_argument("--catalogue", default="{}", help="more of the match's catalogue")
     parser.add_argument(
         "--ingest", default="", help="more options for the encoder, as in --ingest='--parts 4'"
     )
