@@ -9,6 +9,7 @@
 
 import { BufferedSegments } from "./buffered.js";
 import { changeCommentary, soundControllerFor } from "./commentary.js";
+import { licensing } from "./licences.js";
 import { hasEnded } from "./playlist.js";
 import { Refusal, sleep } from "./routes.js";
 
@@ -231,6 +232,7 @@ export function play({ Hls, video, session, onSegment, onError, config }) {
     ...SETTINGS,
     audioStreamController: soundControllerFor(Hls),
     ...config,
+    ...licensing(session, config),
     loader: loaderFor(
       (path, signal) => read(hls, session, path, signal),
       (refused) => (refusal = refused),

@@ -12,7 +12,7 @@ const END = "#EXT-X-ENDLIST";
  * @typedef {object} Entry
  * @property {number} number
  * @property {string} name What to ask for. It names the rendition if that is a lower one.
- * @property {string} init The EXT-X-MAP line that it needs.
+ * @property {string} init The EXT-X-KEY lines and the EXT-X-MAP line that it needs.
  * @property {number} discontinuities How many lie before it.
  * @property {number} seconds
  * @property {string[]} tags Its other lines.
@@ -27,15 +27,19 @@ function entriesOf(text) {
   const entries = [];
   /** @type {string[]} */
   let tags = [];
-  let [init, discontinuities, seconds] = ["", 0, 0];
+  /** @type {Map<string, string>} By KEYFORMAT. */
+  const keys = new Map();
+  let [map, discontinuities, seconds] = ["", 0, 0];
   for (const line of text.split("\n")) {
     const [tag, value] = line.split(":");
     if (tag === "#EXT-X-DISCONTINUITY-SEQUENCE") discontinuities = Number(value);
     else if (tag === "#EXT-X-DISCONTINUITY") discontinuities++;
-    else if (tag === "#EXT-X-MAP") init = line;
+    else if (tag === "#EXT-X-MAP") map = line;
+    else if (tag === "#EXT-X-KEY") keys.set(line.match(/KEYFORMAT="(.*?)"/)?.[1] ?? "identity", line);
     else if (tag === "#EXTINF") seconds = parseFloat(value);
     else if (["#EXT-X-GAP", "#EXT-X-PROGRAM-DATE-TIME"].includes(tag)) tags.push(line);
     else if (/^\d/.test(line)) {
+      const init = [...keys.values(), map].join("\n");
       entries.push({ number: parseInt(line), name: line, init, discontinuities, seconds, tags });
       tags = [];
     }

@@ -254,6 +254,15 @@ export class Session {
   }
 
   /**
+   * The answer to a Clear Key licence request, in a match whose keys the cluster makes.
+   * @param {Uint8Array} request
+   */
+  async licence(request) {
+    const asked = JSON.parse(new TextDecoder().decode(request));
+    return textOf(insist(await this.#write("POST", "/licence", () => asked)));
+  }
+
+  /**
    * Whether the match has ended, and how. It needs no member's token, which may have expired by then.
    * @returns {Promise<import('./metadata.js').Result>}
    */
@@ -380,7 +389,7 @@ export class Session {
     // A commentary that the viewer turns to must reach back as far as the picture does.
     const oldest = this.#playlistOf(0).oldest;
     const since = oldest === Infinity ? "" : `&since=${Math.max(playlist.newest + 1, oldest)}`;
-    const path = `${pathOf(track)}/live.m3u8?movable=1&_HLS_msn=${Math.max(least, 0)}${since}`;
+    const path = `${pathOf(track)}/live.m3u8?movable=1&keys=clearkey&_HLS_msn=${Math.max(least, 0)}${since}`;
     const answer = insist(await this.#read(path, signal, usable));
     playlist.merge(textOf(answer), Math.min(this.playing ?? Infinity, this.#wanted) - SEGMENTS_IN_USE);
     return answer;

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "manifest/hls_keys.h"
 #include "manifest/presentation.h"
 #include "manifest/segment_list.h"
 
@@ -16,12 +17,16 @@ struct playlist_urls {
   segment_number from = 0;
   /// Commentaries other than the default are asked for with `alternative=1`.
   bool marks_alternatives = false;
+  /// The media playlists are asked for with `keys=clearkey`.
+  bool asks_for_clear_key = false;
 };
 
 std::string master_playlist(const presentation& offered, const playlist_urls& urls);
 
 /// Names are relative: `N.m4s`, `N.m4s?part=INDEX` and `init.mp4?v=HASH`. Those of a stand-in's segments also
-/// have `rendition=ID`, and those of an alternative's inits `alternative=1`.
-std::string media_playlist(const segment_list& list, bool alternative = false);
+/// have `rendition=ID`, and those of an alternative's inits `alternative=1`. A protected match's inits have
+/// `key=ID`, and its keys are `keys/ID` under the session's URL. `keys` matters only if the list offers them.
+std::string media_playlist(const segment_list& list, bool alternative = false,
+                           key_tags keys = key_tags::identity);
 
 }  // namespace touchline::manifest

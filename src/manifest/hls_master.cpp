@@ -26,6 +26,7 @@ struct route {
   [[nodiscard]] std::string url_of(track_id id, bool alternative = false) const {
     std::string query = urls.from == 0 ? "" : fmt::format("&from={}", urls.from);
     query += alternative && urls.marks_alternatives ? "&alternative=1" : "";
+    query += urls.asks_for_clear_key ? "&keys=clearkey" : "";
     return fmt::format("{}{}/live.m3u8{}", urls.sessions[index], id == 0 ? "" : fmt::format("/tracks/{}", id),
                        query.empty() ? "" : query.replace(0, 1, "?"));
   }

@@ -8,15 +8,23 @@
 namespace touchline::manifest {
 namespace {
 
+std::string date_text(millis date_ms) {
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromUnixMillis(date_ms), absl::UTCTimeZone());
+}
+
 class playlist_writer {
  public:
-  playlist_writer(const segment_list& list, bool alternative) : list_(list), alternative_(alternative) {}
+  playlist_writer(const segment_list& list, bool alternative, key_tags keys)
+      : list_(list), alternative_(alternative), keys_(list.offers_keys ? keys : key_tags::drm_systems) {}
 
   std::string write() && {
     write_head();
     const listed_segment* previous = nullptr;
     for (const listed_segment& segment : list_.segments) {
       write_segment(segment, std::exchange(previous, &segment));
+    }
+    if (list_.next_key) {
+      write_next_key(*list_.next_key);
     }
     if (list_.edge) {
       write_edge(*list_.edge);
@@ -58,20 +66,48 @@ class playlist_writer {
     if (previous != nullptr && segment.discontinuities != previous->discontinuities) {
       text_ += "#EXT-X-DISCONTINUITY\n";
     }
-    if (!segment.init_hash.empty() && (previous == nullptr || segment.init_hash != previous->init_hash)) {
-      print("#EXT-X-MAP:URI=\"init.mp4?v={}{}\"\n", util::to_hex(segment.init_hash),
-            alternative_ ? "&alternative=1" : "");
+    const bool new_key = segment.key != nullptr && (previous == nullptr || previous->key == nullptr ||
+                                                    segment.key->id() != previous->key->id());
+    if (new_key) {
+      write_keys("#EXT-X-KEY:", *segment.key);
+    }
+    if (!segment.init_hash.empty() &&
+        (new_key || previous == nullptr || segment.init_hash != previous->init_hash)) {
+      write_map(segment.init_hash, segment.key);
     }
     text_ += segment.gap ? "#EXT-X-GAP\n" : "";
-    print(
-        "#EXT-X-PROGRAM-DATE-TIME:{}\n",
-        absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromUnixMillis(segment.date_ms), absl::UTCTimeZone()));
+    print("#EXT-X-PROGRAM-DATE-TIME:{}\n", date_text(segment.date_ms));
     write_parts(segment);
     if (!segment.open) {
       print("#EXTINF:{}.{:03},\n{}.m4s{}\n", segment.duration_ms / 1000, segment.duration_ms % 1000,
             segment.number, rendition_parameter(segment.served, '?'));
     }
   }
+
+  void write_map(const std::string& init_hash, const model::content_key* key) {
+    print("#EXT-X-MAP:URI=\"init.mp4?v={}{}{}\"\n", util::to_hex(init_hash),
+          key == nullptr ? "" : "&key=" + util::to_hex(key->id()), alternative_ ? "&alternative=1" : "");
+  }
+
+  void write_keys(std::string_view start, const model::content_key& key) {
+    for (const std::string& attributes : key_attributes(key, keys_, session_path())) {
+      print("{}{}\n", start, attributes);
+    }
+  }
+
+  /// A player that takes the hint asks at a time of its own choosing before that date.
+  void write_next_key(const coming_key& next) {
+    if (next.starts_next_part && list_.edge && !list_.segments.empty()) {
+      write_keys("#EXT-X-KEY:", *next.key);  // for the part that is hinted at
+      write_map(list_.segments.back().init_hash, next.key);
+    } else {
+      write_keys(
+          fmt::format("#EXT-X-PRELOAD-HINT:TYPE=KEY,DATE-OF-FIRST-USE=\"{}\",", date_text(next.first_use_ms)),
+          *next.key);
+    }
+  }
+
+  [[nodiscard]] std::string_view session_path() const { return list_.track == 0 ? "" : "../../"; }
 
   void write_parts(const listed_segment& segment) {
     for (std::size_t index = 0; index < segment.parts.size(); ++index) {
@@ -90,21 +126,21 @@ class playlist_writer {
     print("#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"{}.m4s?part={}{}\"\n", edge.next.number, edge.next.index,
           rendition_parameter(edge.next_served, '&'));
     for (const track_id id : edge.other_tracks) {
-      print("#EXT-X-RENDITION-REPORT:URI=\"{}{}live.m3u8\",LAST-MSN={},LAST-PART={}\n",
-            list_.track == 0 ? "" : "../../", id == 0 ? "" : fmt::format("tracks/{}/", id),
-            edge.newest.number, edge.newest.index);
+      print("#EXT-X-RENDITION-REPORT:URI=\"{}{}live.m3u8\",LAST-MSN={},LAST-PART={}\n", session_path(),
+            id == 0 ? "" : fmt::format("tracks/{}/", id), edge.newest.number, edge.newest.index);
     }
   }
 
   const segment_list& list_;
   bool alternative_;
+  key_tags keys_;
   std::string text_;
 };
 
 }  // namespace
 
-std::string media_playlist(const segment_list& list, bool alternative) {
-  return playlist_writer(list, alternative).write();
+std::string media_playlist(const segment_list& list, bool alternative, key_tags keys) {
+  return playlist_writer(list, alternative, keys).write();
 }
 
 }  // namespace touchline::manifest

@@ -5,6 +5,7 @@
 
 #include "feed/retention.h"
 #include "manifest/targets.h"
+#include "model/key_schedule.h"
 #include "model/timeline.h"
 #include "model/tracks.h"
 
@@ -41,6 +42,7 @@ listed_segment describe(const feed::match& match, const model::seal& sealed, tra
       .number = sealed.number(),
       .served = track,
       .init_hash = model::init_hash(sealed, track),
+      .key = sealed.has_keys() ? &sealed.keys().current() : nullptr,
       .discontinuities = model::discontinuities(sealed),
       .date_ms = sealed.time_ms() + sealed.date_offset_ms() + (media != nullptr ? media->offset_ms() : 0),
       .duration_ms = media != nullptr ? media->duration_ms() : sealed.duration_ms(),
@@ -67,6 +69,18 @@ live_edge edge_of(const feed::match& match, track_id own, track_id next_served) 
   return edge;
 }
 
+std::optional<coming_key> key_after(const feed::match& match) {
+  const model::seal& latest = match.open_parts() > 0 ? match.open->sealed : match.newest_seal();
+  const model::key_schedule& keys = latest.keys();
+  if (!keys.has_next()) {
+    return std::nullopt;
+  }
+  return coming_key{
+      &keys.next(),
+      latest.time_ms() + latest.date_offset_ms() + static_cast<millis>(keys.due_ms() - keys.played_ms()),
+      match.open_parts() == 0 && model::rotates_after(keys, latest.duration_ms())};
+}
+
 }  // namespace
 
 segment_list list_segments(const feed::match& match, const listing_options& options) {
@@ -84,6 +98,8 @@ segment_list list_segments(const feed::match& match, const listing_options& opti
   // A node can hear of the end before it holds the last segments.
   list.ended =
       match.info.ended_ms() != 0 && (match.seals.empty() || match.next() >= match.info.segment_count());
+  list.offers_keys = model::makes_own_keys(match.info.choices());
+  list.next_key = list.ended ? std::nullopt : key_after(match);
   if (is_low_latency(match)) {
     list.part_target_ms = part_target_ms(match);
   }

@@ -21,7 +21,8 @@ struct listed_segment {
   segment_number number = 0;
   track_id served = 0;  // the list's own track, or the rendition that stands in for it
   std::string init_hash;
-  std::uint32_t discontinuities = 0;  // up to and including it
+  const model::content_key* key = nullptr;  // of a protected match; it lives as long as the seal
+  std::uint32_t discontinuities = 0;        // up to and including it
   millis date_ms = 0;
   std::uint32_t duration_ms = 0;
   bool gap = false;
@@ -42,6 +43,13 @@ struct live_edge {
   std::vector<track_id> other_tracks;
 };
 
+/// The key that the match will use after that of its newest segment.
+struct coming_key {
+  const model::content_key* key = nullptr;
+  millis first_use_ms = 0;  // by the list's dates, and no later than the truth
+  bool starts_next_part = false;
+};
+
 struct segment_list {
   track_id track = 0;
   std::uint32_t target_duration_s = 0;
@@ -50,6 +58,8 @@ struct segment_list {
   bool init_came_late = false;  // the first segment names none, and takes the one in force
   std::vector<listed_segment> segments;
   std::optional<live_edge> edge;
+  bool offers_keys = false;  // a session can fetch them. Otherwise only DRM systems have them.
+  std::optional<coming_key> next_key;
   bool ended = false;
 };
 

@@ -10,6 +10,7 @@
 #include "origin/ingest/publishing.h"
 #include "origin/ingest/requests/requests.h"
 #include "origin/ingest/routes/routes.h"
+#include "origin/keys/key_supplier.h"
 #include "origin/lost_matches.h"
 #include "origin/restart_routes.h"
 #include "origin/stored_key_state.h"
@@ -50,7 +51,8 @@ class node {
                     {onto(disk_writer_), onto(disk_reader_), onto(video_worker_), onto(event_worker_),
                      onto(checkpoint_worker_), onto(verifiers_)},
                     {.edges_retime = [this] { return status_.edges_retime(); },
-                     .check_feature = [this](cluster::feature wanted) { return status_.check(wanted); }}),
+                     .check_feature = [this](cluster::feature wanted) { return status_.check(wanted); },
+                     .content_keys = &content_keys_}),
         shipper_(context, publishing_.feed()),
         ledger_(sessions::make_origin_sessions(context, shipper_)),
         lost_(context.loop, context.time, publishing_.feed(), [this] { return ledger_->highest_match(); }),
@@ -182,6 +184,7 @@ class node {
   io::workers checkpoint_worker_;
   io::workers verifiers_;
   etcd_store etcd_;
+  key_supplier content_keys_{secrets_};
   publishing publishing_;
   feed::feed_publisher shipper_;
   std::unique_ptr<sessions::origin_sessions> ledger_;

@@ -4,6 +4,7 @@
 #include "model/tunables.h"
 #include "overlay/descriptors.h"
 #include "pixels/band_content.h"
+#include "render/source_encryption.h"
 #include "util/log.h"
 
 namespace touchline::render {
@@ -128,9 +129,14 @@ std::shared_ptr<const prepared_source> pixel_compositor::prepare(const source_ke
       logos[sponsor.index()] = {sponsor.logo_hash(), std::move(bytes)};
     }
   }
+  std::optional<pixels::encrypted_base> encryption;
+  if (match.choices().has_protection()) {
+    encryption = {key.encrypts_bands ? std::optional(cipher_key_of(feed_, sealed)) : std::nullopt};
+  }
   // The origin has counted the key frames. All that matters here is that the first part had one.
   pixels::splicer spliced(*init, *base, key.part > 1 ? 1 : 0,
-                          key.redraws ? pixels::earlier_bands::redraw : pixels::earlier_bands::repeat);
+                          key.redraws ? pixels::earlier_bands::redraw : pixels::earlier_bands::repeat,
+                          std::move(encryption));
   return make_pixel_source(match, sealed, std::move(spliced), std::move(logos), usable_bands(), key.part,
                            plain->second.bands);
 }

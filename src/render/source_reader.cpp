@@ -9,6 +9,7 @@
 #include "media/unsupported.h"
 #include "model/timeline.h"
 #include "model/tracks.h"
+#include "render/source_encryption.h"
 #include "util/log.h"
 
 namespace touchline::render {
@@ -67,6 +68,10 @@ void read_source(feed::follower& feed, const feed::match& match, const source_ke
   if (!held || key.part > held->sealed.parts_size() || model::is_gap(held->sealed, key.track, key.part)) {
     done(nullptr);
     return;
+  }
+  // The steps run in the reverse order, so this one sees whatever any other has made.
+  if (match.info.choices().has_protection()) {
+    done = encrypting(feed, held, key.track, std::move(done));
   }
   if (key.slate) {
     done = slating(feed, model::init_hash(held->sealed, key.track), std::move(done));

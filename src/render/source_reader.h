@@ -1,5 +1,5 @@
 // Finds a source in the feed, whether it is a whole segment or one part of one, and moves it to the
-// match's timeline.
+// match's timeline. If the match is protected, it is then encrypted. All media that viewers get passes here.
 #pragma once
 
 #include "feed/follower.h"

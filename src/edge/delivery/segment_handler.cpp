@@ -100,6 +100,8 @@ void segment_handler::hold(const session_request& request, viewer_slot& viewer, 
       .has_wait = query.has_wait,
       // One that asks with `wait` follows the failover rules.
       .survives_reset = query.has_wait ? reset_tolerance::always : quirks_of(request.http).survives_reset,
+      .decrypts_every_slice =
+          request.match.info.choices().has_protection() && quirks_of(request.http).decrypts_every_slice,
       .early = early,
       .hops = query.hops,
       .country = request.country};

@@ -31,9 +31,10 @@ struct segment_request {
   step now = step::await_object;
   bool has_wait = false;
   reset_tolerance survives_reset = reset_tolerance::always;
-  bool redraws = false;   // as in render::source_key
-  bool slate = false;     // likewise
-  bool early = false;     // it came before the segment did
+  bool redraws = false;               // as in render::source_key
+  bool slate = false;                 // likewise
+  bool decrypts_every_slice = false;  // as in player_quirks, if the match is protected
+  bool early = false;                 // it came before the segment did
   std::uint8_t hops = 0;  // times that machines have redirected it, for want of a lease or of room
   country_code country;
 
@@ -43,7 +44,8 @@ struct segment_request {
   }
   [[nodiscard]] bool is_audio() const { return model::is_separate_audio(match->newest_seal(), track); }
   [[nodiscard]] render::object_key key() const {
-    return {{match->info.id(), number, track, part, redraws, slate}, variant};
+    return {{match->info.id(), number, track, part, redraws, slate, decrypts_every_slice && has_bands()},
+            variant};
   }
   [[nodiscard]] bool has_bands() const { return !is_audio() && match->info.choices().pixels(); }
   /// A first part draws the bands. The later ones only repeat them, unless they are asked to redraw.

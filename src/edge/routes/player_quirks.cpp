@@ -49,6 +49,10 @@ player_quirks quirks_of(const http::request& request) {
     quirks.in_browser = true;
     quirks.in_page = from_page && !asks_for_range;
   }
+  quirks.needs_clear_key = request.parameter("keys") == "clearkey";
+  // Every browser on iOS is WebKit, and names neither Chrome nor Android.
+  quirks.decrypts_every_slice =
+      names("AppleCoreMedia") || (names("AppleWebKit/") && names("Mac OS X") && !names("Chrome/"));
   return quirks;
 }
 

@@ -26,6 +26,10 @@ struct player_quirks {
   /// It is a page's script, and not the browser's or the television's own player.
   bool in_page = false;
   reset_tolerance survives_reset = reset_tolerance::always;
+  /// It finds the slices of an encrypted picture by itself, whatever `senc` says, so none may be clear.
+  bool decrypts_every_slice = false;
+  /// It says so with `keys=clearkey`, since nothing else tells hls.js from Shaka.
+  bool needs_clear_key = false;
 };
 
 player_quirks quirks_of(const http::request& request);

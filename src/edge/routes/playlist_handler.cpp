@@ -6,10 +6,13 @@
 #include "edge/balancing.h"
 #include "edge/delivery/availability.h"
 #include "edge/routes/join_handler.h"
+#include "edge/routes/key_routes.h"
 #include "edge/routes/match_lookup.h"
 #include "manifest/hls.h"
 #include "manifest/targets.h"
+#include "media/cenc/encryption.h"
 #include "media/track_details.h"
+#include "model/key_schedule.h"
 #include "model/tracks.h"
 #include "util/bytes.h"
 
@@ -119,9 +122,11 @@ void playlist_handler::send_master(const http::response_handle& reply, const ses
   const manifest::presentation offered = manifest::present(
       match,
       {choice.language < languages.size() ? languages[choice.language] : std::string_view(), withdrawn});
-  const manifest::playlist_urls listed{.sessions = std::move(urls),
-                                       .from = player.in_page ? first_listed_for_script(match, session) : 0,
-                                       .marks_alternatives = player.reads_default_from_init};
+  const manifest::playlist_urls listed{
+      .sessions = std::move(urls),
+      .from = player.in_page ? first_listed_for_script(match, session) : 0,
+      .marks_alternatives = player.reads_default_from_init,
+      .asks_for_clear_key = player.needs_clear_key && model::makes_own_keys(match.info.choices())};
   reply.respond({.content_type = playlist_type,
                  .headers = http::no_store,
                  .body = manifest::master_playlist(offered, listed)});
@@ -131,9 +136,11 @@ void playlist_handler::live(const session_request& request) {
   mark_stock_player(request);
   const auto wanted = admin::parse_number(request.http.parameter("_HLS_msn").value_or("0"));
   const auto part = admin::parse_number(request.http.parameter("_HLS_part").value_or(""));
+  const player_quirks player = quirks_of(request.http);
   const form listed{.track = request.track,
-                    .keeps_init = quirks_of(request.http).keeps_init,
+                    .keeps_init = player.keeps_init,
                     .alternative = request.http.parameter("alternative") == "1",
+                    .clear_key = player.needs_clear_key,
                     .from = admin::parse_number(request.http.parameter("from").value_or("0")).value_or(0),
                     .since = admin::parse_number(request.http.parameter("since").value_or(""))};
   const feed::match& match = request.match;
@@ -186,10 +193,15 @@ void playlist_handler::hold_until(const feed::match& match, std::uint64_t segmen
 }
 
 void playlist_handler::init(const session_request& request) {
-  const auto answer = [reply = request.reply, &match = request.match,
+  std::optional<model::content_key> key;
+  if (!find_key_of_init(edge_, request, key)) {
+    return;
+  }
+  const auto answer = [reply = request.reply, &match = request.match, key = std::move(key),
                        alternative = request.http.parameter("alternative") == "1"](shared_bytes bytes) {
     if (bytes) {
       bytes = manifest::served_init(match.info.choices(), std::move(bytes));
+      bytes = key ? share(media::cenc::protect_init(*bytes, *key)) : bytes;
       reply.respond({.content_type = "video/mp4",
                      .headers = http::no_store,
                      .tail = alternative ? share(media::as_alternative(*bytes)) : bytes});
@@ -229,14 +241,15 @@ void playlist_handler::send(const http::response_handle& reply, const feed::matc
   };
   const std::size_t most = count_from(wanted.from);
   const std::size_t least = wanted.since ? count_from(*wanted.since) : 0;
-  shared_bytes& text =
-      playlists_[match.info.id()][{wanted.track, wanted.keeps_init, wanted.alternative, most, least}];
+  shared_bytes& text = playlists_[match.info.id()][{wanted.track, wanted.keeps_init, wanted.alternative,
+                                                    wanted.clear_key, most, least}];
   if (!text) {
     const auto stand_in = [&](segment_number number) {
       return wanted.keeps_init ? wanted.track : edge_.renditions.track_for(match, number, wanted.track);
     };
     text = share(manifest::media_playlist(
-        manifest::list_segments(match, {wanted.track, stand_in, most, least}), wanted.alternative));
+        manifest::list_segments(match, {wanted.track, stand_in, most, least}), wanted.alternative,
+        wanted.clear_key ? manifest::key_tags::drm_systems : manifest::key_tags::identity));
   }
   const cluster::node_entry& self = edge_.view.node(edge_.view.self());
   const std::string headers = fmt::format(

@@ -24,6 +24,7 @@ class playlist_handler {
     track_id track = 0;
     bool keeps_init = false;
     bool alternative = false;
+    bool clear_key = false;
     std::uint64_t from = 0;              // none before this one
     std::optional<std::uint64_t> since;  // all from this one, as far as they are kept
   };
@@ -41,10 +42,11 @@ class playlist_handler {
                    std::function<void(combination)> done) const;
 
   edge_context edge_;
-  /// Every viewer of a match gets the same text, by the first three members of its form, and by its greatest
+  /// Every viewer of a match gets the same text, by the first four members of its form, and by its greatest
   /// and least length.
   absl::flat_hash_map<
-      match_id, absl::flat_hash_map<std::tuple<track_id, bool, bool, std::size_t, std::size_t>, shared_bytes>>
+      match_id,
+      absl::flat_hash_map<std::tuple<track_id, bool, bool, bool, std::size_t, std::size_t>, shared_bytes>>
       playlists_;
 };
 

@@ -3,6 +3,7 @@
 #include "admin/numbers.h"
 #include "cluster/revocations.h"
 #include "edge/delivery/availability.h"
+#include "edge/routes/key_routes.h"
 #include "edge/routes/match_lookup.h"
 #include "overlay/descriptors.h"
 
@@ -11,6 +12,7 @@ namespace {
 
 constexpr std::string_view session_prefix = "/v1/s/";
 constexpr std::string_view track_prefix = "tracks/";
+constexpr std::string_view key_prefix = "keys/";
 constexpr std::string_view segment_suffix = ".m4s";
 constexpr std::string_view challenge = "WWW-Authenticate: Bearer\r\n";
 
@@ -199,6 +201,10 @@ void router::dispatch(const session_request& request, std::string_view resource)
     to_.playlists.master(request);
   } else if (verb == get && resource == "init.mp4") {
     to_.playlists.init(request);
+  } else if (verb == get && resource.starts_with(key_prefix)) {
+    serve_key(edge_, request, resource.substr(key_prefix.size()));
+  } else if (verb == post && resource == "licence") {
+    serve_licence(edge_, request);
   } else if (verb == get && resource == "standby") {
     to_.standbys.get(request.http, request.reply);
   } else if (verb == get && resource == "result") {
@@ -212,10 +218,10 @@ void router::dispatch(const session_request& request, std::string_view resource)
   } else if (verb == del && resource.empty()) {
     to_.sessions.leave(request);
   } else {
-    request.reply.problem(
-        404,
-        "A session has GET {n}.m4s, master.m3u8, live.m3u8, init.mp4, standby and result, GET and PUT "
-        "preferences, POST acks, and DELETE on its own URL.");
+    request.reply.problem(404,
+                          "A session has GET {n}.m4s, master.m3u8, live.m3u8, init.mp4, keys/{id}, standby "
+                          "and result, GET and PUT "
+                          "preferences, POST acks and licence, and DELETE on its own URL.");
   }
 }
 

@@ -162,18 +162,6 @@ std::string protect_init(std::string_view init, const model::content_key& key) {
   return out;
 }
 
-std::string key_id_pssh(std::string_view system_id, std::string_view key_id) {
-  std::string out;
-  append_box(out, "pssh", [&] {
-    append_number(out, version_1, 4);
-    out += system_id;
-    append_number(out, 1, 4);
-    out += key_id;
-    append_number(out, 0, 4);
-  });
-  return out;
-}
-
 std::optional<std::string> check_encryptable(std::string_view init, std::optional<std::string_view> segment) {
   try {
     const sample_mapper mapper(init);

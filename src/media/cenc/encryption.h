@@ -40,9 +40,6 @@ std::string encrypt_segment(std::string_view init, std::string_view segment, con
 /// The initialisation segment for what is encrypted under that key, with each of its systems' `pssh` boxes.
 std::string protect_init(std::string_view init, const model::content_key& key);
 
-/// A `pssh` box that names a key to that DRM system, and says nothing else.
-std::string key_id_pssh(std::string_view system_id, std::string_view key_id);
-
 /// Nothing if the initialisation segment can be encrypted, with that segment if one is given. Otherwise, a
 /// message for its publisher.
 std::optional<std::string> check_encryptable(std::string_view init,

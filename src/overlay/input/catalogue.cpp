@@ -7,9 +7,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
 
 #include "overlay/input/labels.h"
+#include "overlay/input/protection.h"
 #include "overlay/input/sponsors.h"
 #include "overlay/layers.h"
 #include "util/json.h"
@@ -66,21 +66,6 @@ std::string read_list(const json& object, const list_rule& rule, name_list& out)
     }
     out.Add(std::move(name));
   }
-  return {};
-}
-
-/// Leaves `out` alone if the member is absent.
-std::string read_count(const json& object, const char* key, const char* unit, std::uint32_t max,
-                       std::uint32_t& out) {
-  const auto count = object.find(key);
-  if (count == object.end()) {
-    return {};
-  }
-  const double number = count->is_number() ? count->get<double>() : 0;
-  if (number < 1 || number > max || number != std::trunc(number)) {
-    return fmt::format(R"("{}" must be a whole number of {}, from 1 to {})", key, unit, max);
-  }
-  out = static_cast<std::uint32_t>(number);
   return {};
 }
 
@@ -181,16 +166,17 @@ parsed_catalogue parse_catalogue(std::string_view body) {
   model::catalogue choices;
   std::uint32_t cost = default_cost;
   std::uint32_t max_segment_s = 0;
-  std::string error = first_error(
-      {check_keys(
-           *object, "the catalogue",
-           {"languages", "stats", "sponsors", "cost", "teams", "players", "max_segment_s", "compositor"}),
-       read_list(*object, language_rule, *choices.mutable_languages()),
-       read_list(*object, stats_rule, *choices.mutable_stats()),
-       read_list(*object, sponsor_rule, *choices.mutable_sponsors()),
-       read_count(*object, "cost", "rounds", max_cost, cost),
-       read_count(*object, "max_segment_s", "seconds", max_declared_segment_s, max_segment_s),
-       read_teams(*object, choices), read_players(*object, choices), read_compositor(*object, choices)});
+  std::string error =
+      first_error({check_keys(*object, "the catalogue",
+                              {"languages", "stats", "sponsors", "cost", "teams", "players", "max_segment_s",
+                               "compositor", "protection"}),
+                   read_list(*object, language_rule, *choices.mutable_languages()),
+                   read_list(*object, stats_rule, *choices.mutable_stats()),
+                   read_list(*object, sponsor_rule, *choices.mutable_sponsors()),
+                   read_count(*object, "cost", "rounds", max_cost, cost),
+                   read_count(*object, "max_segment_s", "seconds", max_declared_segment_s, max_segment_s),
+                   read_teams(*object, choices), read_players(*object, choices),
+                   read_compositor(*object, choices), read_protection(*object, choices)});
   if (!error.empty()) {
     return {.error = std::move(error)};
   }
@@ -216,11 +202,15 @@ std::string catalogue_json(const model::catalogue& choices) {
   if (choices.pixels()) {
     object["compositor"] = "pixels";
   }
+  if (choices.has_protection()) {
+    object["protection"] = protection_json(choices.protection());
+  }
   return util::dump(object);
 }
 
 bool same_catalogue(const model::catalogue& a, const model::catalogue& b) {
-  return catalogue_json(as_created(a)) == catalogue_json(as_created(b));
+  return catalogue_json(as_created(a)) == catalogue_json(as_created(b)) &&
+         a.protection().SerializeAsString() == b.protection().SerializeAsString();
 }
 
 parsed_choice parse_choice(const model::catalogue& choices, std::string_view body) {

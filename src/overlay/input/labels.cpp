@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 
 namespace touchline::overlay {
 
@@ -81,6 +82,20 @@ std::string read_text(const json& object, const std::string& key, const text_rul
     return fmt::format("{} is {}, which is not {}", excerpt(key), excerpt(*value), rule.allowed);
   }
   out = value->get<std::string>();
+  return {};
+}
+
+std::string read_count(const util::json& object, const char* key, const char* unit, std::uint32_t max,
+                       std::uint32_t& out) {
+  const auto count = object.find(key);
+  if (count == object.end()) {
+    return {};
+  }
+  const double number = count->is_number() ? count->get<double>() : 0;
+  if (number < 1 || number > max || number != std::trunc(number)) {
+    return fmt::format(R"("{}" must be a whole number of {}, from 1 to {})", key, unit, max);
+  }
+  out = static_cast<std::uint32_t>(number);
   return {};
 }
 

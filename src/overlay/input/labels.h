@@ -1,6 +1,7 @@
 // Checks on the text and colours that an operator gives for teams, players and sponsors.
 #pragma once
 
+#include <cstdint>
 #include <initializer_list>
 #include <string>
 #include <string_view>
@@ -40,6 +41,9 @@ std::string check_keys(const util::json& value, std::string_view what,
 /// Leaves `out` alone if the member is absent or null.
 std::string read_text(const util::json& object, const std::string& key, const text_rule& rule,
                       std::string& out);
+/// Leaves `out` alone if the member is absent.
+std::string read_count(const util::json& object, const char* key, const char* unit, std::uint32_t max,
+                       std::uint32_t& out);
 std::string first_error(std::initializer_list<std::string> errors);
 
 /// An object of those members whose text is not empty.

@@ -4,9 +4,9 @@
 #include "origin/ingest/requests/requests.h"
 #include "origin/ingest/seals/closing.h"
 #include "origin/ingest/seals/seal_draft.h"
+#include "origin/ingest/seals/video_checks.h"
 #include "overlay/input/catalogue.h"
 #include "overlay/match/match_tracker.h"
-#include "pixels/verification.h"
 #include "util/json.h"
 
 namespace touchline::origin {
@@ -44,6 +44,9 @@ class creation final : public operation {
     }
     if (context().view.map().shards_size() == 0) {
       return;  // members' records are placed by that count for ever
+    }
+    if (choices_.has_protection() && !may_use(cluster::feature::protection)) {
+      return;
     }
     const std::optional<match_id> free = context().feed.free_id();
     if (!free) {
@@ -178,8 +181,7 @@ class init_change final : public closing {
       }
     } else if (head.info().ended_ms() != 0) {
       answer({409, "The match has ended. Publish to a new match."});
-    } else if (const auto refusal =
-                   head.info().choices().pixels() ? pixels::check_init(*init_.bytes) : std::nullopt) {
+    } else if (const auto refusal = check_init(head.info().choices(), *init_.bytes)) {
       answer({422, *refusal});
     } else if (for_segment_.value_or(next) != next) {
       answer_if_fresh({409, "Touchline-Segment is not the next segment, so this init was not taken.", next});

@@ -1,7 +1,7 @@
-// The part of sealing that keeps video which cannot take bands out of a match with its overlay in the
-// picture.
+// The part of sealing that keeps video out of a match if edges could not add the match's bands to it, or
+// encrypt it.
 #include "origin/ingest/seals/sealing.h"
-#include "pixels/verification.h"
+#include "origin/ingest/seals/video_checks.h"
 #include "util/log.h"
 
 namespace touchline::origin {
@@ -27,7 +27,8 @@ publish_result verify(const std::string& init, const std::string& base, bool mul
 bool sealing::takes_bands(const match_metadata& match, const band_subject& subject,
                           const callback& on_refusal) {
   const auto& [init_hash, multiplex, base, verifier] = subject;
-  if (!match.video().info().choices().pixels()) {
+  const model::catalogue& choices = match.video().info().choices();
+  if (!checks_video(choices)) {
     return true;
   }
   if (const auto known = band_verdicts_.find(init_hash + base.hash); known != band_verdicts_.end()) {
@@ -39,7 +40,8 @@ bool sealing::takes_bands(const match_metadata& match, const band_subject& subje
     return known->second.status == 200;
   }
   if (init_hash.empty()) {
-    answer_if_fresh({422, pixels::refusal_for("no initialisation segment came before it")});
+    answer_if_fresh({422, choices.pixels() ? pixels::refusal_for("no initialisation segment came before it")
+                                           : check_init(choices, "").value()});
     return false;
   }
   const shared_bytes init = bytes_of({init_hash});
@@ -47,7 +49,12 @@ bool sealing::takes_bands(const match_metadata& match, const band_subject& subje
   if (bytes) {
     compute(
         context().verifier,
-        [init, bytes, subject] { return verify(*init, *bytes, subject.multiplex, subject.verifier); },
+        [init, bytes, subject, bands = choices.pixels(), encrypts = choices.has_protection()] {
+          if (const auto refusal = encrypts ? media::cenc::check_encryptable(*init, *bytes) : std::nullopt) {
+            return publish_result{422, *refusal};
+          }
+          return bands ? verify(*init, *bytes, subject.multiplex, subject.verifier) : publish_result{};
+        },
         then([this, key = init_hash + base.hash](publish_result verdict) {
           band_verdicts_[key] = std::move(verdict);
         }));

@@ -1,6 +1,7 @@
 // The part of sealing that carries on with a segment which is open, however it was published.
 #include "origin/encoder/state.h"
 #include "origin/ingest/seals/sealing.h"
+#include "origin/ingest/seals/video_checks.h"
 
 namespace touchline::origin {
 
@@ -15,7 +16,7 @@ bool sealing::extend_open(const match_metadata& match, const arrived_parts& arri
   }
   if (stored) {
     answer(sealed(200, open.number()));
-  } else if ((!match.video().info().choices().pixels() ||
+  } else if ((!checks_video(match.video().info().choices()) ||
               open_takes_bands(match, arrived.joined(), arrived)) &&
              secure(*given)) {
     video_head head = match.video();

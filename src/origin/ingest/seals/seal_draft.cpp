@@ -89,6 +89,9 @@ model::seal make_seal(const video_head& head, const seal_facts& facts, const eve
                                 ? head.previous().part_target_ms()
                                 : manifest::choose_part_target_ms(sealed));
   sealed.set_caption_channels(head.previous().caption_channels() | place.caption_channels);
+  if (head.has_keys()) {
+    *sealed.mutable_keys() = head.keys();
+  }
   return sealed;
 }
 

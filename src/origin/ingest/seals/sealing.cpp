@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "origin/encoder/twins.h"
+#include "origin/keys/key_rotation.h"
 #include "util/log.h"
 #include "util/metrics.h"
 
@@ -112,6 +113,7 @@ void sealing::seal(const match_metadata& match, video_head head, const segment_f
   if (!closed && !events_at_conflict()) {
     no_new_events = {key_of(record::event_head, match.id()), match.events_at()};
   }
+  advance_keys(head, context().services.content_keys);
   auto on_held = [this, number = head.next(), cause = segment.place.break_cause, tracks = segment.tracks,
                   on_sealed = std::move(on_sealed)] {
     if (!cause.empty()) {

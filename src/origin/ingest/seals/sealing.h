@@ -37,8 +37,8 @@ class sealing : public closing {
   void seal(const match_metadata& match, video_head head, const segment_facts& segment,
             std::function<void()> on_sealed = {});
 
-  /// True if the match has no bands, or if the segment is known to take them. Otherwise it starts to find
-  /// out, or calls `on_refusal` with a 422.
+  /// True if the segment is known to take any bands and any encryption that the match has. Otherwise it
+  /// starts to find out, or calls `on_refusal` with a 422.
   bool takes_bands(const match_metadata& match, const band_subject& subject, const callback& on_refusal);
   /// Null while they are being read.
   shared_bytes bytes_of(const blob& item);

@@ -9,8 +9,8 @@
 #include "origin/encoder/anchor.h"
 #include "origin/encoder/inits.h"
 #include "origin/encoder/listings.h"
+#include "origin/ingest/seals/video_checks.h"
 #include "origin/ingest/uploads/encoder_request.h"
-#include "pixels/verification.h"
 #include "util/json.h"
 
 namespace touchline::origin {
@@ -72,9 +72,7 @@ class init_upload final : public encoder_request {
       if (!info || !media::read_init(*init_.bytes)) {
         return "This initialisation segment describes no track. Give ffmpeg -hls_segment_type fmp4.";
       }
-      if (auto unfit = choices.pixels() && info->kind == model::video_track
-                           ? pixels::check_init(*each.init.bytes)
-                           : std::nullopt) {
+      if (auto unfit = check_init(choices, *each.init.bytes)) {
         return unfit;
       }
     }

@@ -1,0 +1,51 @@
+#include "render/source_encryption.h"
+
+#include "feed/blobs/base_reader.h"
+#include "media/cenc/encryption.h"
+#include "model/tracks.h"
+#include "util/log.h"
+#include "util/metrics.h"
+
+namespace touchline::render {
+namespace {
+
+shared_bytes encrypt(const feed::follower& feed, const model::seal& sealed, const std::string& init,
+                     const std::string& clear) {
+  static prometheus::Counter& failures =
+      util::counter("touchline_encryption_failures_total",
+                    "Segments and parts that this machine could not encrypt, and so did not send.");
+  try {
+    return share(media::cenc::encrypt_segment(init, clear, cipher_key_of(feed, sealed)));
+  } catch (const std::runtime_error& cause) {
+    failures.Increment();
+    log::error("a segment could not be encrypted", {{"segment", sealed.number()}, {"cause", cause.what()}});
+    return nullptr;
+  }
+}
+
+}  // namespace
+
+media::cenc::cipher_key cipher_key_of(const feed::follower& feed, const model::seal& sealed) {
+  std::optional<std::string> key = feed.unwrap(sealed.keys().current());
+  if (!key) {
+    throw std::runtime_error("its content key cannot be unwrapped; copy this host's keys folder to it again");
+  }
+  return {*std::move(key), sealed.keys().current().iv()};
+}
+
+std::function<void(shared_bytes)> encrypting(feed::follower& feed,
+                                             std::shared_ptr<const feed::held_seal> held, track_id track,
+                                             std::function<void(shared_bytes)> done) {
+  return [&feed, held = std::move(held), track, done = std::move(done)](const shared_bytes& clear) {
+    if (!clear) {
+      done(nullptr);
+      return;
+    }
+    feed::read_joined(feed, {model::init_hash(held->sealed, track)},
+                      [&feed, held, clear, done](const shared_bytes& init) {
+                        done(init ? encrypt(feed, held->sealed, *init, *clear) : nullptr);
+                      });
+  };
+}
+
+}  // namespace touchline::render

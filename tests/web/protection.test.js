@@ -1,0 +1,206 @@
+// Protected matches in real players. What a browser shows is judged from its decoded pictures and sound.
+
+import assert from "node:assert/strict";
+import { readdirSync, readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { callOrigin, createMatch, encode } from "./publisher.js";
+import { PLAYERS } from "./stock_adapters.js";
+import { eventually, openBarePage, openPage, run, startPatientCluster } from "./support.js";
+
+const CATALOGUE = { languages: ["en"], stats: ["score"], sponsors: ["aurora"], compositor: "pixels" };
+const ROTATE_S = 6;
+const PLAY_RGB = [32, 96, 192];
+/** The longest that a player may jump. */
+const MAX_JUMP_S = 1;
+
+const guide = readFileSync(new URL("../../docs/protection.md", import.meta.url), "utf8");
+const hlsSettings = [...guide.matchAll(/```js\n(.*?)```/gs)].find(([code]) => code.includes("new Hls("))[1];
+
+const text = async (url) => (await fetch(url)).text();
+const bytes = async (url) => Buffer.from(await (await fetch(url)).arrayBuffer());
+const keyIdsIn = (playlist) =>
+  [...playlist.matchAll(/^#EXT-X-KEY:.*URI="keys\/(\w+)"/gm)].map(([, id]) => id);
+const frameHashes = async (...input) =>
+  (await run("ffmpeg", "-v", "error", "-xerror", ...input, "-map", "0:v:0", "-f", "framemd5", "-")).match(
+    /\w{32}$/gm,
+  );
+
+/** Runs in the page: notes the time and the mean colour of the play in every picture. */
+function recordPictures() {
+  const video = document.querySelector("video");
+  const context = new OffscreenCanvas(1, 1).getContext("2d", { willReadFrequently: true });
+  window.pictures = [];
+  const note = (_, { mediaTime }) => {
+    const { videoWidth: width, videoHeight: height } = video;
+    context.drawImage(video, width * 0.4, height * 0.4, width * 0.2, height * 0.1, 0, 0, 1, 1);
+    window.pictures.push({ time: mediaTime, rgb: [...context.getImageData(0, 0, 1, 1).data.slice(0, 3)] });
+    video.requestVideoFrameCallback(note);
+  };
+  video.requestVideoFrameCallback(note);
+}
+
+async function playsFor(page, seconds) {
+  const from = await page.evaluate(() => document.querySelector("video").currentTime);
+  await page.waitForFunction(
+    (until) => window.errors?.length || document.querySelector("video").currentTime > until,
+    from + seconds,
+  );
+}
+
+async function judge(page) {
+  const { errors, pictures, encrypted, soundBytes } = await page.evaluate(() => {
+    const { mediaKeys, webkitAudioDecodedByteCount } = document.querySelector("video");
+    return {
+      ...{ errors: window.errors ?? [], pictures: window.pictures },
+      encrypted: Boolean(mediaKeys),
+      soundBytes: webkitAudioDecodedByteCount,
+    };
+  });
+  assert.deepEqual(errors, []);
+  assert.ok(encrypted && soundBytes > 0 && pictures.length > 0);
+  const jumps = pictures.filter(
+    ({ time }, at) => at > 1 && Math.abs(time - pictures[at - 1].time) > MAX_JUMP_S,
+  );
+  assert.deepEqual(jumps, []);
+  // A browser may keep a protected picture from the page, which then reads black.
+  const isWrong = ({ rgb }) =>
+    rgb.some(Boolean) && rgb.some((level, at) => Math.abs(level - PLAY_RGB[at]) > 40);
+  assert.deepEqual(pictures.filter(isWrong), []);
+}
+
+test("a protected match", async (t) => {
+  const cluster = await startPatientCluster(t, 3, "--no-feed");
+  const video = await encode(cluster, "video", [2, 2, 2, 2, 2, 2]);
+  const expected = await frameHashes("-live_start_index", 0, "-i", join(cluster.dir, "video/live.m3u8"));
+
+  await t.test("ffmpeg decodes the frames that went in", async () => {
+    const match = await createMatch(cluster, "one-key", video, { protection: { scheme: "cbcs" } });
+    await match.publish(6);
+    const { playlist, urls } = await cluster.join("one-key");
+    await match.end();
+    await eventually("the end", async () => (await text(`${urls[0]}/live.m3u8`)).includes("ENDLIST"));
+    const frames = await frameHashes("-i", playlist);
+    assert.equal(frames.length, 120);
+    assert.deepEqual(frames.slice(-expected.length), expected);
+  });
+
+  await t.test(
+    "each segment is under the key that its playlist names, which only a live session gets",
+    async () => {
+      const match = await createMatch(cluster, "rotating", video, {
+        protection: { scheme: "cbcs", rotate_s: 4 },
+      });
+      await match.publish(6);
+      const { session, urls } = await cluster.join("rotating");
+      const playlist = await text(`${urls[0]}/live.m3u8?_HLS_msn=5`);
+      const ids = keyIdsIn(playlist);
+      assert.equal(new Set(ids).size, 3);
+      assert.match(playlist, /#EXT-X-PRELOAD-HINT:TYPE=KEY,DATE-OF-FIRST-USE=/);
+      assert.doesNotMatch(playlist, /#EXT-X-DISCONTINUITY\n/);
+      const keys = await Promise.all(ids.map((id) => bytes(`${urls[1]}/keys/${id}`)));
+      const maps = [...playlist.matchAll(/#EXT-X-MAP:URI="(.*)"/g)].map(([, name]) => name);
+      const frames = [];
+      for (let number = 0; number < 6; number++) {
+        const file = join(cluster.dir, "video/fetched.mp4");
+        const period = Math.floor(number / 2);
+        const segment = await bytes(`${urls[0]}/${number}.m4s`);
+        assert.ok(!segment.includes(video.segments[number].subarray(-200)));
+        writeFileSync(file, Buffer.concat([await bytes(`${urls[0]}/${maps[period]}`), segment]));
+        frames.push(...(await frameHashes("-decryption_key", keys[period].toString("hex"), "-i", file)));
+      }
+      assert.deepEqual(frames.slice(-expected.length), expected);
+
+      await cluster.command("backup", join(cluster.dir, "copy"));
+      const forms = keys.flatMap((key) => [
+        key,
+        ...["hex", "base64", "base64url"].map((form) => key.toString(form)),
+      ]);
+      for (const file of readdirSync(cluster.dir, { recursive: true, withFileTypes: true })) {
+        if (!file.isFile()) continue;
+        const stored = readFileSync(join(file.parentPath ?? file.path, file.name));
+        assert.ok(!forms.some((form) => stored.includes(form)), `${file.name} has a key`);
+      }
+
+      const licence = () =>
+        fetch(`${urls[1]}/licence`, {
+          method: "POST",
+          body: JSON.stringify({ kids: [Buffer.from(ids[0], "hex").toString("base64url")] }),
+        });
+      assert.equal((await (await licence()).json()).keys[0].k, keys[0].toString("base64url"));
+      await cluster.command("revoke", "--session", session);
+      await eventually(
+        "the revocation",
+        async () => (await fetch(`${urls[1]}/keys/${ids[0]}`)).status === 403,
+      );
+      assert.equal((await licence()).status, 403);
+    },
+  );
+
+  await t.test(
+    "browsers play a ladder with bands and sound, through rotations and a lost site",
+    async (t) => {
+      const input = join(cluster.dir, "match.mp4");
+      const colour = Buffer.from(PLAY_RGB).toString("hex");
+      const recording = `-v error -f lavfi -i color=0x${colour}:s=426x240:r=10,noise=alls=12:allf=t[out0];sine=440[out1]
+      -t 150 -map 0 -preset ultrafast -pix_fmt yuv420p`;
+      await run("ffmpeg", ...recording.split(/\s+/), input);
+      const catalogue = { ...CATALOGUE, protection: { scheme: "cbcs", rotate_s: ROTATE_S } };
+      assert.ok((await callOrigin(cluster, "operator", "PUT", "cup", JSON.stringify(catalogue))).ok);
+      cluster.start(
+        "ingest",
+        "--match",
+        "cup",
+        "--input",
+        input,
+        "--rungs",
+        "240,180",
+        "--parts",
+        process.env.PARTS ?? 1,
+      );
+      await eventually("four segments", async () => (await cluster.join("cup")).next_segment >= 4);
+
+      async function openStock(name, start) {
+        const page = await openBarePage(t, cluster.edges[1]);
+        await page.addScriptTag({
+          path: fileURLToPath(new URL(`../../node_modules/${PLAYERS[name].script}`, import.meta.url)),
+        });
+        await page.evaluate(() => Object.assign(window, { errors: [], metadata: 0 }));
+        await start(page, await cluster.join("cup"));
+        return page;
+      }
+      const pages = {
+        Shaka: await openStock("Shaka", (page, { playlist }) => page.evaluate(PLAYERS.Shaka.start, playlist)),
+        "hls.js": await openStock("hls.js", (page, joined) =>
+          page.addScriptTag({
+            content: `const video = document.querySelector("video"), joined = ${JSON.stringify(joined)};
+            ${hlsSettings}
+            hls.on(Hls.Events.ERROR, (_, { fatal, details }) => fatal && errors.push(details));`,
+          }),
+        ),
+        "the watch page": await openPage(
+          t,
+          `${cluster.edges[0].url}/ui/watch.html#match=cup&token=${cluster.token}`,
+        ),
+      };
+      const everyPage = (action) => Promise.all(Object.values(pages).map(action));
+      await everyPage((page) =>
+        page.waitForFunction(() => document.querySelector("video").played.length > 0),
+      );
+      await everyPage((page) => page.evaluate(recordPictures));
+      await sleep(1500 * ROTATE_S);
+      process.kill(cluster.edges[0].pid, "SIGKILL");
+      for (const [name, page] of Object.entries(pages)) {
+        page.played = playsFor(page, 3 * ROTATE_S).catch((error) => error);
+      }
+      for (const [name, page] of Object.entries(pages)) {
+        await t.test(name, async () => {
+          assert.ifError(await page.played);
+          await judge(page);
+        });
+      }
+    },
+  );
+});
