@@ -18,13 +18,13 @@ void refuse_revoked(const http::response_handle& reply) {
   reply.problem(403, "The operator has revoked this member's access. Contact the service.");
 }
 
-bool answered_if_shut_out(const cluster::cluster_map& map, member_id member,
+bool answered_if_shut_out(const cluster::map_view& view, member_id member,
                           const http::response_handle& reply) {
-  if (!map.awaited_revocations().empty()) {
+  if (!view.map().awaited_revocations().empty()) {
     refuse_for_now(reply, "the cluster has been restored, and is collecting the later revocations");
     return true;
   }
-  const bool revoked = cluster::is_revoked(map, member);
+  const bool revoked = cluster::is_revoked(view, member);
   if (revoked) {
     refuse_revoked(reply);
   }
@@ -49,7 +49,7 @@ void sign_in::check(std::string_view token, std::string_view match, const http::
       read_member_token(token, {settings.sign_in, settings.owner.cluster_id, settings.secrets.member_secrets,
                                 provider_ ? provider_->keys() : std::span<const public_key>(), *now_ms});
   if (const auto* found = std::get_if<member>(&result)) {
-    if (answered_if_shut_out(node_.view.map(), found->id, reply)) {
+    if (answered_if_shut_out(node_.view, found->id, reply)) {
       return;
     }
     if (allows(found->matches, match)) {

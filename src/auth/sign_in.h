@@ -13,7 +13,7 @@ namespace touchline::auth {
 
 void refuse_revoked(const http::response_handle& reply);
 /// Answers 403 if the member is revoked, or 503 if the map cannot say yet.
-bool answered_if_shut_out(const cluster::cluster_map& map, member_id member,
+bool answered_if_shut_out(const cluster::map_view& view, member_id member,
                           const http::response_handle& reply);
 
 class sign_in {

@@ -59,12 +59,26 @@ void require_same_nodes(const cluster::cluster_map& map, const cluster::cluster_
   }
 }
 
+/// An earlier release's `backup` copies none. Nodes that still have them bring them back.
+void drop_missing_pages(cluster::cluster_map& map, const origin::stored_keys& keys, missing_blobs policy) {
+  auto& named = *map.mutable_revocation_pages();
+  const auto kept = std::remove_if(named.begin(), named.end(),
+                                   [&](cluster::page_id id) { return !keys.contains(origin::page_key(id)); });
+  if (kept != named.end() && policy == missing_blobs::refuse) {
+    throw std::runtime_error(
+        "the backup lacks some of the revocations, as when an earlier release made it. Use another, or add "
+        "--partial to restore the rest");
+  }
+  named.erase(kept, named.end());
+}
+
 store_contents read_store(const backup_folder& from, const cluster::cluster_map& roster,
                           missing_blobs policy) {
   store_contents store{.keys = origin::read_keys(from.keys())};
   cluster::cluster_map map = map_in(store.keys);
   require_same_nodes(map, roster);
   cluster::readdress(map, roster);
+  drop_missing_pages(map, store.keys, policy);
   cluster::await_revocations(map);
   store.keys[origin::map_key] = map.SerializeAsString();
 
@@ -139,13 +153,13 @@ void switch_over(const cluster::node_settings& node, const cluster::data_owner& 
 
 bool restore_backup(const fs::path& folder, const std::vector<cluster::node_settings>& nodes,
                     std::uint32_t attempt, missing_blobs policy,
-                    std::optional<cluster::revocation_list> operators_list) {
+                    std::optional<cluster::revocation_backup> operators_list) {
   const backup_folder from{folder};
   cluster::data_owner owner = from.verify();
   owner.store = util::stable_hash(owner.store, attempt);
   std::vector<const cluster::node_settings*> unwritten;
   std::list<util::file_lock> locks;
-  std::optional<cluster::revocation_list> later = std::move(operators_list);
+  std::optional<cluster::revocation_backup> later = std::move(operators_list);
   for (const cluster::node_settings& node : nodes) {
     if (node.owner.cluster_id != owner.cluster_id) {
       throw std::runtime_error(
@@ -158,8 +172,8 @@ bool restore_backup(const fs::path& folder, const std::vector<cluster::node_sett
     locks.emplace_back(node.data_dir, std::chrono::milliseconds(0),
                        fmt::format("another restore is writing {}; wait for it", node.data_dir.string()));
     cluster::open_data_folder(node.data_dir, owner.cluster_id);
-    if (const auto saved = cluster::revocations_in(node.data_dir, owner.cluster_id)) {
-      cluster::merge_revocations(later ? *later : later.emplace(), *saved, 0);
+    if (auto saved = cluster::revocations_in(node.data_dir, owner.cluster_id)) {
+      (later ? *later : later.emplace()).merge(*std::move(saved));
     }
     if (const std::optional<fs::path> place = cluster::place_of(node.data_dir, owner); !place) {
       unwritten.push_back(&node);

@@ -10,7 +10,7 @@
 
 #include "backup/backup_folder.h"
 #include "cluster/config/settings.h"
-#include "cluster/revocations.h"
+#include "cluster/saved_revocations.h"
 
 namespace touchline::backup {
 
@@ -22,7 +22,7 @@ namespace touchline::backup {
 /// had a list.
 bool restore_backup(const std::filesystem::path& folder, const std::vector<cluster::node_settings>& nodes,
                     std::uint32_t attempt, missing_blobs policy,
-                    std::optional<cluster::revocation_list> operators_list);
+                    std::optional<cluster::revocation_backup> operators_list);
 
 /// A node calls this before it uses its data. The attempt that restored it cannot be repeated from then on.
 void note_start(const std::filesystem::path& data_dir);

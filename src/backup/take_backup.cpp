@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "backup/backup_folder.h"
+#include "backup/revocation_copy.h"
 #include "backup/store_contents.h"
 #include "ctl/operator_client.h"
 #include "origin/etcd/store_locator.h"
@@ -65,6 +66,7 @@ std::string cause_of(const http::fetched& failure) {
 std::string layout_of(cluster::cluster_map map) {
   map.clear_epoch();
   map.clear_revocations();
+  map.clear_revocation_pages();
   map.clear_revoked_sessions();
   map.clear_awaited_revocations();
   return map.SerializeAsString();
@@ -73,7 +75,8 @@ std::string layout_of(cluster::cluster_map map) {
 class copier {
  public:
   copier(const ctl::cluster_file& cluster, backup_folder to, missing_blobs policy)
-      : origins_(ctl::origins_of(cluster).nodes),
+      : cluster_(cluster),
+        origins_(ctl::origins_of(cluster).nodes),
         authorization_(fmt::format("Authorization: Bearer {}\r\n", cluster.operator_token)),
         client_(ctl::client_options_for(cluster)),
         to_(std::move(to)),
@@ -107,6 +110,10 @@ class copier {
     kept.keys[origin::map_key] = dump({"map"}, kept.store).keys[origin::map_key];
     if (layout_of(map_in(kept.keys)) != layout_of(map)) {
       return "the cluster map kept changing; wait until machines have stopped coming and going";
+    }
+    fetch_pages(cluster_, map_in(kept.keys), revocation_pages_);
+    for (const auto& [id, bytes] : revocation_pages_) {
+      kept.keys[origin::page_key(id)] = *bytes;
     }
     kept.keys.merge(copy_feed(heads, gaps));
     // Such a match names a bill that was written after the edges were copied.
@@ -313,6 +320,8 @@ class copier {
         "nearer the origins, or between matches");
   }
 
+  ctl::cluster_file cluster_;
+  cluster::page_map revocation_pages_;
   std::vector<ctl::node_record> origins_;
   std::atomic<std::size_t> preferred_ = 0;
   std::string authorization_;

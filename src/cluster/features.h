@@ -14,6 +14,7 @@ namespace touchline::cluster {
 enum class feature : std::uint8_t {
   protection = 0,
   territories = 1,
+  revocation_pages = 2,
   count,  // stays last
 };
 

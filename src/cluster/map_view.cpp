@@ -13,12 +13,37 @@ bool map_view::adopt(cluster_map newer) {
   if (newer.epoch() <= map_.epoch()) {
     return false;
   }
+  if (const std::vector<page_id> lacking = pages_.lacking(newer.revocation_pages()); !lacking.empty()) {
+    if (std::string page = next_page_of(map_); std::ranges::count(lacking, id_of_page(page)) > 0) {
+      pages_.add(share(std::move(page)));
+    }
+  }
+  if (!pages_.lacking(newer.revocation_pages()).empty()) {
+    if (newer.epoch() > newest_epoch()) {
+      waiting_ = std::move(newer);
+    }
+    return false;
+  }
+  if (newer.epoch() >= newest_epoch()) {
+    waiting_.reset();
+  }
   map_ = std::move(newer);
   index();
   for (const auto& watcher : watchers_) {
     watcher();
   }
   return true;
+}
+
+void map_view::add_page(shared_bytes bytes) {
+  pages_.add(std::move(bytes));
+  if (waiting_ && awaited_pages().empty()) {
+    adopt(*std::exchange(waiting_, std::nullopt));
+  }
+}
+
+std::vector<page_id> map_view::awaited_pages() const {
+  return waiting_ ? pages_.lacking(waiting_->revocation_pages()) : std::vector<page_id>();
 }
 
 void map_view::index() {

@@ -1,13 +1,25 @@
 // The newest cluster map that this node has seen, and who wants to hear when it changes.
+//
+// A map is adopted only with every page of revocations that it names. So whatever shows that a node has the
+// newest map also shows that it knows of every revoked member.
 #pragma once
 
 #include <functional>
+#include <optional>
+#include <utility>
 #include <vector>
 
 #include "cluster/map.pb.h"
+#include "cluster/revocation_pages.h"
 #include "util/types.h"
 
 namespace touchline::cluster {
+
+/// Pages that another node holds.
+struct page_offer {
+  node_id by = 0;
+  std::vector<page_id> pages;
+};
 
 class map_view {
  public:
@@ -27,8 +39,20 @@ class map_view {
   [[nodiscard]] const std::vector<node_id>& machines_of(site_id site) const { return machines_.at(site); }
   [[nodiscard]] const std::vector<node_id>& origins() const { return origins_; }
 
-  /// Takes the map if its epoch is higher, and tells the watchers.
+  /// Takes the map if its epoch is higher, and tells the watchers. If it names pages that this node lacks, it
+  /// waits here for them, and the result is false.
   bool adopt(cluster_map newer);
+  /// That of the map which waits for pages, or else that of the map.
+  [[nodiscard]] std::uint64_t newest_epoch() const { return (waiting_ ? *waiting_ : map_).epoch(); }
+
+  [[nodiscard]] const revocation_pages& pages() const { return pages_; }
+  void add_page(shared_bytes bytes);
+  /// Those that a newer map is waiting for.
+  [[nodiscard]] std::vector<page_id> awaited_pages() const;
+  /// For pages that no map names. Only the last offer is kept, since a node repeats its own.
+  void note_offer(page_offer offer) { offer_ = std::move(offer); }
+  std::optional<page_offer> take_offer() { return std::exchange(offer_, std::nullopt); }
+
   /// From an edge's start until it has caught up with another node, its map may be of any age.
   [[nodiscard]] bool unconfirmed() const { return unconfirmed_; }
   void set_unconfirmed(bool unconfirmed) { unconfirmed_ = unconfirmed; }
@@ -39,6 +63,9 @@ class map_view {
 
   node_id self_;
   cluster_map map_;
+  std::optional<cluster_map> waiting_;  // newer than `map_`
+  revocation_pages pages_;
+  std::optional<page_offer> offer_;
   bool unconfirmed_ = false;
   std::vector<std::vector<node_id>> machines_;
   std::vector<node_id> origins_;

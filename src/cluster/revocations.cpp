@@ -8,9 +8,8 @@
 namespace touchline::cluster {
 namespace {
 
-/// Release 0.4.0 dated no entry. Its epochs put those in order, and before any time of day.
 millis date_of(const revocation& entry) {
-  return entry.changed_ms() != 0 ? entry.changed_ms() : static_cast<millis>(entry.epoch());
+  return member_standing::of(entry).changed_ms;
 }
 
 /// After entries have been appended.
@@ -29,23 +28,19 @@ auto* entry_of(auto& list, member_id member) {
   return found != list.end() && found->member() == member ? &*found : nullptr;
 }
 
-std::ptrdiff_t count_lifted(const revocation_list& list) {
-  return std::ranges::count_if(list, &revocation::lifted);
-}
-
-/// Those that the map has carried for longest go first.
-void drop_surplus_lifted(revocation_list& list) {
-  for (std::ptrdiff_t lifted = count_lifted(list); lifted > max_revocations; --lifted) {
-    list.erase(std::ranges::min_element(
-        list, {}, [](const revocation& each) { return std::pair(!each.lifted(), each.epoch()); }));
-  }
+std::optional<member_standing> standing_of(const cluster_map& map, const revocation_pages& pages,
+                                           member_id member) {
+  const std::optional<member_standing> paged = pages.standing_of(member);
+  const revocation* listed = entry_of(map.revocations(), member);
+  return listed != nullptr && (!paged || paged->changed_ms <= date_of(*listed)) ? member_standing::of(*listed)
+                                                                                : paged;
 }
 
 }  // namespace
 
-bool is_revoked(const cluster_map& map, member_id member) {
-  const revocation* entry = entry_of(map.revocations(), member);
-  return entry != nullptr && !entry->lifted();
+bool is_revoked(const cluster_map& map, const revocation_pages& pages, member_id member) {
+  const std::optional<member_standing> standing = standing_of(map, pages, member);
+  return standing && standing->revoked;
 }
 
 revoked_session revocation_of(match_id match, const session_id& session) {
@@ -60,7 +55,7 @@ bool is_revoked(const cluster_map& map, const revoked_session& session) {
 }
 
 bool add_revoked(cluster_map& map, const revoked_session& session) {
-  if (is_revoked(map, session) || map.revoked_sessions_size() >= max_revocations) {
+  if (is_revoked(map, session) || map.revoked_sessions_size() >= max_revoked_sessions) {
     return false;
   }
   auto& list = *map.mutable_revoked_sessions();
@@ -70,29 +65,45 @@ bool add_revoked(cluster_map& map, const revoked_session& session) {
   return true;
 }
 
-revocation_result set_revoked(cluster_map& map, member_id member, bool revoked, std::uint64_t follows,
+revocation_result set_revoked(cluster_map& map, const revocation_pages& pages,
+                              std::span<const member_id> members, bool revoked, std::uint64_t follows,
                               millis now_ms) {
-  revocation_list& list = *map.mutable_revocations();
-  revocation* listed = entry_of(list, member);
-  if (listed != nullptr && listed->epoch() > follows) {
-    return listed->lifted() != revoked ? revocation_result::done : revocation_result::superseded;
-  }
-  if (revoked && !is_revoked(map, member) && list.size() - count_lifted(list) >= max_revocations) {
-    return revocation_result::list_full;
-  }
-  // Later than every entry, and so than any of this member's that the map has dropped.
-  millis changed_ms = std::max<millis>(now_ms, 1);
-  for (const revocation& each : list) {
+  const std::uint64_t epoch = map.epoch() + 1;
+  millis changed_ms = std::max(now_ms, pages.newest_ms() + 1);
+  for (const revocation& each : map.revocations()) {
     changed_ms = std::max(changed_ms, date_of(each) + 1);
   }
-  revocation& entry = listed != nullptr ? *listed : *list.Add();
-  entry.set_member(member);
-  entry.set_lifted(!revoked);
-  entry.set_epoch(map.epoch() + 1);
-  entry.set_changed_ms(changed_ms);
-  restore_order(list);
-  drop_surplus_lifted(list);
+  revocation_list changes;
+  for (const member_id member : members) {
+    // An epoch that has yet to come is another store's.
+    const std::optional<member_standing> standing = standing_of(map, pages, member);
+    if (!standing || standing->epoch <= follows || standing->epoch > epoch) {
+      revocation& entry = *changes.Add();
+      entry.set_member(member);
+      entry.set_lifted(!revoked);
+      entry.set_changed_ms(changed_ms);
+    } else if (standing->revoked != revoked) {
+      return revocation_result::superseded;
+    }
+  }
+  const auto is_new = [&](const revocation& each) {
+    return entry_of(map.revocations(), each.member()) == nullptr;
+  };
+  if (const auto added = std::ranges::count_if(changes, is_new);
+      added > 0 && map.revocations_size() + added > max_map_entries) {
+    return revocation_result::map_full;
+  }
+  merge_revocations(*map.mutable_revocations(), changes, epoch);
   return revocation_result::done;
+}
+
+std::string move_to_page(cluster_map& next, const cluster_map& previous) {
+  std::string page = next_page_of(previous);
+  revocation_pages moved;
+  moved.add(share(page));
+  *next.mutable_revocations() = missing_from({}, moved, next.revocations());
+  next.add_revocation_pages(id_of_page(page));
+  return page;
 }
 
 revocation_list merge_revocations(revocation_list& list, const revocation_list& others, std::uint64_t epoch) {
@@ -112,16 +123,13 @@ revocation_list merge_revocations(revocation_list& list, const revocation_list& 
   return taken;
 }
 
-revocation_list missing_from(const cluster_map& map, const revocation_list& known,
-                             const std::set<member_id>& disputed) {
+revocation_list missing_from(const cluster_map& map, const revocation_pages& pages,
+                             const revocation_list& known) {
   revocation_list missing;
-  std::ptrdiff_t room_for_lifted = max_revocations - count_lifted(map.revocations());
   for (const revocation& entry : known) {
-    const revocation* listed = entry_of(map.revocations(), entry.member());
-    if (listed != nullptr ? date_of(*listed) < date_of(entry)
-                          : !entry.lifted() || room_for_lifted > 0 || disputed.contains(entry.member())) {
+    if (const std::optional<member_standing> standing = standing_of(map, pages, entry.member());
+        !standing || standing->changed_ms < date_of(entry)) {
       *missing.Add() = entry;
-      room_for_lifted -= entry.lifted() ? 1 : 0;
     }
   }
   return missing;

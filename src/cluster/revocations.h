@@ -1,46 +1,53 @@
-// The members and sessions that the operator has shut out. The lists are part of the cluster map, so every
-// node has them, even an edge that cannot reach a session's replicas.
+// The members and sessions that the operator has shut out. Every node has the lists, even an edge that cannot
+// reach a session's replicas.
+//
+// A change for a member is an entry in the next cluster map, so it is ordered, stored and shipped as any
+// other change is. Entries then leave the map for *pages* (revocation_pages.h), which the map only names.
 //
 // Of two entries for a member the later wins, so letting a member back in leaves a *lifted* entry. A merge
-// looks at one member at a time and drops nothing: lists can be merged in any order, and in pieces. Only the
-// map has a limit, and the lifted entries that it drops stay in every node's saved list.
+// looks at one member at a time and drops nothing: lists can be merged in any order, and in pieces.
 #pragma once
 
 #include <cstdint>
-#include <set>
+#include <span>
 
-#include "cluster/map.pb.h"
+#include "cluster/map_view.h"
 #include "model/types.h"
 
 namespace touchline::cluster {
 
-/// Every edge is sent the whole list with each new map. So an operator can have only this many in force, and
-/// the map keeps only as many that are lifted.
-constexpr int max_revocations = 5000;
+/// With a page and the rest of the map, this many fit one write to etcd.
+constexpr int max_map_entries = 25'000;
+constexpr int max_revoked_sessions = 5000;
 
-bool is_revoked(const cluster_map& map, member_id member);
+bool is_revoked(const cluster_map& map, const revocation_pages& pages, member_id member);
+inline bool is_revoked(const map_view& view, member_id member) {
+  return is_revoked(view.map(), view.pages(), member);
+}
 
 revoked_session revocation_of(match_id match, const session_id& session);
 bool is_revoked(const cluster_map& map, const revoked_session& session);
 /// False if it is listed already, or the list is full. Its replicas know of it in any case.
 bool add_revoked(cluster_map& map, const revoked_session& session);
 
-enum class revocation_result : std::uint8_t { done, superseded, list_full };
+enum class revocation_result : std::uint8_t { done, superseded, map_full };
 
-/// Changes the map that will have the next epoch. `follows` is the newest epoch that the operator knew of, so
-/// that a request that runs late cannot undo a later one. `now_ms` is cluster time, or 0 if that is unknown.
-revocation_result set_revoked(cluster_map& map, member_id member, bool revoked, std::uint64_t follows,
+/// Changes the map that will have the next epoch, for all the members or for none. They are in order, and
+/// each is there once. `follows` is the newest epoch that the operator knew of, so that a request that runs
+/// late cannot undo a later one. `now_ms` is cluster time, or 0 if that is unknown.
+revocation_result set_revoked(cluster_map& map, const revocation_pages& pages,
+                              std::span<const member_id> members, bool revoked, std::uint64_t follows,
                               millis now_ms = 0);
 
-/// In order of member.
-using revocation_list = google::protobuf::RepeatedPtrField<revocation>;
+/// Takes out of `next` the entries of next_page_of(`previous`) that it still has, and names that page, which
+/// is returned.
+std::string move_to_page(cluster_map& next, const cluster_map& previous);
 
 /// Takes the entries that are newer than the list's, as of that epoch, and returns them.
 revocation_list merge_revocations(revocation_list& list, const revocation_list& others, std::uint64_t epoch);
 
-/// The known entries that the map should take. A lifted one for a member that the map does not list is among
-/// them only while there is room, or if it is `disputed`: some node still has an entry that the map lacks.
-revocation_list missing_from(const cluster_map& map, const revocation_list& known,
-                             const std::set<member_id>& disputed = {});
+/// The known entries that are newer than those of the map and the pages.
+revocation_list missing_from(const cluster_map& map, const revocation_pages& pages,
+                             const revocation_list& known);
 
 }  // namespace touchline::cluster

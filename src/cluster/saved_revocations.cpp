@@ -29,47 +29,91 @@ bool some_shard_has_started(const cluster_map& map) {
   });
 }
 
-std::string encode(const revocation_list& list) {
-  cluster_map holder;
-  *holder.mutable_revocations() = list;
-  return holder.SerializeAsString();
+/// Each page of a node has a file of its own, so that none is written twice.
+constexpr const char* pages_folder = "revocation-pages";
+
+page_map read_pages(const fs::path& folder) {
+  page_map pages;
+  std::error_code absent;
+  for (const fs::directory_entry& file : fs::directory_iterator(folder, absent)) {
+    try {
+      std::string bytes = util::read_file(file);
+      if (const page_id id = id_of_page(bytes); file.path().filename() == page_name(id)) {
+        pages.emplace(id, share(std::move(bytes)));
+      }
+    } catch (const std::system_error& error) {
+      log::warn("a page of revocations could not be read", {{"cause", error.what()}});
+    }
+  }
+  return pages;
 }
 
 class list_writer {
  public:
-  list_writer(io::loop& loop, fs::path file)
-      : file_(std::move(file)), retry_(loop), thread_(loop, 1, "revocations") {}
+  list_writer(io::loop& loop, fs::path folder)
+      : folder_(std::move(folder)), retry_(loop), thread_(loop, 1, "revocations") {}
 
-  void save(const revocation_list& list) {
-    newest_ = list;
+  void save(const revocation_backup& all) {
+    wanted_ = all;
     retry_.stop();
+    write_wanted();
+  }
+
+ private:
+  /// Changes that come during a write share the next.
+  void write_wanted() {
+    if (!wanted_ || std::exchange(writing_, true)) {
+      return;
+    }
+    const auto all = std::make_shared<revocation_backup>(*std::exchange(wanted_, std::nullopt));
     const auto failure = std::make_shared<std::string>();
     thread_.run(
-        [file = file_, list, failure] {
+        [this, all, failure] {
           try {
-            write_revocations(file, list);
+            write(*all);
           } catch (const std::exception& error) {
             *failure = error.what();
           }
         },
-        [this, failure] {
-          if (!failure->empty()) {
+        [this, all, failure] {
+          writing_ = false;
+          if (!failure->empty() && !wanted_) {
             log::warn("the list of revocations could not be saved", {{"cause", *failure}});
-            retry_.once(save_retry_ms, [this] { save(newest_); });
+            retry_.once(save_retry_ms, [this, all] { save(*all); });
           }
+          write_wanted();
         });
   }
 
- private:
-  fs::path file_;
-  revocation_list newest_;
+  /// The pages go first, since the old list may have their entries.
+  void write(const revocation_backup& all) {
+    for (const auto& [id, bytes] : all.pages) {
+      const fs::path file = folder_ / pages_folder / page_name(id);
+      if (!intact_pages_.contains(id) && !(fs::exists(file) && util::read_file(file) == *bytes)) {
+        fs::create_directories(file.parent_path());
+        util::write_file(file, *bytes);
+      }
+      intact_pages_.insert(id);
+    }
+    write_revocations(folder_ / revocations_file, {all.entries});
+  }
+
+  fs::path folder_;
+  std::optional<revocation_backup> wanted_;
+  bool writing_ = false;
+  std::set<page_id> intact_pages_;  // only the thread uses it
   util::timer retry_;
   io::workers thread_;
 };
 
 }  // namespace
 
-std::optional<revocation_list> read_revocations(const fs::path& file) {
+void revocation_backup::merge(revocation_backup other) {
+  merge_revocations(entries, other.entries, 0);
+  pages.merge(other.pages);
+}
+
+std::optional<revocation_backup> read_revocations(const fs::path& file) {
   std::string bytes;
   try {
     bytes = util::read_file(file);
@@ -77,32 +121,45 @@ std::optional<revocation_list> read_revocations(const fs::path& file) {
     return std::nullopt;
   }
   const std::string contents = bytes.substr(std::min(bytes.size(), checksum_bytes));
-  if (cluster_map holder; bytes.starts_with(util::sha256(contents)) && holder.ParseFromString(contents)) {
-    return holder.revocations();
+  revocation_copy copy;
+  if (!bytes.starts_with(util::sha256(contents)) || !copy.ParseFromString(contents)) {
+    return std::nullopt;
   }
-  return std::nullopt;
-}
-
-void write_revocations(const fs::path& file, const revocation_list& list) {
-  const std::string contents = encode(list);
-  util::write_file(file, util::sha256(contents) + contents);
-}
-
-std::optional<revocation_list> revocations_in(const fs::path& data_dir, const std::string& cluster_id) {
-  std::optional<revocation_list> all;
-  for (const fs::path& place : places_of(data_dir, cluster_id)) {
-    if (const std::optional<revocation_list> list = read_revocations(place / revocations_file)) {
-      merge_revocations(all ? *all : all.emplace(), *list, 0);
-    }
+  revocation_backup all{copy.entries()};
+  for (std::string& page : *copy.mutable_pages()) {
+    const page_id id = id_of_page(page);
+    all.pages.emplace(id, share(std::move(page)));
   }
   return all;
 }
 
+void write_revocations(const fs::path& file, const revocation_backup& all) {
+  revocation_copy copy;
+  *copy.mutable_entries() = all.entries;
+  for (const auto& [id, bytes] : all.pages) {
+    copy.add_pages(*bytes);
+  }
+  const std::string contents = copy.SerializeAsString();
+  util::write_file(file, util::sha256(contents) + contents);
+}
+
+std::optional<revocation_backup> revocations_in(const fs::path& data_dir, const std::string& cluster_id) {
+  revocation_backup all;
+  bool has_list = false;
+  for (const fs::path& place : places_of(data_dir, cluster_id)) {
+    if (std::optional<revocation_backup> listed = read_revocations(place / revocations_file)) {
+      all.merge(*std::move(listed));
+      has_list = true;
+    }
+    all.pages.merge(read_pages(place / pages_folder));
+  }
+  return has_list || !all.pages.empty() ? std::optional(std::move(all)) : std::nullopt;
+}
+
 revocation_storage open_revocations(const node_context& node) {
   const fs::path& folder = node.settings.data_dir;
-  return {revocations_in(folder, node.settings.owner.cluster_id).value_or(revocation_list()),
-          std::bind_front(&list_writer::save,
-                          std::make_shared<list_writer>(node.loop, folder / revocations_file))};
+  return {revocations_in(folder, node.settings.owner.cluster_id).value_or(revocation_backup()),
+          std::bind_front(&list_writer::save, std::make_shared<list_writer>(node.loop, folder))};
 }
 
 void await_revocations(cluster_map& map) {
@@ -119,7 +176,10 @@ void await_added_nodes(cluster_map& map, int first) {
 }
 
 saved_revocations::saved_revocations(map_view& view, revocation_storage storage)
-    : view_(view), known_(std::move(storage.loaded)), save_(std::move(storage.save)) {
+    : view_(view), known_(std::move(storage.loaded.entries)), save_(std::move(storage.save)) {
+  for (auto& [id, bytes] : storage.loaded.pages) {
+    view.add_page(std::move(bytes));
+  }
   view.watch([this] { follow_map(); });
   follow_map();
 }
@@ -129,34 +189,42 @@ void saved_revocations::follow_map() {
     return;
   }
   const bool learned = !merge_revocations(known_, view_.map().revocations(), 0).empty();
-  if (!std::exchange(saved_once_, true) || learned) {
-    save_(known_);
+  if (learned || saved_pages_ != view_.pages().held().size()) {
+    save();
   }
-  reported_.clear();
-  unlisted_ = missing_from(view_.map(), known_);
+  unlisted_ = missing_from(view_.map(), view_.pages(), known_);
   while (unlisted_.size() > max_unlisted) {
     unlisted_.RemoveLast();
   }
+  unlisted_pages_ = view_.pages().unnamed_by(view_.map());
 }
 
-void saved_revocations::hear(node_id from, const revocation_list& entries) {
+void saved_revocations::save() {
+  known_ = missing_from({}, view_.pages(), known_);
+  saved_pages_ = view_.pages().held().size();
+  save_({known_, view_.pages().held()});
+}
+
+void saved_revocations::hear(node_id from, const revocation_list& entries,
+                             const google::protobuf::RepeatedField<page_id>& pages) {
   if (!merge_revocations(known_, entries, 0).empty()) {
-    save_(known_);
+    save();
   }
-  for (const revocation& entry : entries) {
-    reported_.insert(entry.member());
-  }
-  if (entries.size() < max_unlisted) {
+  if (std::vector<page_id> lacking = view_.pages().lacking(pages); !lacking.empty()) {
+    view_.note_offer({from, std::move(lacking)});
+  } else if (entries.size() < max_unlisted) {
     listed_nodes_.insert(from);
   }
 }
 
 bool saved_revocations::restore_into(cluster_map& next, millis now_ms) {
   const bool merged =
-      !merge_revocations(*next.mutable_revocations(), missing_from(next, known_, reported_), next.epoch())
+      !merge_revocations(*next.mutable_revocations(), missing_from(next, view_.pages(), known_), next.epoch())
            .empty();
+  const bool gained_pages =
+      std::exchange(page_count_, next.revocation_pages_size()) != next.revocation_pages_size();
   if (std::exchange(awaited_count_, next.awaited_revocations_size()) != next.awaited_revocations_size() ||
-      merged || !some_shard_has_started(next)) {
+      merged || gained_pages || !some_shard_has_started(next)) {
     progress_ms_ = now_ms;
   }
   return stop_awaiting(next, now_ms) || merged;

@@ -1,9 +1,9 @@
 // Keeps revocations through a restore, a new store, or an etcd that has gone back in time.
 //
-// Every node saves the newest entry that it has seen for each member, and also reads the lists that it has
-// set aside with other stores. The origins put back into the map whatever any node has that is newer. So one
-// disk that survives is enough. A restored map lists the nodes that have yet to do so, and lets nobody in
-// until each has, or has stayed away for too long.
+// Every node saves its pages, and the entries that it has seen and that are in none. It also reads those that
+// it has set aside with other stores. The origins put back into the map whatever any node has that is newer.
+// So one disk that survives is enough. A restored map lists the nodes that have yet to do so, and lets nobody
+// in until each has, or has stayed away for too long.
 #pragma once
 
 #include <filesystem>
@@ -19,17 +19,24 @@ namespace touchline::cluster {
 /// In each node's data folder, and in the operator's folder.
 constexpr const char* revocations_file = "revocations.list";
 
+struct revocation_backup {
+  revocation_list entries;
+  page_map pages;
+
+  void merge(revocation_backup other);
+};
+
 /// Nothing if the file is missing or damaged.
-std::optional<revocation_list> read_revocations(const std::filesystem::path& file);
+std::optional<revocation_backup> read_revocations(const std::filesystem::path& file);
 /// Throws.
-void write_revocations(const std::filesystem::path& file, const revocation_list& list);
+void write_revocations(const std::filesystem::path& file, const revocation_backup& all);
 /// Those of every store that the data folder has held. Nothing if it has no list.
-std::optional<revocation_list> revocations_in(const std::filesystem::path& data_dir,
-                                              const std::string& cluster_id);
+std::optional<revocation_backup> revocations_in(const std::filesystem::path& data_dir,
+                                                const std::string& cluster_id);
 
 struct revocation_storage {
-  revocation_list loaded;
-  std::function<void(const revocation_list&)> save = [](const revocation_list&) {};
+  revocation_backup loaded;
+  std::function<void(const revocation_backup&)> save = [](const revocation_backup&) {};
 };
 
 /// It saves on a thread of its own, and tries again until that works.
@@ -46,23 +53,28 @@ class saved_revocations {
 
   /// Some of the entries that are newer than the map's.
   [[nodiscard]] const revocation_list& unlisted() const { return unlisted_; }
-  /// Takes the unlisted entries of another node, which must have a map.
-  void hear(node_id from, const revocation_list& entries);
+  /// The pages that the map does not name.
+  [[nodiscard]] const std::vector<page_id>& unlisted_pages() const { return unlisted_pages_; }
+  /// Takes what is unlisted at another node, which must have a map.
+  void hear(node_id from, const revocation_list& entries,
+            const google::protobuf::RepeatedField<page_id>& pages = {});
   /// True if it changed the map, which has its next epoch already.
   bool restore_into(cluster_map& next, millis now_ms);
 
  private:
   void follow_map();
+  void save();
   /// True if it took a node off the map's list of those that are awaited.
   bool stop_awaiting(cluster_map& next, millis now_ms);
 
-  const map_view& view_;
-  revocation_list known_;
+  map_view& view_;
+  revocation_list known_;  // less those that the pages have
   revocation_list unlisted_;
-  std::function<void(const revocation_list&)> save_;
-  bool saved_once_ = false;
-  std::set<member_id> reported_;                  // by other nodes, since the last map
-  std::set<node_id> listed_nodes_{view_.self()};  // all that they have is in `known_`
+  std::vector<page_id> unlisted_pages_;
+  std::function<void(const revocation_backup&)> save_;
+  std::optional<std::size_t> saved_pages_;        // nothing before the first save
+  std::set<node_id> listed_nodes_{view_.self()};  // all that they have is in `known_` and the pages
+  int page_count_ = 0;
   int awaited_count_ = 0;
   millis progress_ms_ = 0;
 };

@@ -1,8 +1,5 @@
 #include "feed/packets.h"
 
-#include "cluster/map_check.h"
-#include "util/log.h"
-
 namespace touchline::feed {
 
 void send(rpc::transport& peers, std::span<const node_id> to, const wire::packet& packet) {
@@ -25,20 +22,6 @@ std::vector<node_id> other_origins(const cluster::map_view& view) {
   std::vector<node_id> others = view.origins();
   std::erase(others, view.self());
   return others;
-}
-
-void adopt_map(cluster::map_view& view, const wire::update& update) {
-  if (update.map_epoch() <= view.map().epoch()) {
-    return;
-  }
-  cluster::cluster_map map;
-  const std::string fault =
-      map.ParseFromString(update.map()) ? cluster::why_unusable(map, view) : "it is garbled";
-  if (fault.empty()) {
-    view.adopt(std::move(map));
-  } else {
-    log::error("the origins' map cannot be used", {{"cause", fault}});
-  }
 }
 
 }  // namespace touchline::feed

@@ -39,7 +39,4 @@ void read_held_step(const auto& message, cluster::cluster_clock& time) {
   }
 }
 
-/// Takes the update's map, if it has one that is newer and sound.
-void adopt_map(cluster::map_view& view, const wire::update& update);
-
 }  // namespace touchline::feed

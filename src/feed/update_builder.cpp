@@ -14,6 +14,8 @@ constexpr int max_seals_per_update = 1024;
 constexpr std::size_t max_listing_bytes = std::size_t{16} << 20;
 /// Of the entries or seals in one packet, apart from the last.
 constexpr std::size_t max_records_bytes = std::size_t{2} << 20;
+/// Likewise of pages of revocations. The receiver takes a few milliseconds over these.
+constexpr std::size_t max_pages_bytes = std::size_t{256} << 10;
 /// A peer with this much unread gains nothing from more, and will ask again.
 constexpr std::size_t max_backlog_bytes = std::size_t{24} << 20;
 /// Of a packet with several blobs. One blob may be this large too, so a packet fits in a frame.
@@ -32,6 +34,7 @@ void update_builder::answer(node_id to, const wire::request& wanted) {
   if (wanted.map()) {
     send_map(std::span(&to, 1));
   }
+  send_pages(to, wanted);
   for (const wire::head& cursor : wanted.cursors()) {
     if (has_backlog(to)) {
       return;
@@ -51,6 +54,25 @@ void update_builder::send_map(std::span<const node_id> to) {
   packet.mutable_news()->set_map_epoch(view_.map().epoch());
   packet.mutable_news()->set_map(view_.map().SerializeAsString());
   send(peers_, to, packet);
+}
+
+void update_builder::send_pages(node_id to, const wire::request& wanted) {
+  wire::packet packet;
+  std::size_t packet_bytes = 0;
+  std::size_t sent_bytes = 0;
+  for (const cluster::page_id id : wanted.revocation_pages()) {
+    if (const shared_bytes page = view_.pages().find(id); page && sent_bytes < max_listing_bytes) {
+      packet_bytes += page->size();
+      packet.mutable_news()->add_revocation_pages(*page);
+    }
+    if (packet_bytes >= max_pages_bytes) {
+      send(peers_, to, std::exchange(packet, {}));
+      sent_bytes += std::exchange(packet_bytes, 0);
+    }
+  }
+  if (packet.has_news()) {
+    send(peers_, to, packet);
+  }
 }
 
 void update_builder::send_listing(node_id to, std::string_view listed) {

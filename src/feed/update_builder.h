@@ -53,6 +53,7 @@ class update_builder {
   using packet_step = std::function<void(wire::packet&)>;
 
   [[nodiscard]] bool has_backlog(node_id to) const;
+  void send_pages(node_id to, const wire::request& wanted);
   void send_listing(node_id to, std::string_view listed);
   void send_blob(node_id to, const std::string& hash);
   void send_with_base(std::vector<node_id> to, wire::packet packet);

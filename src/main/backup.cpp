@@ -59,12 +59,12 @@ void require_etcd_certificate(const cluster::settings_file& file,
   fmt::print("etcd has a new certificate, for {}.\n", fmt::join(hosts, ", "));
 }
 
-std::optional<cluster::revocation_list> operators_revocations(const backup_options& options) {
+std::optional<cluster::revocation_backup> operators_revocations(const backup_options& options) {
   const std::filesystem::path file =
       options.revocations.empty()
           ? std::filesystem::path(options.here.settings).parent_path() / cluster::revocations_file
           : options.revocations;
-  std::optional<cluster::revocation_list> list = cluster::read_revocations(file);
+  std::optional<cluster::revocation_backup> list = cluster::read_revocations(file);
   if (!list && std::filesystem::exists(file)) {
     throw std::runtime_error(fmt::format(
         "{} is damaged, or this user cannot read it. Copy it again, or do without it", file.string()));

@@ -1,12 +1,13 @@
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
-#include "backup/store_contents.h"
+#include "backup/revocation_copy.h"
 #include "cluster/saved_revocations.h"
 #include "ctl/operator_client.h"
 #include "ctl/rotation_checks.h"
 #include "main/cluster_option.h"
 #include "main/command.h"
-#include "util/file_lock.h"
+#include "util/files.h"
 
 namespace touchline::cli {
 namespace {
@@ -14,6 +15,7 @@ namespace {
 struct revoke_options {
   std::filesystem::path cluster;
   std::string member;
+  std::filesystem::path members_file;
   std::string session;
   std::string match;
   bool undo = false;
@@ -81,34 +83,71 @@ void describe_member(const ctl::cluster_file& cluster, const revoke_options& opt
   }
 }
 
-/// So that the list outlives every disk of the cluster.
-void copy_revocations(const ctl::cluster_file& cluster, const std::filesystem::path& file) {
+/// One to a line. Blank lines, and space around a `sub`, are left out.
+std::vector<std::string> read_subs(const std::filesystem::path& file) {
+  const std::string text = util::read_file(file);
+  std::vector<std::string> subs;
+  for (const absl::string_view line : absl::StrSplit(absl::StripPrefix(text, "\xEF\xBB\xBF"),
+                                                     absl::ByAnyChar("\r\n"), absl::SkipWhitespace())) {
+    const std::string& sub = subs.emplace_back(absl::StripAsciiWhitespace(line));
+    if (std::ranges::any_of(sub, absl::ascii_iscntrl) || util::parse_json(util::dump(sub)) != sub) {
+      throw std::runtime_error(fmt::format(
+          "{} must be UTF-8 text with one `sub` on each line, but entry {} is not. Nothing was changed",
+          file.string(), subs.size()));
+    }
+  }
+  if (subs.empty()) {
+    throw std::runtime_error(file.string() + " names no member. Put one `sub` on each line");
+  }
+  return subs;
+}
+
+util::json send_change(const ctl::cluster_file& cluster, const revoke_options& options,
+                       const util::json& body) {
+  const util::json map = ctl::request_cluster(cluster, "GET", "/v1/cluster");
+  return ctl::request_cluster(cluster, "POST",
+                              fmt::format("/v1/cluster/members/{}?after={}",
+                                          options.undo ? "restore" : "revoke", map.at("epoch").dump()),
+                              util::dump(body));
+}
+
+void keep_a_copy(const ctl::cluster_file& cluster, const revoke_options& options) {
+  const std::filesystem::path file =
+      ctl::cluster_json_at(options.cluster).parent_path() / cluster::revocations_file;
   try {
-    const util::json page = ctl::request_cluster(cluster, "GET", "/v1/backup/keys/map");
-    cluster::revocation_list list =
-        backup::map_in(origin::decode_keys(page.at("keys").get<origin::stored_keys>())).revocations();
-    const util::file_lock lock(file.string() + ".lock", std::chrono::minutes(1),
-                               "another command is writing it");
-    cluster::merge_revocations(list, cluster::read_revocations(file).value_or(cluster::revocation_list()), 0);
-    cluster::write_revocations(file, list);
+    backup::copy_revocations(cluster, file);
   } catch (const std::exception& error) {
     fmt::print(stderr, "Only the cluster's disks have this, since {} could not be updated: {}\n",
                file.string(), error.what());
   }
 }
 
-int run(const revoke_options& options) {
-  const ctl::cluster_file cluster = ctl::origins_of(ctl::read_cluster_file(options.cluster));
-  if (options.member.empty()) {
-    return end_session(cluster, options);
+int change_listed_members(const ctl::cluster_file& cluster, const revoke_options& options) {
+  const std::vector<std::string> subs = read_subs(options.members_file);
+  std::size_t were_revoked = 0;
+  for (auto next = subs.begin(); next != subs.end();) {
+    const auto end = std::ranges::next(next, cluster::max_page_entries, subs.end());
+    try {
+      were_revoked += send_change(cluster, options, {{"subs", std::vector(next, end)}})
+                          .at("were_revoked")
+                          .get<std::size_t>();
+    } catch (const std::runtime_error&) {
+      fmt::print(stderr, "Only the first {} of the {} members were changed. It is safe to run this again.\n",
+                 next - subs.begin(), subs.size());
+      throw;
+    }
+    next = end;
   }
-  const util::json map = ctl::request_cluster(cluster, "GET", "/v1/cluster");
-  const util::json answer =
-      ctl::request_cluster(cluster, "POST",
-                           fmt::format("/v1/cluster/members/{}?after={}", options.undo ? "restore" : "revoke",
-                                       map.at("epoch").dump()),
-                           util::dump({{"sub", options.member}}));
-  copy_revocations(cluster, ctl::cluster_json_at(options.cluster).parent_path() / cluster::revocations_file);
+  keep_a_copy(cluster, options);
+  fmt::print("{} members, from {} to {}, {}. {} had been revoked before.\n", subs.size(),
+             util::dump(subs.front()), util::dump(subs.back()),
+             options.undo ? "may watch" : "can no longer join or watch", were_revoked);
+  return 0;
+}
+
+int change_member(const ctl::cluster_file& cluster, const revoke_options& options) {
+  const util::json answer = send_change(cluster, options, {{"sub", options.member}});
+  keep_a_copy(cluster, options);
   if (!options.undo) {
     fmt::print("The member can no longer join or watch.\n");
     describe_member(cluster, options);
@@ -120,22 +159,33 @@ int run(const revoke_options& options) {
   return 0;
 }
 
+int run(const revoke_options& options) {
+  const ctl::cluster_file cluster = ctl::origins_of(ctl::read_cluster_file(options.cluster));
+  if (!options.members_file.empty()) {
+    return change_listed_members(cluster, options);
+  }
+  return options.member.empty() ? end_session(cluster, options) : change_member(cluster, options);
+}
+
 action declare(CLI::App& app) {
   auto options = std::make_shared<revoke_options>();
   add_cluster_option(app, options->cluster);
   CLI::Option_group* whom = app.add_option_group("Whom");
-  CLI::Option* member = whom->add_option("--member", options->member, "The `sub` of the member's tokens");
+  whom->add_option("--member", options->member, "The `sub` of the member's tokens");
+  whom->add_option("--members-from", options->members_file, "A file with one `sub` on each line")
+      ->check(CLI::ExistingFile);
   CLI::Option* session = whom->add_option("--session", options->session, "One session, as its join named it");
   whom->require_option(1);
   app.add_option("--match", options->match, "The session's match (every match)")->needs(session);
-  app.add_flag("--undo", options->undo, "Let the member back in")->needs(member);
+  app.add_flag("--undo", options->undo, "Let the members back in")->excludes(session);
   app.footer(R"(Examples:
   touchline revoke --cluster live --member alice
+  touchline revoke --cluster live --members-from lapsed.txt
   touchline revoke --cluster live --session 0000000c5e1f0a7b9d3c2e4f6a8b1c0d)");
   return [options] { return run(*options); };
 }
 
-const command revoke("revoke", "Shut out a member, or end one session", declare);
+const command revoke("revoke", "Shut out members, or end one session", declare);
 
 }  // namespace
 }  // namespace touchline::cli

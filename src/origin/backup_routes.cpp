@@ -1,5 +1,7 @@
 #include "origin/backup_routes.h"
 
+#include <absl/strings/numbers.h>
+
 #include "admin/numbers.h"
 #include "admin/routes.h"
 #include "origin/metadata/record_scan.h"
@@ -34,6 +36,9 @@ bool backup_routes::handle(const http::request& request, const http::response_ha
     send_keys(path[3], request, reply);
   } else if (const auto hash = kind == "blobs" ? util::from_hex(path[3]) : std::nullopt) {
     send_blob(*hash, reply);
+  } else if (cluster::page_id id = 0;
+             kind == "revocations" && absl::SimpleHexAtoi(std::string(path[3]), &id)) {
+    send_revocations(id, reply);
   } else {
     reply.problem(404, "There is no such route. Use 'touchline backup'.");
   }
@@ -82,6 +87,14 @@ void backup_routes::send_blob(std::string_view hash, const http::response_handle
       reply.problem(503, "This origin lacks that blob, and no other supplied it in time.");
     }
   });
+}
+
+void backup_routes::send_revocations(cluster::page_id id, const http::response_handle& reply) const {
+  if (const shared_bytes bytes = revocations_.find(id)) {
+    reply.json(200, util::dump({{"page", util::to_base64url(*bytes)}}), http::no_store);
+  } else {
+    reply.problem(503, "This origin lacks that page of revocations. Ask another.");
+  }
 }
 
 }  // namespace touchline::origin

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cluster/config/settings.h"
+#include "cluster/revocation_pages.h"
 #include "feed/origin/source.h"
 #include "http/http_server.h"
 #include "origin/etcd/etcd.h"
@@ -10,10 +11,12 @@ namespace touchline::origin {
 
 class backup_routes {
  public:
-  backup_routes(const cluster::node_settings& settings, etcd& store, feed::source& blobs)
-      : settings_(settings), store_(store), blobs_(blobs) {}
+  backup_routes(const cluster::node_settings& settings, etcd& store, feed::source& blobs,
+                const cluster::revocation_pages& revocations)
+      : settings_(settings), store_(store), blobs_(blobs), revocations_(revocations) {}
 
-  /// Answers GET /v1/backup/keys/FOLDER and /v1/backup/blobs/HASH. False if the path is not under /v1/backup.
+  /// Answers GET /v1/backup/keys/FOLDER, /v1/backup/blobs/HASH and /v1/backup/revocations/PAGE. False if the
+  /// path is not under /v1/backup.
   bool handle(const http::request& request, const http::response_handle& reply);
 
  private:
@@ -22,10 +25,12 @@ class backup_routes {
   void fill(const std::shared_ptr<page>& reading);
   void send_keys(std::string_view folder, const http::request& request, const http::response_handle& reply);
   void send_blob(std::string_view hash, const http::response_handle& reply);
+  void send_revocations(cluster::page_id id, const http::response_handle& reply) const;
 
   const cluster::node_settings& settings_;
   etcd& store_;
   feed::source& blobs_;
+  const cluster::revocation_pages& revocations_;
 };
 
 }  // namespace touchline::origin

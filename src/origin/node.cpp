@@ -63,9 +63,10 @@ class node {
         key_state_(context.loop, context.view.self(), etcd_, status_),
         map_(
             context, etcd_, shipper_, [this](cluster::cluster_map& next) { return ledger_->revise(next); },
-            [this](shard_id shard, node_id machine) { return ledger_->is_intact(shard, machine); }),
+            [this](shard_id shard, node_id machine) { return ledger_->is_intact(shard, machine); },
+            [this](cluster::feature wanted) { return status_.check(wanted); }),
         publishing_routes_(context.settings.secrets, publishing_.requests()),
-        backups_(context.settings, etcd_, publishing_.feed()),
+        backups_(context.settings, etcd_, publishing_.feed(), context.view.pages()),
         sign_in_(context),
         operator_routes_(context.settings.secrets, sign_in_, ledger_->impressions(), facts()),
         server_(

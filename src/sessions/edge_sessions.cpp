@@ -47,6 +47,8 @@ class edge_sessions_impl final : public edge_sessions {
         *report.add_revoked_sessions() = each;
       }
       *report.mutable_revocations() = revocations_.unlisted();
+      report.mutable_revocation_pages()->Assign(revocations_.unlisted_pages().begin(),
+                                                revocations_.unlisted_pages().end());
     });
     timer_.every(tick_ms, [this] {
       replicas_.tick();

@@ -71,7 +71,11 @@ class origin_sessions_impl final : public origin_sessions {
            std::ranges::count(found->second.intact_shards, shard) > 0;
   }
 
-  std::optional<match_id> highest_match() override { return census_.highest(context_.view.map()); }
+  /// No match is made without it, so a new store has the edges' revocations before anybody can join.
+  std::optional<match_id> highest_match() override {
+    const std::optional<match_id> highest = census_.highest(context_.view.map());
+    return context_.clock.now_ms() < collecting_until_ms_ ? std::nullopt : highest;
+  }
 
   std::shared_ptr<void> write_bill(match_id match, std::uint32_t number,
                                    std::function<void(const totals&)> done) override {
@@ -156,6 +160,9 @@ class origin_sessions_impl final : public origin_sessions {
       return;
     }
     census_.take(report);
+    if (!report.revocation_pages().empty()) {
+      collecting_until_ms_ = context_.clock.now_ms() + report_lifetime_ms;
+    }
     disks_[from] = {context_.clock.now_ms(), {report.intact_shards().begin(), report.intact_shards().end()}};
     planner_.note_learned(from, {report.learned_shards().begin(), report.learned_shards().end()});
     for (const auto& [shard, term] : report.ready_terms()) {
@@ -165,7 +172,7 @@ class origin_sessions_impl final : public origin_sessions {
       accounts_.note_revoked(each);
     }
     if (report.shard_count() > 0) {
-      revocations_.hear(from, report.revocations());
+      revocations_.hear(from, report.revocations(), report.revocation_pages());
     }
     hold_back_emptied_shards(report);
     if (const std::optional<millis> now_ms = context_.time.now_ms()) {
@@ -238,7 +245,8 @@ class origin_sessions_impl final : public origin_sessions {
   match_census census_;
   std::map<node_id, disk_report> disks_;
   cluster::saved_revocations revocations_{context_.view, context_.revocations};
-  loss_list noticed_;  // by this origin
+  std::optional<millis> collecting_until_ms_;  // an edge has pages of revocations that its map lacks
+  loss_list noticed_;                          // by this origin
   std::set<match_id> erased_;
   std::map<shard_id, std::uint64_t> emptied_marks_;
   std::optional<std::vector<match_id>> played_;

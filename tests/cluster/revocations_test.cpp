@@ -2,131 +2,185 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "cluster/saved_revocations.h"
+#include "support/scratch_folder.h"
+#include "util/bytes.h"
+#include "util/files.h"
 
 namespace touchline::cluster {
 namespace {
 
-revocation_result commit(cluster_map& map, member_id member, bool revoked) {
-  const revocation_result result = set_revoked(map, member, revoked, map.epoch());
-  map.set_epoch(map.epoch() + 1);
-  return result;
+const revocation_pages no_pages;
+
+bool is_revoked(const cluster_map& map, member_id member) {
+  return cluster::is_revoked(map, no_pages, member);
 }
 
-TEST(Revocations, ALateRequestDoesNotUndoALaterOne) {
-  cluster_map map;
-  commit(map, 7, true);
-  const std::uint64_t known = map.epoch();
-  commit(map, 7, false);
-  commit(map, 7, true);
-  EXPECT_EQ(set_revoked(map, 7, false, known), revocation_result::superseded);
-  EXPECT_EQ(set_revoked(map, 7, true, known), revocation_result::done);
-  EXPECT_TRUE(is_revoked(map, 7));
-  EXPECT_FALSE(is_revoked(map, 8));
+revocation_result set_revoked(cluster_map& map, member_id member, bool revoked, std::uint64_t follows,
+                              millis now_ms = 0) {
+  return cluster::set_revoked(map, no_pages, {&member, 1}, revoked, follows, now_ms);
 }
 
-TEST(Revocations, AFullListRefusesMoreAndForgetsOnlyThoseThatWereLifted) {
-  cluster_map map;
-  for (member_id member = 1; member <= max_revocations; ++member) {
-    map.add_revocations()->set_member(2 * member);
+std::vector<member_id> members_from(member_id first, int count) {
+  std::vector<member_id> members(count);
+  std::iota(members.begin(), members.end(), first);
+  return members;
+}
+
+/// One store, whose only node saves what it learns.
+struct store {
+  explicit store(revocation_backup loaded = {}, const cluster_map& first = first_map())
+      : view(0, first),
+        saved(view, {std::move(loaded), [this](const revocation_backup& all) { on_disk = all; }}) {}
+
+  static cluster_map first_map() {
+    cluster_map map;
+    map.set_epoch(1);
+    map.add_nodes()->set_role(origin);
+    return map;
   }
-  EXPECT_EQ(commit(map, 5, true), revocation_result::list_full);
-  commit(map, 100, false);
-  EXPECT_EQ(commit(map, 5, true), revocation_result::done);
-  EXPECT_TRUE(is_revoked(map, 5));
-  for (member_id member = 1; member <= max_revocations; ++member) {
-    EXPECT_EQ(is_revoked(map, 2 * member), member != 50);
+  revocation_result change(const std::vector<member_id>& members, bool revoked,
+                           std::optional<std::uint64_t> follows = {}) {
+    cluster_map next = view.map();
+    const revocation_result result =
+        cluster::set_revoked(next, view.pages(), members, revoked, follows.value_or(next.epoch()));
+    next.set_epoch(next.epoch() + 1);
+    EXPECT_TRUE(view.adopt(next));
+    return result;
   }
+  void make_page() {
+    cluster_map next = view.map();
+    move_to_page(next, view.map());
+    next.set_epoch(next.epoch() + 1);
+    EXPECT_TRUE(view.adopt(next)) << "it can make the page itself";
+  }
+  void put_back() {
+    cluster_map next = view.map();
+    next.set_epoch(next.epoch() + 1);
+    saved.restore_into(next, 0);
+    view.adopt(next);
+  }
+  [[nodiscard]] bool refuses(member_id member) const { return cluster::is_revoked(view, member); }
+
+  revocation_backup on_disk;
+  map_view view;
+  saved_revocations saved;
+};
+
+TEST(Revocations, ALateRequestDoesNotUndoALaterOneInTheMapOrInAPage) {
+  store live;
+  live.change({7}, true);
+  const std::uint64_t known = live.view.map().epoch();
+  live.change({7}, false);
+  live.change({7}, true);
+  for (int pages = 0; pages < 2; ++pages) {
+    EXPECT_EQ(live.change({6, 7}, false, known), revocation_result::superseded);
+    EXPECT_EQ(live.change({7}, true, known), revocation_result::done);
+    EXPECT_TRUE(live.refuses(7));
+    EXPECT_FALSE(live.refuses(8));
+    live.make_page();
+  }
+  EXPECT_EQ(live.change({7}, false), revocation_result::done);
+  EXPECT_FALSE(live.refuses(7));
 }
 
-TEST(Revocations, AnOlderListUndoesNothingEvenOnceAFullListHasForgottenTheMember) {
-  cluster_map map;
-  for (member_id member = 1; member <= max_revocations; ++member) {
-    map.add_revocations()->set_member(2 * member);
+TEST(Revocations, AMillionAreHeldAndTheMapStaysSmall) {
+  store live;
+  for (member_id first = 1; first <= 1'000'000; first += max_page_entries) {
+    ASSERT_EQ(live.change(members_from(first, max_page_entries), true), revocation_result::done);
+    live.make_page();
   }
-  const revocation_list older = map.revocations();
-  set_revoked(map, 100, false, 0, 1000);
-  set_revoked(map, 102, false, 0, 2000);
-  EXPECT_TRUE(merge_revocations(*map.mutable_revocations(), older, 9).empty());
-  ASSERT_EQ(set_revoked(map, 5, true, 0, 3000), revocation_result::done);
-  EXPECT_TRUE(merge_revocations(*map.mutable_revocations(), older, 9).empty());
-
-  cluster_map restored;
-  *restored.mutable_revocations() = older;
-  merge_revocations(*restored.mutable_revocations(), map.revocations(), 9);
-  EXPECT_FALSE(is_revoked(restored, 102));
-  EXPECT_TRUE(is_revoked(restored, 5));
+  live.change({500'000}, false);
+  EXPECT_LT(live.view.map().ByteSizeLong(), 1000);
+  EXPECT_EQ(live.on_disk.entries.size(), 1);
+  const store restarted(live.on_disk, live.view.map());
+  EXPECT_EQ(std::ranges::count_if(members_from(1, 1'000'001), std::bind_front(&store::refuses, &restarted)),
+            999'999);
 }
 
-cluster_map full_map(member_id first_member, bool lifted = false) {
-  cluster_map map;
-  map.set_epoch(1);
-  map.add_nodes()->set_role(origin);
-  for (member_id member = first_member; member < first_member + max_revocations; ++member) {
-    revocation& entry = *map.add_revocations();
-    entry.set_member(member);
-    entry.set_lifted(lifted);
-    entry.set_epoch(1);
-  }
-  return map;
+TEST(Revocations, AFullMapTakesNoMoreMembersButCanChangeThoseThatItHas) {
+  store live;
+  ASSERT_EQ(live.change(members_from(1, max_map_entries), true), revocation_result::done);
+  EXPECT_EQ(live.change({5, 100'000}, false), revocation_result::map_full);
+  EXPECT_TRUE(live.refuses(5));
+  EXPECT_EQ(live.change({5}, false), revocation_result::done);
+  live.make_page();
+  EXPECT_EQ(live.change({100'000}, true), revocation_result::done);
+  EXPECT_FALSE(live.refuses(5));
+  EXPECT_TRUE(live.refuses(max_map_entries));
 }
 
-TEST(Revocations, ARestoreKeepsWhatChangedInAFullList) {
-  cluster_map backed_up = full_map(100);
-  cluster_map later = backed_up;
-  commit(later, 100, false);
-  ASSERT_EQ(commit(later, 5, true), revocation_result::done);
-  map_view view{0, backed_up};
-  saved_revocations(view, {later.revocations()}).restore_into(backed_up, 0);
-  EXPECT_TRUE(is_revoked(backed_up, 5));
-  EXPECT_FALSE(is_revoked(backed_up, 100));
-}
-
-TEST(Revocations, AMergeDropsNoneForLackOfRoom) {
-  cluster_map map = full_map(100);
-  merge_revocations(*map.mutable_revocations(), full_map(3000).revocations(), 1);
-  for (member_id member = 100; member < 3000 + max_revocations; ++member) {
-    ASSERT_TRUE(is_revoked(map, member)) << member;
-  }
-  EXPECT_EQ(commit(map, 5, true), revocation_result::list_full);
-}
-
-TEST(Revocations, ALiftedEntryThatTheMapHasDroppedStillCorrectsAnOldMapOrNode) {
-  cluster_map map = full_map(100, true);
-  revocation_list on_disk;
-  map_view view{0, map};
-  saved_revocations saved(view, {.save = [&](const revocation_list& list) { on_disk = list; }});
-  commit(map, 5, true);
-  cluster_map old_map = map;
-  commit(map, 5, false);
-  view.adopt(map);
-  for (revocation& entry : *map.mutable_revocations()) {  // as if all the others had been lifted since
-    entry.set_epoch(entry.member() == 5 ? 0 : 1);
-  }
-  commit(map, 6, false);
-  view.adopt(map);
-  ASSERT_EQ(map.revocations_size(), max_revocations);
-  ASSERT_EQ(map.revocations(0).member(), 6);
-  EXPECT_FALSE(saved.restore_into(map, 0));
-
-  map_view returned_view{0, map};
-  const saved_revocations returned(returned_view, {old_map.revocations()});
-  ASSERT_EQ(returned.unlisted().size(), 1);
-  saved.hear(1, returned.unlisted());
-  cluster_map next = map;
+TEST(Revocations, AChangeThatIsMadeWithAPageStaysInTheMap) {
+  store live;
+  live.change({1, 2}, true);
+  cluster_map next = live.view.map();
+  set_revoked(next, 2, false, next.epoch());
+  move_to_page(next, live.view.map());
   next.set_epoch(next.epoch() + 1);
-  saved.restore_into(next, 0);
-  EXPECT_FALSE(is_revoked(next, 5));
-  returned_view.adopt(next);
-  EXPECT_TRUE(returned.unlisted().empty());
+  ASSERT_TRUE(live.view.adopt(next));
+  EXPECT_TRUE(live.refuses(1));
+  EXPECT_FALSE(live.refuses(2));
+}
 
-  map_view restored_view{0, old_map};
-  saved_revocations(restored_view, {on_disk}).restore_into(old_map, 0);
-  EXPECT_FALSE(is_revoked(old_map, 5));
+TEST(Revocations, AMapWaitsForItsPages) {
+  store live;
+  for (const member_id member : {1, 2}) {
+    live.change({member}, true);
+    live.make_page();
+  }
+  store returned;
+  EXPECT_FALSE(returned.view.adopt(live.view.map()));
+  const std::vector<page_id> awaited = returned.view.awaited_pages();
+  ASSERT_EQ(awaited.size(), 2);
+  for (const page_id id : awaited) {
+    EXPECT_EQ(returned.view.map().epoch(), 1);
+    returned.view.add_page(live.view.pages().find(id));
+  }
+  EXPECT_EQ(returned.view.map().epoch(), live.view.map().epoch());
+  EXPECT_EQ(returned.on_disk.pages.size(), 2);
+}
 
-  commit(map, 5, true);  // with no cluster time
-  saved.restore_into(map, 0);
-  EXPECT_TRUE(is_revoked(map, 5));
+TEST(Revocations, ARestoreKeepsWhatChangedSinceTheBackupAndAnOlderListUndoesNothing) {
+  store live;
+  live.change({1, 2, 3}, true);
+  const cluster_map backed_up = live.view.map();
+  const revocation_list older = live.on_disk.entries;
+  live.change({1}, false);
+  live.change({4}, true);
+  live.make_page();
+  live.change({2}, false);
+  live.change({5}, true);
+
+  store restored(live.on_disk, backed_up);
+  EXPECT_EQ(restored.saved.unlisted_pages().size(), 1);
+  restored.saved.hear(1, older);
+  restored.put_back();
+  std::vector<member_id> refused = members_from(1, 6);
+  std::erase_if(refused, [&](member_id member) { return !restored.refuses(member); });
+  EXPECT_THAT(refused, ::testing::ElementsAre(3, 4, 5));
+}
+
+TEST(Revocations, AnotherStoresEpochsAndTimesHoldBackNoChange) {
+  cluster_map far_ahead = store::first_map();
+  far_ahead.set_epoch(900);
+  set_revoked(far_ahead, 7, true, 900, 5'000'000);
+  store former({}, far_ahead);
+  former.make_page();
+  store fresh(former.on_disk);
+  EXPECT_TRUE(fresh.refuses(7));
+  EXPECT_EQ(fresh.change({7}, false), revocation_result::done);
+  EXPECT_FALSE(fresh.refuses(7));
+}
+
+TEST(Revocations, AListThatAnEarlierReleaseSavedIsRead) {
+  const testing::scratch_folder folder;
+  cluster_map holder;
+  set_revoked(holder, 7, true, 0);
+  const std::string contents = holder.SerializeAsString();
+  util::write_file(folder.path() / revocations_file, util::sha256(contents) + contents);
+  EXPECT_TRUE(store(revocations_in(folder.path(), "cluster").value()).saved.unlisted().at(0).member() == 7);
 }
 
 /// As release 0.4.0 wrote it, with no date.
@@ -203,6 +257,24 @@ TEST_F(RestoredMap, AwaitsEachNodeUntilItHasAllOfThatNodesEntries) {
   EXPECT_TRUE(saved.restore_into(map, now_ms));
   EXPECT_THAT(map.awaited_revocations(), ::testing::IsEmpty());
   EXPECT_EQ(map.revocations_size(), 501);
+}
+
+TEST_F(RestoredMap, AwaitsANodeUntilItsPagesHaveBeenFetched) {
+  store later;
+  later.change({7}, true);
+  later.make_page();
+  const auto& named = later.view.map().revocation_pages();
+  saved.hear(1, {});
+  saved.hear(2, {});
+  saved.hear(3, {}, named);
+  run_for(1000);
+  EXPECT_THAT(map.awaited_revocations(), ::testing::ElementsAre(3));
+  const page_offer offer = view.take_offer().value();
+  EXPECT_EQ(offer.by, 3);
+  view.add_page(later.view.pages().find(offer.pages.at(0)));
+  saved.hear(3, {}, named);
+  run_for(500);
+  EXPECT_THAT(map.awaited_revocations(), ::testing::IsEmpty());
 }
 
 TEST_F(RestoredMap, GivesUpOnANodeOnlyAfterItHasKeptMembersOutFor20Seconds) {

@@ -126,7 +126,7 @@ class later_revocations : public backups {
     ASSERT_TRUE(eventually([&] {
       const auto saved =
           cluster::read_revocations(cluster.file().node(survivor).data_dir + "/revocations.list");
-      return saved && saved->size() == 2;
+      return saved && saved->entries.size() == 2;
     }));
     stop_every_node();
   }
@@ -136,6 +136,14 @@ class later_revocations : public backups {
   void wipe_disks(const std::string& except = {}) const {
     for (const ctl::node_record& node : cluster.file().nodes) {
       ASSERT_EQ(node.name == except ? "" : faults::wipe_disk(node.data_dir), "");
+    }
+  }
+  /// `restore` gives every node of its host what any of them has.
+  void wipe_saved_lists(const std::string& except) const {
+    for (const ctl::node_record& node : cluster.file().nodes) {
+      if (node.name != except) {
+        std::filesystem::remove(std::filesystem::path(node.data_dir) / cluster::revocations_file);
+      }
     }
   }
   [[nodiscard]] int join_once(const std::string& member) const {
@@ -216,6 +224,44 @@ TEST_F(later_revocations, come_from_one_edges_disk_into_a_new_store) {
   cluster.create_match("final");
   EXPECT_EQ(join_status("alice"), 403);
   EXPECT_EQ(join_status("bob"), 201);
+}
+
+TEST_F(later_revocations, by_the_thousand_outlive_a_restore_on_one_edges_disk_and_are_in_the_next_backup) {
+  start_every_node();
+  std::string subs = "\xEF\xBB\xBF";
+  for (int member = 0; member < 32'000; ++member) {
+    subs += fmt::format("lapsed {}\r\n", member);
+  }
+  const std::string file = cluster.dir() / "lapsed.txt";
+  util::write_file(file, subs + "\r\n");
+  ASSERT_TRUE(eventually([&] {
+    return run_program({"revoke", "--cluster", cluster.dir(), "--members-from", file}).status == 0;
+  }));
+  ASSERT_TRUE(eventually([&] {
+    const auto saved =
+        cluster::read_revocations(cluster.file().node(survivor).data_dir + "/revocations.list");
+    return saved && saved->entries.empty();
+  }));
+  const auto expect_all_in_force = [&] {
+    start_every_node();
+    for (const char* member : {"lapsed 0", "lapsed 31999", "alice"}) {
+      EXPECT_EQ(join_status(member), 403) << member;
+    }
+    EXPECT_EQ(join_status("bob"), 201);
+  };
+  stop_every_node();
+  std::filesystem::remove(operators_list);
+  wipe_disks(survivor);
+  ASSERT_EQ(restore().status, 0);
+  wipe_saved_lists(survivor);
+  expect_all_in_force();
+
+  std::filesystem::remove_all(folder);
+  ASSERT_TRUE(eventually([&] { return back_up().status == 0; }));
+  stop_every_node();
+  wipe_disks();
+  ASSERT_EQ(restore().status, 0);
+  expect_all_in_force();
 }
 
 TEST_F(backups, a_session_of_one_restore_is_refused_after_another_on_empty_disks) {

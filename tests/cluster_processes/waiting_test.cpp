@@ -186,12 +186,12 @@ TEST(waiting, a_revoke_adds_to_the_list_that_another_is_writing) {
   ctl::child_process revoke({program_with({"revoke", "--cluster", cluster.dir(), "--member", "alice"}),
                              cluster.dir() / "revoke.log"});
   eventually([&] { return !revoke.running(); }, 1500);
-  cluster::cluster_map others;
-  cluster::set_revoked(others, 7, true, 0);
-  cluster::write_revocations(list, others.revocations());
+  cluster::revocation_backup others;
+  others.entries.Add()->set_member(7);
+  cluster::write_revocations(list, others);
   another.reset();
   ASSERT_EQ(revoke.wait(), 0);
-  EXPECT_EQ(cluster::read_revocations(list).value_or(cluster::revocation_list()).size(), 2);
+  EXPECT_EQ(cluster::read_revocations(list).value_or(cluster::revocation_backup()).entries.size(), 2);
 }
 
 TEST(waiting, a_list_that_names_a_removed_machine_changes_no_other) {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "cluster/map_json.h"
 #include "cluster/revocations.h"
 #include "support/fake_etcd.h"
@@ -59,7 +61,8 @@ class keeping_the_map : public ::testing::Test {
         [this](cluster_map& next) {
           ++plans;
           return next.shards().empty() && (next.add_shards()->add_replicas(3), true);
-        });
+        },
+        [this] { return all_read_pages; });
   }
   /// Restarts every origin on an earlier copy of etcd.
   void go_back_to(const testing::fake_etcd_data& copy) {
@@ -101,6 +104,18 @@ class keeping_the_map : public ::testing::Test {
     return submit([&](cluster_map& map, std::uint64_t after) { return apply_roster(map, roster, after); },
                   follows);
   }
+  /// Those from `first` on.
+  cluster_controller::edit revoking(member_id first, int count = 1, bool revoked = true) {
+    std::vector<member_id> members(count);
+    std::iota(members.begin(), members.end(), first);
+    return [=, this](cluster_map& next, std::uint64_t after) {
+      return apply_revocation(next, origins[0].view->pages(), members, revoked, after);
+    };
+  }
+  [[nodiscard]] bool all_refuse(member_id member) const {
+    return std::ranges::all_of(origins,
+                               [=](const running& each) { return cluster::is_revoked(*each.view, member); });
+  }
   [[nodiscard]] const cluster_map& map() const { return origins[2].view->map(); }
   [[nodiscard]] cluster::node_state state(int id) const { return map().nodes(id).state(); }
 
@@ -108,6 +123,7 @@ class keeping_the_map : public ::testing::Test {
   testing::fake_etcd_data data;
   std::map<node_id, millis> silent_since_ms;
   int plans = 0;
+  bool all_read_pages = true;
   std::array<running, 3> origins;
 };
 
@@ -279,8 +295,7 @@ TEST_F(keeping_the_map, no_command_is_confirmed_that_the_newer_map_of_the_edges_
   std::vector<int> statuses;
   const auto revoke = [&] {
     origins[0].controller->submit(
-        {[](cluster_map& next, std::uint64_t after) { return apply_revocation(next, 7, true, after); },
-         std::nullopt, [] { return true; },
+        {revoking(7), std::nullopt, [] { return true; },
          [&](const auto& refusal) { statuses.push_back(refusal ? refusal->status : 200); }});
   };
   revoke();
@@ -294,7 +309,49 @@ TEST_F(keeping_the_map, no_command_is_confirmed_that_the_newer_map_of_the_edges_
   world.run_for(2000);
   EXPECT_EQ(statuses, (std::vector{503, 200}));
   EXPECT_EQ(state(4), cluster::draining);
-  EXPECT_TRUE(cluster::is_revoked(map(), 7));
+  EXPECT_TRUE(all_refuse(7));
+}
+
+TEST_F(keeping_the_map, revocations_leave_the_map_only_once_every_node_can_read_pages) {
+  world.run_for(1000);
+  all_read_pages = false;
+  ASSERT_EQ(submit(revoking(1, 6000)), 200);
+  world.run_for(3000);
+  EXPECT_EQ(map().revocations_size(), 6000);
+  all_read_pages = true;
+  world.run_for(3000);
+  EXPECT_EQ(map().revocations_size(), 0);
+  EXPECT_TRUE(all_refuse(6000));
+
+  all_read_pages = false;  // as when a node has not been heard since the origins started
+  ASSERT_EQ(submit(revoking(10'000, 6000)), 200);
+  world.run_for(3000);
+  EXPECT_EQ(map().revocation_pages_size(), 2);
+}
+
+TEST_F(keeping_the_map, origins_with_empty_disks_read_the_pages_from_etcd_and_put_back_those_that_it_lost) {
+  world.run_for(1000);
+  const testing::fake_etcd_data without_pages = data;
+  origins[0].store->runs_twice = true;
+  for (member_id first = 1; first < 20'000; first += cluster::min_page_entries) {
+    ASSERT_EQ(submit(revoking(first, cluster::min_page_entries)), 200);
+    world.run_for(600);
+  }
+  const cluster::page_map at_an_edge = origins[0].view->pages().held();
+  ASSERT_EQ(at_an_edge.size(), 20);
+
+  go_back_to(without_pages);
+  world.run_for(1000);
+  ASSERT_FALSE(cluster::is_revoked(*origins[0].view, 1));
+  for (const auto& [id, bytes] : at_an_edge) {
+    origins[1].view->add_page(bytes);
+  }
+  world.run_for(3000);
+  go_back_to(testing::fake_etcd_data(data));
+  world.run_for(1000);
+  EXPECT_EQ(map().revocation_pages_size(), 20);
+  EXPECT_TRUE(all_refuse(1) && all_refuse(20'000));
+  EXPECT_FALSE(all_refuse(20'001));
 }
 
 TEST_F(keeping_the_map, an_origin_that_has_heard_the_edges_takes_commands_while_all_are_down) {
@@ -334,9 +391,7 @@ TEST_F(keeping_the_map, a_change_that_names_no_epoch_is_redirected_only_if_it_co
                            always_intact);
     };
   };
-  const auto revoke = [](bool on) -> edit {
-    return [on](cluster_map& next, std::uint64_t after) { return apply_revocation(next, 7, on, after); };
-  };
+  const auto revoke = [this](bool on) { return revoking(7, 1, on); };
   const auto move = [](bool on) -> edit {
     cluster_map roster = roster_with(2);
     roster.mutable_nodes(5)->set_public_url(on ? "https://new" : "");

@@ -71,7 +71,7 @@ void segment_handler::send(id which, const render::delivery& ready) {
   segment_request& request = *held_.find(which);
   const session_claims& session = request.viewer->place.session;
   const cluster::cluster_map& map = edge_.view.map();
-  if (cluster::is_revoked(map, session.member) ||
+  if (cluster::is_revoked(edge_.view, session.member) ||
       (!map.revoked_sessions().empty() &&
        cluster::is_revoked(map, cluster::revocation_of(session.match, session.session)))) {
     refuse_ended(request.reply);  // it was revoked while the request was held

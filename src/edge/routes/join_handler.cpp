@@ -88,7 +88,7 @@ void join_handler::choose(const join_request& asked, bool confirmed) {
 void join_handler::join_with(const feed::match& match, const auth::member& member,
                              const overlay::parsed_choice& parsed, http::response_handle reply) {
   // The map may have come while the join waited for the feed.
-  if (auth::answered_if_shut_out(edge_.view.map(), member.id, reply)) {
+  if (auth::answered_if_shut_out(edge_.view, member.id, reply)) {
     return;
   }
   if (!parsed.error.empty()) {

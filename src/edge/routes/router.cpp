@@ -120,7 +120,7 @@ void router::of_session(const http::request& request, std::string_view rest, htt
     reply.problem(401, "This cluster did not issue that session URL. Join again.", challenge);
     return;
   }
-  if (cluster::is_revoked(edge_.view.map(), session->member)) {
+  if (cluster::is_revoked(edge_.view, session->member)) {
     edge_.placement.leave(session->session);
     auth::refuse_revoked(reply);
     return;

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "feed/map_shipping.h"
 #include "feed/match_listing.h"
 #include "feed/origin/origin_clock_sync.h"
 #include "feed/relay/gossip_messages.h"
@@ -48,7 +49,7 @@ class feed_publisher::state final : public update_source {
       }
     });
     view_.watch([this] {
-      updates_.send_map(subscribers_.wanting_updates());
+      send(peers_, subscribers_.wanting_updates(), maps_.packet_for(view_.map()));
       // Or their sites would hear of it before they had read it from etcd.
       updates_.send_map(other_origins(view_));
       beat_soon();
@@ -57,7 +58,10 @@ class feed_publisher::state final : public update_source {
       ship_change(std::move(head));
     }
     beats_.every(heartbeat_period_ms, [this] { beat(); });
-    upkeep_.every(upkeep_period_ms, [this] { share_last_seen(); });
+    upkeep_.every(upkeep_period_ms, [this] {
+      share_last_seen();
+      fetch_offered_pages();
+    });
   }
 
   [[nodiscard]] std::string clock_problem() const { return clock_sync_.problem(); }
@@ -116,7 +120,7 @@ class feed_publisher::state final : public update_source {
       requests_.Increment();
       updates_.answer(from, packet.wanted());
     } else if (packet.has_news()) {
-      adopt_map(view_, packet.news());
+      take_map(view_, peers_, from, packet.news(), newer_map_in(packet.news(), view_));
     } else if (packet.has_heard()) {
       heard_elsewhere_.heard(from);
       heard_elsewhere_.merge(packet.heard());
@@ -155,6 +159,12 @@ class feed_publisher::state final : public update_source {
       packet.mutable_wanted()->set_map(true);
       send(peers_, std::span(&edge, 1), packet);
       map_request_.once(heartbeat_period_ms, [] {});
+    }
+  }
+
+  void fetch_offered_pages() {
+    if (const auto offer = view_.take_offer(); offer && !peers_.receiving(rpc::channel::feed_bulk)) {
+      ask_for_pages(peers_, offer->by, offer->pages);
     }
   }
 
@@ -272,6 +282,7 @@ class feed_publisher::state final : public update_source {
   absl::btree_map<match_id, std::uint64_t> base_bytes_;  // of each match's newest
   subscriber_table subscribers_{clock_, peers_, time_};
   update_builder updates_{peers_, view_, *this, std::bind_front(&source::read, &source_)};
+  map_differ maps_{view_.map()};
   last_seen_table heard_here_{clock_};
   last_seen_table heard_elsewhere_{clock_};
   gossip_writer writer_{clock_, view_.self()};

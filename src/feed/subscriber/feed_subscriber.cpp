@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "feed/map_shipping.h"
 #include "feed/subscriber/blob_check.h"
 #include "feed/subscriber/part_joiner.h"
 #include "util/bytes.h"
@@ -132,7 +133,8 @@ void feed_subscriber::take(node_id from, wire::packet& packet) {
     track_blobs.push_back(blobs_.put(blob.hash(), blob.body()));
   }
 
-  const bool news = replica_.apply(update) || new_blobs || update.map_epoch() > view_.map().epoch();
+  std::optional<cluster::cluster_map> map = newer_map_in(update, view_);
+  const bool news = replica_.apply(update) || new_blobs || (map && map->epoch() > view_.newest_epoch());
   if (news && sender != peer_kind::site) {
     forward(live_site_peers(), packet);
   } else {
@@ -144,7 +146,7 @@ void feed_subscriber::take(node_id from, wire::packet& packet) {
     peers_.flush();  // or the whole site would wait while this machine prepares its own burst
   }
 
-  adopt_map(view_, update);
+  take_map(view_, peers_, from, update, std::move(map));
   if (init || base) {
     replica_.missing_inits();
   }

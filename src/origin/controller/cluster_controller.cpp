@@ -1,6 +1,7 @@
 #include "origin/controller/cluster_controller.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "cluster/map_check.h"
 #include "cluster/saved_revocations.h"
@@ -13,6 +14,7 @@ namespace {
 
 constexpr millis step_period_ms = 500;
 constexpr std::size_t max_requests = 256;
+constexpr int pages_a_read = 8;
 /// Longer than an etcd election. After a gap like this, the origin itself may be why machines seem silent.
 constexpr millis max_observation_gap_ms = 3000;
 /// Time for the edges to show a newer map than etcd's, so that nothing is built on the older one.
@@ -48,12 +50,14 @@ map_refusal unusable_map() {
 }  // namespace
 
 cluster_controller::cluster_controller(util::scheduler& clock, etcd& store, cluster::map_view& view,
-                                       silence_of silence_ms, reviser revise)
+                                       silence_of silence_ms, reviser revise,
+                                       std::function<bool()> all_read_pages)
     : clock_(clock),
       store_(store),
       view_(view),
       silence_ms_(std::move(silence_ms)),
       revise_(std::move(revise)),
+      all_read_pages_(std::move(all_read_pages)),
       roster_(view.map()) {
   for (const auto state : {cluster::active, cluster::draining, cluster::dead, cluster::removed}) {
     changes_to(state);
@@ -92,19 +96,47 @@ void cluster_controller::step() {
   const revision known = stored_at_.value_or(0);
   transaction work{.conditions = {{.key = map_key, .modified = known}},
                    .reads = {{.first = map_key, .modified_after = known}}};
-  if (std::optional<std::string> next = stored_at_ ? propose() : std::nullopt) {
-    work.puts.emplace_back(map_key, std::move(*next));
+  for (const std::vector<cluster::page_id> awaited = view_.awaited_pages();
+       const cluster::page_id id : awaited | std::views::take(pages_a_read)) {
+    work.reads.push_back({.first = page_key(id)});
   }
-  store_.run(work, [this, alive = std::weak_ptr(alive_),
+  const std::optional<cluster::page_id> page = stored_at_ ? unstored_page() : std::nullopt;
+  const bool proposes = stored_at_ && !page;
+  if (page) {
+    work.puts.emplace_back(page_key(*page), *view_.pages().find(*page));
+  } else if (proposes) {
+    propose(work);
+  }
+  store_.run(work, [this, alive = std::weak_ptr(alive_), page, proposes,
                     arrived = std::exchange(arrived_, {})](const outcome& result) {
-    if (!alive.expired()) {
-      conclude(result, arrived);
+    if (alive.expired()) {
+      return;
     }
+    if (page && result.held) {
+      stored_pages_.insert(*page);
+    }
+    conclude(result, proposes, arrived);
   });
 }
 
-std::optional<std::string> cluster_controller::propose() {
+std::optional<cluster::page_id> cluster_controller::unstored_page() const {
+  for (const auto& [id, bytes] : view_.pages().held()) {
+    if (!stored_pages_.contains(id)) {
+      return id;
+    }
+  }
+  return std::nullopt;
+}
+
+bool cluster_controller::page_is_due() const {
+  return view_.map().revocations_size() >= cluster::min_page_entries && may_make_pages();
+}
+
+void cluster_controller::propose(transaction& work) {
   cluster::cluster_map next = view_.map();
+  for (const cluster::page_id id : view_.pages().unnamed_by(next)) {
+    next.add_revocation_pages(id);
+  }
   if (roster_) {
     cluster::readdress(next, *roster_);
     if (const std::optional<map_refusal> refusal = extend(next, *roster_)) {
@@ -127,7 +159,15 @@ std::optional<std::string> cluster_controller::propose() {
                       next.SerializeAsString() != view_.map().SerializeAsString();
   next.set_epoch(next.epoch() + 1);
   const bool may_plan = next.shards().empty() || watched >= hearing_before_changes_ms;
-  return (may_plan && revise_(next)) || edited ? std::optional(next.SerializeAsString()) : std::nullopt;
+  const bool revised = may_plan && revise_(next);
+  if (page_is_due()) {
+    std::string page = cluster::move_to_page(next, view_.map());
+    const cluster::page_id id = cluster::id_of_page(page);
+    work.puts.emplace_back(page_key(id), std::move(page));
+  }
+  if (edited || revised || work.writes()) {
+    work.puts.emplace_back(map_key, next.SerializeAsString());
+  }
 }
 
 // Silence counts only while this origin has been awake, in touch with etcd, and hearing of some machine.
@@ -144,8 +184,8 @@ millis cluster_controller::watched_ms() {
   return now_ms - watching_since_ms_;
 }
 
-void cluster_controller::conclude(const outcome& result, std::vector<request> arrived_before) {
-  const bool proposed = stored_at_.has_value();
+void cluster_controller::conclude(const outcome& result, bool proposed, std::vector<request> arrived_before) {
+  const std::size_t pages_before = view_.pages().held().size();
   if (result.answered()) {
     watched_ms();
     answered_ms_ = clock_.now_ms();
@@ -164,8 +204,8 @@ void cluster_controller::conclude(const outcome& result, std::vector<request> ar
     result.answered() && stored_at_ ? admit(std::move(wanted)) : wanted.done(unusable_map());
   }
   in_flight_ = false;
-  const bool hurry =
-      !arrived_.empty() || (result.answered() && stored_at_ && (!proposed || !admitted_.empty()));
+  const bool hurry = !arrived_.empty() || view_.pages().held().size() > pages_before ||
+                     (result.answered() && stored_at_ && (!proposed || !admitted_.empty()));
   steps_.once(hurry ? 0 : step_period_ms, [this] { step(); });
 }
 
@@ -193,6 +233,9 @@ void cluster_controller::refuse_overdue() {
 }
 
 void cluster_controller::take_stored(const outcome& result) {
+  for (const key_value& page : result.reads | std::views::drop(1) | std::views::join) {
+    view_.add_page(share(page.value));
+  }
   if (result.reads.at(0).empty()) {
     stored_at_ = result.held ? stored_at_.value_or(0) : 0;
     return;
@@ -214,9 +257,10 @@ bool cluster_controller::adopt(const key_value& stored) {
     return false;
   }
   stored_epoch_ = map.epoch();
+  stored_pages_.insert(map.revocation_pages().begin(), map.revocation_pages().end());
   log_changes(view_.map(), map);
   view_.adopt(std::move(map));
-  return true;
+  return view_.map().epoch() >= stored_epoch_;  // or it waits for pages
 }
 
 void cluster_controller::finish(const std::optional<map_refusal>& failure) {

@@ -2,8 +2,12 @@
 // should change, and tries to store that as the next epoch. The origins race, and a loser starts again.
 // If etcd has gone back in time, the newer map that the edges hold is stored again. It would replace any
 // change made before then, so an origin that has just started makes none until it has heard the edges.
+//
+// A page of revocations is in etcd no later than the first map that names it, and the map names every page
+// that this origin holds.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "cluster/map_view.h"
@@ -28,9 +32,15 @@ class cluster_controller {
     std::function<void(const std::optional<map_refusal>&)> done;
   };
 
-  /// The view must still hold the roster of the settings file.
+  /// The view must still hold the roster of the settings file. `all_read_pages` says whether every node's
+  /// release knows of pages of revocations.
   cluster_controller(util::scheduler& clock, etcd& store, cluster::map_view& view, silence_of silence_ms,
-                     reviser revise);
+                     reviser revise, std::function<bool()> all_read_pages);
+
+  /// If not, revocations stay in the map.
+  [[nodiscard]] bool may_make_pages() const {
+    return !view_.map().revocation_pages().empty() || all_read_pages_();
+  }
 
   void submit(request wanted);
   /// Reads etcd. Without a refusal, the view then holds every change that was confirmed before this call.
@@ -45,9 +55,11 @@ class cluster_controller {
   };
 
   void step();
-  /// Nothing if the map is right as it is.
-  std::optional<std::string> propose();
-  void conclude(const outcome& result, std::vector<request> arrived_before);
+  [[nodiscard]] std::optional<cluster::page_id> unstored_page() const;
+  /// Adds no write if the map is right as it is.
+  void propose(transaction& work);
+  [[nodiscard]] bool page_is_due() const;
+  void conclude(const outcome& result, bool proposed, std::vector<request> arrived_before);
   void admit(request wanted);
   void refuse_overdue();
   void take_stored(const outcome& result);
@@ -61,10 +73,12 @@ class cluster_controller {
   cluster::map_view& view_;
   silence_of silence_ms_;
   reviser revise_;
+  std::function<bool()> all_read_pages_;
   std::optional<cluster::cluster_map> roster_;  // until it has been merged into the stored map
 
   std::optional<revision> stored_at_;  // nothing until etcd has been read
   std::uint64_t stored_epoch_ = 0;
+  std::set<cluster::page_id> stored_pages_;
   bool in_flight_ = false;
   std::vector<request> arrived_;
   bool heard_edges_ = false;     // at any time since the start

@@ -1,6 +1,9 @@
 #include "origin/controller/cluster_routes.h"
 
+#include <fmt/format.h>
+
 #include <map>
+#include <set>
 
 #include "admin/routes.h"
 #include "auth/member_token.h"
@@ -36,17 +39,39 @@ cluster_controller::edit parse_command(std::string_view path, const intact_test&
   };
 }
 
+/// From {"sub": …} or {"subs": […]}, in order and each once. Empty if the body is neither, or any is
+/// unusable.
+std::vector<member_id> members_named_in(const util::json& body, std::string_view cluster_id) {
+  if (!body.is_object() || body.contains("sub") == body.contains("subs")) {
+    return {};
+  }
+  const util::json subs = body.contains("sub") ? util::json::array({body["sub"]}) : body["subs"];
+  if (!subs.is_array() || subs.size() > cluster::max_page_entries) {
+    return {};
+  }
+  std::set<member_id> members;
+  for (const util::json& sub : subs) {
+    const std::optional<member_id> member = auth::member_named_in({{"sub", sub}}, cluster_id);
+    if (!member) {
+      return {};
+    }
+    members.insert(*member);
+  }
+  return {members.begin(), members.end()};
+}
+
 }  // namespace
 
 class cluster_routes::state {
  public:
   state(const cluster::node_context& node, etcd& store, const feed::feed_publisher& sites, reviser revise,
-        intact_test is_intact)
+        intact_test is_intact, cluster::feature_check check_feature)
       : node_(node),
         sites_(sites),
         is_intact_(std::move(is_intact)),
-        controller_(node.loop, store, node.view, std::bind_front(&state::silence_ms, this),
-                    std::move(revise)) {}
+        check_feature_(std::move(check_feature)),
+        controller_(node.loop, store, node.view, std::bind_front(&state::silence_ms, this), std::move(revise),
+                    [this] { return !check_feature_(cluster::feature::revocation_pages); }) {}
 
   void handle(const http::request& request, std::string_view path, const http::response_handle& reply) {
     const cluster::keys& secrets = node_.settings.secrets;
@@ -61,7 +86,7 @@ class cluster_routes::state {
       take_roster(request, reply);
     } else if (request.verb == http::method::post &&
                (path == "/members/revoke" || path == "/members/restore")) {
-      revise_member(request, path == "/members/revoke", reply);
+      revise_members(request, path == "/members/revoke", reply);
     } else if (cluster_controller::edit command = parse_command(path, is_intact_);
                command && request.verb == http::method::post) {
       submit(std::move(command), request, reply);
@@ -118,21 +143,41 @@ class cluster_routes::state {
         request, reply);
   }
 
-  void revise_member(const http::request& request, bool revoked, const http::response_handle& reply) {
-    const std::optional<member_id> member = auth::member_named_in(
-        util::parse_json(request.body).value_or(nullptr), node_.settings.owner.cluster_id);
-    if (!member) {
-      reply.problem(400, R"(The body must name the member as their tokens do: {"sub": "alice"}.)");
+  void revise_members(const http::request& request, bool revoked, const http::response_handle& reply) {
+    const util::json body = util::parse_json(request.body).value_or(nullptr);
+    std::vector<member_id> members = members_named_in(body, node_.settings.owner.cluster_id);
+    if (members.empty()) {
+      reply.problem(400,
+                    fmt::format(R"(The body must name the member as their tokens do, {{"sub": "alice"}}, or )"
+                                R"(up to {} members, {{"subs": ["alice", "bob"]}}.)",
+                                cluster::max_page_entries));
       return;
     }
     const auto details = std::make_shared<util::json>();
     submit(
-        [this, member, revoked, details](cluster::cluster_map& map, std::uint64_t follows) {
+        [this, members = std::move(members), is_list = body.contains("subs"), revoked, details](
+            cluster::cluster_map& map, std::uint64_t follows) {
+          const cluster::revocation_pages& pages = node_.view.pages();
           // Only the first try counts, since a later one may find this request's own write.
-          details->emplace("was_revoked", cluster::is_revoked(map, *member));
-          return apply_revocation(map, *member, revoked, follows, node_.time.now_ms().value_or(0));
+          if (details->is_null()) {
+            const auto count = std::ranges::count_if(
+                members, [&](member_id each) { return cluster::is_revoked(map, pages, each); });
+            *details = is_list ? util::json{{"were_revoked", count}} : util::json{{"was_revoked", count > 0}};
+          }
+          return explained(
+              apply_revocation(map, pages, members, revoked, follows, node_.time.now_ms().value_or(0)));
         },
         request, reply, details);
+  }
+
+  /// A map that is full of revocations stays full while they cannot be moved to pages.
+  [[nodiscard]] std::optional<map_refusal> explained(std::optional<map_refusal> refusal) const {
+    if (refusal && refusal->status == 503 && !controller_.may_make_pages()) {
+      const cluster::feature_refusal cause = check_feature_(cluster::feature::revocation_pages);
+      return map_refusal{cause.status, fmt::format("That would revoke or restore over {} members. {}",
+                                                   cluster::max_map_entries, cause.text)};
+    }
+    return refusal;
   }
 
   /// The change may put `details` in its answer, beside the map.
@@ -163,12 +208,15 @@ class cluster_routes::state {
   cluster::node_context node_;
   const feed::feed_publisher& sites_;
   intact_test is_intact_;
+  cluster::feature_check check_feature_;
   cluster_controller controller_;
 };
 
 cluster_routes::cluster_routes(const cluster::node_context& node, etcd& store,
-                               const feed::feed_publisher& sites, reviser revise, intact_test is_intact)
-    : state_(std::make_unique<state>(node, store, sites, std::move(revise), std::move(is_intact))) {}
+                               const feed::feed_publisher& sites, reviser revise, intact_test is_intact,
+                               cluster::feature_check check_feature)
+    : state_(std::make_unique<state>(node, store, sites, std::move(revise), std::move(is_intact),
+                                     std::move(check_feature))) {}
 
 cluster_routes::~cluster_routes() = default;
 

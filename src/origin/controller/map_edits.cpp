@@ -205,15 +205,14 @@ std::optional<map_refusal> apply_roster(cluster::cluster_map& map, const cluster
   return std::nullopt;
 }
 
-std::optional<map_refusal> apply_revocation(cluster::cluster_map& map, member_id member, bool revoked,
+std::optional<map_refusal> apply_revocation(cluster::cluster_map& map, const cluster::revocation_pages& pages,
+                                            std::span<const member_id> members, bool revoked,
                                             std::uint64_t follows, millis now_ms) {
-  switch (cluster::set_revoked(map, member, revoked, follows, now_ms)) {
+  switch (cluster::set_revoked(map, pages, members, revoked, follows, now_ms)) {
     case cluster::revocation_result::superseded:
       return overtaken();
-    case cluster::revocation_result::list_full:
-      return map_refusal{409, fmt::format("{} members are revoked already. Restore those whose tokens have "
-                                          "expired, and whom the sign-in now refuses.",
-                                          cluster::max_revocations)};
+    case cluster::revocation_result::map_full:
+      return map_refusal{503, "Earlier revocations are still being stored. Try again in a moment."};
     default:
       return std::nullopt;
   }

@@ -4,10 +4,11 @@
 
 #include <functional>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
-#include "cluster/map.pb.h"
+#include "cluster/revocation_pages.h"
 #include "model/types.h"
 
 namespace touchline::origin {
@@ -33,7 +34,8 @@ std::optional<map_refusal> apply_command(cluster::cluster_map& map, map_command 
                                          const intact_test& is_intact);
 std::optional<map_refusal> apply_roster(cluster::cluster_map& map, const cluster::cluster_map& roster,
                                         std::uint64_t follows);
-std::optional<map_refusal> apply_revocation(cluster::cluster_map& map, member_id member, bool revoked,
+std::optional<map_refusal> apply_revocation(cluster::cluster_map& map, const cluster::revocation_pages& pages,
+                                            std::span<const member_id> members, bool revoked,
                                             std::uint64_t follows, millis now_ms = 0);
 
 /// Appends the roster's further sites and nodes. A new machine is dead and `unstarted` until it is heard of,

@@ -10,6 +10,7 @@
 
 #include <string>
 
+#include "cluster/revocation_pages.h"
 #include "cluster/store_follower.h"
 #include "origin/etcd/etcd.h"
 #include "origin/etcd/founding_guard.h"
@@ -18,6 +19,10 @@
 namespace touchline::origin {
 
 constexpr const char* map_key = "map/v1";
+
+inline std::string page_key(cluster::page_id id) {
+  return "revocations/" + cluster::page_name(id);
+}
 
 /// Both are relative to the settings' prefix.
 std::string store_id_key(const cluster::data_owner& owner);

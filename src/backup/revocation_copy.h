@@ -1,0 +1,17 @@
+// Copies a running cluster's pages of revocations, for a backup and for the list in the operator's folder.
+#pragma once
+
+#include <filesystem>
+
+#include "cluster/revocation_pages.h"
+#include "ctl/cluster_file.h"
+
+namespace touchline::backup {
+
+/// Adds the pages that the map names, and that `pages` lacks. Throws if no origin gives one.
+void fetch_pages(const ctl::cluster_file& cluster, const cluster::cluster_map& map, cluster::page_map& pages);
+
+/// Adds the cluster's revocations to those in the file, so that they outlive every disk of the cluster. Throws.
+void copy_revocations(const ctl::cluster_file& cluster, const std::filesystem::path& file);
+
+}  // namespace touchline::backup
