@@ -257,7 +257,7 @@ void routes::find_session(const http::request& request, const path_parts& path,
   if (const std::optional<session_id> session = operators_session(request, path, reply)) {
     node_.with_match(path[2], freshness::since_request, reply,
                      [this, reply, session](const model::match_info& match) {
-                       accounts_.find_session(match.id(), match.shard_count(), *session,
+                       accounts_.find_session(match.id(), sessions::member_layout::of(match), *session,
                                               std::bind_front(answer_lookup, reply));
                      });
   }
@@ -268,7 +268,7 @@ void routes::find_member(const http::request& request, std::string_view match_na
   if (const std::optional<member_id> member = operators_member(request, reply)) {
     node_.with_match(match_name, freshness::since_request, reply,
                      [this, reply, member](const model::match_info& match) {
-                       accounts_.find_member(match.id(), match.shard_count(), *member,
+                       accounts_.find_member(match.id(), sessions::member_layout::of(match), *member,
                                              std::bind_front(answer_lookup, reply));
                      });
   }
@@ -306,14 +306,14 @@ void routes::erase_member(const http::request& request, std::string_view match_n
                     "Retry-After: 1\r\n");
     }
   };
-  node_.with_match(match_name, freshness::since_request, reply,
-                   [this, member, answer](const model::match_info& match) {
-                     if (const std::optional<millis> now_ms = node_.time.now_ms()) {
-                       accounts_.erase_member(match.id(), match.shard_count(), *member, *now_ms, answer);
-                     } else {
-                       answer(std::nullopt);
-                     }
-                   });
+  node_.with_match(
+      match_name, freshness::since_request, reply, [this, member, answer](const model::match_info& match) {
+        if (const std::optional<millis> now_ms = node_.time.now_ms()) {
+          accounts_.erase_member(match.id(), sessions::member_layout::of(match), *member, *now_ms, answer);
+        } else {
+          answer(std::nullopt);
+        }
+      });
 }
 
 void routes::impressions(const http::request& request, const path_parts& path,

@@ -15,6 +15,7 @@ enum class feature : std::uint8_t {
   protection = 0,
   territories = 1,
   revocation_pages = 2,
+  member_shards = 3,
   count,  // stays last
 };
 

@@ -11,6 +11,7 @@
 #include "model/impression.h"
 #include "model/stretches.h"
 #include "model/types.h"
+#include "sessions/model/member_layout.h"
 
 namespace touchline::sessions {
 
@@ -77,7 +78,7 @@ struct admission_request {
   member_id member = 0;
   session_id session;
   std::uint32_t max_sessions = 0;
-  std::uint32_t shard_count = 0;  // the same for every join of the match, and not 0
+  member_layout layout;  // the same for every join of the match, and filled in
   segment_number newest = 0;
   segment_number first_receipt = 0;  // if no earlier session of the member has claimed it
   millis now_ms = 0;                 // cluster time
@@ -245,20 +246,17 @@ class accounts {
   virtual void runs_of(match_id match, bill_id bill, session_id session,
                        std::function<void(std::optional<std::vector<impression_run>>)> done) = 0;
 
-  /// Whether the session has joined the match, and no later join or erasure has ended it. `shard_count` is as
-  /// for erase_member().
-  virtual void find_session(match_id match, std::uint32_t shard_count, session_id session,
+  /// Whether the session has joined the match, and no later join or erasure has ended it.
+  virtual void find_session(match_id match, member_layout layout, session_id session,
                             lookup_callback done) = 0;
   /// Whether the member has such a session.
-  virtual void find_member(match_id match, std::uint32_t shard_count, member_id member,
-                           lookup_callback done) = 0;
+  virtual void find_member(match_id match, member_layout layout, member_id member, lookup_callback done) = 0;
 
   /// Ends the session, and refuses every receipt that it has not had counted. False if no majority stored
   /// that.
   virtual void revoke(match_id match, session_id session, std::function<void(bool)> done) = 0;
-  /// Revokes the member's sessions in the match, and forgets whose they were. `shard_count` is the match's,
-  /// or 0 if it has none. `now_ms` is cluster time.
-  virtual void erase_member(match_id match, std::uint32_t shard_count, member_id member, millis now_ms,
+  /// Revokes the member's sessions in the match, and forgets whose they were. `now_ms` is cluster time.
+  virtual void erase_member(match_id match, member_layout layout, member_id member, millis now_ms,
                             erasure_callback done) = 0;
 };
 

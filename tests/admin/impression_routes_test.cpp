@@ -23,10 +23,11 @@ struct accounts_without_totals final : sessions::accounts {
   void deliveries_of(match_id, std::function<void(std::optional<sessions::delivery_totals>)>) override {}
   void export_page(match_id, sessions::bill_id, std::uint64_t,
                    std::function<void(std::optional<sessions::session_page>)>) override {}
-  void find_session(match_id, std::uint32_t, session_id, sessions::lookup_callback) override {}
-  void find_member(match_id, std::uint32_t, member_id, sessions::lookup_callback) override {}
+  void find_session(match_id, sessions::member_layout, session_id, sessions::lookup_callback) override {}
+  void find_member(match_id, sessions::member_layout, member_id, sessions::lookup_callback) override {}
   void revoke(match_id, session_id, std::function<void(bool)>) override {}
-  void erase_member(match_id, std::uint32_t, member_id, millis, sessions::erasure_callback) override {}
+  void erase_member(match_id, sessions::member_layout, member_id, millis,
+                    sessions::erasure_callback) override {}
 };
 
 TEST(ImpressionRoutes, ASessionIsReadWithoutTotalsOnlyWhileItsMatchCannotHaveABill) {

@@ -294,14 +294,14 @@ TEST_F(Accounts, AnErasedMembersSessionsSoonLeaveEveryDisk) {
                               .member = 7,
                               .session = viewer.session,
                               .max_sessions = 5,
-                              .shard_count = 1,
+                              .layout = {1},
                               .now_ms = joined_ms},
                              done);
             }).status,
             sessions::admission_status::admitted);
   const auto rows_that_name_the_session = [&] {
     std::string joined;
-    sessions::pack_member(joined, sessions::session_key::of(sessions::address_of(7, 1)),
+    sessions::pack_member(joined, sessions::session_key::of(sessions::address_of(7, {1})),
                           {.open = {{0, joined_ms, viewer.session}}});
     return std::ranges::count_if(cluster[home].media.stored, [&](const auto& row) {
       return row.second.find(joined) != std::string::npos;
@@ -310,7 +310,7 @@ TEST_F(Accounts, AnErasedMembersSessionsSoonLeaveEveryDisk) {
   world.run_for(500);
   ASSERT_GT(rows_that_name_the_session(), 0);
   ASSERT_EQ(await<std::optional<std::size_t>>(
-                [&](const auto& done) { at(home).impressions().erase_member(match, 1, 7, 1, done); }),
+                [&](const auto& done) { at(home).impressions().erase_member(match, {1}, 7, 1, done); }),
             1);
   world.run_for(1000);
   EXPECT_EQ(rows_that_name_the_session(), 0);

@@ -55,7 +55,7 @@ class audience {
                 .member = joining.member,
                 .session = joining.session,
                 .max_sessions = 5,
-                .shard_count = shard_count()},
+                .layout = {shard_count()}},
                [this](const sessions::admission_result& result) {
                  refused += result.status == sessions::admission_status::admitted ? 0 : 1;
                });

@@ -27,7 +27,7 @@ class MemberLimit : public simulated_shard {
             .member = joining.member,
             .session = joining.session,
             .max_sessions = limit,
-            .shard_count = static_cast<std::uint32_t>(cluster.map().shards_size()),
+            .layout = {static_cast<std::uint32_t>(cluster.map().shards_size())},
             .newest = newest,
             .first_receipt = newest - 5,
             .now_ms = world[node].wall_ms()};
@@ -318,7 +318,7 @@ TEST_F(MemberLimit, ASixthJoinEarnsFromJustAfterWhatSilentReplicasHaveTaken) {
 
 TEST_F(MemberLimit, JoinsKeepTheirOrderAfterAnErasureByClocksThatWereAhead) {
   ASSERT_TRUE(await<std::optional<std::size_t>>([&](const auto& done) {
-    at(home).impressions().erase_member(match, 0, member, world[home].wall_ms() + 600'000, done);
+    at(home).impressions().erase_member(match, {0}, member, world[home].wall_ms() + 600'000, done);
   }));
   int refused = 0;
   for (int joins = 0; joins < 40; ++joins) {
@@ -331,7 +331,7 @@ TEST_F(MemberLimit, JoinsKeepTheirOrderAfterAnErasureByClocksThatWereAhead) {
 
 TEST_F(MemberLimit, APhoneEndsNoTelevisionAfterAnErasureByClocksThatWereAhead) {
   ASSERT_TRUE(await<std::optional<std::size_t>>([&](const auto& done) {
-    at(home).impressions().erase_member(match, 0, member, world[home].wall_ms() + 600'000, done);
+    at(home).impressions().erase_member(match, {0}, member, world[home].wall_ms() + 600'000, done);
   }));
   fill_the_limit();
   watch({0, 1, 2, 3}, 4);
@@ -353,7 +353,7 @@ TEST_F(MemberLimit, AJoinThatRacesAnErasureIsEndedByItOrByTheNext) {
     ASSERT_EQ(join(home, new_session()).status, admission_status::admitted);
     const sessions::admission_request early = request_for(home, new_session());
     const auto erase = [&](const sessions::erasure_callback& done) {
-      at(outsider()).impressions().erase_member(match, 0, member, world[home].wall_ms(), done);
+      at(outsider()).impressions().erase_member(match, {0}, member, world[home].wall_ms(), done);
     };
     erase([](std::optional<std::size_t> ended) { EXPECT_TRUE(ended); });
     world.run_for(lead_ms);
@@ -368,7 +368,7 @@ TEST_F(MemberLimit, AJoinThatRacesAnErasureIsEndedByItOrByTheNext) {
 TEST_F(MemberLimit, AMemberWhoWasErasedWhileTheClocksWereAheadCanJoinAndBeErasedAgain) {
   const auto erase_at = [&](millis now_ms) {
     return await<std::optional<std::size_t>>(
-        [&](const auto& done) { at(home).impressions().erase_member(match, 0, member, now_ms, done); });
+        [&](const auto& done) { at(home).impressions().erase_member(match, {0}, member, now_ms, done); });
   };
   ASSERT_EQ(erase_at(world[home].wall_ms() + 7'200'000), 0);
   fill_the_limit();
@@ -461,7 +461,7 @@ TEST(MemberLimitOfTwoReplicas, JoinsAtBothMachinesAtOnceSeeEachOther) {
   std::size_t open = 0;
   for (const node_id node : cluster.edges()) {
     cluster[node].edge->admit(
-        {.match = match, .member = 7, .session = {0, 1, node}, .max_sessions = 1, .shard_count = 1},
+        {.match = match, .member = 7, .session = {0, 1, node}, .max_sessions = 1, .layout = {1}},
         [&](const admission_result& result) {
           open += static_cast<std::size_t>(result.status == admission_status::admitted) - result.ended.size();
         });

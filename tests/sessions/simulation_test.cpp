@@ -134,7 +134,7 @@ TEST(Invariant, EveryMatchThatExistsIsDatedAfterDeletionsAndFailedJoins) {
                                  .member = world.random(),
                                  .session = {0, 0, world.random()},
                                  .max_sessions = 1,
-                                 .shard_count = 1},
+                                 .layout = {1}},
                                 [](const sessions::admission_result&) {});
       if (const node_id origin = cluster.origins()[0]; cluster.running(origin) && world.chance(0.1)) {
         cluster[origin].origin->erase(static_cast<match_id>(world.between(first_played, end_match - 1)));
@@ -266,7 +266,7 @@ TEST(Invariant, NoSegmentCountsMoreOftenThanAMemberMayHaveSessions) {
                    .member = 7,
                    .session = claims.session,
                    .max_sessions = limit,
-                   .shard_count = 1,
+                   .layout = {1},
                    .newest = newest(),
                    .first_receipt = std::max(newest(), 5U) - 5,
                    .now_ms = true_wall_offset_ms + world.now_ms()},

@@ -24,7 +24,7 @@ TEST_F(SimultaneousJoins, KeepToTheLimitThoughEachReplicaOrdersThemInItsOwnWay) 
                       .member = member,
                       .session = joining,
                       .max_sessions = limit,
-                      .shard_count = shards,
+                      .layout = {shards},
                       .newest = 20,
                       .first_receipt = 15,
                       .now_ms = world[edge].wall_ms()},

@@ -162,19 +162,17 @@ void join_handler::place(const pending_join& join) {
 void join_handler::admit(const pending_join& join) {
   const feed::match* match = edge_.feed.find(join.claims.match);
   const std::optional<millis> now_ms = edge_.time.now_ms();
-  const auto shard_count = static_cast<std::uint32_t>(edge_.view.map().shards_size());
+  const int shard_count = edge_.view.map().shards_size();
   // Nobody would learn the URL of an abandoned join, so it must not end another session.
   if (match == nullptr || !now_ms || shard_count == 0 || !join.reply.open()) {
     conclude(join, {});
     return;
   }
-  // Adding machines in mid-match must not move a member's record. Only an older match lacks this count.
-  const std::uint32_t founding_shards = match->info.shard_count();
   edge_.sessions.admit({.match = join.claims.match,
                         .member = join.claims.member,
                         .session = join.claims.session,
                         .max_sessions = join.max_sessions,
-                        .shard_count = founding_shards != 0 ? founding_shards : shard_count,
+                        .layout = sessions::member_layout::of(match->info).or_present(shard_count),
                         .newest = newest(*match),
                         .first_receipt = newest(*match) - std::min(newest(*match), max_receipts_before_join),
                         .now_ms = *now_ms,

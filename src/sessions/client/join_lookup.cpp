@@ -23,9 +23,9 @@ struct pending_search {
 
 }  // namespace
 
-void look_up_session(quorum_client& quorum, match_id match, std::uint32_t shard_count, session_id session,
+void look_up_session(quorum_client& quorum, match_id match, member_layout layout, session_id session,
                      lookup_callback done) {
-  const std::uint64_t shards = member_shard_count(shard_count);
+  const std::uint64_t shards = layout.size();
   const auto search = std::make_shared<pending_search>(std::move(done), shards);
   wire::batch batch = batch_of(match, session);
   batch.set_query(wire::membership);
@@ -33,15 +33,15 @@ void look_up_session(quorum_client& quorum, match_id match, std::uint32_t shard_
     search->found |= answer.has_listed_shard() && answer.listed_shard() == session.shard;
   };
   for (std::uint64_t index = 0; index < shards; ++index) {
-    quorum.call(member_shard(index, shard_count), batch,
+    quorum.call(layout.shard_at(index), batch,
                 {.on_answer = take, .on_read = std::bind_front(&pending_search::finish_shard, search)});
   }
 }
 
-void look_up_member(quorum_client& quorum, match_id match, std::uint32_t shard_count, member_id member,
+void look_up_member(quorum_client& quorum, match_id match, member_layout layout, member_id member,
                     lookup_callback done) {
   const auto search = std::make_shared<pending_search>(std::move(done));
-  const session_id address = address_of(member, shard_count);
+  const session_id address = address_of(member, layout);
   const auto take = [search, address](const wire::answer& answer) {
     member_sessions seen;
     merge_answer(seen, address, answer);

@@ -8,10 +8,10 @@
 namespace touchline::sessions {
 
 /// As accounts::find_session. An id does not name its member, so this asks every shard that holds members.
-void look_up_session(quorum_client& quorum, match_id match, std::uint32_t shard_count, session_id session,
+void look_up_session(quorum_client& quorum, match_id match, member_layout layout, session_id session,
                      lookup_callback done);
 /// As accounts::find_member.
-void look_up_member(quorum_client& quorum, match_id match, std::uint32_t shard_count, member_id member,
+void look_up_member(quorum_client& quorum, match_id match, member_layout layout, member_id member,
                     lookup_callback done);
 
 }  // namespace touchline::sessions

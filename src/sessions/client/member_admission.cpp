@@ -17,7 +17,7 @@ class admission : public std::enable_shared_from_this<admission> {
       : quorum_(quorum),
         sessions_(sessions),
         request_(request),
-        address_(address_of(request.member, request.shard_count)),
+        address_(address_of(request.member, request.layout)),
         own_{request.newest, request.now_ms, request.session},
         done_(std::move(done)) {}
 

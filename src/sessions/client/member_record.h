@@ -5,27 +5,14 @@
 #pragma once
 
 #include "sessions/client/batches.h"
+#include "sessions/model/member_layout.h"
 #include "util/bytes.h"
 
 namespace touchline::sessions {
 
-/// Members' records lie in this many shards, spread over the network. With all of them, every edge would need
-/// a link to every other.
-constexpr std::uint64_t max_member_shards = 64;
-
-inline std::uint64_t member_shard_count(std::uint64_t shard_count) {
-  return std::min(shard_count, max_member_shards);
-}
-
-inline shard_id member_shard(std::uint64_t index, std::uint64_t shard_count) {
-  const std::uint64_t used = member_shard_count(shard_count);
-  return static_cast<shard_id>(index % used * shard_count / used);
-}
-
 /// Where a member's record lies, as if it were a session's.
-inline session_id address_of(member_id member, std::uint64_t shard_count) {
-  return {.shard = member_shard(util::stable_hash(member, 0), shard_count),
-          .random = util::stable_hash(member, 1)};
+inline session_id address_of(member_id member, const member_layout& layout) {
+  return {.shard = layout.shard_at(util::stable_hash(member, 0)), .random = util::stable_hash(member, 1)};
 }
 
 /// Merges the update, and asks for the whole record.

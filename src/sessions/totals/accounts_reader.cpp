@@ -47,24 +47,20 @@ const std::map<std::uint64_t, cluster::revoked_session>& accounts_reader::unlist
   return unlisted_;
 }
 
-std::uint32_t accounts_reader::founding_shards(std::uint32_t stated) const {
-  return stated != 0 ? stated : std::max(1, view_.map().shards_size());
-}
-
-void accounts_reader::find_session(match_id match, std::uint32_t shard_count, session_id session,
+void accounts_reader::find_session(match_id match, member_layout layout, session_id session,
                                    lookup_callback done) {
-  look_up_session(quorum_, match, founding_shards(shard_count), session, std::move(done));
+  look_up_session(quorum_, match, layout.or_present(view_.map().shards_size()), session, std::move(done));
 }
 
-void accounts_reader::find_member(match_id match, std::uint32_t shard_count, member_id member,
+void accounts_reader::find_member(match_id match, member_layout layout, member_id member,
                                   lookup_callback done) {
-  look_up_member(quorum_, match, founding_shards(shard_count), member, std::move(done));
+  look_up_member(quorum_, match, layout.or_present(view_.map().shards_size()), member, std::move(done));
 }
 
-void accounts_reader::erase_member(match_id match, std::uint32_t shard_count, member_id member, millis now_ms,
+void accounts_reader::erase_member(match_id match, member_layout layout, member_id member, millis now_ms,
                                    erasure_callback done) {
   erase_member_record(
-      quorum_, match, address_of(member, founding_shards(shard_count)), now_ms,
+      quorum_, match, address_of(member, layout.or_present(view_.map().shards_size())), now_ms,
       [this, match](session_id ended) { note_revoked(cluster::revocation_of(match, ended)); },
       std::move(done));
 }

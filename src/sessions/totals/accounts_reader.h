@@ -22,12 +22,10 @@ class accounts_reader final : public accounts {
   void deliveries_of(match_id match, std::function<void(std::optional<delivery_totals>)> done) override;
   void export_page(match_id match, bill_id bill, std::uint64_t cursor,
                    std::function<void(std::optional<session_page>)> done) override;
-  void find_session(match_id match, std::uint32_t shard_count, session_id session,
-                    lookup_callback done) override;
-  void find_member(match_id match, std::uint32_t shard_count, member_id member,
-                   lookup_callback done) override;
+  void find_session(match_id match, member_layout layout, session_id session, lookup_callback done) override;
+  void find_member(match_id match, member_layout layout, member_id member, lookup_callback done) override;
   void revoke(match_id match, session_id session, std::function<void(bool)> done) override;
-  void erase_member(match_id match, std::uint32_t shard_count, member_id member, millis now_ms,
+  void erase_member(match_id match, member_layout layout, member_id member, millis now_ms,
                     erasure_callback done) override;
 
   /// The session has been revoked at its replicas, and belongs in the map.
@@ -40,9 +38,6 @@ class accounts_reader final : public accounts {
   [[nodiscard]] std::uint32_t shard_count(bill_id bill) const;
 
  private:
-  /// The count that a match's members are spread by. `stated` is its own, or 0.
-  [[nodiscard]] std::uint32_t founding_shards(std::uint32_t stated) const;
-
   const cluster::map_view& view_;
   const cluster::cluster_clock& time_;
   quorum_client& quorum_;

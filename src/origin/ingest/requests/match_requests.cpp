@@ -7,6 +7,7 @@
 #include "origin/ingest/seals/video_checks.h"
 #include "overlay/input/catalogue.h"
 #include "overlay/match/match_tracker.h"
+#include "sessions/model/member_layout.h"
 #include "util/json.h"
 
 namespace touchline::origin {
@@ -64,7 +65,11 @@ class creation final : public operation {
     }
     head.mutable_info()->set_id(id);
     head.mutable_info()->set_name(match_name());
-    head.mutable_info()->set_shard_count(static_cast<std::uint32_t>(context().view.map().shards_size()));
+    const auto layout = sessions::member_layout::for_new_match(context().view.map().shards_size());
+    head.mutable_info()->set_shard_count(layout.shard_count);
+    if (!context().services.check_feature(cluster::feature::member_shards)) {
+      head.mutable_info()->set_member_shards(layout.member_shards);
+    }
     *head.mutable_info()->mutable_choices() = choices_;
     const std::string key = key_of(record::video_head, id);
     commit(id, {.conditions = {{key, 0}}, .puts = {{key, head.SerializeAsString()}}},
