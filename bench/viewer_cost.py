@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Prints what a viewer costs an edge over HTTPS: its burst, CPU over the period, memory, and a join.
 
-It rehearses five sites of one edge, each on a core of its own, at cost 1 so that compositing is left out, in
-a network namespace whose MTU is 1,500. CPU time is read from outside, so any build can be measured. The burst
+It rehearses five sites, each with a core of its own, at cost 1 so that compositing is left out, in a
+network namespace whose MTU is 1,500. CPU time is read from outside, so any build can be measured. The burst
 is the wait of the slowest 1% of the median segment, divided by an edge's viewers.
 """
 
@@ -16,12 +16,11 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-EDGES = 5
+SITES = 5
 PERIOD_S = 2
 STARTING_S = 10
 IDLE_S = 4
 SETTLING_S = 6
-JOINS_AN_EDGE_SECOND = 250
 TWO_COMBINATIONS = "languages = 2\nstats = 1\nsponsors = 1"
 PRIVATE_NETWORK = ["unshare", "-rn", "sh", "-c", 'ip link set lo up mtu 1500 && exec "$@"', "--"]
 
@@ -36,17 +35,18 @@ class Schedule:
 
 
 def schedule_for(options: argparse.Namespace) -> Schedule:
-    joined = IDLE_S + PERIOD_S * max(2, options.viewers // JOINS_AN_EDGE_SECOND // PERIOD_S)
+    joined = IDLE_S + PERIOD_S * max(2, options.viewers // options.join_rate // PERIOD_S)
     return Schedule(joined, joined + SETTLING_S, joined + SETTLING_S + options.seconds)
 
 
 def scenario(options: argparse.Namespace, when: Schedule) -> str:
+    edges = SITES * options.machines
     return f"""name = "viewer_cost"
 seed = {options.seed}
 duration_s = {when.end + 3}
 [network]
-sites = {EDGES}
-machines_per_site = 1
+sites = {SITES}
+machines_per_site = {options.machines}
 capacity = {options.viewers * 21 // 20}
 https = {json.dumps(not options.plain)}
 [match]
@@ -54,7 +54,7 @@ cost = 1
 segment_bytes = {options.segment_bytes}
 {TWO_COMBINATIONS if options.two_combinations else ""}
 [audience]
-viewers = [[0, 0], [{IDLE_S + 1}, {EDGES}], [{when.joined}, {EDGES * options.viewers}]]
+viewers = [[0, 0], [{IDLE_S + 1}, {edges}], [{when.joined}, {edges * options.viewers}]]
 """
 
 
@@ -77,8 +77,8 @@ def measure(options: argparse.Namespace, folder: Path) -> str:
         f"--start-at={start * 1000}",
         f"--workers={2 * options.cores}",
     ]
-    command += [f"--server-cpus={first}-{first + EDGES - 1}"]
-    command += [f"--worker-cpus={first + EDGES}-{first + options.cores - 1}"]
+    command += [f"--server-cpus={first}-{first + SITES - 1}"]
+    command += [f"--worker-cpus={first + SITES}-{first + options.cores - 1}"]
     with (folder / "log").open("w") as log, subprocess.Popen(
         PRIVATE_NETWORK + command, stdout=log, stderr=log
     ):
@@ -106,7 +106,7 @@ def measure(options: argparse.Namespace, folder: Path) -> str:
     waits = report["by_segment"]["wait_p99_ms"][when.steady // PERIOD_S :]
     wait_ms = statistics.median(math.inf if wait is None else wait for wait in waits)
     return (
-        f"{viewers // EDGES} an edge: burst {wait_ms * 1000 * EDGES / viewers:.1f} us,"
+        f"{viewers // len(pids)} an edge: burst {wait_ms * 1000 * len(pids) / viewers:.1f} us,"
         f" period {period:.1f} us,"
         f" {options.segment_bytes * 8 / period / 1000:.1f} Gbit/s a core, {memory:.0f} MiB,"
         f" join {(steady - idle - watching) / viewers:.0f} us,"
@@ -119,6 +119,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("build", type=Path, help="the folder of `touchline`")
     parser.add_argument("--viewers", type=int, default=9000, help="for each edge")
+    parser.add_argument("--machines", type=int, default=1, help="edges in each site")
+    parser.add_argument("--join-rate", type=int, default=250, help="for each edge and second")
     parser.add_argument("--segment-bytes", type=int, default=4096)
     parser.add_argument("--two-combinations", action="store_true", help="in place of 4,800")
     parser.add_argument("--plain", action="store_true", help="without TLS")
