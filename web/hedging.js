@@ -4,7 +4,7 @@
 
 import { attempt, backOff, isFailure } from "./routes.js";
 import { Standby } from "./standby.js";
-import { CONNECT_MS, PLAIN_DEADLINE_MS } from "./timeouts.js";
+import { CONNECT_MS, MAX_POLL_MS, PLAIN_DEADLINE_MS } from "./timeouts.js";
 
 /**
  * @typedef {import('./routes.js').Answer} Answer
@@ -180,12 +180,16 @@ class HedgedRequest {
     return this.#reader.timeouts.graceMs + CONNECT_MS;
   }
 
-  /** A body that is arriving needs no hedge, however slowly it comes. */
+  /**
+   * A body that is arriving needs no hedge, however slowly it comes. A stream may be silent until `wait` ends,
+   * and after that for as long as it is overdue.
+   */
   #noteProgress() {
     const now = performance.now();
     this.#progressAt = now;
     this.#deadline = Math.max(this.#deadline, now + PLAIN_DEADLINE_MS);
-    this.#wakeAt(now + this.#stallMs);
+    const nextAt = Math.max(this.#waitEndsAt, now + Math.min(now - this.#waitEndsAt, MAX_POLL_MS));
+    this.#wakeAt(Math.max(now + this.#stallMs, nextAt + this.#reader.timeouts.graceMs));
   }
 
   /**
@@ -210,8 +214,10 @@ class HedgedRequest {
 
   #heedAlarm() {
     const now = performance.now();
-    if (this.#progressAt) return this.#wakeAt(this.#progressAt + this.#stallMs);
-    if (now >= this.#deadline && !this.#patientUntil) return this.#suspect();
+    const stalledAt = this.#progressAt && this.#progressAt + this.#stallMs;
+    if (now < stalledAt) return this.#wakeAt(stalledAt, () => this.#heedAlarm());
+    if ((stalledAt && this.#pending.size > 0) || (now >= this.#deadline && !this.#patientUntil))
+      return this.#suspect();
     this.#hedge(this.#reader.standby.url, 1);
     if (this.#patientUntil) this.#deadline = Math.max(this.#deadline, now + this.#stallMs);
     this.#wakeAt(Math.min(Math.max(now, this.#waitEndsAt) + this.#stallMs, this.#deadline));

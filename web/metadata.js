@@ -60,6 +60,7 @@
  * @property {import('./session.js').Preferences | null} preferences
  * @property {string} [receipt]
  * @property {{segment: number, receipt: string}} [previous] For a segment in parts that ended early.
+ * @property {number} [bytes] In a stream, the length of the part that follows.
  *
  * @typedef {{viewer: Viewer, overlay: Overlay}} Metadata
  */
@@ -92,17 +93,50 @@ export function textFrames(tag) {
 }
 
 /**
+ * The size of the top-level box with which the bytes begin, and its `touchline.viewer` if it has one.
+ * @param {Uint8Array} bytes
+ * @returns {{size: number, viewer?: Viewer}}
+ */
+function firstBoxOf(bytes) {
+  const size = bytes.subarray(0, 4).reduce((sum, byte) => sum * 256 + byte, 0);
+  const box = bytes.subarray(0, size);
+  if (new TextDecoder().decode(box.subarray(4, 8)) !== "emsg") return { size };
+  // The tag follows the scheme and the value, which each end with a zero.
+  const tag = box.subarray(box.indexOf(0, box.indexOf(0, EMSG_FIXED_BYTES) + 1) + 1);
+  const viewer = textFrames(tag).find(([description]) => description === VIEWER_FRAME)?.[1];
+  return { size, viewer: viewer && JSON.parse(viewer) };
+}
+
+/**
  * The version of the preferences that a segment shows: null if it shows none, and 0 if it does not say.
  * @param {Uint8Array} segment It begins with the viewer's `emsg` box.
  * @returns {number | null}
  */
 export function versionShownBy(segment) {
-  if (new TextDecoder().decode(segment.subarray(4, 8)) !== "emsg") return 0;
-  const box = segment.subarray(0, new DataView(segment.buffer, segment.byteOffset).getUint32(0));
-  // The tag follows the scheme and the value, which each end with a zero.
-  const tag = box.subarray(box.indexOf(0, box.indexOf(0, EMSG_FIXED_BYTES) + 1) + 1);
-  const viewer = textFrames(tag).find(([description]) => description === VIEWER_FRAME)?.[1];
-  return viewer ? (JSON.parse(viewer).preferences?.version ?? null) : 0;
+  const { viewer } = firstBoxOf(segment);
+  return viewer ? (viewer.preferences?.version ?? null) : 0;
+}
+
+/**
+ * A streamed picture as it would have come whole: the viewer's last box, which has the receipt, and then the
+ * parts. Null if the preferences changed on the way, or the stream lacks that box.
+ * @param {Uint8Array<ArrayBuffer>} stream
+ * @returns {{pieces: Uint8Array<ArrayBuffer>[], writes: number} | null} `writes`: how many the edge made.
+ */
+export function readStream(stream) {
+  const parts = [];
+  const versions = new Set();
+  for (let [rest, writes] = [stream, 0]; ; writes++) {
+    const { size, viewer } = firstBoxOf(rest);
+    if (size === 0) return null;
+    const box = rest.subarray(0, size);
+    rest = rest.subarray(size);
+    if (!viewer) continue; // a filler
+    if (versions.add(viewer.preferences?.version).size > 1) return null;
+    if (viewer.bytes === undefined) return { pieces: [box, ...parts], writes };
+    parts.push(rest.subarray(0, viewer.bytes));
+    rest = rest.subarray(viewer.bytes);
+  }
 }
 
 /**

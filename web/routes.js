@@ -7,6 +7,7 @@
  * @property {Headers} headers
  * @property {Uint8Array<ArrayBuffer>} body
  * @property {number} beganAt When its head arrived, by performance.now().
+ * @property {number[]} gapsMs Before each piece of its body.
  * @property {string} url After any redirects.
  *
  * @typedef {object} Question
@@ -74,6 +75,9 @@ export async function backOff(failures, urlCount, signal) {
   await sleep(backoffMs * (0.5 + Math.random()), signal);
 }
 
+/** @param {Uint8Array<ArrayBuffer>[]} pieces */
+export const concatenate = async (pieces) => new Uint8Array(await new Blob(pieces).arrayBuffer());
+
 /**
  * One request. It fails if nothing comes for `silenceMs`, beyond `waitMs` at first, however long the body is.
  * @param {string} url
@@ -92,16 +96,18 @@ export async function attempt(url, init, waitMs, silenceMs, onProgress) {
     const beganAt = performance.now();
     const reader = response.body?.getReader();
     const chunks = [];
-    for (;;) {
+    const gapsMs = [];
+    for (let lastAt = beganAt; ; lastAt = performance.now()) {
       clearTimeout(timer);
       timer = setTimeout(() => silence.abort(), silenceMs);
       if (response.status === 200) onProgress?.();
       const chunk = (await reader?.read())?.value;
       if (!chunk) break;
       chunks.push(chunk);
+      gapsMs.push(performance.now() - lastAt);
     }
-    const body = new Uint8Array(await new Blob(chunks).arrayBuffer());
-    return { status: response.status, headers: response.headers, body, beganAt, url: response.url };
+    const body = await concatenate(chunks);
+    return { status: response.status, headers: response.headers, body, beganAt, gapsMs, url: response.url };
   } finally {
     clearTimeout(timer);
   }

@@ -3,9 +3,9 @@
 // because a held playlist request cannot tell a frozen site from a late encoder.
 
 import { HedgedReader } from "./hedging.js";
-import { versionShownBy } from "./metadata.js";
+import { readStream, versionShownBy } from "./metadata.js";
 import { MediaPlaylist, reaches, topRenditionOf, urlsIn } from "./playlist.js";
-import { Refusal, Routes, attempt, jsonOf, problemOf, sleep, textOf } from "./routes.js";
+import { Refusal, Routes, attempt, concatenate, jsonOf, problemOf, sleep, textOf } from "./routes.js";
 import { Timeouts } from "./timeouts.js";
 
 /**
@@ -35,11 +35,27 @@ const LEAVE_MS = 15000;
 const CHANGE_MS = 4000;
 /** A player that has stalled is at the end of the segment before the one that it is waiting for. */
 const SEGMENTS_IN_USE = 2;
+/** A smaller segment costs an edge less in one write than in one for each part. */
+const MIN_STREAMED_BYTES = 64 * 1024;
 
 /** @param {number} track */
 const pathOf = (track) => (track === 0 ? "" : `/tracks/${track}`);
 
 const newSender = () => crypto.getRandomValues(new Uint32Array(2)).join("-");
+
+/** @param {Answer} answer */
+const isStreamed = ({ headers }) => headers.has("Touchline-Stream");
+
+/**
+ * How long a stream would have taken whole. Its longest gaps were spent waiting for the edge's next write.
+ * @param {Answer} answer
+ * @param {number} writes
+ */
+const busyMsOf = ({ gapsMs }, writes) =>
+  [...gapsMs]
+    .sort((a, b) => b - a)
+    .slice(writes - 1)
+    .reduce((sum, gapMs) => sum + gapMs, 0);
 
 /** @param {Answer} answer */
 function insist(answer) {
@@ -114,8 +130,9 @@ export class Session {
   #leastVersion = 0;
   /** From then on, every segment that begins to arrive has the newest preferences that the service has. */
   #changeShowsAt = 0;
-  /** From the head of the last live segment to its end. */
+  /** How long the line took over the last live segment. */
   #downloadMs = 0;
+  #wantsStream = false;
   /** @type {Map<number, string>} Unconfirmed receipts, by segment. */
   #receipts;
   /** With the attempt's number, it keeps a change that was held up from replacing a later one. */
@@ -364,18 +381,30 @@ export class Session {
   async #awaitNext(signal) {
     const number = this.#newest + 1;
     if (this.#held.has(number)) return true;
-    const segment = await this.#awaitSegment(
-      `/${number}.m4s?rendition=any`,
-      true,
-      signal,
-      MAX_PLAYLIST_AGE_MS,
-    );
-    if (segment.status === 200) {
-      const endedAt = performance.now();
+    const path = `/${number}.m4s?rendition=any${this.#wantsStream ? "&stream=1" : ""}`;
+    const segment = await this.#awaitSegment(path, true, signal, MAX_PLAYLIST_AGE_MS);
+    if (segment.status === 200) await this.#hold(number, segment);
+    else if (segment.status !== 410) insist(segment);
+    return segment.status === 200;
+  }
+
+  /**
+   * A stream that shows two versions of the preferences is dropped, so the player fetches that segment whole.
+   * @param {number} number
+   * @param {Answer} segment
+   */
+  async #hold(number, segment) {
+    const endedAt = performance.now();
+    this.#wantsStream = segment.body.length >= MIN_STREAMED_BYTES;
+    if (!isStreamed(segment)) {
       this.#downloadMs = endedAt - segment.beganAt;
       this.#held.set(number, { ...segment, endedAt });
-    } else if (segment.status !== 410) insist(segment);
-    return segment.status === 200;
+      return;
+    }
+    const stream = readStream(segment.body);
+    if (!stream) return;
+    this.#downloadMs = busyMsOf(segment, stream.writes);
+    this.#held.set(number, { ...segment, body: await concatenate(stream.pieces), endedAt });
   }
 
   /**
@@ -449,9 +478,9 @@ export class Session {
       if (answer.status === 204 && !(load && performance.now() - firstSentAt > limitMs)) continue;
       if (atLiveEdge && answer.status === 200) {
         const ageMs = Number(answer.headers.get("Touchline-Age") ?? Infinity);
-        this.#timeouts.delivered(answer.beganAt, {
+        this.#timeouts.delivered(isStreamed(answer) ? performance.now() : answer.beganAt, {
           firstSentAt,
-          polled,
+          polled: polled || isStreamed(answer),
           failedOver: answer.failedOver,
           ageMs,
         });

@@ -4,7 +4,8 @@
 
 const SEGMENT_MS = 2000;
 const MIN_POLL_MS = 200;
-const MAX_POLL_MS = 1000;
+/** The longest `wait` for a segment that is overdue, and so the longest gap in a stream that is. */
+export const MAX_POLL_MS = 1000;
 const MAX_DRIFT_MS = 100;
 const MAX_GRACE_MS = 8000;
 /** What a new connection may add to an answer, and what a lost packet may add to a body. */
@@ -113,10 +114,10 @@ export class Timeouts {
   }
 
   /**
-   * The next segment began to arrive.
+   * The next segment began to arrive, or its stream ended.
    * @param {number} at
    * @param {{firstSentAt: number, polled: boolean, failedOver: boolean, ageMs: number}} request `polled`: it
-   *   had a 204 first. `ageMs`: the answer's Touchline-Age, or Infinity.
+   *   had a 204 first, or was streamed. `ageMs`: the answer's Touchline-Age, or Infinity.
    */
   delivered(at, { firstSentAt, polled, failedOver, ageMs }) {
     const lateMs = at - this.#dueAt;

@@ -9,10 +9,12 @@
 
 namespace touchline::http {
 
-/// Its bytes are `body` and then `chain`, and there may be none. The other members are those of `response`.
+/// Its bytes are `body`, `chain` and `after`, and there may be none. The other members are those of
+/// `response`.
 struct body_piece {
   std::string_view body;
   buffer_chain chain;
+  std::string_view after;  // copied, as `body` is
   bool last = false;
   std::function<void()> on_delivered;  // of this piece, and so of all before it
   std::function<millis()> expires_ms;

@@ -46,10 +46,13 @@ void server_connection::send(exchange& from, const response& start) {
 void server_connection::send(exchange& from, const body_piece& piece) {
   TOUCHLINE_ASSERT(phase_ == phase::responding && &from == &current());
   head_buffer framing;
-  output message{.body = piece.body, .chain = piece.chain};
+  head_buffer ending;
+  output message{.body = piece.body, .chain = piece.chain, .suffix = piece.after};
   if (style_.chunks) {
-    message.suffix = frame_chunk(message.size(), piece.last, framing);
+    ending.append(piece.after);
+    ending.append(frame_chunk(message.size(), piece.last, framing));
     message.prefix = {framing.data(), framing.size()};
+    message.suffix = {ending.data(), ending.size()};
   }
   send(message);
 }

@@ -20,7 +20,7 @@ struct write_threads::batch {
     server_connection* to;
     std::size_t own_bytes;
     std::size_t shared_buffers;
-    std::string_view suffix;
+    std::size_t suffix_bytes;
   };
 
   void write(const io::loop& clock) {
@@ -30,8 +30,8 @@ struct write_threads::batch {
       const entry& next = entries[sent];
       next.to->write({.prefix = own.substr(0, next.own_bytes),
                       .chain = shared.first(next.shared_buffers),
-                      .suffix = next.suffix});
-      own.remove_prefix(next.own_bytes);
+                      .suffix = own.substr(next.own_bytes, next.suffix_bytes)});
+      own.remove_prefix(next.own_bytes + next.suffix_bytes);
       shared = shared.subspan(next.shared_buffers);
     }
   }
@@ -44,7 +44,7 @@ struct write_threads::batch {
 
   millis begun_ms = 0;
   std::vector<entry> entries;
-  std::string bytes;                  // every output's `prefix` and `body`, end to end
+  std::string bytes;                  // every output's `prefix`, `body` and `suffix`, end to end
   std::vector<shared_bytes> buffers;  // likewise its `tail` and `chain`
   std::size_t body_bytes = 0;
   std::size_t sent = 0;
@@ -57,11 +57,11 @@ void write_threads::submit(server_connection& to, const output& message) {
     filling_->buffers.reserve(responses_per_batch);
     loop_.peer_poller().revisit(*this);
   }
-  filling_->bytes.append(message.prefix).append(message.body);
+  filling_->bytes.append(message.prefix).append(message.body).append(message.suffix);
   filling_->buffers.insert(filling_->buffers.end(), message.tail.begin(), message.tail.end());
   filling_->buffers.insert(filling_->buffers.end(), message.chain.begin(), message.chain.end());
   filling_->entries.push_back({&to, message.prefix.size() + message.body.size(),
-                               message.tail.size() + message.chain.size(), message.suffix});
+                               message.tail.size() + message.chain.size(), message.suffix.size()});
   filling_->body_bytes += message.size();
   if (filling_->entries.size() == responses_per_batch || filling_->body_bytes >= bytes_per_batch) {
     hand_off();

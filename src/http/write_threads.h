@@ -24,7 +24,7 @@ struct output {
   std::string_view body;
   buffer_chain tail;
   buffer_chain chain;
-  std::string_view suffix;  // static text
+  std::string_view suffix;
 
   [[nodiscard]] std::size_t size() const {
     return prefix.size() + body.size() + size_of(tail) + size_of(chain) + suffix.size();

@@ -136,6 +136,39 @@ TEST_F(Parts, AreCompositedAsTheyComeAndAChangeInMidSegmentShows) {
   expect_parts(1, 4, R"("feed_seq":1,)");
 }
 
+TEST_F(Parts, AreStreamedAsTheyComeWithTheReceiptLast) {
+  upload put(cluster, "origin0", 0, time_ms);
+  put.send(nth_part(0));
+  await_composited(1);
+  io::loop loop;
+  const http::url_parts url = http::split_url(session + "/0.m4s?stream=1&wait=0");
+  http::http_connection viewer(loop, url.origin);
+  std::string body;
+  const auto gather = [&body](const http::client_response& piece) { body += piece.body; };
+  const auto has_come = [&](std::string_view bytes) {
+    return eventually([&] {
+      loop.after(20, [&loop] { loop.stop(); });
+      loop.run();
+      return body.find(bytes) != std::string::npos;
+    });
+  };
+  viewer.send({.target = url.target, .timeout_ms = 60'000}, gather, gather);
+  ASSERT_TRUE(has_come(nth_part(0)) && has_come("free"));
+  put.send(nth_part(1) + nth_part(2));
+  ASSERT_TRUE(has_come(nth_part(2)));
+  EXPECT_EQ(receipt_in(body), "");
+  EXPECT_EQ(put.finish(nth_part(3)).status, 201);
+  ASSERT_TRUE(has_come("arrived"));
+
+  const auto stream = player::split_stream(body);
+  ASSERT_TRUE(stream);
+  ASSERT_EQ(stream->parts.size(), 4);
+  for (std::size_t index = 0; const player::segment_parts& part : stream->parts) {
+    EXPECT_EQ(part.base, nth_part(index++));
+  }
+  EXPECT_EQ(player::read_viewer_box(stream->last_viewer_json)->receipt, receipt_in(segment(0)));
+}
+
 TEST_F(Parts, EarnThoughTheEncoderSendsFewerThanItDeclares) {
   for (segment_number number = 0; number < 2; ++number) {
     ASSERT_EQ(upload(cluster, "origin0", number, time_ms + number).finish(first_parts(3)).status, 201);

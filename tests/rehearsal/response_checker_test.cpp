@@ -49,6 +49,7 @@ struct ResponseChecker : ::testing::Test {
     segment.set_number(number);
     segment.set_own_time_ms(100 + number);
     segment.set_published_ms(published_ms(number));
+    segment.add_parts_published_ms(published_ms(number) - 1000);
     segment.set_base_digest(digest_of(fmt::format("video {}", number)));
     segment.set_backlog(backlog);
     log.segment_sending(segment);
@@ -104,6 +105,35 @@ struct ResponseChecker : ::testing::Test {
                          player::split_segment(bytes)};
     got.box = got.parts ? player::read_viewer_box(got.parts->viewer_json) : std::nullopt;
     checker.take(who, got);
+    checker.check_some(never, true);
+    return broken(results);
+  }
+
+  /// In two parts, the first as `first` has it. Only the box that ends the stream has `last`'s receipt.
+  std::string hand_in_streamed(const draft& first, const draft& last, bool early_receipt = false) {
+    results = counters();
+    who.next = last.number;
+    std::string bytes;
+    for (const auto& [part, base] :
+         {std::pair(first, first.base.substr(0, 3)), {last, last.base.substr(3)}}) {
+      const std::string rest = testing::emsg(testing::txxx("touchline.overlay", util::dump(part.descriptor)) +
+                                             testing::txxx("touchline.proof", "00")) +
+                               base;
+      json box = part.box;
+      box.erase(early_receipt ? "" : "receipt");
+      box["bytes"] = rest.size();
+      bytes += testing::emsg(testing::txxx("touchline.viewer", util::dump(box))) + rest;
+    }
+    bytes += testing::emsg(testing::txxx("touchline.viewer", util::dump(last.box)));
+    const player::segment_stream stream = player::split_stream(bytes).value();
+    checker.take(who, {.number = last.number,
+                       .origin = last.origin,
+                       .wanted_ms = last.wanted_ms,
+                       .sent_ms = last.wanted_ms,
+                       .received_ms = last.received_ms,
+                       .parts = stream.parts.back(),
+                       .box = player::read_viewer_box(stream.last_viewer_json),
+                       .streamed = stream.parts});
     checker.check_some(never, true);
     return broken(results);
   }
@@ -419,6 +449,28 @@ TEST(ClosingShort, NeedsALatePartOrAFaultAtAnOrigin) {
   EXPECT_FALSE(explained(on_time)) << "an edge has no say";
   broadcast_fault(facts, 4, 10'600);
   EXPECT_TRUE(explained(on_time));
+}
+
+TEST_F(ResponseChecker, JudgesEachPartOfAStream) {
+  EXPECT_EQ(hand_in_streamed(valid(0), valid(0)), "none");
+  EXPECT_EQ(hand_in_streamed(valid(0), valid(0), true), "impressions 1");
+  EXPECT_EQ(hand_in_streamed(plain(0), valid(0)), "impressions 1") << "a plain part earns nothing";
+  draft first = valid(0);
+  first.base = "another";
+  EXPECT_EQ(hand_in_streamed(first, valid(0)), "bytes 1");
+  first = valid(0);
+  first.descriptor["score"]["home"] = 1;
+  EXPECT_EQ(hand_in_streamed(first, valid(0)), "events 1");
+}
+
+TEST_F(ResponseChecker, AllowsAPartOldChoicesUntil4sBeforeThatPartWasPublished) {
+  who.preferences.confirmed.push_back({.version = 1, .confirmed_ms = published_ms(3) - 4500});
+  for (const segment_number number : {3, 4}) {
+    draft last = valid(number);
+    last.box["preferences"]["version"] = 1;
+    EXPECT_EQ(hand_in_streamed(valid(number), last), number == 3 ? "none" : "preferences 1");
+  }
+  EXPECT_EQ(hand_in_streamed(valid(3), valid(3)), "preferences 1");
 }
 
 }  // namespace

@@ -8,19 +8,20 @@ import { assertConsecutive, openBarePage, run } from "./support.js";
 export const PARTS = 4;
 
 /** H.264 in 2 s segments, each of four CMAF chunks. */
-async function encode(folder, seconds) {
+async function encode(folder, seconds, more) {
   mkdirSync(folder);
-  const settings = `-v error -f lavfi -i testsrc=size=160x90:rate=24 -t ${seconds} -c:v libx264 -pix_fmt yuv420p
+  const settings = `-v error -f lavfi -i testsrc=size=160x90:rate=24 -t ${seconds} -c:v libx264 -pix_fmt yuv420p ${more}
     -tune zerolatency -g 48 -sc_threshold 0 -f dash -seg_duration 2 -frag_type duration -frag_duration 0.5
     -streaming 1 -init_seg_name init.mp4 -media_seg_name $Number$.m4s`;
   await run("ffmpeg", ...settings.split(/\s+/), join(folder, "own.mpd"));
   return folder;
 }
 
-export async function joinMatchInParts(cluster) {
-  const video = await encode(join(cluster.dir, "video"), 120);
-  cluster.startFeed("--match", "fast", "--video", video, "--parts", PARTS, "--feed-lead-ms", 500);
-  const { playlist, urls } = await cluster.join("fast");
+/** `more` has options for ffmpeg. */
+export async function joinMatchInParts(cluster, match = "fast", more = "") {
+  const video = await encode(join(cluster.dir, `video-${match}`), 120, more);
+  cluster.startFeed("--match", match, "--video", video, "--parts", PARTS, "--feed-lead-ms", 500);
+  const { playlist, urls } = await cluster.join(match);
   await fetch(`${urls[0]}/1.m4s`);
   return { playlist, urls };
 }

@@ -51,3 +51,41 @@ test("low latency", async (t) => {
     assert.equal(parts, 0);
   });
 });
+
+test("the project's player streams large segments, through a change and a lost site", async (t) => {
+  const cluster = await startPatientCluster(t, 3, "--no-feed");
+  await joinMatchInParts(cluster, "large", "-vf noise=alls=40:allf=t -preset ultrafast -b:v 500k");
+  const page = await openBarePage(t, cluster.edges[1]);
+  const streams = [];
+  page.on(
+    "response",
+    (answer) => answer.headers()["touchline-stream"] && streams.push(new URL(answer.url()).origin),
+  );
+  await page.evaluate(
+    async (options) => {
+      const { join, play } = await import("/ui/player.js");
+      const session = (window.session = await join(options));
+      const log = (window.log = { played: [], confirmed: [] });
+      session.onConfirmed = (segment) => log.confirmed.push(segment);
+      const onSegment = ({ overlay }) => log.played.push(overlay);
+      play({ Hls, video: document.querySelector("video"), session, onSegment });
+    },
+    { edge: cluster.edges[1].url, match: "large", token: cluster.token, choices: CHOICES },
+  );
+  const midStream = () => page.waitForResponse((answer) => "touchline-stream" in answer.headers());
+  await page.waitForFunction(() => window.log.played.length >= 1);
+  await midStream();
+  await page.evaluate((choices) => window.session.setPreferences(choices), {
+    ...CHOICES,
+    sponsor: "kestrel",
+  });
+  const serving = new URL((await midStream()).url()).origin;
+  process.kill(cluster.edges.find(({ url }) => url === serving).pid, "SIGKILL");
+  await page.waitForFunction(() => window.log.confirmed.length >= 7);
+
+  const { played, confirmed } = await page.evaluate(() => window.log);
+  assertConsecutive(played.map(({ segment }) => segment));
+  assertConsecutive(confirmed.sort((a, b) => a - b));
+  assert.equal(played.at(-1).sponsor, "kestrel");
+  assert.notEqual(streams.at(-1), serving);
+});

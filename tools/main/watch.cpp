@@ -86,7 +86,10 @@ class console final : public player::viewer_observer {
         init_ = std::move(init);
       }
     }
-    output_ << response.parts->base << std::flush;
+    for (const player::segment_parts& each : response.pieces()) {
+      output_ << each.base;
+    }
+    output_.flush();
   }
 
   std::string read(std::string_view origin, std::string_view name) {

@@ -73,7 +73,15 @@ void hedger::alarm_raised() {
 }
 
 void hedger::heed_alarm() {
-  if (last_progress_ms() != 0 || (clock_.now_ms() >= deadline_ms_ && patient_until_ms_ == 0)) {
+  const millis progress_ms = last_progress_ms();
+  if (progress_ms != 0) {
+    deadline_ms_ = std::max(deadline_ms_, progress_ms + plain_deadline_ms);
+    if (const millis left_ms = progress_ms + stall_ms() - clock_.now_ms(); left_ms > 0) {
+      timer_.once(left_ms, [this] { heed_alarm(); });
+      return;
+    }
+  }
+  if ((progress_ms != 0 && pending() > 0) || (clock_.now_ms() >= deadline_ms_ && patient_until_ms_ == 0)) {
     suspect();
     return;
   }
@@ -121,6 +129,13 @@ millis hedger::stall_ms() const {
   return timeouts_.grace_ms() + connect_ms;
 }
 
+/// A stream may be silent until `wait` ends, and after that for as long as it is overdue.
+millis hedger::stalled_at_ms(millis progress_ms) const {
+  const millis overdue_ms = std::min(progress_ms - wait_ends_ms_, max_poll_ms);
+  return std::max(progress_ms + stall_ms(),
+                  std::max(wait_ends_ms_, progress_ms + overdue_ms) + timeouts_.grace_ms());
+}
+
 millis hedger::last_progress_ms() const {
   millis last_ms = own_->last_input_ms();
   for (const auto& each : hedges_) {
@@ -143,8 +158,8 @@ void hedger::suspect() {
   if (progress_ms != 0) {
     // A body that is arriving needs no hedge, however slowly it comes.
     deadline_ms_ = std::max(deadline_ms_, progress_ms + plain_deadline_ms);
-    if (now_ms < progress_ms + stall_ms()) {
-      wake_at(progress_ms + stall_ms());
+    if (now_ms < stalled_at_ms(progress_ms)) {
+      wake_at(stalled_at_ms(progress_ms));
       return;
     }
   }

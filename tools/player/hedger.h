@@ -65,6 +65,8 @@ class hedger {
   void suspect();
   [[nodiscard]] millis last_progress_ms() const;
   [[nodiscard]] millis stall_ms() const;
+  /// When a body whose latest bytes came at that time has stopped arriving.
+  [[nodiscard]] millis stalled_at_ms(millis progress_ms) const;
   [[nodiscard]] std::size_t pending() const;
   [[nodiscard]] bool has_failed(const std::string& origin) const;
   /// Empty if every fallback has a hedge pending.

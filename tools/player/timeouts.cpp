@@ -7,7 +7,6 @@ namespace touchline::player {
 namespace {
 
 constexpr millis min_poll_ms = 200;
-constexpr millis max_poll_ms = 1000;
 constexpr millis max_grace_ms = 8000;
 /// One late segment must not make the viewer slow to notice silence at the next.
 constexpr millis max_drift_ms = 100;

@@ -13,6 +13,9 @@ namespace touchline::player {
 /// An edge that is only slow has sent plain video by this long after a segment was due.
 constexpr millis plain_deadline_ms = 1400;
 
+/// The longest `wait` for a segment that is overdue, and so the longest gap in a stream that is.
+constexpr millis max_poll_ms = 1000;
+
 /// An upper bound on a varying delay, as TCP keeps one for its round trip (RFC 6298).
 class delay_estimator {
  public:
@@ -40,7 +43,7 @@ struct request_plan {
 /// What it took to get one segment.
 struct request_history {
   millis first_sent_ms = 0;
-  bool polled = false;  // it had a 204 first
+  bool polled = false;  // it had a 204 first, or was streamed
   bool failed_over = false;
   std::optional<millis> age_ms;  // Touchline-Age: how long it had been at the site when it was sent
 };
@@ -55,7 +58,7 @@ class timeouts {
   /// The viewer's own machine began an answer on a connection that was already open. `overrun_ms` is counted
   /// from the end of its `wait`, and is negative if it came before.
   void answered(millis overrun_ms, bool wait_ran_out);
-  /// The next segment began to arrive.
+  /// The next segment began to arrive, or its stream ended.
   void delivered(millis at_ms, const request_history& request);
 
  private:

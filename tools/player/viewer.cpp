@@ -13,6 +13,9 @@ namespace {
 
 constexpr millis stock_timeout_ms = 800;
 constexpr std::size_t stock_receipts_per_post = 5;
+/// A smaller segment costs an edge less in one write than in one for each part
+/// (journal/streamed-segments.md).
+constexpr std::size_t min_streamed_bytes = std::size_t{64} << 10;
 
 std::optional<std::int64_t> to_number(std::string_view text) {
   std::int64_t value = 0;
@@ -115,6 +118,7 @@ std::string& viewer::segment_target(millis wait_ms) {
   fmt::format_to(std::back_inserter(target), FMT_COMPILE("/{}{}.m4s?wait={}"), track_folder(track_), next_,
                  wait_ms);
   target += takes_any_rendition_ ? "&rendition=any" : "";
+  target += wants_stream_ ? "&stream=1" : "";
   session_.append_acks(target);
   return target;
 }
@@ -243,16 +247,27 @@ void viewer::take_segment(const http::client_response& response) {
                .wanted_ms = std::exchange(wanted_wall_ms_, 0),
                .sent_ms = connection_->sent_wall_ms(),
                .received_ms = group_.loop().wall_ms(),
-               .arrived_ms = to_number(response.header("Touchline-Arrived")),
-               .parts = split_segment(response.body)};
+               .arrived_ms = to_number(response.header("Touchline-Arrived"))};
+  const bool streamed = !response.header("Touchline-Stream").empty();
+  const auto stream = streamed ? split_stream(response.body) : std::nullopt;
+  if (stream) {
+    got.streamed = stream->parts;
+    got.parts = stream->parts.back();
+    got.box = read_viewer_box(stream->last_viewer_json);
+    got.arrived_ms = got.box->arrived_ms;
+  } else if (!streamed) {
+    got.parts = split_segment(response.body);
+    got.box = got.parts ? read_viewer_box(got.parts->viewer_json) : std::nullopt;
+  }
   got.track = takes_any_rendition_ ? to_number(response.header("Touchline-Track")) : std::nullopt;
-  got.box = got.parts ? read_viewer_box(got.parts->viewer_json) : std::nullopt;
   if (got.box && got.box->preferences && !got.box->receipt.empty()) {
     session_.keep_receipt(got.number, got.box->receipt, got.box->preferences->names.sponsor);
   }
   if (kind_ == player_kind::live) {
     history_.age_ms = to_number(response.header("Touchline-Age"));
-    timeouts_.delivered(connection_->first_input_ms(), history_);
+    history_.polled |= streamed;  // it ended when the segment did
+    timeouts_.delivered(streamed ? connection_->last_input_ms() : connection_->first_input_ms(), history_);
+    wants_stream_ = response.body.size() >= min_streamed_bytes;
     hedger_.segment_delivered();
   } else if (kind_ == player_kind::released) {
     released_timeouts_.delivered(got.received_ms, got.arrived_ms);

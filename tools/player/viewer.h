@@ -135,6 +135,7 @@ class viewer : private hedger::owner {
   player_kind kind_;
   stage stage_ = stage::joining;
   bool takes_any_rendition_ = false;
+  bool wants_stream_ = false;
   bool stall_reading_ = false;
 };
 

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -22,6 +23,13 @@ struct delivery {
   std::optional<segment_parts> parts;
   std::optional<viewer_box> box;
   std::optional<std::int64_t> track;  // Touchline-Track: the one that the edge chose to send
+  /// If it was streamed. `parts` is then the last of these, and `box` the one that ended the stream.
+  std::span<const segment_parts> streamed;
+
+  /// All that came, in order.
+  [[nodiscard]] std::span<const segment_parts> pieces() const {
+    return streamed.empty() && parts ? std::span(&*parts, 1) : streamed;
+  }
 };
 
 /// The segments that a media playlist lists.

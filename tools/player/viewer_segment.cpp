@@ -103,6 +103,32 @@ std::optional<segment_parts> split_segment(std::string_view bytes) {
   return parts;
 }
 
+std::optional<segment_stream> split_stream(std::string_view bytes) {
+  constexpr std::string_view filler = "\0\0\0\10free"sv;
+  segment_stream stream;
+  for (cursor rest(bytes);;) {
+    while (rest.rest().starts_with(filler)) {
+      rest.take(filler.size());
+    }
+    const char* const start = rest.rest().data();
+    segment_parts first_box;
+    const auto box = read_box(rest, first_box) ? read_viewer_box(first_box.viewer_json) : std::nullopt;
+    if (box && !box->bytes && rest.rest().empty() && !stream.parts.empty()) {
+      stream.last_viewer_json = first_box.viewer_json;
+      return stream;
+    }
+    if (!box || !box->bytes) {
+      return std::nullopt;
+    }
+    rest.take(*box->bytes);
+    const auto part = rest.valid() ? split_segment({start, rest.rest().data()}) : std::nullopt;
+    if (!part) {
+      return std::nullopt;
+    }
+    stream.parts.push_back(*part);
+  }
+}
+
 std::optional<viewer_box> read_viewer_box(std::string_view json) {
   static thread_local simdjson::dom::parser parser;
   simdjson::dom::element root;
@@ -114,6 +140,12 @@ std::optional<viewer_box> read_viewer_box(std::string_view json) {
     return std::nullopt;
   }
   has(root, "receipt", box.receipt);
+  if (std::uint64_t bytes = 0; has(root, "bytes", bytes)) {
+    box.bytes = bytes;
+  }
+  if (std::int64_t arrived_ms = 0; has(root, "arrived", arrived_ms)) {
+    box.arrived_ms = arrived_ms;
+  }
   if (chosen.is_null()) {
     return box;
   }

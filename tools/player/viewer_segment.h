@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 namespace touchline::player {
 
@@ -18,6 +19,15 @@ struct segment_parts {
 
 /// Nothing unless the bytes start with well-formed version 1 `emsg` boxes holding ID3v2.4 TXXX frames.
 std::optional<segment_parts> split_segment(std::string_view bytes);
+
+/// A response with Touchline-Stream.
+struct segment_stream {
+  std::vector<segment_parts> parts;  // never empty
+  std::string_view last_viewer_json;
+};
+
+/// Nothing unless the bytes are parts of the lengths that their boxes give, and then one last viewer box.
+std::optional<segment_stream> split_stream(std::string_view bytes);
 
 struct choice_names {
   std::string_view language;
@@ -35,6 +45,8 @@ struct viewer_box {
   std::uint64_t segment = 0;
   std::optional<versioned_choice> preferences;  // absent if the node was not sure of them
   std::string_view receipt;                     // empty on a plain segment
+  std::optional<std::uint64_t> bytes;           // in a stream: of the part that follows
+  std::optional<std::int64_t> arrived_ms;       // in its last box: when the last part reached the site
 };
 
 /// The views last until this thread's next call.

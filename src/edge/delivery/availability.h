@@ -22,6 +22,11 @@ inline segment_number newest(const feed::match& match) {
 /// No clock is consulted, so a stall ages nothing. `current` is whether the node is in sync with the feed.
 availability availability_of(const feed::match& match, std::uint64_t number, bool current);
 
+/// Whether a segment that has not closed can be expected in parts: it or the one before it came so.
+inline bool comes_in_parts(const feed::match& match, std::uint64_t number) {
+  return number >= match.next() && (match.open_parts() > 0 || match.newest_seal().planned_parts() > 1);
+}
+
 /// How long a request with no `wait`, or a blocking playlist reload, is held: three of the match's segments,
 /// from 6 s to 25 s.
 millis default_hold_ms(const feed::match& match);

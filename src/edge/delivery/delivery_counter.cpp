@@ -24,7 +24,7 @@ std::function<void()> delivery_counter::callback_for(const segment_request& requ
   }
   const session_claims& claims = request.viewer->place.session;
   auto expected = sessions_.expect_delivery(claims.match, claims.session);
-  if (request.part == 0) {
+  if (request.part == 0 || request.stream) {
     return [this, match = claims.match, session = claims.session, shown, expected = std::move(expected)] {
       sessions_.note_delivery(match, session, shown);
     };

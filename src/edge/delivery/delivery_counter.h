@@ -23,7 +23,7 @@ class delivery_counter {
       : clock_(clock), sessions_(sessions), sweep_(clock) {}
 
   /// For the `on_delivered` of a response that shows a sponsor, and is about to be sent. Empty if it cannot
-  /// count.
+  /// count. Of a stream, only the last piece has one.
   std::function<void()> callback_for(const segment_request& request, impression shown);
 
  private:

@@ -39,10 +39,9 @@ response_builder::response_builder(const edge_context& edge)
       common_headers_(fmt::format("{}Touchline-Site: {}\r\n", http::no_store,
                                   edge.urls.sites_of({edge.view.self()}).at(0))) {}
 
-http::response response_builder::segment(const viewer_slot& viewer, const feed::match& match,
-                                         const feed::held_seal& held,
-                                         const std::optional<sessions::preferences>& chosen,
-                                         const receipts_due& receipts, int part) {
+void response_builder::append_box(std::string& out, const viewer_slot& viewer, const feed::match& match,
+                                  const feed::held_seal& held, const viewer_box_content& content) {
+  const auto& [chosen, receipts, part, part_bytes, ends_stream] = content;
   const session_id& session = viewer.place.session.session;
   json_ = R"({"session":")";
   json_.append(viewer.session_text.data(), viewer.session_text.size());
@@ -68,10 +67,22 @@ http::response response_builder::segment(const viewer_slot& viewer, const feed::
     append_receipt(*receipts.previous);
     json_ += '}';
   }
+  if (part_bytes) {
+    json_ += R"(,"bytes":)";
+    append_number(json_, *part_bytes);
+  }
+  if (ends_stream) {
+    json_ += R"(,"arrived":)";
+    append_number(json_, held.arrived_ms);
+  }
   json_ += '}';
-  box_.clear();
-  overlay::append_viewer_box(box_, held.sealed, json_, part);
+  overlay::append_viewer_box(out, held.sealed, json_, part);
+}
 
+http::response response_builder::segment(const viewer_slot& viewer, const feed::match& match,
+                                         const feed::held_seal& held, const viewer_box_content& content) {
+  box_.clear();
+  append_box(box_, viewer, match, held, content);
   headers_ = common_headers_;
   headers_ += "Touchline-Arrived: ";
   append_number(headers_, held.arrived_ms);

@@ -20,14 +20,24 @@ struct receipts_due {
   std::optional<impression> previous;  // as parts_sent::owed_before gives it
 };
 
+struct viewer_box_content {
+  std::optional<sessions::preferences> chosen;  // empty only if it is plain
+  receipts_due receipts;
+  int part = 0;
+  std::optional<std::size_t> part_bytes;  // in a streamed response: how many follow, up to the next such box
+  bool ends_stream = false;
+};
+
 class response_builder {
  public:
   explicit response_builder(const edge_context& edge);
 
-  /// `chosen` is empty only in a plain segment. The answer's views last until the next call.
+  /// The answer's views last until the next call.
   http::response segment(const viewer_slot& viewer, const feed::match& match, const feed::held_seal& held,
-                         const std::optional<sessions::preferences>& chosen, const receipts_due& receipts,
-                         int part = 0);
+                         const viewer_box_content& content);
+  /// Appends only the box.
+  void append_box(std::string& out, const viewer_slot& viewer, const feed::match& match,
+                  const feed::held_seal& held, const viewer_box_content& content);
   /// For the last answer.
   void add_header(http::response& answer, std::string_view name, std::string_view value);
   void add_header(http::response& answer, std::string_view name, std::uint64_t value);

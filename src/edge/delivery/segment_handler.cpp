@@ -18,6 +18,7 @@ segment_handler::segment_handler(const edge_context& edge, const render::render_
       load_(load),
       admission_(edge, load),
       held_(edge.clock, [this](id which) { on_deadline(which); }),
+      draining_(edge.clock, [this](id which) { check_reader(which); }),
       cache_(rendering, *this),
       sender_(edge, load, stats),
       queue_(edge.clock, link, load, *this),
@@ -33,7 +34,7 @@ segment_handler::segment_handler(const edge_context& edge, const render::render_
 }
 
 void segment_handler::get(const session_request& request, std::uint64_t number) {
-  const auto query = read_segment_query(request);
+  auto query = read_segment_query(request);
   if (!query) {
     return;
   }
@@ -58,6 +59,11 @@ void segment_handler::get(const session_request& request, std::uint64_t number) 
     return;
   }
   acknowledge(request, viewer);
+  if (query->stream && comes_in_parts(request.match, number)) {
+    query->part = 1;
+  } else {
+    query->stream = false;
+  }
   if (query->wait_ms == 0 && !request.match.has_come(static_cast<segment_number>(number), query->part)) {
     sender_.send_nothing_yet(request.reply, *viewer, request.match, static_cast<segment_number>(number));
   } else if (viewer->requests >= max_requests_a_session) {
@@ -87,8 +93,8 @@ void segment_handler::hold(const session_request& request, viewer_slot& viewer, 
   // The viewer's clock has been running since it sent the request, not since this machine read it.
   const millis arrived_ms = request.reply.open() ? request.reply.arrived_ms() : now_ms;
   viewer.visit.note_request(arrived_ms);
-  const bool early = !request.match.has_come(number, query.part);
-  const segment_request held{
+  segment_stream::owner& as_owner = *this;
+  segment_request held{
       .reply = request.reply,
       .viewer = &viewer,
       .match = &request.match,
@@ -102,24 +108,33 @@ void segment_handler::hold(const session_request& request, viewer_slot& viewer, 
       .survives_reset = query.has_wait ? reset_tolerance::always : quirks_of(request.http).survives_reset,
       .decrypts_every_slice =
           request.match.info.choices().has_protection() && quirks_of(request.http).decrypts_every_slice,
-      .early = early,
       .hops = query.hops,
-      .country = request.country};
+      .country = request.country,
+      .stream = query.stream
+                    ? std::make_shared<segment_stream>(edge_.clock, as_owner, arrived_ms + query.wait_ms)
+                    : nullptr};
   if (std::exchange(viewer.redirect_due, false) && !edge_.sessions.leased(viewer.lease, now_ms) &&
       redirect_for_lease(held)) {
     return;
   }
-  if (early) {
-    early_.add({request.match.info.id(), number, query.part});
-  }
-  if (early && query.part == 0) {  // the next part may be only milliseconds away
+  if (query.part == 0 && !held.segment_exists()) {  // the next part may be only milliseconds away
     request.reply.hold_as_long_poll();
   }
-  if (query.part != 0 && !viewer.parts) {
+  if (query.part != 0 && !query.stream && !viewer.parts) {
     viewer.parts = std::make_unique<parts_sent>();
   }
+  park(std::move(held));
+}
+
+void segment_handler::park(segment_request request) {
+  request.early = !request.segment_exists();
+  if (request.early) {
+    early_.add({request.match->info.id(), request.number, request.part});
+  }
+  viewer_slot& viewer = *request.viewer;
   ++viewer.requests;
-  viewer.newest_request = held_.park(held, held.wait_ends_ms);
+  const millis wait_ends_ms = request.wait_ends_ms;
+  viewer.newest_request = held_.park(std::move(request), wait_ends_ms);
   advance(viewer.newest_request);
 }
 
@@ -186,9 +201,11 @@ void segment_handler::await_object(id which) {
   segment_request& request = *held_.find(which);
   viewer_slot& viewer = *request.viewer;
   request.now = step::await_object;
-  const bool wants_plain = request.slate || (load_.plain_only() && !request.is_audio());
-  const auto variant =
-      wants_plain ? std::nullopt : request.variant_for(edge_.sessions.last_known(viewer.lease).choice);
+  const auto own = request.variant_for(edge_.sessions.last_known(viewer.lease).choice);
+  // Plain would save nothing in a part that only repeats its bands, and would cost the segment its receipt.
+  const bool wants_plain =
+      request.slate || (load_.plain_only() && !request.is_audio() && !request.repeats_bands_of(own));
+  const auto variant = wants_plain ? std::nullopt : own;
   request.variant = variant.value_or(combination{});
   if (wants_plain || (!variant && request.segment_exists())) {
     cache_.get_plain(request.key(), which);
@@ -210,11 +227,15 @@ void segment_handler::refuse_cut_off(id which) {
 }
 
 void segment_handler::finish(id which) {
-  const segment_request request = held_.release(which);
+  segment_request request = held_.release(which);
   if (request.early) {
     early_.remove({request.match->info.id(), request.number, request.part});
   }
-  edge_.viewers.request_ended(*request.viewer);
+  if (request.stream && request.stream->under_way()) {
+    await_reader(std::move(request));
+  } else {
+    edge_.viewers.request_ended(*request.viewer);
+  }
 }
 
 }  // namespace touchline::edge

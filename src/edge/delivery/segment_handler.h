@@ -5,6 +5,7 @@
 //
 // A request usually comes before its segment does, and does all it can ahead, so that only `send` is left for
 // the burst. At any step its `wait` can run out (on_deadline), or the feed can be lost (feed_changed).
+// A streamed response goes through those steps once for each part: see segment_stream.h.
 #pragma once
 
 #include "edge/delivery/delivery_queue.h"
@@ -15,7 +16,7 @@
 
 namespace touchline::edge {
 
-class segment_handler final : render::delivery_sink, delivery_queue::writer {
+class segment_handler final : render::delivery_sink, delivery_queue::writer, segment_stream::owner {
  public:
   segment_handler(const edge_context& edge, const render::render_context& rendering, viewer_link& link,
                   load_controller& load, delivery_stats& stats);
@@ -37,6 +38,7 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer {
   void acknowledge(const session_request& request, const viewer_slot* viewer);
   void hold(const session_request& request, viewer_slot& viewer, segment_number number,
             const segment_query& query);
+  void park(segment_request request);
   void advance(id which);
   void await_lease(id which);
   void ask_for_lease(id which);
@@ -74,10 +76,17 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer {
   /// Every request for a segment that does not exist yet. `visit` may finish it.
   void for_each_early(absl::FunctionRef<void(id, const segment_request&)> visit);
 
+  // segment_handler_streams.cpp: from one part of a streamed response to the next.
+  void pass_absent_part(id which);
+  void await_reader(segment_request sent);
+  void stream_drained(id which) override;
+  void check_reader(id which);
+
   edge_context edge_;
   load_controller& load_;
   segment_admission admission_;
   util::wait_list<segment_request> held_;
+  util::wait_list<segment_request> draining_;  // streams whose last piece the socket has yet to take
   early_requests early_;
   render::render_cache cache_;
   segment_sender sender_;

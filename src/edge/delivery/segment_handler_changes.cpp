@@ -70,15 +70,15 @@ void segment_handler::for_each_early(absl::FunctionRef<void(id, const segment_re
 void segment_handler::redirect_now(viewer_slot& viewer) {
   const id which = viewer.newest_request;
   const segment_request* request = held_.find(which);
-  if (request == nullptr || request->segment_exists() || !viewer.moving_to || viewer.by_shared_url ||
-      !edge_.view.knows(*viewer.moving_to)) {
+  if (request == nullptr || request->segment_exists() || request->is_mid_stream() || !viewer.moving_to ||
+      viewer.by_shared_url || !edge_.view.knows(*viewer.moving_to)) {
     return;
   }
   const millis left_ms = std::max<millis>(request->wait_ends_ms - edge_.clock.now_ms(), 0);
   placed_elsewhere_.Increment();
   admission_.redirect(request->reply, viewer.place.session, *viewer.moving_to, request->track,
                       request->number,
-                      with_part(request->part, request->has_wait ? fmt::format("wait={}", left_ms) : ""));
+                      request->query_with(request->has_wait ? fmt::format("wait={}", left_ms) : ""));
   finish(which);
 }
 

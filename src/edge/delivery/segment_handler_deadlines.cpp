@@ -103,7 +103,7 @@ bool segment_handler::redirect_for_lease(const segment_request& request) {
   }
   without_lease_.Increment();
   admission_.redirect(request.reply, session, *other, request.track, request.number,
-                      with_part(request.part, fmt::format("hops={}", request.hops + 1)));
+                      request.query_with(fmt::format("hops={}", request.hops + 1)));
   return true;
 }
 
@@ -122,7 +122,9 @@ void segment_handler::on_wait_over(id which) {
   if (request.now == step::send) {
     load_.left_behind();
   }
-  if (request.has_wait) {
+  if (request.has_wait && request.is_mid_stream()) {
+    request.stream->write_filler();
+  } else if (request.has_wait) {
     sender_.send_nothing_yet(request.reply, *request.viewer, *request.match, request.number);
   } else {
     request.reply.problem(503,

@@ -76,6 +76,8 @@ void segment_handler::send(id which, const render::delivery& ready) {
        cluster::is_revoked(map, cluster::revocation_of(session.match, session.session)))) {
     refuse_ended(request.reply);  // it was revoked while the request was held
     finish(which);
+  } else if (request.stream && request.lacks_part()) {
+    pass_absent_part(which);
   } else if (sender_.send(request, ready)) {
     finish(which);
   } else {

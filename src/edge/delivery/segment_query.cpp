@@ -1,7 +1,5 @@
 #include "edge/delivery/segment_query.h"
 
-#include <fmt/format.h>
-
 #include "admin/numbers.h"
 #include "edge/delivery/availability.h"
 #include "media/parts.h"
@@ -31,15 +29,18 @@ std::optional<segment_query> read_segment_query(const session_request& request) 
     request.reply.problem(400, "'part' is a part's index, counted from 0. Use the names in the playlist.");
     return std::nullopt;
   }
+  const std::string stream = request.http.parameter("stream").value_or("0");
+  if (stream != "0" && (stream != "1" || part_text)) {
+    request.reply.problem(400,
+                          "'stream' is 1 or 0, and is for a whole segment. Leave out 'part' with stream=1.");
+    return std::nullopt;
+  }
   const std::uint64_t hops = admin::parse_number(request.http.parameter("hops").value_or("")).value_or(0);
   return segment_query{.wait_ms = *wait_ms,
                        .has_wait = wait_text.has_value(),
                        .part = static_cast<std::uint16_t>(part_text ? index + 1 : 0),
+                       .stream = stream == "1",
                        .hops = static_cast<std::uint8_t>(std::min<std::uint64_t>(hops, max_hops))};
-}
-
-std::string with_part(std::uint16_t part, std::string query) {
-  return part == 0 ? std::move(query) : fmt::format("part={}&{}", part - 1, query);
 }
 
 }  // namespace touchline::edge

@@ -2,7 +2,7 @@
 #pragma once
 
 #include <optional>
-#include <string>
+#include <string_view>
 
 #include "edge/edge_context.h"
 
@@ -15,14 +15,12 @@ struct segment_query {
   millis wait_ms = 0;
   bool has_wait = false;
   std::uint16_t part = 0;  // counted from 1; 0 is the whole segment
+  bool stream = false;     // it would take the parts as they are made
   std::uint8_t hops = 0;
 };
 
 // These two answer 400, and return nothing, if the text is malformed.
 std::optional<millis> read_wait(std::string_view text, millis longest_ms, const http::response_handle& reply);
 std::optional<segment_query> read_segment_query(const session_request& request);
-
-/// `query` for a redirect, with the part put back.
-std::string with_part(std::uint16_t part, std::string query);
 
 }  // namespace touchline::edge

@@ -1,13 +1,27 @@
 #include "edge/delivery/segment_request.h"
 
+#include <fmt/format.h>
+
 #include "edge/delivery/availability.h"
 #include "overlay/input/sponsors.h"
 
 namespace touchline::edge {
 
+std::string segment_request::query_with(std::string_view more) const {
+  if (part == 0) {
+    return std::string(more);
+  }
+  return stream ? fmt::format("stream=1&{}", more) : fmt::format("part={}&{}", part - 1, more);
+}
+
+bool segment_request::lacks_part() const {
+  const auto held = seal();
+  return held && (match->lacks_part(number, part) || model::is_gap(held->sealed, track, part));
+}
+
 millis segment_request::age_ms(millis now_ms) const {
   const auto held = seal();
-  return held ? now_ms - held->arrived_local_ms : 0;
+  return held && segment_exists() ? now_ms - held->arrived_local_ms : 0;
 }
 
 bool segment_request::lost(millis now_ms) const {

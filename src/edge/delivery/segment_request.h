@@ -1,8 +1,9 @@
-// One GET {n}.m4s that has been admitted and not yet answered.
+// One GET {n}.m4s that has been admitted and not yet answered, or the next part of a streamed one.
 #pragma once
 
 #include "edge/access.h"
 #include "edge/delivery/answer_deadlines.h"
+#include "edge/delivery/segment_stream.h"
 #include "edge/delivery/viewer_table.h"
 #include "edge/routes/player_quirks.h"
 #include "feed/follower.h"
@@ -37,6 +38,7 @@ struct segment_request {
   bool early = false;                 // it came before the segment did
   std::uint8_t hops = 0;  // times that machines have redirected it, for want of a lease or of room
   country_code country;
+  std::shared_ptr<segment_stream> stream;  // null unless its part is one of a streamed response
 
   [[nodiscard]] bool segment_exists() const { return match->has_come(number, part); }
   [[nodiscard]] std::shared_ptr<const feed::held_seal> seal() const {
@@ -54,7 +56,22 @@ struct segment_request {
   [[nodiscard]] bool needs_slate() const {
     return is_blacked_out(*match, country) || (part > 1 && viewer->last_slate == number);
   }
-  /// Since its segment reached the site.
+  /// Its segment has closed without its part, or that part has nothing for its track.
+  [[nodiscard]] bool lacks_part() const;
+  /// It is for the whole of that segment, or for what is known to be its last part.
+  [[nodiscard]] bool completes(const feed::held_seal& held) const {
+    return part == 0 || (number < match->next() && part >= held.sealed.parts_size());
+  }
+  [[nodiscard]] bool is_mid_stream() const { return stream && stream->begun(); }
+  /// The parts of its segment that the player has had from this machine. Only for a request for a part.
+  [[nodiscard]] parts_sent& earlier_parts() const { return stream ? stream->sent.parts : *viewer->parts; }
+  /// Its part needs no drawing in that variant, since the player has those bands.
+  [[nodiscard]] bool repeats_bands_of(std::optional<combination> shown) const {
+    return may_repeat_bands() && earlier_parts().has_bands_of({number, part, shown});
+  }
+  /// The query with which another machine is asked for the same, ending in `more`.
+  [[nodiscard]] std::string query_with(std::string_view more) const;
+  /// Since its segment reached the site, or 0 if it waits for a part that has not.
   [[nodiscard]] millis age_ms(millis now_ms) const;
   /// Half of the time that it may take has gone.
   [[nodiscard]] bool pressed(millis now_ms) const { return age_ms(now_ms) > promised_ms / 2; }

@@ -94,25 +94,10 @@ std::size_t backlog_of(const feed::match& match, millis now_ms) {
   return count;
 }
 
-/// Sessions that fetch old segments in a loop would otherwise keep the loop from writing to anyone else.
-void respond(const segment_request& request, const feed::held_seal& seal, http::response& response,
-             millis now_ms) {
-  session_quota& fetches = request.viewer->fetches;
-  if (fetches.exceeded(now_ms)) {
-    response.read_next_promptly = false;
-  } else {
-    const millis parts =
-        request.part == 0 ? 1 : std::max<millis>({seal.sealed.planned_parts(), seal.sealed.parts_size(), 1});
-    fetches.charge(now_ms, seal.sealed.duration_ms(), request.is_audio() ? 2 * parts : parts);
-  }
-  request.reply.respond(response);
-}
-
 }  // namespace
 
 bool lacks_bands(const segment_request& request, const render::delivery& ready) {
-  return request.may_repeat_bands() && !ready.redraws &&
-         !request.viewer->parts->has_bands_of(part_in(request, ready));
+  return request.may_repeat_bands() && !ready.redraws && !request.repeats_bands_of(ready.variant);
 }
 
 segment_sender::segment_sender(const edge_context& edge, load_controller& load, delivery_stats& stats)
@@ -132,6 +117,10 @@ bool segment_sender::send(const segment_request& request, const render::delivery
   // In every track, only a lease says that the session has not ended.
   if (!chosen && (!viewer.quorum_lost || edge_.sessions.ended(viewer.lease))) {
     return false;
+  }
+  if (request.is_audio() && request.is_mid_stream()) {
+    continue_stream(request, *seal, {.chain = ready.body}, now_ms);
+    return true;
   }
   if (request.is_audio()) {
     http::response response = responses_.audio(viewer);
@@ -160,25 +149,25 @@ void segment_sender::send_video(const segment_request& request, const render::de
                                 const feed::held_seal& seal,
                                 const std::optional<sessions::preferences>& chosen, millis now_ms) {
   viewer_slot& viewer = *request.viewer;
-  const bool plain = !ready.variant;
   viewer.quorum_lost = !chosen;
   viewer.lease_wanted_ms = 0;
-  const bool completes = request.part == 0 ||
-                         (request.number < request.match->next() && request.part == seal.sealed.parts_size());
   std::optional<impression> shown;
   if (chosen && ready.variant && request.number >= viewer.place.session.first_receipt) {
     shown = {request.number, ready.variant->sponsor, chosen->version};
   }
+  if (ready.slate) {
+    viewer.last_slate = request.number;
+  }
+  if (request.stream) {
+    stream_video(request, ready, seal, chosen, shown, now_ms);
+    return;
+  }
+  const bool completes = request.completes(seal);
   const receipts_due receipts = settle_receipts(
       request, ready, shown, completes || reaches_usual_length(*request.match, seal.sealed, request.part));
-  http::response response = responses_.segment(viewer, *request.match, seal, chosen, receipts, request.part);
-  response.chain = ready.body;
-  response.traffic = http::traffic_class::video;
-  response.viewer = viewer.lease + 1;
-  if (chosen && request.survives_reset != reset_tolerance::never) {
-    response.finish_once_begun = request.survives_reset == reset_tolerance::before_first_byte;
-    response.expires_ms = response_expiry(edge_, viewer, chosen->version, now_ms, seal.sealed.duration_ms());
-  }
+  http::response response = responses_.segment(
+      viewer, *request.match, seal, {.chosen = chosen, .receipts = receipts, .part = request.part});
+  describe_video(response, request, ready, seal, chosen, now_ms);
   if (shown) {
     response.on_delivered = deliveries_.callback_for(request, *shown);
   }
@@ -191,28 +180,70 @@ void segment_sender::send_video(const segment_request& request, const render::de
       request.has_wait && pause_ms > 0) {
     responses_.add_header(response, "Touchline-Pause", pause_ms);
   }
-  if (ready.slate) {
-    viewer.last_slate = request.number;
-    responses_.add_header(response, "Touchline-Blackout", request.number);
-    slates_.Increment(completes ? 1 : 0);
-  }
-  add_load(response, *request.match, request.number + (completes ? 1 : 0));
-  if (!seal.sealed.tracks().empty()) {
-    responses_.add_header(response, "Touchline-Track", request.track);
-  }
   // In a backlog everyone is behind, and the first to be answered must not take all of it before the rest.
   if (response.read_next_promptly && viewer.place.movable && backlog_of(*request.match, now_ms) > 0) {
     response.read_next_promptly = false;
   }
   respond(request, seal, response, now_ms);
   if (completes) {
-    const bool live =
-        request.early || viewer.told_to_retry ||
-        (request.now == segment_request::step::send && now_ms - request.arrived_ms > on_time_ms);
-    load_.segment_sent(seal.sealed.duration_ms(), live ? std::optional(wait_ms) : std::nullopt, plain);
-    stats_.sent(plain && !ready.slate, request.early ? std::optional(wait_ms) : std::nullopt);
+    count_segment(request, seal, !ready.variant, now_ms);
   }
   viewer.told_to_retry = false;
+}
+
+void segment_sender::describe_video(http::response& response, const segment_request& request,
+                                    const render::delivery& ready, const feed::held_seal& seal,
+                                    const std::optional<sessions::preferences>& chosen, millis now_ms) {
+  response.chain = ready.body;
+  response.traffic = http::traffic_class::video;
+  response.viewer = request.viewer->lease + 1;
+  response.finish_once_begun = request.survives_reset == reset_tolerance::before_first_byte;
+  response.expires_ms = expiry_of(request, seal, chosen, now_ms);
+  if (ready.slate) {
+    responses_.add_header(response, "Touchline-Blackout", request.number);
+  }
+  add_load(response, *request.match, request.number + (request.completes(seal) ? 1 : 0));
+  if (!seal.sealed.tracks().empty()) {
+    responses_.add_header(response, "Touchline-Track", request.track);
+  }
+}
+
+std::function<millis()> segment_sender::expiry_of(const segment_request& request, const feed::held_seal& seal,
+                                                  const std::optional<sessions::preferences>& chosen,
+                                                  millis now_ms) const {
+  if (!chosen || request.survives_reset == reset_tolerance::never) {
+    return nullptr;
+  }
+  return response_expiry(edge_, *request.viewer, chosen->version, now_ms, seal.sealed.duration_ms());
+}
+
+void segment_sender::respond(const segment_request& request, const feed::held_seal& seal,
+                             http::response& response, millis now_ms) {
+  // Sessions that fetch old segments in a loop would otherwise keep the loop from writing to anyone else.
+  session_quota& fetches = request.viewer->fetches;
+  if (fetches.exceeded(now_ms)) {
+    response.read_next_promptly = false;
+  } else {
+    const millis parts = request.part == 0 || request.stream
+                             ? 1
+                             : std::max<millis>({seal.sealed.planned_parts(), seal.sealed.parts_size(), 1});
+    fetches.charge(now_ms, request.stream ? segment_period_ms : seal.sealed.duration_ms(),
+                   request.is_audio() ? 2 * parts : parts);
+  }
+  if (request.stream) {
+    begin_stream(request, response);
+  }
+  request.reply.respond(response);
+}
+
+void segment_sender::count_segment(const segment_request& request, const feed::held_seal& seal, bool plain,
+                                   millis now_ms) {
+  const millis wait_ms = std::max<millis>(now_ms - seal.arrived_local_ms, 0);
+  const bool live = request.early || request.viewer->told_to_retry ||
+                    (request.now == segment_request::step::send && now_ms - request.arrived_ms > on_time_ms);
+  load_.segment_sent(seal.sealed.duration_ms(), live ? std::optional(wait_ms) : std::nullopt, plain);
+  slates_.Increment(request.slate ? 1 : 0);
+  stats_.sent(plain && !request.slate, request.early ? std::optional(wait_ms) : std::nullopt);
 }
 
 void segment_sender::send_nothing_yet(const http::response_handle& reply, const viewer_slot& viewer,

@@ -23,6 +23,8 @@ class segment_sender {
 
   /// False if it gave no answer, because the lease has lapsed or names another variant, or it lacks_bands().
   bool send(const segment_request& request, const render::delivery& ready);
+  /// For a stream whose segment has closed with the parts that it has sent.
+  void end_stream(const segment_request& request);
   /// The 204 for a `wait` that has run out.
   void send_nothing_yet(const http::response_handle& reply, const viewer_slot& viewer,
                         const feed::match& match, segment_number wanted);
@@ -32,6 +34,25 @@ class segment_sender {
   void add_load(http::response& response, const feed::match& match, segment_number wanted);
   void send_video(const segment_request& request, const render::delivery& ready, const feed::held_seal& seal,
                   const std::optional<sessions::preferences>& chosen, millis now_ms);
+  /// What the head of any video says, and when its bytes expire.
+  void describe_video(http::response& response, const segment_request& request, const render::delivery& ready,
+                      const feed::held_seal& seal, const std::optional<sessions::preferences>& chosen,
+                      millis now_ms);
+  [[nodiscard]] std::function<millis()> expiry_of(const segment_request& request, const feed::held_seal& seal,
+                                                  const std::optional<sessions::preferences>& chosen,
+                                                  millis now_ms) const;
+  void respond(const segment_request& request, const feed::held_seal& seal, http::response& response,
+               millis now_ms);
+  void count_segment(const segment_request& request, const feed::held_seal& seal, bool plain, millis now_ms);
+
+  // segment_sender_streams.cpp
+  void begin_stream(const segment_request& request, http::response& start);
+  void stream_video(const segment_request& request, const render::delivery& ready,
+                    const feed::held_seal& seal, const std::optional<sessions::preferences>& chosen,
+                    const std::optional<impression>& shown, millis now_ms);
+  /// Sends a piece after the first. If the segment ends with it, its receipt follows.
+  void continue_stream(const segment_request& request, const feed::held_seal& seal, http::body_piece piece,
+                       millis now_ms);
 
   const edge_context& edge_;
   load_controller& load_;
@@ -40,6 +61,8 @@ class segment_sender {
   delivery_counter deliveries_;
   prometheus::Counter& slates_ = util::counter("touchline_slates_sent_total",
                                                "Segments sent as slates, to viewers who are blacked out.");
+  std::string part_box_;
+  std::string last_box_;
 };
 
 }  // namespace touchline::edge

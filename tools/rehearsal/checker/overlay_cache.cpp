@@ -1,5 +1,7 @@
 #include "rehearsal/checker/overlay_cache.h"
 
+#include <algorithm>
+
 #include "rehearsal/checker/feed_log.h"
 
 namespace touchline::rehearsal {
@@ -32,6 +34,34 @@ std::shared_ptr<cached_overlay> overlay_cache::keep(segment_number number,
   } else {
     shared_bytes& base = segment.bases[base_digest];
     kept->base = base = base ? base : share(std::string(parts.base));
+  }
+  return kept;
+}
+
+std::shared_ptr<cached_overlay> overlay_cache::keep(segment_number number,
+                                                    std::span<const player::segment_parts> streamed) {
+  std::uint64_t digest = 0;
+  for (const player::segment_parts& each : streamed) {
+    digest = digest_of(each.descriptor, digest_of(each.proof, digest_of(each.base, digest)));
+  }
+  std::shared_ptr<cached_overlay>& kept = segments_[number].streams[digest];
+  if (kept) {
+    return kept;
+  }
+  const std::string_view descriptor = streamed.back().descriptor;
+  std::string proofs;
+  joined_.clear();
+  for (const player::segment_parts& each : streamed) {
+    joined_ += each.base;
+    proofs.append(proofs.empty() ? "" : ",").append(each.proof);
+  }
+  kept = keep(number, {.descriptor = descriptor, .proof = proofs, .base = joined_});
+  if (std::ranges::count(streamed, descriptor, &player::segment_parts::descriptor) != std::ssize(streamed) ||
+      (!pixels_ && descriptor.find(R"("plain":true)") != std::string_view::npos)) {
+    kept = std::make_shared<cached_overlay>(*kept);
+    kept->unlike_any_whole = true;
+    kept->verdict.reset();
+    kept->base = pixels_ ? share(joined_) : kept->base;
   }
   return kept;
 }

@@ -9,6 +9,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "model/types.h"
@@ -28,6 +29,8 @@ struct cached_overlay {
   std::string descriptor;
   std::string proof;
   std::optional<spliced_video> spliced;
+  /// Its parts differ in their overlay, or are plain ones with a proof each. So no whole segment is like it.
+  bool unlike_any_whole = false;
   std::uint32_t rendition = 0;
   std::optional<descriptor_verdict> verdict;
   absl::InlinedVector<std::uint16_t, 8> reported_sites;
@@ -36,6 +39,7 @@ struct cached_overlay {
 struct cached_segment {
   absl::flat_hash_map<std::uint64_t, shared_bytes> bases;
   absl::flat_hash_map<std::uint64_t, std::shared_ptr<cached_overlay>> overlays;
+  absl::flat_hash_map<std::uint64_t, std::shared_ptr<cached_overlay>> streams;  // by their parts' digests
   std::size_t sampled = 0;
 };
 
@@ -44,6 +48,9 @@ class overlay_cache {
   explicit overlay_cache(bool pixels) : pixels_(pixels) {}
 
   std::shared_ptr<cached_overlay> keep(segment_number number, const player::segment_parts& parts);
+  /// Joins them. The overlay is that of the last.
+  std::shared_ptr<cached_overlay> keep(segment_number number,
+                                       std::span<const player::segment_parts> streamed);
   /// Null once it has been forgotten.
   [[nodiscard]] std::shared_ptr<const cached_overlay> find(segment_number number, std::uint64_t digest) const;
   void forget_before(segment_number number) {
@@ -55,6 +62,7 @@ class overlay_cache {
 
   bool pixels_;
   std::map<segment_number, cached_segment> segments_;
+  std::string joined_;
 };
 
 }  // namespace touchline::rehearsal

@@ -11,6 +11,31 @@ constexpr int responses_per_turn = 64;
 constexpr std::size_t max_waiting = 1'000'000;
 constexpr segment_number cached_segments = 6;
 
+violation malformed() {
+  return {topic::bytes, "it does not start with a well-formed viewer box and overlay box"};
+}
+
+bool has_plain(const response_record& response) {
+  return !response.overlay->verdict->choice || std::ranges::any_of(response.earlier, [](const auto& each) {
+    return !each.overlay->verdict->choice;
+  });
+}
+
+std::optional<violation> check_receipt(const response_record& response) {
+  const bool plain = has_plain(response);
+  const bool earns = !plain && std::ranges::all_of(response.earlier, [&](const earlier_parts& each) {
+    return each.overlay->verdict->choice->sponsor == response.overlay->verdict->choice->sponsor;
+  });
+  if (response.has_receipt == earns) {
+    return std::nullopt;
+  }
+  if (earns) {
+    return violation{topic::impressions, "it has no receipt"};
+  }
+  return violation{topic::impressions,
+                   plain ? "it is plain, but has a receipt" : "it shows two sponsors, but has a receipt"};
+}
+
 }  // namespace
 
 response_checker::response_checker(const name_table& names, const match_facts& facts, counters& results,
@@ -37,35 +62,68 @@ void response_checker::take(viewer_record& who, const player::delivery& got) {
   if (got.arrived_ms) {
     latency_.note_arrival(got.number, response.node, *got.arrived_ms);
   }
-  if (const std::optional<violation> wrong = read_box(got, response)) {
+  response.has_receipt = got.box && !got.box->receipt.empty();
+  std::optional<violation> wrong =
+      got.parts ? read_box(got.box, response, response.preferences) : malformed();
+  if (!wrong) {
+    response.overlay =
+        got.streamed.empty() ? cache_.keep(got.number, *got.parts) : cache_.keep(got.number, got.streamed);
+    wrong = read_parts(got.streamed, response);
+  }
+  if (wrong) {
+    response.overlay = nullptr;
     report_violation(response, *wrong);
-  } else {
-    response.overlay = cache_.keep(got.number, *got.parts);
   }
 }
 
-std::optional<violation> response_checker::read_box(const player::delivery& got,
-                                                    response_record& response) const {
-  if (!got.parts || (!got.box && !peer_)) {
-    return violation{topic::bytes, "it does not start with a well-formed viewer box and overlay box"};
-  }
+std::optional<violation> response_checker::read_box(const std::optional<player::viewer_box>& box,
+                                                    const response_record& response,
+                                                    std::optional<preference_state>& shown) const {
   if (peer_) {
-    response.preferences = response.who->preferences.confirmed.back();
+    shown = response.who->preferences.confirmed.back();
     return std::nullopt;
   }
-  if (got.box->session != response.who->session) {
-    return violation{topic::bytes, fmt::format("its viewer box is for session {:?}", got.box->session)};
+  if (!box) {
+    return malformed();
   }
-  if (got.box->segment != got.number) {
-    return violation{topic::sequence, fmt::format("its viewer box is that of segment {}", got.box->segment)};
+  if (box->session != response.who->session) {
+    return violation{topic::bytes, fmt::format("its viewer box is for session {:?}", box->session)};
   }
-  response.has_receipt = !got.box->receipt.empty();
-  if (got.box->preferences) {
-    const auto choice = names_.find(got.box->preferences->names);
+  if (box->segment != response.number) {
+    return violation{topic::sequence, fmt::format("its viewer box is that of segment {}", box->segment)};
+  }
+  if (box->preferences) {
+    const auto choice = names_.find(box->preferences->names);
     if (!choice) {
       return violation{topic::preferences, "its preferences are not from the catalogue"};
     }
-    response.preferences = {.version = got.box->preferences->version, .choice = *choice};
+    shown = {.version = box->preferences->version, .choice = *choice};
+  }
+  return std::nullopt;
+}
+
+std::optional<violation> response_checker::read_parts(std::span<const player::segment_parts> streamed,
+                                                      response_record& response) const {
+  std::optional<preference_state> after = response.preferences;
+  for (int index = static_cast<int>(streamed.size()) - 1; index >= 0; --index) {
+    const player::segment_parts& part = streamed[index];
+    const auto box = player::read_viewer_box(part.viewer_json);
+    std::optional<preference_state> shown;
+    if (auto wrong = read_box(box, response, shown)) {
+      return wrong;
+    }
+    if (!box->receipt.empty()) {
+      return violation{topic::impressions, "its receipt came before its last part"};
+    }
+    const bool same_overlay =
+        index + 1 == std::ssize(streamed) || part.descriptor == streamed[index + 1].descriptor;
+    if (std::exchange(after, shown) != shown || !same_overlay) {
+      auto overlay = std::make_shared<cached_overlay>(*response.overlay);
+      overlay->descriptor = part.descriptor;
+      overlay->unlike_any_whole = true;
+      overlay->verdict.reset();
+      response.earlier.push_back({std::move(overlay), shown, index});
+    }
   }
   return std::nullopt;
 }
@@ -110,11 +168,10 @@ void response_checker::check_response(const response_record& response) {
   }
   outcome got = outcome::wrong;
   if (response.overlay) {
-    const descriptor_verdict& verdict = verdict_on(response, published);
-    if (const auto wrong = verdict.wrong ? verdict.wrong : check_personal(response, published)) {
+    if (const auto wrong = check_overlays(response, published)) {
       report_violation(response, *wrong);
     } else {
-      got = verdict.choice ? outcome::own_overlay : outcome::plain;
+      got = has_plain(response) ? outcome::plain : outcome::own_overlay;
       check_rendition(response, published);
       report_overlay(response);
     }
@@ -128,9 +185,9 @@ void response_checker::check_response(const response_record& response) {
   latency_.time_response(response, got);
 }
 
-const descriptor_verdict& response_checker::verdict_on(const response_record& response,
+const descriptor_verdict& response_checker::verdict_on(cached_overlay& overlay,
+                                                       const response_record& response,
                                                        const wire::segment& published) {
-  cached_overlay& overlay = *response.overlay;
   if (overlay.verdict) {
     return *overlay.verdict;
   }
@@ -150,34 +207,49 @@ const descriptor_verdict& response_checker::verdict_on(const response_record& re
   }
   if (!verdict.wrong) {
     feed_seqs_.try_emplace(number, verdict.feed_seq);
-    if (overlay.spliced && overlay.base) {
+    if (overlay.spliced && overlay.base && !overlay.unlike_any_whole) {
       tracks_.sample(overlay, published, describe(response, names_, facts_));
     }
   }
   return verdict;
 }
 
-std::optional<violation> response_checker::check_personal(const response_record& response,
-                                                          const wire::segment& published) const {
-  const std::optional<combination>& shown = response.overlay->verdict->choice;
-  if (!peer_ && response.has_receipt != shown.has_value()) {
-    return violation{topic::impressions, shown ? "it has no receipt" : "it is plain, but has a receipt"};
+std::optional<violation> response_checker::check_overlays(const response_record& response,
+                                                          const wire::segment& published) {
+  if (auto wrong = check_overlay(*response.overlay, response.preferences, published.published_ms(), response,
+                                 published)) {
+    return wrong;
   }
-  if (shown && (!response.preferences || response.preferences->choice != *shown)) {
+  for (const auto& [overlay, preferences, last] : response.earlier) {
+    const millis made_ms = last < published.parts_published_ms_size() ? published.parts_published_ms(last)
+                                                                      : published.published_ms();
+    if (auto wrong = check_overlay(*overlay, preferences, made_ms, response, published)) {
+      return wrong;
+    }
+  }
+  return peer_ ? std::nullopt : check_receipt(response);
+}
+
+std::optional<violation> response_checker::check_overlay(cached_overlay& overlay,
+                                                         const std::optional<preference_state>& named,
+                                                         millis published_ms, const response_record& response,
+                                                         const wire::segment& published) {
+  const descriptor_verdict& verdict = verdict_on(overlay, response, published);
+  if (verdict.wrong) {
+    return verdict.wrong;
+  }
+  if (verdict.choice && (!named || named->choice != *verdict.choice)) {
     return violation{topic::preferences, fmt::format("its overlay is {}, which its viewer box does not name",
-                                                     names_.describe(*shown))};
+                                                     names_.describe(*verdict.choice))};
   }
-  if (!response.preferences) {
-    return std::nullopt;
-  }
-  const std::string violation_reason = response.who->preferences.violation_reason(
-      *response.preferences, std::max(response.sent_ms, published.published_ms()));
+  const std::string violation_reason =
+      named ? response.who->preferences.violation_reason(*named, std::max(response.sent_ms, published_ms))
+            : "";
   if (violation_reason.empty()) {
     return std::nullopt;
   }
-  return violation{topic::preferences,
-                   fmt::format("it carries version {} ({}), but {}", response.preferences->version,
-                               names_.describe(response.preferences->choice), violation_reason)};
+  return violation{topic::preferences, fmt::format("it carries version {} ({}), but {}", named->version,
+                                                   names_.describe(named->choice), violation_reason)};
 }
 
 /// An edge that is short of bandwidth may choose a lower rendition than was asked for, and says so. Origins
@@ -207,7 +279,8 @@ void response_checker::report_overlay(const response_record& response) {
   cached_overlay& overlay = *response.overlay;
   const auto site =
       static_cast<std::uint16_t>(names_.site_of(response.node).value_or(response.who->nearest_site));
-  if (std::ranges::find(overlay.reported_sites, site) != overlay.reported_sites.end()) {
+  if (overlay.unlike_any_whole ||
+      std::ranges::find(overlay.reported_sites, site) != overlay.reported_sites.end()) {
     return;
   }
   overlay.reported_sites.push_back(site);

@@ -21,7 +21,8 @@ class response_checker {
   response_checker(const name_table& names, const match_facts& facts, counters& results, std::string match,
                    bool peer, ladder_settings ladder = {}, bool pixels = false);
 
-  /// `who` must outlive the checker. The delivery's times are by the coordinator's clock.
+  /// `who` must outlive the checker. The delivery's times are by the coordinator's clock. The views in its
+  /// `box` do not outlast the call.
   void take(viewer_record& who, const player::delivery& got);
   void take_join(const viewer_record& who) { latency_.note_join(who); }
   void take_departure(viewer_record& who, millis left_ms);
@@ -38,12 +39,20 @@ class response_checker {
   [[nodiscard]] const latency_checker& watch() const { return latency_; }
 
  private:
-  [[nodiscard]] std::optional<violation> read_box(const player::delivery& got,
-                                                  response_record& response) const;
+  /// Sets `shown` to the preferences that the box names.
+  [[nodiscard]] std::optional<violation> read_box(const std::optional<player::viewer_box>& box,
+                                                  const response_record& response,
+                                                  std::optional<preference_state>& shown) const;
+  [[nodiscard]] std::optional<violation> read_parts(std::span<const player::segment_parts> streamed,
+                                                    response_record& response) const;
   void check_response(const response_record& response);
-  const descriptor_verdict& verdict_on(const response_record& response, const wire::segment& published);
-  [[nodiscard]] std::optional<violation> check_personal(const response_record& response,
-                                                        const wire::segment& published) const;
+  const descriptor_verdict& verdict_on(cached_overlay& overlay, const response_record& response,
+                                       const wire::segment& published);
+  std::optional<violation> check_overlays(const response_record& response, const wire::segment& published);
+  /// For the whole segment, or for some of its parts, the last of which was published at that time.
+  std::optional<violation> check_overlay(cached_overlay& overlay,
+                                         const std::optional<preference_state>& named, millis published_ms,
+                                         const response_record& response, const wire::segment& published);
   void check_rendition(const response_record& response, const wire::segment& published);
   void report_overlay(const response_record& response);
   void report_violation(const response_record& response, const violation& wrong);

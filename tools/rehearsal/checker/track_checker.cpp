@@ -6,6 +6,7 @@
 #include <array>
 
 #include "media/fmp4.h"
+#include "media/h264/avc_track.h"
 #include "rehearsal/checker/latency_checker.h"
 #include "rehearsal/checker/picture_check.h"
 #include "util/bytes.h"
@@ -50,12 +51,20 @@ std::uint32_t track_checker::width_of(std::uint32_t rendition) const {
 }
 
 std::optional<violation> track_checker::check_video(cached_overlay& overlay, const wire::segment& published) {
-  const auto found = std::ranges::find(published.renditions(), overlay.base_digest, &wire::track::digest);
+  auto found = std::ranges::find(published.renditions(), overlay.base_digest, &wire::track::digest);
+  if (found == published.renditions().end() && overlay.spliced && overlay.unlike_any_whole && overlay.base &&
+      !inits_.empty()) {
+    // The rungs' slice headers are all read alike.
+    const auto stream = media::h264::read_first_stream(*inits_.begin()->second);
+    found = std::ranges::find(published.renditions(), digest_of_slice_data(*overlay.base, stream),
+                              &wire::track::slice_data);
+  }
   if (found == published.renditions().end()) {
     return violation{topic::bytes, "its video is not that of any published rendition"};
   }
   overlay.rendition = static_cast<std::uint32_t>(found - published.renditions().begin());
-  return overlay.spliced ? compare_bands(overlay, published.number()) : std::nullopt;
+  return overlay.spliced && !overlay.unlike_any_whole ? compare_bands(overlay, published.number())
+                                                      : std::nullopt;
 }
 
 std::optional<violation> track_checker::compare_bands(const cached_overlay& overlay, segment_number number) {

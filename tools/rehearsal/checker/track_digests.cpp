@@ -54,6 +54,24 @@ std::optional<spliced_video> read_spliced(std::string_view segment, std::uint32_
   }
 }
 
+std::uint64_t digest_of_slice_data(std::string_view segment, const media::h264::parameter_sets& stream,
+                                   std::uint32_t track_id) {
+  try {
+    std::uint64_t digest = digest_of_timing(segment, track_id);
+    for (const std::string_view sample : media::samples_of(segment, track_id)) {
+      int slices = 0;
+      for (const std::string_view nal : media::h264::split_sample(sample)) {
+        if (media::h264::is_slice(nal) && ++slices <= base_slices) {
+          digest = digest_of(nal.substr(media::h264::slice_header_bytes(nal, {&stream, 1})), digest);
+        }
+      }
+    }
+    return digest;
+  } catch (const media::unsupported&) {
+    return 0;
+  }
+}
+
 std::uint64_t digest_of_sound(std::string_view segment, std::uint32_t track_id) {
   try {
     std::uint64_t digest = digest_of_timing(segment, track_id);

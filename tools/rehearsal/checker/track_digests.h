@@ -7,6 +7,8 @@
 #include <string_view>
 #include <vector>
 
+#include "media/h264/parameter_sets.h"
+
 namespace touchline::rehearsal {
 
 struct added_slice {
@@ -23,6 +25,10 @@ struct spliced_video {
 
 /// Nothing unless it is an fMP4 segment with that track. Viewers get every track as track 1.
 std::optional<spliced_video> read_spliced(std::string_view segment, std::uint32_t track_id = 1);
+/// As `base_digest`, but without the slices' headers, which a part that redraws its bands rewrites. 0 if it
+/// cannot be read.
+std::uint64_t digest_of_slice_data(std::string_view segment, const media::h264::parameter_sets& stream,
+                                   std::uint32_t track_id = 1);
 /// Of the timing and the samples. 0 unless it is an fMP4 segment with that track.
 std::uint64_t digest_of_sound(std::string_view segment, std::uint32_t track_id = 1);
 

@@ -20,6 +20,8 @@ struct preference_state {
   std::uint64_t version = 0;
   combination choice;
   millis confirmed_ms = 0;
+
+  bool operator==(const preference_state&) const = default;
 };
 
 /// A viewer's preferences over time. It makes one change at a time.
@@ -61,6 +63,13 @@ struct viewer_record {
   bool hurt = false;
 };
 
+/// Parts of a streamed segment that show other choices than the parts after them.
+struct earlier_parts {
+  std::shared_ptr<cached_overlay> overlay;
+  std::optional<preference_state> preferences;
+  int last = 0;  // counted from 0
+};
+
 struct response_record {
   viewer_record* who = nullptr;
   segment_number number = 0;
@@ -70,6 +79,7 @@ struct response_record {
   millis received_ms = 0;
   std::shared_ptr<cached_overlay> overlay;  // null if the answer has already been found wrong
   std::optional<preference_state> preferences;
+  std::vector<earlier_parts> earlier;  // usually none
   std::vector<miss> misses;
   track_id rendition = 0;  // that was asked for
   track_id chosen_by_edge = 0;

@@ -8,6 +8,7 @@
 #include "ctl/child_process.h"
 #include "media/box_writer.h"
 #include "media/fmp4.h"
+#include "media/h264/avc_track.h"
 #include "media/multiplex.h"
 #include "media/parts.h"
 #include "media/retiming.h"
@@ -167,6 +168,9 @@ void ladder_video::add(stream read) {
   for (const auto& [id, video, init] : media::split_init(read.init)) {
     read.timescales[id] = media::read_init(init).value().timescale;
     track& added = tracks_.emplace_back(track{streams_.size(), id, video});
+    if (pixels_ && video) {
+      added.parameters = media::h264::read_first_stream(init);
+    }
     for (std::size_t index = 0; pixels_ && video && index < clip_segments; ++index) {
       added.pictures.push_back(digests_of_base_pictures(init, media::samples_of(read.clip[index], id)));
     }
@@ -269,6 +273,7 @@ void ladder_video::describe(wire::segment& published, std::uint32_t parts_kept) 
     } else {
       wire::track& rendition = *published.add_renditions();
       rendition.set_digest(read_spliced(bytes, each.id).value().base_digest);
+      rendition.set_slice_data(parts_ > 1 ? digest_of_slice_data(bytes, each.parameters, each.id) : 0);
       const std::size_t pictures = media::samples_of(bytes, each.id).size();
       rendition.set_pictures(each.pictures[published.number() % clip_segments].at(pictures - 1));
     }

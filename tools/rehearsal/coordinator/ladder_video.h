@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "media/h264/parameter_sets.h"
 #include "model/match.pb.h"
 #include "publishing/sources.h"
 #include "rehearsal/scenario/scenario.h"
@@ -43,7 +44,8 @@ class ladder_video final : public publishing::video_source {
     bool video = false;
     /// With pixels: for each of the clip's segments, a digest of its first 1, 2, 3... pictures.
     std::vector<std::vector<std::uint64_t>> pictures;
-    model::retiming moved;  // in the next segment
+    media::h264::parameter_sets parameters;  // with pixels
+    model::retiming moved;                   // in the next segment
   };
 
   void read_hls(const std::filesystem::path& folder, const std::string& name);

@@ -59,6 +59,7 @@ void match_publisher::segment_sending(segment_number number, millis own_time_ms,
 void match_publisher::part_sending(segment_number number, bool backlog) {
   wire::segment& published = log_.sending(number);
   published.set_published_ms(parts_sent_ms_.emplace_back(context_.loop.wall_ms()));
+  published.add_parts_published_ms(published.published_ms());
   published.set_backlog(backlog);
 }
 

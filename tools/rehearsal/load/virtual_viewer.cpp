@@ -237,14 +237,15 @@ void virtual_viewer::delivered(const player::delivery& response) {
   if (got.arrived_ms) {
     got.arrived_ms = context_.time.from_server(context_.names.node_at(got.origin), *got.arrived_ms);
   }
+  const bool has_receipt = got.box && !got.box->receipt.empty();
   context_.checker.take(record_, got);
-  if (got.parts) {
-    context_.results.add(count::answer_bytes, context_.facts.second(got.received_ms), wire_bytes(*got.parts));
+  for (const player::segment_parts& each : got.pieces()) {
+    context_.results.add(count::answer_bytes, context_.facts.second(got.received_ms), wire_bytes(each));
   }
   if (!context_.settings.ladder.rungs.empty()) {
     follow_ladder(got.number);
   }
-  if (got.box && !got.box->receipt.empty() &&
+  if (has_receipt &&
       rng_.fork(repeats).fork(got.number).chance(context_.settings.audience.repeat_ack_share)) {
     context_.group.when_idle([this, number = got.number] { viewer_.session().repeat_ack(number); });
   }
