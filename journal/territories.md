@@ -48,11 +48,12 @@ during an upgrade. Origins therefore tell edges which features no node lacks, an
 
 `tests/rights` ran on five sites on a busy machine, and killed one during the blackout. The times are from the command to the screen, so they include each player's buffer.
 
-| Player | Slate after, in whole segments with bands | Match back after |
-|---|---|---|
-| hls.js | 5.7 s | 5.7 s |
-| GStreamer | 7.8 s | 7.8 s |
-| VLC | 7.1 s | 7.6 s |
-| mpv | 5.4 s | 5.5 s |
+| Player | Slate after | Match back after | The same in four parts |
+|---|---|---|---|
+| hls.js | 5.7 s | 5.7 s | 2.9 s and 2.9 s |
+| GStreamer | 7.8 s | 7.8 s | 7.8 s and 7.9 s |
+| VLC | 7.1 s | 7.6 s | 3.5 s and 3.8 s |
+| mpv | 5.4 s | 5.5 s | 5.8 s and 7.8 s |
 
-The watch page hid the picture after 1.9 s, and played on through the loss of its own site.
+The watch page hid the picture after 1.9 s, and played on through the loss of its own site. HAProxy's headers of both versions, with extensions and under HTTPS, gave the right
+countries. A first run without bands failed before any rule was set: the test reads frame numbers between black margins, which only a picture with bands has.

@@ -7,7 +7,7 @@
 #include "io/ip_address.h"
 #include "model/country.h"
 
-struct MMDB_s;
+struct MMDB_s;  // NOLINT(readability-identifier-naming): libmaxminddb's
 
 namespace touchline::auth {
 

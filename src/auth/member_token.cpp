@@ -254,9 +254,10 @@ check read_screens(const json& claims, member& into) {
 
 void read_country(const json& claims, member& into) {
   const json given = claim_named(claims, usual_claim(claims, "country"));
-  const auto country = given.is_string() ? model::parse_country(given.get<std::string>()) : std::nullopt;
+  const std::string text = given.is_string() ? given.get<std::string>() : util::dump(given);
+  const auto country = model::parse_country(text);
   into.country = country.value_or(country_code{});
-  into.unreadable_country = !country && !given.is_null() && given != "";
+  into.unreadable_country = !country && !given.is_null() && !text.empty();
 }
 
 std::variant<member, token_fault> read_member(const json& claims, const token_rules& rules) {

@@ -8,13 +8,15 @@
 
 namespace touchline::backup {
 
-void fetch_pages(const ctl::cluster_file& cluster, const cluster::cluster_map& map, cluster::page_map& pages) {
+void fetch_pages(const ctl::cluster_file& cluster, const cluster::cluster_map& map,
+                 cluster::page_map& pages) {
   const ctl::cluster_file origins = ctl::origins_of(cluster);
   for (const cluster::page_id id : map.revocation_pages()) {
     if (pages.contains(id)) {
       continue;
     }
-    const util::json answer = ctl::request_cluster(origins, "GET", "/v1/backup/revocations/" + cluster::page_name(id));
+    const util::json answer =
+        ctl::request_cluster(origins, "GET", "/v1/backup/revocations/" + cluster::page_name(id));
     std::string bytes = util::from_base64url(answer.at("page").get<std::string>()).value_or("");
     if (cluster::id_of_page(bytes) != id) {
       throw std::runtime_error("a page of revocations arrived damaged; try again");
@@ -26,7 +28,8 @@ void fetch_pages(const ctl::cluster_file& cluster, const cluster::cluster_map& m
 void copy_revocations(const ctl::cluster_file& cluster, const std::filesystem::path& file) {
   const util::json answer = ctl::request_cluster(cluster, "GET", "/v1/backup/keys/map");
   const cluster::cluster_map map = map_in(origin::decode_keys(answer.at("keys").get<origin::stored_keys>()));
-  const util::file_lock lock(file.string() + ".lock", std::chrono::minutes(1), "another command is writing it");
+  const util::file_lock lock(file.string() + ".lock", std::chrono::minutes(1),
+                             "another command is writing it");
   cluster::revocation_backup all = cluster::read_revocations(file).value_or(cluster::revocation_backup());
   const std::size_t pages_before = all.pages.size();
   fetch_pages(cluster, map, all.pages);

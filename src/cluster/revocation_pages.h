@@ -1,7 +1,8 @@
 // The pages of revocations that a node holds, and the latest entry that they have for each member.
 //
 // A page never changes, its id is a hash of its bytes, and it has only entries that some map has had. Of two
-// entries for a member the later wins. So it is always right to add a page, whichever store or node it is from.
+// entries for a member the later wins. So it is always right to add a page, whichever store or node it is
+// from.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -21,7 +21,8 @@ std::string make_patch(std::string_view before, std::string_view after) {
   ZSTD_CCtx_setParameter(context.get(), ZSTD_c_enableLongDistanceMatching, 1);
   ZSTD_CCtx_refPrefix(context.get(), before.data(), before.size());
   std::string patch(ZSTD_compressBound(after.size()), '\0');
-  const std::size_t size = ZSTD_compress2(context.get(), patch.data(), patch.size(), after.data(), after.size());
+  const std::size_t size =
+      ZSTD_compress2(context.get(), patch.data(), patch.size(), after.data(), after.size());
   TOUCHLINE_ASSERT(ZSTD_isError(size) == 0);
   patch.resize(size);
   return patch;
@@ -68,7 +69,8 @@ std::optional<cluster::cluster_map> newer_map_in(const wire::update& update, con
     return std::nullopt;
   }
   cluster::cluster_map map;
-  if (const std::string fault = map.ParseFromString(*bytes) ? cluster::why_unusable(map, view) : "it is garbled";
+  if (const std::string fault =
+          map.ParseFromString(*bytes) ? cluster::why_unusable(map, view) : "it is garbled";
       !fault.empty()) {
     log::error("the origins' map cannot be used", {{"cause", fault}});
     return std::nullopt;

@@ -1,5 +1,5 @@
-// How the cluster map travels. A new epoch is pushed as its difference from the last. A node that has missed one
-// asks for the whole map, and then asks the sender for the pages of revocations that it lacks.
+// How the cluster map travels. A new epoch is pushed as its difference from the last. A node that has missed
+// one asks for the whole map, and then asks the sender for the pages of revocations that it lacks.
 #pragma once
 
 #include <optional>
@@ -14,7 +14,8 @@ namespace touchline::feed {
 /// Remembers the last map that it was given.
 class map_differ {
  public:
-  explicit map_differ(const cluster::cluster_map& first) : epoch_(first.epoch()), bytes_(first.SerializeAsString()) {}
+  explicit map_differ(const cluster::cluster_map& first)
+      : epoch_(first.epoch()), bytes_(first.SerializeAsString()) {}
 
   wire::packet packet_for(const cluster::cluster_map& next);
 

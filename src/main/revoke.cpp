@@ -15,6 +15,7 @@ namespace {
 struct revoke_options {
   std::filesystem::path cluster;
   std::string member;
+  std::string member_id;
   std::filesystem::path members_file;
   std::string session;
   std::string match;
@@ -146,11 +147,15 @@ int change_listed_members(const ctl::cluster_file& cluster, const revoke_options
 }
 
 int change_member(const ctl::cluster_file& cluster, const revoke_options& options) {
-  const util::json answer = send_change(cluster, options, {{"sub", options.member}});
+  const util::json answer = send_change(
+      cluster, options,
+      options.member.empty() ? util::json{{"id", options.member_id}} : util::json{{"sub", options.member}});
   keep_a_copy(cluster, options);
   if (!options.undo) {
     fmt::print("The member can no longer join or watch.\n");
-    describe_member(cluster, options);
+    if (!options.member.empty()) {
+      describe_member(cluster, options);
+    }
   } else if (answer.value("was_revoked", true)) {
     fmt::print("The member may watch again.\n");
   } else {
@@ -164,7 +169,8 @@ int run(const revoke_options& options) {
   if (!options.members_file.empty()) {
     return change_listed_members(cluster, options);
   }
-  return options.member.empty() ? end_session(cluster, options) : change_member(cluster, options);
+  return options.member.empty() && options.member_id.empty() ? end_session(cluster, options)
+                                                             : change_member(cluster, options);
 }
 
 action declare(CLI::App& app) {
@@ -172,6 +178,8 @@ action declare(CLI::App& app) {
   add_cluster_option(app, options->cluster);
   CLI::Option_group* whom = app.add_option_group("Whom");
   whom->add_option("--member", options->member, "The `sub` of the member's tokens");
+  whom->add_option("--member-id", options->member_id,
+                   "The id by which `status` names a shared session's member");
   whom->add_option("--members-from", options->members_file, "A file with one `sub` on each line")
       ->check(CLI::ExistingFile);
   CLI::Option* session = whom->add_option("--session", options->session, "One session, as its join named it");

@@ -88,7 +88,8 @@ TEST_F(map_shipping, an_emptied_site_is_current_only_once_it_has_every_page) {
   for (int step = 0; step < 3000; ++step) {
     net.world.run_for(1);
     for (const node_id id : net.site(2)) {
-      ASSERT_TRUE(!net.edge(id).current() || (is_revoked(net.view(id), 1) && is_revoked(net.view(id), 30'000)));
+      ASSERT_TRUE(!net.edge(id).current() ||
+                  (is_revoked(net.view(id), 1) && is_revoked(net.view(id), 30'000)));
     }
   }
   EXPECT_TRUE(net.all_current(net.edges));

@@ -18,6 +18,7 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlsplit
 
 from encoder.rig import CATALOGUE, until
 from takeover.players import COMMANDS, Player, serve_page
@@ -92,7 +93,7 @@ def _play(rig: PlainRig, stack: ExitStack, options: argparse.Namespace) -> list[
     broadcast(stack, 240, [feed])
     began = time.monotonic()
     players = [Player(stack, each, rig.folder) for each in COMMANDS]
-    until(lambda: rig.join(match, edges[0], "early")["next_segment"] >= 3)
+    until(lambda: rig.join(match, edges[0], "early")["next_segment"], lambda newest: newest >= 3)
     shared = rig.join(match, edges[-1], "lender")
     crowd = _Crowd(rig, stack, shared)
     page = serve_page(stack)
@@ -125,7 +126,12 @@ def _play(rig: PlainRig, stack: ExitStack, options: argparse.Namespace) -> list[
     if not 0.8 < held < 1.4:
         faults.append("the shared session was not held to one screen")
     if len(named) != 1 or shared["session"] not in named[0]:
-        faults.append("the status does not name the shared session alone")
+        return [*faults, "the status does not name the shared session alone"]
+    print(command("revoke", "--member-id", named[0].split()[-1].rstrip(".")), end="")
+    until(
+        lambda: rig.request("GET", edges[0].url + urlsplit(shared["urls"][0]).path + "/master.m3u8").status
+        == 403
+    )
     return faults
 
 

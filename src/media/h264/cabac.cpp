@@ -47,7 +47,7 @@ void cabac_writer::decision(cabac_context& context, bool bin) {
     context.state = std::min(context.state + 1, lps_range.size() - 1);
   } else {
     low_ += std::exchange(range_, lps);
-    context.likelier ^= context.state == 0;
+    context.likelier = context.state == 0 ? bin : context.likelier;
     context.state = state_after_lps.at(context.state);
   }
   renormalise();

@@ -12,6 +12,7 @@
 #include "origin/controller/cluster_controller.h"
 #include "origin/write_order.h"
 #include "sessions/model/shard_layout.h"
+#include "util/bytes.h"
 
 namespace touchline::origin {
 namespace {
@@ -39,9 +40,15 @@ cluster_controller::edit parse_command(std::string_view path, const intact_test&
   };
 }
 
-/// From {"sub": …} or {"subs": […]}, in order and each once. Empty if the body is neither, or any is
-/// unusable.
+/// From {"sub": …}, {"subs": […]} or {"id": …}, in order and each once. Empty if the body is none of them, or
+/// any is unusable.
 std::vector<member_id> members_named_in(const util::json& body, std::string_view cluster_id) {
+  if (body.size() == 1 && body.contains("id") && body["id"].is_string()) {
+    const std::string bytes = util::from_hex(body["id"].get<std::string>()).value_or("");
+    const member_id id =
+        bytes.size() == sizeof(member_id) ? std::stoull(util::to_hex(bytes), nullptr, 16) : 0;
+    return id % 2 == 1 ? std::vector{id} : std::vector<member_id>();  // as every member's is
+  }
   if (!body.is_object() || body.contains("sub") == body.contains("subs")) {
     return {};
   }

@@ -195,6 +195,7 @@ class lease_table {
   static void add_draws(round& batch, draw_list& draws);
   void send(round batch, std::function<void()> on_renewed = nullptr);
   void learn(round& batch, const wire::answer& answer);
+  void learn_sharing(const round& batch, const wire::answer& answer);
   void extend(const round& batch);
 
   util::scheduler& clock_;

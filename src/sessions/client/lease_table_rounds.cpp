@@ -175,7 +175,11 @@ void lease_table::send(round batch, std::function<void()> on_renewed) {
   *request.mutable_drawn() = std::move(batch.drawn);
   request.set_query(wire::record_updates);
   const auto sent = std::make_shared<round>(std::move(batch));
-  call_handlers handlers{.on_answer = [this, sent](const wire::answer& answer) { learn(*sent, answer); },
+  call_handlers handlers{.on_answer =
+                             [this, sent](const wire::answer& answer) {
+                               learn(*sent, answer);
+                               learn_sharing(*sent, answer);
+                             },
                          .timeout_ms = lease_ms};
   handlers.on_read = [this, sent, on_renewed = std::move(on_renewed)](bool answered) {
     if (answered && on_renewed) {
@@ -234,6 +238,9 @@ void lease_table::learn(round& batch, const wire::answer& answer) {
       on_change_(batch.leases[index].lease);
     }
   }
+}
+
+void lease_table::learn_sharing(const round& batch, const wire::answer& answer) {
   for (const wire::shared_session& shared : answer.shared()) {
     if (shared.index() < batch.leases.size() && resolve(batch.leases[shared.index()]) != nullptr) {
       on_sharing_(batch.leases[shared.index()].lease, {shared.edges(), shared.copies()});
