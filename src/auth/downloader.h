@@ -3,14 +3,24 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 namespace touchline::auth {
+
+struct download_request {
+  std::string url;
+  std::string ca_file;               // if it is empty, the system's authorities are trusted
+  std::string body;                  // if there is one, it is posted, and no redirect is followed
+  std::vector<std::string> headers;  // whole lines
+  std::string certificate_file;
+  std::string key_file;
+};
 
 class downloader {
  public:
   virtual ~downloader() = default;
-  /// Blocks, and throws the cause of a failure. With no `ca_file` it trusts the system's authorities.
-  [[nodiscard]] virtual std::string download(const std::string& url, const std::string& ca_file) const = 0;
+  /// Blocks, and throws the cause of a failure.
+  [[nodiscard]] virtual std::string download(const download_request& asked) const = 0;
 };
 
 }  // namespace touchline::auth

@@ -20,7 +20,7 @@ constexpr std::size_t max_waiting = 10'000;
 
 std::string download(const cluster::sign_in_settings& settings) {
   static const auto& loaded = util::load_module<downloader>("downloader", "jwks_url");
-  return loaded.download(settings.jwks_url, settings.jwks_ca_file);
+  return loaded.download({settings.jwks_url, settings.jwks_ca_file});
 }
 
 struct fetch_result {

@@ -11,6 +11,7 @@
 namespace touchline::cluster {
 
 /// Nodes exchange these numbers, so none is ever changed or used again. They are below 64.
+// NOLINTNEXTLINE(readability-enum-initial-value): `count` follows the last
 enum class feature : std::uint8_t {
   protection = 0,
   territories = 1,

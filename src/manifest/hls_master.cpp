@@ -138,6 +138,11 @@ std::string master_playlist(const presentation& offered, const playlist_urls& ur
   if (std::ranges::all_of(offered.renditions, &model::track::independent, &rendition::track)) {
     text += "#EXT-X-INDEPENDENT-SEGMENTS\n";
   }
+  if (offered.drm_key) {
+    for (const std::string& attributes : key_attributes(*offered.drm_key, key_tags::drm_systems, "")) {
+      text += fmt::format("#EXT-X-SESSION-KEY:{}\n", attributes);
+    }
+  }
   append_captions(text, offered.caption_channels);
   for (route at{urls}; at.index < urls.sessions.size(); ++at.index) {
     if (offered.sounds.empty()) {

@@ -7,6 +7,7 @@
 #include "manifest/targets.h"
 #include "media/fmp4.h"
 #include "media/track_details.h"
+#include "model/key_schedule.h"
 #include "model/tracks.h"
 #include "pixels/layout.h"
 
@@ -151,6 +152,9 @@ presentation present(const feed::match& match, const viewer_wishes& viewer) {
         !(viewer.withdrawn && viewer.withdrawn(id))) {
       offered.renditions.push_back(with_overlay(match, id, track));
     }
+  }
+  if (match.newest_seal().has_keys() && !model::makes_own_keys(match.info.choices())) {
+    offered.drm_key = match.newest_seal().keys().current();
   }
   return offered;
 }

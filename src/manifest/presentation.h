@@ -39,6 +39,7 @@ struct presentation {
   std::vector<rendition> renditions;
   std::vector<sound_set> sounds;  // any of AAC is first, since every device has that
   std::uint32_t caption_channels = 0;
+  std::optional<model::content_key> drm_key;  // the newest, if keys come from a key service
 };
 
 struct viewer_wishes {

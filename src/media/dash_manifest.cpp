@@ -3,7 +3,6 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
-#include <libxml/parser.h>
 
 #include <algorithm>
 #include <deque>
@@ -96,16 +95,10 @@ hls_playlist files_of(xmlNode* representation, xmlNode* adaptation_set) {
   return files;
 }
 
-std::unique_ptr<xmlDoc, decltype(&xmlFreeDoc)> parse(std::string_view text) {
-  return {xmlReadMemory(text.data(), static_cast<int>(text.size()), nullptr, nullptr,
-                        XML_PARSE_NONET | XML_PARSE_NOERROR | XML_PARSE_NOWARNING),
-          xmlFreeDoc};
-}
-
 }  // namespace
 
 segment_list_features read_segment_lists(std::string_view text) {
-  const auto document = parse(text);
+  const auto document = xml::parse(text);
   segment_list_features found;
   for (xmlNode* period : children(xmlDocGetRootElement(document.get()), "Period")) {
     for (xmlNode* set : children(period, "AdaptationSet")) {
@@ -122,7 +115,7 @@ segment_list_features read_segment_lists(std::string_view text) {
 }
 
 std::optional<std::vector<dash_representation>> read_manifest(std::string_view text) {
-  const auto document = parse(text);
+  const auto document = xml::parse(text);
   xmlNode* root = xmlDocGetRootElement(document.get());
   if (!xml::is_named(root, "MPD") || document->intSubset != nullptr) {
     return std::nullopt;

@@ -23,6 +23,9 @@ constexpr std::uint64_t has_composition_offsets = 0x800;
 /// Of any full box, whose version and flags are one word.
 constexpr std::uint64_t version_1 = 0x1000000;
 
+/// In one segment. Six seconds of audio and video have under a thousand.
+constexpr std::size_t max_samples = 20'000;
+
 /// The width of a field that is there only if its flag is set.
 constexpr std::size_t width_if(std::uint64_t flag, std::size_t width_bytes = 4) {
   return flag != 0 ? width_bytes : 0;

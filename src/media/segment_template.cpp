@@ -14,8 +14,6 @@ namespace {
 
 constexpr const char* damaged = "its fMP4 boxes are damaged";
 constexpr std::size_t box_header_bytes = 8;
-/// Six seconds of audio and video have under a thousand.
-constexpr std::size_t max_samples = 20'000;
 
 void copy_field(field_reader& from, std::string& out, std::size_t width_bytes) {
   append_number(out, from.number(width_bytes), width_bytes);

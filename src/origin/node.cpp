@@ -27,6 +27,9 @@ constexpr std::size_t max_connections = 4096;
 /// The renditions of a ladder arrive together.
 constexpr unsigned verifier_threads = 3;
 
+/// So that one key service that hangs does not hold up the creation of every match.
+constexpr unsigned key_fetcher_threads = 2;
+
 offload onto(io::workers& thread) {
   return [&thread](std::function<void()> job, std::function<void()> done) {
     thread.run(std::move(job), std::move(done));
@@ -46,7 +49,10 @@ class node {
         event_worker_(context.loop, 1, "event-parser"),
         checkpoint_worker_(context.loop, 1, "checkpointer"),
         verifiers_(context.loop, verifier_threads, "verifier"),
+        key_fetchers_(context.loop, key_fetcher_threads, "key-fetcher"),
         etcd_(context, named, change_store),
+        content_keys_(context.loop, secrets_, onto(key_fetchers_),
+                      key_service_over_http(context.settings.key_service)),
         publishing_(context.loop, context.time, context.peers, context.view, etcd_, context.settings.data_dir,
                     {onto(disk_writer_), onto(disk_reader_), onto(video_worker_), onto(event_worker_),
                      onto(checkpoint_worker_), onto(verifiers_)},
@@ -184,8 +190,9 @@ class node {
   io::workers event_worker_;
   io::workers checkpoint_worker_;
   io::workers verifiers_;
+  io::workers key_fetchers_;
   etcd_store etcd_;
-  key_supplier content_keys_{secrets_};
+  key_supplier content_keys_;
   publishing publishing_;
   feed::feed_publisher shipper_;
   std::unique_ptr<sessions::origin_sessions> ledger_;

@@ -11,6 +11,7 @@
 #include "model/types.h"
 #include "origin/ingest/publishing.h"
 #include "origin/ingest/requests/requests.h"
+#include "origin/keys/key_supplier.h"
 #include "support/fake_etcd.h"
 #include "support/fake_world.h"
 #include "util/bytes.h"
@@ -45,6 +46,7 @@ class three_origins {
     std::unique_ptr<cluster::map_view> view;
     std::unique_ptr<cluster::cluster_clock> time;
     std::unique_ptr<testing::fake_etcd> etcd;
+    std::unique_ptr<key_supplier> content_keys;
     std::unique_ptr<publishing> parts;
   };
 
@@ -92,10 +94,21 @@ class three_origins {
     made.etcd->one_way_ms += etcd_distance_ms(id);
     made.time = std::make_unique<cluster::cluster_clock>(node);
     made.time->set(wall_ms());
-    made.parts =
-        std::make_unique<publishing>(node, *made.time, node, *made.view, *made.etcd, folder(id),
-                                     publishing_workers{soon, soon, soon, soon, soon, soon},
-                                     origin_services{.edges_retime = [this] { return edges_retime; }});
+    made.content_keys = std::make_unique<key_supplier>(
+        node, secrets,
+        [this, &node](std::function<void()> job, std::function<void()> done) {
+          node.after(key_service_ms, [job = std::move(job), done = std::move(done)] {
+            job();
+            done();
+          });
+        },
+        [this](const std::string& url, const std::string& document) { return key_service(url, document); });
+    made.parts = std::make_unique<publishing>(
+        node, *made.time, node, *made.view, *made.etcd, folder(id),
+        publishing_workers{soon, soon, soon, soon, soon, soon},
+        origin_services{.edges_retime = [this] { return edges_retime; },
+                        .check_feature = [this](cluster::feature) { return feature_refusal; },
+                        .content_keys = made.content_keys.get()});
   }
   void kill(node_id id) {
     world[id].kill();
@@ -198,6 +211,10 @@ class three_origins {
   origin_layout layout;
   std::vector<machine> machines;
   bool edges_retime = true;
+  cluster::feature_refusal feature_refusal;
+  cluster::keys secrets{.wrapping_keys = {std::string(32, 'w')}};
+  key_service_call key_service;
+  millis key_service_ms = 50;
 
  private:
   /// In memory, since these tests flush thousands of files.

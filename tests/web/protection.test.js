@@ -1,7 +1,9 @@
 // Protected matches in real players. What a browser shows is judged from its decoded pictures and sound.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { readdirSync, readFileSync, writeFileSync } from "node:fs";
+import { createServer } from "node:http";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -27,6 +29,34 @@ const frameHashes = async (...input) =>
   (await run("ffmpeg", "-v", "error", "-xerror", ...input, "-map", "0:v:0", "-f", "framemd5", "-")).match(
     /\w{32}$/gm,
   );
+
+/** A key service that fills in a SPEKE request, for Widevine, PlayReady and FairPlay. Each key is its own id, backwards. */
+async function startKeyService(t) {
+  const base64 = (...pieces) => Buffer.concat(pieces.map((each) => Buffer.from(each))).toString("base64");
+  const bytesOf = (uuid) => Buffer.from(uuid.replaceAll("-", ""), "hex");
+  const pssh = (system) => base64([0, 0, 0, 36], "pssh", [0, 0, 0, 0], bytesOf(system), [0, 0, 0, 4], "data");
+  const server = createServer(async (request, response) => {
+    const asked = Buffer.concat(await request.toArray()).toString();
+    const [, id] = asked.match(/kid="(.*?)"/);
+    const secret = `<pskc:Secret><pskc:PlainValue>${base64(bytesOf(id).reverse())}</pskc:PlainValue></pskc:Secret>`;
+    response.statusCode = request.headers["x-speke-version"] === "2.0" ? 200 : 400;
+    response.end(
+      asked
+        .replace("</cpix:ContentKey>", `<cpix:Data>${secret}</cpix:Data>$&`)
+        .replace(
+          /systemId="([^"]*)"><cpix:PSSH\/>/g,
+          (_, system) => `systemId="${system}"><cpix:PSSH>${pssh(system)}</cpix:PSSH>`,
+        )
+        .replace(
+          /8ca2"><cpix:HLSSignalingData playlist="media"\/>/,
+          `8ca2"><cpix:HLSSignalingData playlist="media">${base64(`#EXT-X-KEY:METHOD=SAMPLE-AES,URI="skd://${id}"`)}</cpix:HLSSignalingData>`,
+        ),
+    );
+  }).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  t.after(() => server.close());
+  return server;
+}
 
 /** Runs in the page: notes the time and the mean colour of the play in every picture. */
 function recordPictures() {
@@ -136,6 +166,50 @@ test("a protected match", async (t) => {
         async () => (await fetch(`${urls[1]}/keys/${ids[0]}`)).status === 403,
       );
       assert.equal((await licence()).status, 403);
+    },
+  );
+
+  await t.test(
+    "a key service's keys reach no session, and the last stays in use when it is down",
+    async (t) => {
+      const service = await startKeyService(t);
+      const protection = {
+        scheme: "cbcs",
+        rotate_s: 2,
+        cpix_url: `http://127.0.0.1:${service.address().port}/speke`,
+      };
+      const match = await createMatch(cluster, "drm", video, { protection });
+      for (let count = 0; count < 3; count++) await match.publish().then(() => sleep(300));
+      service.close();
+      await match.publish(3);
+      const { playlist, urls } = await cluster.join("drm");
+      const listed = await text(`${urls[0]}/live.m3u8?_HLS_msn=5`);
+      const formats = [
+        "urn:uuid:edef8ba9-79d6-4ace-a3c8-27dcd51d21ed",
+        "com.microsoft.playready",
+        "com.apple.streamingkeydelivery",
+      ];
+      const formatsIn = (lines, tag) =>
+        [...lines.matchAll(new RegExp(`^${tag}:.*KEYFORMAT="(.*?)"`, "gm"))].map(([, name]) => name);
+      assert.deepEqual(formatsIn(await text(playlist), "#EXT-X-SESSION-KEY"), formats);
+      assert.deepEqual(formatsIn(listed, "#EXT-X-KEY").slice(0, 6), [...formats, ...formats]);
+
+      const [, map, id] = [...listed.matchAll(/#EXT-X-MAP:URI="(.*key=(\w+))"/g)].at(-1);
+      assert.equal((await fetch(`${urls[0]}/keys/${id}`)).status, 404);
+      const init = await bytes(`${urls[0]}/${map}`);
+      assert.equal(init.toString("latin1").match(/pssh/g).length, 2);
+      const file = join(cluster.dir, "video/fetched.mp4");
+      writeFileSync(file, Buffer.concat([init, await bytes(`${urls[0]}/5.m4s`)]));
+      const key = Buffer.from(id, "hex").reverse().toString("hex");
+      assert.deepEqual(await frameHashes("-decryption_key", key, "-i", file), expected.slice(-20));
+      const refused = await callOrigin(
+        cluster,
+        "operator",
+        "PUT",
+        "down",
+        JSON.stringify({ ...CATALOGUE, protection }),
+      );
+      assert.equal(refused.status, 502);
     },
   );
 

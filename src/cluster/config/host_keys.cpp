@@ -48,6 +48,11 @@ std::map<std::string, host_needs> needs_by_host(const settings_file& file, const
       needs.nodes.push_back(node.id);
       needs.files.insert({https.certificate_file, https.key_file});
     }
+    if (node.role == process_role::origin) {
+      const auto& [headers, authority, certificate, key] = file.key_service;
+      needs.files.insert(
+          {file.resolve(headers), file.resolve(authority), file.resolve(certificate), file.resolve(key)});
+    }
     if (node.role == process_role::edge) {
       needs.has_edge = true;
     } else {

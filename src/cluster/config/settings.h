@@ -43,6 +43,14 @@ struct cdn_settings {
   std::string signing = "md5";
 };
 
+/// How origins prove themselves to the key service that a match names, and it to them.
+struct key_service_settings {
+  std::string headers_file;
+  std::string ca_file;
+  std::string certificate_file;
+  std::string key_file;
+};
+
 struct etcd_access {
   std::vector<std::string> endpoints;  // https://host:port, this origin's own member first
   std::string ca_file;
@@ -82,6 +90,7 @@ struct node_settings {
   keys secrets;  // replaced in place when they are rotated
   sign_in_settings sign_in;
   geo_settings geo;
+  key_service_settings key_service;
   etcd_access etcd;  // origins and etcd members; one certificate serves as server, peer and client
   /// Empty if an existing etcd is named. Member k runs on the machine of origin k.
   std::vector<etcd_member_address> etcd_members;

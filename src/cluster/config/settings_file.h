@@ -71,6 +71,7 @@ struct settings_file {
   std::uint32_t origin_rtt_ms = 0;
   sign_in_settings sign_in;
   geo_settings geo;
+  key_service_settings key_service;
   cdn_settings cdn;
   etcd_section etcd;
   std::vector<site_section> sites;

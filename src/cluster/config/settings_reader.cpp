@@ -143,6 +143,10 @@ settings_file parse_settings_file(std::string_view text, const std::filesystem::
     read_section(*sign_in, sign_in_table, "in [sign_in]", file.sign_in);
     top.erase("sign_in");
   }
+  if (const toml::table* key_service = top["key_service"].as_table()) {
+    read_section(*key_service, key_service_table, "in [key_service]", file.key_service);
+    top.erase("key_service");
+  }
   if (const toml::table* geo = top["geo"].as_table()) {
     read_section(*geo, geo_table, "in [geo]", file.geo);
     top.erase("geo");
@@ -151,8 +155,9 @@ settings_file parse_settings_file(std::string_view text, const std::filesystem::
     read_section(*etcd, etcd_settings, "in [etcd]", file.etcd);
     top.erase("etcd");
   }
-  read_section(top, top_settings,
-               "at the top of the file, beside [sign_in], [geo], [etcd], [[site]] and [[node]]", file);
+  read_section(
+      top, top_settings,
+      "at the top of the file, beside [sign_in], [geo], [key_service], [etcd], [[site]] and [[node]]", file);
   check_settings_file(file);
   return file;
 }

@@ -68,6 +68,16 @@ constexpr auto sign_in_table = std::to_array<setting<sign_in_settings>>({
      "What one member may hold at a time in one match, from 1 to 100. A further join ends one."},
 });
 
+constexpr auto key_service_table = std::to_array<setting<key_service_settings>>({
+    {"headers_file", &key_service_settings::headers_file, "path",
+     "Headers for each request to a match's cpix_url, one a line, such as 'Authorization: Bearer abc'."},
+    {"ca_file", &key_service_settings::ca_file, "path",
+     "The authority of that URL's certificate. If empty, the system's."},
+    {"certificate_file", &key_service_settings::certificate_file, "path",
+     "A certificate that origins show to the service."},
+    {"key_file", &key_service_settings::key_file, "path", "The private key of that certificate."},
+});
+
 constexpr auto geo_table = std::to_array<setting<geo_settings>>({
     {"database", &geo_settings::database, "path",
      "A MaxMind DB file of countries or cities, on every edge's host. It is read again when it changes."},

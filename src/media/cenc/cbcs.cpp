@@ -5,7 +5,7 @@
 #include <cstring>
 #include <stdexcept>
 
-#include "util/assert.h"
+#include "media/unsupported.h"
 
 namespace touchline::media::cenc {
 namespace {
@@ -41,7 +41,7 @@ void cbcs_cipher::apply(std::span<char> sample, const subsample_map& map) {
     apply_to_blocks(sample.first(sample.size() / block_bytes * block_bytes));
   }
   for (const auto& [clear_bytes, protected_bytes] : map) {
-    TOUCHLINE_ASSERT(clear_bytes + protected_bytes <= sample.size());
+    require(clear_bytes + protected_bytes <= sample.size(), "its subsamples overrun their sample");
     apply_in_pattern(sample.subspan(clear_bytes, protected_bytes));
     sample = sample.subspan(clear_bytes + protected_bytes);
   }

@@ -151,6 +151,21 @@ std::string encrypt_segment(std::string_view init, std::string_view segment, con
   });
 }
 
+std::string decrypt_segment(std::string_view segment, const cipher_key& secret) {
+  const std::map<std::uint32_t, sample_table> tables = read_tables(segment);
+  std::map<std::uint32_t, std::size_t> samples_read;
+  cbcs_cipher cipher(secret, cbcs_cipher::direction::decrypt);
+  return protect_samples(segment,
+                         [&](std::uint32_t track_id, std::span<char> sample) -> std::optional<subsample_map> {
+                           if (const auto table = tables.find(track_id); table != tables.end()) {
+                             const std::size_t index = samples_read[track_id]++;
+                             require(index < table->second.size(), "its senc box lacks a sample");
+                             cipher.apply(sample, table->second[index]);
+                           }
+                           return std::nullopt;
+                         });
+}
+
 std::string protect_init(std::string_view init, const model::content_key& key) {
   std::string out;
   copy_boxes(out, init, "moov", [&](std::string_view moov) {

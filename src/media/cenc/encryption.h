@@ -37,6 +37,9 @@ class sample_mapper {
 /// encrypted.
 std::string encrypt_segment(std::string_view init, std::string_view segment, const cipher_key& secret);
 
+/// The reverse, by the segment's own tables, which it loses.
+std::string decrypt_segment(std::string_view segment, const cipher_key& secret);
+
 /// The initialisation segment for what is encrypted under that key, with each of its systems' `pssh` boxes.
 std::string protect_init(std::string_view init, const model::content_key& key);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "media/box_writer.h"
+#include "media/fragment_flags.h"
 #include "media/unsupported.h"
 
 namespace touchline::media::cenc {
@@ -61,7 +62,35 @@ void copy_traf(std::string& out, std::string_view traf, std::vector<std::size_t>
   }
 }
 
+void read_senc(std::string_view senc, sample_table& table) {
+  field_reader fields(senc);
+  const bool whole = (fields.u32() & has_subsamples) == 0;
+  const std::uint32_t count = fields.u32();
+  require(table.size() + count <= max_samples, "it has too many samples");
+  for (std::uint32_t index = 0; index < count && !fields.overran(); ++index) {
+    for (subsample& each : table.emplace_back(whole ? 0 : fields.number(2))) {
+      each = {fields.number(2), fields.u32()};
+    }
+  }
+  require(!fields.overran() && fields.rest().empty(),
+          "its samples have IVs of their own, which cbcs does not use");
+}
+
 }  // namespace
+
+std::map<std::uint32_t, sample_table> read_tables(std::string_view segment) {
+  std::map<std::uint32_t, sample_table> tables;
+  while (const auto top = take_box(segment)) {
+    for (std::string_view rest = top->type == "moof" ? top->content : "";
+         const auto child = take_box(rest);) {
+      if (const std::string_view senc = child->type == "traf" ? find_box(child->content, {"senc"}) : "";
+          !senc.empty()) {
+        read_senc(senc, tables[field_reader(find_box(child->content, {"tfhd"})).skip(4).u32()]);
+      }
+    }
+  }
+  return tables;
+}
 
 void append(subsample_map& map, subsample next) {
   if (!map.empty() && map.back().protected_bytes == 0) {

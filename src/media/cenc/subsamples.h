@@ -5,6 +5,8 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstddef>
+#include <cstdint>
+#include <map>
 #include <span>
 #include <string>
 #include <string_view>
@@ -33,6 +35,10 @@ using sample_table = std::vector<subsample_map>;
 
 /// Whether a child of `traf` is one of those that add_tables() writes.
 bool is_table(std::string_view box_type);
+
+/// By track, for all of a segment's fragments. A clear track has none. Throws `unsupported` if samples have
+/// IVs.
+std::map<std::uint32_t, sample_table> read_tables(std::string_view segment);
 
 /// `head` starts with a `moof` box in which every `trun` has an offset that counts from that box. `tables`
 /// has an entry for each `traf`. Throws `unsupported` if a sample has too many subsamples.

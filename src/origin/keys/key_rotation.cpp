@@ -27,7 +27,7 @@ void advance_keys(video_head& head, key_supplier* supplier) {
     keys.set_played_ms(keys.played_ms() + head.previous().duration_ms());
   }
   if (!supplier->can_unwrap(keys.current())) {
-    if (auto replacement = supplier->offer(head.info(), keys.current())) {
+    if (auto replacement = supplier->offer(head.info(), keys.current(), head.next() + 1)) {
       begin_with(keys, *std::move(replacement));
     }
   }
@@ -35,7 +35,7 @@ void advance_keys(video_head& head, key_supplier* supplier) {
   if (period_ms == 0 || keys.has_next()) {
     return;
   }
-  if (auto next = supplier->offer(head.info(), keys.current())) {
+  if (auto next = supplier->offer(head.info(), keys.current(), head.next() + 1)) {
     *keys.mutable_next() = *std::move(next);
     keys.set_announced_ms(keys.played_ms());
     keys.set_due_ms(std::max(period_ms, keys.played_ms() + (period_ms / 2)));

@@ -5,6 +5,7 @@
 #include "origin/ingest/seals/closing.h"
 #include "origin/ingest/seals/seal_draft.h"
 #include "origin/ingest/seals/video_checks.h"
+#include "origin/keys/key_supplier.h"
 #include "overlay/input/catalogue.h"
 #include "overlay/match/match_tracker.h"
 #include "sessions/model/member_layout.h"
@@ -15,6 +16,7 @@ namespace {
 
 /// How long the end waits for an encoder's staged segments to be sealed.
 constexpr millis max_drain_ms = 8000;
+constexpr millis max_key_service_ms = 3000;
 
 std::string describe(const std::string& name) {
   return util::dump({{"match", name}});
@@ -46,7 +48,7 @@ class creation final : public operation {
     if (context().view.map().shards_size() == 0) {
       return;  // members' records are placed by that count for ever
     }
-    if (choices_.has_protection() && !may_use(cluster::feature::protection)) {
+    if (choices_.has_protection() && (!may_use(cluster::feature::protection) || !has_first_key())) {
       return;
     }
     const std::optional<match_id> free = context().feed.free_id();
@@ -71,12 +73,38 @@ class creation final : public operation {
       head.mutable_info()->set_member_shards(layout.member_shards);
     }
     *head.mutable_info()->mutable_choices() = choices_;
+    if (first_key_) {
+      *head.mutable_keys()->mutable_current() = *first_key_;
+    }
     const std::string key = key_of(record::video_head, id);
     commit(id, {.conditions = {{key, 0}}, .puts = {{key, head.SerializeAsString()}}},
            {201, describe(match_name())});
   }
 
+  /// The key service is needed now, so that video never has to wait for it.
+  bool has_first_key() {
+    if (first_key_ || choices_.protection().cpix_url().empty()) {
+      return true;
+    }
+    if (!key_failure_.empty()) {  // the match may exist after all
+      answer_if_fresh(
+          {502,
+           key_failure_ + " The match is not created. Check cpix_url, and [key_service] in the settings."});
+      return false;
+    }
+    model::match_info match;
+    match.set_name(match_name());
+    *match.mutable_choices() = choices_;
+    context().services.content_keys->fetch(match, 0, then([this](fetched_key fetched) {
+                                             first_key_ = std::move(fetched.key);
+                                             key_failure_ = std::move(fetched.failure);
+                                           }));
+    return false;
+  }
+
   model::catalogue choices_;
+  std::optional<model::content_key> first_key_;
+  std::string key_failure_;
 };
 
 class lookup final : public operation {
@@ -226,7 +254,10 @@ class init_change final : public closing {
 }  // namespace
 
 submission create_match(const publish_queue& at, std::string name, model::catalogue choices) {
-  return {std::make_shared<creation>(at.context(), std::move(name), std::move(choices))};
+  const bool needs_service = !choices.protection().cpix_url().empty();
+  submission job{std::make_shared<creation>(at.context(), std::move(name), std::move(choices))};
+  job.timeout_ms += needs_service ? max_key_service_ms : 0;
+  return job;
 }
 
 submission look_up_match(const publish_queue& at, std::string name, freshness needed) {
