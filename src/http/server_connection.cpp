@@ -50,6 +50,9 @@ void server_connection::on_ready(std::uint32_t events) {
     missed_events_ |= events;
     return;
   }
+  if (lend_to_resume(events)) {
+    return;
+  }
   input_seen_ms_.reset();
   if (events != 0 && !std::exchange(is_new_, false)) {
     input_after_ms_ = ready_after_ms();
@@ -57,7 +60,6 @@ void server_connection::on_ready(std::uint32_t events) {
       input_seen_ms_ = readable_by_ms();
     }
   }
-  const std::size_t queued_before = stream_.queued_bytes();
   stream_.notice(events);
   // Closing costs more than serving, and clients who give up do so by the thousand.
   const bool reading = level() == priority::reads || level() == priority::prompt_reads;
@@ -68,7 +70,8 @@ void server_connection::on_ready(std::uint32_t events) {
   }
   in_on_ready_ = true;
   if (level() == priority::writes) {
-    const std::size_t taken = queued_before - std::min(queued_before, stream_.queued_bytes());
+    const std::size_t taken =
+        accounted_queued_bytes_ - std::min(accounted_queued_bytes_, stream_.queued_bytes());
     waiting_since_ms_ = std::min(waiting_since_ms_ + time_earned_ms(taken), server_.owner.running_ms());
   } else if (phase_ == phase::closing) {
     stream_.read(server_.owner.read_buffer());

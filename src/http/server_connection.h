@@ -90,6 +90,9 @@ class server_connection final : public io::watcher,
   /// For write_threads. The first can run on one of them, and the second runs on the loop.
   void write(const output& message);
   void give_back(bool written);
+  /// Likewise, for what was queued while the socket was full.
+  void write_queued();
+  void give_back_resumed(bool written);
 
  private:
   enum class phase : std::uint8_t {
@@ -144,7 +147,9 @@ class server_connection final : public io::watcher,
 
   // server_output.cpp
   [[nodiscard]] std::optional<io::tcp_progress> progress(std::uint64_t serial) const override;
-  [[nodiscard]] bool unwritten(std::uint64_t serial) const override { return serial == writes_ && lent_; }
+  [[nodiscard]] bool unwritten(std::uint64_t serial) const override {
+    return serial == writes_ && lent_ && accounted_queued_bytes_ == 0;
+  }
   [[nodiscard]] std::uint64_t wire_bytes() const override { return stream_.wire_bytes(); }
   void cap_pace(std::optional<double> bytes_per_ms) override;
   /// For a client that has finished sending. One that has left answers the response's first byte with a
@@ -153,6 +158,8 @@ class server_connection final : public io::watcher,
   /// Of a response that is about to be written, the part that has not been.
   std::string_view rest_of(std::string_view head);
   void send(const output& message);
+  /// True if a write thread is to fill the socket, which has room again.
+  bool lend_to_resume(std::uint32_t events);
   void note_written();
   void reset();
 

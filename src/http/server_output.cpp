@@ -1,5 +1,6 @@
 // How a server_connection frames and writes what its exchanges send.
 #include <absl/container/inlined_vector.h>
+#include <sys/epoll.h>
 
 #include "http/refusal.h"
 #include "http/server_connection.h"
@@ -100,6 +101,31 @@ void server_connection::give_back(bool written) {
   }
   stream_.notice(missed);
   note_written();
+}
+
+bool server_connection::lend_to_resume(std::uint32_t events) {
+  if (server_.writers == nullptr || (events & (EPOLLOUT | EPOLLERR | EPOLLHUP)) != EPOLLOUT ||
+      (phase_ != phase::idle && phase_ != phase::responding) || stream_.queued_bytes() == 0) {
+    return false;
+  }
+  lent_ = true;
+  missed_events_ = events & ~std::uint32_t{EPOLLOUT};
+  server_.writers->resume(*this, stream_.queued_bytes());
+  return true;
+}
+
+void server_connection::write_queued() {
+  stream_.notice(EPOLLOUT);
+}
+
+void server_connection::give_back_resumed(bool written) {
+  lent_ = false;
+  const std::uint32_t missed = std::exchange(missed_events_, 0);
+  if (phase_ == phase::closing) {
+    reset();
+  } else {
+    on_ready(written ? missed : missed | EPOLLOUT);
+  }
 }
 
 void server_connection::note_written() {

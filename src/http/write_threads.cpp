@@ -10,6 +10,8 @@ namespace {
 constexpr std::size_t responses_per_batch = 64;
 /// A few large responses are worth a thread too, and the last of a batch waits for all the others.
 constexpr std::size_t bytes_per_batch = std::size_t{2} << 20;
+/// It takes several times as long to write as a thread does to wake.
+constexpr std::size_t bytes_worth_a_thread = std::size_t{128} << 10;
 constexpr std::size_t max_batches_per_thread = 16;
 constexpr millis max_queued_ms = 400;
 
@@ -18,9 +20,10 @@ constexpr millis max_queued_ms = 400;
 struct write_threads::batch {
   struct entry {
     server_connection* to;
-    std::size_t own_bytes;
-    std::size_t shared_buffers;
-    std::size_t suffix_bytes;
+    std::size_t own_bytes = 0;
+    std::size_t shared_buffers = 0;
+    std::size_t suffix_bytes = 0;
+    bool resumes = false;
   };
 
   void write(const io::loop& clock) {
@@ -28,6 +31,10 @@ struct write_threads::batch {
     buffer_chain shared = buffers;
     for (; sent < entries.size() && clock.now_ms() - begun_ms < max_queued_ms; ++sent) {
       const entry& next = entries[sent];
+      if (next.resumes) {
+        next.to->write_queued();
+        continue;
+      }
       next.to->write({.prefix = own.substr(0, next.own_bytes),
                       .chain = shared.first(next.shared_buffers),
                       .suffix = own.substr(next.own_bytes, next.suffix_bytes)});
@@ -38,7 +45,11 @@ struct write_threads::batch {
 
   void report() const {
     for (std::size_t i = 0; i < entries.size(); ++i) {
-      entries[i].to->give_back(i < sent);
+      if (entries[i].resumes) {
+        entries[i].to->give_back_resumed(i < sent);
+      } else {
+        entries[i].to->give_back(i < sent);
+      }
     }
   }
 
@@ -50,19 +61,35 @@ struct write_threads::batch {
   std::size_t sent = 0;
 };
 
-void write_threads::submit(server_connection& to, const output& message) {
+write_threads::batch& write_threads::filling() {
   if (!filling_) {
     filling_ = std::make_shared<batch>(batch{.begun_ms = loop_.now_ms()});
     filling_->entries.reserve(responses_per_batch);
     filling_->buffers.reserve(responses_per_batch);
     loop_.peer_poller().revisit(*this);
   }
-  filling_->bytes.append(message.prefix).append(message.body).append(message.suffix);
-  filling_->buffers.insert(filling_->buffers.end(), message.tail.begin(), message.tail.end());
-  filling_->buffers.insert(filling_->buffers.end(), message.chain.begin(), message.chain.end());
-  filling_->entries.push_back({&to, message.prefix.size() + message.body.size(),
-                               message.tail.size() + message.chain.size(), message.suffix.size()});
-  filling_->body_bytes += message.size();
+  return *filling_;
+}
+
+void write_threads::submit(server_connection& to, const output& message) {
+  batch& next = filling();
+  next.bytes.append(message.prefix).append(message.body).append(message.suffix);
+  next.buffers.insert(next.buffers.end(), message.tail.begin(), message.tail.end());
+  next.buffers.insert(next.buffers.end(), message.chain.begin(), message.chain.end());
+  next.entries.push_back({&to, message.prefix.size() + message.body.size(),
+                          message.tail.size() + message.chain.size(), message.suffix.size()});
+  next.body_bytes += message.size();
+  hand_off_if_full();
+}
+
+void write_threads::resume(server_connection& which, std::size_t queued_bytes) {
+  batch& next = filling();
+  next.entries.push_back({.to = &which, .resumes = true});
+  next.body_bytes += queued_bytes;
+  hand_off_if_full();
+}
+
+void write_threads::hand_off_if_full() {
   if (filling_->entries.size() == responses_per_batch || filling_->body_bytes >= bytes_per_batch) {
     hand_off();
   }
@@ -73,8 +100,9 @@ bool write_threads::saturated() const {
 }
 
 void write_threads::on_ready(std::uint32_t /*events*/) {
-  // A few responses are not worth waking a thread for.
-  if (const auto rest = std::exchange(filling_, nullptr)) {
+  if (filling_ && filling_->body_bytes >= bytes_worth_a_thread) {
+    hand_off();
+  } else if (const auto rest = std::exchange(filling_, nullptr)) {
     rest->write(loop_);
     rest->report();
   }

@@ -1,5 +1,6 @@
 // Spreads a burst of responses over several cores. Nearly all the cost of a response is its system call (and
-// its encryption), so that is all that leaves the loop.
+// its encryption), so that is all that leaves the loop. On a real line most of a large response is written
+// later, each time that its socket has room, and that leaves the loop too.
 //
 // - From submit() until give_back(), the loop does not touch the connection's stream.
 // - What a response says was checked when it was submitted. One that then waits too long, because the process
@@ -36,12 +37,16 @@ class write_threads final : public io::watcher {
   write_threads(io::loop& owner, std::size_t threads) : loop_(owner), threads_(threads) {}
 
   void submit(server_connection& to, const output& message);
+  /// For a connection whose socket has room again for some of the `queued_bytes`.
+  void resume(server_connection& which, std::size_t queued_bytes);
   /// Whether every thread has enough queued to keep it busy.
   [[nodiscard]] bool saturated() const;
 
  private:
   struct batch;
 
+  batch& filling();
+  void hand_off_if_full();
   void on_ready(std::uint32_t events) override;
   void hand_off();
 

@@ -13,7 +13,7 @@
 namespace touchline::io {
 namespace {
 
-constexpr std::size_t max_gathered_pieces = 32;
+constexpr std::size_t max_gathered_pieces = 64;
 constexpr std::uint32_t hang_up_events = EPOLLRDHUP | EPOLLHUP | EPOLLERR;
 
 /// True if any of them has a memory file.

@@ -5,6 +5,9 @@
 
 #include <algorithm>
 #include <array>
+#include <vector>
+
+#include "io/send_room.h"
 
 namespace touchline::io {
 namespace {
@@ -12,7 +15,16 @@ namespace {
 /// Queued bytes start to leave once there are this many, without waiting for flush().
 constexpr std::size_t eager_flush_bytes = std::size_t{128} << 10;
 constexpr std::size_t max_read_bytes = std::size_t{256} << 10;
-constexpr std::size_t max_sealed_pieces = 32;
+constexpr std::size_t max_sealed_pieces = 64;
+/// For a socket that has room for it. More would not stay in the processor's cache until the kernel copies
+/// it.
+constexpr std::size_t largest_batch_bytes = std::size_t{256} << 10;
+
+/// Whole records that the socket will take, and at least one: only a refusal makes the kernel report room.
+std::size_t batch_bytes_for(int fd) {
+  const std::size_t records = std::min(send_room(fd), largest_batch_bytes) / max_record_content_bytes;
+  return std::max<std::size_t>(records, 1) * max_record_content_bytes;
+}
 
 std::string_view describe(record_reader::ending why) {
   const int number = static_cast<int>(why.alert);
@@ -238,11 +250,13 @@ std::size_t stream::tls_layer::seal(std::span<const iovec> pieces, bool more_fol
   for (const iovec& piece : pieces) {
     offered += piece.iov_len;
   }
-  const std::size_t taken = std::min(offered, batch_bytes);
-  std::array<char, record_writer::max_sealed_bytes(batch_bytes)> room;
+  const bool can_send = owner_.wire_.empty() && owner_.status_.writable && !owner_.status_.write_closed;
+  const bool is_large = can_send && offered > batch_bytes;
+  const std::size_t taken = std::min(offered, is_large ? batch_bytes_for(owner_.fd()) : batch_bytes);
+  thread_local std::vector<char> room(record_writer::max_sealed_bytes(largest_batch_bytes));
   std::string_view sealed = records_->writer.seal(pieces, taken, room.data());
   forget_outdated_secrets();
-  if (!sealed.empty() && owner_.wire_.empty() && owner_.status_.writable && !owner_.status_.write_closed) {
+  if (!sealed.empty() && can_send) {
     std::array whole{to_iovec(sealed)};
     sealed.remove_prefix(owner_.transmit(whole, more_follows || taken < offered ? MSG_MORE : 0));
   }

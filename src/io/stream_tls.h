@@ -13,7 +13,8 @@ namespace touchline::io {
 
 class stream::tls_layer {
  public:
-  /// Of queued bytes, this many are encrypted at a time. So it is also what a slow reader holds in memory.
+  /// This many bytes are encrypted without asking whether the socket has room for them. So it is also the
+  /// most that a slow reader holds in memory.
   static constexpr std::size_t batch_bytes = std::size_t{64} << 10;
   static constexpr std::size_t max_batch_ciphertext_bytes = batch_bytes + 1024;
 

@@ -203,8 +203,8 @@ TEST_P(streamed_body, many_at_once_keep_their_own_bytes_in_order) {
     }));
     for (std::size_t i = 0; i < sent.size(); ++i) {
       const std::string own = fmt::format("viewer {} part {}", i, part);
-      downloads[i].source->next(events).write({.body = own, .chain = chain, .last = part == 3});
-      sent[i] += own + *chain[0];
+      downloads[i].source->next(events).write({.body = own, .chain = chain, .after = own, .last = part == 3});
+      sent[i].append(own).append(*chain[0]).append(own);
     }
   }
   for (std::size_t i = 0; i < sent.size(); ++i) {
