@@ -85,6 +85,8 @@ class pixel_source final : public prepared_source {
                                            {band_column::sponsor, band_part::whole, {}, true}});
   }
 
+  [[nodiscard]] bool only_joins() const override { return base_.pictures_with_bands() == 0; }
+
  private:
   struct band {
     std::shared_ptr<const pixels::encoded_band> encoded;  // held so that the next segment finds it

@@ -43,7 +43,8 @@ bool render_cache::get(const object_key& key, waiter who, bool over_quota, milli
     wanted.given_up = wanted.given_up && wanted.due.kind == urgency::live;
   }
   if (wanted.given_up || from.now == source::state::unavailable ||
-      (wanted.due.kind == urgency::old && viewers_.overloaded())) {
+      (wanted.due.kind == urgency::old && viewers_.overloaded() &&
+       !(from.prepared && from.prepared->only_joins()))) {
     deliver_plain(key, from, {who});
     return false;
   }
@@ -72,6 +73,12 @@ bool render_cache::get_plain(const object_key& key, waiter who) {
 }
 
 void render_cache::give_up(const object_key& key) {
+  if (!join(key)) {
+    send_plain_instead(key);
+  }
+}
+
+void render_cache::send_plain_instead(const object_key& key) {
   object* wanted = store_.find(key);
   if (wanted == nullptr || !wanted->body.empty()) {
     return;
@@ -242,6 +249,9 @@ void render_cache::route(routing which) {
       }
     }
   }
+  for (const object_key& key : std::exchange(to_join_, {})) {
+    join(key);
+  }
   channel_.flush();
   scheduler_.dispatch();
   review_soon();
@@ -269,6 +279,9 @@ void render_cache::render_here(const object_key& key, const source& from, object
   wanted.render_here = true;
   if (!from.arrived()) {
     render_parts(key, wanted);
+  } else if (from.prepared && from.prepared->only_joins()) {
+    to_join_.push_back(key);
+    route_soon();
   } else if (from.prepared && (!wanted.job || scheduler_.cancel(*wanted.job))) {
     const deadline due{wanted.due.at_ms - tune::transfer_ms(), wanted.due.kind};
     wanted.job = scheduler_.submit({key, from.prepared}, due, wanted.viewers + wanted.peer_viewers);
@@ -294,7 +307,7 @@ void render_cache::on_rendered(const object_key& key, buffer_chain body) {
   wanted->peer_viewers = 0;
   wanted->render_here = false;
   if (!wanted->upstream) {
-    give_up(key);
+    send_plain_instead(key);
   }
 }
 

@@ -92,6 +92,7 @@ class render_cache final : peer_channel::receiver {
   void on_rendered(const object_key& key, buffer_chain body);
   void complete(const object_key& key, object& wanted, buffer_chain body, bool rendered_here);
   void deliver_plain(const object_key& key, source& from, absl::InlinedVector<waiter, 2> waiters);
+  void send_plain_instead(const object_key& key);
   void leave_burst(object& wanted);
   void cancel_if_unwanted(object& wanted);
 
@@ -99,6 +100,8 @@ class render_cache final : peer_channel::receiver {
   void render_parts(const object_key& whole, object& wanted);
   void part_arrived(const source_key& whole, source& from);
   void cancel_parts(const object_key& whole, object& wanted);
+  /// Renders the object on the spot. False unless its source only joins buffers.
+  bool join(const object_key& key);
   void drop_part(const source_key& key, source& from);
 
   // render_cache_peers.cpp: serving site peers, and watching over what has been asked of them.
@@ -143,6 +146,7 @@ class render_cache final : peer_channel::receiver {
   /// The size of each track's last source, which predicts that of its objects.
   absl::flat_hash_map<std::pair<match_id, std::uint16_t>, std::size_t> source_bytes_;
 
+  std::vector<object_key> to_join_;  // once nothing is walking over the objects
   std::uint32_t burst_objects_ = 0;
   std::uint64_t burst_objects_total_ = 0;
   util::timer route_ahead_timer_;

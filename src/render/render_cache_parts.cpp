@@ -2,6 +2,7 @@
 // it comes. The compositor keeps what it needs of that, so the last part is all that is left for the burst.
 // Nothing depends on this work: the whole segment's job does whatever part of it is missing.
 #include "render/render_cache.h"
+#include "util/log.h"
 
 namespace touchline::render {
 
@@ -10,7 +11,9 @@ void render_cache::render_parts(const object_key& whole, object& wanted) {
   if (whole.source.part != 0 || whole.source.sequence != match.next()) {
     return;
   }
-  while (wanted.parts_queued < match.open_parts()) {
+  // Spliced bands are all drawn for the first part.
+  const int parts = spliced(whole.source) ? std::min(match.open_parts(), 1) : match.open_parts();
+  while (wanted.parts_queued < parts) {
     object_key key = whole;
     key.source.part = ++wanted.parts_queued;
     source& from = open_source(key.source);
@@ -39,6 +42,21 @@ void render_cache::cancel_parts(const object_key& whole, object& wanted) {
       cancel_if_unwanted(*part);
     }
   }
+}
+
+bool render_cache::join(const object_key& key) {
+  const source* from = store_.find(key.source);
+  object* wanted = store_.find(key);
+  if (wanted == nullptr || !wanted->body.empty() || !from->prepared || !from->prepared->only_joins()) {
+    return false;
+  }
+  try {
+    complete(key, *wanted, from->prepared->render(key.variant), true);
+  } catch (const std::exception& failure) {
+    log::error("a composite failed, so its viewers get plain", {{"cause", failure.what()}});
+    on_rendered(key, {});
+  }
+  return true;
 }
 
 /// It was requested ahead and will never come. Every machine learns that from the seal, so no peer is told.

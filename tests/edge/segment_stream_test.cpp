@@ -79,6 +79,7 @@ class streaming_client final : public http::responder, http::body_writer::target
 struct streaming : ::testing::Test {
   streaming() {
     match.info.mutable_choices()->set_pixels(true);
+    edge.compositor.later_parts_only_join = true;
     close_with(3);
     edge.core.context().placement.join(1, nth(0),
                                        [this](const auto& place) { session = place.value().session; });
@@ -177,6 +178,17 @@ TEST_F(streaming, two_sponsors_earn_nothing) {
   ASSERT_TRUE(client.whole);
   EXPECT_THAT(client.last_box, ::testing::AllOf(HasSubstr("sponsor1"), Not(HasSubstr("receipt"))));
   EXPECT_FALSE(client.on_delivered);
+}
+
+TEST_F(streaming, a_part_that_only_repeats_its_bands_is_never_plain) {
+  add_part();
+  get();
+  edge.compositor.cost_ms = 5000;
+  add_part();
+  close_with(3);
+  net.run_s(3);
+  EXPECT_THAT(client.labels, ElementsAre("1 in 0 for 0", "1 in 0 for 0", "1 in 0 for 0"));
+  EXPECT_THAT(client.last_box, HasSubstr("receipt"));
 }
 
 TEST_F(streaming, no_part_shows_choices_without_a_lease) {

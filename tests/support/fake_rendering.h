@@ -141,13 +141,18 @@ class fake_compositor final : public render::compositor {
   }
 
   double cost_ms = 0.005;
+  bool later_parts_only_join = false;  // as with bands
   std::set<combination> failing;
   std::uint64_t rendered = 0;
 
  private:
   struct source final : render::prepared_source {
     source(fake_compositor& by, const render::source_key& key, shared_bytes bytes)
-        : owner(by), number(key.sequence), suffix(key.redraws ? " redrawn" : ""), base(std::move(bytes)) {}
+        : owner(by),
+          number(key.sequence),
+          suffix(key.redraws ? " redrawn" : ""),
+          base(std::move(bytes)),
+          joins(by.later_parts_only_join && key.part > 1 && !key.redraws) {}
 
     [[nodiscard]] render::buffer_chain render(combination variant) const override {
       ++owner.rendered;
@@ -157,11 +162,13 @@ class fake_compositor final : public render::compositor {
       return {share(label(number, variant) + suffix), base};
     }
     [[nodiscard]] render::buffer_chain plain() const override { return {share("plain" + suffix), base}; }
+    [[nodiscard]] bool only_joins() const override { return joins; }
 
     fake_compositor& owner;
     segment_number number;
     std::string suffix;
     shared_bytes base;
+    bool joins;
   };
 
   double free_ms_ = 0;
