@@ -273,7 +273,7 @@ std::optional<std::vector<int>> parse_cores(const std::string& text) {
 }
 
 std::size_t workers_needed(const scenario& settings, std::size_t cores, std::size_t files_per_process) {
-  constexpr std::size_t prompt_viewers = 2000;
+  const std::size_t prompt_viewers = settings.ladder.rungs.empty() ? 2000 : 500;
   // For each viewer, with its standby and its commentary.
   const std::size_t connections = (settings.network.https ? 2 : 1) + (settings.ladder.rungs.empty() ? 0 : 1);
   // The other files are for preference changes, posted receipts and failovers.
