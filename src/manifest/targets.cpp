@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "model/tracks.h"
 
@@ -52,7 +53,10 @@ millis usual_segment_ms(const feed::match& match) {
 
 bool is_low_latency(const feed::match& match) {
   const model::seal& newest = match.newest_seal();
-  return !newest.parts().empty() && !newest.init_hash().empty() && parts_fit_target(newest) &&
+  // Real video fixes the part target, unless its encoder asks for whole playlists. Stand-in bytes never do.
+  const bool is_stand_in = std::cmp_equal(newest.media_time(), newest.time_ms());
+  return (newest.part_target_ms() != 0 || is_stand_in) && !newest.parts().empty() &&
+         !newest.init_hash().empty() && parts_fit_target(newest) &&
          (match.open_parts() == 0 || parts_fit_target(match.open->sealed));
 }
 

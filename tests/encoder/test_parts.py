@@ -62,6 +62,14 @@ class Parts(PatientCase):
                 self.assertEqual(b"".join(parts), b"".join(segments))
                 self.assertEqual(len(streams_of(init + b"".join(parts))), 1)
 
+    def test_whole_playlists_list_no_parts_and_the_parts_are_still_served(self) -> None:
+        source = self.make("short.ts", "-f lavfi -i testsrc2=size=320x180:rate=25 -t 4 -pix_fmt yuv420p")
+        self.expect_exit(self.ingest(source, "--end", f"--parts={PARTS}", "--whole-playlists"), 0)
+        playlist, _, segments = self.download(f"{self.session}/live.m3u8")
+        self.assertNotIn("PART", playlist)
+        self.assertEqual(len(segments), 2)
+        self.assertTrue(self.get(f"{self.session}/1.m4s?part={PARTS - 1}"))
+
     def publish_dash(self, options: str, seconds: int = 10) -> Camera:
         header = f"Authorization: Bearer {self.rig.cluster.publisher_token}\r\nTouchline-Parts: {PARTS}\r\n"
         return Camera(

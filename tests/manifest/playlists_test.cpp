@@ -238,6 +238,9 @@ TEST(playlists, each_track_of_a_multiplex_lists_its_parts_and_reports_on_the_oth
       (*part.mutable_durations_us())[id] = id < 3 ? 400'000 : 405'333;
     }
   }
+  EXPECT_THAT(live_playlist(match), ::testing::Not(HasSubstr("PART")))
+      << "its encoder asked for whole playlists";
+  sealed.set_part_target_ms(choose_part_target_ms(sealed));
   auto open = std::make_shared<feed::held_seal>(*match.seals.back());
   open->sealed.set_number(1);
   match.open = open;

@@ -27,8 +27,9 @@ struct ladder_options {
   std::vector<rung> rungs;             // empty: the source's size, up to 1080, and two or three below it
   std::vector<std::string> languages;  // of the audio streams in order, in place of the source's own
   double segment_s = 2;
-  bool pixels = false;  // the rungs must be able to take bands
-  int parts = 1;        // of each segment
+  bool pixels = false;           // the rungs must be able to take bands
+  int parts = 1;                 // of each segment
+  bool whole_playlists = false;  // stock players are not to be shown the parts
 };
 
 /// For viewers' playlists: two segments, or one and 4 s if that is less. Many players start three target
@@ -44,7 +45,9 @@ struct ladder {
   std::int64_t segment_frames = 0;
   bool pixels = false;
   std::int64_t part_frames = 0;  // of all but a segment's last part; 0 for whole segments
+  bool whole_playlists = false;
 
+  [[nodiscard]] bool is_low_latency() const { return in_parts() && !whole_playlists; }
   [[nodiscard]] bool in_parts() const { return part_frames != 0; }
   /// To declare for a segment of this length. One part would make it a whole segment.
   [[nodiscard]] std::int64_t parts_in(std::int64_t frames) const {

@@ -24,6 +24,7 @@ std::string to_argument(const transcoding_job& job) {
   message.set_segment_s(job.ladder.segment_s);
   message.set_pixels(job.ladder.pixels);
   message.set_parts(job.ladder.parts);
+  message.set_whole_playlists(job.ladder.whole_playlists);
   if (job.delay_ms) {
     message.set_delay_ms(*job.delay_ms);
   }
@@ -41,7 +42,8 @@ transcoding_job from_argument(std::string_view argument) {
                       .ladder = {.languages = {message.languages().begin(), message.languages().end()},
                                  .segment_s = message.segment_s(),
                                  .pixels = message.pixels(),
-                                 .parts = message.parts()},
+                                 .parts = message.parts(),
+                                 .whole_playlists = message.whole_playlists()},
                       .delay_ms = message.has_delay_ms() ? std::optional(message.delay_ms()) : std::nullopt};
   for (const wire::job::rung& each : message.rungs()) {
     job.ladder.rungs.push_back({each.height(), each.kbit_s()});

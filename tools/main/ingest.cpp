@@ -103,9 +103,12 @@ action declare(CLI::App& app) {
   app.add_option("--segment-seconds", options->ladder.segment_s, "The length of a segment")
       ->capture_default_str()
       ->check(CLI::Range(1.0, 6.0));
-  app.add_option("--parts", options->ladder.parts,
-                 "Send each segment in this many parts, for low-latency HLS: 5")
-      ->check(CLI::Range(1, max_parts));
+  auto* parts = app.add_option("--parts", options->ladder.parts,
+                               "Send each segment in this many parts, for low-latency HLS: 5")
+                    ->check(CLI::Range(1, max_parts));
+  app.add_flag("--whole-playlists", options->ladder.whole_playlists,
+               "With --parts, list only whole segments, so that every stock player plays as without them")
+      ->needs(parts);
   app.add_option("--languages", options->ladder.languages,
                  "Of the input's audio streams, in order: en,es. Further streams are left out")
       ->delimiter(',')

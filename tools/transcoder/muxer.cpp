@@ -43,7 +43,7 @@ void muxer::add_rung(const rung& which, const AVFrame& first) {
     if (name == "c") {
       encoder = make_encoder(value);
     } else {
-      options.set(name, plan_.in_parts() && name == "x264-params" ? value + no_lookahead : value);
+      options.set(name, plan_.is_low_latency() && name == "x264-params" ? value + no_lookahead : value);
     }
   }
   encoder->width = first.width;
@@ -129,7 +129,8 @@ void muxer::cut(std::int64_t end_frame, bool is_last) {
     hls_file file{.name = segment_name(plan_, track, segment.index),
                   .bytes = writers_[track].cut(end_frame, encoders_.front()->time_base),
                   .headers = plan_.in_parts()
-                                 ? fmt::format("Touchline-Parts: {}\r\n", plan_.parts_in(segment.frames))
+                                 ? fmt::format("Touchline-Parts: {}\r\n{}", plan_.parts_in(segment.frames),
+                                               plan_.whole_playlists ? "Touchline-Playlists: whole\r\n" : "")
                                  : "",
                   .continues = !starts,
                   .unfinished = !ends};

@@ -41,7 +41,9 @@ void log_plan(const ladder& plan) {
 }
 
 int decoder_threads(const transcoding_job& job, frame_rate rate) {
-  const double frames = rate.value() * (job.ladder.parts > 1 ? max_decoding_in_parts_s : max_decoding_s);
+  const double frames =
+      rate.value() *
+      (job.ladder.parts > 1 && !job.ladder.whole_playlists ? max_decoding_in_parts_s : max_decoding_s);
   return std::clamp(static_cast<int>(std::lround(frames)), 1, 16);
 }
 
