@@ -12,7 +12,9 @@
 #include "edge/routes/match_lookup.h"
 #include "edge/routes/router.h"
 #include "feed/subscriber/edge_feed.h"
+#include "io/network_card.h"
 #include "io/processor_time.h"
+#include "io/socket.h"
 #include "render/match_compositor.h"
 #include "render/thread_executor.h"
 #include "sessions/edge_metrics.h"
@@ -48,10 +50,19 @@ http::http_server_options server_options(const cluster::node_settings& settings,
           .time_ms = [&time] { return time.now_ms(); }};
 }
 
+link_rates rates_of(const cluster::node_settings& settings) {
+  const std::string host =
+      io::split_endpoint(settings.roster.nodes(static_cast<int>(settings.self)).peer_address()).host;
+  return {.own_mbit_s = settings.link_mbit_s,
+          .site_mbit_s = settings.site_link_mbit_s,
+          .card_mbit_s = io::card_mbit_s(host).value_or(0) / settings.edges_on_host};
+}
+
 class node final : viewer_link {
  public:
   explicit node(const cluster::node_context& context)
-      : server_(context.loop, server_options(context.settings, context.time),
+      : rates_(rates_of(context.settings)),
+        server_(context.loop, server_options(context.settings, context.time),
                 [this](const http::request& request, http::response_handle reply) {
                   if (refuse_what_keys_decide(request, reply)) {
                     return;
@@ -128,6 +139,8 @@ class node final : viewer_link {
   [[nodiscard]] bool writers_busy() const override { return server_.writers_busy(); }
   http::send_window& window() override { return server_.window(); }
   [[nodiscard]] millis accept_wait_ms() const override { return server_.accept_wait_ms(); }
+  [[nodiscard]] link_rates rates() const override { return rates_; }
+  [[nodiscard]] io::class_times times_by_class() const override { return io::thread_times_by_class(); }
   [[nodiscard]] double processor_ms() const override { return io::thread_cpu_ms(); }
   [[nodiscard]] std::uint64_t connections_accepted() const override { return server_.connections_accepted(); }
 
@@ -211,6 +224,7 @@ class node final : viewer_link {
   }
 
   millis feed_lag_ms_ = 0;
+  link_rates rates_;
   http::http_server server_;  // first, so that it outlives every response handle
   std::unique_ptr<feed::edge_feed> feed_;
   std::unique_ptr<sessions::edge_sessions> session_store_;

@@ -38,9 +38,14 @@ std::size_t flight_bytes(std::size_t bytes, const io::tcp_progress& path) {
 }  // namespace
 
 send_window::send_window(util::scheduler& clock, std::uint32_t max_mbit_s)
-    : clock_(clock),
-      timer_(clock, util::priority::writes),
-      least_ms_per_byte_(max_mbit_s == 0 ? 0 : 1 / (max_mbit_s * 125.0)) {}
+    : clock_(clock), timer_(clock, util::priority::writes), max_mbit_s_(max_mbit_s) {
+  set_link_rate(0);
+}
+
+void send_window::set_link_rate(double mbit_s) {
+  const auto ms_per_byte_at = [](double rate) { return rate == 0 ? 0 : 1 / (rate * 125); };
+  least_ms_per_byte_ = std::max(ms_per_byte_at(max_mbit_s_), ms_per_byte_at(mbit_s));
+}
 
 void send_window::expect(std::size_t clients, double bytes_each, millis period_ms, millis answer_ms) {
   model_.expect(clients, bytes_each, period_ms);

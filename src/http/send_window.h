@@ -58,6 +58,8 @@ class send_window {
   /// `max_mbit_s` caps the pace, unless it is 0.
   explicit send_window(util::scheduler& clock, std::uint32_t max_mbit_s = 0);
 
+  /// Caps the pace as well, unless it is 0.
+  void set_link_rate(double mbit_s);
   /// Call it before a response, or a piece of one, is written.
   void sending(connection& to, std::uint64_t serial, std::size_t bytes, traffic_class traffic,
                std::uint32_t viewer = 0);
@@ -137,7 +139,8 @@ class send_window {
 
   util::scheduler& clock_;
   util::timer timer_;
-  double least_ms_per_byte_;
+  double max_mbit_s_;
+  double least_ms_per_byte_ = 0;
   link_model model_;
   link_stats stats_;
   std::vector<probe> probes_;

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "io/poller.h"
+#include "io/processor_time.h"
 #include "io/timer_queue.h"
 #include "util/lag_meter.h"
 #include "util/running_clock.h"
@@ -233,6 +234,7 @@ void loop::state::run_slice(priority level) {
   const std::uint64_t max_added = timers.added();
   const std::int64_t end_us = charged_until_us + util::priority_arbiter::slice_us;
   lags[index_of(level)].record(now_ms, now_ms - first_due_ms(level));
+  const double began_cpu_ms = thread_cpu_ms();
   for (int calls = 0; calls < max_calls_per_slice && !is_paused(level); ++calls) {
     const auto task = timers.take_due(level, now_ms, max_added);
     if (task) {
@@ -242,7 +244,12 @@ void loop::state::run_slice(priority level) {
       break;
     }
   }
+  class_time& spent = thread_times_by_class()[index_of(level)];
+  spent.processor_ms += thread_cpu_ms() - began_cpu_ms;
+  const std::int64_t began_us = charged_until_us;
   charge(level);
+  spent.elapsed_ms += std::min<double>(static_cast<double>(charged_until_us - began_us) / 1000,
+                                       util::running_clock::max_turn_ms);
 }
 
 int loop::state::run_turn() {

@@ -169,6 +169,8 @@ void declare_new_cluster_options(CLI::App& app, init_options& options, CLI::Opti
            app.add_option("--etcd", file.etcd.endpoints, "URLs of an existing etcd")->delimiter(','),
            app.add_option("--capacity", file.capacity, "Viewers that one edge admits (what its cores allow)"),
            app.add_option("--threads", file.threads, "Threads of one edge (its share of the host's cores)"),
+           app.add_option("--link-mbit-s", file.link_mbit_s,
+                          "What one edge's link carries to viewers (it reads its card, and estimates)"),
            app.add_option("--burst-mbit-s", file.burst_mbit_s,
                           "Caps the pace of an edge's responses (it finds its own)"),
            app.add_option(

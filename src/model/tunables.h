@@ -143,29 +143,20 @@ inline duration plain_only_above_ms(
 inline ratio saturated_above(
     {"saturated_above", 0.9, "of the time", 0.1, 2,
      "A loop that has been busier than this for a segment period is not catching up."});
-inline duration arrivals_ms({"arrivals_ms", 12, "ms", 1, 10'000,
-                             "Joins wait while writing to those who have joined, and not yet asked for a "
-                             "segment, would take longer. Each costs about thirty writes."});
-inline duration accept_backlog_ms({"accept_backlog_ms", 100, "ms", 1, 10'000,
-                                   "An overloaded machine lets as many connections wait to be accepted as it "
-                                   "can write to in this time. Each costs about five writes."});
 inline duration join_wait_ms(
     {"join_wait_ms", 500, "ms", 50, 10'000,
-     "A join is refused once it has waited this long for the loop to have nothing else to do."});
+     "A join is refused once it has waited this long, beyond a burst, for the loop to have time."});
 inline ratio viewers_per_core({"viewers_per_core", 4000, "viewers", 100, 1e6,
                                "The capacity of a machine that has no such setting."});
 inline duration late_above_ms(
     {"late_above_ms", on_time_ms, "ms", 50, 2000,
      "Three windows this late lower the load bound. It aims at 5/6 of this, rises again under 2/3, and a "
      "machine takes others' viewers up to 9/10."});
-inline duration max_write_ms({"max_write_ms", segment_period_ms / 2.0, "ms", 100, 2000,
-                              "The join limit is the viewers that can be written to in this time."});
 inline ratio max_link_fill(
     {"max_link_fill", 0.92, "of the link", 0.1, 1,
      "Joins stop where the link would be this full once the sites that may be lost have been."});
-inline ratio max_loop_fill(
-    {"max_loop_fill", 0.7, "of the time", 0.1, 10,
-     "The same for the event loop. The rest is for the connections and hedges of those who are displaced."});
+inline ratio max_loop_fill({"max_loop_fill", 0.7, "of the time", 0.1, 10,
+                            "The same for the event loop. The rest is for hedges, catching up and joins."});
 inline ratio lower_rendition_above({"lower_rendition_above", 0.85, "of the link", 0.1, 10,
                                     "A ladder's top rung is withdrawn when the link is this full."});
 inline ratio raise_rendition_below({"raise_rendition_below", 0.75, "of the link", 0.05, 10,

@@ -91,7 +91,7 @@ load admission_controller::own_places() const {
   return {.viewers = viewers,
           .bound = bound,
           .machines = 1,
-          .room = {roomy, under(bound), slots, slots},
+          .room = {roomy, under(bound), slots, slots, under(limit_with_reserve())},
           .link_room = machine_.link_room()};
 }
 

@@ -20,12 +20,15 @@ bool in_service(const cluster::map_view& map, node_id machine) {
   return map.node(machine).state() == cluster::active;
 }
 
-/// Two different sites, of which one is the nearest to the other.
-bool are_neighbours(const cluster::cluster_map& map, site_id one, site_id other) {
-  return cluster::sites_near(map, one).front() == other || cluster::sites_near(map, other).front() == one;
-}
-
 }  // namespace
+
+site_id site_neighbours::nearest_to(site_id site) const {
+  const auto [known, added] = nearest_.try_emplace(site);
+  if (added) {
+    known->second = cluster::sites_near(map_, site).front();
+  }
+  return known->second;
+}
 
 const cluster::shard_entry* shard_of(const cluster::map_view& map, const session_id& session) {
   const auto& shards = map.map().shards();
@@ -50,7 +53,7 @@ std::vector<node_id> route_of(const cluster::map_view& map, const session_id& se
 }
 
 std::vector<node_id> route_for_player(const cluster::map_view& map, const session_id& session,
-                                      node_id machine) {
+                                      node_id machine, const site_neighbours& neighbours) {
   std::vector<node_id> route = route_of(map, session, machine);
   if (route.size() < replicas_for_two_losses) {
     return route;
@@ -58,7 +61,7 @@ std::vector<node_id> route_for_player(const cluster::map_view& map, const sessio
   const site_id own = map.node(machine).site();
   const auto apart = std::find_if(route.begin() + 1, route.end(), [&](node_id replica) {
     const site_id site = map.node(replica).site();
-    return in_service(map, replica) && site != own && !are_neighbours(map.map(), own, site);
+    return in_service(map, replica) && site != own && !neighbours.are_neighbours(own, site);
   });
   if (apart != route.end()) {
     std::rotate(route.begin() + 1, apart, apart + 1);

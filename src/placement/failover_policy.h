@@ -21,10 +21,27 @@ const cluster::shard_entry* shard_of(const cluster::map_view& map, const session
 /// The machine, then the session's other replicas: those in other sites first, and those out of service last.
 std::vector<node_id> route_of(const cluster::map_view& map, const session_id& session, node_id machine);
 
+/// Remembers each site's nearest, for as long as that map stays as it is.
+class site_neighbours {
+ public:
+  explicit site_neighbours(const cluster::cluster_map& map) : map_(map) {}
+
+  /// They are two different sites, of which one is the nearest to the other.
+  [[nodiscard]] bool are_neighbours(site_id one, site_id other) const {
+    return nearest_to(one) == other || nearest_to(other) == one;
+  }
+
+ private:
+  [[nodiscard]] site_id nearest_to(site_id site) const;
+
+  const cluster::cluster_map& map_;
+  mutable absl::flat_hash_map<site_id, site_id> nearest_;
+};
+
 /// The URLs of a join. Where two sites may be lost at once, the likeliest two are neighbours, so the first
 /// fallback is not the machine's.
 std::vector<node_id> route_for_player(const cluster::map_view& map, const session_id& session,
-                                      node_id machine);
+                                      node_id machine, const site_neighbours& neighbours);
 
 class failover_policy {
  public:

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "model/tunables.h"
-
 namespace touchline::placement {
 namespace {
 
@@ -23,7 +21,7 @@ void join_queue::add(millis since_ms, join next) {
 }
 
 bool join_queue::first_is_overdue() const {
-  return clock_.running_ms() - waiting_.front().since_ms > tune::join_wait_ms();
+  return clock_.running_ms() - waiting_.front().since_ms > machine_.join_patience_ms();
 }
 
 void join_queue::refuse_overdue() {

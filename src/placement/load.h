@@ -17,8 +17,9 @@ enum class need : std::uint8_t {
   on_time = 1,   // under the bound, as corrected by lateness
   slot = 2,      // under the capacity, on a machine that has the feed
   any_slot = 3,  // under the capacity
+  reserve = 4,   // for a displaced viewer: in the room that is kept for lost sites
 };
-constexpr std::size_t need_count = 4;
+constexpr std::size_t need_count = 5;
 
 struct load {
   std::uint32_t viewers = 0;

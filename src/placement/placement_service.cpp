@@ -80,7 +80,7 @@ class bounded_placement final : public placement_service {
   }
 
   [[nodiscard]] std::vector<node_id> route(const session_claims& session, node_id machine) const override {
-    return route_for_player(map_, session.session, machine);
+    return route_for_player(map_, session.session, machine, site_neighbours(map_.map()));
   }
 
   std::optional<node_id> redirect_unplaced(const session_claims& session, std::optional<site_id> avoids,

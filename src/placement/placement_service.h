@@ -52,6 +52,8 @@ class viewer_host {
   [[nodiscard]] virtual bool needs_painter(match_id /*match*/) const { return false; }
   /// The viewers that its loop and the network can serve within the promise, whatever its capacity says.
   [[nodiscard]] virtual std::uint32_t limit() const = 0;
+  /// The same with the room that it keeps for lost sites.
+  [[nodiscard]] virtual std::uint32_t limit_with_reserve() const { return limit(); }
   [[nodiscard]] virtual bool on_time() const { return true; }
   /// It is at its limit, and the network sets that.
   [[nodiscard]] virtual bool network_is_full() const { return false; }
@@ -61,6 +63,8 @@ class viewer_host {
   virtual void set_others_link_room(std::int64_t /*viewers*/, std::uint32_t /*on_full_links*/) {}
   /// It takes nobody new until those who have just joined are being served, and a join may wait for that.
   [[nodiscard]] virtual bool joins_must_wait() const { return false; }
+  /// How long a join may wait for its turn.
+  [[nodiscard]] virtual millis join_patience_ms() const = 0;
   /// A viewer who is sent here could connect in time for its next segment.
   [[nodiscard]] virtual bool accepts_promptly() const { return true; }
   /// Since the last call.

@@ -39,7 +39,7 @@ TEST(answer_deadlines, a_204_never_takes_a_viewer_past_the_promise) {
 }
 
 TEST(answer_deadlines, an_overloaded_machine_sends_plain_as_soon_as_a_wait_ends) {
-  const answer_deadlines starved{.short_of_processor = true, .time_to_answer_ms = 400};
+  const answer_deadlines starved{.plain_helps = true, .time_to_answer_ms = 400};
   EXPECT_TRUE(starved.needs_plain(due(1010, 9000)));
   EXPECT_EQ(starved.answer_from_ms(due(1010, 9000)), 9000);
   EXPECT_EQ(starved.answer_from_ms({.wait_ends_ms = 1300}), 1300);

@@ -1,8 +1,5 @@
-// Audiences whose cost can be worked out by hand, and whether edges admit and serve what fits. Each expected
-// failure has a twin that passes, and differs only in the trigger. journal/what-should-fit.md has the
-// figures.
-#include <gtest/gtest-spi.h>
-
+// Audiences whose cost can be worked out by hand, and whether edges admit and serve what fits.
+// journal/what-should-fit.md has the figures.
 #include "edge/simulated_crowd.h"
 #include "edge/simulated_network.h"
 
@@ -20,7 +17,7 @@ struct loop_capacity : ::testing::TestWithParam<std::uint64_t> {
   /// What a crowd gets from sites of one edge, from its first join until 10 s after its last.
   static simulated_crowd::counts play(edge_costs costs, std::uint32_t sites, std::uint32_t viewers_each,
                                       millis joining_s) {
-    simulated_crowd crowd({.sites = sites, .seed = GetParam()});
+    simulated_crowd crowd({.sites = sites, .seed = GetParam(), .all_shards = true});
     crowd.servers.set_costs(costs);
     crowd.join(sites * viewers_each, joining_s * 1000);
     return crowd.run_s(joining_s + 10);
@@ -33,11 +30,11 @@ TEST_P(loop_capacity, hd_that_takes_a_fifth_of_the_loop_keeps_its_overlays) {
   EXPECT_EQ(seen.plain + seen.joins_failed + seen.late, 0) << seen;
 }
 
-TEST_P(loop_capacity, known_issue_hd_that_takes_a_third_of_the_loop_goes_plain) {
+TEST_P(loop_capacity, hd_that_takes_a_third_of_the_loop_keeps_its_overlays) {
   const auto seen = play(hd_costs, 3, 1000, 20);
   EXPECT_EQ(seen.late + seen.behind, 0) << seen;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seen.plain, 0), "");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seen.joins_failed, 0), "");
+  EXPECT_EQ(seen.plain, 0);
+  EXPECT_EQ(seen.joins_failed, 0);
 }
 
 TEST_P(loop_capacity, a_crowd_that_comes_slowly_is_admitted) {
@@ -45,10 +42,10 @@ TEST_P(loop_capacity, a_crowd_that_comes_slowly_is_admitted) {
   EXPECT_EQ(seen.plain + seen.joins_failed + seen.late, 0) << seen;
 }
 
-TEST_P(loop_capacity, known_issue_the_handshakes_of_a_rush_are_charged_to_those_who_watch) {
+TEST_P(loop_capacity, the_handshakes_of_a_rush_are_not_charged_to_those_who_watch) {
   const auto seen = play(rush_costs, 5, 700, 12);
   EXPECT_EQ(seen.late + seen.behind, 0) << seen;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seen.joins_failed, 0), "");
+  EXPECT_EQ(seen.joins_failed, 0);
 }
 
 /// Sites of one edge, each with a link that carries 100 viewers, have been offered that many.
@@ -79,10 +76,10 @@ TEST(link_capacity, stock_players_fit_on_their_first_fallbacks_when_one_site_of_
   EXPECT_EQ(filled_links(7, true).late_after_a_loss(), 0);
 }
 
-TEST(link_capacity, known_issue_first_fallbacks_overfill_when_one_site_of_forty_is_lost) {
+TEST(link_capacity, first_fallbacks_have_room_when_one_site_of_forty_is_lost) {
   for (const bool stock : {true, false}) {
     const std::uint64_t late = filled_links(40, stock).late_after_a_loss();
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "");
+    EXPECT_EQ(late, 0);
   }
 }
 
@@ -90,9 +87,9 @@ TEST(link_capacity, five_sites_admit_what_three_can_carry) {
   EXPECT_LE(filled_links(5, false).net.viewers.size(), 300);
 }
 
-TEST(link_capacity, known_issue_removed_sites_count_as_room) {
+TEST(link_capacity, removed_sites_are_not_room) {
   const std::size_t admitted = filled_links(5, false, 5).net.viewers.size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(admitted, 300), "");
+  EXPECT_LE(admitted, 300);
 }
 
 }  // namespace

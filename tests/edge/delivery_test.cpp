@@ -120,7 +120,8 @@ TEST_P(delivery, a_late_site_keeps_its_viewers_if_they_would_make_the_others_lat
   simulated_network& net = start({.sites = 3, .machines = 1}, 400, {.write_us = 690, .render_ms = 0.01});
   net.edges[0].costs.slowdown = 2;
   EXPECT_LT(net.run_s(60).redirects, 20);
-  EXPECT_EQ(net.edges[1].core.context().placement.bound(), 10'000);
+  const placement::placement_service& on_time = net.edges[1].core.context().placement;
+  EXPECT_EQ(on_time.bound(), on_time.limit());
 }
 
 TEST_P(delivery, with_a_tenth_of_the_processor_video_stays_on_time_and_overlays_come_back) {

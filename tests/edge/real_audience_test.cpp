@@ -2,7 +2,7 @@
 // edge takes its network to cost.
 #include <gtest/gtest-spi.h>
 
-#include "edge/load/network_cost.h"
+#include "edge/load/link_estimate.h"
 #include "support/simulated_tcp.h"
 
 namespace touchline::testing {
@@ -95,7 +95,7 @@ class real_audience : public ::testing::TestWithParam<std::uint64_t> {
   }
 
   http::send_window window_{world[0]};
-  edge::network_cost cost_{window_};
+  edge::link_estimate cost_{window_};
   std::deque<viewer> viewers_;
   std::deque<response> ready_;
 };

@@ -53,7 +53,8 @@ struct lower_rendition : ::testing::Test {
       served = cap.track_for(match, match.next() - 1, wanted);
       cap.requested(match, wanted, served);
       const auto bits = static_cast<millis>(2 * match.newest_seal().tracks(served).peak_bits_per_s());
-      for_joins = cap.observe({.busy_ms = viewers * bits / 400'000, .queued = queued});
+      for_joins = {.busy_ms = viewers * bits / 400'000, .queued = queued};
+      for_joins.busy_ms = std::lround(static_cast<double>(for_joins.busy_ms) * cap.observe(for_joins));
     }
     return for_joins;
   }
@@ -157,7 +158,7 @@ int late_periods_that_keep_the_rung(const feed::match& match, double depth_ms) {
   int rung_kept = 0;
   for (const std::uint64_t seed : {1, 2, 3}) {
     testing::basic_simulated_link<testing::simulated_tcp> link(seed, 10'000);
-    network_cost cost(link.window());
+    link_estimate cost(link.window());
     for (std::uint32_t added = 0; added < viewers; ++added) {
       link.add_client();
     }

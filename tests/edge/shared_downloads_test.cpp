@@ -151,7 +151,7 @@ TEST_F(shared_downloads, so_do_several_matches_that_have_slowed_only_a_little) {
 }
 
 TEST_F(shared_downloads, slow_lines_cost_no_rendition_while_one_is_fast) {
-  edge::network_cost cost(machine.window());
+  edge::link_estimate cost(machine.window());
   simulated_socket fast;
   machine.send(fast, 400'000, true, [](double /*at_ms*/) {});
   play(1, 1800);

@@ -21,6 +21,7 @@ struct cluster_layout {
   double queue_ms = 100;
   bool nodes_in_queue = false;  // the edges' messages to other nodes pass it too
   std::uint64_t seed = 1;
+  bool all_shards = false;  // else each edge has one, and so one first fallback
 };
 
 class simulated_cluster final : cluster::broadcaster {
@@ -114,7 +115,11 @@ class simulated_cluster final : cluster::broadcaster {
       map.mutable_nodes(id)->set_public_url("https://" + std::to_string(id));
     }
     map.add_nodes()->set_role(cluster::origin);
-    plan_one_shard_each(map, layout.sites * layout.machines, layout.machines);
+    if (layout.all_shards) {
+      map = with_all_shards(map);
+    } else {
+      plan_one_shard_each(map, layout.sites * layout.machines, layout.machines);
+    }
     map.set_epoch(1);
     return map;
   }

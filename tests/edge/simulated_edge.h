@@ -21,6 +21,7 @@ struct edge_costs {
   double join_us = 0;
   double slowdown = 1;  // of all those
   double link_mbit_s = 1e5;
+  double stated_mbit_s = 0;  // what the edge is told of its link
 };
 
 class fake_session_store final : public sessions::session_store {
@@ -217,6 +218,9 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
   }
   void spend(double microseconds) {
     spent_us_ += microseconds;
+    io::class_time& spent = times_by_class_.at(index_of(host.running_class()));
+    spent.processor_ms += microseconds / 1000;
+    spent.elapsed_ms += microseconds * costs.slowdown / 1000;
     host.spend_cpu(std::lround(microseconds * costs.slowdown));
   }
   /// Work that other nodes' messages bring.
@@ -262,6 +266,8 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
   [[nodiscard]] millis accept_wait_ms() const override {
     return accepts_.unread.empty() ? 0 : host.now_ms() - backlogged_since_ms_;
   }
+  [[nodiscard]] edge::link_rates rates() const override { return {.own_mbit_s = costs.stated_mbit_s}; }
+  [[nodiscard]] io::class_times times_by_class() const override { return times_by_class_; }
   [[nodiscard]] double processor_ms() const override { return spent_us_ / 1000; }
   [[nodiscard]] std::uint64_t connections_accepted() const override { return accepted_; }
 
@@ -334,6 +340,7 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
   reader reads_;
   reader accepts_;
   double spent_us_ = 0;
+  io::class_times times_by_class_{};
   std::uint64_t accepted_ = 0;
   millis backlogged_since_ms_ = 0;
   int max_backlog_ = 0;

@@ -95,7 +95,7 @@ struct measured_link : ::testing::Test {
   fake_world world{1};
   bottleneck link{.mbit_s = 400};
   http::send_window window{world[0]};
-  edge::network_cost cost{window};
+  edge::link_estimate cost{window};
   std::deque<simulated_socket> clients;
 };
 

@@ -38,4 +38,27 @@ inline void plan_one_shard_each(cluster::cluster_map& map, std::uint32_t edges, 
   }
 }
 
+/// As origins plan a new cluster: each edge has several shards, whose fallbacks differ.
+inline cluster::cluster_map with_all_shards(cluster::cluster_map map) {
+  const sessions::shard_layout layout(map);
+  std::vector<cluster::shard_entry> shards;
+  for (node_id home = 0; std::cmp_less(home, map.nodes_size()); ++home) {
+    if (map.nodes(static_cast<int>(home)).role() != cluster::edge) {
+      continue;
+    }
+    const site_id site = map.nodes(static_cast<int>(home)).site();
+    const auto earlier = std::count_if(map.nodes().begin(), map.nodes().begin() + home,
+                                       [site](const auto& node) { return node.site() == site; });
+    for (std::size_t turn = 0; turn < layout.shards_per_machine(site); ++turn) {
+      const sessions::node_set replicas =
+          layout.replicas_for(home, (earlier * layout.shards_per_machine(site)) + turn);
+      shards.emplace_back().set_home(home);
+      shards.back().set_term(1);
+      shards.back().mutable_replicas()->Add(replicas.begin(), replicas.end());
+    }
+  }
+  map.mutable_shards()->Add(shards.begin(), shards.end());
+  return map;
+}
+
 }  // namespace touchline::testing

@@ -95,6 +95,8 @@ class fake_world {
       busy_until_us_ = local_us() + microseconds;
       spent_us_ += local_us() > put_off_until_us_ ? microseconds : 0;
     }
+    /// Of the task that is running, or ran last.
+    [[nodiscard]] util::priority running_class() const { return running_class_; }
     /// Counts the time from now as busy, until then or the next call.
     void put_off_work(millis for_ms) {
       spent_us_ += put_off_us();
@@ -196,6 +198,7 @@ class fake_world {
       const waiting_task first = std::move(waiting.front());
       waiting.pop_front();
       lags_[index_of(level)].record(local_ms(), local_ms() - first.since_ms);
+      running_class_ = level;
       first.task();
     }
     /// When the message's last byte leaves.
@@ -257,6 +260,7 @@ class fake_world {
     millis paused_ms_ = 0;
     millis stalled_ms_ = 0;
     bool wakeup_pending_ = false;
+    util::priority running_class_ = util::priority::peers;
   };
 
   explicit fake_world(std::uint64_t seed) : random(seed) {}

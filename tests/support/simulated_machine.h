@@ -30,9 +30,10 @@ class simulated_machine final : public placement::viewer_host {
   [[nodiscard]] bool needs_painter(match_id /*match*/) const override { return match_has_bands; }
   [[nodiscard]] std::uint32_t limit() const override {
     return link_full ? viewer_count()
-                     : static_cast<std::uint32_t>(static_cast<double>(tune::max_write_ms()) /
+                     : static_cast<std::uint32_t>(static_cast<double>(segment_period_ms / 2) /
                                                   std::max(ms_per_write, 1e-3));
   }
+  [[nodiscard]] millis join_patience_ms() const override { return 500; }
   [[nodiscard]] bool network_is_full() const override { return link_full; }
   placement::pressure take_window() override { return std::exchange(last_burst_, {}); }
   [[nodiscard]] std::optional<node_id> owner_of(match_id /*match*/, combination choice) const override {

@@ -126,6 +126,12 @@ node_settings settings_for(const settings_file& file, const std::string& node_na
     settings.pinned_to = cores_of(file, node);
     settings.cores = std::min(settings.cores, static_cast<double>(settings.pinned_to.size()));
   }
+  settings.link_mbit_s = or_else(node.link_mbit_s, file.link_mbit_s);
+  if (const auto site = std::ranges::find(file.sites, node.site, &site_section::name);
+      site != file.sites.end()) {
+    settings.site_link_mbit_s = site->link_mbit_s;
+  }
+  settings.edges_on_host = std::max<std::uint32_t>(edges_beside(node, file.nodes), 1);
   settings.burst_mbit_s = or_else(node.burst_mbit_s, file.burst_mbit_s);
   settings.emulate_distance = file.emulate_distance;
   return settings;

@@ -97,12 +97,15 @@ struct node_settings {
   data_owner owner;              // its store is known once the data folder has been opened
   std::string certificate_file;  // HTTPS if set
   std::string key_file;
-  std::string public_host;         // of its public URL, which the certificate must name
-  std::string ca_file;             // what the operator's commands trust; this host may lack the file
-  std::uint32_t capacity = 0;      // viewers; 0 works one out
-  std::uint32_t threads = 1;       // never 0
-  double cores = 1;                // this edge's share of its host, which may be a fraction of one
-  std::vector<int> pinned_to;      // cores; empty for wherever the kernel puts it
+  std::string public_host;      // of its public URL, which the certificate must name
+  std::string ca_file;          // what the operator's commands trust; this host may lack the file
+  std::uint32_t capacity = 0;   // viewers; 0 works one out
+  std::uint32_t threads = 1;    // never 0
+  double cores = 1;             // this edge's share of its host, which may be a fraction of one
+  std::vector<int> pinned_to;   // cores; empty for wherever the kernel puts it
+  double link_mbit_s = 0;       // this edge's own; 0 if it is not stated
+  double site_link_mbit_s = 0;  // that its site's edges share; likewise
+  std::uint32_t edges_on_host = 1;
   std::uint32_t burst_mbit_s = 0;  // 0: only the send window paces
   bool emulate_distance = false;   // delay messages between sites by half their round trip
 };

@@ -35,12 +35,15 @@ class checker {
     check_shared_url(file_.shared_url, 0);
     for (const site_section& site : file_.sites) {
       check_site(site);
+      check_link(site.link_mbit_s, site.line);
     }
     for (const node_section& node : file_.nodes) {
       check_name(node);
       check_addresses(node);
       check_ports(node);
+      check_link(node.link_mbit_s, node.line);
     }
+    check_link(file_.link_mbit_s, 0);
     check_sign_in();
     check_geo();
     check_whole();
@@ -76,6 +79,13 @@ class checker {
       require(file_.url_of(node) != url, line,
               "shared_url '{}' is the URL of '{}' alone; give it a name of its own", url, node.name);
     }
+  }
+
+  void check_link(double mbit_s, std::uint32_t line) const {
+    constexpr double fastest = 1e8;
+    require(mbit_s == 0 || (mbit_s >= 1 && mbit_s <= fastest), line,
+            "link_mbit_s = {} must be from 1 to {:.0f} megabits a second, or 0 if the rate is not known",
+            mbit_s, fastest);
   }
 
   void check_name(const node_section& node) {

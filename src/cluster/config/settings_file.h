@@ -20,6 +20,7 @@ struct site_section {
   double x = 0;
   double y = 0;
   std::string shared_url;
+  double link_mbit_s = 0;
   std::uint32_t line = 0;
 };
 
@@ -37,6 +38,7 @@ struct node_section {
   std::string listen;
   std::uint32_t capacity = 0;
   std::uint32_t threads = 0;
+  double link_mbit_s = 0;
   std::uint32_t burst_mbit_s = 0;
   std::string certificate_file;
   std::string key_file;
@@ -61,6 +63,7 @@ struct settings_file {
   std::uint32_t capacity = 0;
   std::uint32_t threads = 0;
   bool pin_edges = false;
+  double link_mbit_s = 0;
   std::uint32_t burst_mbit_s = 0;
   std::string shared_url;
   bool https = false;

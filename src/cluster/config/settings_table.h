@@ -32,6 +32,8 @@ constexpr auto top_settings = std::to_array<setting<settings_file>>({
      "What one edge uses. 0 shares the host's cores evenly among its edges."},
     {"pin_edges", &settings_file::pin_edges, "",
      "Keeps each edge to its own share of the host's cores. Quicker if each has a whole core to itself."},
+    {"link_mbit_s", &settings_file::link_mbit_s, "Mbit/s",
+     "What one edge's link carries to viewers. With 0, the edge reads its card and estimates the rest."},
     {"burst_mbit_s", &settings_file::burst_mbit_s, "Mbit/s",
      "Caps the pace of an edge's responses. With 0 the edge finds the pace by itself."},
     {"shared_url", &settings_file::shared_url, "URL",
@@ -107,6 +109,8 @@ constexpr auto site_settings = std::to_array<setting<site_section>>({
     {"y", &site_section::y, "ms", "The other coordinate."},
     {"shared_url", &site_section::shared_url, "URL",
      "Replaces the value at the top of the file, for viewers who are placed in this site."},
+    {"link_mbit_s", &site_section::link_mbit_s, "Mbit/s",
+     "What the site's edges can send to viewers together. They share it evenly. 0 if that is not known."},
 });
 
 constexpr auto node_settings_table = std::to_array<setting<node_section>>({
@@ -128,6 +132,7 @@ constexpr auto node_settings_table = std::to_array<setting<node_section>>({
     {"listen", &node_section::listen, "IP address", "Replaces the value at the top of the file."},
     {"capacity", &node_section::capacity, "viewers", "Likewise."},
     {"threads", &node_section::threads, "threads", "Likewise."},
+    {"link_mbit_s", &node_section::link_mbit_s, "Mbit/s", "Likewise."},
     {"burst_mbit_s", &node_section::burst_mbit_s, "Mbit/s", "Likewise."},
     {"certificate_file", &node_section::certificate_file, "path", "Likewise."},
     {"key_file", &node_section::key_file, "path", "Likewise."},

@@ -32,6 +32,7 @@ delivery_core::delivery_core(const delivery_context& context)
   context.feed.watch([this](const feed::match& match) {
     segments_.match_changed(match);
     renditions_.match_changed(match);
+    load_.match_changed(match);
     feed_waiters_.notify();
   });
   context.outage.watch_feed([this] {
@@ -61,8 +62,8 @@ placement::painter_state delivery_core::painter() const {
 
 placement::pressure delivery_core::take_window() {
   const render::render_cache& cache = segments_.cache();
-  placement::pressure window = load_.end_period();
-  window.compose_ms = static_cast<millis>(cache.busy_ms() - std::exchange(busy_before_ms_, cache.busy_ms()));
+  placement::pressure window =
+      load_.end_period(cache.busy_ms() - std::exchange(busy_before_ms_, cache.busy_ms()));
   window.combinations = static_cast<std::uint32_t>(
       cache.burst_objects_total() - std::exchange(objects_before_, cache.burst_objects_total()));
   return window;

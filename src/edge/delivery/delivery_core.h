@@ -40,6 +40,7 @@ class delivery_core final : placement::viewer_host {
   standby_handler& standbys() { return standbys_; }
   [[nodiscard]] const delivery_stats& stats() const { return stats_; }
   [[nodiscard]] const load_controller& load() const { return load_; }
+  load_controller& load() { return load_; }
 
  private:
   // This machine as placement sees it.
@@ -51,6 +52,7 @@ class delivery_core final : placement::viewer_host {
     return painter_ != nullptr && painter_->needed_by(match);
   }
   [[nodiscard]] std::uint32_t limit() const override { return load_.limit(); }
+  [[nodiscard]] std::uint32_t limit_with_reserve() const override { return load_.limit_with_reserve(); }
   [[nodiscard]] bool on_time() const override { return load_.delay_ms() <= on_time_ms; }
   [[nodiscard]] bool network_is_full() const override {
     return load_.state() == load_state::full && load_.short_of() == shortage::network;
@@ -60,6 +62,7 @@ class delivery_core final : placement::viewer_host {
     load_.set_others_link_room(viewers, on_full_links);
   }
   [[nodiscard]] bool joins_must_wait() const override { return load_.joins_must_wait(); }
+  [[nodiscard]] millis join_patience_ms() const override { return load_.join_patience_ms(); }
   [[nodiscard]] bool accepts_promptly() const override { return load_.accepts_promptly(); }
   placement::pressure take_window() override;
   [[nodiscard]] std::optional<node_id> owner_of(match_id match, combination choice) const override {

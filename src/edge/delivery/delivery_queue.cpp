@@ -17,6 +17,7 @@ void delivery_queue::burst_began() {
   // A burst of another match must not keep requests unread for longer.
   if (defer_left_ms() == 0) {
     deferring_since_ms_ = clock_.now_ms();
+    load_.burst_began();
   }
   defer_reading();
 }
@@ -72,6 +73,9 @@ void delivery_queue::wake() {
 }
 
 void delivery_queue::write_urgent() {
+  if (std::exchange(waiting_for_writers_, false)) {
+    load_.waited_for_writers(clock_.running_ms() - counted_until_ms_);
+  }
   if (std::exchange(held_back_, false)) {
     counted_until_ms_ = clock_.running_ms();
     counted_processor_ms_ = link_.processor_ms();
@@ -82,6 +86,7 @@ void delivery_queue::write_urgent() {
   const double from_processor_ms = std::exchange(counted_processor_ms_, link_.processor_ms());
   load_.wrote(written, counted_until_ms_ - from_ms, counted_processor_ms_ - from_processor_ms);
   if (has_urgent()) {
+    waiting_for_writers_ = held_back_ && link_.writers_busy();
     urgent_timer_.once(held_back_ ? 1 : 0, [this] { write_urgent(); });
   } else {
     waiting_for_link_ = false;

@@ -54,6 +54,8 @@ class delivery_queue {
   /// A `prompt` one goes to the front.
   void add(combination requested, render::delivery ready, bool prompt);
   void add_expired(util::wait_id request);
+  /// The responses that are ready, and can still be on time.
+  [[nodiscard]] std::size_t ready() const { return lanes_.front().size(); }
 
  private:
   std::deque<item>& queue(lane which) { return lanes_.at(static_cast<std::size_t>(which)); }
@@ -86,6 +88,7 @@ class delivery_queue {
   millis counted_until_ms_ = 0;  // on the clock that leaves out stalls
   double counted_processor_ms_ = 0;
   bool held_back_ = false;
+  bool waiting_for_writers_ = false;
   bool waiting_for_link_ = false;  // at some time since the urgent lanes were empty
   std::optional<millis> deferring_since_ms_;
 };

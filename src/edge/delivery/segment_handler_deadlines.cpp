@@ -12,12 +12,14 @@ constexpr millis starting_ms = 10'000;
 }  // namespace
 
 millis segment_handler::plain_lead_ms(double slowdown) const {
-  return load_.plain_lead_ms(held_.size() - early_.count(), slowdown);
+  // Plain responses would only queue behind those that are ready, so those are no reason to give up sooner.
+  const std::size_t waiting = held_.size() - early_.count();
+  return load_.plain_lead_ms(waiting - std::min(waiting, queue_.ready()), slowdown);
 }
 
 answer_deadlines segment_handler::deadlines() const {
   const std::size_t waiting = held_.size() - early_.count();
-  return {load_.short_of_processor(), load_.time_to_write_ms(waiting), load_.saturated(),
+  return {load_.plain_helps(), load_.time_to_write_ms(waiting), load_.saturated(),
           load_.time_to_carry_ms(waiting), load_.queue_ms()};
 }
 

@@ -41,13 +41,21 @@ viewer_slot& viewer_table::take(const session_claims& session, bool just_joined)
   by_lease_.resize(std::max<std::size_t>(by_lease_.size(), taken.lease + 1));
   by_lease_[taken.lease] = &taken;
   arriving_ += just_joined ? 1 : 0;
+  joins_ += just_joined ? 1 : 0;
   ++by_nearest_site_[session.nearest_site];
   ++by_shard_[session.session.shard];
   viewers_.Set(count());
   return taken;
 }
 
+void viewer_table::set_video_elsewhere(viewer_slot& held, bool elsewhere) {
+  if (held.taken && std::exchange(held.video_elsewhere, elsewhere) != elsewhere) {
+    video_elsewhere_ = elsewhere ? video_elsewhere_ + 1 : video_elsewhere_ - 1;
+  }
+}
+
 void viewer_table::release(viewer_slot& held) {
+  set_video_elsewhere(held, false);
   if (!std::exchange(held.taken, false)) {
     return;
   }
@@ -94,7 +102,7 @@ void viewer_table::release_silent() {
   while (!handovers_.empty() && now_ms - handovers_.front().at_ms >= viewer_visit::handover_ms) {
     handovers_.pop_front();
   }
-  quiet_ = 0;
+  quiet_ = quiet_here_ = 0;
   for (viewer_slot& each : all_) {
     if (each.taken && each.heard_ms <= now_ms - place_lifetime_ms) {
       release(each);
@@ -102,7 +110,10 @@ void viewer_table::release_silent() {
     if (each.heard_ms <= now_ms - sweep_every_ms) {
       stop_expecting(each);
     }
-    quiet_ += each.taken && each.requests == 0 && each.heard_ms <= now_ms - quiet_ms ? 1 : 0;
+    if (each.taken && each.requests == 0 && each.heard_ms <= now_ms - quiet_ms) {
+      ++quiet_;
+      quiet_here_ += each.video_elsewhere ? 0 : 1;
+    }
   }
 }
 

@@ -32,6 +32,7 @@ struct viewer_slot {
   bool connected = false;  // until then it is only a reservation
   bool arriving = false;   // it has just joined, and its first request is expected
   bool uses_playlist = false;
+  bool video_elsewhere = false;  // as set_video_elsewhere() left it
   bool by_shared_url = false;  // its last request came that way, so it is not to be redirected
   bool quorum_lost = false;    // its replicas could not be reached when last asked
   bool redirect_due = false;   // it got plain for want of a lease, with no time to try another machine
@@ -70,12 +71,21 @@ class viewer_table {
   void hand_over(viewer_slot& held);
   void request_ended(viewer_slot& held);
   void stop_expecting(viewer_slot& held) { arriving_ -= std::exchange(held.arriving, false) ? 1 : 0; }
+  /// A viewer whose video comes from elsewhere reserves none of the link.
+  void set_video_elsewhere(viewer_slot& held, bool elsewhere);
 
   [[nodiscard]] std::uint32_t count() const { return by_session_.size(); }
   /// Without those who seem to have left and said no goodbye. They keep a slot, but cost no write.
   [[nodiscard]] std::uint32_t watching() const { return count() - std::min(count(), quiet_); }
+  /// These two are the same, without those whose video comes from elsewhere.
+  [[nodiscard]] std::uint32_t count_here() const { return count() - video_elsewhere_; }
+  [[nodiscard]] std::uint32_t watching_here() const {
+    return count_here() - std::min(count_here(), quiet_here_);
+  }
   /// Those who joined in the last second or two, and have not asked for a segment yet.
   [[nodiscard]] std::uint32_t arriving() const { return arriving_; }
+  /// Since the start.
+  [[nodiscard]] std::uint64_t joins() const { return joins_; }
   void for_each(const std::function<bool(const placement::viewer_slot&)>& visit) const;
   /// How many there are, by the site that got their join.
   [[nodiscard]] const std::map<site_id, std::uint32_t>& by_nearest_site() const { return by_nearest_site_; }
@@ -99,7 +109,10 @@ class viewer_table {
   std::map<site_id, std::uint32_t> by_nearest_site_;
   std::map<shard_id, std::uint32_t> by_shard_;  // none is 0
   std::uint32_t quiet_ = 0;                     // at the last sweep
+  std::uint32_t quiet_here_ = 0;
+  std::uint32_t video_elsewhere_ = 0;
   std::uint32_t arriving_ = 0;
+  std::uint64_t joins_ = 0;
   util::timer sweep_;
   prometheus::Gauge& viewers_;
 };

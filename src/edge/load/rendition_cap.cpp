@@ -100,7 +100,7 @@ void rendition_cap::match_changed(const feed::match& match) {
   }
 }
 
-link_use rendition_cap::observe(link_use link) {
+double rendition_cap::observe(link_use link) {
   const demand seen = std::exchange(demand_, {});
   const auto scaled = [&](double sum) { return seen.served > 0 ? sum / seen.served : 1; };
   const double fill = link_fill(link, scaled(seen.served_by_length));
@@ -119,8 +119,7 @@ link_use rendition_cap::observe(link_use link) {
              windows_with_room_ * segment_period_ms >= backoff_ * tune::raise_rendition_after_ms()) {
     withdraw(withdrawn_ - 1, fill);
   }
-  link.busy_ms = std::lround(static_cast<double>(link.busy_ms) * scaled(seen.wanted));
-  return link;
+  return scaled(seen.wanted);
 }
 
 void rendition_cap::withdraw(std::size_t rungs, double fill) {

@@ -10,7 +10,7 @@
 
 #include <map>
 
-#include "edge/load/network_cost.h"
+#include "edge/load/link_estimate.h"
 #include "feed/follower.h"
 #include "util/metrics.h"
 
@@ -26,9 +26,9 @@ class rendition_cap {
   void requested(const feed::match& match, track_id wanted, track_id served, bool part = false);
   void match_changed(const feed::match& match);
 
-  /// Once a segment period. Returns what the link would have carried with no rung withdrawn, which is what
-  /// joins go by: or they would use up the room, and the top rung would never come back.
-  link_use observe(link_use link);
+  /// Once a segment period. Returns how many times as much the link would have carried with no rung
+  /// withdrawn. Joins go by that: or they would use up the room, and the top rung would never come back.
+  double observe(link_use link);
 
  private:
   struct history {

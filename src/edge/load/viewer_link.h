@@ -2,8 +2,16 @@
 #pragma once
 
 #include "http/http_server.h"
+#include "io/processor_time.h"
 
 namespace touchline::edge {
+
+/// What is known of an edge's link beforehand. 0 is unknown.
+struct link_rates {
+  double own_mbit_s = 0;   // stated for this edge alone
+  double site_mbit_s = 0;  // stated for its site, whose edges share it
+  double card_mbit_s = 0;  // its share of the network card, which says nothing of the path beyond
+};
 
 /// The first five functions are those of http::http_server.
 class viewer_link {
@@ -15,8 +23,11 @@ class viewer_link {
   [[nodiscard]] virtual bool writers_busy() const = 0;
   virtual http::send_window& window() = 0;
   [[nodiscard]] virtual millis accept_wait_ms() const = 0;
-  /// These two are since the start: the loop's own processor time, and the connections that it has accepted.
+  [[nodiscard]] virtual link_rates rates() const = 0;
+  /// These three are since the start: the loop's own processor time, the times of its classes of
+  /// work, and the connections that it has accepted.
   [[nodiscard]] virtual double processor_ms() const = 0;
+  [[nodiscard]] virtual io::class_times times_by_class() const = 0;
   [[nodiscard]] virtual std::uint64_t connections_accepted() const = 0;
 };
 

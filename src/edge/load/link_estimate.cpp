@@ -1,4 +1,4 @@
-#include "edge/load/network_cost.h"
+#include "edge/load/link_estimate.h"
 
 #include <algorithm>
 #include <cmath>
@@ -16,17 +16,17 @@ constexpr double max_drain_factor = 1.5;
 
 }  // namespace
 
-void network_cost::segment_sent(millis duration_ms, std::uint32_t viewers) {
+void link_estimate::segment_sent(millis duration_ms, std::uint32_t viewers) {
   periods_sent_ += std::min(1.0, static_cast<double>(duration_ms) / period_ms);
   window_.expect(viewers, bytes_per_viewer(), segment_period_ms, answer_within_ms);
 }
 
-double network_cost::bytes_per_viewer() const {
+double link_estimate::bytes_per_viewer() const {
   const double bytes = bytes_ + static_cast<double>(window_.stats().bytes - at_period_start_.bytes);
   return periods_sent_ < 1 ? 0 : bytes / periods_sent_;
 }
 
-double network_cost::bytes_per_ms() const {
+double link_estimate::bytes_per_ms() const {
   const http::link_stats& now = window_.stats();
   const double waited_ms = waited_ms_ + static_cast<double>(now.waited_ms - at_period_start_.waited_ms);
   const double bytes = bytes_while_waiting_ +
@@ -34,12 +34,12 @@ double network_cost::bytes_per_ms() const {
   return waited_ms < min_waited_ms || !window_.link_limited() ? 0 : bytes / waited_ms;
 }
 
-double network_cost::ms_per_viewer() const {
+double link_estimate::ms_per_viewer() const {
   const double speed = bytes_per_ms();
   return speed > 0 ? drain_factor_ * bytes_per_viewer() / speed : 0;
 }
 
-void network_cost::review_downloads() {
+void link_estimate::review_downloads() {
   const http::download_stats downloads = window_.downloads();
   // Of downloads that share a link, the fastest quarter take about two thirds as long as the last.
   const auto last_ms = [](millis fastest_quarter_ms) { return fastest_quarter_ms * 3 / 2; };
@@ -54,7 +54,7 @@ void network_cost::review_downloads() {
   download_if_shared_ms_ = std::max(crossing_ms, last_ms(median_ms));
 }
 
-link_use network_cost::end_period(std::uint32_t viewers) {
+link_use link_estimate::end_period(std::uint32_t viewers) {
   const double speed = bytes_per_ms();
   const http::link_stats& now = window_.stats();
   const http::link_stats before = std::exchange(at_period_start_, now);

@@ -1,6 +1,6 @@
-// What one viewer costs the network, in time. While responses wait for a send window that the network has
-// cut, they leave at this machine's share of the narrowest link, which measures it. A link for which nothing
-// waits costs nothing.
+// What a link is seen to deliver, for where its rate is unstated or wrong. While responses wait for a send
+// window that the network has cut, they leave at this machine's share of the narrowest link, which measures
+// it. A link for which nothing waits costs nothing.
 #pragma once
 
 #include <algorithm>
@@ -18,9 +18,9 @@ struct link_use {
   bool queued = false;     // some of it waited for the link, so `busy_ms` is no guess
 };
 
-class network_cost {
+class link_estimate {
  public:
-  explicit network_cost(http::send_window& window) : window_(window) {}
+  explicit link_estimate(http::send_window& window) : window_(window) {}
 
   /// One of that many viewers has been sent the last of a segment's video.
   void segment_sent(millis duration_ms, std::uint32_t viewers);
@@ -37,6 +37,8 @@ class network_cost {
   /// How long a burst takes to cross the network, if even the fastest viewers have slowed. Else 0. Large
   /// segments can fill a link while none waits, since TCP then holds them in their sockets.
   [[nodiscard]] millis shared_download_ms() const { return std::ranges::max(shared_downloads_ms_); }
+  /// The same by the last review alone.
+  [[nodiscard]] millis slowed_download_ms() const { return shared_downloads_ms_.front(); }
   /// What that would be if the viewers' own lines are not what slows them.
   [[nodiscard]] millis download_if_shared_ms() const { return download_if_shared_ms_; }
   /// Four times a period, so that joins stop before the next burst.

@@ -1,0 +1,36 @@
+#include "edge/load/capacity.h"
+
+#include <algorithm>
+
+#include "model/tunables.h"
+#include "util/assert.h"
+
+namespace touchline::edge {
+namespace {
+
+/// Heads, the overlay's boxes and a playlist.
+constexpr double overhead_bytes = 2000;
+
+}  // namespace
+
+std::uint32_t viewers_for_loop(double viewer_ms, double arrival_ms, double share) {
+  TOUCHLINE_ASSERT(share > 0 && share <= 1);
+  const double each_ms = viewer_ms + ((1 - share) * arrival_ms);
+  return viewer_ms > 0 ? whole_viewers(tune::max_loop_fill() * segment_period_ms * share / each_ms)
+                       : no_limit;
+}
+
+double reservable_bytes(double link_mbit_s, double share) {
+  TOUCHLINE_ASSERT(share > 0 && share <= 1);
+  return link_mbit_s * 125 * segment_period_ms * tune::max_link_fill() * share;
+}
+
+double bytes_a_period(double media_bits_per_s) {
+  return (media_bits_per_s / 8000 * segment_period_ms) + overhead_bytes;
+}
+
+std::uint32_t whole_viewers(double viewers) {
+  return static_cast<std::uint32_t>(std::clamp<double>(viewers, 0, no_limit));
+}
+
+}  // namespace touchline::edge

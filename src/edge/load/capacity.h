@@ -1,0 +1,25 @@
+// The arithmetic of admission. Edges apply it to what they time, and `touchline plan` to what it is told.
+// `share` is the part of an edge that its own viewers may fill (placement/failover_reserve.h).
+#pragma once
+
+#include <cstdint>
+#include <limits>
+
+namespace touchline::edge {
+
+constexpr std::uint32_t no_limit = std::numeric_limits<std::int32_t>::max();
+
+/// The viewers for whom an event loop has time, if each takes `viewer_ms` of a segment period, and each who
+/// is displaced takes `arrival_ms` more.
+std::uint32_t viewers_for_loop(double viewer_ms, double arrival_ms, double share);
+
+/// What viewers may reserve of a link, in bytes a segment period.
+double reservable_bytes(double link_mbit_s, double share);
+
+/// What a viewer is sent in a segment period, if its picture and sound have that rate.
+double bytes_a_period(double media_bits_per_s);
+
+/// Rounds down, into the range from 0 to `no_limit`.
+std::uint32_t whole_viewers(double viewers);
+
+}  // namespace touchline::edge

@@ -1,0 +1,201 @@
+#include "edge/load/link_budget.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "edge/load/capacity.h"
+#include "model/tracks.h"
+#include "model/tunables.h"
+#include "util/log.h"
+
+namespace touchline::edge {
+namespace {
+
+/// What remains of a link's rate after the headers of Ethernet, IP, TCP and TLS.
+constexpr double payload_share = 0.95;
+/// A burst that takes this many times what the stated rate allows shows that the rate is wrong.
+constexpr double unexplained = 1.1;
+constexpr millis doubt_ms = 30'000;
+
+/// Of those that are known, which 0 is not.
+double lower_rate(double one, double other) {
+  return one == 0 || other == 0 ? one + other : std::min(one, other);
+}
+
+/// Of its highest rendition, with its dearest sound.
+double peak_bits_per_s(const model::seal& sealed) {
+  std::uint64_t video = sealed.peak_bits_per_s();
+  std::uint64_t sound = 0;
+  for (const model::track& each : sealed.tracks()) {
+    std::uint64_t& most = model::is_video(each) ? video : sound;
+    most = std::max(most, each.peak_bits_per_s());
+  }
+  return static_cast<double>(video + sound);
+}
+
+}  // namespace
+
+link_budget::link_budget(util::scheduler& clock, const cluster::map_view& view, viewer_link& link,
+                         const viewer_table& viewers, rendition_cap& renditions, double share)
+    : clock_(clock),
+      view_(view),
+      link_(link),
+      viewers_(viewers),
+      renditions_(renditions),
+      estimate_(link.window()),
+      reviewer_(clock),
+      share_(share) {
+  read_rates();
+  reviewer_.every(segment_period_ms / 4, [this] { review(); });
+}
+
+void link_budget::read_rates() {
+  const link_rates rates = link_.rates();
+  const auto sharing = std::ranges::count_if(view_.machines_of(view_.own_site()), [this](node_id peer) {
+    return !cluster::is_absent(view_.node(peer));
+  });
+  stated_mbit_s_ = lower_rate(rates.own_mbit_s, rates.site_mbit_s / std::max<double>(sharing, 1));
+  known_mbit_s_ = rates.own_mbit_s > 0 ? stated_mbit_s_ : lower_rate(stated_mbit_s_, rates.card_mbit_s);
+  link_.window().set_link_rate(stated_mbit_s_ * payload_share);
+}
+
+void link_budget::match_changed(const feed::match& match) {
+  if (match.seals.empty() || match.info.deleted() || match.info.ended_ms() != 0) {
+    dearest_bytes_.erase(match.info.id());
+    return;
+  }
+  const double bytes = bytes_a_period(peak_bits_per_s(match.newest_seal()));
+  dearest_bytes_[match.info.id()] = bytes;
+  newcomer_bytes_ = std::max(newcomer_bytes_, bytes);
+}
+
+void link_budget::segment_sent(millis duration_ms) {
+  segment_ms_ = duration_ms;
+  estimate_.segment_sent(duration_ms, viewers_.watching_here());
+}
+
+void link_budget::review() {
+  estimate_.review_downloads();
+  if (stated_mbit_s_ == 0) {
+    return;
+  }
+  const double viewers = viewers_.watching_here();
+  const double speed = estimate_.bytes_per_ms();
+  const double leaving_ms = speed > 0 ? viewers * estimate_.bytes_per_viewer() / speed : 0;
+  const double arriving_ms = static_cast<double>(estimate_.slowed_download_ms() * segment_period_ms) /
+                             static_cast<double>(std::max(segment_ms_, segment_period_ms));
+  const double took_ms = std::max(leaving_ms, arriving_ms);
+  if (took_ms > tune::max_link_fill() * segment_period_ms &&
+      took_ms > unexplained * viewers * stated_ms_per_viewer()) {
+    if (!corrected()) {
+      log::warn("the link carries less than link_mbit_s says, so joins go by what it delivers",
+                {{"stated_mbit_s", std::lround(stated_mbit_s_)}, {"burst_ms", std::lround(took_ms)}});
+    }
+    doubted_until_ms_ = clock_.now_ms() + doubt_ms;
+  }
+}
+
+void link_budget::end_period(double share) {
+  share_ = share;
+  read_rates();
+  served_ = viewers_.watching_here();
+  const double bytes = estimate_.bytes_per_viewer();
+  if (const double speed = estimate_.bytes_per_ms(); !corrected() || speed > 0) {
+    speed_gauge_.Set(std::round(corrected() ? speed * 8000 : stated_mbit_s_ * 1e6));
+  }
+  link_use served = estimate_.end_period(served_);
+  if (!corrected()) {
+    served = {.busy_ms = time_to_carry_ms(served_), .queued = true};
+  }
+  wanted_over_served_ = renditions_.observe(served);
+  std::shift_right(wanted_bytes_.begin(), wanted_bytes_.end(), 1);
+  wanted_bytes_.front() = bytes * wanted_over_served_;
+  newcomer_bytes_ = 0;
+  for (const auto& [match, dearest] : dearest_bytes_) {
+    newcomer_bytes_ = std::max(newcomer_bytes_, dearest);
+  }
+}
+
+double link_budget::stated_ms_per_viewer() const {
+  return stated_mbit_s_ > 0 ? estimate_.bytes_per_viewer() / (stated_mbit_s_ * payload_share * 125) : 0;
+}
+
+millis link_budget::time_to_carry_ms(std::size_t viewers) const {
+  const double each_ms = std::max(stated_ms_per_viewer(), corrected() ? estimate_.ms_per_viewer() : 0);
+  return std::lround(static_cast<double>(viewers) * each_ms);
+}
+
+std::uint32_t link_budget::limit() const {
+  return std::min(reserved_limit(share_), corrected() ? corrected_limit() : no_limit);
+}
+
+std::uint32_t link_budget::limit_with_reserve() const {
+  return std::min(reserved_limit(1), corrected() ? delivered_limit(1) : no_limit);
+}
+
+std::uint32_t link_budget::reserved_limit(double share) const {
+  // Joins go by the renditions that viewers want, or they would use up the room that a lower one makes.
+  const double seen_bytes = std::ranges::max(wanted_bytes_);
+  const double each_bytes = seen_bytes > 0 ? seen_bytes : newcomer_bytes_;
+  if (known_mbit_s_ == 0 || each_bytes == 0) {
+    return no_limit;
+  }
+  const double left_bytes = reservable_bytes(known_mbit_s_, share) - (served_ * each_bytes);
+  const double next_bytes = left_bytes > 0 ? std::max(each_bytes, newcomer_bytes_) : each_bytes;
+  return std::max(whole_viewers(served_ + (left_bytes / next_bytes)), 1U);
+}
+
+std::uint32_t link_budget::delivered_limit(double share) const {
+  const double each_ms = estimate_.worst_ms_per_viewer() * wanted_over_served_;
+  const double usable_ms = segment_period_ms * tune::max_link_fill() * share;
+  return each_ms > 0 ? std::max(whole_viewers(usable_ms / each_ms), 1U) : no_limit;
+}
+
+std::uint32_t link_budget::corrected_limit() const {
+  // On a shared bottleneck, room that one machine gains is taken from others.
+  const auto owed = std::clamp<std::int64_t>(-others_room_, 0, std::max<std::int64_t>(estimated_room(), 0));
+  const auto fitting = static_cast<std::uint32_t>(delivered_limit(share_) - owed);
+  // What fits is known only once those admitted have had a burst, so a period fills a third of it at most.
+  const std::uint32_t shown = fitting == no_limit ? no_limit : std::min(fitting, served_ + (fitting / 3) + 1);
+  return std::min({shown, link_.window().clients_allowed(),
+                   full_download_ms() > 0 ? viewers_.watching_here() : no_limit});
+}
+
+double link_budget::fill(millis download_ms) const {
+  return static_cast<double>(download_ms) * wanted_over_served_ /
+         (tune::max_link_fill() * share_ * static_cast<double>(std::max(segment_ms_, segment_period_ms)));
+}
+
+millis link_budget::full_download_ms() const {
+  // Those who came when a link was already full have never been quicker, so the word of other machines that
+  // it is full will do as well, unless they speak for far fewer viewers.
+  const bool believed = others_room_ < 0 && 2 * others_on_full_links_ >= viewers_.watching_here();
+  const millis download_ms =
+      std::max(estimate_.shared_download_ms(), believed ? estimate_.download_if_shared_ms() : 0);
+  return corrected() && fill(download_ms) > 1 ? download_ms : 0;
+}
+
+std::int64_t link_budget::estimated_room() const {
+  if (!corrected()) {
+    return 0;
+  }
+  const std::int64_t room =
+      estimate_.bytes_per_ms() > 0 ? std::int64_t{delivered_limit(share_)} - viewers_.count_here() : 0;
+  // By its own measure alone, or two machines could keep each other full.
+  const double own_fill = fill(estimate_.shared_download_ms());
+  const std::int64_t watching = viewers_.watching_here();
+  return own_fill > 1 ? std::min(room, std::int64_t{whole_viewers(static_cast<double>(watching) / own_fill)} -
+                                           watching)
+                      : room;
+}
+
+bool link_budget::joins_must_wait() const {
+  // A link that goes on filling after joins have stopped is being filled by those that this machine spills.
+  constexpr double well_over = 1.25;
+  return corrected() &&
+         (fill(estimate_.shared_download_ms()) > well_over ||
+          time_to_carry_ms(viewers_.arriving()) > on_time_ms ||
+          (estimate_.bytes_per_ms() == 0 && viewers_.arriving() > link_.window().newcomers_allowed()));
+}
+
+}  // namespace touchline::edge

@@ -1,0 +1,92 @@
+// How many viewers' video the link can carry.
+//
+// Where its rate is known, that is arithmetic. A viewer who has been served reserves what viewers have lately
+// been sent, and a newcomer the dearest rendition that it might ask for. Responses leave at a stated rate, so
+// the queue for a burst is in the edge.
+//
+// One correction covers a rate that is wrong or has shrunk. When a burst fills its period, and the stated
+// rate cannot explain that, the budget falls to what link_estimate has seen delivered. It recovers by the
+// clock. A link with no stated rate is always under that correction.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "cluster/map_view.h"
+#include "edge/delivery/viewer_table.h"
+#include "edge/load/link_estimate.h"
+#include "edge/load/rendition_cap.h"
+#include "edge/load/viewer_link.h"
+
+namespace touchline::edge {
+
+class link_budget {
+ public:
+  /// Its own viewers may fill that `share` of the link.
+  link_budget(util::scheduler& clock, const cluster::map_view& view, viewer_link& link,
+              const viewer_table& viewers, rendition_cap& renditions, double share);
+
+  void match_changed(const feed::match& match);
+  /// A viewer has been sent the last of a segment's video.
+  void segment_sent(millis duration_ms);
+  void end_period(double share);
+
+  /// Of viewers whose video comes from here.
+  [[nodiscard]] std::uint32_t limit() const;
+  /// The same for the whole link.
+  [[nodiscard]] std::uint32_t limit_with_reserve() const;
+  [[nodiscard]] millis time_to_carry_ms(std::size_t viewers) const;
+  /// How long a burst takes to arrive, if downloads show that the link has no room left. Else 0.
+  [[nodiscard]] millis full_download_ms() const;
+  /// The correction is in force, and more are arriving than it can follow.
+  [[nodiscard]] bool joins_must_wait() const;
+
+  /// Under the correction, machines may be behind one bottleneck that nobody has stated. This is how many
+  /// more viewers this one's part of it has room for, or how many too many it has. Else it is 0.
+  [[nodiscard]] std::int64_t estimated_room() const;
+  /// The sum of that over all other machines, and all viewers of those that have too many.
+  void set_others_room(std::int64_t viewers, std::uint32_t on_full_links) {
+    others_room_ = viewers;
+    others_on_full_links_ = on_full_links;
+  }
+
+ private:
+  [[nodiscard]] bool corrected() const { return stated_mbit_s_ == 0 || clock_.now_ms() < doubted_until_ms_; }
+  void read_rates();
+  void review();
+  /// By the stated rate alone.
+  [[nodiscard]] double stated_ms_per_viewer() const;
+  [[nodiscard]] std::uint32_t reserved_limit(double share) const;
+  [[nodiscard]] std::uint32_t delivered_limit(double share) const;
+  [[nodiscard]] std::uint32_t corrected_limit() const;
+  /// Above 1, downloads that take that long leave no room for the viewers of the sites that may be lost.
+  [[nodiscard]] double fill(millis download_ms) const;
+
+  util::scheduler& clock_;
+  const cluster::map_view& view_;
+  viewer_link& link_;
+  const viewer_table& viewers_;
+  rendition_cap& renditions_;
+  link_estimate estimate_;
+  util::timer reviewer_;
+  absl::flat_hash_map<match_id, double> dearest_bytes_;  // of each live match, for a period
+  millis doubted_until_ms_ = 0;
+  millis segment_ms_ = segment_period_ms;
+  std::int64_t others_room_ = 0;
+  std::uint32_t others_on_full_links_ = 0;
+
+  // As of the last period.
+  double share_;
+  double stated_mbit_s_ = 0;
+  double known_mbit_s_ = 0;  // that, or the card's
+  double newcomer_bytes_ = 0;
+  std::uint32_t served_ = 0;
+  double wanted_over_served_ = 1;  // bytes, while lower renditions stand in
+  /// For each viewer, the newest first. The highest counts, since video's rate varies.
+  std::array<double, 5> wanted_bytes_{};
+
+  prometheus::Gauge& speed_gauge_ = util::gauge("touchline_link_bits_per_second",
+                                                "The link's stated rate or, if that is unknown or doubted, "
+                                                "its speed when responses last waited for it.");
+};
+
+}  // namespace touchline::edge

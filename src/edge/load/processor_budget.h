@@ -1,0 +1,103 @@
+// How many viewers the event loop can serve, from what each kind of its work is timed to cost.
+//
+//   viewers   reading requests, writing responses, and handing out composites
+//   callers   handshakes, joins, and whatever else runs in spare time
+//   peers     other nodes' messages. Both of the above bring them, and pay for them in proportion.
+//
+// Times are processor time, stretched as much as writes are, so they rise when a neighbour takes the
+// processor. The time for which the loop is awake would not do: one that is often kept from its core sleeps
+// through most of that, until it is almost full.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "edge/delivery/viewer_table.h"
+#include "edge/load/viewer_link.h"
+#include "edge/load/write_cost.h"
+
+namespace touchline::edge {
+
+class processor_budget {
+ public:
+  processor_budget(util::scheduler& clock, const viewer_link& link, const viewer_table& viewers);
+
+  /// That many responses took that long, and that much of it on a processor.
+  void wrote(std::uint32_t responses, millis elapsed_ms, double processor_ms);
+  void waited_for_writers(millis elapsed_ms) { period_.writers_ms += static_cast<double>(elapsed_ms); }
+  void segment_sent(millis duration_ms, bool plain);
+  /// Other threads composited for that long in it.
+  void end_period(double compositing_ms);
+
+  /// The viewers for whom there is time, if they may fill that share of the edge and the displaced get the
+  /// rest. It is no fewer than it has, since nobody is turned out. A stock player has no standby, so each
+  /// that is displaced brings a handshake too.
+  [[nodiscard]] std::uint32_t limit(double share, double stock_share) const;
+  /// Of a period, for all that one viewer needs. 0 until that has been timed.
+  [[nodiscard]] double viewer_ms() const;
+  [[nodiscard]] double handshake_ms() const { return handshake_ms_; }
+  /// All that callers cost, for each who is admitted.
+  [[nodiscard]] double join_ms() const { return join_ms_; }
+  [[nodiscard]] millis time_to_write_ms(std::size_t responses) const {
+    return writes_.time_for_ms(responses);
+  }
+  [[nodiscard]] int responses_in(millis span_ms) const { return writes_.responses_in(span_ms); }
+  /// Of processor, for one response.
+  [[nodiscard]] double write_ms() const { return write_ms_; }
+  /// A plain segment takes as long to write as any other. So it is worth sending only while writing is the
+  /// smaller part of what a viewer costs, as it is not with real video.
+  [[nodiscard]] bool plain_saves_time() const { return besides_writing_ms_ > writing_ms_; }
+
+ private:
+  struct period {
+    double responses = 0;
+    double elapsed_ms = 0;
+    double processor_ms = 0;
+    double writers_ms = 0;
+    double video_ms = 0;
+    bool some_plain = false;
+  };
+  struct sample {
+    double viewers_ms = 0;
+    double viewers = 0;
+  };
+
+  /// Totals since the start, or the difference of two readings.
+  struct reading {
+    double processor_ms = 0;
+    io::class_times by_class{};
+    double connections = 0;
+    double joins = 0;
+
+    [[nodiscard]] reading since(const reading& before) const;
+    [[nodiscard]] io::class_time of(std::initializer_list<util::priority> levels) const;
+    /// Its own processor time, and its part of the peers'.
+    [[nodiscard]] double with_peers_ms(const io::class_time& kind) const;
+  };
+
+  [[nodiscard]] reading read() const;
+  /// Several times a period, since a crowd can come within one.
+  void time_callers();
+
+  const viewer_link& link_;
+  const viewer_table& viewers_;
+  write_cost writes_;
+  util::timer callers_timer_;
+  reading callers_timed_;
+  double handshake_ms_ = 0;
+  double join_ms_ = 0;
+
+  period period_;  // under way
+  // As of the last.
+  reading period_began_;
+  std::uint32_t served_ = 0;
+  double write_ms_ = 0;
+  double stretch_ = 1;
+  // These two are for one viewer and period.
+  double writing_ms_ = 0;
+  double besides_writing_ms_ = 0;  // with its overlay
+  /// The newest first. The highest counts, since bursts vary and whoever has been admitted stays.
+  std::array<sample, 5> samples_{};
+};
+
+}  // namespace touchline::edge
