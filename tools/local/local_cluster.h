@@ -37,6 +37,8 @@ struct local_cluster_options {
   std::vector<int> cores;              // every node is confined to these, if there are any
   std::vector<int> origin_cores;       // origins and etcd are confined to these instead, if there are any
   /// As in the settings file, for a new cluster.
+  double link_mbit_s = 0;
+  double site_link_mbit_s = 0;
   bool https = false;
   std::string certificate_file;
   std::string key_file;

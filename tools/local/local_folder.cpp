@@ -35,6 +35,7 @@ cluster::settings_file plan(const local_cluster_options& options, const std::fil
   constexpr std::uint32_t default_machines = 2;
   cluster::settings_file file{.capacity = options.capacity,
                               .threads = options.threads,
+                              .link_mbit_s = options.link_mbit_s,
                               .https = options.https,
                               .certificate_file = options.certificate_file,
                               .key_file = options.key_file,
@@ -52,6 +53,7 @@ cluster::settings_file plan(const local_cluster_options& options, const std::fil
                                                     options.seed, options.min_rtt_ms, options.max_rtt_ms)) {
     const std::string site = fmt::format("s{}", file.sites.size());
     nodes.add_site(site, place.x, place.y);
+    file.sites.back().link_mbit_s = options.site_link_mbit_s;
     for (std::uint32_t machine = 0; machine < machines; ++machine) {
       nodes.add_edge(site, addresses.next());
     }

@@ -100,6 +100,9 @@ class own_cluster {
         .steppable_clocks = std::ranges::count(settings.happenings, action::clock, &happening::what) > 0,
         .cores = options.server_cores,
         .origin_cores = options.origin_cores,
+        .link_mbit_s = settings.network.links_stated ? settings.network.link_mbit_s : 0,
+        .site_link_mbit_s =
+            settings.network.links_stated ? shared_mbit_s_at(settings, 0) / settings.network.sites : 0,
         .https = settings.network.https,
         .shared_url = shared_url_for(settings)});
     nodes_->wait_until_healthy(start_timeout_ms);

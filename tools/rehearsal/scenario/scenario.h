@@ -26,6 +26,7 @@ struct network_settings {
   double shared_queue_ms = 100;
   bool shared_by_nodes = false;  // what edges send to other nodes passes it too
   std::uint32_t other_downloads = 0;
+  bool links_stated = false;  // the edges are told the rates that the links have at the start
   bool https = false;
 };
 

@@ -129,7 +129,7 @@ void read_network(const toml::node& node, network_settings& network) {
   const section table(
       node, "[network]",
       {"sites", "machines_per_site", "capacity", "rtt_ms", "viewer_rtt_ms", "origin_rtt_ms", "link_mbit_s",
-       "shared_mbit_s", "shared_queue_ms", "shared_by_nodes", "other_downloads", "https"});
+       "shared_mbit_s", "shared_queue_ms", "shared_by_nodes", "other_downloads", "links_stated", "https"});
   table.required("sites", network.sites, 1, 1000);
   table.required("machines_per_site", network.machines_per_site, 1, 1000);
   table.required("capacity", network.capacity, 1, max_viewers);
@@ -143,6 +143,10 @@ void read_network(const toml::node& node, network_settings& network) {
   table.optional("other_downloads", network.other_downloads, 0, 100);
   if (network.shared_mbit_s == 0 && (network.shared_by_nodes || network.other_downloads > 0)) {
     refuse(node.source(), "`shared_by_nodes` and `other_downloads` need a queue; add `shared_mbit_s`");
+  }
+  table.flag("links_stated", network.links_stated);
+  if (network.links_stated && network.link_mbit_s == 0 && network.shared_mbit_s == 0) {
+    refuse(node.source(), "`links_stated` needs a rate to state; add `link_mbit_s` or `shared_mbit_s`");
   }
   table.flag("https", network.https);
 }
