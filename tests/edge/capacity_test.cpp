@@ -62,9 +62,11 @@ struct filled_links {
     EXPECT_GT(net.viewers.size(), sites * 45);
   }
 
-  /// In the second ten seconds after a site is killed.
-  std::uint64_t late_after_a_loss() {
-    net.kill(0);
+  /// In the second ten seconds after that many sites are killed.
+  std::uint64_t late_after_a_loss(node_id sites = 1) {
+    for (node_id lost = 0; lost < sites; ++lost) {
+      net.kill(lost);
+    }
     net.run_s(10);
     return net.run_s(10).late;
   }
@@ -81,6 +83,10 @@ TEST(link_capacity, first_fallbacks_have_room_when_one_site_of_forty_is_lost) {
     const std::uint64_t late = filled_links(40, stock).late_after_a_loss();
     EXPECT_EQ(late, 0);
   }
+}
+
+TEST(link_capacity, stock_players_fit_when_two_sites_of_twelve_are_lost) {
+  EXPECT_EQ(filled_links(12, true).late_after_a_loss(2), 0);
 }
 
 TEST(link_capacity, five_sites_admit_what_three_can_carry) {

@@ -41,6 +41,7 @@ class fake_feed final : public feed::follower, public feed::outage_monitor {
     held->sealed.set_number(match(id).next());
     held->sealed.set_duration_ms(segment_period_ms);
     held->sealed.set_timescale(1000);
+    held->sealed.set_peak_bits_per_s(base ? base->size() * 8000 / segment_period_ms : 0);
     held->arrived_local_ms = clock_.now_ms();
     match(id).seals.push_back(held);
     changed(id);

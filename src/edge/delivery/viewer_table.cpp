@@ -41,7 +41,6 @@ viewer_slot& viewer_table::take(const session_claims& session, bool just_joined)
   by_lease_.resize(std::max<std::size_t>(by_lease_.size(), taken.lease + 1));
   by_lease_[taken.lease] = &taken;
   arriving_ += just_joined ? 1 : 0;
-  joins_ += just_joined ? 1 : 0;
   ++by_nearest_site_[session.nearest_site];
   ++by_shard_[session.session.shard];
   viewers_.Set(count());

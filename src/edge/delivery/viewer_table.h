@@ -33,11 +33,11 @@ struct viewer_slot {
   bool arriving = false;   // it has just joined, and its first request is expected
   bool uses_playlist = false;
   bool video_elsewhere = false;  // as set_video_elsewhere() left it
-  bool by_shared_url = false;  // its last request came that way, so it is not to be redirected
-  bool quorum_lost = false;    // its replicas could not be reached when last asked
-  bool redirect_due = false;   // it got plain for want of a lease, with no time to try another machine
-  bool told_to_retry = false;  // its last answer was a 204 for a segment that existed
-  node_id came_from = 0;       // if it is displaced
+  bool by_shared_url = false;    // its last request came that way, so it is not to be redirected
+  bool quorum_lost = false;      // its replicas could not be reached when last asked
+  bool redirect_due = false;     // it got plain for want of a lease, with no time to try another machine
+  bool told_to_retry = false;    // its last answer was a 204 for a segment that existed
+  node_id came_from = 0;         // if it is displaced
   std::optional<node_id> moving_to;
   std::optional<segment_number> last_slate;
   millis heard_ms = 0;
@@ -84,8 +84,6 @@ class viewer_table {
   }
   /// Those who joined in the last second or two, and have not asked for a segment yet.
   [[nodiscard]] std::uint32_t arriving() const { return arriving_; }
-  /// Since the start.
-  [[nodiscard]] std::uint64_t joins() const { return joins_; }
   void for_each(const std::function<bool(const placement::viewer_slot&)>& visit) const;
   /// How many there are, by the site that got their join.
   [[nodiscard]] const std::map<site_id, std::uint32_t>& by_nearest_site() const { return by_nearest_site_; }
@@ -112,7 +110,6 @@ class viewer_table {
   std::uint32_t quiet_here_ = 0;
   std::uint32_t video_elsewhere_ = 0;
   std::uint32_t arriving_ = 0;
-  std::uint64_t joins_ = 0;
   util::timer sweep_;
   prometheus::Gauge& viewers_;
 };

@@ -15,6 +15,8 @@ namespace {
 constexpr double payload_share = 0.95;
 /// A burst that takes this many times what the stated rate allows shows that the rate is wrong.
 constexpr double unexplained = 1.1;
+/// The own lines of fewer can all slow at once, so even the fastest of those must be about to fall behind.
+constexpr double min_witnesses = 20;
 constexpr millis doubt_ms = 30'000;
 
 /// Of those that are known, which 0 is not.
@@ -84,7 +86,7 @@ void link_budget::review() {
   const double leaving_ms = speed > 0 ? viewers * estimate_.bytes_per_viewer() / speed : 0;
   const double arriving_ms = static_cast<double>(estimate_.slowed_download_ms() * segment_period_ms) /
                              static_cast<double>(std::max(segment_ms_, segment_period_ms));
-  const double took_ms = std::max(leaving_ms, arriving_ms);
+  const double took_ms = std::max(leaving_ms, viewers < min_witnesses ? arriving_ms * 2 / 3 : arriving_ms);
   if (took_ms > tune::max_link_fill() * segment_period_ms &&
       took_ms > unexplained * viewers * stated_ms_per_viewer()) {
     if (!corrected()) {
@@ -117,7 +119,10 @@ void link_budget::end_period(double share) {
 }
 
 double link_budget::stated_ms_per_viewer() const {
-  return stated_mbit_s_ > 0 ? estimate_.bytes_per_viewer() / (stated_mbit_s_ * payload_share * 125) : 0;
+  const double seen_bytes = estimate_.bytes_per_viewer();
+  return stated_mbit_s_ > 0
+             ? (seen_bytes > 0 ? seen_bytes : newcomer_bytes_) / (stated_mbit_s_ * payload_share * 125)
+             : 0;
 }
 
 millis link_budget::time_to_carry_ms(std::size_t viewers) const {
@@ -192,9 +197,11 @@ std::int64_t link_budget::estimated_room() const {
 bool link_budget::joins_must_wait() const {
   // A link that goes on filling after joins have stopped is being filled by those that this machine spills.
   constexpr double well_over = 1.25;
+  if (time_to_carry_ms(viewers_.arriving()) > on_time_ms) {
+    return true;
+  }
   return corrected() &&
          (fill(estimate_.shared_download_ms()) > well_over ||
-          time_to_carry_ms(viewers_.arriving()) > on_time_ms ||
           (estimate_.bytes_per_ms() == 0 && viewers_.arriving() > link_.window().newcomers_allowed()));
 }
 

@@ -37,7 +37,8 @@ class link_budget {
   [[nodiscard]] millis time_to_carry_ms(std::size_t viewers) const;
   /// How long a burst takes to arrive, if downloads show that the link has no room left. Else 0.
   [[nodiscard]] millis full_download_ms() const;
-  /// The correction is in force, and more are arriving than it can follow.
+  /// More are about to fetch their first segment than the link can carry at once, or the correction can
+  /// follow.
   [[nodiscard]] bool joins_must_wait() const;
 
   /// Under the correction, machines may be behind one bottleneck that nobody has stated. This is how many

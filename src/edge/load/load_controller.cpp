@@ -13,6 +13,8 @@ namespace {
 constexpr millis lasts_ms = segment_period_ms + on_time_ms;
 /// An overloaded machine lets as many connections wait to be accepted as it can write to in this time.
 constexpr millis backlog_ms = 100;
+/// Joins wait while writing to those who have joined, and not yet asked for a segment, would take longer.
+constexpr millis arrivals_ms = 12;
 
 double stock_share_of(const viewer_table& viewers) {
   double connected = 0;
@@ -35,7 +37,7 @@ load_controller::load_controller(util::scheduler& clock, const cluster::map_view
       busy_(clock, segment_period_ms),
       reserve_(view),
       share_(reserve_.share(view.self(), 0)),
-      processor_(clock, link, viewers),
+      processor_(link, viewers),
       network_(clock, view, link, viewers, renditions, share_) {}
 
 void load_controller::burst_began() {
@@ -132,8 +134,8 @@ bool load_controller::accepts_promptly() const {
 bool load_controller::joins_must_wait() const {
   // Some who join do not begin to watch at once. If the loop has time, it is not they who wait.
   constexpr double mostly = 0.75;
-  const double arrivals_ms = viewers_.arriving() * (processor_.join_ms() + processor_.viewer_ms());
-  return (2 * arrivals_ms > on_time_ms && busy_.share(tune::join_wait_ms() / 2) > mostly) ||
+  return (time_to_write_ms(viewers_.arriving()) > arrivals_ms &&
+          busy_.share(tune::join_wait_ms() / 2) > mostly) ||
          (!admits_without_video_ && network_.joins_must_wait());
 }
 

@@ -16,23 +16,16 @@ constexpr auto callers_work = {priority::handshakes, priority::upkeep};
 
 /// With fewer, a busy loop is not their doing.
 constexpr std::uint32_t min_viewers = 100;
-/// With fewer at a time, the work of their classes is not their doing.
+/// With fewer in a period, the work of their class is not their doing.
 constexpr double min_callers = 10;
 /// The clock counts whole milliseconds.
 constexpr double stretch_prior_ms = 2;
-
-/// Callers' classes also close connections and serve those who are behind, so a rise is believed by steps.
-double next_cost_ms(double known_ms, double timed_ms) {
-  constexpr double steepest_rise = 1.5;
-  return known_ms > 0 ? std::min(timed_ms, steepest_rise * known_ms) : timed_ms;
-}
 
 }  // namespace
 
 processor_budget::reading processor_budget::reading::since(const reading& before) const {
   reading spent{.processor_ms = processor_ms - before.processor_ms,
-                .connections = connections - before.connections,
-                .joins = joins - before.joins};
+                .connections = connections - before.connections};
   std::ranges::transform(by_class, before.by_class, spent.by_class.begin(), [](auto now, auto then) {
     return io::class_time{now.processor_ms - then.processor_ms, now.elapsed_ms - then.elapsed_ms};
   });
@@ -53,15 +46,8 @@ double processor_budget::reading::with_peers_ms(const io::class_time& kind) cons
   return timed_ms > 0 ? processor_ms * kind.processor_ms / timed_ms : 0;
 }
 
-processor_budget::processor_budget(util::scheduler& clock, const viewer_link& link,
-                                   const viewer_table& viewers)
-    : link_(link), viewers_(viewers), callers_timer_(clock) {
-  callers_timer_.every(segment_period_ms / 8, [this] { time_callers(); });
-}
-
 processor_budget::reading processor_budget::read() const {
-  return {link_.processor_ms(), link_.times_by_class(), static_cast<double>(link_.connections_accepted()),
-          static_cast<double>(viewers_.joins())};
+  return {link_.processor_ms(), link_.times_by_class(), static_cast<double>(link_.connections_accepted())};
 }
 
 void processor_budget::wrote(std::uint32_t responses, millis elapsed_ms, double processor_ms) {
@@ -76,24 +62,15 @@ void processor_budget::segment_sent(millis duration_ms, bool plain) {
   period_.some_plain = period_.some_plain || plain;
 }
 
-void processor_budget::time_callers() {
-  const reading before = std::exchange(callers_timed_, read());
-  const reading spent = callers_timed_.since(before);
-  const io::class_time callers = spent.of(callers_work);
-  if (spent.connections >= min_callers) {
-    handshake_ms_ =
-        next_cost_ms(handshake_ms_, spent.of({priority::handshakes}).elapsed_ms / spent.connections);
-  }
-  if (spent.joins >= min_callers && callers.processor_ms > 0) {
-    const double all_ms = spent.with_peers_ms(callers) * callers.elapsed_ms / callers.processor_ms;
-    join_ms_ = next_cost_ms(join_ms_, all_ms / spent.joins);
-  }
-}
-
 void processor_budget::end_period(double compositing_ms) {
   const period seen = std::exchange(period_, {});
   const reading began = std::exchange(period_began_, read());
   const reading spent = period_began_.since(began);
+  if (spent.connections >= min_callers) {
+    // Their class also closes connections and serves those who are behind, so a rise is believed by steps.
+    const double timed_ms = spent.of({priority::handshakes}).elapsed_ms / spent.connections;
+    handshake_ms_ = handshake_ms_ > 0 ? std::min(timed_ms, 1.5 * handshake_ms_) : timed_ms;
+  }
   // Those who have just joined, or are catching up, take more than a period's video.
   const double most_viewers = std::max(std::exchange(served_, viewers_.watching()), viewers_.watching());
   const double viewers = std::max({most_viewers, seen.video_ms / segment_period_ms, 1.0});

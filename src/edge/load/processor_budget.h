@@ -20,7 +20,7 @@ namespace touchline::edge {
 
 class processor_budget {
  public:
-  processor_budget(util::scheduler& clock, const viewer_link& link, const viewer_table& viewers);
+  processor_budget(const viewer_link& link, const viewer_table& viewers) : link_(link), viewers_(viewers) {}
 
   /// That many responses took that long, and that much of it on a processor.
   void wrote(std::uint32_t responses, millis elapsed_ms, double processor_ms);
@@ -36,8 +36,6 @@ class processor_budget {
   /// Of a period, for all that one viewer needs. 0 until that has been timed.
   [[nodiscard]] double viewer_ms() const;
   [[nodiscard]] double handshake_ms() const { return handshake_ms_; }
-  /// All that callers cost, for each who is admitted.
-  [[nodiscard]] double join_ms() const { return join_ms_; }
   [[nodiscard]] millis time_to_write_ms(std::size_t responses) const {
     return writes_.time_for_ms(responses);
   }
@@ -67,7 +65,6 @@ class processor_budget {
     double processor_ms = 0;
     io::class_times by_class{};
     double connections = 0;
-    double joins = 0;
 
     [[nodiscard]] reading since(const reading& before) const;
     [[nodiscard]] io::class_time of(std::initializer_list<util::priority> levels) const;
@@ -76,21 +73,16 @@ class processor_budget {
   };
 
   [[nodiscard]] reading read() const;
-  /// Several times a period, since a crowd can come within one.
-  void time_callers();
 
   const viewer_link& link_;
   const viewer_table& viewers_;
   write_cost writes_;
-  util::timer callers_timer_;
-  reading callers_timed_;
-  double handshake_ms_ = 0;
-  double join_ms_ = 0;
 
   period period_;  // under way
   // As of the last.
   reading period_began_;
   std::uint32_t served_ = 0;
+  double handshake_ms_ = 0;
   double write_ms_ = 0;
   double stretch_ = 1;
   // These two are for one viewer and period.

@@ -1,0 +1,70 @@
+#include "edge/load/sizing.h"
+
+#include <algorithm>
+
+#include "edge/load/capacity.h"
+#include "placement/failover_reserve.h"
+#include "sessions/replica/handover_planner.h"
+
+namespace touchline::edge {
+namespace {
+
+/// As the origins would draw it.
+cluster::cluster_map map_of(const sizing_inputs& inputs, std::uint32_t machines_per_site) {
+  cluster::cluster_map map;
+  for (const cluster::site_entry& site : inputs.sites) {
+    for (std::uint32_t machine = 0; machine < machines_per_site; ++machine) {
+      map.add_nodes()->set_site(map.sites_size());
+    }
+    *map.add_sites() = site;
+  }
+  sessions::handover_planner().revise(map, 0);
+  return map;
+}
+
+std::uint32_t link_limit(const sizing_inputs& inputs, double share) {
+  return whole_viewers(reservable_bytes(inputs.link_mbit_s, share) / bytes_a_period(inputs.media_bits_per_s));
+}
+
+std::uint32_t loop_limit(const sizing_inputs& inputs, double share) {
+  return viewers_for_loop(inputs.viewer_ms, inputs.stock_share * inputs.handshake_ms, share);
+}
+
+std::uint32_t limit(const sizing_inputs& inputs, double share) {
+  return std::min({link_limit(inputs, share), loop_limit(inputs, share), inputs.capacity});
+}
+
+}  // namespace
+
+sizing size_with(const sizing_inputs& inputs, std::uint32_t machines_per_site) {
+  const cluster::map_view map(0, map_of(inputs, machines_per_site));
+  const placement::failover_reserve reserve(map);
+  const double edges = map.map().nodes_size();
+  sizing sized{.machines_per_site = machines_per_site};
+  for (node_id edge = 0; map.knows(edge); ++edge) {
+    const double share = reserve.share(edge, inputs.stock_share);
+    sized.share += share / edges;
+    sized.link_limit += link_limit(inputs, share) / edges;
+    sized.loop_limit += loop_limit(inputs, share) / edges;
+    sized.admitted += limit(inputs, share);
+  }
+  return sized;
+}
+
+std::optional<sizing> size_for(const sizing_inputs& inputs) {
+  const std::uint64_t most = max_planned_machines / inputs.sites.size();
+  // No fewer will do than if no room were kept. Each try then shows about how many more are needed.
+  std::uint64_t machines = inputs.viewers / (inputs.sites.size() * std::max(limit(inputs, 1), 1U));
+  for (machines = std::max<std::uint64_t>(machines, 1); machines <= most;) {
+    const sizing sized = size_with(inputs, machines);
+    if (sized.admitted >= inputs.viewers) {
+      return sized;
+    }
+    const std::uint64_t in_proportion =
+        machines * inputs.viewers / std::max<std::uint64_t>(sized.admitted, 1);
+    machines = std::max(machines + 1, (machines + in_proportion) / 2);
+  }
+  return std::nullopt;
+}
+
+}  // namespace touchline::edge
