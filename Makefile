@@ -7,7 +7,7 @@
 #   make fuzz      every parser, briefly and from a fixed seed
 #   make lint      formats and static checks
 #   make format    format every source file
-#   make bench     viewers per core, against nginx and Varnish
+#   make bench     viewers per core, against h2o, nginx and Varnish; bench-hd and bench-small are its halves
 #   make bench-pixels  overlays in the picture, against encoding each with ffmpeg
 #   make package   a .deb in build/release
 #   make install   into PREFIX
@@ -21,8 +21,8 @@ SANITIZE := build/sanitize
 RACES := build/races
 CTEST := $(RELEASE)/with_sparse_logs ctest --output-on-failure --no-tests=error --timeout 900 --parallel $(TEST_JOBS) --test-dir
 
-.PHONY: build everything demo test sanitize races fuzz lint format bench bench-pixels package install clean
-.PHONY: configure test-tools sanitize-build races-build
+.PHONY: build everything demo test sanitize races fuzz lint format bench bench-hd bench-small bench-pixels package install clean
+.PHONY: configure test-tools sanitize-build races-build bench-build
 .NOTPARALLEL:
 
 build: configure
@@ -66,10 +66,20 @@ format: test-tools
 	scripts/install-packages lint
 	scripts/format
 
-bench: build
+bench: bench-hd bench-small
+
+bench-hd: bench-build
+	$(RELEASE)/touchline_bench --hd --cores 1 --out build/bench-hd-1.json
+	$(RELEASE)/touchline_bench --hd --cores 1 --line-mbit 50 --trials 0 --out build/bench-hd-1-lines.json
+	$(RELEASE)/touchline_bench --hd --cores 4 --out build/bench-hd-4.json
+	$(RELEASE)/touchline_bench --hd --cores 4 --line-mbit 50 --trials 0 --out build/bench-hd-4-lines.json
+
+bench-small: bench-build
+	$(RELEASE)/touchline_bench --out build/bench.json
+
+bench-build: build
 	scripts/install-packages bench
 	cmake --build $(RELEASE) --parallel $(JOBS) --target touchline_bench
-	$(RELEASE)/touchline_bench --out build/bench.json
 
 bench-pixels: configure
 	cmake --build $(RELEASE) --parallel $(JOBS) --target touchline_pixel_bench

@@ -200,6 +200,7 @@ std::vector<contender> all_contenders() {
       nginx("20 ms lock", {.lock_timeout = "20ms"}),
       nginx("100 ms lock", {.lock_timeout = "100ms"}),
       nginx("waking lock", {.waking_lock = true, .https = true}),
+      nginx("waking lock, not pinned", {.waking_lock = true, .pinned = false, .https = true}),
       nginx("100 ms lock", {.lock_timeout = "100ms", .https = true}),
       {"varnish", "rush 3", std::bind_front(start_varnish, 3)},
       {"varnish", "rush 100", std::bind_front(start_varnish, 100)},
