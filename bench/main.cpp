@@ -40,11 +40,12 @@ constexpr std::array<row, 9> small_rows{{{"touchline_https", 5000},
 
 /// These all start from one audience, on which their processor time is compared.
 constexpr double first_hd_viewers = 300;
-constexpr std::array<row, 5> hd_rows{{{"touchline_https", first_hd_viewers},
+constexpr std::array<row, 6> hd_rows{{{"touchline_https", first_hd_viewers},
                                       {"floor_https", first_hd_viewers},
                                       {"h2o_https", first_hd_viewers},
                                       {"nginx_static_https", first_hd_viewers},
-                                      {"touchline_parts_https", first_hd_viewers}}};
+                                      {"touchline_parts_https", first_hd_viewers},
+                                      {"floor_parts_https", first_hd_viewers}}};
 
 std::span<const row> rows_for(const workload& load) {
   return load.hd ? std::span<const row>(hd_rows) : small_rows;

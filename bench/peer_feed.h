@@ -24,6 +24,7 @@ std::optional<peer_request> parse_peer_path(std::string_view path, const model::
 
 struct peer_segment {
   model::seal sealed;
+  int part = 0;                 // from 1; 0 is the whole segment, which follows its last part
   millis first_arrived_ms = 0;  // at the process that the publisher calls
   std::unique_ptr<overlay::compositor> composer;
 };
@@ -37,9 +38,13 @@ class peer_feed {
             std::function<void(peer_segment)> on_segment);
 
   void take(const http::request& request, http::response_handle reply);
+  /// For http_server::on_head. It takes an upload in parts as they come, and does not pass it on.
+  std::shared_ptr<http::body_sink> take_parts(const http::request& request, http::response_handle reply);
   [[nodiscard]] const model::match_info& match() const { return match_; }
 
  private:
+  class part_sink;
+
   void put_segment(std::uint64_t number, const http::request& request);
   void forward(const http::request& request, std::string_view headers);
 

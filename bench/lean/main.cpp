@@ -72,9 +72,9 @@ void run(const lean_options& options) try {
       eventfd_write(wakeup.get(), 1);
     }
   });
-  const http::http_server origin(loop,
-                                 {.listen = options.feed, .max_body_bytes = peer_feed::max_segment_bytes},
-                                 std::bind_front(&peer_feed::take, &feed));
+  http::http_server origin(loop, {.listen = options.feed, .max_body_bytes = peer_feed::max_segment_bytes},
+                           std::bind_front(&peer_feed::take, &feed));
+  origin.on_head(std::bind_front(&peer_feed::take_parts, &feed));
   loop.run();
 } catch (const std::exception& error) {
   fail(error);

@@ -13,10 +13,15 @@
 
 namespace touchline::bench {
 
+/// A segment's number, and a part's from 1, or 0 for the whole.
+using segment_key = std::pair<std::uint64_t, int>;
+
+/// A whole segment, or one part.
 class shared_segment {
  public:
   shared_segment(peer_segment published, model::match_info of, millis arrived_here_ms)
       : sealed(std::move(published.sealed)),
+        part(published.part),
         match(std::move(of)),
         arrived_ms(arrived_here_ms),
         composer_(std::move(published.composer)),
@@ -64,6 +69,7 @@ class shared_segment {
   }
 
   const model::seal sealed;
+  const int part;
   const model::match_info match;
   const millis arrived_ms;
 
@@ -95,12 +101,12 @@ class shared_segment {
 
 class segment_store {
  public:
-  using segments = std::map<std::uint64_t, std::shared_ptr<shared_segment>>;
+  using segments = std::map<segment_key, std::shared_ptr<shared_segment>>;
 
   void add(const std::shared_ptr<shared_segment>& newest) {
     const std::lock_guard lock(mutex_);
-    kept_.emplace(newest->sealed.number(), newest);
-    if (kept_.size() > kept_segments) {
+    kept_.emplace(segment_key(newest->sealed.number(), newest->part), newest);
+    while (kept_.begin()->first.first + kept_segments <= newest->sealed.number()) {
       kept_.erase(kept_.begin());
     }
   }

@@ -103,7 +103,7 @@ bool worker::take_request(viewer& who, std::string_view request) {
     reads_promptly_ = true;
     return true;
   }
-  const auto& [newest, newest_segment] = *segments_.rbegin();
+  const auto& newest_segment = segments_.rbegin()->second;
   const auto asked = parse_peer_path(target.substr(0, target.find('?')), newest_segment->match);
   if (!asked) {
     return false;
@@ -112,19 +112,27 @@ bool worker::take_request(viewer& who, std::string_view request) {
     who.acked = receipts_.take(target.substr(at + 4), 1);
     who.acked_at_flush = receipts_.flushes();
   }
-  if (asked->number > newest) {
-    held_[asked->number][asked->choice].push_back(&who);
-    who.stream.queue_session_ticket();
-    who.stream.flush();
-    return true;
+  if (asked->number < segments_.begin()->first.first) {
+    return false;
   }
-  const auto old = segments_.find(asked->number);
-  if (old != segments_.end()) {
-    old->second->try_to_make(asked->choice);
-    answer(who, *old->second, old->second->bytes_of(asked->choice),
-           overlay::choice_members(old->second->match.choices(), asked->choice));
+  const bool streams = newest_segment->sealed.planned_parts() > 1 &&
+                       !segments_.contains({asked->number, 0}) &&
+                       target.find("stream=1") != std::string_view::npos;
+  hold_or_answer(who, asked->choice, {asked->number, streams ? 1 : 0});
+  who.stream.queue_session_ticket();
+  who.stream.flush();
+  return true;
+}
+
+void worker::hold_or_answer(viewer& who, combination choice, segment_key wanted) {
+  const auto found = segments_.find(wanted);
+  if (found == segments_.end()) {
+    held_[wanted][choice].push_back(&who);
+    return;
   }
-  return old != segments_.end();
+  shared_segment& segment = *found->second;
+  segment.try_to_make(choice);
+  answer(who, segment, choice, overlay::choice_members(segment.match.choices(), choice));
 }
 
 /// These are few, and are confirmed without waiting for their flush.
@@ -140,12 +148,12 @@ void worker::take_segments() {
   eventfd_read(wakeup_, &count);
   const segment_store::segments before =
       std::exchange(segments_, store_.snapshot());  // freed after the burst
-  for (const auto& [number, segment] : segments_) {
-    if (const auto waiting = held_.extract(number)) {
+  for (const auto& [key, segment] : segments_) {
+    if (const auto waiting = held_.extract(key)) {
       write_burst(*segment, waiting.mapped());
     }
   }
-  flush_due_ = clock::now() + flush_after_burst;
+  flush_due_ = std::min(flush_due_, clock::now() + flush_after_burst);
 }
 
 /// The slowest 1% are then those who each cost a composite, so they are many composites from the end.
@@ -165,10 +173,9 @@ void worker::write_burst(shared_segment& segment, const by_combination& held) {
   std::vector<combination> elsewhere;
   const auto write_all = [&](combination choice) {
     const std::vector<viewer*>& group = held.at(choice);
-    const shared_bytes& composite = segment.bytes_of(choice);
     const std::string choices = overlay::choice_members(segment.match.choices(), choice);
     for (viewer* who : group) {
-      answer(*who, segment, composite, choices);
+      answer(*who, segment, choice, choices);
     }
     cost.answers += group.size();
   };
@@ -200,38 +207,76 @@ void worker::write_burst(shared_segment& segment, const by_combination& held) {
             << std::flush;
 }
 
-void worker::answer(viewer& who, const shared_segment& segment, const shared_bytes& composite,
+void worker::answer(viewer& who, const shared_segment& segment, combination choice,
                     std::string_view choices) {
   if (!who.stream.is_open()) {
     return;
   }
-  const auto number = static_cast<std::uint32_t>(segment.sealed.number());
-  const receipt_log::receipt receipt = receipt_log::sign({who.id, number});
-  json_.clear();
-  fmt::format_to(
-      std::back_inserter(json_),
-      FMT_COMPILE(R"({{"session":"{:032x}","segment":{},"preferences":{{"version":0,{}}},"receipt":"{}"}})"),
-      who.id, number, choices, std::string_view(receipt.data(), receipt.size()));
-  box_.clear();
-  overlay::append_viewer_box(box_, segment.sealed, json_);
+  const shared_bytes& composite = segment.bytes_of(choice);
+  const bool streamed = segment.part > 0;
+  const bool last = !streamed || std::cmp_equal(segment.part, segment.sealed.planned_parts());
+  const receipt_log::receipt signed_as =
+      last ? receipt_log::sign({who.id, segment.sealed.number()}) : receipt_log::receipt{};
+  const std::string_view receipt(signed_as.data(), signed_as.size());
   head_.clear();
-  fmt::format_to(std::back_inserter(head_),
-                 FMT_COMPILE("HTTP/1.1 200 OK\r\nContent-Type: video/mp4\r\nContent-Length: {}\r\n"
-                             "Access-Control-Allow-Origin: *\r\nAccess-Control-Expose-Headers: *\r\n"
-                             "Cache-Control: no-store\r\nTouchline-Arrived: {}\r\n"),
-                 box_.size() + composite->size(), segment.arrived_ms);
+  tail_.clear();
+  if (!streamed) {
+    make_box(who, segment, choices, R"("receipt":"{}")", receipt);
+    append_head(who, segment, box_.size() + composite->size());
+    head_ += box_;
+  } else {
+    if (segment.part == 1) {
+      append_head(who, segment, 0);
+    }
+    if (last) {
+      make_box(who, segment, choices, R"("receipt":"{}","arrived":{})", receipt, segment.arrived_ms);
+      tail_ = box_;
+    }
+    make_box(who, segment, choices, R"("bytes":{})", composite->size());
+    fmt::format_to(std::back_inserter(head_), "{:x}\r\n{}", box_.size() + composite->size() + tail_.size(),
+                   box_);
+    tail_ += last ? "\r\n0\r\n\r\n" : "\r\n";
+  }
+  keep_pace(head_.size() + composite->size());
+  who.stream.write({std::string_view(head_), composite, std::string_view(tail_)});
+  reads_promptly_ |= who.stream.queued_bytes() > 0;
+  if (!last) {
+    hold_or_answer(who, choice, {segment.sealed.number(), segment.part + 1});
+  }
+}
+
+template <class... Values>
+void worker::make_box(const viewer& who, const shared_segment& segment, std::string_view choices,
+                      fmt::format_string<const Values&...> last_members, const Values&... values) {
+  json_.clear();
+  fmt::format_to(std::back_inserter(json_),
+                 FMT_COMPILE(R"({{"session":"{:032x}","segment":{},"preferences":{{"version":0,{}}},)"),
+                 who.id, segment.sealed.number(), choices);
+  fmt::format_to(std::back_inserter(json_), last_members, values...);
+  json_ += '}';
+  box_.clear();
+  overlay::append_viewer_box(box_, segment.sealed, json_, segment.part);
+}
+
+void worker::append_head(viewer& who, const shared_segment& segment, std::size_t body_bytes) {
+  const auto out = std::back_inserter(head_);
+  fmt::format_to(out, FMT_COMPILE("HTTP/1.1 200 OK\r\nContent-Type: video/mp4\r\n"
+                                  "Access-Control-Allow-Origin: *\r\nAccess-Control-Expose-Headers: *\r\n"
+                                  "Cache-Control: no-store\r\n"));
   if (!who.acked.empty() && who.acked_at_flush < receipts_.flushes()) {
-    fmt::format_to(std::back_inserter(head_), "Touchline-Acked: {}\r\n", fmt::join(who.acked, ","));
+    fmt::format_to(out, "Touchline-Acked: {}\r\n", fmt::join(who.acked, ","));
     who.acked.clear();
+  }
+  if (segment.part > 0) {
+    head_ += "Transfer-Encoding: chunked\r\nTouchline-Stream: 1\r\n\r\n";
+    return;
   }
   const millis age_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms - segment.arrived_ms;
   if (const millis pause_ms = edge::request_pause_ms(segment_period_ms, age_ms, who.id); pause_ms > 0) {
-    fmt::format_to(std::back_inserter(head_), FMT_COMPILE("Touchline-Pause: {}\r\n"), pause_ms);
+    fmt::format_to(out, FMT_COMPILE("Touchline-Pause: {}\r\n"), pause_ms);
   }
-  head_.append("\r\n").append(box_);
-  keep_pace(head_.size() + composite->size());
-  who.stream.write({std::string_view(head_), composite});
-  reads_promptly_ |= who.stream.queued_bytes() > 0;
+  fmt::format_to(out, FMT_COMPILE("Content-Length: {}\r\nTouchline-Arrived: {}\r\n\r\n"), body_bytes,
+                 segment.arrived_ms);
 }
 
 void worker::keep_pace(std::size_t bytes) {

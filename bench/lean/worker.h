@@ -1,6 +1,7 @@
 // One thread of the lean server, with its own port and viewers. It holds each request, and when the segment
-// comes it writes a head, a viewer box with a signed receipt, and the shared composite. It checks the
-// receipts that come back, and confirms them after a flush. It prints a burst_figures line for each segment.
+// comes it writes a head, a viewer box with a signed receipt, and the shared composite. A viewer who asks for
+// a stream gets each part so, and the receipt last. It checks the receipts that come back, and confirms them
+// after a flush. It prints a burst_figures line for each segment.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -56,8 +57,13 @@ class worker {
   void take_segments();
   static std::vector<combination> most_wanted_first(const by_combination& held);
   void write_burst(shared_segment& segment, const by_combination& held);
-  void answer(viewer& who, const shared_segment& segment, const shared_bytes& composite,
-              std::string_view choices);
+  void answer(viewer& who, const shared_segment& segment, combination choice, std::string_view choices);
+  void hold_or_answer(viewer& who, combination choice, segment_key wanted);
+  /// Into box_.
+  template <class... Values>
+  void make_box(const viewer& who, const shared_segment& segment, std::string_view choices,
+                fmt::format_string<const Values&...> last_members, const Values&... values);
+  void append_head(viewer& who, const shared_segment& segment, std::size_t body_bytes);
   void keep_pace(std::size_t bytes);
 
   worker_options options_;
@@ -69,7 +75,7 @@ class worker {
   readiness has_segment_;
   std::deque<viewer> viewers_;
   segment_store::segments segments_;
-  std::map<std::uint64_t, by_combination> held_;
+  std::map<segment_key, by_combination> held_;
   receipt_log receipts_;
   clock::time_point flush_due_ = clock::time_point::max();
   clock::time_point link_free_;
@@ -79,6 +85,7 @@ class worker {
   std::string json_;
   std::string box_;
   std::string head_;
+  std::string tail_;
 };
 
 }  // namespace touchline::bench
