@@ -53,6 +53,7 @@ def describe_control(folder: Path, scratch: Path) -> Path:
     origin = next(node for node in cluster["nodes"] if node["role"] == "origin")
     origin["url"] = f"http://{origin['host']}:{FEED_PORT}"
     cluster["nodes"] = [node for node in cluster["nodes"] if node["role"] == "edge"] + [origin]
+    cluster["ca_file"] = str(folder / cluster["ca_file"])
     file = scratch / "cluster.json"
     file.write_text(json.dumps(cluster))
     return file
@@ -67,7 +68,7 @@ def control_scenario(scenario: Path, scratch: Path) -> Path:
 
 def wait_until_healthy(cluster_file: Path) -> None:
     cluster = json.loads(cluster_file.read_text())
-    tls = ssl.create_default_context(cafile=cluster["ca_file"])
+    tls = ssl.create_default_context(cafile=cluster_file.parent / cluster["ca_file"])
     deadline_s = time.time() + START_TIMEOUT_S
     for node in cluster["nodes"]:
         while node["role"] != "etcd":
