@@ -48,11 +48,11 @@ class Protection : public ::testing::Test {
   }
 
   publish_result create(std::string_view protection) {
-    return rig.ask(0, create_match(rig.at(0), "final", catalogue(protection).choices));
+    return rig.ask(0, create_match(rig.at(0), "cup", catalogue(protection).choices));
   }
   void begin(std::string_view protection) {
     ASSERT_EQ(create(protection).status, 201);
-    ASSERT_EQ(rig.ask(0, put_init(rig.at(0), "final", video().init)).status, 201);
+    ASSERT_EQ(rig.ask(0, put_init(rig.at(0), "cup", video().init)).status, 201);
   }
   /// A letter for each segment's key, in the order in which keys were first used.
   std::string publish(int count, bool round_robin = false) {
@@ -60,14 +60,21 @@ class Protection : public ::testing::Test {
     for (; count > 0; --count, ++next) {
       const node_id origin = round_robin ? next % 3 : 0;
       const millis sent_ms = rig.wall_ms();
-      EXPECT_EQ(rig.put(origin, next, sent_ms - 2000, video().segments.at(next)).status, 201);
+      EXPECT_EQ(put(origin, next, video().segments.at(next)).status, 201);
       EXPECT_LT(rig.wall_ms() - sent_ms, 200) << "video must not wait for a key";
       rig.world.run_for(2000);
-      const model::content_key key = rig.seal(2, next).keys().current();
+      const model::content_key key = keys_of(2, next).current();
       EXPECT_TRUE(cluster::unwrap_key(rig.secrets, key.wrapped()));
       letters += names.try_emplace(key.id(), 'A' + names.size()).first->second;
     }
     return letters;
+  }
+
+  [[nodiscard]] model::key_schedule keys_of(node_id origin, segment_number number) {
+    return rig.feed(origin).find(rig.feed(origin).match("cup")->id(), number)->keys();
+  }
+  publish_result put(node_id origin, segment_number number, const std::string& bytes) {
+    return rig.ask(origin, put_segment(rig.at(origin), "cup", number, rig.wall_ms() - 2000, bytes));
   }
 
   three_origins rig;
@@ -84,8 +91,7 @@ TEST_F(Protection, IsRefusedUntilEveryNodeHasIt) {
 
   rig.feature_refusal = {503, "s1-m0 has not reported."};
   EXPECT_EQ(create(R"({"scheme":"cbcs"})").text, "s1-m0 has not reported.");
-  const auto waiting =
-      rig.send(0, create_match(rig.at(0), "final", catalogue(R"({"scheme":"cbcs"})").choices));
+  const auto waiting = rig.send(0, create_match(rig.at(0), "cup", catalogue(R"({"scheme":"cbcs"})").choices));
   rig.world.run_for(1000);
   rig.feature_refusal = {};
   EXPECT_EQ(rig.await(waiting).status, 201);
@@ -94,7 +100,7 @@ TEST_F(Protection, IsRefusedUntilEveryNodeHasIt) {
 TEST_F(Protection, RotatesByTheVideoWhicheverOriginSealsAndAnnouncesEachKeyFirst) {
   begin(R"({"scheme":"cbcs","rotate_s":5})");
   EXPECT_EQ(publish(10, true), "AAABBBCCCD");
-  EXPECT_EQ(rig.seal(0, 0).keys().next().id(), rig.seal(1, 3).keys().current().id());
+  EXPECT_EQ(keys_of(0, 0).next().id(), keys_of(1, 3).current().id());
   EXPECT_EQ(requests, 0);
 }
 
@@ -109,17 +115,17 @@ TEST_F(Protection, KeepsOneKeyUnlessItsWrappingKeyIsLost) {
 
 TEST_F(Protection, RefusesVideoThatEdgesCouldNotEncrypt) {
   ASSERT_EQ(create(R"({"scheme":"cbcs"})").status, 201);
-  EXPECT_EQ(rig.put(0, 0, rig.wall_ms(), video().segments.at(0)).status, 422);
-  EXPECT_EQ(rig.ask(0, put_init(rig.at(0), "final", "any bytes")).status, 422);
-  ASSERT_EQ(rig.ask(0, put_init(rig.at(0), "final", video().init)).status, 201);
-  EXPECT_THAT(rig.put(0, 0, rig.wall_ms(), "any bytes").text, HasSubstr("cannot be encrypted"));
+  EXPECT_EQ(put(0, 0, video().segments.at(0)).status, 422);
+  EXPECT_EQ(rig.ask(0, put_init(rig.at(0), "cup", "any bytes")).status, 422);
+  ASSERT_EQ(rig.ask(0, put_init(rig.at(0), "cup", video().init)).status, 201);
+  EXPECT_THAT(put(0, 0, "any bytes").text, HasSubstr("cannot be encrypted"));
 }
 
 TEST_F(Protection, AsksItsServiceOnceForEachKey) {
   begin(with_service);
   EXPECT_EQ(publish(12), "AAAABBBBCCCC");
   EXPECT_EQ(requests, 4);
-  const model::content_key key = rig.seal(0, 5).keys().current();
+  const model::content_key key = keys_of(0, 5).current();
   EXPECT_EQ(cluster::unwrap_key(rig.secrets, key.wrapped()), std::string(key.id().rbegin(), key.id().rend()));
 }
 

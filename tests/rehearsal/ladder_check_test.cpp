@@ -1,6 +1,7 @@
 // Each test takes a real answer with its overlay in the picture, plants one fault, and sees just that caught.
 #include <gmock/gmock.h>
 
+#include "media/cenc/encryption.h"
 #include "media/fmp4.h"
 #include "media/parts.h"
 #include "media/retiming.h"
@@ -166,6 +167,23 @@ TEST_F(LadderCheck, PassesEveryLayerAndPlainAtEitherRung) {
   EXPECT_EQ(hand_in(rendered(match, std::nullopt, 1)), "none");
   EXPECT_EQ(decoded, 8);
   EXPECT_EQ(results.total(count::other_rendition), 1);
+}
+
+TEST_F(LadderCheck, PassesAnEncryptedAnswerOnlyUnderTheMatchsKey) {
+  const media::cenc::cipher_key secret{"0123456789abcdef", "an IV, 16 bytes."};
+  const match_key key(secret);
+  const auto verdict_on = [&](const std::string& video) {
+    start_afresh();
+    checker->decrypt_with(key);
+    return hand_in(with_video(video));
+  };
+  const std::string served_init = pixels::composite_init(init(0));
+  const std::string clear = rendered(match, chosen).video;
+  EXPECT_EQ(verdict_on(media::cenc::encrypt_segment(served_init, clear, secret)), "none");
+  EXPECT_EQ(decoded, 1);
+  EXPECT_THAT(verdict_on(clear), StartsWith("bytes 1"));
+  EXPECT_THAT(verdict_on(media::cenc::encrypt_segment(served_init, clear, {secret.iv, secret.iv})),
+              StartsWith("bytes 1"));
 }
 
 TEST_F(LadderCheck, CatchesAGoalThatIsInTheBandBeforeThePicture) {

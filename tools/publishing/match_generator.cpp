@@ -87,6 +87,9 @@ model::catalogue generate_catalogue(const match_settings& settings) {
   fill(*choices.mutable_stats(), settings.stats, layers, "player:h");
   fill(*choices.mutable_sponsors(), settings.sponsors, sponsors, "sponsor-");
   choices.set_cost(settings.cost);
+  if (settings.encrypted) {
+    choices.mutable_protection();
+  }
   if (settings.pixels) {
     choices.set_pixels(true);
     describe(*choices.mutable_home(), "Harbour Town", "HAR", "#ff4d5e");

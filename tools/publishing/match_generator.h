@@ -29,7 +29,8 @@ struct match_settings {
   double late_incident_share = 0.1;
   double retracted_goal_share = 0.1;
   millis feed_lead_ms = 3000;
-  bool pixels = false;  // the overlay is in the picture, and has teams and a clock to show
+  bool pixels = false;     // the overlay is in the picture, and has teams and a clock to show
+  bool encrypted = false;  // under one key, which the cluster makes
 };
 
 /// Throws if a stand-in segment could be too small to mark its parts.

@@ -25,15 +25,21 @@ std::shared_ptr<cached_overlay> overlay_cache::keep(segment_number number,
                                                          .descriptor = std::string(parts.descriptor),
                                                          .proof = std::string(parts.proof)});
   if (pixels_) {
-    kept->spliced = read_spliced(parts.base).value_or(spliced_video{});
+    const std::string decrypted = key_ != nullptr ? key_->decrypt(parts.base) : "";
+    const std::string_view video = key_ != nullptr ? decrypted : parts.base;
+    kept->spliced = read_spliced(video).value_or(spliced_video{});
     kept->base_digest = kept->spliced->base_digest;
     if (segment.sampled < 2 * samples_per_segment && is_sampled(number, digest)) {
       ++segment.sampled;
-      kept->base = share(std::string(parts.base));
+      kept->base = share(std::string(video));
     }
   } else {
     shared_bytes& base = segment.bases[base_digest];
     kept->base = base = base ? base : share(std::string(parts.base));
+    if (key_ != nullptr) {  // its proof is of the encrypted bytes
+      std::uint64_t& decrypted = segment.decrypted_digests[base_digest];
+      kept->base_digest = decrypted = decrypted != 0 ? decrypted : digest_of(key_->decrypt(*base));
+    }
   }
   return kept;
 }
@@ -61,7 +67,7 @@ std::shared_ptr<cached_overlay> overlay_cache::keep(segment_number number,
     kept = std::make_shared<cached_overlay>(*kept);
     kept->unlike_any_whole = true;
     kept->verdict.reset();
-    kept->base = pixels_ ? share(joined_) : kept->base;
+    kept->base = pixels_ ? share(key_ != nullptr ? key_->decrypt(joined_) : joined_) : kept->base;
   }
   return kept;
 }

@@ -15,6 +15,7 @@
 #include "model/types.h"
 #include "player/viewer_segment.h"
 #include "rehearsal/checker/descriptor_check.h"
+#include "rehearsal/checker/match_key.h"
 #include "rehearsal/checker/track_digests.h"
 
 namespace touchline::rehearsal {
@@ -39,6 +40,7 @@ struct cached_overlay {
 struct cached_segment {
   absl::flat_hash_map<std::uint64_t, shared_bytes> bases;
   absl::flat_hash_map<std::uint64_t, std::shared_ptr<cached_overlay>> overlays;
+  absl::flat_hash_map<std::uint64_t, std::uint64_t> decrypted_digests;  // of those bases
   absl::flat_hash_map<std::uint64_t, std::shared_ptr<cached_overlay>> streams;  // by their parts' digests
   std::size_t sampled = 0;
 };
@@ -51,6 +53,8 @@ class overlay_cache {
   /// Joins them. The overlay is that of the last.
   std::shared_ptr<cached_overlay> keep(segment_number number,
                                        std::span<const player::segment_parts> streamed);
+  /// For an encrypted match. The key must outlive the cache.
+  void decrypt_with(const match_key& key) { key_ = &key; }
   /// Null once it has been forgotten.
   [[nodiscard]] std::shared_ptr<const cached_overlay> find(segment_number number, std::uint64_t digest) const;
   void forget_before(segment_number number) {
@@ -61,6 +65,7 @@ class overlay_cache {
   [[nodiscard]] bool is_sampled(segment_number number, std::uint64_t digest) const;
 
   bool pixels_;
+  const match_key* key_ = nullptr;
   std::map<segment_number, cached_segment> segments_;
   std::string joined_;
 };

@@ -32,6 +32,8 @@ class response_checker {
   bool check_some(millis received_by_ms, bool publishing_ended);
   [[nodiscard]] bool idle() const { return waiting_.empty() && tracks_.idle(); }
   track_checker& tracks() { return tracks_; }
+  /// For an encrypted match. The key must outlive the checker.
+  void decrypt_with(const match_key& key) { cache_.decrypt_with(key); }
 
   /// Overlays that it has seen at a site for the first time since the last call.
   std::vector<wire::overlay_seen> take_overlays_seen() { return std::exchange(overlays_seen_, {}); }

@@ -17,6 +17,7 @@
 #include "pixels/base_encoding.h"
 #include "pixels/layout.h"
 #include "rehearsal/checker/feed_log.h"
+#include "rehearsal/checker/match_key.h"
 #include "rehearsal/checker/picture_check.h"
 #include "rehearsal/checker/track_digests.h"
 #include "util/bytes.h"
@@ -108,7 +109,7 @@ std::string fragments_of(std::string_view segment) {
 }  // namespace
 
 ladder_video::ladder_video(const scenario& settings)
-    : pixels_(settings.match.pixels), parts_(settings.match.parts) {
+    : pixels_(settings.match.pixels), encrypted_(settings.match.encrypted), parts_(settings.match.parts) {
   const fs::path folder =
       fs::temp_directory_path() / ("touchline-clip-" + util::to_hex(util::random_bytes(4)));
   fs::create_directory(folder);
@@ -269,7 +270,7 @@ void ladder_video::describe(wire::segment& published, std::uint32_t parts_kept) 
     if (!each.video) {
       published.add_commentaries()->set_digest(digest_of_sound(bytes, each.id));
     } else if (!pixels_) {
-      published.add_renditions()->set_digest(digest_of(bytes));
+      published.add_renditions()->set_digest(digest_of(encrypted_ ? as_decrypted(bytes) : bytes));
     } else {
       wire::track& rendition = *published.add_renditions();
       rendition.set_digest(read_spliced(bytes, each.id).value().base_digest);

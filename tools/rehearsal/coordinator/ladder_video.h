@@ -54,6 +54,7 @@ class ladder_video final : public publishing::video_source {
   void close_up(std::string_view kept, std::string_view next);
 
   bool pixels_;
+  bool encrypted_;
   std::uint32_t parts_;
   std::string languages_;
   std::string master_playlist_;

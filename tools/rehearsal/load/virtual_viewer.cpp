@@ -237,6 +237,10 @@ void virtual_viewer::delivered(const player::delivery& response) {
   if (got.arrived_ms) {
     got.arrived_ms = context_.time.from_server(context_.names.node_at(got.origin), *got.arrived_ms);
   }
+  if (context_.settings.match.encrypted && !context_.key.known()) {
+    context_.key.fetch(got.origin, viewer_.session().path(), context_.group.http());
+    context_.checker.decrypt_with(context_.key);
+  }
   const bool has_receipt = got.box && !got.box->receipt.empty();
   context_.checker.take(record_, got);
   for (const player::segment_parts& each : got.pieces()) {
@@ -280,11 +284,20 @@ void virtual_viewer::fetch_init() {
   tracks_.fetch(player::track_folder(record_.rendition) + "init.mp4",
                 [this](int status, std::string_view body, std::string_view origin) {
                   if (status == 200) {
-                    context_.checker.tracks().take_init(body, context_.names.node_at(origin));
+                    context_.checker.tracks().take_init(
+                        context_.settings.match.encrypted ? as_clear_init(body) : body,
+                        context_.names.node_at(origin));
                   } else if (status != 0) {
                     report_finding(topic::bytes, origin, fmt::format("init.mp4 got {}", status));
                   }
                 });
+  if (context_.key.known()) {
+    tracks_.fetch(context_.key.file(), [this](int status, std::string_view body, std::string_view origin) {
+      if (status != 0 && !context_.key.is(body)) {
+        report_finding(topic::bytes, origin, fmt::format("the content key got {}, and not the key", status));
+      }
+    });
+  }
 }
 
 /// In the viewer's language if there is one, and otherwise the first.
@@ -300,7 +313,8 @@ void virtual_viewer::fetch_commentary(segment_number number) {
                 [this, answer](int status, std::string_view body, std::string_view origin) mutable {
                   answer.node = context_.names.node_at(origin);
                   answer.status = status;
-                  answer.digest = digest_of_sound(body);
+                  answer.digest =
+                      digest_of_sound(context_.settings.match.encrypted ? context_.key.decrypt(body) : body);
                   answer.received_ms = context_.time.now_ms();
                   context_.checker.tracks().take_commentary(answer);
                 });

@@ -30,6 +30,7 @@ struct viewer_context {
   bool released_player = false;
   /// Only where the network applies the round trips: a group for each site's viewers, with their address.
   std::deque<player::viewer_group> site_groups;
+  match_key key;  // of an encrypted match
   std::uint32_t watching = 0;
   std::uint64_t unconfirmed = 0;  // acknowledgements
 

@@ -84,6 +84,7 @@ util::json scenario_json(const scenario& settings) {
             {"ladder", rung_names(ladder)},
             {"commentaries", ladder.commentaries},
             {"pixels", match.pixels},
+            {"encrypted", match.encrypted},
             {"other_matches", other_matches},
             {"languages", match.languages},
             {"stats", match.stats},

@@ -18,6 +18,9 @@ void apply_ladder(scenario& settings, const resizing& to) {
   rungs = to.ladder.empty() ? rungs : plan_rungs(to.ladder);
   commentaries = std::min<std::size_t>(to.commentaries.value_or(commentaries), settings.match.languages);
   settings.match.pixels = settings.match.pixels || to.pixels;
+  if (rungs.empty() && settings.match.encrypted) {  // stand-in segments cannot be encrypted
+    rungs = plan_rungs({"180"});
+  }
   if (rungs.empty() && settings.match.pixels) {
     throw std::runtime_error("pixels need real video; give a ladder too, such as --ladder 720,480,360");
   }

@@ -172,7 +172,7 @@ void read_match(const toml::node& node, scenario& settings) {
   const section table(node, "[match]",
                       {"segment_bytes", "cost", "parts", "languages", "stats", "sponsors", "tracking_hz",
                        "incidents_per_minute", "late_incident_share", "retracted_goal_share", "feed_lead_ms",
-                       "other_matches", "ladder", "commentaries", "pixels"});
+                       "other_matches", "ladder", "commentaries", "pixels", "encrypted"});
   table.range("segment_bytes", match.min_segment_bytes, match.max_segment_bytes, 1, 8 << 20);
   table.optional("cost", match.cost, 1, 1e8);
   table.optional("parts", match.parts, 1,
@@ -192,6 +192,7 @@ void read_match(const toml::node& node, scenario& settings) {
   }
   table.optional("commentaries", settings.ladder.commentaries, 0, 15);
   table.flag("pixels", match.pixels);
+  table.flag("encrypted", match.encrypted);
 }
 
 std::vector<audience_point> read_curve(const toml::node& node) {
