@@ -1,7 +1,63 @@
 // Clear Key for hls.js, in a protected match whose keys the cluster makes.
 
+import { sleep } from "./routes.js";
+
 /** Never fetched. */
 const LICENCE_URL = "https://touchline.invalid/licence";
+
+/** Enough for the keys of every listed segment. */
+const MAX_KEPT = 150;
+
+/** @param {string} base64 */
+const toBase64Url = (base64) => base64.replace(/\+/g, "-").replace(/\//g, "_").replace(/=/g, "");
+
+/** A session's licences. Each is fetched at a random moment before its key is used, so viewers do not all ask at once. */
+export class Licences {
+  /** @type {Map<string, () => Promise<string>>} By the key's id. Each asks only until it has an answer. */
+  #getters = new Map();
+  #ask;
+
+  /** @param {(id: string) => Promise<string>} ask The id is in base64url. */
+  constructor(ask) {
+    this.#ask = ask;
+  }
+
+  /** @param {string} id */
+  get(id) {
+    return (this.#getters.get(id) ?? this.#add(id))();
+  }
+
+  /**
+   * @param {string} playlist An edge's.
+   * @param {AbortSignal} signal
+   */
+  followHint(playlist, signal) {
+    const [, firstUse, base64] =
+      playlist.match(
+        /^#EXT-X-PRELOAD-HINT:TYPE=KEY,DATE-OF-FIRST-USE="(.*?)".*base64,(.*?)".*org\.w3\.clearkey/m,
+      ) ?? [];
+    if (!base64 || this.#getters.has(toBase64Url(base64))) return;
+    const newest = [...playlist.matchAll(/^#EXT-X-PROGRAM-DATE-TIME:(.*)/gm)].at(-1)?.[1] ?? firstUse;
+    const getter = this.#add(toBase64Url(base64));
+    sleep(Math.random() * (Date.parse(firstUse) - Date.parse(newest)), signal)
+      .then(getter)
+      .catch(() => {});
+  }
+
+  /** @param {string} id */
+  #add(id) {
+    /** @type {Promise<string> | undefined} */
+    let answer;
+    const getter = () =>
+      (answer ??= this.#ask(id).catch((error) => {
+        answer = undefined;
+        throw error;
+      }));
+    this.#getters.set(id, getter);
+    if (this.#getters.size > MAX_KEPT) this.#getters.delete([...this.#getters.keys()][0]);
+    return getter;
+  }
+}
 
 /**
  * Asks for the playlist's key by its id. Left to itself, hls.js waits for an `encrypted` event and guesses which key
@@ -9,8 +65,7 @@ const LICENCE_URL = "https://touchline.invalid/licence";
  * @type {NonNullable<import('hls.js').DRMSystemConfiguration['generateRequest']>}
  */
 function generateRequest(_type, _data, { decryptdata }) {
-  const base64 = btoa(String.fromCharCode(...(decryptdata.keyId ?? [])));
-  const id = base64.replace(/\+/g, "-").replace(/\//g, "_").replace(/=/g, "");
+  const id = toBase64Url(btoa(String.fromCharCode(...(decryptdata.keyId ?? []))));
   return {
     initDataType: "keyids",
     initData: new TextEncoder().encode(JSON.stringify({ kids: [id] })).buffer,

@@ -35,6 +35,7 @@ function entriesOf(text) {
     if (tag === "#EXT-X-DISCONTINUITY-SEQUENCE") discontinuities = Number(value);
     else if (tag === "#EXT-X-DISCONTINUITY") discontinuities++;
     else if (tag === "#EXT-X-MAP") map = line;
+    else if (line === "#EXT-X-KEY:METHOD=NONE") keys.clear();
     else if (tag === "#EXT-X-KEY") keys.set(line.match(/KEYFORMAT="(.*?)"/)?.[1] ?? "identity", line);
     else if (tag === "#EXTINF") seconds = parseFloat(value);
     else if (["#EXT-X-GAP", "#EXT-X-PROGRAM-DATE-TIME"].includes(tag)) tags.push(line);

@@ -3,6 +3,7 @@
 // because a held playlist request cannot tell a frozen site from a late encoder.
 
 import { HedgedReader } from "./hedging.js";
+import { Licences } from "./licences.js";
 import { readStream, versionShownBy } from "./metadata.js";
 import { MediaPlaylist, reaches, topRenditionOf, urlsIn } from "./playlist.js";
 import { Refusal, Routes, attempt, concatenate, jsonOf, problemOf, sleep, textOf } from "./routes.js";
@@ -112,6 +113,9 @@ export class Session {
   #timeouts = new Timeouts();
   #reader;
   #left = new AbortController();
+  #licences = new Licences(async (id) =>
+    textOf(insist(await this.#write("POST", "/licence", () => ({ kids: [id] })))),
+  );
   #newest;
   /** @type {Map<number, MediaPlaylist>} By track. */
   #playlists = new Map();
@@ -274,9 +278,8 @@ export class Session {
    * The answer to a Clear Key licence request, in a match whose keys the cluster makes.
    * @param {Uint8Array} request
    */
-  async licence(request) {
-    const asked = JSON.parse(new TextDecoder().decode(request));
-    return textOf(insist(await this.#write("POST", "/licence", () => asked)));
+  licence(request) {
+    return this.#licences.get(JSON.parse(new TextDecoder().decode(request)).kids[0]);
   }
 
   /**
@@ -420,6 +423,7 @@ export class Session {
     const since = oldest === Infinity ? "" : `&since=${Math.max(playlist.newest + 1, oldest)}`;
     const path = `${pathOf(track)}/live.m3u8?movable=1&keys=clearkey&_HLS_msn=${Math.max(least, 0)}${since}`;
     const answer = insist(await this.#read(path, signal, usable));
+    this.#licences.followHint(textOf(answer), this.#left.signal);
     playlist.merge(textOf(answer), Math.min(this.playing ?? Infinity, this.#wanted) - SEGMENTS_IN_USE);
     return answer;
   }

@@ -68,6 +68,7 @@ class playlist_writer {
     }
     const bool new_key = segment.key != nullptr && (previous == nullptr || previous->key == nullptr ||
                                                     segment.key->id() != previous->key->id());
+    write_encoder_keys(segment);
     if (new_key) {
       write_keys("#EXT-X-KEY:", *segment.key);
     }
@@ -87,6 +88,17 @@ class playlist_writer {
   void write_map(const std::string& init_hash, const model::content_key* key) {
     print("#EXT-X-MAP:URI=\"init.mp4?v={}{}{}\"\n", util::to_hex(init_hash),
           key == nullptr ? "" : "&key=" + util::to_hex(key->id()), alternative_ ? "&alternative=1" : "");
+  }
+
+  void write_encoder_keys(const listed_segment& segment) {
+    if (segment.gap || segment.key_tags == encoder_keys_) {
+      return;
+    }
+    encoder_keys_ = segment.key_tags;
+    text_ += encoder_keys_.empty() ? "#EXT-X-KEY:METHOD=NONE\n" : "";
+    for (const std::string_view attributes : encoder_keys_) {
+      print("#EXT-X-KEY:{}\n", attributes);
+    }
   }
 
   void write_keys(std::string_view start, const model::content_key& key) {
@@ -134,6 +146,7 @@ class playlist_writer {
   const segment_list& list_;
   bool alternative_;
   key_tags keys_;
+  std::vector<std::string_view> encoder_keys_;  // those in force
   std::string text_;
 };
 

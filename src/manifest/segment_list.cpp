@@ -1,6 +1,7 @@
 #include "manifest/segment_list.h"
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 
 #include "feed/retention.h"
@@ -48,6 +49,8 @@ listed_segment describe(const feed::match& match, const model::seal& sealed, tra
       .duration_ms = media != nullptr ? media->duration_ms() : sealed.duration_ms(),
       .gap = model::is_gap(sealed, track),
       .open = sealed.number() == match.next()};
+  const auto& key_tags = track == 0 ? sealed.key_tags() : sealed.tracks(track).media().key_tags();
+  listed.key_tags.assign(key_tags.begin(), key_tags.end());
   if (sealed.number() + segments_with_parts >= match.next() && is_low_latency(match) &&
       parts_fit_target(sealed)) {
     for (int index = 0; index < sealed.parts_size(); ++index) {
@@ -67,6 +70,18 @@ live_edge edge_of(const feed::match& match, track_id own, track_id next_served) 
     }
   }
   return edge;
+}
+
+/// A segment may be sealed before the encoder's playlist has named its key, and a gap has no key of its own.
+void fill_in_key_tags(std::vector<listed_segment>& segments) {
+  std::map<std::string_view, const listed_segment*> later;  // by init
+  for (listed_segment& each : segments | std::views::reverse) {
+    if (!each.key_tags.empty()) {
+      later[each.init_hash] = &each;
+    } else if (const auto found = later.find(each.init_hash); found != later.end()) {
+      each.key_tags = found->second->key_tags;
+    }
+  }
 }
 
 std::optional<coming_key> key_after(const feed::match& match) {
@@ -109,6 +124,7 @@ segment_list list_segments(const feed::match& match, const listing_options& opti
     }
     list.edge = edge_of(match, options.track, track_at(match.next()));
   }
+  fill_in_key_tags(list.segments);
   return list;
 }
 

@@ -6,6 +6,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "feed/follower.h"
@@ -22,6 +23,7 @@ struct listed_segment {
   track_id served = 0;  // the list's own track, or the rendition that stands in for it
   std::string init_hash;
   const model::content_key* key = nullptr;  // of a protected match; it lives as long as the seal
+  std::vector<std::string_view> key_tags;   // of video that its encoder has encrypted; likewise
   std::uint32_t discontinuities = 0;        // up to and including it
   millis date_ms = 0;
   std::uint32_t duration_ms = 0;

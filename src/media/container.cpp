@@ -1,7 +1,12 @@
 #include "media/container.h"
 
+#include <algorithm>
+
 #include "media/boxes.h"
+#include "media/cenc/encrypted_input.h"
+#include "media/cenc/subsamples.h"
 #include "media/fmp4.h"
+#include "media/unsupported.h"
 
 namespace touchline::media {
 namespace {
@@ -13,30 +18,27 @@ bool is_mpeg_ts(std::string_view bytes) {
          bytes[2 * packet_bytes] == 'G';
 }
 
-/// By Common Encryption (ISO 23001-7), which SAMPLE-AES in fMP4 is too.
-bool is_encrypted(const box& top) {
-  std::string_view rest = top.type == "moov" || top.type == "moof" ? top.content : "";
-  while (const auto child = take_box(rest)) {
-    const std::string_view entry_type =
-        field_reader(find_box(child->content, {"mdia", "minf", "stbl", "stsd"})).skip(12).rest();
-    if (child->type == "trak" ? entry_type.starts_with("enc")
-                              : child->type == "traf" && !find_box(child->content, {"senc"}).empty()) {
-      return true;
-    }
+/// By another scheme of Common Encryption (ISO 23001-7) than `cbcs`.
+bool is_encrypted_otherwise(std::string_view bytes) {
+  try {
+    cenc::read_tables(bytes);
+  } catch (const unsupported&) {
+    return true;
   }
-  return false;
+  return std::ranges::any_of(cenc::schemes_of(bytes),
+                             [](std::string_view scheme) { return scheme != "cbcs"; });
 }
 
 container identify_mp4(std::string_view bytes) {
+  if (is_encrypted_otherwise(bytes)) {
+    return container::encrypted_mp4;
+  }
   bool has_moov = false;
   bool has_moof = false;
   bool has_samples = false;
   bool awaits_mdat = false;
   std::string_view rest = bytes;
   while (const auto child = take_box(rest)) {
-    if (is_encrypted(*child)) {
-      return container::encrypted_mp4;
-    }
     has_moov = has_moov || child->type == "moov";
     has_moof = has_moof || child->type == "moof";
     has_samples = has_samples || (child->type == "mdat" && !child->content.empty());

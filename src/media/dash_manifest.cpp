@@ -73,8 +73,6 @@ std::deque<segment_position> positions_in(xmlNode* pattern) {
 
 hls_playlist files_of(xmlNode* representation, xmlNode* adaptation_set) {
   hls_playlist files;
-  files.encrypted = last_child(representation, "ContentProtection") != nullptr ||
-                    last_child(adaptation_set, "ContentProtection") != nullptr;
   for (const xmlNode* events : children(adaptation_set->parent, "EventStream")) {
     files.left_out.insert(attribute(events, "schemeIdUri").starts_with("urn:scte:scte35") ? "SCTE-35 cues"
                                                                                           : "DASH events");

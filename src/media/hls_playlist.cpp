@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 
 #include "media/hls_attributes.h"
 
@@ -33,9 +34,26 @@ void note_dropped_tag(std::string_view line, hls_playlist& playlist) {
   if (tag != dropped_tags.end()) {
     playlist.left_out.insert(tag->meaning);
   }
-  playlist.encrypted =
-      playlist.encrypted || ((line.starts_with("#EXT-X-KEY:") || line.starts_with("#EXT-X-SESSION-KEY:")) &&
-                             line.find("METHOD=NONE") == std::string_view::npos);
+}
+
+/// By KEYFORMAT.
+using keys_in_force = std::map<std::string, std::string>;
+
+/// A relative URI would lead viewers to an edge, and whole-file encryption would hide the boxes.
+void note_key(std::string_view line, keys_in_force& keys, hls_playlist& playlist) {
+  constexpr std::size_t max_tag_bytes = 8192;
+  constexpr std::size_t max_key_formats = 8;
+  const std::string method = attribute_of(line, "METHOD");
+  const std::string uri = attribute_of(line, "URI");
+  const std::string format = attribute_of(line, "KEYFORMAT");
+  if (method == "NONE") {
+    keys.clear();
+  } else if (method != "SAMPLE-AES" || uri.find(':') >= uri.find('/') || line.size() > max_tag_bytes ||
+             keys.size() > max_key_formats || !std::ranges::all_of(line, absl::ascii_isprint)) {
+    playlist.has_unusable_key = true;
+  } else {
+    keys[format.empty() ? "identity" : format] = line.substr(line.find(':') + 1);
+  }
 }
 
 }  // namespace
@@ -54,6 +72,7 @@ hls_playlist read_playlist(std::string_view text) {
     playlist.left_out.insert(each.listed.left_out_as);
   }
   playlist.left_out.erase("");
+  keys_in_force keys;
   for (const std::string_view line : lines) {
     note_dropped_tag(line, playlist);
     if (line == "#EXT-X-I-FRAMES-ONLY" || line == "#EXT-X-IMAGES-ONLY") {
@@ -62,6 +81,8 @@ hls_playlist read_playlist(std::string_view text) {
     } else if (line.starts_with("#EXT-X-MAP:")) {
       playlist.init_uri = attribute_of(line, "URI");
       playlist.segment_uris.clear();
+    } else if (line.starts_with("#EXT-X-KEY:") || line.starts_with("#EXT-X-SESSION-KEY:")) {
+      note_key(line, keys, playlist);
     } else if (line.starts_with("#EXTINF:")) {
       awaits_segment = true;
     } else if (line == "#EXT-X-ENDLIST") {
@@ -70,6 +91,9 @@ hls_playlist read_playlist(std::string_view text) {
       playlist.segment_uris.emplace_back(line);
       awaits_segment = false;
     }
+  }
+  for (auto& [format, attributes] : keys) {
+    playlist.key_tags.push_back(std::move(attributes));
   }
   return playlist;
 }

@@ -15,9 +15,10 @@ struct hls_playlist {
   std::string init_uri;                   // of the last EXT-X-MAP
   std::vector<std::string> segment_uris;  // those that follow it
   bool ended = false;
-  bool encrypted = false;
-  std::set<std::string> left_out;  // what it has that viewers' playlists will not, in our own words
-  std::string left_out_as;         // if that goes for all of its segments
+  std::vector<std::string> key_tags;  // the attributes of each EXT-X-KEY that is in force at its end
+  bool has_unusable_key = false;      // one that viewers' playlists could not repeat
+  std::set<std::string> left_out;     // what it has that viewers' playlists will not, in our own words
+  std::string left_out_as;            // if that goes for all of its segments
 };
 
 hls_playlist read_playlist(std::string_view text);

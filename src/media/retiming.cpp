@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "media/box_writer.h"
+#include "media/cenc/encrypted_input.h"
 #include "media/fragment_flags.h"
 #include "media/segment_template.h"
 #include "media/unsupported.h"
@@ -72,6 +73,7 @@ class shifter {
     for (const std::size_t at : std::exchange(offset_fields_, {})) {
       add_to_u32(out_, at, out_.size() - start - moof.whole.size());
     }
+    cenc::mend_table_offsets(out_, start);
   }
 
   /// Its `tfdt` gets 64 bits, which a shifted time may need.

@@ -386,6 +386,7 @@ std::string protect_samples(std::string_view segment, sample_protector protect) 
 
 std::string with_lead(std::string_view segment, const model::retiming& sound) {
   using builder = segment_template::builder;
+  require(cenc::read_tables(segment).empty(), "it is encrypted");
   std::string moved = builder(segment, sound.track_id(), copy_sample, builder::other_tracks::kept)
                           .lead_with(sound)
                           .build_whole();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "media/cenc/encrypted_input.h"
 #include "media/h264/avc_track.h"
 #include "media/h264/slate_picture.h"
 #include "media/multiplex.h"
@@ -33,6 +34,7 @@ sample_writer silence_writer(std::string_view init) {
 
 std::string slate_of(std::string_view init, std::string_view segment) {
   const std::vector<separate_init> tracks = split_init(init);
+  require(cenc::schemes_of(init).empty(), "its encoder has encrypted it");
   require(!tracks.empty(), "it is not fragmented MP4");
   // Samples that the init does not describe would pass as they are.
   const init_info described = read_init(init).value_or(init_info{});

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "media/boxes.h"
+#include "media/cenc/encrypted_input.h"
 #include "media/codecs.h"
 #include "media/track_listing.h"
 
@@ -43,12 +44,13 @@ model::track track_details(std::string_view init) {
     if (!entry) {
       continue;
     }
-    field_reader rates(find_box(children_of(*entry), {"btrt"}));
+    const box clear = cenc::unprotected(*entry);
+    field_reader rates(find_box(children_of(clear), {"btrt"}));
     peaks.push_back(rates.skip(4).u32());
     means.push_back(rates.u32());
-    track.set_range(std::max(track.range(), range_of(*entry)));
+    track.set_range(std::max(track.range(), range_of(clear)));
     if (is_sound && track.channels() == 0) {
-      track.set_channels(channel_count(*entry));
+      track.set_channels(channel_count(clear));
       add_roles(track, find_box(child->content, {"udta"}));
     }
   }

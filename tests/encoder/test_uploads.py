@@ -358,23 +358,18 @@ class Refusals(Case):
                 self.assertEqual(response.status, 422, cause)
                 self.assertIn(cause, response.json()["detail"])
 
-    def test_encrypted_video(self) -> None:
+    def test_video_encrypted_in_a_way_that_is_not_carried(self) -> None:
         key = "0" * 32
         cenc = encoded(
             output="-movflags empty_moov+frag_keyframe+default_base_moof -f mp4 "
             f"-encryption_scheme cenc-aes-ctr -encryption_key {key} -encryption_kid {key}"
         )["live.m3u8"]
         init = cenc[: cenc.index(b"moof") - 4]
-        protected = (
-            b"<MPD><Period><AdaptationSet>%b</AdaptationSet></Period></MPD>"
-            % b"<ContentProtection/><Representation/>"
-        )
         for path, body in (
             ("/init", init),
             ("/hls/init.mp4", init),
             ("/hls/live.m3u8", b'#EXTM3U\n#EXT-X-KEY:METHOD=AES-128,URI="key"\n#EXTINF:2,\nlive0.m4s\n'),
             ("/hls/master.m3u8", b'#EXTM3U\n#EXT-X-SESSION-KEY:METHOD=SAMPLE-AES,URI="key"\n'),
-            ("/hls/live.mpd", protected),
             ("/hls/live0.m4s", bytes(range(256))),
         ):
             response = self.put(path, body)

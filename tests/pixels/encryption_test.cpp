@@ -3,7 +3,7 @@
 
 #include <gmock/gmock.h>
 
-#include "media/boxes.h"
+#include "media/box_writer.h"
 #include "media/cenc/drm_systems.h"
 #include "media/fmp4.h"
 #include "media/multiplex.h"
@@ -142,6 +142,23 @@ TEST(encrypted_sound, may_have_been_moved_and_led_by_silence) {
   ASSERT_EQ(media::samples_of(clear, 1).size(), media::samples_of(sound.segments.at(0), 1).size() + 3);
   EXPECT_EQ(checksums(protect(sound.init) + cenc::encrypt_segment(sound.init, clear, secret()), ""),
             checksums(sound.init + clear, ""));
+}
+
+TEST(encrypted_input, is_described_as_its_clear_form_and_keeps_its_tables_when_it_is_moved) {
+  const auto video =
+      encode_hls(moving_picture(10, 0.4, "160x96") + " -f lavfi -i anoisesrc=d=0.4 -c:v libx264");
+  EXPECT_EQ(media::read_init(protect(video.init)).value().codecs,
+            media::read_init(video.init).value().codecs);
+  std::string made = cenc::encrypt_segment(video.init, video.segments.at(0), secret());
+  const std::vector<cenc::subsample_map> maps = maps_in(made);
+  media::set_number(made, made.find("saio") + 12, 0, 4);  // as wrong as it is once a `tfdt` box has grown
+  model::retiming moved;
+  moved.set_track_id(2);
+  moved.set_shift(96'000);
+  moved.set_lead(-1024);
+  const std::string later = media::retime(made, std::array{moved}, 48'000);
+  EXPECT_EQ(maps_in(later), maps);
+  EXPECT_EQ(media::samples_of(later, 2), media::samples_of(made, 2)) << "encrypted sound is never cut";
 }
 
 TEST(unfit_video, is_refused_with_the_cause) {

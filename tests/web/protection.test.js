@@ -8,6 +8,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
+import { Licences } from "../../web/licences.js";
 import { callOrigin, createMatch, encode } from "./publisher.js";
 import { PLAYERS } from "./stock_adapters.js";
 import { eventually, openBarePage, openPage, run, startPatientCluster } from "./support.js";
@@ -100,6 +101,25 @@ async function judge(page) {
     rgb.some(Boolean) && rgb.some((level, at) => Math.abs(level - PLAY_RGB[at]) > 40);
   assert.deepEqual(pictures.filter(isWrong), []);
 }
+
+test("sessions fetch an announced key once each, at moments spread over the notice", async () => {
+  const playlist = `#EXT-X-PROGRAM-DATE-TIME:2030-01-01T00:00:00.000Z
+#EXT-X-PRELOAD-HINT:TYPE=KEY,DATE-OF-FIRST-USE="2030-01-01T00:00:01.000Z",URI="data:text/plain;base64,+/8=",KEYFORMAT="org.w3.clearkey"`;
+  const askedAt = [];
+  const sessions = Array.from(
+    { length: 100 },
+    () => new Licences(async (id) => askedAt.push(performance.now()) && id),
+  );
+  for (const licences of [...sessions, ...sessions])
+    licences.followHint(playlist, new AbortController().signal);
+  await eventually("every request", () => askedAt.length === 100);
+  assert.ok(askedAt.at(-1) - askedAt[0] > 300);
+  assert.deepEqual(
+    new Set(await Promise.all(sessions.map((licences) => licences.get("-_8")))),
+    new Set(["-_8"]),
+  );
+  assert.equal(askedAt.length, 100);
+});
 
 test("a protected match", async (t) => {
   const cluster = await startPatientCluster(t, 3, "--no-feed");
@@ -213,6 +233,57 @@ test("a protected match", async (t) => {
     },
   );
 
+  await t.test("video that its encoder has encrypted is passed on, with the encoder's key tag", async () => {
+    // The first match has done the encoder's work.
+    const source = await createMatch(cluster, "source", video, { protection: { scheme: "cbcs" } });
+    await source.publish(6);
+    const [from] = (await cluster.join("source")).urls;
+    const [id] = keyIdsIn(await text(`${from}/live.m3u8?_HLS_msn=5`));
+    const init = await bytes(`${from}/init.mp4`);
+    const upload = async (match, name, body) =>
+      (await callOrigin(cluster, "publisher", "PUT", `${match}/hls/${name}`, body)).status;
+    assert.equal(await upload("source", "init.mp4", init), 422);
+
+    await callOrigin(
+      cluster,
+      "operator",
+      "PUT",
+      "theirs",
+      JSON.stringify({ ...CATALOGUE, compositor: "metadata" }),
+    );
+    assert.equal(await upload("theirs", "init.mp4", init), 201);
+    const tag = `#EXT-X-KEY:METHOD=SAMPLE-AES,URI="${from}/keys/${id}",KEYFORMAT="identity"`;
+    let own = `#EXTM3U\n#EXT-X-TARGETDURATION:2\n${tag}\n#EXT-X-MAP:URI="init.mp4"\n`;
+    await upload("theirs", "live.m3u8", (own += "#EXTINF:2,\n0.m4s\n"));
+    for (let number = 0; number < 3; number++) {
+      const segment = await bytes(`${from}/${number}.m4s`);
+      assert.ok(
+        (await upload("theirs", `${number}.m4s`, segment.subarray(segment.indexOf("moof") - 4))) < 300,
+      );
+      if (number > 0) await upload("theirs", "live.m3u8", (own += `#EXTINF:2,\n${number}.m4s\n`));
+      await sleep(2000);
+    }
+    const { playlist, urls } = await cluster.join("theirs");
+    await callOrigin(cluster, "publisher", "POST", "theirs/end");
+    await eventually("the end", async () => (await text(`${urls[0]}/live.m3u8`)).includes("ENDLIST"));
+    assert.deepEqual((await text(`${urls[0]}/live.m3u8`)).match(/#EXT-X-KEY.*/g), [tag]);
+    assert.match(await text(playlist), /CODECS="avc1\./);
+    const frames = await frameHashes("-i", playlist);
+    assert.equal(frames.length, 60);
+    assert.deepEqual(frames.slice(-40), expected.slice(-100, -60));
+
+    const numbered = await createMatch(cluster, "numbered", {
+      ...video,
+      init,
+      segments: [await bytes(`${from}/0.m4s`)],
+    });
+    await numbered.publish();
+    assert.match(
+      await text(`${(await cluster.join("numbered")).urls[0]}/live.m3u8`),
+      /KEYFORMAT="org.w3.clearkey"/,
+    );
+  });
+
   await t.test(
     "browsers play a ladder with bands and sound, through rotations and a lost site",
     async (t) => {
@@ -266,7 +337,7 @@ test("a protected match", async (t) => {
       await everyPage((page) => page.evaluate(recordPictures));
       await sleep(1500 * ROTATE_S);
       process.kill(cluster.edges[0].pid, "SIGKILL");
-      for (const [name, page] of Object.entries(pages)) {
+      for (const page of Object.values(pages)) {
         page.played = playsFor(page, 3 * ROTATE_S).catch((error) => error);
       }
       for (const [name, page] of Object.entries(pages)) {

@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
+#include <fmt/format.h>
 
 #include "media/box_writer.h"
 #include "media/cenc/cbcs.h"
@@ -52,6 +53,13 @@ std::string to_uuid(std::string_view bytes) {
 std::string from_uuid(std::string_view text) {
   std::string bytes = util::from_hex(absl::StrReplaceAll(std::string(text), {{"-", ""}})).value_or("");
   return bytes.size() == block_bytes ? bytes : "";
+}
+
+std::string key_attributes(const model::drm_signal& signal, std::string_view key_id) {
+  // Widevine's own attribute spares a player from reading its `pssh` box.
+  return fmt::format(R"(METHOD=SAMPLE-AES,URI="{}",KEYFORMAT="{}",KEYFORMATVERSIONS="1"{})", signal.uri(),
+                     signal.key_format(),
+                     signal.key_format() == widevine.key_format ? ",KEYID=0x" + util::to_hex(key_id) : "");
 }
 
 model::drm_signal signal_of(const drm_system& system, std::string_view key_id, std::string pssh) {

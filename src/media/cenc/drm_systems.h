@@ -30,6 +30,9 @@ std::string to_uuid(std::string_view bytes);
 /// Empty if it is not one.
 std::string from_uuid(std::string_view text);
 
+/// Those of an EXT-X-KEY tag.
+std::string key_attributes(const model::drm_signal& signal, std::string_view key_id);
+
 /// As far as a `pssh` box is enough: the URI is empty for FairPlay, or if the box is needed and is not one.
 model::drm_signal signal_of(const drm_system& system, std::string_view key_id, std::string pssh = {});
 

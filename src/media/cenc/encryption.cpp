@@ -4,6 +4,7 @@
 #include <array>
 
 #include "media/box_writer.h"
+#include "media/cenc/encrypted_input.h"
 #include "media/fragment_flags.h"
 #include "media/h264/avc_track.h"
 #include "media/h264/slices.h"
@@ -107,6 +108,7 @@ void append_protected_trak(std::string& out, std::string_view trak, const model:
 }  // namespace
 
 sample_mapper::sample_mapper(std::string_view init) {
+  require(schemes_of(init).empty(), "it is encrypted already");
   for (std::string_view rest = find_box(init, {"moov"}); const auto child = take_box(rest);) {
     if (child->type != "trak") {
       continue;

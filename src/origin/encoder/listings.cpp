@@ -162,6 +162,7 @@ bool add_playlist(encoder_state& state, std::string_view path, const media::hls_
   changed |= edit_playlist(state, path, arrived_ms, [&](encoder_playlist& known) {
     known.set_init_path(init_path);
     known.set_content_left_out_as(playlist.left_out_as);
+    known.mutable_key_tags()->Assign(playlist.key_tags.begin(), playlist.key_tags.end());
   });
   std::vector<std::string> paths;
   for (const std::string& uri :

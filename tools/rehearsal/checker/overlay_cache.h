@@ -40,7 +40,7 @@ struct cached_overlay {
 struct cached_segment {
   absl::flat_hash_map<std::uint64_t, shared_bytes> bases;
   absl::flat_hash_map<std::uint64_t, std::shared_ptr<cached_overlay>> overlays;
-  absl::flat_hash_map<std::uint64_t, std::uint64_t> decrypted_digests;  // of those bases
+  absl::flat_hash_map<std::uint64_t, std::uint64_t> decrypted_digests;          // of those bases
   absl::flat_hash_map<std::uint64_t, std::shared_ptr<cached_overlay>> streams;  // by their parts' digests
   std::size_t sampled = 0;
 };

@@ -1,4 +1,5 @@
 // The requests that change a match's video head without sealing anything.
+#include "media/cenc/encrypted_input.h"
 #include "media/fmp4.h"
 #include "origin/encoder/identity.h"
 #include "origin/ingest/requests/requests.h"
@@ -222,9 +223,12 @@ class init_change final : public closing {
       return;
     } else if (head.has_open()) {
       close_short(match);
-    } else if (secure(init_)) {
+    } else if ((media::cenc::schemes_of(*init_.bytes).empty() || may_use(cluster::feature::protection)) &&
+               secure(init_)) {
       tried_ = true;
       set_init(head, init_.hash, media::read_init(*init_.bytes).value_or(media::init_info{}));
+      const std::vector<std::string> key_tags = media::cenc::key_tags_of(*init_.bytes);
+      head.mutable_init()->mutable_key_tags()->Assign(key_tags.begin(), key_tags.end());
       commit(match.id(), replace_head(match, head), {201, describe(match_name())});
     }
   }

@@ -34,10 +34,10 @@ publish_result not_fmp4(std::string_view what) {
 }
 
 publish_result encrypted() {
-  return {
-      422,
-      "This video is encrypted, and viewers are given no keys, so nobody could play it. Turn the encoder's "
-      "encryption off. Sessions' URLs and TLS protect it."};
+  return {422,
+          "This video is encrypted in a way that viewers could not undo. Use the cbcs scheme, with "
+          "METHOD=SAMPLE-AES and an absolute URI in any key tag. Or send it clear, to a match with "
+          "\"protection\"."};
 }
 
 /// Only such text can reach a log, a terminal and a page as it is.
@@ -130,13 +130,12 @@ parsed_request read_file(const publish_queue& at, const file_label& label, std::
   }
   if (kind == container::hls_playlist) {
     media::hls_playlist playlist = media::read_playlist(body);
-    return playlist.encrypted ? parsed_request(encrypted())
-                              : upload_playlist(at, label.match, label.segment.path, std::move(playlist));
+    return playlist.has_unusable_key
+               ? parsed_request(encrypted())
+               : upload_playlist(at, label.match, label.segment.path, std::move(playlist));
   }
   if (auto manifest = kind == container::unknown ? media::read_manifest(body) : std::nullopt) {
-    return std::ranges::any_of(*manifest, [](const auto& each) { return each.files.encrypted; })
-               ? parsed_request(encrypted())
-               : upload_manifest(at, label.match, label.segment.path, std::move(*manifest));
+    return upload_manifest(at, label.match, label.segment.path, std::move(*manifest));
   }
   return refuse_container(kind).value_or(
       not_fmp4(body.empty() ? "an empty file" : "an unknown format, or is encrypted"));

@@ -10,6 +10,7 @@
 #include "media/track_details.h"
 #include "model/tracks.h"
 #include "origin/encoder/listings.h"
+#include "origin/keys/encoder_key_tags.h"
 #include "origin/metadata/fingerprints.h"
 #include "origin/metadata/stretch_times.h"
 #include "overlay/match/timed_figures.h"
@@ -91,6 +92,8 @@ model::seal make_seal(const video_head& head, const seal_facts& facts, const eve
   sealed.set_caption_channels(head.previous().caption_channels() | place.caption_channels);
   if (head.has_keys()) {
     *sealed.mutable_keys() = head.keys();
+  } else {
+    add_encoder_key_tags(sealed, head);
   }
   return sealed;
 }

@@ -91,6 +91,7 @@ void set_init(video_head& head, const std::string& hash, const media::init_info&
   init_record& init = *head.mutable_init();
   init.set_count(init.count() + (init.hash() == hash ? 0 : 1));
   init.set_hash(hash);
+  init.clear_key_tags();
   init.set_timescale(info.timescale);
   init.set_track_id(info.track_id);
   init.set_default_sample_duration(info.default_sample_duration);

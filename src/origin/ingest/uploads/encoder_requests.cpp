@@ -1,6 +1,7 @@
 #include "origin/ingest/uploads/encoder_requests.h"
 
 #include "manifest/presentation.h"
+#include "media/cenc/encrypted_input.h"
 #include "media/codecs.h"
 #include "media/init_format.h"
 #include "media/late_start.h"
@@ -45,7 +46,7 @@ class init_upload final : public encoder_request {
       answer(known ? accepted(200) : match_has_ended(match));
     } else if (const auto unfit = unfitness(head.info().choices())) {
       answer({422, *unfit});
-    } else if ((known || secure(init_)) &&
+    } else if ((known || ((!is_encrypted() || may_use(cluster::feature::protection)) && secure(init_))) &&
                std::ranges::all_of(members_, [this](const member& each) { return secure(each.init); })) {
       const encoder_init init = describe(head.info().choices());
       encoder::add_init(*head.mutable_encoders(), init);
@@ -63,7 +64,12 @@ class init_upload final : public encoder_request {
     }
   }
 
+  [[nodiscard]] bool is_encrypted() const { return !media::cenc::schemes_of(*init_.bytes).empty(); }
+
   [[nodiscard]] std::optional<std::string> unfitness(const model::catalogue& choices) const {
+    if (!members_.empty() && is_encrypted()) {
+      return "The tracks of encrypted video cannot be taken apart. Send each in files of its own.";
+    }
     if (std::ssize(members_) > encoder::max_tracks) {
       return "This initialisation segment has more than 16 tracks. Send fewer.";
     }
@@ -94,6 +100,8 @@ class init_upload final : public encoder_request {
             : encoder::describe_init(init_.hash, media::read_init(*init_.bytes).value_or(media::init_info{}));
     init.set_path(label_.path);
     init.set_format(media::read_format(*init_.bytes).digest);
+    const std::vector<std::string> key_tags = media::cenc::key_tags_of(*init_.bytes);
+    init.mutable_key_tags()->Assign(key_tags.begin(), key_tags.end());
     init.set_late_start(late_start_);
     init.set_aac_channels(init.track_ids_size() == 1 ? media::aac_channels(*init_.bytes, init.timescale())
                                                      : 0);
