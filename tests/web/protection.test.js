@@ -1,6 +1,7 @@
-// Protected matches in real players. What a browser shows is judged from its decoded pictures and sound.
+// Protected matches in real players. What a browser shows is judged from its screen, its frames' times and its decoded sound.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { once } from "node:events";
 import { readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
@@ -59,18 +60,23 @@ async function startKeyService(t) {
   return server;
 }
 
-/** Runs in the page: notes the time and the mean colour of the play in every picture. */
+/** Runs in the page: notes the time of every picture. */
 function recordPictures() {
   const video = document.querySelector("video");
-  const context = new OffscreenCanvas(1, 1).getContext("2d", { willReadFrequently: true });
   window.pictures = [];
   const note = (_, { mediaTime }) => {
-    const { videoWidth: width, videoHeight: height } = video;
-    context.drawImage(video, width * 0.4, height * 0.4, width * 0.2, height * 0.1, 0, 0, 1, 1);
-    window.pictures.push({ time: mediaTime, rgb: [...context.getImageData(0, 0, 1, 1).data.slice(0, 3)] });
+    window.pictures.push({ time: mediaTime });
     video.requestVideoFrameCallback(note);
   };
   video.requestVideoFrameCallback(note);
+}
+
+/** The mean of a patch of the play, by a screenshot: a page that draws a protected picture reads black. */
+async function colourShown(page) {
+  const input = await page.locator("video").screenshot();
+  const options =
+    "-v error -i - -vf crop=iw/5:ih/10:iw*0.4:ih*0.3,scale=1:1:flags=area -pix_fmt rgb24 -f rawvideo -";
+  return [...execFileSync("ffmpeg", options.split(" "), { input })];
 }
 
 async function playsFor(page, seconds) {
@@ -96,10 +102,11 @@ async function judge(page) {
     ({ time }, at) => at > 1 && Math.abs(time - pictures[at - 1].time) > MAX_JUMP_S,
   );
   assert.deepEqual(jumps, []);
-  // A browser may keep a protected picture from the page, which then reads black.
-  const isWrong = ({ rgb }) =>
-    rgb.some(Boolean) && rgb.some((level, at) => Math.abs(level - PLAY_RGB[at]) > 40);
-  assert.deepEqual(pictures.filter(isWrong), []);
+  const rgb = await colourShown(page);
+  assert.ok(
+    PLAY_RGB.every((level, at) => Math.abs(level - rgb[at]) < 24),
+    `the play is ${rgb}`,
+  );
 }
 
 test("sessions fetch an announced key once each, at moments spread over the notice", async () => {
@@ -294,17 +301,7 @@ test("a protected match", async (t) => {
       await run("ffmpeg", ...recording.split(/\s+/), input);
       const catalogue = { ...CATALOGUE, protection: { scheme: "cbcs", rotate_s: ROTATE_S } };
       assert.ok((await callOrigin(cluster, "operator", "PUT", "cup", JSON.stringify(catalogue))).ok);
-      cluster.start(
-        "ingest",
-        "--match",
-        "cup",
-        "--input",
-        input,
-        "--rungs",
-        "240,180",
-        "--parts",
-        process.env.PARTS ?? 1,
-      );
+      cluster.start("ingest", "--match", "cup", "--input", input, "--rungs", "240,180");
       await eventually("four segments", async () => (await cluster.join("cup")).next_segment >= 4);
 
       async function openStock(name, start) {

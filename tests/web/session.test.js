@@ -65,7 +65,7 @@ test("a 204 is a late encoder, not a failure, and the segment is fetched once", 
   const { session, requests } = await sessionOn(t, inTurn(status(204), well), well);
   await session.nextPlaylist(signal);
   assert.equal(text(await session.segment(7, signal)), "video");
-  assert.deepEqual(requests, ["0 /7.m4s", "0 /7.m4s", "0 /live.m3u8?movable=1&_HLS_msn=7"]);
+  assert.deepEqual(requests, ["0 /7.m4s", "0 /7.m4s", "0 /live.m3u8?movable=1&keys=clearkey&_HLS_msn=7"]);
 });
 
 test("it stays where it is moved", async (t) => {
@@ -301,7 +301,7 @@ test("after an outage it asks for all that it has missed", async (t) => {
   const { session, requests } = await sessionOn(t, inTurn(well, well, well, listing("8.m4s", "9.m4s")));
   await session.nextPlaylist(signal);
   await session.nextPlaylist(signal);
-  assert.equal(requests.at(-1), "0 /live.m3u8?movable=1&_HLS_msn=8&since=8");
+  assert.equal(requests.at(-1), "0 /live.m3u8?movable=1&keys=clearkey&_HLS_msn=8&since=8");
 });
 
 test("it goes back to an edge that has served it, though the join did not name that", async (t) => {
