@@ -8,6 +8,7 @@
 
 #include "http/proxied_callers.h"
 #include "http/server_connection.h"
+#include "io/hello_workers.h"
 #include "io/listener.h"
 #include "util/metrics.h"
 
@@ -47,6 +48,9 @@ struct http_server::state {
         deferral(owner) {
     if (context.options.write_threads > 1) {
       context.writers = &writers.emplace(owner, context.options.write_threads);
+      if (tls) {
+        greeters.emplace(owner, context.options.write_threads - 1);
+      }
     }
     // Accepted sockets inherit these. With the first, the kernel too lets go of what a client does not take.
     io::set_option(listener.fd(), IPPROTO_TCP, TCP_USER_TIMEOUT,
@@ -82,8 +86,16 @@ struct http_server::state {
     if (context.unused.empty()) {
       context.unused.push_back(&connections.emplace_back(context));
     }
-    context.unused.back()->open(std::move(socket), tls ? tls->accept() : nullptr, connected_after_ms, peer);
+    context.unused.back()->open(std::move(socket), new_session(), connected_after_ms, peer);
     context.unused.pop_back();
+  }
+
+  io::tls_session new_session() {
+    io::tls_session session = tls ? tls->accept() : nullptr;
+    if (greeters) {
+      greeters->attach(session.get());
+    }
+    return session;
   }
 
   void reject(const io::unique_fd& socket) const {
@@ -130,6 +142,7 @@ struct http_server::state {
 
   server_context context;
   std::optional<io::tls_server> tls;
+  std::optional<io::hello_workers> greeters;
   std::deque<server_connection> connections;
   std::optional<write_threads> writers;  // after the connections, so that it stops before they go
   io::listener listener;

@@ -93,6 +93,10 @@ const BIO_METHOD* stream::tls_layer::socket_method() {
 
 stream::tls_layer::tls_layer(stream& owner, tls_session session)
     : owner_(owner), session_(std::move(session)) {
+  attach_socket();
+}
+
+void stream::tls_layer::attach_socket() {
   BIO* bio = BIO_new(socket_method());
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
@@ -101,14 +105,18 @@ stream::tls_layer::tls_layer(stream& owner, tls_session session)
 
 /// During the handshake OpenSSL asks for no more than the rest of a record, so the reading ahead is done
 /// here.
-std::size_t stream::tls_layer::feed_openssl(std::span<char> into) {
+void stream::tls_layer::read_ahead() {
   if (unread_.empty()) {
-    if (established_) {
-      return owner_.receive(into);
-    }
     std::array<char, max_record_content_bytes> received;
     unread_.assign(received.data(), owner_.receive(received));
   }
+}
+
+std::size_t stream::tls_layer::feed_openssl(std::span<char> into) {
+  if (established_ && unread_.empty()) {
+    return owner_.receive(into);
+  }
+  read_ahead();
   const std::size_t given = unread_.copy(into.data(), into.size());
   if (unread_.erase(0, given).empty()) {
     unread_.shrink_to_fit();
@@ -126,6 +134,9 @@ std::size_t stream::tls_layer::read(std::span<char> buffer) {
 /// True once the handshake is over.
 bool stream::tls_layer::shake_hands() {
   owner_.status_.tls_unread = false;
+  if (lend_for_hello()) {
+    return false;
+  }
   ERR_clear_error();  // or another caller's old error would be taken for ours
   if (const int result = SSL_do_handshake(session_.get()); result != 1) {
     if (SSL_get_error(session_.get(), result) != SSL_ERROR_WANT_READ) {
@@ -144,6 +155,39 @@ bool stream::tls_layer::shake_hands() {
   }
   encrypt_batch();  // so that a client's first request shares a packet with its Finished
   return true;
+}
+
+bool stream::tls_layer::lend_for_hello() {
+  hello_workers* workers = awaits_client_hello() ? hello_workers::of(session_.get()) : nullptr;
+  if (workers == nullptr || !workers->have_room()) {
+    return false;
+  }
+  read_ahead();
+  if (unread_.empty()) {
+    return false;
+  }
+  lender_ = std::make_shared<tls_layer*>(this);
+  owner_.status_.tls_lent = true;
+  workers->answer({std::move(session_), std::exchange(unread_, {})},
+                  [lender = std::weak_ptr(lender_)](lent_session& lent) {
+                    if (const std::shared_ptr<tls_layer*> layer = lender.lock()) {
+                      (*layer)->take_back(lent);
+                    }
+                  });
+  return true;
+}
+
+void stream::tls_layer::take_back(lent_session& lent) {
+  lender_.reset();
+  owner_.status_.tls_lent = false;
+  session_ = std::move(lent.session);
+  attach_socket();
+  unread_ = std::move(lent.input);
+  owner_.wire_.append(lent.output);
+  if (lent.failed) {
+    fail(lent.error);
+  }
+  owner_.revisit();
 }
 
 std::size_t stream::tls_layer::read_records(std::span<char> buffer) {
@@ -233,12 +277,16 @@ void stream::tls_layer::release_buffers() {
 }
 
 void stream::tls_layer::fail() {
-  const int code = ERR_GET_REASON(ERR_peek_last_error());
+  fail(ERR_peek_last_error());
+}
+
+void stream::tls_layer::fail(unsigned long error) {
+  const int code = ERR_GET_REASON(error);
   peer_is_plain_text_ =
       awaits_client_hello() && (code == SSL_R_HTTP_REQUEST || code == SSL_R_WRONG_VERSION_NUMBER);
   if (const long verdict = SSL_get_verify_result(session_.get()); verdict != X509_V_OK) {
     failure_ = X509_verify_cert_error_string(verdict);
-  } else if (const char* reason = ERR_reason_error_string(ERR_peek_last_error())) {
+  } else if (const char* reason = ERR_reason_error_string(error)) {
     failure_ = reason;
   }
   ERR_clear_error();
@@ -349,7 +397,7 @@ void stream::tls_layer::forgo_session_ticket() {
 }
 
 bool stream::tls_layer::awaits_client_hello() const {
-  return !established_ && SSL_get_state(session_.get()) == TLS_ST_BEFORE;
+  return !established_ && session_ && SSL_get_state(session_.get()) == TLS_ST_BEFORE;
 }
 
 bool stream::tls_layer::has_close_notify() const {
@@ -357,7 +405,7 @@ bool stream::tls_layer::has_close_notify() const {
     const std::optional<record_reader::ending> end = records_->reader.end();
     return end && end->alert == tls_alert::close_notify;
   }
-  return (SSL_get_shutdown(session_.get()) & SSL_RECEIVED_SHUTDOWN) != 0;
+  return session_ && (SSL_get_shutdown(session_.get()) & SSL_RECEIVED_SHUTDOWN) != 0;
 }
 
 void stream::tls_layer::send_close_notify() {
