@@ -14,8 +14,11 @@ namespace {
 /// The rounds of all of a replica's peers arrive within about this long of each other.
 constexpr millis linger_ms = 60;
 /// Two flushes may start in this time. A preference change needs two in a row: for its version, and for
-/// itself. On a busy replica, changes wait a little and share them.
+/// itself. On a busy replica, joins and changes wait a little and share them. While they come one at a time,
+/// waiting would gather nobody, so they do not.
 constexpr millis pair_spacing_ms = 160;
+/// The flush during which two overlapped, and a whole pair after it.
+constexpr int flushes_spaced_after_overlap = 3;
 constexpr millis retry_ms = 500;
 constexpr std::size_t max_log_backlog_bytes = 32 << 20;
 constexpr std::size_t max_waiters = 100'000;
@@ -53,6 +56,9 @@ void write_ahead_log::when_flushed(bool urgent, std::function<void()> done) {
   group_commit& last = next_.edits.empty() && next_.log_rows.empty() ? current_ : next_;
   if (last.waiters.size() < max_waiters) {
     last.waiters.push_back(std::move(done));
+    if (urgent && (current_.urgent || next_.urgent)) {
+      spaced_flushes_ = flushes_spaced_after_overlap;
+    }
     last.urgent |= urgent;
     schedule();
   }
@@ -93,7 +99,9 @@ void write_ahead_log::schedule() {
     return;
   }
   const millis now_ms = clock_.now_ms();
-  const millis due_ms = std::max(not_before_ms_, now_ms + (next_.urgent ? 0 : linger_ms));
+  const bool comes_alone = next_.urgent && spaced_flushes_ == 0 && !has_gap();
+  const millis due_ms =
+      comes_alone ? now_ms : std::max(not_before_ms_, now_ms + (next_.urgent ? 0 : linger_ms));
   if (!timer_.pending() || due_ms < due_ms_) {
     due_ms_ = due_ms;
     timer_.once(due_ms - now_ms, [this] { commit(); });
@@ -119,6 +127,7 @@ void write_ahead_log::committed(const store::outcome& result) {
   }
   group_commit done = std::exchange(current_, {});
   writing_ = false;
+  spaced_flushes_ = std::max(spaced_flushes_ - 1, 0);
   not_before_ms_ = std::exchange(previous_started_ms_, started_ms_) + pair_spacing_ms;
   if (result.state != store::health::good) {
     not_before_ms_ = clock_.now_ms() + retry_ms;

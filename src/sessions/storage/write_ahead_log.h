@@ -63,6 +63,7 @@ class write_ahead_log {
   millis started_ms_ = 0;
   millis previous_started_ms_ = 0;
   millis not_before_ms_ = 0;
+  int spaced_flushes_ = 0;  // so many more keep to `not_before_ms_` even if they are urgent
   millis due_ms_ = 0;
   std::uint64_t gaps_ = 0;
   std::uint64_t closed_gaps_ = 0;
