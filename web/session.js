@@ -14,7 +14,8 @@ import { Timeouts } from "./timeouts.js";
  * @typedef {Answer & {endedAt: number}} Held
  * @typedef {{language: string, stats: string, sponsor: string}} Choices
  * @typedef {Choices & {version: number}} Preferences
- * @typedef {{session: string, next_segment: number, urls: string[], sites?: string[], preferences: Preferences}} Joined
+ * @typedef {{session: string, next_segment: number, urls: string[], sites?: string[], preferences: Preferences,
+ *   standby_after_ms?: number}} Joined
  * @typedef {Joined & {receipts?: [number, string][], sender?: string, attempt?: number}} Saved
  * @typedef {{url: string, site: string | null, node: string | null}} Server
  */
@@ -158,6 +159,7 @@ export class Session {
       (connected) => this.onConnection(connected),
       this.#left.signal,
     );
+    this.#reader.standby.postpone(joined.standby_after_ms ?? 0);
     this.#newest = joined.next_segment - 1;
     this.#receipts = new Map(joined.receipts);
     this.#sender = joined.sender ?? newSender();

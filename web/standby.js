@@ -22,6 +22,7 @@ export class Standby extends EventTarget {
   #request = new AbortController();
   /** A fallback that does not hold the request is asked no more often than one that does. */
   #askAgainAt = 0;
+  #postponedUntil = 0;
 
   /**
    * @param {import('./routes.js').Routes} routes
@@ -53,6 +54,11 @@ export class Standby extends EventTarget {
     return url === this.url && ["idle", "alarmed"].includes(this.#state);
   }
 
+  /** @param {number} ms For this long, refresh() does nothing. */
+  postpone(ms) {
+    this.#postponedUntil = performance.now() + ms;
+  }
+
   /** The same as refresh(), between two bursts. */
   refreshSoon() {
     setTimeout(() => this.refresh(), 500 + 1000 * Math.random());
@@ -62,7 +68,7 @@ export class Standby extends EventTarget {
   refresh() {
     const { current } = this.#routes;
     const [url] = this.#routes.fallbacks(current);
-    if (!url || this.alarmed || this.#left.aborted) return;
+    if (!url || this.alarmed || this.#left.aborted || performance.now() < this.#postponedUntil) return;
     const unchanged = url === this.url && current === this.#watched;
     if (unchanged && (this.watching || performance.now() < this.#askAgainAt)) return;
     this.url = url;

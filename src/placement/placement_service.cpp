@@ -5,6 +5,7 @@
 
 #include "model/tunables.h"
 #include "placement/join_queue.h"
+#include "placement/join_surge.h"
 #include "placement/rebalancer.h"
 #include "util/log.h"
 #include "util/metrics.h"
@@ -173,7 +174,7 @@ class bounded_placement final : public placement_service {
         .joining = true,
         .connected = true,
         .key = random_(),
-        .owner = machine_.owner_of(join.match, join.choice)};
+        .owner = surge_.presses() ? map_.self() : machine_.owner_of(join.match, join.choice)};
     const plan passes =
         machine_.network_is_full() ? join_plan_for_full_network() : join_plan(loads_.own_site_is_late());
     search_.find(joiner, passes, {}, [this, join](std::optional<placed> found) {
@@ -182,6 +183,9 @@ class bounded_placement final : public placement_service {
         return;
       }
       count_join(found);
+      if (found) {
+        found->standby_after_ms = surge_.book_standby();
+      }
       join.done(std::move(found));
     });
   }
@@ -218,6 +222,7 @@ class bounded_placement final : public placement_service {
   failover_policy failover_;
   rebalancer rebalancer_;
   join_queue joins_;
+  join_surge surge_{clock_};
   std::mt19937_64 random_;
 
   bool refused_with_room_ = false;

@@ -94,6 +94,7 @@ class viewer_host {
 struct placed {
   session_claims session;
   node_id machine = 0;
+  millis standby_after_ms = 0;  // of a join: see join_surge.h
 };
 
 class placement_service {

@@ -41,7 +41,7 @@ class listed_connection final : public edge_connection {
     last_ = &requests_.emplace_back(
         asked{.name = fmt::format("{} {}{}", origin_.back(), target.substr(0, target.find('?')),
                                   hedge == std::string::npos ? "" : " " + target.substr(hedge, 7)),
-              .wait_ms = std::stol(target.substr(target.find("wait=") + 5)),
+              .wait_ms = request.verb == "POST" ? 0 : std::stol(target.substr(target.find("wait=") + 5)),
               .done = std::move(done)});
   }
   void ignore_answer() override {
@@ -89,7 +89,7 @@ struct Patience : ::testing::Test, viewer_observer {
     ASSERT_TRUE(last("b standby").done);
   }
 
-  std::string join_origin(unsigned /*attempt*/) override { return {}; }
+  std::string join_origin(unsigned /*attempt*/) override { return "http://a"; }
   void joined(std::string_view /*session*/, std::string_view /*origin*/, segment_number /*next*/) override {}
   void join_failed(int /*status*/, std::string_view /*detail*/) override {}
   void delivered(const delivery& got) override { numbers.push_back(got.number); }
@@ -239,6 +239,24 @@ TEST_F(Patience, WhenNothingAnswersTheRequestFailsAndGoesToTheNextUrl) {
   world.run_for(4000);
   EXPECT_FALSE(last("a 5.m4s").done);
   EXPECT_TRUE(last("b 5.m4s").done);
+}
+
+TEST_F(Patience, AViewerOpensItsStandbyOnlyAtTheTimeThatItsJoinGave) {
+  live.leave(false);
+  requests.clear();
+  viewer joiner(group, *this, player_kind::live);
+  joiner.join("token", {});
+  std::exchange(last("a sessions").done, nullptr)(
+      {.status = 201,
+       .body =
+           R"({"session":"S","next_segment":4,"standby_after_ms":5000,"urls":["http://a/v1/s/T","http://b/v1/s/T"]})"});
+  const millis joined_ms = world[0].now_ms();
+  while (std::ranges::count(requests, "b standby", &asked::name) == 0 &&
+         world[0].now_ms() < joined_ms + 9000) {
+    answer("a 4.m4s", {});
+  }
+  EXPECT_GE(world[0].now_ms() - joined_ms, 5000);
+  EXPECT_LT(world[0].now_ms() - joined_ms, 7000);
 }
 
 }  // namespace

@@ -245,6 +245,20 @@ test("over HTTPS it opens a standby connection to the first fallback that answer
   }
 });
 
+test("it opens no standby until the time that its join gave", async (t) => {
+  const fetch = t.mock.method(globalThis, "fetch", async () => new Response("video"));
+  let now = performance.now();
+  t.mock.method(performance, "now", () => now);
+  const standbys = () => fetch.mock.calls.filter((call) => call.arguments[0].includes("standby")).length;
+  const urls = ["a", "b"].map((host) => `https://${host}${PATH}`);
+  const session = new Session({ session: "s", next_segment: 7, urls, standby_after_ms: 5000 });
+  await session.segment(7, signal);
+  assert.equal(standbys(), 0);
+  now += 5000;
+  await session.segment(8, signal);
+  while (standbys() === 0) await new Promise((resolve) => setTimeout(resolve, 50));
+});
+
 /** Three HTTPS nodes. `answer` gives a response to "HOST PATH?QUERY", or nothing to stay silent. */
 function secureSession(t, answer) {
   const asked = [];

@@ -50,6 +50,7 @@ class hedger {
   void close();
   void segment_delivered();
   [[nodiscard]] bool has_standby() const { return standby_.watching(); }
+  void postpone_standby(millis for_ms) { standby_.postpone(for_ms); }
   /// The viewer has joined, or has been redirected and has finished with that connection.
   void machine_assigned(std::unique_ptr<edge_connection> old = nullptr) { standby_.refresh(std::move(old)); }
 

@@ -21,7 +21,7 @@ void standby::refresh_soon() {
 void standby::refresh(std::unique_ptr<edge_connection> spare) {
   const millis now_ms = group_.loop().now_ms();
   const std::vector<std::string> fallbacks = routes_.fallbacks(now_ms);
-  if (fallbacks.empty() || alarmed()) {
+  if (fallbacks.empty() || alarmed() || now_ms < postponed_until_ms_) {
     return;
   }
   if (fallbacks.front() == origin_ && routes_.current() == watched_ &&

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <functional>
+#include <limits>
 #include <memory>
 #include <string>
 
@@ -33,6 +34,8 @@ class standby {
   void refresh(std::unique_ptr<edge_connection> spare = nullptr);
   /// The same between two bursts.
   void refresh_soon();
+  /// Neither does anything for this long.
+  void postpone(millis for_ms) { postponed_until_ms_ = group_.loop().now_ms() + for_ms; }
 
   [[nodiscard]] const std::string& origin() const { return origin_; }
   /// A request that watches the current machine is open, so no news is good news.
@@ -63,6 +66,7 @@ class standby {
   std::string watched_;
   millis ask_again_ms_ =
       0;  // a fallback that does not hold the request is asked no more often than one that does
+  millis postponed_until_ms_ = std::numeric_limits<millis>::min();
   state state_ = state::idle;
 };
 

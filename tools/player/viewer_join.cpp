@@ -93,6 +93,7 @@ bool viewer::accept_join(std::string_view body) {
   try {
     session = joined.at("session").get<std::string>();
     next_ = joined.at("next_segment").get<segment_number>();
+    hedger_.postpone_standby(joined.value("standby_after_ms", millis{0}));
     if (!session_.open(joined.at("urls").get<std::vector<std::string>>(),
                        joined.value("sites", std::vector<std::string>()))) {
       return false;

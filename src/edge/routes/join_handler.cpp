@@ -143,6 +143,7 @@ void join_handler::place(const pending_join& join) {
           join.claims.session = place->session.session;
           join.claims.nearest_site = place->session.nearest_site;
           join.machine = place->machine;
+          join.standby_after_ms = place->standby_after_ms;
           admit(join);
           return;
         }
@@ -220,12 +221,12 @@ void join_handler::welcome(const pending_join& join, const feed::match& match) {
   const auto urls = edge_.urls.on(join.claims, route);
   join.reply.json(
       201,
-      fmt::format(
-          R"({{"session":"{}","next_segment":{},"urls":{},"sites":{},"playlist":{},"preferences":{}}})",
-          session_text(join.claims.session), newest(match), util::dump(urls),
-          util::dump(edge_.urls.sites_of(route)),
-          util::dump(edge_.urls.entry(join.claims, join.machine) + "/master.m3u8"),
-          preferences_json(match, {0, join.claims.first_choice})),
+      fmt::format(R"({{"session":"{}","next_segment":{},"urls":{},"sites":{},"playlist":{},"preferences":{},)"
+                  R"("standby_after_ms":{}}})",
+                  session_text(join.claims.session), newest(match), util::dump(urls),
+                  util::dump(edge_.urls.sites_of(route)),
+                  util::dump(edge_.urls.entry(join.claims, join.machine) + "/master.m3u8"),
+                  preferences_json(match, {0, join.claims.first_choice}), join.standby_after_ms),
       http::no_store);
 }
 

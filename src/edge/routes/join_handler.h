@@ -45,6 +45,7 @@ class join_handler {
     http::response_handle reply;
     std::uint32_t max_sessions = 0;  // of its member
     node_id machine = 0;
+    millis standby_after_ms = 0;
   };
 
   void refer_elsewhere(const http::response_handle& reply, std::string_view cause, int retry_after_s = 1);

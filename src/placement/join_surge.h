@@ -1,0 +1,49 @@
+// The handshakes that a join brings, and that need not come with it, while joins surge.
+//
+// A standby can wait, so each joiner is given a time for it, and those times come at a steady rate. The
+// handshake at the owner of the viewer's combination can be saved altogether, by keeping the viewer here.
+// That costs a little in every later burst, so it is done only while the loop is short of time too.
+#pragma once
+
+#include <algorithm>
+
+#include "util/scheduler.h"
+
+namespace touchline::placement {
+
+class join_surge {
+ public:
+  /// At this rate, standbys take about a tenth of a core.
+  static constexpr millis standby_spacing_ms = 5;
+  /// Joins that come together are no surge until their standbys would take this long.
+  static constexpr millis allowance_ms = 1000;
+  static constexpr millis max_standby_delay_ms = 60'000;
+
+  explicit join_surge(const util::scheduler& clock) : clock_(clock) {}
+
+  /// Counts a join that has been placed, and says how long its viewer should do without a standby.
+  millis book_standby() {
+    const millis now_ms = clock_.running_ms();
+    if (booked_until_ms_ <= now_ms) {
+      began_ms_ = now_ms;
+      busy_before_ms_ = clock_.busy_ms();
+    }
+    booked_until_ms_ = std::clamp(booked_until_ms_ + standby_spacing_ms, now_ms - allowance_ms,
+                                  now_ms + max_standby_delay_ms);
+    return std::max<millis>(booked_until_ms_ - now_ms, 0);
+  }
+
+  /// Joins surge, and the loop has been busy for most of the time since they began to.
+  [[nodiscard]] bool presses() const {
+    const millis now_ms = clock_.running_ms();
+    return booked_until_ms_ > now_ms && 2 * (clock_.busy_ms() - busy_before_ms_) > now_ms - began_ms_;
+  }
+
+ private:
+  const util::scheduler& clock_;
+  millis booked_until_ms_ = clock_.running_ms() - allowance_ms;
+  millis began_ms_ = 0;
+  millis busy_before_ms_ = 0;
+};
+
+}  // namespace touchline::placement
