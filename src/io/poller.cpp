@@ -5,6 +5,14 @@
 #include <array>
 
 namespace touchline::io {
+namespace {
+
+/// Clients give up on a handshake within about a second, and dial again. Taken in order, a long queue would
+/// spend every handshake on one who is about to. So once the first has waited this long, the newest goes
+/// first.
+constexpr millis max_ordered_handshake_wait_ms = 200;
+
+}  // namespace
 
 bool watcher::hang_up_waits() const {
   return (events_ & EPOLLRDHUP) != 0;
@@ -59,23 +67,28 @@ int poller::collect(millis timeout_ms, millis last_polled_ms) {
       target.readable_by_ms_ = now_ms_;
     }
     target.events_ |= events[i].events;
+    if (target.level_ == util::priority::handshakes && target.hang_up_waits()) {
+      target.unlink();  // or it would keep its file until the backlog had gone
+    }
     revisit(target);
   }
   return count;
 }
 
-bool poller::run_first(watcher_list& queue) {
-  if (queue.empty()) {
-    return false;
-  }
-  watcher& target = queue.front();
-  queue.pop_front();
+void poller::run(watcher& target) {
+  target.unlink();
   target.on_ready(std::exchange(target.events_, 0));
-  return true;
 }
 
 bool poller::run_next(util::priority level) {
-  return run_first(queues_[index_of(level)]);
+  watcher_list& queue = queues_[index_of(level)];
+  if (queue.empty()) {
+    return false;
+  }
+  const bool newest_first = level == util::priority::handshakes &&
+                            now_ms_ - queue.front().queued_ms_ > max_ordered_handshake_wait_ms;
+  run(newest_first ? queue.back() : queue.front());
+  return true;
 }
 
 int poller::run_batch(util::priority level) {
@@ -85,7 +98,8 @@ int poller::run_batch(util::priority level) {
   for (; taken < max_batch && !queue.empty(); ++taken) {
     batch.splice(batch.end(), queue, queue.begin());
   }
-  while (run_first(batch)) {
+  while (!batch.empty()) {
+    run(batch.front());
   }
   return taken;
 }

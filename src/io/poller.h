@@ -1,6 +1,6 @@
 // Readiness of descriptors. Ready watchers wait in one queue for each priority class, first come, first
-// served. A watcher may be destroyed at any time, also from its own call, once its descriptor has been
-// removed.
+// served, but for a backlog of handshakes. A watcher may be destroyed at any time, also from its own call,
+// once its descriptor has been removed.
 #pragma once
 
 #include <array>
@@ -65,7 +65,8 @@ class poller {
   /// Waits for events, and queues the watchers of at most `max_batch`. Returns how many there were.
   /// `last_polled_ms` is when the descriptors were last known to have none.
   int collect(millis timeout_ms, millis last_polled_ms);
-  /// Calls the first watcher in the class's queue. False if there is none.
+  /// Calls the first watcher in the class's queue, or the last of a backlog of handshakes. False if there is
+  /// none.
   bool run_next(util::priority level);
   /// Calls the class's watchers that are waiting now, at most `max_batch` of them. Returns how many.
   int run_batch(util::priority level);
@@ -76,7 +77,7 @@ class poller {
  private:
   using watcher_list = boost::intrusive::list<watcher, boost::intrusive::constant_time_size<false>>;
 
-  static bool run_first(watcher_list& queue);
+  static void run(watcher& target);
 
   unique_fd epoll_;
   std::array<watcher_list, util::priority_count> queues_;
