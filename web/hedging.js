@@ -173,6 +173,9 @@ class HedgedRequest {
     const signal = url !== this.#own && this.#reader.standby.isReadyAt(url) ? undefined : this.#signal;
     const silenceMs = url === this.#own ? OWN_SILENCE_MS : DEAD_MS;
     const answer = await attempt(url + path, { signal }, waitMs, silenceMs, onProgress).catch(() => null);
+    // The alarm frees the standby's connection, which saves the fallback a handshake.
+    if (!answer && url === this.#own && !this.#signal.aborted)
+      await this.#reader.standby.ended(this.#stallMs);
     return answer && !isFailure(answer) && (this.#read.usable?.(answer) ?? true) ? answer : null;
   }
 

@@ -8,6 +8,8 @@ import { attempt } from "./routes.js";
 /** Edges close a connection that has been idle for a minute. */
 const WAIT_MS = 45000;
 const SILENCE_MS = 5000;
+/** A lost site's viewers all want new standbys, while its stock players still wait for their handshakes. */
+const FAILOVER_SPREAD_MS = 6000;
 
 /** Dispatches "end" when it stops watching, with an alarm or without. */
 export class Standby extends EventTarget {
@@ -59,9 +61,28 @@ export class Standby extends EventTarget {
     this.#postponedUntil = performance.now() + ms;
   }
 
-  /** The same as refresh(), between two bursts. */
+  /** The same as refresh(), between two bursts, and some seconds after a failover. */
   refreshSoon() {
-    setTimeout(() => this.refresh(), 500 + 1000 * Math.random());
+    const refresh = () => {
+      if (this.#watched && this.#watched !== this.#routes.current) {
+        this.#watched = "";
+        this.postpone(2000 + FAILOVER_SPREAD_MS * Math.random());
+      }
+      this.refresh();
+    };
+    setTimeout(refresh, 500 + 1000 * Math.random());
+  }
+
+  /**
+   * Resolves once it is not watching, or after that long.
+   * @param {number} ms
+   */
+  async ended(ms) {
+    if (!this.watching) return;
+    await new Promise((resolve) => {
+      this.addEventListener("end", resolve, { once: true });
+      setTimeout(resolve, ms);
+    });
   }
 
   /** Has the first fallback watch the current machine, unless it is doing so. */

@@ -95,6 +95,10 @@ struct Patience : ::testing::Test, viewer_observer {
   void delivered(const delivery& got) override { numbers.push_back(got.number); }
   void undelivered(segment_number /*number*/, int /*status*/, std::string_view /*origin*/) override {}
 
+  void connecting() override { ++connections; }
+
+  int connections = 0;
+
   asked& last(const std::string& name) {
     const auto found = std::find_if(requests.rbegin(), requests.rend(),
                                     [&](const asked& each) { return each.name == name; });
@@ -238,6 +242,25 @@ TEST_F(Patience, WhenNothingAnswersTheRequestFailsAndGoesToTheNextUrl) {
   EXPECT_TRUE(last("a 5.m4s").done);
   world.run_for(4000);
   EXPECT_FALSE(last("a 5.m4s").done);
+  EXPECT_TRUE(last("b 5.m4s").done);
+}
+
+TEST_F(Patience, AViewerWhoseConnectionBreaksWaitsForTheAlarmAndOpensNoConnectionUntilLater) {
+  const int before = connections;
+  answer("a 5.m4s", {}, 0);
+  world.run_for(150);
+  answer("b standby", {alarm});
+  const millis failed_over_ms = world[0].now_ms();
+  while (connections == before && world[0].now_ms() < failed_over_ms + 20'000) {
+    answer("b 5.m4s", {});
+  }
+  EXPECT_TRUE(last("c standby").done);
+  EXPECT_GT(world[0].now_ms() - failed_over_ms, segment_period_ms);
+}
+
+TEST_F(Patience, AViewerWhoseConnectionAloneBreaksFailsOverWithoutAnAlarm) {
+  answer("a 5.m4s", {}, 0);
+  world.run_for(600);
   EXPECT_TRUE(last("b 5.m4s").done);
 }
 

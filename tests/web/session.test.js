@@ -282,6 +282,17 @@ test("when the standby raises the alarm, it hedges there", async (t) => {
   assert.deepEqual(asked, ["b /standby?", "a /5.m4s?", "b /5.m4s?hedge=1"]);
 });
 
+test("when its connection breaks, it waits for the alarm and then asks the fallback", async (t) => {
+  const alarm = new Response(null, { status: 204, headers: { "Touchline-Silent": "1" } });
+  const { session, asked } = secureSession(t, (request) => {
+    if (request.startsWith("a ")) return Promise.reject(new TypeError("Failed to fetch"));
+    if (request !== "b /standby?") return new Response("video");
+    return new Promise((resolve) => setTimeout(resolve, 50, alarm)).finally(() => asked.push("alarm"));
+  });
+  assert.equal(text(await session.segment(5, signal)), "video");
+  assert.deepEqual(asked, ["b /standby?", "a /5.m4s?", "alarm", "b /5.m4s?"]);
+});
+
 test("when the standby is silent too, it hedges at the next fallback", async (t) => {
   const { session, asked } = secureSession(t, (request) => request.startsWith("c ") && new Response("video"));
   assert.equal(text(await session.segment(5, signal)), "video");

@@ -8,13 +8,20 @@ namespace {
 /// Edges close a connection that has been idle for a minute.
 constexpr millis wait_ms = 45'000;
 constexpr millis silence_ms = 5000;
+/// A lost site's viewers all want new standbys, while its stock players still wait for their handshakes.
+constexpr millis failover_spread_ms = 6000;
 
 }  // namespace
 
 void standby::refresh_soon() {
   if (!timer_.pending()) {
-    timer_.once(segment_period_ms / 4 + static_cast<millis>(group_.below(segment_period_ms / 2)),
-                [this] { refresh(); });
+    timer_.once(segment_period_ms / 4 + static_cast<millis>(group_.below(segment_period_ms / 2)), [this] {
+      if (!watched_.empty() && watched_ != routes_.current()) {
+        watched_.clear();
+        postpone(segment_period_ms + static_cast<millis>(group_.below(failover_spread_ms)));
+      }
+      refresh();
+    });
   }
 }
 

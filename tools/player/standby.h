@@ -32,7 +32,7 @@ class standby {
   /// Has the first fallback watch the current machine, unless it is doing so. `spare` is a connection that
   /// the viewer has finished with, and may be null.
   void refresh(std::unique_ptr<edge_connection> spare = nullptr);
-  /// The same between two bursts.
+  /// The same between two bursts, and some seconds after a failover.
   void refresh_soon();
   /// Neither does anything for this long.
   void postpone(millis for_ms) { postponed_until_ms_ = group_.loop().now_ms() + for_ms; }

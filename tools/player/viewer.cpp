@@ -11,6 +11,7 @@
 namespace touchline::player {
 namespace {
 
+constexpr millis alarm_check_ms = 10;
 constexpr millis stock_timeout_ms = 800;
 constexpr std::size_t stock_receipts_per_post = 5;
 /// A smaller segment costs an edge less in one write than in one for each part
@@ -310,6 +311,10 @@ void viewer::take_failure(const http::client_response& response) {
     hedger_.close();
     return;
   }
+  if (status == 0 && kind_ == player_kind::live) {
+    fail_over_after_alarm(group_.loop().now_ms() + hedger_.stall_ms());
+    return;
+  }
   if (location.empty()) {
     fail_over();
   } else if (kind_ == player_kind::stock) {
@@ -321,6 +326,16 @@ void viewer::take_failure(const http::client_response& response) {
       hedger_.machine_assigned(std::move(old));
     }
   }
+  retry();
+}
+
+void viewer::fail_over_after_alarm(millis until_ms) {
+  if (hedger_.has_standby() && group_.loop().now_ms() < until_ms) {
+    timer_.once(alarm_check_ms, [this, until_ms] { fail_over_after_alarm(until_ms); });
+    return;
+  }
+  fail_over();
+  connection_ = hedger_.take_standby(session_.origin());
   retry();
 }
 

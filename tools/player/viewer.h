@@ -101,6 +101,8 @@ class viewer : private hedger::owner {
   void take_segment(const http::client_response& response);
   void take_failure(const http::client_response& response);
   void fail_over();
+  /// For a connection that has broken. The alarm frees the standby's, which saves the fallback a handshake.
+  void fail_over_after_alarm(millis until_ms);
   void heed_move(const http::client_response& response);
   void retry();
 
