@@ -1,0 +1,62 @@
+# Joins in a surge, and handshakes in a storm
+
+## The problem
+
+A join cost the edges about 2,100 µs of CPU with one edge a site, and over 4,000 with three, on a slow Xeon. The goal was half.
+When a large site was lost, or every viewer reconnected, video was late.
+
+## Where the time goes
+
+`perf`, with unwinding, on five sites of one edge that each took 60 joins a second. It is one run on a busy VM, and includes the viewers who had joined.
+
+| Part of the edges' CPU | |
+|---|---|
+| Two handshakes: the join's and the standby's | 35% |
+| The one ticket | 3% |
+| Accepting the connections | 4% |
+| Messages from other nodes, and timers. The member's record is among them | 17% |
+| Flushes | 5% |
+| Waiting and waking | 7% |
+| Reading requests, and checking tokens | 6% |
+
+No function of ours had over 0.4% by itself. Within the handshakes, making the key and signing are about a fifth. Much of the rest is OpenSSL 3.0 looking up and allocating.
+
+**The floor** is the number of handshakes times the cost of one, and [a resumed one costs the server as much as a cold one](https-joins.md), since both make and agree a key.
+With sockets, a lean server on that Xeon spends 620 µs on a connection, and a hand-written handshake 315. A viewer with a standby needs two, so 1,240 µs is the floor with Debian's OpenSSL.
+**Half of 2,100 is below that.** We did not write a handshake, and did not try another library. What can be halved is the work that must be done *during* a surge.
+
+## What was built
+
+| Change | Why |
+|---|---|
+| Standbys are given times, 200 a second at most (`placement/join_surge.h`) | It takes one handshake of two out of a surge. Below that rate nothing waits. |
+| A surging edge that is over half busy keeps its joiners | It saves the handshake at the combination's owner. |
+| Hellos are answered on other threads (`io/hello_workers.h`) | An edge with two cores had one idle through a surge. At most 8 wait for each thread, and the loop answers the rest, so no queue grows there. |
+| A backlog of handshakes is taken newest first | See below. |
+| A player whose connection breaks waits for its standby's alarm | It then fails over on that connection. It had made a new one, and often a hedge on a third. |
+| The next standby opens 2 to 10 s after a failover | It had opened within 1.5 s, among the stock players' handshakes. |
+
+Joiners are not always kept on their connection. [Placing them by combination](placement-by-combination.md) saves a little in every burst for the rest of the match, and a handshake is paid once.
+
+## The storm
+
+Before the last three changes, 40,000 viewers who reconnected together made over 130,000 connections in 7 s, and 13,000 to 16,000 requests a second failed.
+A stock player gives up after 800 ms and dials again. Handshakes were taken in order, and those whose client had gone were skipped. So each one that was done was
+for the client that was nearest to giving up. We had thought that handshakes were too dear, but two thirds of them were not needed at all.
+
+## A join's flush
+
+Two flushes may start in 160 ms, so that a busy replica shares them. Joins that came one after another each waited 80 ms for company that never came.
+
+| Option | Verdict |
+|---|---|
+| A flush every 10 ms | By the profile a flush takes about 650 µs, so that is 6% of a core, or 1,000 µs more for each join at 60 a second. Not built. |
+| A wait in proportion to how many shared the last flush | By arithmetic, 50 requests a second would cause 45 flushes. Not built. |
+| **Wait only if two urgent requests have overlapped within the last three flushes** | Chosen. |
+
+In simulation, joins in turn take under 30 ms, and 3,000 joins in 10 s still take under 150 flushes. Several clients that join side by side overlap, and so wait as before.
+
+## Member shards
+
+Members' records lay in 64 shards, whatever the network. Of 1,000 machines, the busiest kept the records of 4.7% of all joins, which is 2,800 a second at 60,000.
+A new match now has one member shard for every four machines, and the busiest keeps 1.6%. By [the same arithmetic as before](level-mesh.md), an edge then has about 20 links for these calls, where it had 5. This was not played on real hosts.
