@@ -13,6 +13,7 @@
 #include "admin/machine_summary.h"
 #include "admin/match_status.h"
 #include "admin/required_keys.h"
+#include "admin/status.h"
 #include "cluster/cluster_clock.h"
 #include "cluster/features.h"
 #include "cluster/gossip.h"
@@ -36,6 +37,8 @@ struct origin_facts {
   std::function<std::optional<millis>(node_id edge)> last_heard_ms;
   /// Sends a status report to the other origins.
   std::function<void(std::string bytes)> report_to_origins;
+  /// As measured, to the farthest other origin.
+  std::function<millis()> round_trip_ms = [] { return 0; };
 };
 
 class origin_status {
@@ -72,6 +75,12 @@ class origin_status {
   }
 
  private:
+  static constexpr millis silent_after_ms = 3 * status_period_ms;
+  /// Other nodes take up to a second to connect to an origin that has restarted.
+  static constexpr millis warm_up_ms = silent_after_ms + 1000;
+  /// Totals are promised within 30 s.
+  static constexpr millis stale_totals_ms = 20'000;
+
   struct received_report {
     millis at_ms = 0;  // by the running clock, so that an origin which was frozen blames nobody
     status_report report;

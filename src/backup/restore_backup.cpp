@@ -10,7 +10,9 @@
 #include "cluster/map_check.h"
 #include "cluster/saved_revocations.h"
 #include "io/port_probe.h"
+#include "origin/controller/origin_edits.h"
 #include "origin/etcd/member_disk.h"
+#include "origin/etcd/member_list.h"
 #include "origin/etcd/store_locator.h"
 #include "sessions/storage/restored_ledger.h"
 #include "store/sqlite_file.h"
@@ -72,6 +74,20 @@ void drop_missing_pages(cluster::cluster_map& map, const origin::stored_keys& ke
   named.erase(kept, named.end());
 }
 
+/// The settings' members found the new etcd, so the settings also say which origins there are.
+void take_origins(cluster::cluster_map& map, const cluster::cluster_map& roster) {
+  if (const auto refusal = origin::adds_origins(map, roster) ? origin::extend(map, roster) : std::nullopt) {
+    throw std::runtime_error(refusal->detail);
+  }
+  for (int id = 0; id < map.nodes_size() && id < roster.nodes_size(); ++id) {
+    if (cluster::node_entry& node = *map.mutable_nodes(id);
+        node.role() == cluster::origin && node.state() != cluster::removed) {
+      node.set_state(roster.nodes(id).state());
+      node.clear_unstarted();
+    }
+  }
+}
+
 store_contents read_store(const backup_folder& from, const cluster::cluster_map& roster,
                           missing_blobs policy) {
   store_contents store{.keys = origin::read_keys(from.keys())};
@@ -79,6 +95,7 @@ store_contents read_store(const backup_folder& from, const cluster::cluster_map&
   require_same_nodes(map, roster);
   cluster::readdress(map, roster);
   drop_missing_pages(map, store.keys, policy);
+  take_origins(map, roster);
   cluster::await_revocations(map);
   store.keys[origin::map_key] = map.SerializeAsString();
 
@@ -147,6 +164,7 @@ void switch_over(const cluster::node_settings& node, const cluster::data_owner& 
   } else if (cluster::place_of(node.data_dir, owner) != node.data_dir) {
     cluster::reassign_data_folder(node.data_dir, owner);
   }
+  fs::remove(node.data_dir / origin::saved_origins_file);
 }
 
 }  // namespace

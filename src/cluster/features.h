@@ -17,6 +17,7 @@ enum class feature : std::uint8_t {
   territories = 1,
   revocation_pages = 2,
   member_shards = 3,
+  added_origins = 4,
   count,  // stays last
 };
 

@@ -13,6 +13,16 @@ std::string addresses_of(const node_entry& node) {
   return node.peer_address() + " " + node.public_url();
 }
 
+/// What else belongs to an origin's host. True if it differed.
+bool take_machine(node_entry& node, const node_entry& listed) {
+  const std::string before = node.SerializeAsString();
+  node.set_region(listed.region());
+  if (listed.has_etcd_member()) {
+    *node.mutable_etcd_member() = listed.etcd_member();
+  }
+  return node.SerializeAsString() != before;
+}
+
 bool move_node(node_entry& node, const node_entry& listed) {
   if (node.name() != listed.name() || addresses_of(node) == addresses_of(listed)) {
     return false;
@@ -23,7 +33,7 @@ bool move_node(node_entry& node, const node_entry& listed) {
   node.add_former_addresses(addresses_of(node));
   node.set_peer_address(listed.peer_address());
   node.set_public_url(listed.public_url());
-  node.set_region(listed.region());
+  take_machine(node, listed);
   return true;
 }
 
@@ -51,8 +61,8 @@ bool set_addresses(cluster_map& map, const cluster_map& roster) {
   bool changed = false;
   for (int id = 0; id < std::min(map.nodes_size(), roster.nodes_size()); ++id) {
     node_entry& node = *map.mutable_nodes(id);
-    changed |= move_node(node, roster.nodes(id)) || node.region() != roster.nodes(id).region();
-    node.set_region(roster.nodes(id).region());
+    changed |= move_node(node, roster.nodes(id));
+    changed |= take_machine(node, roster.nodes(id));
   }
   changed |= map.origin_rtt_ms() != roster.origin_rtt_ms();
   map.set_origin_rtt_ms(roster.origin_rtt_ms());
@@ -68,6 +78,9 @@ void readdress(cluster_map& map, const cluster_map& roster) {
       move_node(node, roster.nodes(id));
       if (node.region().empty()) {
         node.set_region(roster.nodes(id).region());
+      }
+      if (!node.has_etcd_member() && roster.nodes(id).has_etcd_member()) {
+        *node.mutable_etcd_member() = roster.nodes(id).etcd_member();
       }
     } else if (listed != addresses_of(node)) {
       log::warn(

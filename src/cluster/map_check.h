@@ -10,9 +10,11 @@ namespace touchline::cluster {
 /// Why the node with this view cannot use the map, and the mend. Empty if it can.
 std::string why_unusable(const cluster_map& map, const map_view& view);
 
-/// Takes the roster's addresses, for the nodes that are in both. True if any differed.
+/// Takes the roster's `origin_rtt_ms`, and its addresses and regions for the nodes that are in both. True if
+/// any differed.
 bool set_addresses(cluster_map& map, const cluster_map& roster);
-/// The same for a node's own settings file, which may be out of date: it brings back no former address.
+/// The same for a node's own settings file, which may be out of date: it brings back no former address, and
+/// it neither lowers `origin_rtt_ms` nor changes the region of an origin that has not moved.
 void readdress(cluster_map& map, const cluster_map& roster);
 
 }  // namespace touchline::cluster

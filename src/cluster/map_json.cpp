@@ -39,6 +39,13 @@ std::optional<cluster_map> read_roster(const util::json& document) {
     }
     node.set_role(role);
     node.set_region(role == origin ? listed.value("region", "") : "");
+    node.set_state(role == origin && listed.value("state", "") == "removed" ? removed : active);
+    if (role == origin && listed.contains("etcd")) {
+      const util::json& member = listed.at("etcd");
+      node.mutable_etcd_member()->set_name(member.at("name").get<std::string>());
+      node.mutable_etcd_member()->set_client_url(member.at("client_url").get<std::string>());
+      node.mutable_etcd_member()->set_peer_url(member.at("peer_url").get<std::string>());
+    }
     node.set_site(role == edge ? sites.at(listed.at("site").get<std::string>()) : 0);
   }
   return roster;
@@ -78,6 +85,11 @@ util::json to_json(const cluster_map& map) {
                      {"shards", shards.at(nodes.size())}});
     if (!node.region().empty()) {
       nodes.back()["region"] = node.region();
+    }
+    if (node.has_etcd_member()) {
+      nodes.back()["etcd"] = {{"name", node.etcd_member().name()},
+                              {"client_url", node.etcd_member().client_url()},
+                              {"peer_url", node.etcd_member().peer_url()}};
     }
   }
   return {{"epoch", map.epoch()},

@@ -50,7 +50,8 @@ void map_view::index() {
   machines_.assign(map_.sites_size(), {});
   origins_.clear();
   for (node_id id = 0; knows(id); ++id) {
-    if (node(id).state() != removed) {
+    const bool awaited = node(id).role() == origin && node(id).unstarted() && id != self_;
+    if (node(id).state() != removed && !awaited) {
       (node(id).role() == origin ? origins_ : machines_.at(node(id).site())).push_back(id);
     }
   }

@@ -35,7 +35,7 @@ class map_view {
   [[nodiscard]] bool leaving() const {
     return node(self_).state() == draining || node(self_).state() == removed;
   }
-  /// These leave out removed nodes only, and are in order of id.
+  /// In order of id. These leave out removed nodes, and other origins that are `unstarted`.
   [[nodiscard]] const std::vector<node_id>& machines_of(site_id site) const { return machines_.at(site); }
   [[nodiscard]] const std::vector<node_id>& origins() const { return origins_; }
 

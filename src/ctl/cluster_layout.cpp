@@ -27,6 +27,9 @@ void describe_nodes(const cluster::settings_file& file, const std::filesystem::p
   const std::filesystem::path root = data_root.empty() ? std::filesystem::path(file.resolve(file.data_dir))
                                                        : std::filesystem::absolute(data_root);
   for (const node_section& node : file.nodes) {
+    if (file.is_removed(node)) {
+      continue;
+    }
     std::vector<std::string> argv{program, "node", "--settings", file.path, "--name", node.name};
     if (!data_root.empty()) {
       argv.insert(argv.end(), {"--data-dir", root});
@@ -131,6 +134,13 @@ void record_cluster(const cluster::settings_file& file, const std::filesystem::p
     keep_running_processes(read_cluster_file(path), described.nodes);
   }
   write_cluster_file(path, described);
+}
+
+void forget_nodes(const std::vector<std::string>& names, const std::filesystem::path& path) {
+  cluster_file recorded = read_cluster_file(path);
+  std::erase_if(recorded.nodes,
+                [&](const node_record& node) { return std::ranges::count(names, node.name) > 0; });
+  write_cluster_file(cluster_json_at(path), recorded);
 }
 
 std::vector<std::string> record_addresses(const cluster::settings_file& file,

@@ -47,4 +47,7 @@ void record_cluster(const cluster::settings_file& file, const std::filesystem::p
 std::vector<std::string> record_addresses(const cluster::settings_file& file,
                                           const std::filesystem::path& path);
 
+/// Takes those nodes out of the cluster.json at `path`.
+void forget_nodes(const std::vector<std::string>& names, const std::filesystem::path& path);
+
 }  // namespace touchline::ctl

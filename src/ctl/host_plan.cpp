@@ -46,7 +46,7 @@ std::map<std::string, std::set<std::string>> by_host(const cluster::settings_fil
                                                      std::string cluster::node_section::* name_of) {
   std::map<std::string, std::set<std::string>> names;
   for (const cluster::node_section& node : file.nodes) {
-    if (node.role == role) {
+    if (node.role == role && !node.removed) {
       names[cluster::is_loopback(node.host) ? "localhost" : absl::AsciiStrToLower(node.host)].insert(node.*
                                                                                                      name_of);
     }
@@ -118,7 +118,10 @@ void apply_plan(const host_plan& plan, cluster::settings_file& file) {
 
 void check_host_spread(const cluster::settings_file& file) {
   check_share(by_host(file, process_role::origin, &cluster::node_section::name),
-              std::ranges::count(file.nodes, process_role::origin, &cluster::node_section::role),
+              std::ranges::count_if(file.nodes,
+                                    [](const cluster::node_section& node) {
+                                      return node.role == process_role::origin && !node.removed;
+                                    }),
               "the origins");
   // A shard has one replica in each of three sites, or of five if there are that many. With fewer, its three
   // replicas may be on any three edges.

@@ -173,6 +173,13 @@ class rotation {
     } else if (request_.step == rotation_step::switch_over) {
       copy(next.key_file, live.key_file);
       copy(next.certificate_file, live.certificate_file);
+      const fs::path authority = cluster::etcd_authority_file(keys_dir_);
+      fs::remove(authority);
+      if (const fs::path staged = cluster::etcd_authority_file(staging_);
+          fs::exists(staged)) {  // 0.5.0 kept none
+        util::write_file(authority, util::read_file(staged));
+      }
+      cluster::fit_etcd_certificate(settings_);
     } else {
       copy(next.ca_file, live.ca_file);
     }

@@ -79,7 +79,11 @@ name_list maintenance::machines(const name_list& names) {
     }
     if (found.size() == before && !is_site(map, name)) {
       throw std::runtime_error(
-          fmt::format("the cluster has no edge machine or site called '{}'; see 'touchline status'", name));
+          std::ranges::count(file_.names(process_role::origin), name) > 0
+              ? fmt::format("{} is an origin, which needs no draining; stop one at a time, or remove it",
+                            name)
+              : fmt::format("the cluster has no edge machine or site called '{}'; see 'touchline status'",
+                            name));
     }
   }
   return found;
@@ -322,6 +326,14 @@ std::uint64_t maintenance::remove(const name_list& names) {
 name_list maintenance::publish(const cluster::cluster_map& roster) {
   const util::json map = request_cluster(origins_, "GET", "/v1/cluster");
   const std::size_t known = map.at("nodes").size();
+  const auto is_of_regions = [&](const cluster::node_entry& node) { return !node.region().empty(); };
+  if (!map.contains("origin_rtt_ms") &&
+      (roster.origin_rtt_ms() > 0 || std::ranges::any_of(roster.nodes(), is_of_regions) ||
+       std::any_of(roster.nodes().begin() + std::min<int>(static_cast<int>(known), roster.nodes_size()),
+                   roster.nodes().end(), [](const auto& node) { return node.role() == cluster::origin; }))) {
+    throw std::runtime_error(
+        "these origins know nothing of regions or of new origins; upgrade every node first");
+  }
   request_cluster(origins_, "PUT", "/v1/cluster/roster" + following(map.at("epoch")),
                   util::dump(cluster::to_json(roster)));
   name_list added;
@@ -334,8 +346,8 @@ name_list maintenance::publish(const cluster::cluster_map& roster) {
 }
 
 /// The origins are asked, since the members' ports may be closed to this machine.
-std::string maintenance::etcd_blocker(const util::json& status, millis within_ms) {
-  for (const std::string& name : file_.names(process_role::etcd)) {
+std::string maintenance::etcd_blocker(const name_list& members, const util::json& status, millis within_ms) {
+  for (const std::string& name : members) {
     if (!status.contains("etcd")) {  // origins that are about to be upgraded from 0.4.0 do not say
       if (std::string blocker =
               health_blocker(name, file_.node(name).url, "/health", etcd_client(file_, name));
@@ -354,10 +366,18 @@ std::string maintenance::etcd_blocker(const util::json& status, millis within_ms
   return "";
 }
 
-void maintenance::await_origin_hosts() {
+void maintenance::await_origin_hosts(const name_list& origins) {
+  const auto is_awaited = [&](const std::string& name) { return std::ranges::count(origins, name) > 0; };
+  const name_list listed = file_.names(process_role::origin);
+  name_list members = file_.names(process_role::etcd);
+  for (std::size_t index = std::min(listed.size(), members.size()); index-- > 0;) {
+    if (!is_awaited(listed[index])) {
+      members.erase(members.begin() + static_cast<std::ptrdiff_t>(index));
+    }
+  }
   const auto began = std::chrono::steady_clock::now();
   await([&] {
-    for (const std::string& name : file_.names(process_role::origin)) {
+    for (const std::string& name : origins) {
       if (std::string blocker = health_blocker(name, file_.node(name).url, "/healthz", client_);
           !blocker.empty()) {
         return blocker;
@@ -366,12 +386,13 @@ void maintenance::await_origin_hosts() {
     // An origin whose disk has failed still answers for the feed, but is no copy of a new segment.
     const util::json status = request_cluster(origins_, "GET", "/v1/status");
     for (const util::json& origin : status.at("origins")) {
-      if (origin.at("state") != "ok") {
+      if (origin.at("state") != "ok" && is_awaited(origin.at("name"))) {
         return fmt::format("{} is not healthy ({})", origin.at("name").get<std::string>(),
                            origin.value("problem", "another origin does not hear it"));
       }
     }
-    return etcd_blocker(status, (std::chrono::steady_clock::now() - began) / std::chrono::milliseconds(1));
+    return etcd_blocker(members, status,
+                        (std::chrono::steady_clock::now() - began) / std::chrono::milliseconds(1));
   });
 }
 

@@ -48,12 +48,20 @@ class maintenance {
 
   /// Returns when every origin and etcd member has answered since the call, and is healthy, so that one may
   /// be stopped.
-  void await_origin_hosts();
+  void await_origin_hosts() { await_origin_hosts(file_.names(process_role::origin)); }
+  /// Those of the map, or those in this state.
+  name_list origins_in_state(std::optional<std::string_view> state = {});
+  /// Returns when those origins have started, have their copy of every segment, and vote in etcd.
+  void await_origins(const name_list& names);
+  /// Returns when its member has left etcd. It also marks the settings, and takes it out of that
+  /// cluster.json.
+  void remove_origin(const std::string& name, const std::filesystem::path& cluster_json);
   void await_whole_shards();
   /// Waits as undrain() does, for every edge that has been neither drained nor removed. It changes nothing.
   void await_all_in_service();
 
  private:
+  void await_origin_hosts(const name_list& origins);
   std::uint64_t await_drained(const name_list& machines, silent_machines silent);
   void await_health(const name_list& machines);
   void await_service(const name_list& machines);
@@ -63,7 +71,7 @@ class maintenance {
   void put_back(const name_list& names, std::optional<std::uint64_t> after);
   /// Throws if this edge answers, and has older keys.
   void require_keys(const util::json& entry, std::uint32_t generation) const;
-  std::string etcd_blocker(const util::json& status, millis within_ms);
+  std::string etcd_blocker(const name_list& members, const util::json& status, millis within_ms);
   std::vector<util::json> entries(const name_list& machines);
   /// Sets `viewers` to those of these drained machines. If it cannot, it says why.
   std::string drain_blocker(const name_list& machines, silent_machines silent, std::uint64_t& viewers);

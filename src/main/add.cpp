@@ -12,14 +12,42 @@ struct add_options {
   bool no_wait = false;
 };
 
+/// Also for those that have moved, or that an earlier `add` did not see start. False if there are none.
+bool await_new_origins(const add_options& options, const ctl::name_list& known, const ctl::name_list& moved) {
+  ctl::maintenance running = options.common.connect();  // with the new addresses
+  const ctl::name_list unstarted = running.origins_in_state("dead");
+  ctl::name_list origins = running.origins_in_state("active");
+  std::erase_if(origins, [&](const std::string& name) {
+    return std::ranges::count(known, name) > 0 && std::ranges::count(moved, name) == 0;
+  });
+  std::ranges::copy(unstarted, std::back_inserter(origins));
+  if (origins.empty()) {
+    return false;
+  }
+  fmt::print(stderr, "The cluster knows of {}. Each joins once it has been started.\n",
+             fmt::join(origins, ", "));
+  if (!options.no_wait) {
+    running.await_origins(origins);
+    fmt::print(
+        "In service: {}\nCopy the settings to the other origin hosts, and give publishers the new URLs.\n",
+        fmt::join(origins, ", "));
+  }
+  return true;
+}
+
 int run(const add_options& options) {
   const std::string path = ctl::read_cluster_file(options.common.cluster).settings_file;
   ctl::maintenance running = options.common.connect();
   const cluster::settings_file settings = cluster::read_settings_file(path);
+  const ctl::name_list known_origins = running.origins_in_state();
   const ctl::name_list added = running.publish(cluster::roster_of(settings));
   const ctl::name_list moved = ctl::record_addresses(settings, options.common.cluster);
+  const bool has_new_origins = await_new_origins(options, known_origins, moved);
   if (!moved.empty()) {
     fmt::print("At a new address: {}\n", fmt::join(moved, ", "));
+  }
+  if (added.empty() && has_new_origins) {
+    return 0;
   }
   if (added.empty()) {
     if (moved.empty() && !options.no_wait) {  // an earlier `add` may not have finished

@@ -6,6 +6,7 @@
 #include "cluster/config/host_certificates.h"
 #include "cluster/config/host_keys.h"
 #include "cluster/config/keys.h"
+#include "cluster/config/settings_edits.h"
 #include "ctl/cluster_layout.h"
 #include "ctl/host_plan.h"
 #include "main/command.h"
@@ -35,7 +36,7 @@ ctl::host_plan complete_plan(const init_options& options) {
   for (const std::string& text : options.named_sites) {
     plan.sites.push_back(ctl::parse_site_plan(text));
   }
-  if (plan.sites.empty()) {
+  if (plan.sites.empty() && (!options.add || plan.origins.empty())) {
     throw std::runtime_error("name the sites with --site, or with --sites and --hosts");
   }
   if (!options.add && plan.origins.size() != 3 && plan.origins.size() != 5) {
@@ -85,14 +86,19 @@ cluster::settings_file create(const init_options& options, const ctl::host_plan&
 }
 
 /// Whether the nodes that have been appended to `before` are on the same hosts and sites as an earlier
-/// addition. Those follow the origins.
+/// addition. Those follow the first three origins.
 bool repeats_an_addition(const cluster::settings_file& before, const cluster::settings_file& after) {
-  const auto origins_end =
-      std::ranges::find_if(before.nodes.rbegin(), before.nodes.rend(), [](const auto& node) {
-        return node.role != cluster::process_role::edge;
-      }).base();
-  const auto place = [](const cluster::node_section& node) { return std::tie(node.site, node.host); };
-  return !std::ranges::search(std::span(origins_end, before.nodes.end()),
+  constexpr int first_origins = 3;
+  auto added = before.nodes.begin();
+  for (int origins = 0;
+       added != before.nodes.end() && (origins < first_origins || added->role == cluster::process_role::etcd);
+       ++added) {
+    origins += added->role == cluster::process_role::origin ? 1 : 0;
+  }
+  const auto place = [](const cluster::node_section& node) {
+    return std::tie(node.role, node.site, node.region, node.host, node.removed);
+  };
+  return !std::ranges::search(std::span(added, before.nodes.end()),
                               std::span(after.nodes).subspan(before.nodes.size()), {}, place, place)
               .empty();
 }
@@ -115,7 +121,15 @@ cluster::settings_file extend(const init_options& options, const ctl::host_plan&
   for (std::size_t i = before.nodes.size(); i < file.nodes.size(); ++i) {
     text += to_toml(file.nodes[i]);
   }
+  if (options.file.origin_rtt_ms != 0) {
+    text = cluster::with_origin_rtt(text, options.file.origin_rtt_ms);
+  }
   file = cluster::parse_settings_file(text, path);
+  if (!plan.origins.empty() && !cluster::fit_etcd_certificate(file)) {
+    throw std::runtime_error(
+        "etcd's certificate cannot name a new host, since the key of its authority was not kept. Replace the "
+        "authority once, from 'touchline rotate etcd start' to 'finish', and run this again");
+  }
   cluster::issue_host_certificates(file);
   util::write_file(path, text);
   return file;
@@ -161,11 +175,6 @@ int run(const init_options& options) {
 void declare_new_cluster_options(CLI::App& app, init_options& options, CLI::Option* add) {
   cluster::settings_file& file = options.file;
   for (CLI::Option* option : {
-           app.add_option("--origins", options.plan.origins,
-                          "Three or five origin hosts, each HOST or REGION=HOST")
-               ->delimiter(','),
-           app.add_option("--origin-rtt-ms", file.origin_rtt_ms,
-                          "The longest round trip between origins, if over 20 ms"),
            app.add_option("--etcd", file.etcd.endpoints, "URLs of an existing etcd")->delimiter(','),
            app.add_option("--capacity", file.capacity, "Viewers that one edge admits (what its cores allow)"),
            app.add_option("--threads", file.threads, "Threads of one edge (its share of the host's cores)"),
@@ -196,6 +205,11 @@ action declare(CLI::App& app) {
   auto options = std::make_shared<init_options>();
   app.add_option("--dir", options->dir, "Where touchline.toml, keys/, hosts/ and cluster.json go")
       ->required();
+  app.add_option("--origins", options->plan.origins,
+                 "Three or five origin hosts, or those to add. Each is HOST or REGION=HOST")
+      ->delimiter(',');
+  app.add_option("--origin-rtt-ms", options->file.origin_rtt_ms,
+                 "The longest round trip between origins, if over 20 ms");
   app.add_option("--site", options->named_sites,
                  "NAME=HOST[,HOST...][@X,Y]; distance on the plane is round trip in ms");
   CLI::Option* sites =
@@ -214,7 +228,8 @@ action declare(CLI::App& app) {
       ->check(CLI::Range(0.0, 10000.0));
   app.add_flag("--shared-hosts", options->shared_hosts,
                "Let one host hold a majority of a shard or of the origins, to rehearse on few hosts");
-  CLI::Option* add = app.add_flag("--add", options->add, "Add sites or machines to the settings in --dir");
+  CLI::Option* add =
+      app.add_flag("--add", options->add, "Add sites, edges or origins to the settings in --dir");
   app.add_flag("--again", options->again, "Add them although an earlier addition was the same")->needs(add);
   declare_new_cluster_options(app, *options, add->excludes(sites));
   app.footer(R"(Examples:

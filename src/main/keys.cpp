@@ -18,9 +18,13 @@
 namespace touchline::cli {
 namespace {
 
-/// Members trust only their own certificate, so those that run must change it by a rotation.
+/// Members read their authority only as they start, so those that run must change it by a rotation.
 void follow_origin_hosts(const cluster::settings_file& file) {
   if (cluster::etcd_certificate_fits(file)) {
+    return;
+  }
+  if (cluster::fit_etcd_certificate(file)) {
+    fmt::print("etcd has a new certificate, which only the new origin hosts need.\n");
     return;
   }
   const std::filesystem::path keys_dir = file.resolve(file.keys_dir);

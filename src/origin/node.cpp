@@ -154,7 +154,8 @@ class node {
             .report_to_origins =
                 [this](std::string bytes) {
                   shipper_.report_to_origins(cluster::topic::status, std::move(bytes));
-                }};
+                },
+            .round_trip_ms = [this] { return shipper_.origin_round_trip_ms(); }};
   }
 
   std::vector<admin::match_figures> match_figures() {

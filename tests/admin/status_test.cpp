@@ -98,6 +98,7 @@ class Status : public ::testing::Test {
   cluster::keys origin_keys;
   cluster::keys edge_keys;
   bool origin_disk_failing = false;
+  millis origins_apart_ms = 0;
   std::vector<etcd_member> members;
   std::function<void(const std::string&)> to_other_origin = [](const std::string&) {};
   origin_status origin{world[2],
@@ -111,9 +112,20 @@ class Status : public ::testing::Test {
                         .current = [this] { return origin_is_current; },
                         .matches = [this] { return matches; },
                         .last_heard_ms = [this](node_id) { return heard_elsewhere_ms; },
-                        .report_to_origins = [this](const std::string& bytes) { to_other_origin(bytes); }}};
+                        .report_to_origins = [this](const std::string& bytes) { to_other_origin(bytes); },
+                        .round_trip_ms = [this] { return origins_apart_ms; }}};
   edge_status edge{world[0], link, edge_keys, [this] { return figures; }};
 };
+
+TEST_F(Status, SaysWhenTheOriginsAreFurtherApartThanTheSettingsSay) {
+  const auto says_so = [this] {
+    return origin.snapshot().at("problems").dump().find("ms apart") != std::string::npos;
+  };
+  origins_apart_ms = 20;
+  EXPECT_FALSE(says_so());
+  origins_apart_ms = 80;
+  EXPECT_TRUE(says_so());
+}
 
 TEST_F(Status, KnowsWhileAnEdgeThatCannotRetimeMayServe) {
   run_with_all(2);

@@ -38,6 +38,11 @@ TEST_P(regions, a_site_changes_to_the_next_nearest_and_back) {
   EXPECT_EQ(cluster.last_feeder[0], 0U);
 }
 
+TEST_P(regions, an_origin_knows_how_far_the_others_are) {
+  EXPECT_NEAR(cluster.origin(0).origin_round_trip_ms(), 155, 10);
+  EXPECT_NEAR(cluster.origin(1).origin_round_trip_ms(), 80, 10);
+}
+
 TEST_P(regions, the_farthest_origin_alone_keeps_every_site_current) {
   cluster.kill(0);
   cluster.kill(1);

@@ -14,7 +14,7 @@ from typing import ContextManager
 
 from . import record
 from .cluster import Cluster
-from .faults import launch
+from .faults import launch, relocation
 from .faults.cases import CASES, SUITES
 from .faults.driver import RECOVERY_S, Driver
 from .faults.machines import Machines, until_healthy
@@ -115,14 +115,26 @@ def run(options: argparse.Namespace) -> bool:
     return passed
 
 
+def relocate(options: argparse.Namespace) -> bool:
+    folder = Path(tempfile.mkdtemp(prefix=f"touchline-check-{options.seed}-"))
+    print(f"The record and the logs are in {folder}, which is kept if the check fails.", flush=True)
+    options.records = [folder / "record.jsonl.gz"]
+    relocation.record_it(options, folder)
+    passed = judge(options)
+    if passed:
+        shutil.rmtree(folder)
+    return passed
+
+
 def _distance(rtt_ms: int, cluster: Cluster, machines: Machines) -> ContextManager[None]:
     """Each site stands beside one region of origins, and is that far from the other regions' origins."""
     if not rtt_ms or not machines.network:
         return nullcontext()
     machines.regions = cluster.origin_regions(_REGIONS)
     sites = list(cluster.sites.values())
-    beside = [sum(sites[first::_REGIONS], []) for first in range(_REGIONS)]
-    return machines.network.apart(list(zip(machines.regions, beside)), rtt_ms)
+    beside = [[edge for site in sites[first::_REGIONS] for edge in site] for first in range(_REGIONS)]
+    machines.network.set_regions(list(zip(machines.regions, beside)))
+    return machines.network.distance(rtt_ms)
 
 
 async def _record_faults(options: argparse.Namespace, cluster: Cluster, machines: Machines) -> None:
@@ -179,6 +191,14 @@ def _parser() -> argparse.ArgumentParser:
     )
     command.add_argument("--faketime", metavar="LIBRARY", help="libfaketimeMT.so.1, to set clocks wrong")
     command.add_argument("--keep", action="store_true", help="keep the record and the logs of a pass too")
+
+    command = commands.add_parser(
+        "relocate", parents=[load, judging], help="upgrade a cluster, and move it from one region to three"
+    )
+    command.set_defaults(command=relocate)
+    command.add_argument("old", type=Path, help="the program that the cluster starts with")
+    command.add_argument("program", type=Path)
+    command.add_argument("--origin-rtt-ms", type=int, default=80)
 
     command = commands.add_parser("record", parents=[load], help="record a cluster that others break")
     command.set_defaults(command=record_only)

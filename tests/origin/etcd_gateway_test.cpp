@@ -87,6 +87,23 @@ TEST_F(EtcdGateway, EveryCallGetsPastAFrozenMember) {
   EXPECT_THAT(outcomes, ::testing::Each(::testing::Property(&outcome::answered, true)));
 }
 
+TEST_F(EtcdGateway, AFarMembersLateAnswerDoesNotKeepCallsFromTheOwnOne) {
+  cluster::cluster_map map;
+  map.set_origin_rtt_ms(200);
+  gateway->set_timings(cluster::origin_timings(map));
+  members[0].answer = [](auto, http::response_handle reply) { reply.json(503, "{}"); };
+  members[1].answer = [](auto, auto reply) { succeed(reply, 2); };
+  read();
+  ASSERT_TRUE(ended(1));
+  read();
+  gateway->own_member_answers();
+  ASSERT_TRUE(ended(2));
+  ASSERT_EQ(members[0].bodies.size(), 1U);
+  read();
+  ASSERT_TRUE(ended(3));
+  EXPECT_EQ(members[0].bodies.size(), 2U);
+}
+
 TEST_F(EtcdGateway, AnErrorStaysWithItsOwnCall) {
   for (fake_member& each : members) {
     each.answer = [](std::string_view body, http::response_handle reply) {

@@ -67,5 +67,41 @@ TEST(etcd_startup, a_doubtful_log_votes_only_if_every_quorum_then_holds_the_newe
   expect_started({{"a", emptied}, {"b", doubtful, {2, 9}}, {"c", doubtful, {2, 5}}}, "bc");
 }
 
+TEST(etcd_startup, four_of_five_go_on_after_a_power_loss) {
+  const members four{
+      {"a", doubtful, {2, 5}}, {"b", doubtful, {2, 9}}, {"c", doubtful, {2, 7}}, {"d", doubtful, {2, 8}}};
+  for (const member_phase absent : {stopped, silent}) {
+    members all = four;
+    all.push_back({"e", absent});
+    expect_started(all, "bcd");
+    for (const member_phase lacking : {stopped, emptied}) {
+      all.front().phase = lacking;
+      expect_started(all, "");
+    }
+  }
+}
+
+// A write was confirmed by three of five. One of those has been rolled back, and one member is out of reach,
+// where it may be running.
+TEST(etcd_startup, every_quorum_of_five_then_has_each_confirmed_write) {
+  constexpr std::uint64_t written = 9;
+  const auto holders_among = [](const members& all, const std::string& names) {
+    return std::ranges::count_if(all, [&](const member_report& each) {
+      return names.find(each.name) != std::string::npos && each.last.index == written;
+    });
+  };
+  std::vector<std::uint64_t> logs{1, 7, 8, written, written};
+  do {
+    members all;
+    for (const std::uint64_t last : logs) {
+      all.push_back(
+          {std::string(1, static_cast<char>('a' + all.size())), all.empty() ? silent : doubtful, {2, last}});
+    }
+    const std::string voters = "a" + started(all);
+    ASSERT_GE(voters.size(), 4U);
+    EXPECT_LT(std::ssize(voters) - holders_among(all, voters), 3) << voters;
+  } while (std::ranges::next_permutation(logs).found);
+}
+
 }  // namespace
 }  // namespace touchline::origin

@@ -1,5 +1,6 @@
 // Origins that are far apart, in regions that fail as a whole.
 #include "cluster/regions.h"
+#include "origin/controller/origin_edits.h"
 #include "origin/etcd/video_writers.h"
 #include "three_origins.h"
 
@@ -13,6 +14,7 @@ cluster::cluster_map map_of(const std::vector<std::string>& regions) {
   cluster::cluster_map map;
   for (const std::string& region : regions) {
     cluster::node_entry& node = *map.add_nodes();
+    node.set_name(fmt::format("origin{}", map.nodes_size() - 1));
     node.set_role(cluster::origin);
     node.set_region(region);
   }
@@ -60,6 +62,47 @@ TEST(Regions, NoneOfThreeMayHoldAMajority) {
   EXPECT_EQ(cluster::region_problem(map_of({"a", "a", "b", "c"})), "");
   EXPECT_EQ(cluster::region_problem(map_of({"a", "a", "a", "b"})), "");
   EXPECT_TRUE(cluster::region_problem(map_of({"a", "a", "a", "b", "c"})).starts_with("3 of the 5 origins"));
+}
+
+/// The cause of its refusal, or empty text.
+std::string remove(cluster::cluster_map& map, std::string_view name, const std::set<node_id>& silent = {}) {
+  const auto silence_ms = [&](node_id id) { return silent.contains(id) ? 60'000 : 500; };
+  return apply_origin_command(map, map_command::remove, name, silence_ms).value_or(map_refusal{}).detail;
+}
+
+TEST(OriginEdits, AWorkingOriginGoesOnlyIfThreeWorkingOnesRemain) {
+  cluster::cluster_map map = map_of({"a", "a", "a", "b"});
+  EXPECT_TRUE(remove(map, "origin0", {2}).starts_with("The cluster needs it while it does not hear origin2"));
+  EXPECT_EQ(remove(map, "origin0"), "");
+  EXPECT_EQ(remove(map, "origin0"), "");
+  EXPECT_EQ(remove(map, "origin1"), "Only 2 origins would be left. Add another first.");
+  EXPECT_EQ(cluster::map_view(1, map).origins(), (std::vector<node_id>{1, 2, 3}));
+}
+
+TEST(OriginEdits, ALostOriginGoesBeforeItsSuccessorComes) {
+  cluster::cluster_map map = map_of(three_regions.regions);
+  EXPECT_NE(remove(map, "origin0", {0, 1}), "");
+  EXPECT_EQ(remove(map, "origin0", {0}), "");
+  EXPECT_NE(remove(map, "origin1", {1}), "");
+}
+
+TEST(OriginEdits, NoChangeGivesOneOfThreeRegionsAMajority) {
+  cluster::cluster_map map = map_of({"a", "a", "a"});
+  EXPECT_TRUE(apply_roster(map, map_of({"a", "a", "a", "b", "c"}), 0));
+  EXPECT_EQ(map.nodes_size(), 3);
+  map = map_of({"a", "a", "a", "b", "b", "c"});
+  EXPECT_TRUE(remove(map, "origin4").starts_with("Without it, 3 of the 5"));
+}
+
+TEST(OriginEdits, NoWriteWaitsForAnAddedOriginUntilItIsHeard) {
+  cluster::cluster_map map = map_of({"a", "a", "a"});
+  ASSERT_FALSE(apply_roster(map, map_of({"a", "a", "a", "b"}), 0));
+  update_liveness(map, [](node_id) { return std::nullopt; }, 60'000);
+  EXPECT_EQ(cluster::map_view(0, map).origins().size(), 3U);
+  update_liveness(map, [](node_id) { return 0; }, 60'000);
+  update_liveness(map, [](node_id) { return 60'000; }, 60'000);
+  EXPECT_EQ(cluster::map_view(0, map).origins().size(), 4U);
+  EXPECT_EQ(map.nodes(3).state(), cluster::active);
 }
 
 class VideoWriters : public ::testing::Test {

@@ -19,6 +19,10 @@ std::string token_in_cluster_file(const fs::path& file) {
   return ctl::read_cluster_file(file).publisher_token;
 }
 
+std::vector<std::string> origins_in_cluster_file(const fs::path& file) {
+  return ctl::read_cluster_file(file).urls(ctl::process_role::origin);
+}
+
 std::string token_in_text_file(const fs::path& file) {
   std::string token = util::read_file(file);
   absl::StripAsciiWhitespace(&token);
@@ -71,10 +75,12 @@ void destination::declare(CLI::App& app) {
 destination destination::resolved() const {
   destination found = *this;
   std::function<std::string()> token;
+  std::function<std::vector<std::string>()> listed = [] { return std::vector<std::string>(); };
   if (origins.empty() && !cluster.empty()) {
     const ctl::cluster_file file = ctl::read_cluster_file(cluster);
     found.origins = file.urls(ctl::process_role::origin);
     token = follow(ctl::cluster_json_at(cluster), token_in_cluster_file);
+    listed = follow(ctl::cluster_json_at(cluster), origins_in_cluster_file);
     found.operator_token = file.operator_token;
     found.ca_file = ca_file.empty() ? file.ca_file : ca_file;
   } else if (!publisher_token_file.empty()) {
@@ -92,9 +98,9 @@ destination destination::resolved() const {
       throw std::runtime_error("each --origin must be a URL, such as http://127.0.0.1:8100");
     }
   }
-  found.publisher = [token,
+  found.publisher = [token, listed,
                      authority = found.ca_file.empty() ? nullptr : follow(found.ca_file, authority_in)] {
-    return publishing::credentials{token(), authority ? authority() : nullptr};
+    return publishing::credentials{token(), authority ? authority() : nullptr, listed()};
   };
   return found;
 }

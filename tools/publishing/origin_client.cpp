@@ -38,12 +38,25 @@ origin_client::origin_client(io::loop& owner, const std::vector<std::string>& or
       publisher_(std::move(publisher)),
       retry_timer_(owner),
       progress_timer_(owner) {
+  set_origins(origins);
+}
+
+void origin_client::set_origins(const std::vector<std::string>& origins) {
+  const std::string first = routes_.empty() ? "" : routes_[next_].origin;
+  std::erase_if(routes_, [&](const route& each) { return std::ranges::count(origins, each.origin) == 0; });
   for (const std::string& origin : origins) {
-    routes_.push_back({origin, std::make_unique<http::http_connection>(owner, origin, http_), http_.tls});
+    if (std::ranges::count(routes_, origin, &route::origin) == 0) {
+      routes_.push_back({origin, std::make_unique<http::http_connection>(loop_, origin, http_), http_.tls});
+    }
   }
+  const auto kept = std::ranges::find(routes_, first, &route::origin);
+  next_ = kept == routes_.end() ? 0 : static_cast<std::size_t>(kept - routes_.begin());
 }
 
 void origin_client::send(origin_request request, callback done) {
+  if (const credentials current = publisher_(); !current.origins.empty()) {
+    set_origins(current.origins);
+  }
   request_ = std::move(request);
   chunked_ = request_.unfinished;
   done_ = std::move(done);

@@ -26,6 +26,7 @@ namespace touchline::publishing {
 struct credentials {
   std::string token;
   std::shared_ptr<io::tls_client> tls;  // whom to trust; if null, as the client's options say
+  std::vector<std::string> origins;     // if there are any, they replace the client's from its next request
 };
 /// Asked before each attempt, so that a publisher follows a rotation.
 using credential_source = std::function<credentials()>;
@@ -81,6 +82,7 @@ class origin_client {
     std::string body;
   };
 
+  void set_origins(const std::vector<std::string>& origins);
   void ask_next();
   void ask(std::size_t index);
   void watch_progress();

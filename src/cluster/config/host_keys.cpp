@@ -42,7 +42,7 @@ std::map<std::string, host_needs> needs_by_host(const settings_file& file, const
   std::map<std::string, host_needs> hosts;
   for (const node_section& node : file.nodes) {
     host_needs& needs = hosts[node.host];
-    needs.in_use |= !removed.contains({node.name, node.host});
+    needs.in_use |= !removed.contains({node.name, node.host}) && !file.is_removed(node);
     if (node.role != process_role::etcd) {
       const certificate_paths https = certificate_of(file, node);
       needs.nodes.push_back(node.id);

@@ -10,6 +10,18 @@
 
 namespace touchline::cluster {
 
+namespace {
+
+void write_etcd_certificate(const std::filesystem::path& folder, const std::vector<std::string>& hosts) {
+  const std::string authority = util::read_file(etcd_authority_file(folder));
+  const certified_key made = issue_certificate({authority, authority}, hosts);
+  // The key goes first, so that an interrupted command leaves a certificate that still does not fit.
+  util::write_file(own_etcd_files(folder).key_file, made.key);
+  util::write_file(own_etcd_files(folder).certificate_file, made.certificate);
+}
+
+}  // namespace
+
 etcd_access own_etcd_files(const std::filesystem::path& folder) {
   return {.ca_file = folder / "etcd-ca.pem",
           .certificate_file = folder / "etcd.pem",
@@ -19,7 +31,7 @@ etcd_access own_etcd_files(const std::filesystem::path& folder) {
 std::vector<std::string> etcd_hosts(const settings_file& file) {
   std::vector<std::string> hosts;
   for (const node_section& node : file.nodes) {
-    if (node.role == process_role::etcd) {
+    if (node.role == process_role::etcd && !file.is_removed(node)) {
       hosts.push_back(node.host);
     }
   }
@@ -38,15 +50,24 @@ std::uint32_t fingerprint_of(const etcd_access& files) {
   return static_cast<std::uint32_t>(util::stable_hash(contents)) | 1U;
 }
 
+std::filesystem::path etcd_authority_file(const std::filesystem::path& folder) {
+  return folder / "etcd-authority.pem";
+}
+
 void issue_etcd_files(const std::filesystem::path& folder, const std::vector<std::string>& hosts) {
-  // The key of this authority is not kept, so nothing else can ever be signed by it.
   const certified_key authority = make_authority();
-  const certified_key made = issue_certificate(authority, hosts);
-  const etcd_access files = own_etcd_files(folder);
   make_keys_folder(folder);
-  util::write_file(files.ca_file, authority.certificate);
-  util::write_file(files.certificate_file, made.certificate);
-  util::write_file(files.key_file, made.key);
+  util::write_file(own_etcd_files(folder).ca_file, authority.certificate);
+  util::write_file(etcd_authority_file(folder), authority.certificate + authority.key);
+  write_etcd_certificate(folder, hosts);
+}
+
+bool fit_etcd_certificate(const settings_file& file) {
+  const std::filesystem::path folder = file.resolve(file.keys_dir);
+  if (!etcd_certificate_fits(file) && std::filesystem::exists(etcd_authority_file(folder))) {
+    write_etcd_certificate(folder, etcd_hosts(file));
+  }
+  return etcd_certificate_fits(file);
 }
 
 bool has_keys(const std::filesystem::path& folder) {

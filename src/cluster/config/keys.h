@@ -27,6 +27,10 @@ std::uint32_t fingerprint_of(const etcd_access& files);
 std::vector<std::string> etcd_hosts(const settings_file& file);
 /// Whether etcd's certificate names all of those.
 bool etcd_certificate_fits(const settings_file& file);
+/// The certificate and key of etcd's authority. Only the operator's folder has it, and none that 0.5.0 made.
+std::filesystem::path etcd_authority_file(const std::filesystem::path& folder);
+/// Issues etcd's certificate again unless it names all of those hosts. False if that needs a new authority.
+bool fit_etcd_certificate(const settings_file& file);
 /// A new authority, and one certificate under it for all of those hosts.
 void issue_etcd_files(const std::filesystem::path& folder, const std::vector<std::string>& hosts);
 

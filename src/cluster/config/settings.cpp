@@ -24,12 +24,15 @@ Value or_else(const Value& own, const Value& inherited) {
   return own == Value{} ? inherited : own;
 }
 
+etcd_member_address address_of(const settings_file& file, const node_section& member) {
+  return {member.name, file.url_of(member), "https://" + host_and_port(member.host, member.peer_port)};
+}
+
 std::vector<etcd_member_address> members_of(const settings_file& file) {
   std::vector<etcd_member_address> members;
   for (const node_section& node : file.nodes) {
-    if (node.role == process_role::etcd) {
-      members.push_back(
-          {node.name, file.url_of(node), "https://" + host_and_port(node.host, node.peer_port)});
+    if (node.role == process_role::etcd && !file.is_removed(node)) {
+      members.push_back(address_of(file, node));
     }
   }
   return members;
@@ -45,8 +48,9 @@ etcd_access access_for(const settings_file& file, const node_section& self) {
   for (const etcd_member_address& member : members_of(file)) {
     access.endpoints.push_back(member.client_url);
   }
-  const auto earlier =
-      std::count_if(file.nodes.data(), &self, [&](const auto& node) { return node.role == self.role; });
+  const auto earlier = std::count_if(file.nodes.data(), &self, [&](const auto& node) {
+    return node.role == self.role && !file.is_removed(node);
+  });
   std::ranges::rotate(access.endpoints, access.endpoints.begin() + earlier % std::ssize(access.endpoints));
   return access;
 }
@@ -84,6 +88,10 @@ node_settings settings_for(const settings_file& file, const std::string& node_na
                                          node_name, file.nodes.front().name));
   }
   const node_section& node = *found;
+  if (file.is_removed(node)) {
+    throw std::runtime_error(
+        fmt::format("{} has been removed for good, as {} says", node_name, file.path.string()));
+  }
   const std::string listen = listen_address(file, node);
   const std::uint32_t threads = or_else(node.threads, file.threads);
   const double cores = share_of_cores(file, node);
@@ -159,6 +167,13 @@ cluster_map roster_of(const settings_file& file) {
     entry.set_role(node.role == process_role::edge ? node_role::edge : node_role::origin);
     entry.set_site(site_ids[node.site]);
     entry.set_region(node.region);
+    entry.set_state(node.removed ? removed : active);
+    if (const node_section* member = file.partner_of(node)) {
+      const etcd_member_address address = address_of(file, *member);
+      entry.mutable_etcd_member()->set_name(address.name);
+      entry.mutable_etcd_member()->set_client_url(address.client_url);
+      entry.mutable_etcd_member()->set_peer_url(address.peer_url);
+    }
     entry.set_peer_address(host_and_port(node.host, node.peer_port));
     entry.set_public_url(file.url_of(node));
   }
@@ -188,6 +203,26 @@ std::uint32_t usable_cores() {
 
 std::string settings_file::resolve(const std::string& maybe_relative) const {
   return maybe_relative.empty() ? "" : (path.parent_path() / maybe_relative).string();
+}
+
+const node_section* settings_file::partner_of(const node_section& node) const {
+  if (node.role == process_role::edge) {
+    return nullptr;
+  }
+  std::vector<const node_section*> alike;
+  std::vector<const node_section*> partners;
+  for (const node_section& each : nodes) {
+    if (each.role != process_role::edge) {
+      (each.role == node.role ? alike : partners).push_back(&each);
+    }
+  }
+  return alike.size() == partners.size() ? partners.at(std::ranges::find(alike, &node) - alike.begin())
+                                         : nullptr;
+}
+
+bool settings_file::is_removed(const node_section& node) const {
+  const node_section* partner = partner_of(node);
+  return node.removed || (partner != nullptr && partner->removed);
 }
 
 std::string settings_file::url_of(const node_section& node) const {

@@ -163,6 +163,8 @@ class checker {
       require(node.region.empty() || node.role == process_role::origin, node.line,
               "only origins have a region, which their etcd members share; take 'region' out of '{}'",
               node.name);
+      require(!node.removed || node.role == process_role::origin, node.line,
+              "only origins are marked as removed; take 'removed' out of '{}'", node.name);
       require(node.region.empty() || is_plain_name(node.region), node.line,
               "'{}' cannot name a region; use letters, digits, dots, dashes and underscores", node.region);
     }
@@ -175,7 +177,9 @@ class checker {
 
   void check_whole() const {
     const auto count = [this](process_role role) {
-      return std::ranges::count(file_.nodes, role, &node_section::role);
+      return std::ranges::count_if(file_.nodes, [&](const node_section& node) {
+        return node.role == role && !file_.is_removed(node);
+      });
     };
     require(count(process_role::edge) > 0 && count(process_role::origin) > 0, 0,
             "a cluster needs an edge and an origin; 'touchline init' writes a whole file");

@@ -83,6 +83,10 @@ struct settings_file {
 
   /// Empty text stays empty.
   [[nodiscard]] std::string resolve(const std::string& maybe_relative) const;
+  /// The etcd member beside an origin, or the origin beside a member. Null unless each origin has one.
+  [[nodiscard]] const node_section* partner_of(const node_section& node) const;
+  /// An origin that is marked so, or its etcd member.
+  [[nodiscard]] bool is_removed(const node_section& node) const;
   /// Where clients reach the node.
   [[nodiscard]] std::string url_of(const node_section& node) const;
   [[nodiscard]] std::string public_host_of(const node_section& node) const;

@@ -121,6 +121,8 @@ constexpr auto node_settings_table = std::to_array<setting<node_section>>({
     {"site", &node_section::site, "", "The site of an edge. It cannot change."},
     {"region", &node_section::region, "",
      "The region of an origin. Origins that can fail together have the same one."},
+    {"removed", &node_section::removed, "",
+     "Marks an origin, and so its etcd member, as gone for good. 'touchline remove' sets it."},
     {"host", &node_section::host, "", "The name or IP address by which other nodes reach it."},
     {"port", &node_section::port, "port", "For viewers, publishers and operators, or for etcd's clients.",
      true},

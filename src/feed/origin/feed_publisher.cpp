@@ -65,6 +65,7 @@ class feed_publisher::state final : public update_source {
   }
 
   [[nodiscard]] std::string clock_problem() const { return clock_sync_.problem(); }
+  [[nodiscard]] millis origin_round_trip_ms() const { return clock_sync_.longest_round_trip_ms(); }
   gossip_inbox& reports() { return reports_; }
   void announce(cluster::topic about, std::string bytes) {
     broadcasts_.put(writer_.write(about, std::move(bytes)));
@@ -328,6 +329,10 @@ std::optional<millis> feed_publisher::last_heard_ms(node_id edge) const {
 
 std::string feed_publisher::clock_problem() const {
   return state_->clock_problem();
+}
+
+millis feed_publisher::origin_round_trip_ms() const {
+  return state_->origin_round_trip_ms();
 }
 
 }  // namespace touchline::feed

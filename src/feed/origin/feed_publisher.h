@@ -28,6 +28,8 @@ class feed_publisher : public cluster::broadcaster {
   [[nodiscard]] std::optional<millis> last_heard_ms(node_id edge) const;
   /// What is wrong with this origin's clock, and the mend. Empty if nothing is.
   [[nodiscard]] std::string clock_problem() const;
+  /// As measured, to the farthest other origin.
+  [[nodiscard]] millis origin_round_trip_ms() const;
 
  private:
   class state;

@@ -110,6 +110,18 @@ std::vector<millis> origin_clock_sync::wall_offsets() const {
   return offsets;
 }
 
+// A clock's estimate comes from its quickest reading, and is as wide as that reading took.
+millis origin_clock_sync::longest_round_trip_ms() const {
+  const millis now_ms = clock_.now_ms();
+  millis longest_ms = 0;
+  for (const auto& [origin, peer] : peer_clocks_) {
+    if (const auto wall = peer.wall.bounds(now_ms); wall && now_ms - peer.probed_ms <= reading_lifetime_ms) {
+      longest_ms = std::max(longest_ms, wall->width_ms());
+    }
+  }
+  return longest_ms;
+}
+
 void origin_clock_sync::vote_at_start(const std::vector<millis>& offsets) {
   const bool has_middle = offsets.size() == view_.origins().size() && offsets.size() % 2 == 1;
   if (const millis median_ms = median(offsets);

@@ -36,6 +36,8 @@ class origin_clock_sync {
 
   /// What is wrong with this origin's clock, and the mend. Empty if nothing is.
   [[nodiscard]] std::string problem() const;
+  /// To the farthest origin that answers, when nothing is queued on the way.
+  [[nodiscard]] millis longest_round_trip_ms() const;
 
  private:
   struct peer_clock {

@@ -5,6 +5,7 @@
 
 #include "cluster/map_check.h"
 #include "cluster/saved_revocations.h"
+#include "origin/controller/origin_edits.h"
 #include "origin/etcd/store_locator.h"
 #include "util/log.h"
 #include "util/metrics.h"
@@ -138,6 +139,7 @@ void cluster_controller::propose(transaction& work) {
     next.add_revocation_pages(id);
   }
   if (roster_) {
+    drop_new_origins(*roster_, next);
     cluster::readdress(next, *roster_);
     if (const std::optional<map_refusal> refusal = extend(next, *roster_)) {
       log::error("the settings file does not match the cluster", {{"cause", refusal->detail}});

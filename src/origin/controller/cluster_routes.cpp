@@ -10,6 +10,7 @@
 #include "cluster/map_json.h"
 #include "cluster/revocations.h"
 #include "origin/controller/cluster_controller.h"
+#include "origin/controller/origin_edits.h"
 #include "origin/write_order.h"
 #include "sessions/model/shard_layout.h"
 #include "util/bytes.h"
@@ -22,7 +23,8 @@ constexpr std::string_view root_path = "/v1/cluster";
 constexpr millis max_unordered_wait_ms = 500;
 
 /// From /{machines|sites}/NAME/{drain|undrain|remove}.
-cluster_controller::edit parse_command(std::string_view path, const intact_test& is_intact) {
+cluster_controller::edit parse_command(std::string_view path, const intact_test& is_intact,
+                                       const silence_of& silence_ms) {
   static const std::map<std::string_view, map_scope> scopes{{"machines", map_scope::machine},
                                                             {"sites", map_scope::site}};
   static const std::map<std::string_view, map_command> commands{
@@ -35,8 +37,10 @@ cluster_controller::edit parse_command(std::string_view path, const intact_test&
     return nullptr;
   }
   return [scope = scopes.at(parts[0]), name = std::string(parts[1]), command = commands.at(parts[2]),
-          is_intact](cluster::cluster_map& map, std::uint64_t follows) {
-    return apply_command(map, command, scope, name, follows, is_intact);
+          is_intact, silence_ms](cluster::cluster_map& map, std::uint64_t follows) {
+    return scope == map_scope::machine && is_origin(map, name)
+               ? apply_origin_command(map, command, name, silence_ms)
+               : apply_command(map, command, scope, name, follows, is_intact);
   };
 }
 
@@ -94,7 +98,8 @@ class cluster_routes::state {
     } else if (request.verb == http::method::post &&
                (path == "/members/revoke" || path == "/members/restore")) {
       revise_members(request, path == "/members/revoke", reply);
-    } else if (cluster_controller::edit command = parse_command(path, is_intact_);
+    } else if (cluster_controller::edit command =
+                   parse_command(path, is_intact_, std::bind_front(&state::silence_ms, this));
                command && request.verb == http::method::post) {
       submit(std::move(command), request, reply);
     } else {
@@ -142,6 +147,12 @@ class cluster_routes::state {
     if (!roster) {
       reply.problem(400, "The body must list `sites` and `nodes` as GET /v1/cluster does, each name once.");
       return;
+    }
+    if (adds_origins(node_.view.map(), *roster)) {
+      if (const cluster::feature_refusal refusal = check_feature_(cluster::feature::added_origins)) {
+        reply.problem(refusal.status, refusal.text);
+        return;
+      }
     }
     submit(
         [roster = std::move(*roster)](cluster::cluster_map& map, std::uint64_t follows) {

@@ -193,6 +193,13 @@ std::optional<map_refusal> apply_roster(cluster::cluster_map& map, const cluster
   if (std::optional<map_refusal> refusal = extend(next, roster)) {
     return refusal;
   }
+  for (int id = 0; id < roster.nodes_size(); ++id) {
+    if (roster.nodes(id).state() == cluster::removed && next.nodes(id).state() != cluster::removed) {
+      return map_refusal{
+          409, fmt::format("The settings mark {0} as removed, but it is not. Run 'touchline remove {0}'.",
+                           roster.nodes(id).name())};
+    }
+  }
   const bool changed = cluster::set_addresses(next, roster) || next.nodes_size() > map.nodes_size();
   if (const std::string problem = cluster::region_problem(next); !problem.empty()) {
     return map_refusal{409, problem + "."};
@@ -230,8 +237,8 @@ std::optional<map_refusal> extend(cluster::cluster_map& map, const cluster::clus
   }
   for (int id = map.nodes_size(); id < roster.nodes_size(); ++id) {
     cluster::node_entry& node = *map.add_nodes() = roster.nodes(id);
-    node.set_state(node.role() == cluster::edge ? cluster::dead : cluster::active);
-    node.set_unstarted(node.role() == cluster::edge);
+    set_condition(node, node.state(), true);
+    node.set_unstarted(true);
   }
   return std::nullopt;
 }
@@ -239,7 +246,7 @@ std::optional<map_refusal> extend(cluster::cluster_map& map, const cluster::clus
 void update_liveness(cluster::cluster_map& map, const silence_of& silence_ms, millis watched_ms) {
   for (int id = 0; id < map.nodes_size(); ++id) {
     cluster::node_entry& node = *map.mutable_nodes(id);
-    if (node.role() != cluster::edge) {
+    if (node.role() != cluster::edge && !node.unstarted()) {  // only the operator takes an origin's vote away
       continue;
     }
     const std::optional<millis> silent_ms = silence_ms(static_cast<node_id>(id));

@@ -55,16 +55,27 @@ struct etcd_gateway::attempt {
 etcd_gateway::etcd_gateway(io::loop& loop, const cluster::etcd_access& access,
                            http::http_client_options client)
     : loop_(loop), prefix_(access.prefix), http_(loop, std::move(client)) {
-  for (const std::string& url : access.endpoints) {
-    members_.emplace_back(loop, url);
-  }
-  if (members_.empty()) {
+  if (access.endpoints.empty()) {
     throw std::runtime_error("an origin needs etcd: name its endpoints in the settings file");
   }
-  preferred_ = &members_.front();
+  preferred_ = &members_.emplace_back(loop, access.endpoints.front());
+  set_endpoints(access.endpoints);
 }
 
 etcd_gateway::~etcd_gateway() = default;
+
+void etcd_gateway::set_endpoints(const std::vector<std::string>& urls) {
+  for (const std::string& url : urls) {
+    if (std::ranges::count(members_, url, &member::url) == 0) {
+      members_.emplace_back(loop_, url);
+    }
+  }
+  for (member& each : members_) {
+    each.retired = &each != &members_.front() && std::ranges::count(urls, each.url) == 0;
+  }
+  in_use_ = static_cast<std::size_t>(std::ranges::count(members_, false, &member::retired));
+  preferred_ = preferred_->retired ? &members_.front() : preferred_;
+}
 
 void etcd_gateway::run(const transaction& work, callback done) {
   const std::uint64_t id = ++calls_made_;
@@ -85,13 +96,14 @@ void etcd_gateway::run(const transaction& work, callback done) {
 std::string etcd_gateway::why_silent() const {
   std::string cause = "no member answered";
   for (const member& each : members_) {
-    cause += each.down ? "; " + each.url + " is down" : "";
+    cause += each.down && !each.retired ? "; " + each.url + " is down" : "";
   }
   return cause;
 }
 
 void etcd_gateway::change_member() {
-  const auto next = std::ranges::find(members_, preferred_, [](member& each) { return &each; }) + 1;
+  const auto current = std::ranges::find(members_, preferred_, [](member& each) { return &each; });
+  const auto next = std::ranges::find(current + 1, members_.end(), false, &member::retired);
   preferred_ = next == members_.end() ? &members_.front() : &*next;
   damage_seen_.once(avoid_damage_ms, [] {});
 }
@@ -122,7 +134,7 @@ void etcd_gateway::send_if_due(std::uint64_t id, call& pending) {
   for (auto each = attempts_.lower_bound({id, 0}); each != attempts_.lower_bound({id + 1, 0}); ++each) {
     asked.push_back(&each->second->at);
   }
-  if (asked.size() > members_.size() / 2) {  // if etcd works at all, so does one of a majority
+  if (asked.size() > in_use_ / 2) {  // if etcd works at all, so does one of a majority
     return;
   }
   for (member* to : candidates(pending, asked)) {
@@ -142,7 +154,7 @@ std::vector<etcd_gateway::member*> etcd_gateway::candidates(const call& pending,
                                                             const std::vector<const member*>& asked) {
   std::vector<member*> found;
   for (member& each : members_) {
-    if (!each.down && (each.*pending.kind).open < max_open_requests &&
+    if (!each.down && !each.retired && (each.*pending.kind).open < max_open_requests &&
         std::ranges::count(asked, &each) == 0) {
       found.push_back(&each);
     }
@@ -195,7 +207,10 @@ void etcd_gateway::on_response(attempt_id which, member& from, const http::clien
           : outcome{.error = std::string(response.status == 0 ? response.error
                                                               : response.body.substr(0, max_error_bytes))};
   if (response.status == 200 && result.answered()) {
-    preferred_ = &from;
+    // An answer to a first copy says nothing against a member that has been preferred since it was sent.
+    if (!from.retired && (which.second > 0 || preferred_->down)) {
+      preferred_ = &from;
+    }
     note_term(result.term);
     finish(which.first, std::move(result));
   } else {
@@ -211,7 +226,7 @@ void etcd_gateway::on_response(attempt_id which, member& from, const http::clien
 
 void etcd_gateway::on_failure(call& pending, const member& from) {
   pending.failed_at = &from;
-  if (++pending.failures < members_.size()) {
+  if (++pending.failures < in_use_) {
     pending.pause.stop();
   }
   send_all_due();

@@ -32,6 +32,8 @@ class etcd_gateway final : public etcd {
 
   void run(const transaction& work, callback done) override;
   void change_member() override;
+  /// The first endpoint stays, whether or not it is among them.
+  void set_endpoints(const std::vector<std::string>& urls);
   void set_timings(const cluster::origin_timings& timings) { timings_ = timings; }
   /// The first endpoint, which is on this machine, has answered a read. A far member costs a round trip more.
   void own_member_answers();
@@ -51,6 +53,7 @@ class etcd_gateway final : public etcd {
     std::string url;
     quota reads;
     quota writes;
+    bool retired = false;
     bool down = false;  // until `redial` says to try it again
     rpc::retry_budget redials;
     rpc::retry_loop redial;
@@ -73,8 +76,9 @@ class etcd_gateway final : public etcd {
 
   io::loop& loop_;
   std::string prefix_;
-  std::deque<member> members_;
-  member* preferred_ = nullptr;  // it answered last
+  std::deque<member> members_;   // attempts point into it, so it only grows
+  std::size_t in_use_ = 0;       // those that are not retired
+  member* preferred_ = nullptr;  // it answered when another did not, or is the nearest
   std::int64_t term_ = 0;        // Raft's, as of the last answer
   double usual_answer_ms_ = 0;   // beyond what distance explains
   cluster::origin_timings timings_;

@@ -9,7 +9,7 @@
 #include <thread>
 
 #include "cluster/config/keys.h"
-#include "cluster/origin_timings.h"
+#include "origin/etcd/etcd_enrolment.h"
 #include "origin/etcd/etcd_membership.h"
 #include "origin/etcd/member_disk.h"
 #include "origin/etcd/report_server.h"
@@ -23,6 +23,7 @@ using namespace std::chrono_literals;
 using steady = std::chrono::steady_clock;
 
 constexpr auto survey_period = 50ms;
+constexpr auto refused_period = 500ms;
 constexpr auto warning_period = 5s;
 
 /// The operator's own environment overrides these. etcd would refuse to start if a flag did the same.
@@ -45,40 +46,43 @@ struct bootstrap {
   std::uint64_t founding_id = 0;
 };
 
-std::string listed_members(const cluster::node_settings& settings) {
-  std::vector<std::string> listed;
-  listed.reserve(settings.etcd_members.size());
-  for (const cluster::etcd_member_address& member : settings.etcd_members) {
-    listed.push_back(member.name + "=" + member.peer_url);
+std::string listed_members(const etcd_membership& members) {
+  std::string listed = members.self().name + "=" + members.self().peer_url;
+  for (const cluster::etcd_member_address& other : members.others()) {
+    listed += "," + other.name + "=" + other.peer_url;
   }
-  return fmt::to_string(fmt::join(listed, ","));
+  return listed;
 }
 
-std::optional<bootstrap> rejoin(const etcd_membership& members, const std::string& working_url,
-                                const member_disk& disk) {
-  const std::optional<log_summary> working = members.log_of(working_url);
+/// `objection` is set to why it may not.
+std::optional<bootstrap> rejoin(const cluster::node_settings& settings, etcd_membership& members,
+                                const std::string& working_url, const member_disk& disk,
+                                std::string& objection) {
+  etcd_enrolment enrolment(settings, members, working_url);
+  objection = enrolment.await_turn();
+  const std::optional<log_summary> working = objection.empty() ? members.log_of(working_url) : std::nullopt;
   if (!working) {
+    std::this_thread::sleep_for(refused_period);
     return std::nullopt;
   }
   log::info("etcd works without this member, which joins again empty");
   disk.set_log_aside(working);
-  const std::optional<std::string> listed = members.enrol_again(working_url);
+  const std::optional<std::string> listed = enrolment.enrol();
   return listed ? std::optional(bootstrap{*listed, "existing"}) : std::nullopt;
 }
 
-std::optional<bootstrap> recover(recovery wanted, const cluster::node_settings& settings,
-                                 const member_disk& disk) {
+std::optional<bootstrap> recover(recovery wanted, const etcd_membership& members, const member_disk& disk) {
   log::warn("this etcd member does as 'touchline recover' said");
   if (wanted == recovery::empty) {
     disk.mark_emptied_on_request();
     return std::nullopt;
   }
   // Without a log, etcd takes its old id from the survivor, and can then only vote for it.
-  return bootstrap{listed_members(settings), "existing"};
+  return bootstrap{listed_members(members), "existing"};
 }
 
 std::optional<bootstrap> take_step(startup_step step, const std::vector<member_report>& others,
-                                   const cluster::node_settings& settings, const member_disk& disk) {
+                                   const etcd_membership& members, const member_disk& disk) {
   if (step == startup_step::agree_to_found) {
     const std::uint64_t drawn = common_founding_id(others);
     disk.mark_founding(drawn == 0 ? util::random_u64() : drawn);
@@ -89,10 +93,10 @@ std::optional<bootstrap> take_step(startup_step step, const std::vector<member_r
   log::info(step == startup_step::found
                 ? "every member is unused, so they found etcd"
                 : "etcd has no quorum without this member, which starts from its disk");
-  return bootstrap{listed_members(settings), "new", disk.founding_id()};
+  return bootstrap{listed_members(members), "new", disk.founding_id()};
 }
 
-bootstrap await_safe_start(const cluster::node_settings& settings, const etcd_membership& members,
+bootstrap await_safe_start(const cluster::node_settings& settings, etcd_membership& members,
                            const member_disk& disk) {
   const auto own_report = [&] {
     return member_report{settings.name, disk.phase(), disk.log().last, disk.founding_id()};
@@ -102,14 +106,20 @@ bootstrap await_safe_start(const cluster::node_settings& settings, const etcd_me
   for (auto warned = began;; std::this_thread::sleep_for(survey_period)) {
     const member_report self = own_report();
     reports.update(self);
+    const bool is_wanted = members.follow_saved(settings);
     const std::vector<member_report> others = members.survey();
     const startup_step step = next_step(self, others, (steady::now() - began) / 1ms);
     const std::optional<recovery> wanted = disk.take_recovery();  // a working etcd overrules it
     std::optional<bootstrap> start;
-    if (step == startup_step::rejoin) {
-      start = rejoin(members, members.others().at(others.size() - 1).client_url, disk);
+    std::string objection;
+    if (!is_wanted) {
+      objection = removed_problem;
+      std::this_thread::sleep_for(warning_period);
+    } else if (step == startup_step::rejoin) {
+      const std::string working_url = members.others().at(others.size() - 1).client_url;
+      start = rejoin(settings, members, working_url, disk, objection);
     } else {
-      start = wanted ? recover(*wanted, settings, disk) : take_step(step, others, settings, disk);
+      start = wanted ? recover(*wanted, members, disk) : take_step(step, others, members, disk);
     }
     if (start) {
       return *start;
@@ -117,13 +127,15 @@ bootstrap await_safe_start(const cluster::node_settings& settings, const etcd_me
     if (steady::now() - warned > warning_period) {
       warned = steady::now();
       log::warn("this etcd member waits for the others",
-                {{"folder", settings.data_dir.string()}, {"mend", why_waiting(self, others)}});
+                {{"folder", settings.data_dir.string()},
+                 {"mend", objection.empty() ? why_waiting(self, others) : objection}});
     }
   }
 }
 
-std::vector<std::string> command_line(const cluster::node_settings& settings,
-                                      const cluster::etcd_member_address& self, const bootstrap& start) {
+std::vector<std::string> command_line(const cluster::node_settings& settings, const etcd_membership& members,
+                                      const bootstrap& start) {
+  const cluster::etcd_member_address& self = members.self();
   std::vector<std::string> words{
       "etcd",
       "--name=" + self.name,
@@ -136,7 +148,7 @@ std::vector<std::string> command_line(const cluster::node_settings& settings,
       "--initial-cluster-state=" + start.state,
       // Video waits for an election, so they are quick, and a member that was cut off cannot force one.
       "--heartbeat-interval=50",
-      fmt::format("--election-timeout={}", cluster::origin_timings(settings.roster).election_ms),
+      fmt::format("--election-timeout={}", members.timings().election_ms),
       "--pre-vote=true",
       // The check would refuse a member's return for 5 s after any other's.
       "--strict-reconfig-check=false",
@@ -165,9 +177,10 @@ int run_etcd_member(const cluster::node_settings& settings) {
   for (const auto& [name, value] : default_environment) {
     ::setenv(name, value, 0);  // NOLINT(concurrency-mt-unsafe): no other thread runs yet
   }
-  const etcd_membership members(settings);
+  etcd_membership members(settings);
   const member_disk disk(settings.data_dir);
-  auto words = command_line(settings, members.self(), await_safe_start(settings, members, disk));
+  const bootstrap start = await_safe_start(settings, members, disk);
+  auto words = command_line(settings, members, start);
   disk.mark_started(cluster::fingerprint_of(settings.etcd));
   std::vector<char*> argv;
   argv.reserve(words.size() + 1);

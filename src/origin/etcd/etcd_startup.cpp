@@ -29,12 +29,19 @@ bool intact_may_start(const reports& others, millis waited_ms) {
   return count(others, {silent}) < quorum_with(others) && waited_ms >= grace_if_all_running_ms;
 }
 
+/// A confirmed write is in a quorum of logs. One that has gone back in time may lack it, and so do those that
+/// are absent or empty. With five members, that leaves room for one of the latter.
+bool shows_enough_logs(const reports& others) {
+  const std::size_t spare = others.size() < 4 ? 0 : (others.size() - 2) / 2;
+  return count(others, {stopped, silent}) == 0 ||
+         count(others, {doubtful, intact, running}) + spare >= others.size();
+}
+
 bool doubtful_may_start(const member_report& self, const reports& others) {
   const std::size_t newer = std::ranges::count_if(others, [&](const member_report& other) {
     return other.phase == doubtful && std::tie(other.last, other.name) > std::tie(self.last, self.name);
   });
-  return count(others, {stopped, silent}) == 0 &&
-         count(others, {running, intact}) + newer < quorum_with(others);
+  return shows_enough_logs(others) && count(others, {running, intact}) + newer < quorum_with(others);
 }
 
 }  // namespace
@@ -76,8 +83,8 @@ std::string why_waiting(const member_report& self, const reports& others) {
     return "Only one log is left, and it may lack the last confirmed writes. To go on from it, run "
            "'touchline recover follow-survivor' here.";
   }
-  if (self.phase == doubtful && count(others, {stopped, silent}) > 0) {
-    return "This log may be a restored copy, so it must be compared with every other. Start them. If one "
+  if (self.phase == doubtful && !shows_enough_logs(others)) {
+    return "This log may be a restored copy, so it must be compared with the others. Start them. If one "
            "will "
            "never return, run 'touchline recover trust-disk' here.";
   }

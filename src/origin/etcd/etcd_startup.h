@@ -3,7 +3,8 @@
 // Raft is safe only while every voter remembers its votes and entries. So:
 // - If the others have a quorum, the member joins them again, empty and under a new id.
 // - A log that is provably as the member left it may vote at once.
-// - Any other log may have gone back in time. It waits until every member has shown its own, and then only
+// - Any other log may have gone back in time. It waits until every member has shown its own, or all but one
+//   of five, and then only
 //   the newest ones start, so that every possible quorum holds the newest of all.
 // - An empty disk never votes, except to found etcd. That needs every member present and never used.
 #pragma once

@@ -47,7 +47,9 @@ transaction as_stored(const std::string& prefix, transaction work) {
 
 etcd_store::etcd_store(const cluster::node_context& node, const cluster::peer_stores& named,
                        cluster::store_change on_change)
-    : store_id_{store_id_key(node.settings.owner), cluster::store_text(node.settings.owner.store)},
+    : view_(node.view),
+      folder_(node.settings.data_dir),
+      store_id_{store_id_key(node.settings.owner), cluster::store_text(node.settings.owner.store)},
       prefix_(store_prefix(node.settings.owner)),
       clock_(node.loop),
       root_(node.loop, node.settings.etcd, client_options(node.settings)),
@@ -59,18 +61,38 @@ etcd_store::etcd_store(const cluster::node_context& node, const cluster::peer_st
       space_(node.loop, node.settings, client_options(node.settings)),
       members_(node.loop, node.settings, client_options(node.settings),
                [this] { root_.own_member_answers(); }),
-      leader_(node.loop, node.settings, node.view, client_options(node.settings)) {
-  const auto follow_map = [this, &view = node.view] {
-    root_.set_timings(cluster::origin_timings(view.map()));
-  };
+      leader_(node.loop, node.settings, node.view, client_options(node.settings)),
+      remover_(node.loop, client_options(node.settings), [this] { follow_map(); }) {
   follow_map();
-  node.view.watch(follow_map);
+  node.view.watch([this] { follow_map(); });
+}
+
+void etcd_store::follow_map() {
+  const cluster::cluster_map& map = view_.map();
+  root_.set_timings(cluster::origin_timings(map));
+  std::optional<member_list> voters = voting_members(map, view_.node(view_.self()).name());
+  if (map.epoch() == 0 || !voters) {
+    return;
+  }
+  save_origins(folder_, map);
+  std::vector<std::string> urls;
+  std::ranges::transform(*voters, std::back_inserter(urls), &cluster::etcd_member_address::client_url);
+  root_.set_endpoints(urls);
+  space_.set_endpoints(urls);
+  leader_.set_endpoints(urls);
+  remover_.remove(removed_members(map), *voters);
+  std::ranges::copy(remover_.leaving(), std::back_inserter(*voters));
+  members_.set_members(*voters);
 }
 
 void etcd_store::run(const transaction& work, callback done) {
   // If the newest revision only erases, a crash while etcd compacts it can make the revision fall
   // (https://github.com/etcd-io/etcd/issues/17780).
   TOUCHLINE_ASSERT(work.erases.empty() || !work.puts.empty());
+  if (view_.leaving()) {
+    clock_.after(0, [done = std::move(done)] { done({.error = "this origin has been removed"}); });
+    return;
+  }
   transaction guarded = as_stored(prefix_, work);
   guarded.guard = store_id_;
   guarded.reads_on_conflict.push_back({.first = store_id_.key});
@@ -94,6 +116,9 @@ void etcd_store::run(const transaction& work, callback done) {
 }
 
 std::string etcd_store::problem() const {
+  if (view_.leaving()) {
+    return std::string(removed_problem);
+  }
   if (loader_.loading()) {
     return loader_.problem();
   }

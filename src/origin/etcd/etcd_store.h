@@ -8,6 +8,7 @@
 #include "origin/etcd/etcd_gateway.h"
 #include "origin/etcd/leader_monitor.h"
 #include "origin/etcd/member_monitor.h"
+#include "origin/etcd/member_remover.h"
 #include "origin/etcd/space_monitor.h"
 #include "origin/etcd/store_loader.h"
 #include "origin/etcd/store_locator.h"
@@ -29,9 +30,13 @@ class etcd_store final : public etcd {
   [[nodiscard]] bool own_member_is_joining() const { return members_.own_member_is_joining(); }
 
  private:
+  void follow_map();
+
+  const cluster::map_view& view_;
+  std::filesystem::path folder_;
   required_value store_id_;
   std::string prefix_;
-  const util::scheduler& clock_;
+  util::scheduler& clock_;
   etcd_gateway root_;
   store_loader loader_;
   founding_guard guard_;
@@ -39,6 +44,7 @@ class etcd_store final : public etcd {
   space_monitor space_;
   member_monitor members_;
   leader_monitor leader_;
+  member_remover remover_;
 };
 
 }  // namespace touchline::origin

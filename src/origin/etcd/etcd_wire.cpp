@@ -122,4 +122,8 @@ outcome decode_outcome(std::string_view body, const std::string& prefix) {
   }
 }
 
+std::string peer_url_of(const util::json& member) {
+  return member.value("/peerURLs/0"_json_pointer, "");
+}
+
 }  // namespace touchline::origin

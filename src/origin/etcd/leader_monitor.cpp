@@ -77,6 +77,14 @@ leader_monitor::leader_monitor(io::loop& loop, const cluster::node_settings& set
   }
 }
 
+void leader_monitor::set_endpoints(const std::vector<std::string>& urls) {
+  if (std::exchange(members_, urls) != urls) {
+    next_round_.stop();
+    after_.clear();
+    leader_.reset();
+  }
+}
+
 void leader_monitor::note_answer(millis took_ms, std::int64_t term) {
   if (term > term_) {
     term_ = term;

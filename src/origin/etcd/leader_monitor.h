@@ -43,6 +43,8 @@ class leader_monitor {
   leader_monitor(io::loop& loop, const cluster::node_settings& settings, const cluster::map_view& view,
                  http::http_client_options client);
 
+  /// In the order of their origins.
+  void set_endpoints(const std::vector<std::string>& urls);
   /// `term` is 0 if there was no answer.
   void note_answer(millis took_ms, std::int64_t term);
   void note_video_write(node_id origin);

@@ -10,6 +10,7 @@
 #include "cluster/config/settings.h"
 #include "http/http_client.h"
 #include "model/etcd_member.h"
+#include "origin/etcd/member_list.h"
 #include "util/metrics.h"
 
 namespace touchline::origin {
@@ -19,20 +20,23 @@ class member_monitor {
   member_monitor(io::loop& loop, const cluster::node_settings& settings, http::http_client_options client,
                  std::function<void()> on_own_answer);
 
+  void set_members(const member_list& listed);
+
   [[nodiscard]] const std::vector<etcd_member>& members() const { return members_; }
   /// The member on this machine runs, and has not answered since this origin started.
   [[nodiscard]] bool own_member_is_joining() const;
 
  private:
   void ask_all();
-  void ask(std::size_t member);
+  void ask(const std::string& url);
 
   util::scheduler& clock_;
   std::function<void()> on_own_answer_;
   std::string read_;
   std::vector<std::string> urls_;
   std::vector<etcd_member> members_;
-  std::size_t own_ = 0;
+  std::string own_url_;
+  bool own_has_answered_ = false;
   std::filesystem::path own_folder_;  // empty if the etcd is not the cluster's own
   /// For `rotate etcd`, which a firewall may keep from the members.
   prometheus::Gauge& own_keys_ = util::gauge(

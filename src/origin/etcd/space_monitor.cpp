@@ -64,7 +64,7 @@ void space_monitor::compact(const json& revision) {
 }
 
 void space_monitor::defragment(std::size_t member) {
-  if (member == members_.size()) {
+  if (member >= members_.size()) {
     call(chosen_, "/v3/maintenance/alarm", {{"action", "GET"}}, call_timeout_ms, [this](const json& list) {
       clear_alarms(list.contains("alarms") ? list["alarms"] : json::array());
     });
@@ -119,7 +119,7 @@ void space_monitor::set_full(bool full) {
 
 void space_monitor::call(std::size_t member, const char* target, const json& body, millis timeout_ms,
                          step next) {
-  http_.send(members_.at(member),
+  http_.send(members_.at(member % members_.size()),
              {.verb = "POST", .target = target, .body = util::dump(body), .timeout_ms = timeout_ms},
              [next = std::move(next)](const http::client_response& response) {
                const json answer = util::parse_json(response.body).value_or(nullptr);

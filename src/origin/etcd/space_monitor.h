@@ -17,6 +17,7 @@ class space_monitor {
  public:
   space_monitor(io::loop& loop, const cluster::node_settings& settings, http::http_client_options client);
 
+  void set_endpoints(std::vector<std::string> urls) { members_ = std::move(urls); }
   /// Empty unless etcd is full.
   [[nodiscard]] std::string problem() const;
 

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "origin/etcd/enrolment_turn.h"
 #include "util/log.h"
 
 namespace touchline::origin {
@@ -37,7 +38,10 @@ void store_locator::locate() {
 }
 
 void store_locator::run(transaction work) {
-  work.reads = {{.first = store_id_key(owner_)}, {.first = unnamed_owner_key}, {.first = map_key}};
+  work.reads = {{.first = store_id_key(owner_)},
+                {.first = unnamed_owner_key},
+                {.first = map_key},
+                {.first = enrolment_turn::key}};
   root_.run(work, [this](const outcome& result) { on_answer(result); });
 }
 
@@ -78,7 +82,9 @@ void store_locator::on_answer(const outcome& result) {
          .puts = {{key, cluster::store_text(cluster::unnamed_store)},
                   {unnamed_owner_key, owner_.cluster_id}}});
   } else if (stored.empty() &&
-             (owner_.store == cluster::no_store || (guard_ != nullptr && result.at == never_written))) {
+             (owner_.store == cluster::no_store ||
+              (guard_ != nullptr &&
+               result.at == never_written + enrolment_turn::in(result.reads.at(3)).number))) {
     found_store();
   } else {
     problem_ =

@@ -3,6 +3,7 @@
 //   CLUSTER/store   the store's id. It is written once, and every transaction is conditional on it.
 //   CLUSTER/...     the store's keys, so that clusters can share an etcd and a prefix
 //   owner           the cluster that has claimed the unnamed store, whose keys lie directly under the prefix
+//   enrolling       see enrolment_turn.h
 //
 // An origin whose data folder names a store founds no other, since its settings may name the wrong etcd. The
 // exception is the cluster's own etcd when it is new. Every founding there must pass a founding_guard.

@@ -58,6 +58,15 @@ class Machines:
         for node in running:
             self._children.pop(node).wait()
 
+    def kill_all(self) -> None:
+        self.kill(list(self._children))
+
+    async def until_ended(self, node: Node) -> None:
+        """For a node that must end by itself."""
+        while node in self._children and self._children[node].poll() is None:
+            await asyncio.sleep(0.2)
+        self._children.pop(node, None)
+
     def crashed(self) -> list[str]:
         """The nodes that have ended though nobody killed them."""
         return self._found_dead + [node.name for node in self._children if not is_running(node.pid)]

@@ -51,33 +51,39 @@ class Network:
         _ip("link set lo up")
 
     def __init__(self, cluster: Cluster) -> None:
-        self._nodes = cluster.nodes
+        self._nodes: list[Node] = []
         self._queue = ""
-        marks = "\n".join(
-            f"ct state new meta skgid {group} ct mark set {group}"
-            for group in map(self.group_of, self._nodes)
-        )
         _nft(
-            f"""table ip check {{
-                   chain marks {{ type filter hook output priority 0; {marks}
-                   }}
-                   chain cuts {{ type filter hook input priority 0; }}
-                 }}"""
+            """table ip check {
+                   chain marks { type filter hook output priority 0; }
+                   chain far { type route hook output priority 1; }
+                   chain cuts { type filter hook input priority 0; }
+                 }"""
         )
+        self.add(cluster.nodes)
+
+    def add(self, nodes: list[Node]) -> None:
+        self._nodes += nodes
+        for group in map(self.group_of, nodes):
+            _nft(f"add rule ip check marks ct state new meta skgid {group} ct mark set {group}")
 
     def group_of(self, node: Node) -> int:
         return _FIRST_GROUP + self._nodes.index(node)
 
-    @contextmanager
-    def apart(self, regions: list[tuple[list[Node], list[Node]]], rtt_ms: int) -> Iterator[None]:
-        """Each region is its origins' machines and its edges. Only edges are never far from each other."""
-        rules = "\n".join(
-            f"meta l4proto tcp ct mark {_set(map(self.group_of, near))} "
+    def set_regions(self, regions: list[tuple[list[Node], list[Node]]]) -> None:
+        """Each is its origins' machines and its edges. Only edges are never far from each other."""
+        rules = (
+            f"add rule ip check far meta l4proto tcp ct mark {_set(map(self.group_of, near))} "
             f"ct original proto-dst {_ports(far)} meta mark set 1"
             for (origins, edges), (far_origins, far_edges) in permutations(regions, 2)
             for near, far in ((origins, far_origins + far_edges), (edges, far_origins))
-            if near
+            if near and far
         )
+        _nft("\n".join(["flush chain ip check far", *rules]))
+
+    @contextmanager
+    def distance(self, rtt_ms: int) -> Iterator[None]:
+        """Packets between two regions take half that round trip each way."""
         command = [sys.executable, delay_line.__file__, str(rtt_ms / 2)]
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as line:
             assert line.stdout
@@ -89,12 +95,6 @@ class Network:
             _ip("rule add pref 20 lookup local")
             _ip("rule del pref 0")
             _ip("rule add pref 10 fwmark 1 iif lo lookup 10")
-            _nft(
-                f"""table ip check {{
-                       chain far {{ type route hook output priority 1; {rules}
-                       }}
-                     }}"""
-            )
             yield
 
     def cut(self, side: list[Node], other: list[Node]) -> None:

@@ -1,0 +1,65 @@
+# Origins in three regions
+
+Release 0.5.0 needed its origins within 20 ms. At 150 ms a quarter of their health checks failed with no fault, and an emptied one never rejoined, because
+a member allowed 500 ms for a probe that takes seven round trips. [The manual](../docs/regions.md#how-long-it-takes) has today's figures. R is the round trip between regions.
+
+## The floor
+
+Bytes are in a second region after R. A seal takes R more at etcd's leader, 2R through the member beside another origin, and 3R through a far follower.
+Sending the seal together with the bytes would make it R in all, but a seal could then outlive its only copy, and a sealed segment cannot be skipped. That was
+not built. So the floor is 2R, and the product is 9 ms above it.
+
+| Step | Round trips, measured | What it needs |
+|---|---|---|
+| 0.5.0 | 3 or 4 | |
+| The leader moves to the origin that seals most | Still 4, in three runs of three at 80 ms | `video_writers.h` |
+| That origin also goes back to its own member | 2 | `etcd_gateway::own_member_answers` |
+
+The second row was a surprise. The gateway preferred whichever member had answered last. At a distance some call is always in flight, so a far member's answer
+undid each return to the near one. Now only an answer to a repeated call changes the preference.
+
+## What counts as safe
+
+Any two disks used to count. With five origins, both could be in one region. Counting regions would mend that for bytes, but etcd counts only members.
+So both now use a majority, and no one of three regions may hold a majority. That one rule covers both, and five origins survive any two.
+
+## Reads cost twice what was guessed
+
+The first timings took a follower's read for 2R. Origins then turned unhealthy three times in 170 s, while no fault was on. A member has only one question
+to the leader open at a time, so a read that has just missed it takes 4R. A poll that finds an unknown write reads twice. And a gap of over 500 ms between answers makes an origin
+read again through the log, in case the member was paused.
+
+| Option | Outcome |
+|---|---|
+| A lease of 1 s and 12R | A cut-off origin would vouch for 2.8 s. Not built. |
+| Read through the log always | A flat 2R, for a flush at each poll. Not built. |
+| **Send a poll every 250 ms, without waiting for the last** | Chosen. No health check of 3,550 failed. Within one region there is still one poll at a time. |
+
+## Elections
+
+etcd advises a timeout of ten round trips. The first choice was 300 ms and 2R, to make split votes rare. Two followers split the vote if they time out within R/2 of each other.
+But a longer timeout makes every attempt dearer, and video has 2.3 s in all.
+
+| Timeout at 150 ms | Chance of a split, by arithmetic | An attempt | Worst confirmation in four losses | Late losses |
+|---|---|---|---|---|
+| 600 ms | 23% | 950 ms | 2.6 s | 2 |
+| **350 ms** | 38% | 620 ms | 2.0 s | 1 |
+
+The second row also repeats a lost write as soon as a member says that its leader has changed. The two changes were not timed apart, and the host was busy in both runs.
+Pre-vote keeps a short timeout from deposing a leader that one follower still hears.
+
+Giving the members different timeouts does not work. A follower ignores all votes until its own timeout has passed, so the longest one sets the pace.
+What remains at 150 ms is two splits in a row, about one loss in seven. By the same arithmetic, about one loss in seventy is late at 80 ms. Only a way to name the
+next leader would end that, and etcd 3.4 has none once the leader is gone.
+
+## The nearest origin
+
+Origins could have had places on the sites' plane. But a heartbeat is already dated by its receiver's clock, and never later than the truth, so its age on arrival is the
+round trip. That needs no setting, and works with origins of 0.5.0. The simulation then showed a site that had lost its origin asking the farthest one for the missing segment,
+which took 310 ms. It now asks the nearest.
+
+## Not measured
+
+- **Cubic.** Every run used BBR, since the test host would not give a network namespace another algorithm. By arithmetic, Cubic's slow start after each idle 2 s would cost a segment of
+  1.5 MB seven round trips. The manual therefore asks for BBR or for that restart to be off.
+- **Packet loss between regions,** and real hosts. The distance was made by holding packets in a TUN device.

@@ -1,0 +1,15 @@
+// Changes to the text of a settings file, which leave the operator's own edits and comments as they are.
+#pragma once
+
+#include <string>
+
+#include "cluster/config/settings_file.h"
+
+namespace touchline::cluster {
+
+// `file` is what `text` was read as. Read the result again before any other edit.
+
+std::string with_origin_removed(const std::string& text, const settings_file& file, std::string_view origin);
+std::string with_origin_rtt(const std::string& text, std::uint32_t rtt_ms);
+
+}  // namespace touchline::cluster

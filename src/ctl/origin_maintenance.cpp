@@ -1,0 +1,84 @@
+// The part of maintenance that adds and removes origin machines.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cluster/config/keys.h"
+#include "cluster/config/settings_edits.h"
+#include "ctl/cluster_layout.h"
+#include "ctl/maintenance.h"
+#include "ctl/operator_client.h"
+#include "ctl/rotation_checks.h"
+#include "util/files.h"
+
+namespace touchline::ctl {
+namespace {
+
+/// A new etcd, as after a restore, is founded by the members that the settings still have.
+void mark_removed(const std::filesystem::path& settings, const std::string& origin) {
+  if (std::filesystem::exists(settings)) {
+    const util::file_lock lock = cluster::lock_keys(settings);
+    const std::string text = util::read_file(settings);
+    const std::string marked =
+        cluster::with_origin_removed(text, cluster::parse_settings_file(text, settings), origin);
+    static_cast<void>(
+        cluster::parse_settings_file(marked, settings));  // it throws rather than spoil the file
+    util::write_file(settings, marked);
+  }
+}
+
+}  // namespace
+
+name_list maintenance::origins_in_state(std::optional<std::string_view> state) {
+  const util::json map = request_cluster(origins_, "GET", "/v1/cluster");
+  name_list found;
+  for (const util::json& node : map.at("nodes")) {
+    if (node.at("role") == "origin" && (!state || node.at("state") == *state)) {
+      found.push_back(node.at("name"));
+    }
+  }
+  return found;
+}
+
+void maintenance::await_origins(const name_list& names) {
+  await([&] {
+    const name_list unstarted = origins_in_state("dead");
+    const auto late = std::ranges::find_first_of(names, unstarted);
+    return late == names.end() ? "" : fmt::format("{} has not started", *late);
+  });
+  if (!names.empty()) {
+    await_origin_hosts(names);
+  }
+}
+
+void maintenance::remove_origin(const std::string& name, const std::filesystem::path& cluster_json) {
+  const name_list listed = file_.names(process_role::origin);
+  const auto index = static_cast<std::size_t>(std::ranges::find(listed, name) - listed.begin());
+  const name_list machine = index < listed.size() ? file_.origin_machine(index) : name_list{name};
+  const auto is_leaving = [&](const node_record& node) { return std::ranges::count(machine, node.name) > 0; };
+  std::erase_if(origins_.nodes, is_leaving);
+
+  // An origin that has only just joined may still lack segments of which this one has a copy.
+  const util::json status = request_cluster(origins_, "GET", "/v1/status");
+  name_list staying;
+  for (const util::json& origin : status.at("origins")) {
+    if (origin.at("name") != name && origin.at("state") != "down") {
+      staying.push_back(origin.at("name"));
+    }
+  }
+  await_origin_hosts(staying);
+  send_command({name}, "remove");
+  await([&] {
+    const util::json members = request_cluster(origins_, "GET", "/v1/status").at("etcd");
+    const bool votes = std::ranges::any_of(
+        members, [&](const util::json& member) { return member.at("name") == machine.back(); });
+    return votes ? fmt::format("{} is still a member of etcd", machine.back()) : "";
+  });
+  std::erase_if(file_.nodes, is_leaving);
+  mark_removed(file_.settings_file, name);
+  note_removed_nodes(file_);
+  forget_nodes(machine, cluster_json);
+  await_origin_hosts(staying);
+}
+
+}  // namespace touchline::ctl

@@ -1,0 +1,110 @@
+"""The manual's way from one region to three, while viewers watch. The first region is then lost for good."""
+import argparse
+import asyncio
+from pathlib import Path
+
+from ..cluster import Cluster, Node
+from ..record import Spell, now_ms
+from ..recorder import lineups, recording
+from . import launch
+from .driver import Driver, names
+from .machines import Machines, until_healthy
+from .network import Network
+
+_LEAVE_S = 15  # etcd ends by itself once it is no longer a member.
+
+
+class _Operator:
+    def __init__(self, driver: Driver, options: argparse.Namespace) -> None:
+        self._driver, self._cluster, self._machines = driver, driver.cluster, driver.machines
+        self._program, self._rtt_ms = str(options.program.resolve()), options.origin_rtt_ms
+        self._folder = str(self._cluster.path.parent)
+        self._regions = [self._cluster.origins + self._cluster.etcd]
+
+    async def play(self) -> None:
+        for node in self._cluster.nodes:
+            node.argv[0] = self._program
+        await self._restart(self._origin_machines() + [[edge] for edge in self._cluster.edges])
+        for step in ("start", "switch", "finish"):
+            await self._run("rotate", "etcd", step, "--cluster", self._folder)
+            await self._restart(self._origin_machines())
+        await self._replace("origin1", "us=127.0.0.2")
+        await self._replace("origin2", "asia=127.0.0.3")
+        last = self._origin_machines()[0]
+        async with self._driver.spell(f"the first region is lost: {names(last)}"):
+            self._machines.kill(last)
+            await asyncio.sleep(8)
+            await self._remove(last)
+        async with self._driver.spell("its successor joins"):
+            await self._add("eu=127.0.0.4")
+        for machine in self._origin_machines():
+            async with self._driver.spell(f"wipe: {names(machine)}"), self._driver.broken("wipe", machine):
+                await asyncio.sleep(3)
+
+    def _origin_machines(self) -> list[list[Node]]:
+        return [list(machine) for machine in zip(self._cluster.origins, self._cluster.etcd)]
+
+    async def _run(self, *words: str) -> None:
+        process = await asyncio.create_subprocess_exec(self._program, *words)
+        if await process.wait() != 0:
+            raise RuntimeError(f"touchline {' '.join(words)} failed")
+
+    async def _restart(self, machines: list[list[Node]]) -> None:
+        for machine in machines:
+            async with self._driver.spell(f"restart: {names(machine)}"), self._driver.broken("kill", machine):
+                pass
+
+    async def _replace(self, name: str, successor: str) -> None:
+        async with self._driver.spell(f"{successor} joins"):
+            await self._add(successor)
+        machine = next(machine for machine in self._origin_machines() if machine[0].name == name)
+        async with self._driver.spell(f"{name} leaves"):
+            await self._remove(machine)
+
+    async def _add(self, origin: str) -> None:
+        where = ["--origins", origin, "--origin-rtt-ms", str(self._rtt_ms), "--shared-hosts"]
+        await self._run("init", "--dir", self._folder, "--add", *where)
+        listed = Cluster(self._cluster.path)
+        machine = [listed.origins[-1], listed.etcd[-1]]
+        self._regions.append(machine)
+        assert self._machines.network
+        self._machines.network.add(machine)
+        self._machines.network.set_regions([(region, []) for region in self._regions])
+        self._machines.start(machine)
+        await self._run("add", "--cluster", self._folder, "--timeout", "90")
+        self._cluster.nodes += machine
+        self._cluster.origins.append(machine[0])
+        self._cluster.etcd.append(machine[1])
+
+    async def _remove(self, machine: list[Node]) -> None:
+        await self._run("remove", machine[0].name, "--cluster", self._folder, "--timeout", "90")
+        async with asyncio.timeout(_LEAVE_S):
+            await self._machines.until_ended(machine[1])
+        self._machines.kill(machine)
+        for nodes in (self._cluster.nodes, self._cluster.origins, self._cluster.etcd):
+            nodes[:] = [node for node in nodes if node not in machine]
+
+
+def record_it(options: argparse.Namespace, folder: Path) -> None:
+    viewers = options.viewers or lineups.WHOLE.viewers
+    Network.prepare()
+    with launch.up(options.old, folder, "--no-feed", "--sites=5", "--machines=1", f"--capacity={viewers}"):
+        cluster = Cluster(folder)
+    network = Network(cluster)
+    machines = Machines(folder, network)
+
+    async def move(day: recording.MatchDay) -> None:
+        await _Operator(Driver(day, machines), options).play()
+        for name in machines.crashed():
+            day.stage.sink(Spell("crash", f"{name} ended by itself", now_ms(), now_ms()))
+
+    async def record() -> None:
+        await asyncio.wait_for(until_healthy(cluster), 120)
+        await recording.record(cluster, options.records[0], options.seed, viewers, move)
+
+    try:
+        with network.distance(options.origin_rtt_ms):
+            machines.start(cluster.nodes)
+            asyncio.run(record())
+    finally:
+        machines.kill_all()
