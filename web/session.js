@@ -2,6 +2,7 @@
 // acknowledgements. It waits for the next segment with a `wait`, and reads the playlist only afterwards,
 // because a held playlist request cannot tell a frozen site from a late encoder.
 
+import { Cdn } from "./cdn.js";
 import { HedgedReader } from "./hedging.js";
 import { Licences } from "./licences.js";
 import { readStream, versionShownBy } from "./metadata.js";
@@ -15,7 +16,7 @@ import { Timeouts } from "./timeouts.js";
  * @typedef {{language: string, stats: string, sponsor: string}} Choices
  * @typedef {Choices & {version: number}} Preferences
  * @typedef {{session: string, next_segment: number, urls: string[], sites?: string[], preferences: Preferences,
- *   standby_after_ms?: number}} Joined
+ *   standby_after_ms?: number, cdn?: true}} Joined
  * @typedef {Joined & {receipts?: [number, string][], sender?: string, attempt?: number}} Saved
  * @typedef {{url: string, site: string | null, node: string | null}} Server
  */
@@ -147,6 +148,7 @@ export class Session {
   #changes = Promise.resolve();
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #postTimer;
+  #cdn;
 
   /** @param {Saved} joined The answer to a join, which your own back end may have made, or toJSON()'s. */
   constructor(joined) {
@@ -160,6 +162,7 @@ export class Session {
       this.#left.signal,
     );
     this.#reader.standby.postpone(joined.standby_after_ms ?? 0);
+    this.#cdn = new Cdn(joined.cdn);
     this.#newest = joined.next_segment - 1;
     this.#receipts = new Map(joined.receipts);
     this.#sender = joined.sender ?? newSender();
@@ -177,6 +180,7 @@ export class Session {
       next_segment: Math.max(this.#newest, 0),
       ...this.#routes.toJSON(),
       preferences: this.preferences,
+      ...(this.#cdn.exists && { cdn: true }),
       receipts: [...this.#receipts],
       sender: this.#sender,
       attempt: this.#attempt,
@@ -423,7 +427,7 @@ export class Session {
     // A commentary that the viewer turns to must reach back as far as the picture does.
     const oldest = this.#playlistOf(0).oldest;
     const since = oldest === Infinity ? "" : `&since=${Math.max(playlist.newest + 1, oldest)}`;
-    const path = `${pathOf(track)}/live.m3u8?movable=1&keys=clearkey&_HLS_msn=${Math.max(least, 0)}${since}`;
+    const path = `${pathOf(track)}/live.m3u8?movable=1&keys=clearkey${this.#cdn.parameter}&_HLS_msn=${Math.max(least, 0)}${since}`;
     const answer = insist(await this.#read(path, signal, usable));
     this.#licences.followHint(textOf(answer), this.#left.signal);
     playlist.merge(textOf(answer), Math.min(this.playing ?? Infinity, this.#wanted) - SEGMENTS_IN_USE);
@@ -472,7 +476,7 @@ export class Session {
       plan: (now) => (atLiveEdge ? this.#timeouts.planLive(now, polled) : this.#timeouts.planNow(now)),
       path: (waitMs) => {
         const receipts = this.#oldestReceipts(RECEIPTS_A_REQUEST).join(",");
-        return `${path}${path.includes("?") ? "&" : "?"}wait=${waitMs}${receipts && `&ack=${receipts}`}`;
+        return `${path}${path.includes("?") ? "&" : "?"}wait=${waitMs}${this.#cdn.parameter}${receipts && `&ack=${receipts}`}`;
       },
     };
     for (; ; polled = true) {
@@ -493,7 +497,9 @@ export class Session {
         this.#reader.segmentDelivered();
         this.#askAt = answer.beganAt + Math.min(Number(answer.headers.get("Touchline-Pause")), MAX_PAUSE_MS);
       }
-      return answer;
+      const whole = await this.#cdn.complete(answer, this.#until(signal));
+      if (whole) return whole;
+      atLiveEdge = false;
     }
   }
 

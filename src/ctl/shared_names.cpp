@@ -95,7 +95,15 @@ std::string haproxy_servers(const cluster::settings_file& file, const std::set<s
       throw std::runtime_error(fmt::format("the cluster has no site called '{}'", site));
     }
   }
-  std::string text;
+  // The edges would believe a viewer's own, since it comes from a trusted proxy.
+  std::string text = file.geo.country_header.empty()
+                         ? ""
+                         : fmt::format("  http-request del-header {}\n", file.geo.country_header);
+  if (!file.geo.database.empty() && file.geo.trusted_proxies.empty()) {
+    throw std::runtime_error(
+        "the edges would take HAProxy's country for every viewer's; list its address as trusted_proxies "
+        "under [geo]");
+  }
   for (const node_section* edge : edges_of(file, left_out)) {
     // HAProxy's names are ASCII.
     const bool is_ascii = std::ranges::all_of(edge->name, absl::ascii_isascii);

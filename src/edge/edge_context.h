@@ -18,6 +18,8 @@
 
 namespace touchline::edge {
 
+class cdn_overflow;
+
 struct edge_context {
   util::scheduler& clock;
   const cluster::map_view& view;
@@ -34,6 +36,7 @@ struct edge_context {
   viewer_table& viewers;
   rendition_cap& renditions;
   screen_limit& screens;
+  cdn_overflow& cdn;
 };
 
 /// A request under a session's URL whose token has been checked.

@@ -5,6 +5,8 @@
 
 #include "admin/status.h"
 #include "edge/balancing.h"
+#include "edge/cdn/cdn_probe.h"
+#include "edge/cdn/shared_route.h"
 #include "edge/delivery/delivery_core.h"
 #include "edge/delivery/logo_queue.h"
 #include "edge/delivery/viewer_census.h"
@@ -67,7 +69,9 @@ class node final : viewer_link {
                   if (refuse_what_keys_decide(request, reply)) {
                     return;
                   }
-                  if (!backups_.handle(request, reply)) {
+                  if (shared_route_ && request.path.starts_with(shared_route_prefix)) {
+                    shared_route_->get(request, reply);
+                  } else if (!backups_.handle(request, reply)) {
                     router_.handle(request, reply);
                   }
                 }),
@@ -104,7 +108,9 @@ class node final : viewer_link {
                .on_wait = [this](millis wait_ms) { status_.record_wait(wait_ms); },
                .takes_viewers = [this] { return !status_.missed_a_rotation(); },
                .painter = &compositor_.painter(),
-               .shared_urls = context.settings.shared_urls}),
+               .shared_urls = context.settings.shared_urls,
+               .cdn = context.settings.cdn,
+               .cdn_secret = [&secrets = context.settings.secrets] { return secrets.cdn_secret; }}),
         playlists_(edge_),
         joins_(edge_, context.settings.sign_in.max_sessions),
         sessions_(edge_),
@@ -115,6 +121,9 @@ class node final : viewer_link {
         router_(
             edge_, sign_in_,
             {core_.segments(), core_.standbys(), playlists_, joins_, sessions_, operations_, territories_}) {
+    if (!context.settings.cdn.url.empty()) {
+      use_cdn(context);
+    }
     if (!context.settings.agent_listen.empty()) {
       agent_.emplace(context.loop, context.settings.agent_listen, [this] { return balancer_weight(edge_); });
     }
@@ -143,6 +152,16 @@ class node final : viewer_link {
   [[nodiscard]] io::class_times times_by_class() const override { return io::thread_times_by_class(); }
   [[nodiscard]] double processor_ms() const override { return io::thread_cpu_ms(); }
   [[nodiscard]] std::uint64_t connections_accepted() const override { return server_.connections_accepted(); }
+
+  void use_cdn(const cluster::node_context& context) {
+    const cluster::node_settings& settings = context.settings;
+    if (settings.secrets.cdn_secret.empty()) {
+      throw std::runtime_error(
+          "this host's keys have no cdn_secret; run 'touchline keys', and copy its folder again");
+    }
+    shared_route_.emplace(edge_, core_.segments().cache(), settings.secrets);
+    cdn_probe_.emplace(context.loop, edge_, settings.cdn.url, settings.ca_file);
+  }
 
   /// Viewers whose URLs this node can still read keep their video.
   bool refuse_what_keys_decide(const http::request& request, const http::response_handle& reply) {
@@ -244,6 +263,8 @@ class node final : viewer_link {
   territory_gate territories_;
   router router_;
   std::optional<balancer_agent> agent_;
+  std::optional<shared_route> shared_route_;
+  std::optional<cdn_probe> cdn_probe_;
 };
 
 }  // namespace

@@ -80,8 +80,10 @@ class playlist_writer {
     print("#EXT-X-PROGRAM-DATE-TIME:{}\n", date_text(segment.date_ms));
     write_parts(segment);
     if (!segment.open) {
-      print("#EXTINF:{}.{:03},\n{}.m4s{}\n", segment.duration_ms / 1000, segment.duration_ms % 1000,
-            segment.number, rendition_parameter(segment.served, '?'));
+      print("#EXTINF:{}.{:03},\n{}\n", segment.duration_ms / 1000, segment.duration_ms % 1000,
+            segment.url.empty()
+                ? fmt::format("{}.m4s{}", segment.number, rendition_parameter(segment.served, '?'))
+                : segment.url);
     }
   }
 

@@ -4,7 +4,6 @@
 #include <map>
 #include <ranges>
 
-#include "feed/retention.h"
 #include "manifest/targets.h"
 #include "model/key_schedule.h"
 #include "model/timeline.h"
@@ -13,10 +12,6 @@
 namespace touchline::manifest {
 namespace {
 
-/// A stock player skips ahead once it falls off the list, and every viewer reloads all of it.
-constexpr std::size_t usual_listed_segments = 30;
-/// A segment can still be fetched for as long again after it has left the list, as HLS requires.
-constexpr millis max_listed_ms = feed::retention_ms / 2;
 /// A player at the live edge is three parts behind it, and starts at a segment's first.
 constexpr segment_number segments_with_parts = 3;
 

@@ -1,6 +1,6 @@
 // The segments of one track that a player is told of, in the terms of no particular manifest format. It is a
 // function of the seals alone, so a player can change node between two reloads. Only a node whose link is
-// full lists anything else: a lower rendition.
+// full lists anything else: a lower rendition, or URLs at the CDN.
 #pragma once
 
 #include <functional>
@@ -10,8 +10,14 @@
 #include <vector>
 
 #include "feed/follower.h"
+#include "feed/retention.h"
 
 namespace touchline::manifest {
+
+/// A stock player skips ahead once it falls off the list, and every viewer reloads all of it.
+constexpr std::size_t usual_listed_segments = 30;
+/// A segment can still be fetched for as long again after it has left the list, as HLS requires.
+constexpr millis max_listed_ms = feed::retention_ms / 2;
 
 struct listed_part {
   std::int64_t duration_us = 0;
@@ -30,6 +36,7 @@ struct listed_segment {
   bool gap = false;
   bool open = false;               // only some of its parts have come
   std::vector<listed_part> parts;  // only near the live edge
+  std::string url;                 // of the whole segment, unless that is under the session's
 };
 
 struct part_position {

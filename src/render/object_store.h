@@ -53,6 +53,7 @@ struct source {
   boost::unordered_flat_map<combination, object, unseeded_hash> objects;
   std::vector<combination> unrouted;
   std::map<combination, absl::InlinedVector<waiter, 2>> plain_waiters;  // until it is prepared
+  std::vector<std::function<void(const buffer_chain&)>> plain_readers;  // likewise
   bool open = false;  // somebody may be waiting for one of its objects
   millis used_ms = 0;
   std::size_t bytes = 0;

@@ -72,6 +72,15 @@ bool render_cache::get_plain(const object_key& key, waiter who) {
   return from.arrived() && from.now != source::state::preparing;
 }
 
+void render_cache::read_plain(const source_key& key, std::function<void(const buffer_chain&)> done) {
+  source& from = open_source(key);
+  if (from.now == source::state::preparing) {
+    from.plain_readers.push_back(std::move(done));
+  } else {
+    done(plain_of(key, from));
+  }
+}
+
 void render_cache::give_up(const object_key& key) {
   if (!join(key)) {
     send_plain_instead(key);
@@ -186,6 +195,9 @@ void render_cache::prepare(const source_key& key, const feed::match& match, shar
   from.now = from.prepared ? source::state::prepared : source::state::unavailable;
   for (auto& [variant, waiters] : std::exchange(from.plain_waiters, {})) {
     deliver_plain({key, variant}, from, std::move(waiters));
+  }
+  for (const auto& done : std::exchange(from.plain_readers, {})) {
+    done(plain_of(key, from));
   }
   std::vector<node_id> disappointed;
   for (auto& [variant, wanted] : from.objects) {
@@ -349,15 +361,20 @@ void render_cache::deliver_plain(const object_key& key, source& from,
     waiting.insert(waiting.end(), waiters.begin(), waiters.end());
     return;
   }
+  buffer_chain body = waiters.empty() ? from.plain : plain_of(key.source, from);
+  viewers_.deliver(key, {std::move(waiters), std::nullopt, std::move(body)});
+}
+
+const buffer_chain& render_cache::plain_of(const source_key& key, source& from) {
   try {
-    if (from.plain.empty() && from.prepared && !waiters.empty()) {
+    if (from.plain.empty() && from.prepared) {
       from.plain = from.prepared->plain();
-      store_.charge(from, spliced(key.source) ? 0 : size_of(from.plain));
+      store_.charge(from, spliced(key) ? 0 : size_of(from.plain));
     }
   } catch (const std::exception& failure) {
     log::error("a plain segment could not be made", {{"cause", failure.what()}});
   }
-  viewers_.deliver(key, {std::move(waiters), std::nullopt, from.plain});
+  return from.plain;
 }
 
 void render_cache::leave_burst(object& wanted) {

@@ -62,6 +62,9 @@ class render_cache final : peer_channel::receiver {
   bool get(const object_key& key, waiter who, bool over_quota, millis requested_ms);
   /// False if the source has not arrived, or is being fetched. It is delivered then.
   bool get_plain(const object_key& key, waiter who);
+  /// The same for a reader that is no viewer. The source must have arrived. The body is empty if it cannot be
+  /// had, and `done` may run before this returns.
+  void read_plain(const source_key& key, std::function<void(const buffer_chain&)> done);
   /// Gives this machine's waiters the plain segment now, and cancels the work that only they wanted.
   void give_up(const object_key& key);
   void match_changed(const feed::match& match);
@@ -93,6 +96,7 @@ class render_cache final : peer_channel::receiver {
   void complete(const object_key& key, object& wanted, buffer_chain body, bool rendered_here);
   void deliver_plain(const object_key& key, source& from, absl::InlinedVector<waiter, 2> waiters);
   void send_plain_instead(const object_key& key);
+  const buffer_chain& plain_of(const source_key& key, source& from);
   void leave_burst(object& wanted);
   void cancel_if_unwanted(object& wanted);
 

@@ -76,5 +76,13 @@ TEST_F(shared_names, give_haproxy_the_other_sites_as_backups) {
   EXPECT_THROW(haproxy_servers(file, {}, {"rome"}), std::runtime_error);
 }
 
+TEST_F(shared_names, let_no_viewer_of_haproxy_choose_its_country) {
+  file.geo.database = "countries.mmdb";
+  EXPECT_THAT([&] { return haproxy_servers(file, {}, {}); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("trusted_proxies")));
+  file.geo = {.trusted_proxies = {"10.0.0.1"}, .country_header = "Country"};
+  EXPECT_THAT(haproxy_servers(file, {}, {}), HasSubstr("http-request del-header Country\n"));
+}
+
 }  // namespace
 }  // namespace touchline::ctl

@@ -5,11 +5,15 @@ number. No frame may be skipped or repeated, and neither picture nor sound may s
 
     cd tests && sudo python3 -m one_name ../build/release/touchline
 
+With `--behind cdn --faults well,well,well` there is one edge, whose link a crowd fills. The players start at
+the CDN, and come back to the edge when the crowd's places lapse.
+
 It runs in a network of its own, and needs four idle cores: a player that is short of time drops frames.
 """
 import argparse
 import http.client
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -28,6 +32,8 @@ from takeover.processes import start
 from takeover.source import broadcast
 
 from .haproxy import start_haproxy
+from .nginx import start_nginx
+from .rig import listed
 
 _MAX_STOP_S = 2
 _FAULT_S = 12  # longer than any player's buffer
@@ -49,7 +55,7 @@ class _NamedRig(Rig):
         ExitStack.__init__(self)
         self.program, self.folder = program, folder
         cluster = folder / "cluster"
-        url = {"haproxy": f"http://{_NAME}:8000", "addresses": f"http://{_NAME}:8100", "up": ""}[behind]
+        url = {"haproxy": f"http://{_NAME}:8000", "addresses": f"http://{_NAME}:8100"}.get(behind)
         options = ["--no-feed", "--threads=1"]
         if url:
             sites = [f"--site={name}={hosts}" for name, hosts in _SITES.items()]
@@ -60,7 +66,12 @@ class _NamedRig(Rig):
                 stdout=subprocess.DEVNULL,
             )
             settings = cluster / "touchline.toml"
-            settings.write_text(settings.read_text().replace("\nsite = ", "\nagent_port = 8200\nsite = "))
+            same_ports = r"\1port = 8100\nagent_port = 8200\n"
+            settings.write_text(
+                re.sub(r"(\nsite = .*\nhost = .*\n)port = .*\n", same_ports, settings.read_text())
+            )
+        elif behind == "cdn":
+            options += "--sites=1 --machines=1 --link-mbit-s=12 --cdn=http://127.0.0.1:8000".split()
         else:
             options.append("--own-addresses")
         self.enter_context(launch.up(program, cluster, *options))
@@ -68,8 +79,11 @@ class _NamedRig(Rig):
         addresses = ["127.0.0.1"]
         if behind == "haproxy":
             start_haproxy(self, program, cluster, "127.0.0.1:8000")
+        elif behind == "cdn":
+            start_nginx(self, program, cluster)
         elif behind == "addresses":
             addresses = [line.split()[4] for line in self.command("dns").splitlines()]
+            assert len(addresses) == len(self.cluster.edges), addresses
         (folder / "hosts").write_text("".join(f"{address} {_NAME}\n" for address in addresses))
         subprocess.run(["mount", "--bind", folder / "hosts", "/etc/hosts"], check=True)
 
@@ -132,13 +146,19 @@ def _judge(player: Player, fault: str, begin: float, end: float) -> list[str]:
     numbers = [number for at, number in player.frames if begin - 1 < at < end]
     steps = [later - earlier for earlier, later in zip(numbers, numbers[1:])]
     skipped, repeated = sum(step - 1 for step in steps if step > 1), sum(step < 1 for step in steps)
-    still_s, silent_s = (_longest_stop_s(noted, begin, end) for noted in (player.frames, player.sounds))
+    still_s, silent_s = _longest_stop_s(player.frames, begin, end), _longest_stop_s(player.sounds, begin, end)
     verdict = (
         f"{fault}, {player.name}: {len(numbers)} frames, {skipped} skipped, {repeated} repeated; "
         f"still for {still_s:.2f} s, silent for {silent_s:.2f} s"
     )
     print(verdict, [step for step in steps if step != 1] or "", flush=True)
     return [verdict] if skipped or repeated or max(still_s, silent_s) > _MAX_STOP_S else []
+
+
+def _sources(rig: _NamedRig, master: str) -> str:
+    """A letter for each listed segment: C for the CDN, and e for the edge."""
+    names = listed(rig.request("GET", master.replace("master.m3u8", "live.m3u8")))
+    return "".join("C" if "/" in name else "e" for name in names)
 
 
 def _play(rig: _NamedRig, stack: ExitStack, options: argparse.Namespace) -> list[str]:
@@ -154,10 +174,14 @@ def _play(rig: _NamedRig, stack: ExitStack, options: argparse.Namespace) -> list
     players = [Player(stack, name, rig.folder, looks_per_s=100) for name in options.players.split(",")]
     edge = rig.cluster.edges[0]
     probe = rig.join(match, edge)["urls"][0]
-    until(lambda: rig.request("GET", probe + "/live.m3u8").body.count(b"#EXTINF") >= options.listed)
+    until(lambda: rig.request("GET", probe + "/live.m3u8").body.count(b"#EXTINF") >= int(options.listed))
+    for index in range(40 if options.behind == "cdn" else 0):
+        rig.request("GET", rig.join(match, edge, f"crowd-{index}")["urls"][0] + "/0.m4s?wait=0")
+    playlists = {}
     for player in players:
-        player.play(rig.join(match, edge, player.name)["playlist"], commands=_PLAYERS)
-    until(lambda: all(len(player.frames) > 100 and player.sounds for player in players))
+        playlists[player.name] = rig.join(match, edge, player.name)["playlist"]
+        player.play(playlists[player.name], commands=_PLAYERS)
+    until(lambda: all(len(player.frames) > 100 and len(player.sounds) > 0 for player in players))
 
     failures = []
     for fault in options.faults.split(","):
@@ -168,6 +192,9 @@ def _play(rig: _NamedRig, stack: ExitStack, options: argparse.Namespace) -> list
             rig.await_ready()
             time.sleep(2)
         failures += [each for player in players for each in _judge(player, fault, begin, time.monotonic())]
+    if options.behind == "cdn":
+        for player in players:
+            print(player.name, "has", _sources(rig, playlists[player.name]))
     return failures
 
 
@@ -176,7 +203,7 @@ def main() -> None:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("program", type=lambda path: Path(path).resolve())
-    parser.add_argument("--behind", choices=("haproxy", "addresses", "up"), default="haproxy")
+    parser.add_argument("--behind", choices=("haproxy", "addresses", "up", "cdn"), default="haproxy")
     parser.add_argument("--faults", default="killed,frozen,silent,drained", help="or well, as a control")
     parser.add_argument(
         "--listed", type=int, default=10, help="segments to wait for, before the players start"

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <deque>
@@ -86,6 +87,7 @@ class balancer::proxy {
     http::response_handle reply;
     http::method verb = http::method::get;
     std::string target;
+    std::string source;  // the viewer's address
     std::string host;
     std::string headers;
     std::string body;
@@ -116,6 +118,7 @@ class balancer::proxy {
         {.reply = reply,
          .verb = request.verb,
          .target = fmt::format("{}{}{}", request.path, request.query.empty() ? "" : "?", request.query),
+         .source = fmt::to_string(fmt::join(std::span(request.peer.bytes).last(4), ".")),
          .host = std::string(request.header("Host")),
          .headers = lines_of(request.fields),
          .body = std::string(request.body),
@@ -154,7 +157,10 @@ class balancer::proxy {
       sessions_[which->session] = edge;
     }
     which->tried.push_back(edge);
-    which->upstream = std::make_unique<http::http_connection>(loop_, edge->url, client_);
+    // Every viewer is on this host, so the edge can be shown its own address, by which territories are
+    // judged.
+    which->upstream = std::make_unique<http::http_connection>(
+        loop_, edge->url, http::http_client_options{client_.tls, which->source});
     which->upstream->send({.verb = name_of(which->verb),
                            .target = which->target,
                            .headers = which->headers,
@@ -207,6 +213,14 @@ std::string balancer_url(const cluster::settings_file& file) {
   }
   const std::string url = file.url_of(file.nodes.front());
   return fmt::format("{}://{}:{}", url.substr(0, url.find(':')), first.host, last_port + 1);
+}
+
+bool has_own_balancer(const cluster::settings_file& file) {
+  const std::string newest = balancer_url(file);
+  return std::ranges::any_of(file.nodes, [&](const cluster::node_section& node) {
+    return node.role != cluster::process_role::edge &&
+           file.shared_url == fmt::format("{}:{}", newest.substr(0, newest.rfind(':')), node.peer_port + 1);
+  });
 }
 
 balancer::balancer(const cluster::settings_file& file) : proxy_(std::make_unique<proxy>(file)) {}

@@ -13,6 +13,9 @@ namespace touchline::local {
 /// Where a new local cluster's balancer goes: on the first origin's host, at the port after the origins'.
 std::string balancer_url(const cluster::settings_file& file);
 
+/// Its `shared_url` is one that balancer_url() gave, perhaps before origins were added.
+bool has_own_balancer(const cluster::settings_file& file);
+
 class balancer {
  public:
   /// Listens at the file's `shared_url`, with the first edge's certificate. Throws if it cannot.

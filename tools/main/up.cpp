@@ -80,7 +80,7 @@ int run(const up_options& options) {
   local::local_cluster cluster(options.cluster);
   const cluster::settings_file settings = cluster::read_settings_file(cluster.file().settings_file);
   std::optional<local::balancer> balancer;
-  if (options.cluster.own_balancer && settings.shared_url == local::balancer_url(settings)) {
+  if (options.cluster.own_balancer && local::has_own_balancer(settings)) {
     balancer.emplace(settings);
   }
   if (!cluster.wait_until_healthy(start_timeout_ms, [&] { return stop.wait(0); })) {
@@ -138,6 +138,13 @@ action declare(CLI::App& app) {
                "Run no load balancer, so that a new cluster's playlists are on the edges themselves");
   app.add_option("--shared-url", cluster.shared_url,
                  "The URL of your own load balancer, for a new cluster. Each edge gets an agent_port");
+  app.add_option("--link-mbit-s", cluster.link_mbit_s,
+                 "What each edge of a new cluster takes its link to carry")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--cdn", cluster.cdn.url,
+                 "The URL of your own cache, for a new cluster. See 'touchline nginx'");
+  app.add_option("--cdn-carries", cluster.cdn.carries, "What it carries (overflow)")
+      ->check(CLI::IsMember({"overflow", "video"}));
   app.add_flag("--https", cluster.https, "Serve HTTPS under the cluster's own authority");
   app.add_option("--certificate", cluster.certificate_file,
                  "Serve HTTPS with this PEM chain, valid for 127.0.0.1")

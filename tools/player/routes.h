@@ -16,6 +16,11 @@ inline std::string_view host_of(std::string_view origin) {
   return origin.substr(origin.rfind('/') + 1);
 }
 
+/// Whether a redirect leads to the CDN, and not to another edge.
+inline bool is_at_cdn(std::string_view url) {
+  return url.find("/v1/shared/") != std::string_view::npos;
+}
+
 class routes {
  public:
   /// In the join's order. `site` is empty if the join did not say.

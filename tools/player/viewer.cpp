@@ -38,9 +38,14 @@ std::optional<playlist_span> read_playlist(std::string_view text) {
       span.first = span.end = number;
     } else if (absl::StartsWith(line, "#EXT-X-ENDLIST")) {
       span.ended = true;
-    } else if (!line.empty() && line.front() != '#' &&
-               (!absl::SimpleAtoi(line.substr(0, line.find(".m4s")), &number) || number != span.end++)) {
-      return std::nullopt;
+    } else if (!line.empty() && line.front() != '#') {
+      const absl::string_view name = line.substr(line.rfind('/') + 1);
+      if (!absl::SimpleAtoi(name.substr(0, name.find(".m4s")), &number) || number != span.end++) {
+        return std::nullopt;
+      }
+      if (name != line) {
+        span.urls.emplace_back(number, std::string_view(line.data(), line.size()));
+      }
     }
   }
   return text.starts_with("#EXTM3U") ? std::optional(span) : std::nullopt;
@@ -66,7 +71,8 @@ viewer::viewer(viewer_group& group, viewer_observer& observer, player_kind kind)
 
 void viewer::lose_connection() {
   if (watching()) {
-    const bool in_flight = connection_ && connection_->busy();
+    const bool in_flight = (connection_ && connection_->busy()) || (cdn_ && cdn_->busy());
+    cdn_.reset();
     disconnect();
     fail_over();
     if (in_flight) {
@@ -120,6 +126,7 @@ std::string& viewer::segment_target(millis wait_ms) {
                  wait_ms);
   target += takes_any_rendition_ ? "&rendition=any" : "";
   target += wants_stream_ ? "&stream=1" : "";
+  target += cdn_parameter();
   session_.append_acks(target);
   return target;
 }
@@ -152,6 +159,10 @@ void viewer::request_live_segment(millis unread_ms) {
 void viewer::request_stock_segment() {
   if (session_.unconfirmed() >= stock_receipts_per_post) {
     session_.post_acks();
+  }
+  if (const auto listed = listed_urls_.find(next_); listed != listed_urls_.end() && connection_) {
+    fetch_from_cdn(listed->second, {.status = 200});
+    return;
   }
   connect_stock();
   send<&viewer::segment_answered>(
@@ -215,6 +226,10 @@ void viewer::request_died() {
 }
 
 void viewer::segment_answered(const http::client_response& response) {
+  if (const std::string_view to = response.header("Location"); is_at_cdn(to)) {
+    fetch_from_cdn(to, {.status = 200});
+    return;
+  }
   if (response.status != 200 && response.status != 204) {
     take_failure(response);
     return;
@@ -224,9 +239,19 @@ void viewer::segment_answered(const http::client_response& response) {
   session_.confirm(response.header("Touchline-Acked"));
   heed_move(response);
   patient_until_ms_ = group_.loop().now_ms() + patience_of(response);
-  const millis pause_ms = kind_ == player_kind::live ? pause_of(response) : 0;
+  if (const std::string_view url = response.header("Touchline-Video"); !url.empty()) {
+    fetch_from_cdn(url, response);
+  } else {
+    take_answer(response, false);
+  }
+}
+
+void viewer::take_answer(const http::client_response& response, bool from_cdn) {
+  // The pause runs from the edge's answer.
+  const millis spent_ms = from_cdn ? group_.loop().now_ms() - connection_->last_input_ms() : 0;
+  const millis pause_ms = kind_ == player_kind::live ? pause_of(response) - spent_ms : 0;
   if (response.status == 200) {
-    take_segment(response);
+    take_segment(response, from_cdn);
   } else {
     history_.polled = true;
     observer_.undelivered(next_, response.status, connection_->origin());
@@ -241,7 +266,7 @@ void viewer::segment_answered(const http::client_response& response) {
   }
 }
 
-void viewer::take_segment(const http::client_response& response) {
+void viewer::take_segment(const http::client_response& response, bool from_cdn) {
   const std::string origin = connection_->origin();  // the observer may leave, which drops the connection
   delivery got{.number = next_++,
                .origin = origin,
@@ -260,6 +285,8 @@ void viewer::take_segment(const http::client_response& response) {
     got.parts = split_segment(response.body);
     got.box = got.parts ? read_viewer_box(got.parts->viewer_json) : std::nullopt;
   }
+  got.from_cdn = from_cdn;
+  listed_urls_.erase(got.number);
   got.track = takes_any_rendition_ ? to_number(response.header("Touchline-Track")) : std::nullopt;
   if (got.box && got.box->preferences && !got.box->receipt.empty()) {
     session_.keep_receipt(got.number, got.box->receipt, got.box->preferences->names.sponsor);
@@ -284,6 +311,11 @@ void viewer::playlist_answered(const http::client_response& response) {
   }
   failures_ = 0;
   heed_move(response);
+  for (const auto& [number, url] : span->urls) {
+    if (number >= next_) {
+      listed_urls_.try_emplace(number, url);
+    }
+  }
   observer_.listed(*span, connection_->sent_wall_ms(), connection_->origin());
   const segment_number end =
       span->ended ? span->end + 1 : span->end - std::min(span->end, stock_lag_segments);

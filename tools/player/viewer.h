@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -98,13 +99,21 @@ class viewer : private hedger::owner {
   void live_request_answered(const http::client_response& response);
   void segment_answered(const http::client_response& response);
   void playlist_answered(const http::client_response& response);
-  void take_segment(const http::client_response& response);
+  /// A 200 with all its video, or a 204.
+  void take_answer(const http::client_response& response, bool from_cdn);
+  void take_segment(const http::client_response& response, bool from_cdn);
   void take_failure(const http::client_response& response);
   void fail_over();
   /// For a connection that has broken. The alarm frees the standby's, which saves the fallback a handshake.
   void fail_over_after_alarm(millis until_ms);
   void heed_move(const http::client_response& response);
   void retry();
+
+  // viewer_cdn.cpp
+  [[nodiscard]] std::string_view cdn_parameter() const;
+  /// `from_edge` has whatever goes in front of the video.
+  void fetch_from_cdn(std::string_view url, const http::client_response& from_edge);
+  void cdn_failed(int status);
 
   std::unique_ptr<edge_connection> open_connection(std::string origin) override;
   [[nodiscard]] std::string_view session_path() const override { return session_.path(); }
@@ -120,6 +129,9 @@ class viewer : private hedger::owner {
   released_timeouts released_timeouts_;
   hedger hedger_;
   std::unique_ptr<edge_connection> connection_;
+  std::unique_ptr<edge_connection> cdn_;
+  std::map<segment_number, std::string> listed_urls_;  // at the CDN, of a stock player's coming segments
+  millis avoids_cdn_until_ms_ = 0;
   std::string detour_;                     // where a stock player has been sent, for one request
   std::optional<unsigned> reconnections_;  // of a player that has only one URL
   std::unique_ptr<join_request> join_;
@@ -137,6 +149,7 @@ class viewer : private hedger::owner {
   player_kind kind_;
   stage stage_ = stage::joining;
   bool takes_any_rendition_ = false;
+  bool has_cdn_ = false;  // as the join says
   bool wants_stream_ = false;
   bool stall_reading_ = false;
 };

@@ -92,6 +92,7 @@ bool viewer::accept_join(std::string_view body) {
   std::string session;
   try {
     session = joined.at("session").get<std::string>();
+    has_cdn_ = joined.value("cdn", false);
     next_ = joined.at("next_segment").get<segment_number>();
     hedger_.postpone_standby(joined.value("standby_after_ms", millis{0}));
     if (!session_.open(joined.at("urls").get<std::vector<std::string>>(),
@@ -135,6 +136,7 @@ void viewer::leave(bool goodbye) {
   timer_.stop();
   hedger_.close();
   connection_.reset();
+  cdn_.reset();
   if (!goodbye) {
     session_.forget_unsent();
   }

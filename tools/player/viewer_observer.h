@@ -6,6 +6,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "model/types.h"
 #include "player/viewer_segment.h"
@@ -23,6 +24,7 @@ struct delivery {
   std::optional<segment_parts> parts;
   std::optional<viewer_box> box;
   std::optional<std::int64_t> track;  // Touchline-Track: the one that the edge chose to send
+  bool from_cdn = false;              // its video did. A stock player then has no `box`.
   /// If it was streamed. `parts` is then the last of these, and `box` the one that ended the stream.
   std::span<const segment_parts> streamed;
 
@@ -37,6 +39,7 @@ struct playlist_span {
   segment_number first = 0;
   segment_number end = 0;  // one past the last
   bool ended = false;
+  std::vector<std::pair<segment_number, std::string_view>> urls;  // of those that are at the CDN
 };
 
 /// Whether asking again, here or elsewhere, would get the same answer.
@@ -73,6 +76,8 @@ class viewer_observer {
 
   /// It opens a connection for a join, a segment or a playlist.
   virtual void connecting() {}
+  /// The CDN did not give a segment, which is asked of the edge again. `status` is 0 if there was no answer.
+  virtual void cdn_failed(int /*status*/) {}
   virtual void hedged(std::string_view /*origin*/) {}
   virtual void told_to_stay(std::string_view /*origin*/) {}
   /// Its own machine answered a request that had been hedged.

@@ -23,6 +23,11 @@
 namespace touchline::rehearsal {
 namespace {
 
+cluster::cdn_settings cdn_for(const network_settings& network) {
+  return network.cdn.empty() ? cluster::cdn_settings{}
+                             : cluster::cdn_settings{local_cdn::draw_url(network.https), network.cdn};
+}
+
 /// Nobody looks the name up: each player goes to an edge near it, as under an anycast address.
 std::string shared_url_for(const scenario& settings) {
   return settings.audience.one_url_share == 0 ? ""
@@ -104,8 +109,12 @@ class own_cluster {
         .site_link_mbit_s =
             settings.network.links_stated ? shared_mbit_s_at(settings, 0) / settings.network.sites : 0,
         .https = settings.network.https,
-        .shared_url = shared_url_for(settings)});
+        .shared_url = shared_url_for(settings),
+        .cdn = cdn_for(settings.network)});
     nodes_->wait_until_healthy(start_timeout_ms);
+    if (!settings.network.cdn.empty()) {
+      cdn_.emplace(dir_);
+    }
     share_network(settings.network, !options.no_distance);
     limit_links(settings.network.link_mbit_s);
   }
@@ -113,10 +122,12 @@ class own_cluster {
   local::local_cluster& nodes() { return *nodes_; }
   /// Null unless it has a shared queue.
   shared_network* network() { return has_queue_ ? network_.get() : nullptr; }
+  local_cdn* cdn() { return cdn_ ? &*cdn_ : nullptr; }
   [[nodiscard]] const std::filesystem::path& dir() const { return dir_; }
 
   void stop(bool keep_logs) {
     nodes_.reset();
+    cdn_.reset();
     if (temporary_) {
       std::filesystem::remove_all(keep_logs ? dir_ / "data" : dir_);
     }
@@ -159,6 +170,7 @@ class own_cluster {
   bool has_queue_ = false;
   std::unique_ptr<shared_network> network_;  // the nodes need it until they have stopped
   std::optional<local::local_cluster> nodes_;
+  std::optional<local_cdn> cdn_;
 };
 
 void prepare_network(const scenario& settings) {
@@ -186,6 +198,9 @@ std::vector<std::string> conditions_of_running_cluster(const network_settings& n
   }
   if (network.origin_rtt_ms > 0) {
     conditions.emplace_back("origin_rtt_ms was not applied: the cluster's origins are where they are");
+  }
+  if (!network.cdn.empty()) {
+    conditions.emplace_back("cdn was not applied: the cluster's settings say whether it has one");
   }
   if (network.shared_mbit_s > 0) {
     conditions.emplace_back("shared_mbit_s was not applied: the cluster's network is its own");
@@ -278,7 +293,8 @@ std::optional<std::vector<int>> parse_cores(const std::string& text) {
 std::size_t workers_needed(const scenario& settings, std::size_t cores, std::size_t files_per_process) {
   const std::size_t prompt_viewers = settings.ladder.rungs.empty() ? 2000 : 500;
   // For each viewer, with its standby and its commentary.
-  const std::size_t connections = (settings.network.https ? 2 : 1) + (settings.ladder.rungs.empty() ? 0 : 1);
+  const std::size_t connections = (settings.network.https ? 2 : 1) + (settings.ladder.rungs.empty() ? 0 : 1) +
+                                  (settings.network.cdn.empty() ? 0 : 1);
   // The other files are for preference changes, posted receipts and failovers.
   const std::size_t max_viewers = std::min<std::size_t>(files_per_process, 20'000) * 3 / 4 / connections;
   const std::size_t viewers = std::max<std::size_t>(peak_audience(settings), 1);
@@ -324,6 +340,7 @@ util::json run_rehearsal(run_options options) {
   plan.cluster = cluster.nodes().file();
   plan.own_cluster = &cluster.nodes();
   plan.network = cluster.network();
+  plan.cdn = cluster.cdn();
   util::json report = run_coordinator(std::move(plan), options, cluster.dir());
   cluster.stop(!report["findings"].empty());
   return report;

@@ -25,6 +25,7 @@ void keys::drop_old_value(std::string_view secret) {
   drop_if("publisher_token", publisher_token.digests);
   drop_if("operator_token", operator_token.digests);
   drop_if("monitor_token", monitor_token.digests);
+  drop_if("cdn_token", cdn_token.digests);
   drop_if("member_secret", member_secrets);
   drop_if("session_key", session_keys);
   drop_if("wrapping_key", wrapping_keys);

@@ -16,7 +16,7 @@ constexpr std::size_t cluster_id_bytes = 16;
 constexpr std::size_t min_token_bytes = 16;
 /// RFC 7518, section 3.2. Any member can test guesses at a shorter one against their own token, offline.
 constexpr std::size_t min_hs256_secret_bytes = 32;
-constexpr std::array token_names{"publisher_token", "operator_token", "monitor_token"};
+constexpr std::array token_names{"publisher_token", "operator_token", "monitor_token", "cdn_token"};
 
 std::string key_from(const std::string& hex) {
   return util::from_hex(hex).value_or("");
@@ -67,12 +67,17 @@ secrets_file secrets_file::read(const std::filesystem::path& folder) {
         fmt::format("{} is not JSON with \"version\": {}; copy it again", path, format_version));
   }
   secrets_file file(folder, std::move(stored));
-  // Keys that were made without a monitor token or a wrapping key still give every host the same one.
+  // Keys that were made without one of these secrets still give every host the same one.
   if (file.is_operators_copy() && !file.stored_.contains("monitor_token")) {
     file.stored_["monitor_token"] = util::to_hex(util::hmac_sha256(file.text("operator_token"), "monitor"));
   }
   if (file.is_operators_copy() && !file.stored_.contains("wrapping_key")) {
     file.stored_["wrapping_key"] = util::to_hex(util::hmac_sha256(file.text("mesh_key"), "wrapping"));
+  }
+  for (const char* name : {"cdn_token", "cdn_secret"}) {
+    if (file.is_operators_copy() && !file.stored_.contains(name)) {
+      file.stored_[name] = util::to_hex(util::hmac_sha256(file.text("mesh_key"), name));
+    }
   }
   file.check();
   return file;
@@ -120,7 +125,8 @@ accepted_tokens secrets_file::tokens(const std::string& name) const {
   if (is_operators_copy()) {
     return {converted(values(name), util::sha256), rotation_of(name).contains("previous")};
   }
-  return {converted(at_or_null(stored_, "token_digests", name), key_from),
+  const json digests = at_or_null(stored_, "token_digests", name);
+  return {converted(digests.is_null() ? json::array() : digests, key_from),
           at_or_null(stored_, "switched", name) == true};
 }
 
@@ -157,6 +163,8 @@ keys secrets_file::for_node(std::optional<node_id> node) const {
           .publisher_token = tokens("publisher_token"),
           .operator_token = tokens("operator_token"),
           .monitor_token = tokens("monitor_token"),
+          .cdn_token = tokens("cdn_token"),
+          .cdn_secret = text("cdn_secret"),
           .member_secrets = held("member_secret"),
           .session_keys = converted(held("session_key"), key_from),
           .wrapping_keys = converted(held("wrapping_key"), key_from),
@@ -177,6 +185,7 @@ secrets_file secrets_file::for_host(const std::filesystem::path& folder, std::sp
   }
   for (const auto& [name, needed] : {std::pair("member_secret", !nodes.empty()),
                                      {"session_key", has_edge},
+                                     {"cdn_secret", has_edge},
                                      {"wrapping_key", !nodes.empty()}}) {
     if (needed) {
       copy[name] = text(name);

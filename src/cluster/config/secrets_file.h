@@ -18,9 +18,9 @@
 
 namespace touchline::cluster {
 
-constexpr std::array<std::string_view, 7> secret_names{"publisher_token", "operator_token", "monitor_token",
+constexpr std::array<std::string_view, 9> secret_names{"publisher_token", "operator_token", "monitor_token",
                                                        "member_secret",   "session_key",    "mesh_key",
-                                                       "wrapping_key"};
+                                                       "wrapping_key",    "cdn_token",      "cdn_secret"};
 
 /// What clients present. In a host's copy the three tokens are empty.
 struct client_secrets {
@@ -62,14 +62,14 @@ class secrets_file {
   void set_secret(const std::string& name, const std::string& value);
   /// Empty if this copy does not have it.
   [[nodiscard]] std::string text(const std::string& name) const;
+  /// The value in use, and then the other one of a rotation.
+  [[nodiscard]] std::vector<std::string> values(const std::string& name) const;
 
  private:
   secrets_file(const std::filesystem::path& folder, util::json stored)
       : path_(path_in(folder)), stored_(std::move(stored)) {}
 
   void check() const;
-  /// The value in use, and then the other one of a rotation.
-  [[nodiscard]] std::vector<std::string> values(const std::string& name) const;
   [[nodiscard]] accepted_tokens tokens(const std::string& name) const;
   [[nodiscard]] std::vector<rpc::link_keys> link_keys_of(node_id node) const;
 

@@ -104,6 +104,7 @@ node_settings settings_for(const settings_file& file, const std::string& node_na
   settings.roster = roster_of(file);
   settings.listen = host_and_port(listen, node.port);
   settings.peer_listen = host_and_port(listen, node.peer_port);
+  settings.cdn = file.cdn;
   settings.agent_listen = node.agent_port == 0 ? "" : host_and_port(listen, node.agent_port);
   for (const site_section& site : file.sites) {
     settings.shared_urls.push_back(file.shared_url_of(site));

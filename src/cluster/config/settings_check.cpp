@@ -45,6 +45,7 @@ class checker {
     }
     check_link(file_.link_mbit_s, 0);
     check_sign_in();
+    check_cdn();
     check_geo();
     check_whole();
     check_regions();
@@ -173,6 +174,17 @@ class checker {
             max_origin_rtt_ms);
     const std::string problem = region_problem(roster_of(file_));
     require(problem.empty(), 0, "{}", problem);
+  }
+
+  void check_cdn() const {
+    const cdn_settings& cdn = file_.cdn;
+    require(cdn.url.empty() || is_origin_url(cdn.url), 0,
+            "url '{}' under [cdn] must be like https://cdn.example.com, with no path or final slash",
+            cdn.url);
+    require(cdn.carries == "overflow" || cdn.carries == "video", 0,
+            R"(carries under [cdn] is "overflow" or "video")");
+    require(cdn.signing == "md5" || cdn.signing == "hmac-sha256", 0,
+            R"(signing under [cdn] is "md5" or "hmac-sha256")");
   }
 
   void check_whole() const {

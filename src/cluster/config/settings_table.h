@@ -91,6 +91,15 @@ constexpr auto geo_table = std::to_array<setting<geo_settings>>({
      "The header in which those proxies give a viewer's country. They must remove the viewer's own."},
 });
 
+constexpr auto cdn_table = std::to_array<setting<cdn_settings>>({
+    {"url", &cdn_settings::url, "URL", "A cache in front of the shared route. If empty, that route is off."},
+    {"carries", &cdn_settings::carries, "",
+     "'overflow': the video of those who do not fit. 'video': also that of every app that draws its own "
+     "overlay."},
+    {"signing", &cdn_settings::signing, "",
+     "How viewers' URLs are signed: 'md5' for nginx's secure_link, or 'hmac-sha256' for bunny.net."},
+});
+
 constexpr auto etcd_settings = std::to_array<setting<etcd_section>>({
     {"endpoints", &etcd_section::endpoints, "URLs",
      "An existing etcd to use, in place of nodes with the role etcd."},

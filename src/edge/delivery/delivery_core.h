@@ -2,6 +2,7 @@
 // segment handler. It has no sockets, threads or clock of its own, so the simulator runs it whole.
 #pragma once
 
+#include "edge/cdn/cdn_overflow.h"
 #include "edge/delivery/segment_handler.h"
 #include "edge/delivery/standby_handler.h"
 #include "render/painter_check.h"
@@ -28,6 +29,8 @@ struct delivery_context {
   std::function<bool()> takes_viewers = [] { return true; };
   const render::painter_check* painter = nullptr;
   std::vector<std::string> shared_urls;
+  cluster::cdn_settings cdn;
+  std::function<std::string()> cdn_secret;
 };
 
 class delivery_core final : placement::viewer_host {
@@ -89,6 +92,7 @@ class delivery_core final : placement::viewer_host {
   screen_limit screens_;
   rendition_cap renditions_;
   load_controller load_;
+  cdn_overflow cdn_;
   delivery_stats stats_;
   util::condition_waiters feed_waiters_;
   std::unique_ptr<placement::placement_service> placement_;

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 
+#include "edge/cdn/cdn_overflow.h"
 #include "edge/delivery/availability.h"
 #include "edge/routes/join_handler.h"
 
@@ -59,7 +60,13 @@ void segment_handler::get(const session_request& request, std::uint64_t number) 
     return;
   }
   acknowledge(request, viewer);
-  if (query->stream && comes_in_parts(request.match, number)) {
+  // Parts are not cached.
+  query->cdn = viewer->parts || query->part != 0 ? cdn_use::cannot : edge_.cdn.use_by(edge_, request);
+  if (!model::is_separate_audio(request.match.newest_seal(), request.track)) {
+    edge_.cdn.choose(*viewer, query->cdn, request.match);
+  }
+  query->by_cdn = query->cdn != cdn_use::cannot && viewer->cdn.source == video_source::cdn;
+  if (query->stream && !query->by_cdn && comes_in_parts(request.match, number)) {
     query->part = 1;
   } else {
     query->stream = false;
@@ -112,7 +119,9 @@ void segment_handler::hold(const session_request& request, viewer_slot& viewer, 
       .country = request.country,
       .stream = query.stream
                     ? std::make_shared<segment_stream>(edge_.clock, as_owner, arrived_ms + query.wait_ms)
-                    : nullptr};
+                    : nullptr,
+      .cdn = query.cdn,
+      .by_cdn = query.by_cdn};
   if (std::exchange(viewer.redirect_due, false) && !edge_.sessions.leased(viewer.lease, now_ms) &&
       redirect_for_lease(held)) {
     return;
@@ -203,8 +212,9 @@ void segment_handler::await_object(id which) {
   request.now = step::await_object;
   const auto own = request.variant_for(edge_.sessions.last_known(viewer.lease).choice);
   // Plain would save nothing in a part that only repeats its bands, and would cost the segment its receipt.
-  const bool wants_plain =
-      request.slate || (load_.plain_only() && !request.is_audio() && !request.repeats_bands_of(own));
+  const bool wants_plain = request.slate ||
+                           (request.by_cdn && !edge_.cdn.keeps_overlay(request.cdn, *request.match)) ||
+                           (load_.plain_only() && !request.is_audio() && !request.repeats_bands_of(own));
   const auto variant = wants_plain ? std::nullopt : own;
   request.variant = variant.value_or(combination{});
   if (wants_plain || (!variant && request.segment_exists())) {

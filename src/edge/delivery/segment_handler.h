@@ -28,6 +28,7 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   void redirect_now(viewer_slot& viewer);
 
   [[nodiscard]] const render::render_cache& cache() const { return cache_; }
+  render::render_cache& cache() { return cache_; }
 
  private:
   static constexpr std::uint16_t max_requests_a_session = 32;
@@ -57,6 +58,7 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   void preload(std::span<const id> next) override;
   std::optional<delivery_queue::lane> lane_of(id which) override;
   [[nodiscard]] millis base_ms(id which) override;
+  bool sheds(const segment_request& request);
   bool write(const delivery_queue::item& next) override;
   void send(id which, const render::delivery& ready);
 

@@ -1,4 +1,5 @@
 #include "cluster/revocations.h"
+#include "edge/cdn/cdn_overflow.h"
 #include "edge/delivery/segment_handler.h"
 #include "edge/routes/join_handler.h"
 #include "util/prefetch.h"
@@ -53,12 +54,28 @@ millis segment_handler::base_ms(id which) {
   return now_ms - held_.find(which)->age_ms(now_ms);
 }
 
+/// The first in a queue that is too long are sent to the CDN, since they have the most time left to get
+/// there.
+bool segment_handler::sheds(const segment_request& request) {
+  if (request.cdn == cdn_use::cannot || request.by_cdn || !request.early || request.part != 0 ||
+      request.is_audio()) {
+    return false;
+  }
+  return edge_.cdn.shed(*request.viewer, request.cdn,
+                        request.age_ms(edge_.clock.now_ms()) + load_.queue_ms() +
+                            load_.time_to_carry_ms(std::min<std::size_t>(held_.size() - early_.count(),
+                                                                         edge_.viewers.watching_here())));
+}
+
 bool segment_handler::write(const delivery_queue::item& next) {
-  const segment_request& request = *held_.find(next.request);
+  segment_request& request = *held_.find(next.request);
   if (!next.ready) {
     on_wait_over(next.request);
   } else if (request.now == step::await_lease || request.variant != next.requested) {
     return false;
+  } else if (sheds(request)) {
+    request.by_cdn = true;
+    send(next.request, {.body = next.ready->body, .slate = next.ready->slate});
   } else if (next.ready->variant && request.part == 0 && !request.is_audio() && load_.plain_only()) {
     cache_.get_plain(request.key(), next.request);  // the overlay is made, but its receipt would cost more
   } else {

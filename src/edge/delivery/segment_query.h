@@ -17,6 +17,9 @@ struct segment_query {
   std::uint16_t part = 0;  // counted from 1; 0 is the whole segment
   bool stream = false;     // it would take the parts as they are made
   std::uint8_t hops = 0;
+  /// These two are as in segment_request, once the viewer has a slot.
+  cdn_use cdn = cdn_use::cannot;
+  bool by_cdn = false;
 };
 
 // These two answer 400, and return nothing, if the text is malformed.

@@ -39,6 +39,8 @@ struct segment_request {
   std::uint8_t hops = 0;  // times that machines have redirected it, for want of a lease or of room
   country_code country;
   std::shared_ptr<segment_stream> stream;  // null unless its part is one of a streamed response
+  cdn_use cdn = cdn_use::cannot;
+  bool by_cdn = false;  // the answer says where its video is, in place of holding it
 
   [[nodiscard]] bool segment_exists() const { return match->has_come(number, part); }
   [[nodiscard]] std::shared_ptr<const feed::held_seal> seal() const {

@@ -1,10 +1,12 @@
 #include "edge/delivery/segment_sender.h"
 
+#include "edge/cdn/cdn_overflow.h"
 #include "edge/delivery/availability.h"
 #include "edge/delivery/last_part.h"
 #include "edge/delivery/request_pause.h"
 #include "edge/delivery/response_expiry.h"
 #include "manifest/segment_list.h"
+#include "media/boxes.h"
 #include "overlay/input/catalogue.h"
 
 namespace touchline::edge {
@@ -127,6 +129,7 @@ bool segment_sender::send(const segment_request& request, const render::delivery
     response.chain = ready.body;
     response.traffic = http::traffic_class::sound;
     response.viewer = viewer.lease + 1;  // 0 is nobody in particular
+    point_to_cdn(response, request, ready, *seal);
     respond(request, *seal, response, now_ms);
     return true;
   }
@@ -184,11 +187,40 @@ void segment_sender::send_video(const segment_request& request, const render::de
   if (response.read_next_promptly && viewer.place.movable && backlog_of(*request.match, now_ms) > 0) {
     response.read_next_promptly = false;
   }
+  const bool pointed = point_to_cdn(response, request, ready, seal);
   respond(request, seal, response, now_ms);
-  if (completes) {
+  if (pointed) {
+    edge_.cdn.note_pointed();
+    stats_.sent(!ready.variant, request.early ? std::optional(wait_ms) : std::nullopt);
+  } else if (completes) {
     count_segment(request, seal, !ready.variant, now_ms);
   }
   viewer.told_to_retry = false;
+}
+
+bool segment_sender::point_to_cdn(http::response& response, const segment_request& request,
+                                  const render::delivery& ready, const feed::held_seal& seal) {
+  if (!request.by_cdn || ready.slate || !edge_.cdn.can_point_to(seal.sealed)) {
+    return false;
+  }
+  const std::string& url = edge_.cdn.url_of(seal.sealed, request.track);
+  if (request.cdn == cdn_use::by_url) {
+    response = {.status = 307};
+    responses_.add_header(response, "Location", url);
+    return true;
+  }
+  responses_.add_header(response, "Touchline-Video", url);
+  response.chain = {};
+  response.traffic = http::traffic_class::other;
+  response.on_delivered = nullptr;
+  if (ready.variant && !request.is_audio()) {
+    const std::string_view composite = *ready.body.front();
+    std::string_view video = composite;
+    media::take_box(video);
+    part_box_.assign(response.body).append(composite.substr(0, composite.size() - video.size()));
+    response.body = part_box_;
+  }
+  return true;
 }
 
 void segment_sender::describe_video(http::response& response, const segment_request& request,

@@ -34,6 +34,9 @@ class segment_sender {
   void add_load(http::response& response, const feed::match& match, segment_number wanted);
   void send_video(const segment_request& request, const render::delivery& ready, const feed::held_seal& seal,
                   const std::optional<sessions::preferences>& chosen, millis now_ms);
+  /// If the request's media is to come from the CDN, takes it out of the response, and says where it is.
+  bool point_to_cdn(http::response& response, const segment_request& request, const render::delivery& ready,
+                    const feed::held_seal& seal);
   /// What the head of any video says, and when its bytes expire.
   void describe_video(http::response& response, const segment_request& request, const render::delivery& ready,
                       const feed::held_seal& seal, const std::optional<sessions::preferences>& chosen,

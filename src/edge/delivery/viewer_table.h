@@ -11,6 +11,7 @@
 #include <optional>
 #include <vector>
 
+#include "edge/cdn/cdn_state.h"
 #include "edge/delivery/parts_sent.h"
 #include "edge/delivery/session_quota.h"
 #include "edge/delivery/viewer_draws.h"
@@ -47,6 +48,7 @@ struct viewer_slot {
   std::unique_ptr<parts_sent> parts;  // null until it asks for one
   std::uint64_t newest_request = 0;
   viewer_visit visit;
+  cdn_state cdn;
   viewer_draws draws;
 };
 

@@ -59,6 +59,12 @@ class load_controller {
   [[nodiscard]] edge::room room() const;
   /// The link carries the video of all who have a place here, reservations included.
   [[nodiscard]] bool video_fits() const { return viewers_.count_here() <= network_.limit(); }
+  /// The same with half of the room for lost sites. All of it would fill the link so far that others'
+  /// renditions were lowered.
+  [[nodiscard]] bool video_fits_in_reserve() const {
+    return 2 * std::uint64_t{viewers_.count_here()} <=
+           std::uint64_t{network_.limit()} + network_.limit_with_reserve();
+  }
   /// As link_budget::estimated_room().
   [[nodiscard]] std::int64_t link_room() const { return network_.estimated_room(); }
   /// For a whole period it has had more viewers than it can keep within the promise.

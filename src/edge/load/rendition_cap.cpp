@@ -55,6 +55,11 @@ track_id stand_in(const model::seal& sealed, track_id wanted, std::size_t withdr
 
 }  // namespace
 
+track_id lowest_rendition(const feed::match& match, segment_number number, track_id wanted) {
+  const auto held = match.find_or_open(number);
+  return stand_in(held ? held->sealed : match.newest_seal(), wanted, SIZE_MAX);
+}
+
 track_id rendition_cap::track_for(const feed::match& match, segment_number number, track_id wanted) {
   if (match.newest_seal().tracks().empty()) {
     return wanted;

@@ -16,6 +16,9 @@
 
 namespace touchline::edge {
 
+/// Of those that can stand in for `wanted` in that segment, which may be the next to come.
+track_id lowest_rendition(const feed::match& match, segment_number number, track_id wanted);
+
 class rendition_cap {
  public:
   /// For viewers of `wanted`, in that segment, which may be the next to come.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "auth/sign_in.h"
+#include "edge/cdn/cdn_overflow.h"
 #include "edge/delivery/availability.h"
 #include "edge/delivery/response_builder.h"
 #include "edge/routes/match_lookup.h"
@@ -222,11 +223,12 @@ void join_handler::welcome(const pending_join& join, const feed::match& match) {
   join.reply.json(
       201,
       fmt::format(R"({{"session":"{}","next_segment":{},"urls":{},"sites":{},"playlist":{},"preferences":{},)"
-                  R"("standby_after_ms":{}}})",
+                  R"("standby_after_ms":{}{}}})",
                   session_text(join.claims.session), newest(match), util::dump(urls),
                   util::dump(edge_.urls.sites_of(route)),
                   util::dump(edge_.urls.entry(join.claims, join.machine) + "/master.m3u8"),
-                  preferences_json(match, {0, join.claims.first_choice}), join.standby_after_ms),
+                  preferences_json(match, {0, join.claims.first_choice}), join.standby_after_ms,
+                  edge_.cdn.configured() ? R"(,"cdn":true)" : ""),
       http::no_store);
 }
 

@@ -4,6 +4,7 @@
 
 #include "admin/numbers.h"
 #include "edge/balancing.h"
+#include "edge/cdn/cdn_overflow.h"
 #include "edge/delivery/availability.h"
 #include "edge/routes/join_handler.h"
 #include "edge/routes/key_routes.h"
@@ -68,6 +69,26 @@ void playlist_handler::mark_stock_player(const session_request& request) const {
       edge_.sessions.note_waiting(viewer->lease);
     }
   }
+}
+
+listed_runs playlist_handler::sources_for(const session_id& session, cdn_use use,
+                                          const feed::match& match) const {
+  if (use ==
+      cdn_use::failed) {  // such a player keeps the names that it has, and is given URLs with its segments
+    return {{0, video_source::lowest}};
+  }
+  viewer_slot* viewer = edge_.viewers.find(session);
+  if (viewer == nullptr || !viewer->uses_playlist) {
+    return {};
+  }
+  // Parts are not cached.
+  const listed_runs& runs = edge_.cdn.list(*viewer, viewer->parts ? cdn_use::cannot : use, match);
+  if (viewer->cdn.source == video_source::cdn) {  // it asks for nothing else here
+    edge_.sessions.note_fetch(viewer->lease);
+    viewer->visit.note_request(edge_.clock.now_ms());
+    edge_.viewers.stop_expecting(*viewer);
+  }
+  return runs;
 }
 
 void playlist_handler::find_choice(const session_claims& session, const feed::match& match,
@@ -166,7 +187,12 @@ void playlist_handler::live(const session_request& request) {
   const bool move_on =
       !edge_.urls.shared_url_of(request.http).empty() && should_move_on(edge_, request.session);
   hold_until(match, *wanted, part, request.reply,
-             [this, &match, listed, move_on, reply = request.reply] { send(reply, match, listed, move_on); });
+             [this, &match, listed, move_on, reply = request.reply, session = request.session.session,
+              use = edge_.cdn.use_by(edge_, request)] {
+               form now = listed;
+               now.sources = sources_for(session, use, match);
+               send(reply, match, now, move_on);
+             });
 }
 
 void playlist_handler::hold_until(const feed::match& match, std::uint64_t segment,
@@ -193,6 +219,12 @@ void playlist_handler::hold_until(const feed::match& match, std::uint64_t segmen
 }
 
 void playlist_handler::init(const session_request& request) {
+  if (const model::seal& newest = request.match.newest_seal();
+      edge_.cdn.use_by(edge_, request) == cdn_use::by_header && request.http.query == "cdn=1" &&
+      edge_.cdn.can_point_to(newest)) {
+    edge_.cdn.redirect(request.reply, newest, request.track, true);
+    return;
+  }
   std::optional<model::content_key> key;
   if (!find_key_of_init(edge_, request, key)) {
     return;
@@ -234,6 +266,29 @@ void playlist_handler::match_changed(const feed::match& match) {
   playlists_.erase(match.info.id());
 }
 
+manifest::segment_list playlist_handler::list(const feed::match& match, const form& wanted, std::size_t most,
+                                              std::size_t least) const {
+  const auto source_of = [&wanted](segment_number number) {
+    const auto after = std::ranges::upper_bound(wanted.sources, number, {}, &listed_run::first);
+    return after == wanted.sources.begin() ? video_source::edge : std::prev(after)->source;
+  };
+  const auto stand_in = [&](segment_number number) {
+    const video_source source = source_of(number);
+    if (wanted.keeps_init || source == video_source::cdn) {
+      return wanted.track;
+    }
+    return source == video_source::lowest ? lowest_rendition(match, number, wanted.track)
+                                          : edge_.renditions.track_for(match, number, wanted.track);
+  };
+  manifest::segment_list listed = manifest::list_segments(match, {wanted.track, stand_in, most, least});
+  for (manifest::listed_segment& each : listed.segments) {
+    if (!each.open && !each.gap && source_of(each.number) == video_source::cdn) {
+      each.url = edge_.cdn.url_of(match.find(each.number)->sealed, each.served);
+    }
+  }
+  return listed;
+}
+
 void playlist_handler::send(const http::response_handle& reply, const feed::match& match, const form& wanted,
                             bool move_on) {
   const auto count_from = [&](std::uint64_t first) -> std::size_t {
@@ -242,13 +297,10 @@ void playlist_handler::send(const http::response_handle& reply, const feed::matc
   const std::size_t most = count_from(wanted.from);
   const std::size_t least = wanted.since ? count_from(*wanted.since) : 0;
   shared_bytes& text = playlists_[match.info.id()][{wanted.track, wanted.keeps_init, wanted.alternative,
-                                                    wanted.clear_key, most, least}];
+                                                    wanted.clear_key, most, least, wanted.sources}];
   if (!text) {
-    const auto stand_in = [&](segment_number number) {
-      return wanted.keeps_init ? wanted.track : edge_.renditions.track_for(match, number, wanted.track);
-    };
     text = share(manifest::media_playlist(
-        manifest::list_segments(match, {wanted.track, stand_in, most, least}), wanted.alternative,
+        list(match, wanted, most, least), wanted.alternative,
         wanted.clear_key ? manifest::key_tags::drm_systems : manifest::key_tags::identity));
   }
   const cluster::node_entry& self = edge_.view.node(edge_.view.self());

@@ -3,8 +3,11 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
+
 #include "edge/edge_context.h"
 #include "edge/routes/player_quirks.h"
+#include "manifest/segment_list.h"
 #include "model/types.h"
 
 namespace touchline::edge {
@@ -27,8 +30,12 @@ class playlist_handler {
     bool clear_key = false;
     std::uint64_t from = 0;              // none before this one
     std::optional<std::uint64_t> since;  // all from this one, as far as they are kept
+    listed_runs sources;                 // the edge, if there are none
   };
 
+  /// Where the player is to get each segment. That is fixed now for those that it has not been told of.
+  [[nodiscard]] listed_runs sources_for(const session_id& session, cdn_use use,
+                                        const feed::match& match) const;
   void mark_stock_player(const session_request& request) const;
   /// Runs `answer` once that segment or part has come, or the match has ended. Otherwise it answers 503.
   void hold_until(const feed::match& match, std::uint64_t segment, std::optional<std::uint64_t> part,
@@ -36,6 +43,8 @@ class playlist_handler {
   void send_master(const http::response_handle& reply, const session_claims& session,
                    const feed::match& match, player_quirks player, std::string_view shared_url,
                    combination choice);
+  [[nodiscard]] manifest::segment_list list(const feed::match& match, const form& wanted, std::size_t most,
+                                            std::size_t least) const;
   void send(const http::response_handle& reply, const feed::match& match, const form& wanted, bool move_on);
   /// Gives the viewer's present choice, or the last that is known here if its replicas do not answer.
   void find_choice(const session_claims& session, const feed::match& match,
@@ -43,10 +52,10 @@ class playlist_handler {
 
   edge_context edge_;
   /// Every viewer of a match gets the same text, by the first four members of its form, and by its greatest
-  /// and least length.
+  /// and least length and its sources.
   absl::flat_hash_map<
       match_id,
-      absl::flat_hash_map<std::tuple<track_id, bool, bool, bool, std::size_t, std::size_t>, shared_bytes>>
+      std::map<std::tuple<track_id, bool, bool, bool, std::size_t, std::size_t, listed_runs>, shared_bytes>>
       playlists_;
 };
 

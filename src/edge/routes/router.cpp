@@ -25,7 +25,8 @@ std::optional<track_id> rendition_for(const session_request& request, std::uint6
   }
   if (*named == "any") {
     const auto known = static_cast<segment_number>(std::min<std::uint64_t>(number, request.match.next()));
-    return cap.track_for(request.match, known, request.track);
+    return request.http.parameter("cdn") == "failed" ? lowest_rendition(request.match, known, request.track)
+                                                     : cap.track_for(request.match, known, request.track);
   }
   const auto track = admin::parse_number(*named);
   return track && std::cmp_less(*track, request.match.newest_seal().tracks_size())
@@ -163,7 +164,9 @@ void router::segment(session_request request, std::string_view name) {
   if (!number) {
     request.reply.problem(400, "A segment's name is its number, such as 17.m4s.");
   } else if (const auto served = rendition_for(request, *number, edge_.renditions)) {
-    edge_.renditions.requested(request.match, request.track, *served,
+    // One whom the CDN has failed reserves only what it gets.
+    edge_.renditions.requested(request.match,
+                               request.http.parameter("cdn") == "failed" ? *served : request.track, *served,
                                request.http.parameter("part").has_value());
     request.track = *served;
     throttle_.segment(request, *number);

@@ -17,6 +17,11 @@ bool is_due(const viewer_record& who, const wire::segment& published) {
   return who.kind == behaviour::live && published.published_ms() >= who.joined_ms && !published.backlog();
 }
 
+/// The fourth promise rests on the CDN for those whom it carries, until they have caught up.
+bool is_stranded(const viewer_record& who, const wire::segment& published) {
+  return published.published_ms() <= who.stranded_ms + (2 * segment_period_ms);
+}
+
 timing timed_apart(behaviour kind) {
   return uses_playlist(kind) ? timing::stock : timing::slow;
 }
@@ -122,7 +127,9 @@ bool latency_checker::check_delay(const response_record& response, const wire::s
       who.kind == behaviour::slow ? wanted_ms : std::min(wanted_ms, expected_request_ms(who, published));
   results_.time(timing::promised, response.received_ms - from_ms, response.number);
   const bool in_time = facts_.judged_ms(from_ms, response.received_ms) <= promised_video_ms;
-  if (!in_time) {
+  if (!in_time && is_stranded(who, published)) {
+    results_.add(count::stranded);
+  } else if (!in_time) {
     results_.add(count::late, facts_.second(response.received_ms));
     results_.find(topic::delay, [&] {
       return fmt::format("{}: it took {} ms; the viewer had been at {}, and its last request took {} ms{}",
@@ -237,6 +244,10 @@ void latency_checker::time_departure(const response_record& departure) {
       results_.time(timing::displaced, never, who.next);
     }
     results_.time(timing::promised, departure.received_ms - from_ms, who.next);
+    if (is_stranded(who, published)) {
+      results_.add(count::stranded);
+      continue;
+    }
     results_.add(count::late, facts_.second(departure.received_ms));
     results_.find(topic::delay, [&] {
       return fmt::format("segment {} had not come after {} ms, session {}, last at {}{}", who.next,

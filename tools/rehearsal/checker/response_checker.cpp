@@ -59,6 +59,7 @@ void response_checker::take(viewer_record& who, const player::delivery& got) {
                                                                     .misses = std::move(who.misses),
                                                                     .rendition = who.rendition});
   response.chosen_by_edge = static_cast<track_id>(got.track.value_or(who.rendition));
+  response.from_cdn = got.from_cdn;
   if (got.arrived_ms) {
     latency_.note_arrival(got.number, response.node, *got.arrived_ms);
   }
@@ -79,6 +80,9 @@ void response_checker::take(viewer_record& who, const player::delivery& got) {
 std::optional<violation> response_checker::read_box(const std::optional<player::viewer_box>& box,
                                                     const response_record& response,
                                                     std::optional<preference_state>& shown) const {
+  if (!box && response.from_cdn && uses_playlist(response.who->kind)) {
+    return std::nullopt;  // it asked no edge
+  }
   if (peer_) {
     shown = response.who->preferences.confirmed.back();
     return std::nullopt;
@@ -176,8 +180,9 @@ void response_checker::check_response(const response_record& response) {
       report_overlay(response);
     }
   }
-  if (got == outcome::plain) {
-    results_.add(count::plain, second);
+  results_.add(count::from_cdn, second, response.from_cdn ? 1 : 0);
+  results_.add(count::plain, second, got == outcome::plain ? 1 : 0);
+  if (got == outcome::plain && !response.from_cdn) {
     results_.add(count::without_preferences, 0, response.preferences ? 0 : 1);
     report_violation(response, {topic::plain, response.preferences ? "it was plain"
                                                                    : "it was plain, and had no preferences"});

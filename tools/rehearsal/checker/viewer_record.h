@@ -52,6 +52,7 @@ struct viewer_record {
   preference_history preferences;
   track_id rendition = 0;    // that it asks for
   std::vector<miss> misses;  // the last few since the last segment
+  millis stranded_ms = 0;    // when a CDN that the scenario had stopped last failed it
 
   // As of the last answer that was checked.
   segment_number next = 0;
@@ -84,6 +85,7 @@ struct response_record {
   track_id rendition = 0;  // that was asked for
   track_id chosen_by_edge = 0;
   bool has_receipt = false;
+  bool from_cdn = false;
   bool departure = false;  // not an answer: the viewer left at `received_ms`
 };
 

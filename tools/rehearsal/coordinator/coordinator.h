@@ -10,6 +10,7 @@
 #include "http/http_client.h"
 #include "local/local_cluster.h"
 #include "rehearsal/coordinator/ladder_video.h"
+#include "rehearsal/coordinator/local_cdn.h"
 #include "rehearsal/coordinator/shared_network.h"
 #include "rehearsal/scenario/scenario.h"
 #include "util/json.h"
@@ -23,6 +24,7 @@ struct coordinator_options {
   ctl::cluster_file cluster;
   local::local_cluster* own_cluster = nullptr;
   shared_network* network = nullptr;
+  local_cdn* cdn = nullptr;
   std::string listen = "127.0.0.1:0";
   std::size_t workers = 1;
   bool many_hosts = false;  // so clocks must be measured

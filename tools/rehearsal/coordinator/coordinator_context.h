@@ -17,6 +17,8 @@ namespace touchline::rehearsal {
 
 class shared_network;
 
+class local_cdn;
+
 struct coordinator_context {
   io::loop& loop;
   const scenario& settings;
@@ -32,6 +34,7 @@ struct coordinator_context {
   std::function<void(const std::string& line)> print;
   /// What was not as the scenario says, or could not be measured.
   std::vector<std::string> conditions;
+  local_cdn* cdn = nullptr;  // unless the rehearsal runs none
 
   /// A request with the operator's token.
   void operate(std::string_view verb, node_index node, const std::string& target,

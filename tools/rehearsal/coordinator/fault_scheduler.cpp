@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "rehearsal/coordinator/local_cdn.h"
 #include "rehearsal/coordinator/shared_network.h"
 #include "util/json.h"
 
@@ -58,7 +59,7 @@ void fault_scheduler::at(double at_s, std::function<void()> task) {
 }
 
 bool fault_scheduler::from_outside(const happening& what) const {
-  return !faults_ && needs_the_host(what.what);
+  return !faults_ && needs_the_host(what.what) && what.target != target_kind::cdn;
 }
 
 bool fault_scheduler::running(node_index node) const {
@@ -176,6 +177,10 @@ void fault_scheduler::broadcast_fault(std::uint32_t index) {
 
 void fault_scheduler::start(std::uint32_t index) {
   const happening& each = context_.settings.happenings[index];
+  if (each.target == target_kind::cdn) {
+    fail_cdn(index);
+    return;
+  }
   if (each.target == target_kind::leader_origin && faults_) {
     faults_->find_leader([this, index](std::optional<std::size_t> leader) {
       choose_target(index, leader);
@@ -187,6 +192,18 @@ void fault_scheduler::start(std::uint32_t index) {
     choose_target(index);
   }
   apply(index);
+}
+
+void fault_scheduler::fail_cdn(std::uint32_t index) {
+  const happening& each = context_.settings.happenings[index];
+  if (context_.cdn == nullptr) {
+    note_problem(index)("it was skipped, since the cluster's CDN is its own");
+    return;
+  }
+  progress_[index].hit = {.label = "the CDN"};
+  progress_[index].begun = true;
+  context_.print(fmt::format("{:6.1f} s  ** {} {}", each.at_s, name_of(each.what), label_of(index)));
+  context_.cdn->fail(each.what);
 }
 
 void fault_scheduler::apply(std::uint32_t index) {
@@ -244,6 +261,8 @@ void fault_scheduler::undo(std::uint32_t index) {
     broadcast_action(index, true);
   } else if (each.what == action::drain) {
     undrain(index);
+  } else if (each.target == target_kind::cdn) {
+    context_.cdn->recover();
   } else if (faults_) {
     faults_->undo(state.applied, note_problem(index));
   }

@@ -52,6 +52,7 @@ class fault_scheduler {
   void remember_disks(std::uint32_t index);
   void announce(std::uint32_t index);
   void start(std::uint32_t index);
+  void fail_cdn(std::uint32_t index);
   void apply(std::uint32_t index);
   void undo(std::uint32_t index);
   void broadcast_fault(std::uint32_t index);

@@ -56,7 +56,8 @@ match_run::match_run(io::loop& owner, const coordinator_options& options, const 
               options.own_cluster,
               options.network,
               options.print,
-              options.conditions},
+              options.conditions,
+              options.cdn},
       totals(context, options.many_hosts ? many_hosts_slack_ms : 0) {
   server.add(workers);
 }

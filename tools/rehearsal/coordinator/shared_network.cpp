@@ -3,6 +3,7 @@
 #include <arpa/inet.h>
 
 #include "local/private_network.h"
+#include "rehearsal/coordinator/local_cdn.h"
 #include "rehearsal/scenario/viewer_address.h"
 
 namespace touchline::rehearsal {
@@ -65,7 +66,7 @@ local::delay_line_options shared_network::line_options() const {
 /// another's.
 local::packet_path shared_network::path(local::ipv4_address from, local::ipv4_address to) const {
   if (const std::optional<site_id> nearest = nearest_site_of(to)) {
-    return {.delay = one_way(*nearest, from), .queued = true};
+    return {.delay = one_way(*nearest, from), .queued = !local_cdn::has_address(from)};
   }
   if (const std::optional<site_id> nearest = nearest_site_of(from)) {
     return {.delay = one_way(*nearest, to)};

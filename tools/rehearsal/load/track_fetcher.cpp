@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "player/timeouts.h"
+
 namespace touchline::rehearsal {
 namespace {
 
@@ -27,6 +29,7 @@ void track_fetcher::stop() {
   timer_.stop();
   connection_.reset();
   hedge_.reset();
+  cdn_.reset();
   for (const request& each : std::exchange(waiting_, {})) {
     each.done(0, {}, session_.origin());
   }
@@ -73,11 +76,27 @@ void track_fetcher::on_response(const http::client_response& response) {
     finish(response);
     return;
   }
+  if (const std::string_view to = response.header("Location"); player::is_at_cdn(to)) {
+    follow_to_cdn(http::split_url(to));
+    return;
+  }
   const std::string location = http::split_url(response.header("Location")).origin;
   const auto round = static_cast<unsigned>(std::max<std::size_t>(session_.urls().count(), 2));
   ++failures_;
   timer_.once(failures_ % round == 0 ? group_.backoff_ms(failures_ / round) : 0,
               [this, origin = location.empty() ? after(connection_->origin()) : location] { send(origin); });
+}
+
+void track_fetcher::follow_to_cdn(const http::url_parts& url) {
+  timer_.stop();
+  open(cdn_, url.origin);
+  cdn_->send({.target = url.target, .timeout_ms = player::plain_deadline_ms},
+             [this](const http::client_response& response) {
+               if (response.status != 200) {
+                 observer_.cdn_failed(response.status);
+               }
+               finish(response.status == 200 ? response : http::client_response{});
+             });
 }
 
 void track_fetcher::finish(const http::client_response& response) {

@@ -244,7 +244,8 @@ void virtual_viewer::delivered(const player::delivery& response) {
   const bool has_receipt = got.box && !got.box->receipt.empty();
   context_.checker.take(record_, got);
   for (const player::segment_parts& each : got.pieces()) {
-    context_.results.add(count::answer_bytes, context_.facts.second(got.received_ms), wire_bytes(each));
+    context_.results.add(count::answer_bytes, context_.facts.second(got.received_ms),
+                         got.from_cdn ? 0 : wire_bytes(each));
   }
   if (!context_.settings.ladder.rungs.empty()) {
     follow_ladder(got.number);
@@ -316,7 +317,9 @@ void virtual_viewer::fetch_commentary(segment_number number) {
                   answer.digest =
                       digest_of_sound(context_.settings.match.encrypted ? context_.key.decrypt(body) : body);
                   answer.received_ms = context_.time.now_ms();
-                  context_.checker.tracks().take_commentary(answer);
+                  if (record_.stranded_ms < answer.wanted_ms) {
+                    context_.checker.tracks().take_commentary(answer);
+                  }
                 });
 }
 
@@ -326,6 +329,17 @@ void virtual_viewer::note_miss(std::string_view origin, int status) {
     record_.misses.erase(record_.misses.begin());
   }
   record_.misses.push_back({context_.names.node_at(origin), status, context_.time.now_ms()});
+}
+
+void virtual_viewer::cdn_failed(int status) {
+  const millis now_ms = context_.time.now_ms();
+  context_.results.add(count::cdn_failures);
+  if (cdn_is_down_at(context_.settings, static_cast<double>(now_ms - context_.facts.start_ms()) / 1000)) {
+    record_.stranded_ms = now_ms;
+  } else {
+    report_finding(topic::error, {},
+                   fmt::format("the CDN gave {}", status == 0 ? "no answer" : std::to_string(status)));
+  }
 }
 
 void virtual_viewer::hedged(std::string_view origin) {

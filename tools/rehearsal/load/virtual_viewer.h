@@ -93,6 +93,7 @@ class virtual_viewer final : private player::viewer_observer {
   void connecting() override {
     context_.results.add(count::connections, context_.facts.second(context_.time.now_ms()));
   }
+  void cdn_failed(int status) override;
   void hedged(std::string_view origin) override;
   void told_to_stay(std::string_view origin) override { note_miss(origin, miss::told_to_stay); }
   void false_alarm() override {

@@ -76,6 +76,9 @@ enum class count : std::uint8_t {
   wanted,                // by segment
   good,                  // by segment
   shortfalls,            // by shortfall
+  from_cdn,              // by second: answers whose video came from the CDN
+  cdn_failures,          // requests that it did not answer with a segment
+  stranded,  // segments that were late, or never came, for a viewer whom a failed CDN was carrying
   kinds,
 };
 

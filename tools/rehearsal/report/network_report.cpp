@@ -70,7 +70,8 @@ json shared_queue_figures(const scenario& settings, const std::vector<second_sam
   }
   const tightest_time tightest = find_tightest(settings, samples, results);
   const std::uint64_t answer_bytes =
-      results.total(count::answer_bytes) / std::max<std::uint64_t>(results.total(count::answers), 1);
+      results.total(count::answer_bytes) /
+      std::max<std::uint64_t>(results.total(count::answers) - results.total(count::from_cdn), 1);
   const double period_bytes = tightest.mbit_s * bytes_per_mbit * segment_period_ms / 1000;
   return {{"packets", packets},
           {"dropped", dropped},

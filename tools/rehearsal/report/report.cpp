@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "rehearsal/checker/good_share.h"
+#include "rehearsal/coordinator/local_cdn.h"
 #include "rehearsal/report/network_report.h"
 #include "rehearsal/report/report_text.h"
 
@@ -111,6 +112,7 @@ json by_second(const report_inputs& from) {
       {"joins", counted(count::joins)},
       {"joins_refused", counted(count::joins_refused)},
       {"moves", counted(count::moves)},
+      {"from_cdn", counted(count::from_cdn)},
       {"failed_requests", counted(count::failures)},
       {"hedges", counted(count::hedges)},
       {"false_alarms", counted(count::false_alarms)},
@@ -283,6 +285,17 @@ json impressions(const report_inputs& from) {
           {"sessions_checked", sessions_checked}};
 }
 
+json cdn_figures(const report_inputs& from) {
+  const counters& results = from.context.results;
+  json figures = from.context.cdn != nullptr ? from.context.cdn->pulls() : json::object();
+  if (from.context.cdn != nullptr || results.total(count::from_cdn) > 0) {
+    figures.update({{"answers", results.total(count::from_cdn)},
+                    {"failures", results.total(count::cdn_failures)},
+                    {"stranded", results.total(count::stranded)}});
+  }
+  return figures;
+}
+
 }  // namespace
 
 std::optional<millis> worst_window_p99_ms(const counters& results, segment_number segments) {
@@ -350,6 +363,7 @@ json make_report(const report_inputs& from) {
       {"shared_queue", from.context.network == nullptr
                            ? json::object()
                            : shared_queue_figures(from.context.settings, samples, results)},
+      {"cdn", cdn_figures(from)},
       {"video_wait_ms", timed(timing::video)},
       {"stock_wait_ms", timed(timing::stock)},
       {"slow_wait_ms", timed(timing::slow)},

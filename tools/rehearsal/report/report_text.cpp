@@ -76,6 +76,7 @@ util::json scenario_json(const scenario& settings) {
             {"shared_by_nodes", network.shared_by_nodes},
             {"other_downloads", network.other_downloads},
             {"links_stated", network.links_stated},
+            {"cdn", network.cdn},
             {"https", network.https}}},
           {"match",
            {{"segment_bytes", {match.min_segment_bytes, match.max_segment_bytes}},

@@ -86,6 +86,14 @@ scenario resized(scenario settings, const resizing& to) {
   return settings;
 }
 
+bool cdn_is_down_at(const scenario& settings, double at_s) {
+  constexpr double restart_s = 2;
+  return std::ranges::any_of(settings.happenings, [&](const happening& each) {
+    return each.target == target_kind::cdn && at_s >= each.at_s &&
+           (!each.for_s || at_s < each.at_s + *each.for_s + restart_s);
+  });
+}
+
 double shared_mbit_s_at(const scenario& settings, double at_s) {
   happening latest{.mbit_s = settings.network.shared_mbit_s};
   for (const happening& each : settings.happenings) {

@@ -28,6 +28,7 @@ struct network_settings {
   std::uint32_t other_downloads = 0;
   bool links_stated = false;  // the edges are told the rates that the links have at the start
   bool https = false;
+  std::string cdn;  // what a CDN carries, as under [cdn] in the settings; empty for none
 };
 
 /// Real video, in place of stand-in bytes.
@@ -99,6 +100,7 @@ enum class target_kind : std::uint8_t {
   random_origin,
   leader_origin,
   all_origins,
+  cdn,
 };
 
 struct happening {
@@ -135,6 +137,9 @@ inline segment_number first_timed_segment(const scenario& settings) {
 
 /// The shared queue's rate: that of the latest squeeze that is in force, if one is.
 double shared_mbit_s_at(const scenario& settings, double at_s);
+
+/// Whether a happening holds the CDN then, or has only just let it go.
+bool cdn_is_down_at(const scenario& settings, double at_s);
 
 /// Throws std::runtime_error, naming `source`, the line, the cause and the mend.
 scenario parse_scenario(std::string_view text, const std::string& source);

@@ -27,7 +27,7 @@ constexpr std::array<std::string_view, 17> action_names = {
     "kill", "wipe",    "rollback", "pause",     "isolate", "cut",         "slow",         "clock",  "drain",
     "goal", "scatter", "herd",     "reconnect", "crowd",   "stall_video", "stall_events", "squeeze"};
 
-constexpr std::array<std::pair<std::string_view, target_kind>, 9> named_targets = {{
+constexpr std::array<std::pair<std::string_view, target_kind>, 10> named_targets = {{
     {"site:busiest", target_kind::busiest_site},
     {"site:random", target_kind::random_site},
     {"site:neighbour", target_kind::neighbour_site},
@@ -37,6 +37,7 @@ constexpr std::array<std::pair<std::string_view, target_kind>, 9> named_targets 
     {"origin:random", target_kind::random_origin},
     {"origin:leader", target_kind::leader_origin},
     {"origin:all", target_kind::all_origins},
+    {"cdn", target_kind::cdn},
 }};
 
 [[noreturn]] void refuse(const toml::source_region& where, std::string_view why) {
@@ -126,10 +127,10 @@ class section {
 };
 
 void read_network(const toml::node& node, network_settings& network) {
-  const section table(
-      node, "[network]",
-      {"sites", "machines_per_site", "capacity", "rtt_ms", "viewer_rtt_ms", "origin_rtt_ms", "link_mbit_s",
-       "shared_mbit_s", "shared_queue_ms", "shared_by_nodes", "other_downloads", "links_stated", "https"});
+  const section table(node, "[network]",
+                      {"sites", "machines_per_site", "capacity", "rtt_ms", "viewer_rtt_ms", "origin_rtt_ms",
+                       "link_mbit_s", "shared_mbit_s", "shared_queue_ms", "shared_by_nodes",
+                       "other_downloads", "cdn", "links_stated", "https"});
   table.required("sites", network.sites, 1, 1000);
   table.required("machines_per_site", network.machines_per_site, 1, 1000);
   table.required("capacity", network.capacity, 1, max_viewers);
@@ -149,6 +150,12 @@ void read_network(const toml::node& node, network_settings& network) {
     refuse(node.source(), "`links_stated` needs a rate to state; add `link_mbit_s` or `shared_mbit_s`");
   }
   table.flag("https", network.https);
+  if (table.find("cdn") != nullptr) {
+    network.cdn = table.text("cdn");
+    if (network.cdn != "overflow" && network.cdn != "video") {
+      refuse(table.at("cdn").source(), R"(`cdn` is "overflow" or "video")");
+    }
+  }
 }
 
 std::vector<ingest::rung> read_ladder(const toml::node& node) {
@@ -248,9 +255,13 @@ void read_target(const section& table, const network_settings& network, happenin
     refuse(
         where,
         fmt::format("{:?} is not a target; use site:busiest, site:random, site:N, site:neighbour, site:all, "
-                    "machine:random, machine:busiest, machines:K, origin:random, origin:leader or "
-                    "origin:all",
+                    "machine:random, machine:busiest, machines:K, origin:random, origin:leader, "
+                    "origin:all or cdn",
                     text));
+  }
+  if (each.target == target_kind::cdn &&
+      (network.cdn.empty() || (each.what != action::kill && each.what != action::pause))) {
+    refuse(where, "the CDN can be the target of kill or pause, if [network] has `cdn`");
   }
   if (each.target == target_kind::all_sites && each.what == action::crowd) {
     refuse(where, "a crowd joins at one site; to grow the audience everywhere, change `viewers`");

@@ -1,0 +1,62 @@
+# A CDN for those who do not fit
+
+**Problem.** When the links were full, paying viewers got 503, and when a link shrank under its audience, video was late. A service with a CDN contract could do nothing with it.
+
+**Decision.** The edge keeps the session, and says for each segment whether its video comes from the edge or from the CDN. The CDN holds only plain segments.
+
+## Choices
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| How does the module learn where? | The usual held request, answered with the viewer's box and a header. | A redirect means a move to the module, and would lose the box, the confirmed receipts and the failover. |
+| How does a stock player? | URLs in its playlist, remembered as a few runs for each slot. Viewers with the same runs share the text. | A redirect for every segment costs the edge a request and the viewer a round trip. It is used only for segments that were listed before the link shrank. |
+| Is a URL the viewer's own? | No. One signature serves everyone. | A token for each viewer would make each playlist personal, and a CDN could still not check a session. |
+| Which signature? | MD5 by default, since Debian's nginx checks nothing else. HMAC-SHA256 for bunny.net, which has deprecated MD5. | Varnish 7.1 has no digest without a module from elsewhere. |
+| How does nginx take two secrets? | A `key` parameter chooses one. | A second `location`, reached by `error_page`, refused every old URL: nginx keeps `$secure_link` for the whole request. |
+| Who leaves a shrinking link? | The first in a queue that cannot be sent in time. | The last in it would have no time left to reach the CDN. |
+| How is a failed CDN noticed? | The module says so, and each edge asks it for a segment once a second. | Stock players report nothing, and a wrong secret would otherwise show only at the final. |
+
+## Results
+
+Each row is one rehearsal, with one nginx process as the CDN. The last two ran on a busy host.
+
+| Scenario | Late | Refused | Answers from the CDN | Pulls and objects | Also |
+|---|---|---|---|---|---|
+| `full-network-cdn` | 0 of 413,293 | 4 of 9,000 joins took over 1 s, and all got in | 81% | 67 for 61 | The bill was exact through an isolated site. |
+| `squeeze-cdn`, with viewers coming back all at once | 3,916 for 6,000 viewers | 2 joins | 159,490 | 76 for 76 | None was late while the link shrank to half. |
+| `cdn-fails` | 0, and 266 stranded | 0 | 893 | 177 for 109 | Of about 90 at the CDN, most came back in the lowest rendition. |
+| `all-by-cdn` | 0 of 96,693 | 0 | All | 60 for 36 | Every answer had its own overlay, and the bill was exact through a killed site. |
+
+In `full-network-cdn` only about 600 of 9,000 viewers kept their overlays at the peak, where 1,300 had them earlier. An answer that points to the CDN is about a fifth of a 4 KB stand-in, so those answers
+themselves took most of the 61% of the link that joins may fill. With real video they are a thousandth.
+
+In `squeeze-cdn` the late segments came 30 s after the link had recovered. The budget forgot the link by the clock, half of the audience came back in two periods, and the burst overran the queue.
+Viewers now come back by a tenth a period.
+
+With room only below the reserve, about 14 of 90 came back from a failed CDN, and 1,099 segments were stranded while half of the link was idle. Lending them half of the reserve left 266.
+
+GStreamer, VLC, mpv and ffplay each played over 35 s from the CDN and came back to the edge, with no frame skipped (`python3 -m one_name --behind cdn`).
+
+## Bands through the CDN
+
+`experiments/bands_by_cdn` draws a rehearsal's choices over three renditions of 6, 3 and 0.8 Mbit/s, and counts the objects that one perfect cache would fetch. It is arithmetic, and no cluster was run this way.
+
+| Combinations | Viewers of the cache | Hit rate | From the edges to each cache |
+|---|---|---|---|
+| 4,800 | 1,000 | 31% | 3.0 Gbit/s |
+| 4,800 | 30,000 | 80% | 24 Gbit/s |
+| 4,800 | 300,000 | 96% | 42 Gbit/s |
+| 60 | 30,000 | 99.4% | 0.6 Gbit/s |
+
+Bands are for stock players, and for them the two promises would not hold:
+
+- **Promise 2.** A listed URI may not change, so it would fix the combination when the segment is first listed. A player fetches it 4 to 18 s later, and would get the old choices after the promised 4 s.
+- **Promise 3.** The CDN's bytes have no viewer box, so there is no receipt, and the edge cannot see what was delivered.
+
+So it is not shipped. It could keep both promises for the module, which asks the edge for each segment. But an app that runs the module can draw its overlay, and then one object serves all its viewers.
+
+## What remains
+
+- In `carries = "video"` the edge still composites the whole segment for each combination, and sends its first box. That hashes and copies the video once a combination, which is the cost that large segments add.
+- The link's budget divides all bytes sent by the viewers whose video is sent, so boxes and the CDN's pulls are charged to those. The sum is right. But with very few of them each looks dear, and the budget then grows only in steps of 10 s.
+- A stock player cannot ask the edge for a segment that was listed at a CDN that then failed.

@@ -1,0 +1,55 @@
+# One name for native players
+
+**Problem.** GStreamer, VLC, mpv and Media3 stop when their site is killed, because they do not use a master playlist's other sites. They do connect again to the same name.
+
+**Decision.** An edge that is reached by a `shared_url` serves the player and never redirects it. Whatever is behind the name moves the player, and the edge only tells it what it needs.
+
+## Choices
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| How does an edge know? | `Host` names a shared URL. | A mark in the path would not cover a session's ordinary path under the shared name. "Any name but my own" would stop all redirects at an edge behind a proxy that rewrites `Host`. |
+| How does a balancer place a session? | By weight at first, and then by a stick table on the token. | Consistent hashing needs no table, but every change of weight moves players. Each move costs a lease, and a place for 30 s. |
+| How does it learn the weight? | A header on `/readyz`, and an agent port for HAProxy, which cannot take a weight from a header. | Failing `/readyz` when full would evict all of that edge's players, and then bring them back. |
+| May a ready edge say 0? | No, 1 at least. | If all said 0, HAProxy would refuse the players of a lost site, for whom the reserve is kept. |
+| How does an edge shed a player? | It serves the request, and adds `Touchline-Move` and `Connection: close`. | A 503 would do behind HAProxy, but with several addresses ffmpeg would skip that segment. Only a newcomer beyond the reserve gets one. |
+| What does `touchline up` run? | A balancer of its own, on the project's HTTP server and client. | HAProxy would be one more program to install. Sharing a port among the edges would not pass over a frozen one. |
+
+## Results
+
+`python3 -m one_name` plays 180p with two commentaries on three sites of two edges, and loses each site in turn for 12 s. It reads each player's screen 100 times a second.
+*Silent* drops the site's packets, and *frozen* only stops its processes. A drained site is killed as soon as `drain` says that it is safe.
+The players were GStreamer 1.22 (`playbin3` and `playbin`), VLC 3.0, mpv 0.35 and ffplay 5.1. Each row is one run, on cores that did little else.
+
+| Behind | Faults | Frames skipped or repeated | Longest still picture |
+|---|---|---|---|
+| HAProxy | Killed, frozen, silent, drained | 0 of about 6,500 for each player | 0.09 s |
+| `touchline up` | Killed, frozen | 0 of about 2,250 for each | 0.06 s |
+| HAProxy with a timeout of 2 s | The same four | ffplay skipped 12 once, after a frozen edge held its playlist | 0.96 s |
+
+ffplay reloads its playlist once a target duration, which is two segments, so it can have as little as 2 s in hand. The shipped timeout is 1 s.
+
+With several addresses alone, from `touchline dns`:
+
+| Fault | GStreamer | VLC | mpv and ffplay |
+|---|---|---|---|
+| Killed | Plays on | Plays on | Play on |
+| Drained, with the records left as they were, and then killed | Plays on | Plays on | Play on |
+| Silent | Stands until the site returns | Stands for 6 s, and skips 12 frames | Stand until the site returns |
+| Frozen | Stands until the site returns | Stands for 3.5 s, and skips 12 frames | Stood for 30 s, to the end of the run |
+
+Each player connects to the first address that it is given, and waits long for one that does not refuse it. For the same reason `drain` ended by saying that five viewers would not be moved.
+
+`scenarios/one-name.toml`, cut down to 600 viewers and 60 s on a busy host, had no violation, and its stock players waited 205 ms at most.
+
+## A wrong guess
+
+In the first run VLC skipped 12 frames every 4 s, and we blamed the faults. A control with no fault did the same. The players had started when the playlist had four segments.
+With ten, VLC skipped nothing. So VLC stutters if it is opened in a match's first seconds, under any URL. Its log says that its clock reference comes too late at each reload. That is a known issue,
+and the test now waits for ten segments, as `takeover` does. `--listed 4 --faults well` shows it.
+
+## What remains
+
+- An edge that goes silent in the middle of a response cuts it off, and HAProxy cannot repeat a response that has begun. A large receive buffer keeps that window to the milliseconds that a segment takes to reach the balancer.
+- Two edges may list different renditions, or CDN URLs, for one segment. A player that changes edge under one name then sees a listed name change.
+- The stall of 26 s in `hlsdemux2` and the old `hlsdemux`'s frozen picture, both after an encoder's restart, were not met. These runs restarted no encoder.

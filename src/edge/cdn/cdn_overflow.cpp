@@ -1,0 +1,161 @@
+#include "edge/cdn/cdn_overflow.h"
+
+#include <fmt/format.h>
+
+#include "edge/access.h"
+#include "edge/load/load_controller.h"
+#include "edge/routes/player_quirks.h"
+
+namespace touchline::edge {
+namespace {
+
+/// Long enough for the link's budget to have seen what it can carry without the viewer.
+constexpr millis stay_ms = 5 * segment_period_ms;
+/// A period brings back one viewer for this many who are here. A budget that has just risen is a guess, and
+/// the link must be seen to carry each step.
+constexpr std::uint32_t returns_one_in = 10;
+/// A stock player fetches a segment this long after it was first listed, at most.
+constexpr millis time_to_use_ms = 20'000;
+
+}  // namespace
+
+cdn_overflow::cdn_overflow(util::scheduler& clock, const cluster::cluster_clock& time, viewer_table& viewers,
+                           load_controller& load, const cluster::cdn_settings& settings,
+                           std::function<std::string()> secret)
+    : clock_(clock),
+      time_(time),
+      viewers_(viewers),
+      load_(load),
+      configured_(!settings.url.empty()),
+      carries_all_(settings.carries == "video"),
+      urls_(settings, std::move(secret)),
+      sweep_(clock) {
+  if (configured_) {
+    sweep_.every(segment_period_ms, [this] {
+      urls_.forget_expired(time_.now_ms().value_or(0));
+      returns_left_ = 1 + (viewers_.watching_here() / returns_one_in);
+    });
+  }
+}
+
+cdn_use cdn_overflow::use_by(const edge_context& edge, const session_request& request) const {
+  if (!configured_ || !may_fetch_elsewhere(edge, request)) {
+    return cdn_use::cannot;
+  }
+  // The CDN has the one form of a protected picture that most players can decrypt.
+  if (const model::catalogue& choices = request.match.info.choices();
+      choices.has_protection() && choices.pixels() && quirks_of(request.http).decrypts_every_slice) {
+    return cdn_use::cannot;
+  }
+  if (const auto said = request.http.parameter("cdn")) {
+    return *said == "1" ? cdn_use::by_header : *said == "failed" ? cdn_use::failed : cdn_use::cannot;
+  }
+  // A player that follows the failover rules would take a redirect for a move.
+  return request.http.parameter("wait") || request.http.parameter("movable") ? cdn_use::cannot
+                                                                             : cdn_use::by_url;
+}
+
+bool cdn_overflow::keeps_overlay(cdn_use use, const feed::match& match) const {
+  return carries_all_ && (use == cdn_use::by_header || use == cdn_use::failed) &&
+         !match.info.choices().pixels();
+}
+
+bool cdn_overflow::can_point_to(const model::seal& sealed) const {
+  const std::optional<millis> now_ms = time_.now_ms();
+  return now_ms && *now_ms + time_to_use_ms < cdn_url_expiry_ms(sealed);
+}
+
+void cdn_overflow::redirect(const http::response_handle& reply, const model::seal& sealed, track_id track,
+                            bool init) {
+  reply.respond({.status = 307,
+                 .headers = fmt::format("Location: {}\r\n{}", url_of(sealed, track, init), http::no_store)});
+}
+
+void cdn_overflow::set_working(bool working) {
+  working_ = working;
+  load_.admit_without_video(working);
+}
+
+void cdn_overflow::move(viewer_slot& viewer, video_source to) {
+  viewer.cdn.source = to;
+  viewers_.set_video_elsewhere(viewer, to == video_source::cdn);
+}
+
+void cdn_overflow::move_if_it_fits(viewer_slot& viewer, video_source to) {
+  move(viewer, to);
+  if (!(to == video_source::lowest ? load_.video_fits_in_reserve() : load_.video_fits())) {
+    move(viewer, video_source::cdn);
+  }
+}
+
+video_source cdn_overflow::choose(viewer_slot& viewer, cdn_use use, const feed::match& match) {
+  cdn_state& state = viewer.cdn;
+  const bool newcomer = !std::exchange(state.decided, true);
+  // A stock player cannot say that the CDN has failed it.
+  const bool failed = use == cdn_use::failed || (use == cdn_use::by_url && !working_);
+  if (use == cdn_use::cannot || (newcomer && use != cdn_use::failed && !working_)) {
+    move(viewer, video_source::edge);
+  } else if (failed) {
+    // It is asked again for each segment, so these give way to the viewers of a lost site.
+    if (newcomer || state.source != video_source::edge) {
+      move_if_it_fits(viewer, video_source::lowest);
+    }
+  } else if (state.source == video_source::lowest || (working_ && keeps_overlay(use, match))) {
+    // It has had room for the lowest rendition only.
+    move(viewer, video_source::cdn);
+    state.stays_until_ms = clock_.now_ms() + stay_ms;
+  } else if (newcomer) {
+    move_if_it_fits(viewer, video_source::edge);
+  } else if (state.source == video_source::cdn && clock_.now_ms() >= state.stays_until_ms &&
+             returns_left_ > 0) {
+    move_if_it_fits(viewer, video_source::edge);
+    returns_left_ -= state.source == video_source::edge ? 1 : 0;
+  } else {
+    shed(viewer, use, load_.time_to_carry_ms(viewers_.watching_here()));
+  }
+  return state.source;
+}
+
+bool cdn_overflow::shed(viewer_slot& viewer, cdn_use use, millis carry_ms) {
+  if (!working_ || use == cdn_use::cannot || use == cdn_use::failed ||
+      viewer.cdn.source != video_source::edge ||
+      static_cast<double>(carry_ms) <= tune::max_link_fill() * segment_period_ms) {
+    return false;
+  }
+  move(viewer, video_source::cdn);
+  viewer.cdn.stays_until_ms = clock_.now_ms() + stay_ms;
+  return true;
+}
+
+const listed_runs& cdn_overflow::list(viewer_slot& viewer, cdn_use use, const feed::match& match) {
+  cdn_state& state = viewer.cdn;
+  if (state.listed_until == 0 && viewer.connected) {
+    state.listed_until = match.next();  // it had a playlist before it had this slot
+  }
+  const video_source source = choose(viewer, use, match);
+  listed_runs& runs = state.listed;
+  if (source != (runs.empty() ? video_source::edge : runs.back().source)) {
+    const auto first = std::ranges::find_if(match.seals, [&](const auto& held) {
+      return held->sealed.number() >= state.listed_until &&
+             (source != video_source::cdn || can_point_to(held->sealed));
+    });
+    if (first != match.seals.end()) {
+      runs.push_back({(*first)->sealed.number(), source});
+    }
+  }
+  if (source == video_source::cdn && state.listed_until < match.next()) {
+    note_pointed();
+  }
+  state.listed_until = match.next();
+  // So that viewers whose lists are alike share their text.
+  const segment_number oldest = match.seals.empty() ? 0 : match.seals.front()->sealed.number();
+  if (!runs.empty() && runs.front().first <= oldest) {
+    runs.front().first = 0;
+    if (runs.front().source == video_source::edge || (runs.size() > 1 && runs[1].first <= oldest)) {
+      runs.erase(runs.begin());
+    }
+  }
+  return runs;
+}
+
+}  // namespace touchline::edge

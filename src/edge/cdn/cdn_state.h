@@ -1,0 +1,43 @@
+// Where one viewer's video comes from, as its slot remembers it. cdn_overflow.h makes the choices.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "model/types.h"
+
+namespace touchline::edge {
+
+enum class video_source : std::uint8_t {
+  edge,
+  cdn,
+  lowest,  // the edge, in the lowest rendition, since the CDN has failed
+};
+
+/// What a request says of its player.
+enum class cdn_use : std::uint8_t {
+  cannot,
+  by_url,     // a stock player, which takes a URL from its playlist or a redirect
+  by_header,  // it sent `cdn=1`, and puts the edge's boxes in front of what Touchline-Video names
+  failed,     // it sent `cdn=failed`
+};
+
+/// The source of each segment from `first` on, until the next run.
+struct listed_run {
+  segment_number first = 0;
+  video_source source = video_source::edge;
+
+  auto operator<=>(const listed_run&) const = default;
+};
+using listed_runs = std::vector<listed_run>;
+
+struct cdn_state {
+  video_source source = video_source::edge;
+  bool decided = false;
+  millis stays_until_ms = 0;  // at the CDN
+  /// Of a stock player. The edge is the source before the first run.
+  listed_runs listed;
+  segment_number listed_until = 0;
+};
+
+}  // namespace touchline::edge

@@ -1,0 +1,101 @@
+#include "edge/cdn/shared_route.h"
+
+#include <fmt/format.h>
+
+#include "admin/routes.h"
+#include "edge/delivery/availability.h"
+#include "edge/routes/match_lookup.h"
+#include "feed/retention.h"
+#include "manifest/presentation.h"
+#include "media/cenc/encryption.h"
+#include "model/tracks.h"
+
+namespace touchline::edge {
+namespace {
+
+/// Another site can have a segment, and name it to a viewer, this long before it comes here.
+constexpr millis feed_lag_ms = 500;
+
+}  // namespace
+
+void shared_route::get(const http::request& request, const http::response_handle& reply) {
+  if (!admin::authorise(request, reply, secrets_.cdn_token, "CDN")) {
+    return;
+  }
+  const std::optional<shared_object> wanted = shared_object::parse(request.path);
+  if (!wanted || request.verb != http::method::get) {
+    reply.problem(404, "The shared route has only the objects whose URLs viewers are given.");
+    return;
+  }
+  edge_.feed_waiters.wait(
+      [this, wanted] {
+        const feed::match* match = edge_.feed.find(wanted->match);
+        return edge_.outage.cut_off() || (match != nullptr && wanted->number < match->next());
+      },
+      feed_lag_ms, [this, wanted, reply] { answer(*wanted, reply); });
+}
+
+void shared_route::answer(const shared_object& wanted, const http::response_handle& reply) {
+  const feed::match* match = edge_.feed.find(wanted.match);
+  if (match == nullptr) {
+    refuse_not_current(reply);
+    return;
+  }
+  if (answered_if_closed(edge_, *match, reply)) {
+    return;
+  }
+  if (const availability state = availability_of(*match, wanted.number, edge_.feed.current());
+      state != availability::present) {
+    refuse(reply, state, *match);
+    return;
+  }
+  const model::seal& sealed = match->find(wanted.number)->sealed;
+  if (!model::has_track(sealed, wanted.track) || model::is_gap(sealed, wanted.track) ||
+      wanted != shared_object::of(sealed, wanted.track, wanted.init)) {
+    reply.problem(404, "The match has no such object. Use the URL that the viewer was given.");
+  } else if (wanted.init) {
+    send_init(*match, sealed, wanted.track, reply);
+  } else {
+    cache_.read_plain(
+        {wanted.match, wanted.number, wanted.track},
+        [this, reply, sound = model::is_separate_audio(sealed, wanted.track)](
+            const render::buffer_chain& body) { send(reply, sound ? "audio/mp4" : "video/mp4", body); });
+  }
+}
+
+void shared_route::send_init(const feed::match& match, const model::seal& sealed, track_id track,
+                             const http::response_handle& reply) {
+  const std::string& hash = model::init_hash(sealed, track);
+  if (hash.empty()) {
+    reply.problem(404, "That segment has no initialisation segment.");
+    return;
+  }
+  const auto serve = [this, &match, reply, key = sealed.keys().current()](shared_bytes published) {
+    render::buffer_chain body;
+    if (published) {
+      const shared_bytes init = manifest::served_init(match.info.choices(), std::move(published));
+      body.push_back(match.info.choices().has_protection() ? share(media::cenc::protect_init(*init, key))
+                                                           : init);
+    }
+    send(reply, "video/mp4", body);
+  };
+  if (shared_bytes held = edge_.feed.held(hash)) {
+    serve(std::move(held));
+  } else {
+    edge_.feed.fetch(hash, serve);
+  }
+}
+
+void shared_route::send(const http::response_handle& reply, std::string_view type, http::buffer_chain body) {
+  if (body.empty()) {
+    reply.problem(503, "This machine could not get that object. Ask another edge.");
+    return;
+  }
+  pulls_.Increment();
+  reply.respond(
+      {.content_type = type,
+       .headers = fmt::format("Cache-Control: public, max-age={}, immutable\r\n", feed::retention_ms / 1000),
+       .chain = body});
+}
+
+}  // namespace touchline::edge

@@ -1,0 +1,34 @@
+// GET /v1/shared/…: plain segments, sound and initialisation segments, for the CDN alone.
+//
+// It has no session, and an answer never changes or stands in for another. Its bytes come from where a
+// session's plain ones do, so a protected match is as encrypted here as there.
+#pragma once
+
+#include "cluster/config/secrets.h"
+#include "edge/cdn/cdn_urls.h"
+#include "edge/edge_context.h"
+#include "render/render_cache.h"
+
+namespace touchline::edge {
+
+class shared_route {
+ public:
+  shared_route(const edge_context& edge, render::render_cache& cache, const cluster::keys& secrets)
+      : edge_(edge), cache_(cache), secrets_(secrets) {}
+
+  void get(const http::request& request, const http::response_handle& reply);
+
+ private:
+  void answer(const shared_object& wanted, const http::response_handle& reply);
+  void send_init(const feed::match& match, const model::seal& sealed, track_id track,
+                 const http::response_handle& reply);
+  void send(const http::response_handle& reply, std::string_view type, http::buffer_chain body);
+
+  const edge_context& edge_;
+  render::render_cache& cache_;
+  const cluster::keys& secrets_;
+  prometheus::Counter& pulls_ =
+      util::counter("touchline_cdn_pulls_total", "Objects that the CDN got from this edge.");
+};
+
+}  // namespace touchline::edge

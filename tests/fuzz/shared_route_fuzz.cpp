@@ -1,0 +1,8 @@
+// Only one path names an object, or a cache could be made to fetch it under many.
+#include "edge/cdn/cdn_urls.h"
+#include "harness.h"
+
+void fuzz_one(std::string_view input) {
+  const auto object = touchline::edge::shared_object::parse(input);
+  require(!object || object->path() == input);
+}

@@ -1,0 +1,145 @@
+"""Overflow to a real nginx, with the settings that `touchline nginx` prints."""
+import base64
+import hashlib
+import json
+import re
+import subprocess
+import time
+import unittest
+from typing import Any
+from urllib.parse import parse_qs, urlsplit
+
+from encoder.rig import Response, until
+from takeover.processes import kill
+
+from .nginx import start_nginx
+from .rig import MATCH, PlayingRig, is_ok, listed
+
+
+def viewer_box(answer: Response) -> Any:
+    found = re.search(rb"touchline.viewer\0(\{.*\})", answer.body[: int.from_bytes(answer.body[:4])])
+    assert found, answer
+    return json.loads(found[1])
+
+
+class Overflow(unittest.TestCase):
+    def start(self, carries: str, link_mbit_s: int) -> None:
+        self.rig = self.enterContext(
+            PlayingRig(
+                f"--sites=1 --no-balancer --cdn={{url}} --cdn-carries={carries} --link-mbit-s={link_mbit_s}"
+            )
+        )
+        self.nginx = start_nginx(self.rig, self.rig.program, self.rig.folder)
+        self.edge = self.rig.cluster.edges[0]
+        until(lambda: "the CDN works" in (self.rig.folder / f"logs/{self.edge.name}.log").read_text())
+
+    def secret(self, name: str) -> str:
+        return str(json.loads((self.rig.folder / "keys/secrets.json").read_text())[name])
+
+    def newest(self, session: str) -> int:
+        return int(listed(self.rig.get(session + "/live.m3u8?movable=1"))[-1].split(".")[0])
+
+    def segment(self, session: str, number: int, cdn: str = "1") -> Response:
+        return until(lambda: self.rig.get(f"{session}/{number}.m4s?wait=3000&cdn={cdn}"), is_ok)
+
+    def test_those_who_do_not_fit_get_plain_video_there_until_they_do(self) -> None:
+        self.start("overflow", 1)  # which carries about 25 viewers of stand-in segments
+        sessions, answers = [], []
+        for index in range(80):
+            sessions.append(self.rig.enter(f"member-{index}")["urls"][0])
+            answers.append(self.segment(sessions[-1], self.newest(sessions[0])))
+        fitting = [each for each, got in zip(sessions, answers) if "Touchline-Video" not in got.headers]
+        self.assertIn(sessions[0], fitting)
+        self.assertNotIn(sessions[-1], fitting)
+        self.assertIn("receipt", viewer_box(answers[0]))
+        self.assertNotIn("receipt", viewer_box(answers[-1]))
+        self.check_signed_url(answers[-1].headers["Touchline-Video"])
+
+        stock = self.rig.enter("television")["urls"][0] + "/live.m3u8"
+        before = listed(self.rig.get(stock))
+        self.assertTrue(before[-1].startswith(self.rig.spare_url))
+        self.assertIn(b'"plain":true', self.rig.get(before[-1]).body)
+        for each in sessions[:-2]:
+            self.rig.request("DELETE", each)
+        after = until(lambda: listed(self.rig.get(stock)), lambda names: "/" not in names[-1])
+        self.assertEqual(after[: len(before)], before)
+        self.assertIn("receipt", viewer_box(self.segment(sessions[-1], self.newest(sessions[-1]) + 1)))
+
+        session = viewer_box(answers[-2])["session"]
+        self.rig.request(
+            "DELETE", f"{self.edge.url}{MATCH}/sessions/{session}", token=self.rig.cluster.operator_token
+        )
+        until(lambda: self.rig.get(f"{sessions[-2]}/live.m3u8").status == 403)
+
+    def check_signed_url(self, url: str) -> None:
+        parts = urlsplit(url)
+        (token,), (expires,) = (parse_qs(parts.query)[key] for key in ("token", "expires"))
+        self.assertAlmostEqual(int(expires), time.time() + 45, delta=16)
+        plain = self.rig.get(url)
+        self.assertIn(b'"plain":true', plain.body)
+        self.assertNotIn(b"touchline.viewer", plain.body)
+
+        def signed(path: str, expiry: int) -> str:
+            digest = hashlib.md5(f"{self.secret('cdn_secret')}{path}{expiry}".encode()).digest()
+            made = base64.urlsafe_b64encode(digest).decode().rstrip("=")
+            return f"{self.rig.spare_url}{path}?token={made}&expires={expiry}"
+
+        self.assertEqual(signed(parts.path, int(expires)), url.split("&key=")[0])
+        for wrong in (
+            url.replace(token, token[::-1]),
+            url.replace(expires, expires + "0"),
+            signed(parts.path, int(time.time()) - 2),
+        ):
+            self.assertEqual(self.rig.get(wrong).status, 403)
+        self.assertEqual(self.rig.get(signed(parts.path, int(expires) + 1)).body, plain.body)
+        self.assertEqual((self.rig.folder / "cdn/pulls.log").read_text().split().count(parts.path), 1)
+
+        def at_edge(path: str, bearer: str) -> Response:
+            return self.rig.request("GET", self.edge.url + path, token=bearer)
+
+        self.assertEqual(at_edge(parts.path, self.secret("cdn_token")).body, plain.body)
+        for bearer in ("", self.rig.cluster.operator_token):
+            self.assertEqual(at_edge(parts.path, bearer).status, 401)
+        for path in (
+            re.sub(r"\d+(/\d+/\d+\.m4s)", r"7\1", parts.path),
+            parts.path.replace("/0/", "/9/"),
+            parts.path + "x",
+        ):
+            self.assertEqual(at_edge(path, self.secret("cdn_token")).status, 404)
+
+    def rotate(self, step: str) -> None:
+        for secret in ("cdn_token", "cdn_secret"):
+            command = [str(self.rig.program), "rotate", "--cluster", str(self.rig.folder), secret, step]
+            until(lambda: subprocess.run(command, capture_output=True).returncode == 0)
+        kill(self.nginx)
+        self.nginx.wait()
+        self.nginx = start_nginx(self.rig, self.rig.program, self.rig.folder)
+
+    def test_an_app_gets_all_video_there_through_a_rotation_and_comes_back_if_it_fails(self) -> None:
+        self.start("video", 100)
+        session = self.rig.enter("ann")["urls"][0]
+
+        def play() -> str:
+            number = self.newest(session) + 1
+            boxes = self.segment(session, number)
+            self.assertIn("receipt", viewer_box(boxes))
+            video = self.rig.get(boxes.headers["Touchline-Video"])
+            self.assertEqual(video.status, 200)
+            whole = self.rig.get(f"{self.rig.enter('bob')['urls'][0]}/{number}.m4s?wait=0").body
+            joined = boxes.body + video.body[int.from_bytes(video.body[:4]) :]
+            self.assertEqual(joined[int.from_bytes(joined[:4]) :], whole[int.from_bytes(whole[:4]) :])
+            return boxes.headers["Touchline-Video"]
+
+        old = play()
+        for step in ("start", "switch"):
+            self.rotate(step)
+            play()
+            self.assertEqual(self.rig.get(old).status, 200)
+        self.rotate("finish")
+        play()
+        self.assertEqual(self.rig.get(old).status, 403)
+
+        kill(self.nginx)
+        back = self.segment(session, self.newest(session), "failed")
+        self.assertNotIn("Touchline-Video", back.headers)
+        self.assertIn("receipt", viewer_box(back))
