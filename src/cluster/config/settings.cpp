@@ -69,7 +69,8 @@ double share_of_cores(const settings_file& file, const node_section& self) {
 /// A host's edges take its cores in turn, and go round again if they are more.
 std::vector<int> cores_of(const settings_file& file, const node_section& edge) {
   const std::vector<int> allowed = util::allowed_cores();
-  const std::size_t each = std::max<std::size_t>(allowed.size() / edges_beside(edge, file.nodes), 1);
+  const std::size_t edges = std::max<std::size_t>(edges_beside(edge, file.nodes), 1);
+  const std::size_t each = std::max<std::size_t>(allowed.size() / edges, 1);
   const std::size_t first = edges_beside(edge, {file.nodes.data(), &edge}) * each % allowed.size();
   const auto own = std::span(allowed).subspan(first, each);
   return {own.begin(), own.end()};
