@@ -15,6 +15,9 @@ inline bool is_blacked_out(const feed::match& match, country_code country) {
   return match.info.choices().has_rights() && !model::admits(match.info.choices().rights(), country);
 }
 
+/// By the cluster map: the session, or its member. A request that has been held must ask again.
+bool is_revoked(const edge_context& edge, const session_claims& session);
+
 /// Whether the request may be sent to a cache, which would give it the video without asking.
 inline bool may_fetch_elsewhere(const edge_context& edge, const session_request& request) {
   return !is_blacked_out(request.match, request.country) && !edge.screens.holds(request.session.session);

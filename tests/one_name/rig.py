@@ -28,7 +28,7 @@ class PlayingRig(Rig):
         options = f"--no-feed --port={port} --threads=1 --machines=1 {options.format(url=self.spare_url)}"
         self.enter_context(launch.up(self.program, self.folder, *options.split()))
         self.cluster = Cluster(self.folder)
-        start(
+        self.feed = start(
             self,
             [str(self.program), "feed", "--cluster", str(self.folder), "--match", "final"],
             stdout=subprocess.DEVNULL,

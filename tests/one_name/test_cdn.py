@@ -3,9 +3,12 @@ import base64
 import hashlib
 import json
 import re
+import signal
 import subprocess
 import time
 import unittest
+from contextlib import closing
+from pathlib import Path
 from typing import Any
 from urllib.parse import parse_qs, urlsplit
 
@@ -55,6 +58,8 @@ class Overflow(unittest.TestCase):
         self.assertNotIn("receipt", viewer_box(answers[-1]))
         self.check_signed_url(answers[-1].headers["Touchline-Video"])
 
+        self.check_revocation_during_a_held_reload()
+
         stock = self.rig.enter("television")["urls"][0] + "/live.m3u8"
         before = listed(self.rig.get(stock))
         self.assertTrue(before[-1].startswith(self.rig.spare_url))
@@ -65,11 +70,21 @@ class Overflow(unittest.TestCase):
         self.assertEqual(after[: len(before)], before)
         self.assertIn("receipt", viewer_box(self.segment(sessions[-1], self.newest(sessions[-1]) + 1)))
 
-        session = viewer_box(answers[-2])["session"]
-        self.rig.request(
-            "DELETE", f"{self.edge.url}{MATCH}/sessions/{session}", token=self.rig.cluster.operator_token
-        )
-        until(lambda: self.rig.get(f"{sessions[-2]}/live.m3u8").status == 403)
+    def check_revocation_during_a_held_reload(self) -> None:
+        joined = self.rig.enter("pirate")
+        playlist = joined["urls"][0] + "/live.m3u8"
+        with closing(self.rig.connect(playlist)) as held:
+            self.rig.feed.send_signal(signal.SIGSTOP)
+            time.sleep(0.5)  # for an upload that is under way
+            newest = listed(self.rig.get(playlist))[-1]
+            self.assertTrue(newest.startswith(self.rig.spare_url))
+            number = int(Path(urlsplit(newest).path).stem) + 1
+            self.rig.send(held, "GET", f"{playlist}?_HLS_msn={number}")
+            revoke = f"{self.edge.url}{MATCH}/sessions/{joined['session']}"
+            self.rig.request("DELETE", revoke, token=self.rig.cluster.operator_token)
+            until(lambda: self.rig.get(playlist).status == 403)
+            self.rig.feed.send_signal(signal.SIGCONT)
+            self.assertNotIn(f"/{number}.m4s?token=", held.getresponse().read().decode())
 
     def check_signed_url(self, url: str) -> None:
         parts = urlsplit(url)

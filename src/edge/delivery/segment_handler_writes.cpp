@@ -1,4 +1,4 @@
-#include "cluster/revocations.h"
+#include "edge/access.h"
 #include "edge/cdn/cdn_overflow.h"
 #include "edge/delivery/segment_handler.h"
 #include "edge/routes/join_handler.h"
@@ -86,11 +86,7 @@ bool segment_handler::write(const delivery_queue::item& next) {
 
 void segment_handler::send(id which, const render::delivery& ready) {
   segment_request& request = *held_.find(which);
-  const session_claims& session = request.viewer->place.session;
-  const cluster::cluster_map& map = edge_.view.map();
-  if (cluster::is_revoked(edge_.view, session.member) ||
-      (!map.revoked_sessions().empty() &&
-       cluster::is_revoked(map, cluster::revocation_of(session.match, session.session)))) {
+  if (is_revoked(edge_, request.viewer->place.session)) {
     refuse_ended(request.reply);  // it was revoked while the request was held
     finish(which);
   } else if (request.stream && request.lacks_part()) {

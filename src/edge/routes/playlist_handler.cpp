@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "admin/numbers.h"
+#include "edge/access.h"
 #include "edge/balancing.h"
 #include "edge/cdn/cdn_overflow.h"
 #include "edge/delivery/availability.h"
@@ -78,7 +79,7 @@ listed_runs playlist_handler::sources_for(const session_id& session, cdn_use use
     return {{0, video_source::lowest}};
   }
   viewer_slot* viewer = edge_.viewers.find(session);
-  if (viewer == nullptr || !viewer->uses_playlist) {
+  if (viewer == nullptr || !viewer->uses_playlist || edge_.sessions.ended(viewer->lease)) {
     return {};
   }
   // Parts are not cached.
@@ -187,10 +188,15 @@ void playlist_handler::live(const session_request& request) {
   const bool move_on =
       !edge_.urls.shared_url_of(request.http).empty() && should_move_on(edge_, request.session);
   hold_until(match, *wanted, part, request.reply,
-             [this, &match, listed, move_on, reply = request.reply, session = request.session.session,
-              use = edge_.cdn.use_by(edge_, request)] {
+             [this, &match, listed, move_on, reply = request.reply, session = request.session,
+              country = request.country, use = edge_.cdn.use_by(edge_, request)] {
+               // The viewer's rights may have ended while the request was held.
+               const bool allowed =
+                   use != cdn_use::cannot && !is_revoked(edge_, session) &&
+                   may_fetch_elsewhere(edge_,
+                                       {.http = {}, .session = session, .match = match, .country = country});
                form now = listed;
-               now.sources = sources_for(session, use, match);
+               now.sources = sources_for(session.session, allowed ? use : cdn_use::cannot, match);
                send(reply, match, now, move_on);
              });
 }
