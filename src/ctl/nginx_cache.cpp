@@ -49,7 +49,7 @@ server {{
 }}
 )";
 
-const std::string& quotable(const std::string& secret, std::string_view name) {
+std::string quotable(std::string secret, std::string_view name) {
   if (secret.find_first_of("\"\\$\n") != std::string::npos) {
     throw std::runtime_error(fmt::format(
         "nginx cannot hold a {} with a quote, a backslash, a dollar or a line break; rotate it", name));

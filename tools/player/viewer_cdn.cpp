@@ -25,9 +25,10 @@ std::size_t first_box_bytes(std::string_view bytes) {
 }  // namespace
 
 std::string_view viewer::cdn_parameter() const {
-  return !has_cdn_ || kind_ == player_kind::released     ? ""
-         : group_.loop().now_ms() < avoids_cdn_until_ms_ ? "&cdn=failed"
-                                                         : "&cdn=1";
+  if (!has_cdn_ || kind_ == player_kind::released) {
+    return "";
+  }
+  return group_.loop().now_ms() < avoids_cdn_until_ms_ ? "&cdn=failed" : "&cdn=1";
 }
 
 void viewer::fetch_from_cdn(std::string_view url, const http::client_response& from_edge) {

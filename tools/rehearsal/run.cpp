@@ -30,9 +30,8 @@ cluster::cdn_settings cdn_for(const network_settings& network) {
 
 /// Nobody looks the name up: each player goes to an edge near it, as under an anycast address.
 std::string shared_url_for(const scenario& settings) {
-  return settings.audience.one_url_share == 0 ? ""
-         : settings.network.https             ? "https://live.invalid"
-                                              : "http://live.invalid";
+  const char* const url = settings.network.https ? "https://live.invalid" : "http://live.invalid";
+  return settings.audience.one_url_share > 0 ? url : "";
 }
 
 constexpr millis start_timeout_ms = 180'000;

@@ -47,12 +47,13 @@ cdn_use cdn_overflow::use_by(const edge_context& edge, const session_request& re
       choices.has_protection() && choices.pixels() && quirks_of(request.http).decrypts_every_slice) {
     return cdn_use::cannot;
   }
-  if (const auto said = request.http.parameter("cdn")) {
-    return *said == "1" ? cdn_use::by_header : *said == "failed" ? cdn_use::failed : cdn_use::cannot;
+  const auto said = request.http.parameter("cdn");
+  if (said == "1" || said == "failed") {
+    return said == "1" ? cdn_use::by_header : cdn_use::failed;
   }
   // A player that follows the failover rules would take a redirect for a move.
-  return request.http.parameter("wait") || request.http.parameter("movable") ? cdn_use::cannot
-                                                                             : cdn_use::by_url;
+  return said || request.http.parameter("wait") || request.http.parameter("movable") ? cdn_use::cannot
+                                                                                     : cdn_use::by_url;
 }
 
 bool cdn_overflow::keeps_overlay(cdn_use use, const feed::match& match) const {
