@@ -107,7 +107,7 @@ struct streaming : ::testing::Test {
     edge.core.segments().get({{.query = query}, client.reply(), session, match}, number);
     net.world.run_for(100);
   }
-  edge::viewer_slot& slot() { return *edge.core.context().viewers.find(session.session); }
+  [[nodiscard]] edge::viewer_slot& slot() const { return *edge.core.context().viewers.find(session.session); }
 
   simulated_network net{{.machines = 1}};
   simulated_edge& edge = net.edges.front();

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "http/body_source.h"
 #include "support/scripted_edge.h"
 
 namespace touchline::player {
@@ -33,6 +34,38 @@ scripted_edge::script serving(segment_number end, std::string headers = {}) {
     if (name.ends_with(".m4s") && std::stoul(name) < end) {
       response.respond(
           {.headers = headers, .body = segment_bytes(static_cast<segment_number>(std::stoul(name)))});
+    }
+  };
+}
+
+/// One part of segment 6.
+std::string streamed_part() {
+  const std::string rest = segment_bytes(6).substr(segment_bytes(6).find("emsg\1", 8) - 4);
+  return touchline::testing::emsg(touchline::testing::txxx(
+             "touchline.viewer",
+             fmt::format(R"({{"session":"S","segment":6,"preferences":null,"bytes":{}}})", rest.size()))) +
+         rest;
+}
+
+std::string end_of_stream() {
+  return segment_bytes(6).substr(0, segment_bytes(6).find("emsg\1", 8) - 4);
+}
+
+/// Sends what the test gives it.
+struct manual_stream final : http::body_source {
+  void proceed(http::body_writer to) override { next = to; }
+  void stop() noexcept override {}
+
+  std::optional<http::body_writer> next;
+};
+
+/// Serves segment 5 large enough for the viewer to ask for a stream, and then begins that of 6.
+scripted_edge::script streaming(std::shared_ptr<manual_stream> stream) {
+  return [stream = std::move(stream)](const http::request& request, http::response_handle response) {
+    if (request.path.ends_with("/5.m4s")) {
+      response.respond({.body = segment_bytes(5) + std::string(70'000, 'v')});
+    } else if (request.path.ends_with("/6.m4s") && request.parameter("stream") == "1") {
+      response.respond({.headers = "Touchline-Stream: 1\r\n", .body = streamed_part(), .source = stream});
     }
   };
 }
@@ -105,6 +138,27 @@ TEST_F(Viewer, AsksTheNextUrlForTheSameNumberAfterSilence) {
   EXPECT_THAT(home.requests.at(0), StartsWith("/v1/s/T/5.m4s?wait="));
   EXPECT_THAT(numbers, ElementsAre(5));
   EXPECT_EQ(refusals.at(0), 0);
+}
+
+TEST_F(Viewer, StreamsLargeSegmentsAndTakesTheReceiptFromTheEnd) {
+  const auto stream = std::make_shared<manual_stream>();
+  home.answer = streaming(stream);
+  attach(live, 5);
+  ASSERT_TRUE(run_until(loop, [&] { return stream->next.has_value(); }));
+  EXPECT_THAT(home.requests.at(0), Not(HasSubstr("stream")));
+  stream->next->write({.body = streamed_part(), .after = end_of_stream(), .last = true});
+  ASSERT_TRUE(run_until(loop, [&] { return acks.size() == 2; }));
+  EXPECT_THAT(numbers, ElementsAre(5, 6));
+}
+
+TEST_F(Viewer, HedgesAStreamThatFallsSilentAndAsksForAllOfItsSegment) {
+  home.answer = streaming(std::make_shared<manual_stream>());
+  second.answer = serving(7);
+  attach(live, 5);
+  ASSERT_TRUE(run_until(loop, [&] { return numbers.size() == 2; }));
+  EXPECT_THAT(numbers, ElementsAre(5, 6));
+  EXPECT_THAT(second.requests,
+              Contains(AllOf(HasSubstr("/6.m4s"), HasSubstr("stream=1"), HasSubstr("hedge=1"))));
 }
 
 TEST_F(Viewer, ToldToStayIsServedByItsSlowMachineOnTheFirstRequest) {
@@ -292,6 +346,21 @@ TEST(ViewerSegment, SplitsTheBoxesAndRefusesEveryTruncationOfThem) {
   EXPECT_EQ(read_viewer_box(parts->viewer_json)->receipt, "R3");
   for (std::size_t size = 0; size < bytes.size() - parts->base.size(); ++size) {
     EXPECT_FALSE(split_segment(bytes.substr(0, size))) << size;
+  }
+}
+
+TEST(ViewerSegment, SplitsAStreamAndRefusesEveryTruncationOfIt) {
+  const std::string bytes =
+      streamed_part() + std::string("\0\0\0\10free", 8) + streamed_part() + end_of_stream();
+  const segment_stream stream = split_stream(bytes).value();
+  EXPECT_THAT(stream.parts,
+              AllOf(::testing::SizeIs(2), ::testing::Each(::testing::Field(&segment_parts::base, "video"))));
+  EXPECT_EQ(read_viewer_box(stream.last_viewer_json)->receipt, "R6");
+  for (std::size_t at = 0; at < bytes.size(); ++at) {
+    EXPECT_FALSE(split_stream(bytes.substr(0, at))) << at;
+    for (const char spoilt : {'\0', '9', '\xff'}) {  // the sanitizers judge these
+      split_stream(std::string(bytes).replace(at, 1, 1, spoilt));
+    }
   }
 }
 

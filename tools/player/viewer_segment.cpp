@@ -110,7 +110,7 @@ std::optional<segment_stream> split_stream(std::string_view bytes) {
     while (rest.rest().starts_with(filler)) {
       rest.take(filler.size());
     }
-    const char* const start = rest.rest().data();
+    const std::string_view from_box = rest.rest();
     segment_parts first_box;
     const auto box = read_box(rest, first_box) ? read_viewer_box(first_box.viewer_json) : std::nullopt;
     if (box && !box->bytes && rest.rest().empty() && !stream.parts.empty()) {
@@ -121,7 +121,8 @@ std::optional<segment_stream> split_stream(std::string_view bytes) {
       return std::nullopt;
     }
     rest.take(*box->bytes);
-    const auto part = rest.valid() ? split_segment({start, rest.rest().data()}) : std::nullopt;
+    const auto part =
+        rest.valid() ? split_segment(from_box.substr(0, from_box.size() - rest.rest().size())) : std::nullopt;
     if (!part) {
       return std::nullopt;
     }
