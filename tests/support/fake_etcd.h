@@ -21,6 +21,23 @@ struct fake_etcd_data {
   std::size_t writes = 0;        // transactions that tried to write
 
   origin::outcome apply(const origin::transaction& work) {
+    return work.group.empty() ? apply_one(work, at + 1) : apply_group(work);
+  }
+
+  origin::outcome apply_group(const origin::transaction& work) {
+    origin::outcome result{.held = true};
+    const origin::revision next = at + 1;
+    const std::size_t writes_before = writes;
+    for (const origin::transaction& member : work.group) {
+      result.group.push_back(apply_one(member, next));
+    }
+    writes = writes_before + 1;
+    result.at = at;
+    std::ranges::for_each(result.group, [this](origin::outcome& member) { member.at = at; });
+    return result;
+  }
+
+  origin::outcome apply_one(const origin::transaction& work, origin::revision next) {
     origin::outcome result{.held = true};
     for (const auto& condition : work.conditions) {
       const auto found = keys.find(condition.key);
@@ -28,7 +45,7 @@ struct fake_etcd_data {
     }
     writes += work.puts.empty() ? 0 : 1;
     if (result.held && !(work.puts.empty() && work.erases.empty())) {
-      ++at;
+      at = next;
       for (const auto& range : work.erases) {
         for (const auto& entry : read(range)) {
           keys.erase(entry.key);

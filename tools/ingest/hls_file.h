@@ -18,6 +18,7 @@ struct hls_file {
   std::string headers;
   bool continues = false;   // the bytes follow those of the one before
   bool unfinished = false;  // and more will follow these
+  bool with_next = false;   // the next file is another track of this segment, and they are sent together
 };
 
 /// From the name of one of the transcoder's files. Nothing unless it is a media segment.

@@ -61,6 +61,7 @@ std::string serialize(transcoding_report report) {
   message.set_headers(report.file.headers);
   message.set_continues(report.file.continues);
   message.set_unfinished(report.file.unfinished);
+  message.set_with_next(report.file.with_next);
   message.set_failure(report.failure);
   std::string bytes;
   google::protobuf::io::StringOutputStream stream(&bytes);
@@ -85,7 +86,8 @@ std::optional<transcoding_report> take_report(std::string_view& bytes) {
                .captured_ms = message.has_captured_ms() ? std::optional(message.captured_ms()) : std::nullopt,
                .headers = message.headers(),
                .continues = message.continues(),
-               .unfinished = message.unfinished()},
+               .unfinished = message.unfinished(),
+               .with_next = message.with_next()},
       .failure = message.failure()};
 }
 

@@ -40,9 +40,9 @@ void uploader::continue_file(const hls_file& more) {
   if (!queue_.empty() && queue_.back().file.name == more.name) {
     queue_.back().file.bytes += more.bytes;
     queue_.back().file.unfinished = more.unfinished;
-  } else if (origins_.busy() && sending_.file.name == more.name) {
-    sending_.file.bytes += more.bytes;
-    sending_.file.unfinished = more.unfinished;
+  } else if (origins_.busy() && sending_.front().file.name == more.name) {
+    sending_.front().file.bytes += more.bytes;
+    sending_.front().file.unfinished = more.unfinished;
     origins_.append(more.bytes, !more.unfinished);
   }
 }
@@ -74,9 +74,23 @@ void uploader::send_next() {
     }
     return;
   }
-  sending_ = std::move(queue_.front());
-  queue_.pop_front();
-  const hls_file& file = sending_.file;
+  const auto last =
+      std::ranges::find_if(queue_, [](const waiting_file& each) { return !each.file.with_next; });
+  if (last == queue_.end() && !final_timeout_.pending()) {
+    return;
+  }
+  const auto end = last == queue_.end() ? last : std::next(last);
+  sending_.assign(std::make_move_iterator(queue_.begin()), std::make_move_iterator(end));
+  queue_.erase(queue_.begin(), end);
+  std::vector<publishing::origin_request> requests;
+  requests.reserve(sending_.size());
+  for (const waiting_file& each : sending_) {
+    requests.push_back(request_for(each.file));
+  }
+  origins_.send_together(std::move(requests), std::bind_front(&uploader::on_answers, this));
+}
+
+publishing::origin_request uploader::request_for(const hls_file& file) {
   std::string headers = "Touchline-In-Order: 1\r\n" + options_.headers + file.headers;
   if (file.captured_ms) {
     headers += fmt::format("Touchline-Captured: {}\r\n", *file.captured_ms);
@@ -91,25 +105,37 @@ void uploader::send_next() {
   } else if (std::ranges::any_of(setup_files_, is_called(init))) {
     headers += fmt::format("Touchline-Init: {}\r\n", init);
   }
-  origins_.send({.verb = "PUT",
-                 .target = options_.folder + file.name,
-                 .headers = std::move(headers),
-                 .body = file.bytes,
-                 .expected_refusal = 409,
-                 .unfinished = file.unfinished},
-                std::bind_front(&uploader::on_answer, this));
+  return {.verb = "PUT",
+          .target = options_.folder + file.name,
+          .headers = std::move(headers),
+          .body = file.bytes,
+          .expected_refusal = 409,
+          .unfinished = file.unfinished};
 }
 
-void uploader::on_answer(int status, const std::string& body) {
-  const std::string& name = sending_.file.name;
+void uploader::on_answers(const std::vector<publishing::origin_client::answer>& answers) {
+  std::vector<waiting_file> again;
+  for (std::size_t index = 0; index < answers.size(); ++index) {
+    if (answers[index].status == 412) {
+      again.push_back(std::move(sending_[index]));
+      again.back().file.with_next = false;
+    } else if (done_) {
+      on_answer(sending_[index].file.name, answers[index].status, answers[index].body);
+    }
+  }
+  if (!again.empty()) {
+    log::warn("the origins lack this encoder's inits, which are sent again");
+    queue_.insert(queue_.begin(), again.begin(), again.end());
+    queue_.insert(queue_.begin(), setup_files_.begin(), setup_files_.end());
+  }
+  send_next();
+}
+
+void uploader::on_answer(const std::string& name, int status, const std::string& body) {
   const publishing::problem problem = publishing::read_problem(body);
   if (status == 409 && problem.expected) {  // under hls/, only the end of a match gives that
     log::info("the match has ended");
     conclude(role_ == role::unknown ? problem.detail : "");
-  } else if (status == 412) {
-    log::warn("the origins lack this encoder's inits, which are sent again");
-    queue_.push_front(sending_);
-    queue_.insert(queue_.begin(), setup_files_.begin(), setup_files_.end());
   } else if (status != 409 && status / 100 != 2) {
     conclude(fmt::format("the origins refused {} with {}: {}", name, status, problem.detail));
   } else if (segment_index(name) && is_top_rung(name) && problem.parts_kept == 0) {
@@ -121,7 +147,6 @@ void uploader::on_answer(int status, const std::string& body) {
   } else if (status == 409 && role_ == role::live) {
     log::warn("a file was not used", {{"file", name}, {"cause", problem.detail}});
   }
-  send_next();
 }
 
 void uploader::conclude(std::string error) {

@@ -1,7 +1,7 @@
-// Sends an encoder's files to the origins, one at a time and in order, each until an origin has answered.
-// Each segment names its init, so only the first and last versions of a playlist are sent. Origins that lack
-// that, having been restored from a backup, answer 412, and get the files that an encoder writes only once
-// again, and then that segment.
+// Sends an encoder's files to the origins, in order, each until an origin has answered. Only one segment's
+// tracks go at once. Each segment names its init, so only the first and last versions of a playlist are sent.
+// Origins that lack that, having been restored from a backup, answer 412, and get the files that an encoder
+// writes only once again, and then that segment.
 #pragma once
 
 #include <deque>
@@ -47,7 +47,9 @@ class uploader {
   void continue_file(const hls_file& more);
   void drop_stale_files();
   void send_next();
-  void on_answer(int status, const std::string& body);
+  publishing::origin_request request_for(const hls_file& file);
+  void on_answers(const std::vector<publishing::origin_client::answer>& answers);
+  void on_answer(const std::string& name, int status, const std::string& body);
   void conclude(std::string error);
 
   util::scheduler& clock_;
@@ -55,7 +57,7 @@ class uploader {
   upload_options options_;
   callback done_;
   std::deque<waiting_file> queue_;
-  waiting_file sending_;                  // the last file to leave the queue
+  std::vector<waiting_file> sending_;     // the last files to leave the queue
   std::deque<waiting_file> setup_files_;  // the inits and playlists that have left it
   std::set<std::string> playlists_;       // whose first version has been queued
   util::timer final_timeout_;

@@ -10,6 +10,7 @@ namespace touchline::publishing {
 namespace {
 
 constexpr millis silence_ms = 500;
+constexpr millis max_patience_ms = 3000;
 /// Between attempts, once every origin has failed.
 constexpr millis pause_ms = 150;
 /// An attempt is given up after this much silence.
@@ -70,6 +71,33 @@ void origin_client::send(origin_request request, callback done) {
   ask_next();
 }
 
+void origin_client::send_together(std::vector<origin_request> requests,
+                                  std::function<void(std::vector<answer>)> done) {
+  const auto answers = std::make_shared<std::vector<answer>>(requests.size());
+  unanswered_ = requests.size();
+  while (helpers_.size() + 1 < requests.size()) {
+    std::vector<std::string> origins;
+    std::ranges::transform(routes_, std::back_inserter(origins), &route::origin);
+    helpers_.push_back(std::make_unique<origin_client>(loop_, origins, http_, publisher_));
+    helpers_.back()->moved_ms_ = moved_ms_;
+  }
+  // Writes to one match race unless they go through one origin.
+  for (const std::string first = routes_[next_].origin; const auto& helper : helpers_) {
+    const auto same = std::ranges::find(helper->routes_, first, &route::origin);
+    helper->next_ =
+        same == helper->routes_.end() ? 0 : static_cast<std::size_t>(same - helper->routes_.begin());
+  }
+  for (std::size_t index = 0; index < requests.size(); ++index) {
+    origin_client& line = index == 0 ? *this : *helpers_[index - 1];
+    line.send(std::move(requests[index]), [this, answers, index, done](int status, const std::string& body) {
+      (*answers)[index] = {status, body};
+      if (--unanswered_ == 0) {
+        done(std::move(*answers));
+      }
+    });
+  }
+}
+
 void origin_client::ask_next() {
   retry_timer_.stop();
   for (std::size_t tried = 0; tried < routes_.size(); ++tried) {
@@ -120,18 +148,20 @@ void origin_client::watch_progress() {
     }
     if (const std::uint64_t bytes = each.connection->acknowledged_bytes();
         std::exchange(each.acknowledged_bytes, bytes) != bytes) {
-      each.progress_ms = now_ms;
+      each.progress_ms = *moved_ms_ = now_ms;
     }
     if (now_ms - each.progress_ms > max_silence_ms) {
       each.connection->abort();
       on_response(index, {.error = "timed out"});
       return;
     }
-    latest_ms = std::max(latest_ms, each.progress_ms);
+    latest_ms = std::max({latest_ms, each.progress_ms, *moved_ms_});
   }
+  const millis patience_ms =
+      request_.can_wait ? std::clamp(3 * slow_answer_ms_, silence_ms, max_patience_ms) : silence_ms;
   const bool needs_another = request_.unfinished ? now_ms - began_ms_ >= silence_ms &&
                                                        std::ranges::count(routes_, true, &route::asking) < 2
-                                                 : now_ms - latest_ms >= silence_ms;
+                                                 : now_ms - latest_ms >= patience_ms;
   if (needs_another && !retry_timer_.pending()) {
     ask_next();
   }
@@ -186,6 +216,7 @@ void origin_client::stop_asking(std::size_t answered) {
 }
 
 void origin_client::finish(std::size_t index, int status, const std::string& body) {
+  slow_answer_ms_ = request_.can_wait ? loop_.now_ms() - routes_[index].progress_ms : slow_answer_ms_;
   stop_asking(index);
   std::exchange(done_, nullptr)(status, body);
 }

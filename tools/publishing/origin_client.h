@@ -39,6 +39,8 @@ struct origin_request {
   int expected_refusal = 0;  // a status that stands without a second origin's word
   bool unfinished = false;   // append() gives the rest of the body
   std::string token;         // if empty, the publisher's
+  /// It is copied no sooner than answers have lately come, since copies would only slow busy origins further.
+  bool can_wait = false;
 };
 
 /// What a refusal's body says.
@@ -53,15 +55,21 @@ class origin_client {
  public:
   /// It may send the next request.
   using callback = std::function<void(int status, const std::string& body)>;
+  struct answer {
+    int status = 0;
+    std::string body;
+  };
 
   origin_client(io::loop& owner, const std::vector<std::string>& origins, http::http_client_options http,
                 credential_source publisher);
 
   /// Only when it is not busy.
   void send(origin_request request, callback done);
+  /// Sends them all at once, each on connections of its own. `done` gets the answers in the same order.
+  void send_together(std::vector<origin_request> requests, std::function<void(std::vector<answer>)> done);
   /// More of the present request's body. An origin that is tried later gets all of it.
   void append(std::string_view bytes, bool last);
-  [[nodiscard]] bool busy() const { return done_ != nullptr; }
+  [[nodiscard]] bool busy() const { return done_ != nullptr || unanswered_ > 0; }
   /// The origin and the cause, for a caller that gives up waiting.
   [[nodiscard]] const std::string& last_failure() const { return last_failure_; }
 
@@ -104,6 +112,11 @@ class origin_client {
   origin_request request_;
   bool chunked_ = false;
   callback done_;
+  std::vector<std::unique_ptr<origin_client>> helpers_;  // for all but the first of send_together()
+  std::size_t unanswered_ = 0;                           // of those
+  /// When any of them last sent a byte. They share an uplink, which may starve one for a while.
+  std::shared_ptr<millis> moved_ms_ = std::make_shared<millis>();
+  millis slow_answer_ms_ = 0;  // how long the last request that could wait took at the origin that answered
   util::timer retry_timer_;
   util::timer progress_timer_;
 };

@@ -217,7 +217,32 @@ class publisher::state {
 
   void put_segment() {
     tell(observer_.segment_sending, next_segment_, own_time_ms_, segment_due_ms() <= backlog_until_ms_);
-    put_file(0);
+    std::vector<encoder_file>& files = segment_->files;
+    if (files.empty() || next_segment_ == first_segment_) {
+      put_file(0);
+      return;
+    }
+    const auto others = std::ranges::stable_partition(files, &encoder_file::media);
+    put_tracks(static_cast<std::size_t>(others.begin() - files.begin()));
+  }
+
+  /// Together, as `touchline ingest` sends all but its first.
+  void put_tracks(std::size_t count) {
+    std::vector<origin_request> puts;
+    for (encoder_file& file : std::span(segment_->files).first(count)) {
+      puts.push_back(file_request(std::move(file)));
+    }
+    video_line_.send_together(
+        std::move(puts), [this, count](const std::vector<origin_client::answer>& answers) {
+          for (const auto& [status, body] : answers) {
+            if (stage_ != stage::over && status / 100 != 2 && status != 409) {
+              refused(fmt::format("a track of segment {}", next_segment_), status, body);
+            }
+          }
+          if (stage_ != stage::over) {
+            put_file(count);
+          }
+        });
   }
 
   [[nodiscard]] bool under_hls() const { return !segment_->files.empty() || !segment_->name.empty(); }
@@ -234,7 +259,7 @@ class publisher::state {
                        : segment_request(next_segment_, own_time_ms_, std::move(bytes));
   }
 
-  /// One at a time, as `touchline ingest` does. A 409 is for a track that came too late, and was replaced.
+  /// A 409 is for a track that came too late, and was replaced.
   void put_file(std::size_t index) {
     if (index < segment_->files.size()) {
       const auto put_next = [this, index](int, const std::string&) { put_file(index + 1); };
@@ -357,13 +382,14 @@ class publisher::state {
     tell(observer_.events_sending, std::span<const overlay::event>(unsent_.begin(), batch_end));
     const std::uint64_t last_seq = std::prev(batch_end)->seq;
     unsent_.erase(unsent_.begin(), batch_end);
-    ask(event_line_, request("POST", "/events", std::move(lines)),
-        [this, last_seq, behind](int, const std::string&) {
-          tell(observer_.events_confirmed, last_seq);
-          if (behind || !unsent_.empty()) {
-            send_events();
-          }
-        });
+    origin_request post = request("POST", "/events", std::move(lines));
+    post.can_wait = true;
+    ask(event_line_, std::move(post), [this, last_seq, behind](int, const std::string&) {
+      tell(observer_.events_confirmed, last_seq);
+      if (behind || !unsent_.empty()) {
+        send_events();
+      }
+    });
   }
 
   void end_match() {

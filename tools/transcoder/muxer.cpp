@@ -125,6 +125,7 @@ void muxer::cut(std::int64_t end_frame, bool is_last) {
   for (std::size_t track = 0; is_first && track < writers_.size(); ++track) {
     on_file_(init_file(plan_, track, writers_[track].init()), nullptr);
   }
+  std::vector<hls_file> files;
   for (std::size_t track = 0; track < writers_.size(); ++track) {
     hls_file file{.name = segment_name(plan_, track, segment.index),
                   .bytes = writers_[track].cut(end_frame, encoders_.front()->time_base),
@@ -135,8 +136,12 @@ void muxer::cut(std::int64_t end_frame, bool is_last) {
                   .continues = !starts,
                   .unfinished = !ends};
     if (!file.bytes.empty() || !starts) {  // the last segment can be too short for any sound
-      on_file_(std::move(file), starts ? &segment : nullptr);
+      files.push_back(std::move(file));
     }
+  }
+  for (hls_file& file : files) {
+    file.with_next = !is_first && &file != &files.back();  // the first show the origins the tracks' order
+    on_file_(std::move(file), starts ? &segment : nullptr);
   }
   if (is_first && !plan_.in_parts()) {
     for (std::size_t track = 0; track < writers_.size(); ++track) {

@@ -112,7 +112,9 @@ std::optional<drop_cause> cause_to_drop_track(const encoder_state& state, const 
       is_passed(run, span, leader->sealed().end_ms())) {
     return drop_cause::too_late;
   }
-  if (!can_lead(state, run.init()) && now_ms - segment.staged_ms() > 2 * period_ms(run) + reorder_window_ms &&
+  const millis max_wait_ms =
+      is_in_order(run) && run.has_sealed() ? max_stall_ms : (2 * period_ms(run)) + reorder_window_ms;
+  if (!can_lead(state, run.init()) && now_ms - segment.staged_ms() > max_wait_ms &&
       (leader == nullptr || !has_staged(state, leader->id()))) {
     return drop_cause::no_video;
   }

@@ -86,8 +86,8 @@ inline bool is_multiplex(const encoder_run& run) {
   return !run.init().members().empty();
 }
 
-/// Its encoder has a folder to itself, and sends one file at a time, each until it is answered. So when its
-/// files arrive says nothing of what belongs together, or of what is lost.
+/// Its encoder has a folder to itself, and sends one segment's files at a time, each until it is answered. So
+/// when its files arrive says nothing of what belongs together, or of what is lost.
 inline bool is_in_order(const encoder_run& run) {
   return run.newest().in_order();
 }

@@ -66,8 +66,11 @@ struct transaction {
   /// Even if it only reads, it takes its turn in etcd's log, at the cost of a flush. Other reads can be stale
   /// after a member was paused (https://github.com/etcd-io/etcd/issues/20418).
   bool logged = false;
+  /// Writes that go with it and share its revision, though each holds or fails by itself. They have no keys
+  /// in common, and no groups of their own.
+  std::vector<transaction> group;
 
-  [[nodiscard]] bool writes() const { return !puts.empty() || !erases.empty(); }
+  [[nodiscard]] bool writes() const { return !puts.empty() || !erases.empty() || !group.empty(); }
 };
 
 struct outcome {
@@ -77,6 +80,7 @@ struct outcome {
   revision at = 0;       // what the reads saw, and the `modified` of whatever was written
   std::vector<std::vector<key_value>> reads;  // one list for each range asked, in order of key
   std::int64_t term = 0;                      // rises with each election
+  std::vector<outcome> group;                 // if it held, of each in the transaction's group
 
   [[nodiscard]] bool answered() const { return error.empty(); }
 };

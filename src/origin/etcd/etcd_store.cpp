@@ -40,7 +40,17 @@ transaction as_stored(const std::string& prefix, transaction work) {
       range.end.insert(0, range.end.empty() ? "" : prefix);
     }
   }
+  for (transaction& member : work.group) {
+    member = as_stored(prefix, std::move(member));
+  }
   return work;
+}
+
+void remove_prefix(outcome& result, std::size_t bytes) {
+  for (std::vector<key_value>& range : result.reads) {
+    std::ranges::for_each(range, [bytes](key_value& entry) { entry.key.erase(0, bytes); });
+  }
+  std::ranges::for_each(result.group, [bytes](outcome& member) { remove_prefix(member, bytes); });
 }
 
 }  // namespace
@@ -108,9 +118,7 @@ void etcd_store::run(const transaction& work, callback done) {
         result = {.error = "etcd does not hold this origin's store"};
       }
     }
-    for (std::vector<key_value>& range : result.reads) {
-      std::ranges::for_each(range, [this](key_value& entry) { entry.key.erase(0, prefix_.size()); });
-    }
+    remove_prefix(result, prefix_.size());
     done(std::move(result));
   });
 }

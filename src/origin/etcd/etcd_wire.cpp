@@ -68,9 +68,7 @@ outcome verified(outcome result) {
   return result;
 }
 
-}  // namespace
-
-std::string encode_transaction(const transaction& work, const std::string& prefix) {
+json encode(const transaction& work, const std::string& prefix) {
   json compare = json::array();
   json success = json::array();
   json failure = json::array();
@@ -94,13 +92,38 @@ std::string encode_transaction(const transaction& work, const std::string& prefi
     success.push_back(
         {{"request_put", {{"key", absl::Base64Escape(prefix + key)}, {"value", absl::Base64Escape(value)}}}});
   }
+  for (const transaction& member : work.group) {
+    success.push_back({{"request_txn", encode(member, prefix)}});
+  }
   append_reads(success, work.reads, prefix);
   if (!compare.empty()) {
     append_reads(failure, work.reads, prefix);
     append_reads(failure, work.reads_on_conflict, prefix);
   }
-  return util::dump(
-      {{"compare", std::move(compare)}, {"success", std::move(success)}, {"failure", std::move(failure)}});
+  return {{"compare", std::move(compare)}, {"success", std::move(success)}, {"failure", std::move(failure)}};
+}
+
+outcome with_responses(outcome result, const json& answer, const std::string& prefix) {
+  static const json none = json::array();
+  for (const json& response : answer.contains("responses") ? answer["responses"] : none) {
+    if (response.contains("response_range")) {
+      result.reads.push_back(decode_range(response["response_range"], prefix));
+    } else if (const auto member = response.find("response_txn"); member != response.end()) {
+      result.group.push_back(
+          with_responses({.held = member->value("succeeded", false), .at = result.at, .term = result.term},
+                         *member, prefix));
+      if (!result.group.back().answered()) {
+        return std::move(result.group.back());
+      }
+    }
+  }
+  return verified(std::move(result));
+}
+
+}  // namespace
+
+std::string encode_transaction(const transaction& work, const std::string& prefix) {
+  return util::dump(encode(work, prefix));
 }
 
 outcome decode_outcome(std::string_view body, const std::string& prefix) {
@@ -109,14 +132,7 @@ outcome decode_outcome(std::string_view body, const std::string& prefix) {
     outcome result{.held = answer.value("succeeded", false),
                    .at = decode_revision(answer.at("header").at("revision")),
                    .term = decode_revision(answer.at("header").value("raft_term", json("0")))};
-    if (answer.contains("responses")) {
-      for (const json& response : answer["responses"]) {
-        if (response.contains("response_range")) {
-          result.reads.push_back(decode_range(response["response_range"], prefix));
-        }
-      }
-    }
-    return verified(std::move(result));
+    return with_responses(std::move(result), answer, prefix);
   } catch (const json::exception& cause) {
     return {.error = std::string("the answer is not etcd's: ") + cause.what()};
   }

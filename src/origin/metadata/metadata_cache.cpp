@@ -20,11 +20,32 @@ constexpr std::size_t ranges_a_read = 100;
 /// Only an origin that cannot reach etcd gathers this many.
 constexpr std::size_t max_known_writes = 4096;
 
+/// A notice has all that its revision wrote.
+void add_held_puts(commit_notice& notice, const transaction& work, const outcome& result) {
+  if (!result.held) {
+    return;
+  }
+  for (const auto& [key, value] : work.puts) {
+    auto& entry = *notice.add_entries();
+    entry.set_key(key);
+    entry.set_value(value);
+  }
+  for (std::size_t index = 0; index < work.group.size(); ++index) {
+    add_held_puts(notice, work.group[index], result.group.at(index));
+  }
+}
+
 }  // namespace
 
 metadata_cache::metadata_cache(util::scheduler& clock, rpc::transport& peers, const cluster::map_view& view,
                                etcd& store, replicated_blob_store& blobs)
-    : clock_(clock), peers_(peers), view_(view), store_(store), blobs_(blobs), next_poll_(clock) {
+    : clock_(clock),
+      peers_(peers),
+      view_(view),
+      store_(store),
+      blobs_(blobs),
+      writes_(clock, std::bind_front(&metadata_cache::write, this)),
+      next_poll_(clock) {
   peers_.listen_for<commit_notice>(rpc::channel::origin, [this](node_id from, const commit_notice& notice) {
     on_commit_notice(from, notice);
   });
@@ -111,16 +132,19 @@ void metadata_cache::commit(match_id id, transaction work, etcd::callback done) 
                             {.first = key_of(record::event_head, id)},
                             next_records(id, gap::seals),
                             next_records(id, gap::batches)};
-  run(work, [this, work, done = std::move(done)](outcome result) {
-    if (result.held) {
-      broadcast_commit(work, result.at);
-      for (const auto& [key, value] : work.puts) {
-        absorb(key_value{key, value, result.at});
-        note_writer(view_.self(), key);
-        note_write(result.at);
-      }
+  writes_.run(id, std::move(work), std::move(done), cluster::origin_timings(view_.map()).etcd_write_ms);
+}
+
+void metadata_cache::write(transaction work, etcd::callback done) {
+  const auto sent = std::make_shared<const transaction>(std::move(work));
+  run(*sent, [this, sent, done = std::move(done)](outcome result) {
+    commit_notice notice;
+    notice.set_revision(result.at);
+    add_held_puts(notice, *sent, result);
+    if (!notice.entries().empty()) {
+      broadcast(notice);
     }
-    settle();
+    on_commit_notice(view_.self(), notice);
     done(std::move(result));
   });
 }
@@ -163,13 +187,13 @@ void metadata_cache::note_write(revision at) {
 /// Absorbs what the transaction read. A read that is behind, or that ends a silence, may come from a member
 /// that was paused, so it is made again through etcd's log.
 void metadata_cache::run(const transaction& work, etcd::callback done) {
-  store_.run(work, [this, work, known = newest_, done = std::move(done)](outcome result) mutable {
+  store_.run(work, [this, again = work.writes() || work.logged ? std::nullopt : std::optional(work),
+                    known = newest_, done = std::move(done)](outcome result) mutable {
     const bool behind = result.answered() && result.at < known;
     const bool ends_silence = result.answered() && clock_.now_ms() - answered_ms_ > 2 * poll_period_ms;
-    if ((behind || ends_silence) && !work.writes() && !work.logged) {
-      transaction again = work;
-      again.logged = true;
-      run(again, std::move(done));
+    if ((behind || ends_silence) && again) {
+      again->logged = true;
+      run(*again, std::move(done));
       return;
     }
     answered_ms_ = result.answered() ? clock_.now_ms() : answered_ms_;
@@ -186,6 +210,9 @@ void metadata_cache::run(const transaction& work, etcd::callback done) {
 
 /// A record that has no checksum may be damaged at one member alone.
 outcome metadata_cache::absorb(outcome result) {
+  for (outcome& member : result.group) {
+    member = absorb(std::move(member));
+  }
   for (const auto& range : result.reads) {
     if (!std::ranges::all_of(range, [this](const key_value& entry) { return absorb(entry); })) {
       polled_ms_ = complete_poll_ms_ = std::nullopt;
@@ -252,14 +279,7 @@ void metadata_cache::on_polled(millis sent_ms, const outcome& result) {
   }
 }
 
-void metadata_cache::broadcast_commit(const transaction& work, revision at) {
-  commit_notice notice;
-  notice.set_revision(at);
-  for (const auto& [key, value] : work.puts) {
-    auto& entry = *notice.add_entries();
-    entry.set_key(key);
-    entry.set_value(value);
-  }
+void metadata_cache::broadcast(const commit_notice& notice) {
   const std::string bytes = notice.SerializeAsString();
   for (const node_id other : view_.origins()) {
     if (other != view_.self()) {

@@ -17,6 +17,7 @@
 #include "model/types.h"
 #include "origin/blobs/replicated_blob_store.h"
 #include "origin/etcd/etcd.h"
+#include "origin/metadata/group_commit.h"
 #include "origin/metadata/match_metadata.h"
 #include "rpc/transport.h"
 
@@ -69,7 +70,8 @@ class metadata_cache final : public feed::source {
   void run(const transaction& work, etcd::callback done);
   [[nodiscard]] bool knows_every_write_to(revision last) const;
   void note_write(revision at);
-  void broadcast_commit(const transaction& work, revision at);
+  void write(transaction work, etcd::callback done);
+  void broadcast(const commit_notice& notice);
   void on_commit_notice(node_id from, const commit_notice& notice);
   void note_writer(node_id origin, const std::string& key);
   /// False if this release cannot read it.
@@ -85,6 +87,7 @@ class metadata_cache final : public feed::source {
   const cluster::map_view& view_;
   etcd& store_;
   replicated_blob_store& blobs_;
+  group_commit writes_;
 
   std::map<match_id, match_metadata> matches_;
   std::map<std::string, match_id, std::less<>> ids_;

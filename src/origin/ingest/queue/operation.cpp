@@ -40,8 +40,15 @@ void operation::begin(request_source source, millis timeout_ms, std::function<vo
 }
 
 void operation::advance() {
-  if (!busy_ && !pause_.pending() && !answered()) {
+  if (awaited_ == 0 && !pause_.pending() && !answered()) {
     guarded([this] { take_step(); });
+  }
+}
+
+void operation::look_ahead() {
+  if (const match_metadata* match = context_.feed.match(match_name_);
+      match != nullptr && context_.time.now_ms()) {
+    guarded([&] { prepare(*match); });
   }
 }
 

@@ -82,12 +82,16 @@ class operation : public std::enable_shared_from_this<operation> {
   void begin(request_source source, millis timeout_ms, std::function<void()> wake, callback done);
   /// Does nothing while it waits for something that it started.
   void advance();
+  /// For one that waits behind others.
+  void look_ahead();
   [[nodiscard]] bool answered() const { return !done_; }
   [[nodiscard]] const std::string& match_name() const { return match_name_; }
 
  protected:
   /// To return without doing any of the things below is to wait for the metadata cache to gain something.
   virtual void step(const match_metadata& match) = 0;
+  /// May start slow work that step() will need, and that depends on no earlier request. It is called once.
+  virtual void prepare(const match_metadata& /*match*/) {}
   virtual void step_without_match();
   /// The match that the request belongs to has been deleted.
   virtual void step_after_deletion();
@@ -130,12 +134,13 @@ class operation : public std::enable_shared_from_this<operation> {
   const std::string* fingerprint_page(record kind, match_id id, std::uint64_t page);
 
   /// Wraps the callback of something that step() starts. It is dropped if the request has been answered.
+  /// The next step waits for all that were started.
   template <class Handler>
   auto then(Handler handler) {
-    busy_ = true;
+    ++awaited_;
     return [weak = weak_from_this(), handler = std::move(handler)](auto&& result) {
       if (const auto self = weak.lock(); self && !self->answered()) {
-        self->busy_ = false;
+        --self->awaited_;
         self->guarded([&] { handler(std::forward<decltype(result)>(result)); });
         self->wake_();
       }
@@ -175,7 +180,7 @@ class operation : public std::enable_shared_from_this<operation> {
   std::function<void()> wake_;
   callback done_;
   std::function<void()> on_held_;  // of the last commit()
-  bool busy_ = false;
+  int awaited_ = 0;
   bool fresh_ = false;
   std::optional<std::uint64_t> events_at_conflict_;
   std::set<std::string> secured_hashes_;

@@ -30,6 +30,9 @@ void publish_queue::submit(submission job, operation::callback done) {
       [this] { wake(); }, std::move(done));
   auto& queue = lanes_[{job.request->match_name(), job.queue}];
   queue.push_back(std::move(job));
+  if (queue.size() > 1) {
+    queue.back().request->look_ahead();
+  }
   queue.front().request->advance();
 }
 

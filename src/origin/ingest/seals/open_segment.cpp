@@ -16,9 +16,11 @@ bool sealing::extend_open(const match_metadata& match, const arrived_parts& arri
   }
   if (stored) {
     answer(sealed(200, open.number()));
-  } else if ((!checks_video(match.video().info().choices()) ||
-              open_takes_bands(match, arrived.joined(), arrived)) &&
-             secure(*given)) {
+    return true;
+  }
+  const bool fits =
+      !checks_video(match.video().info().choices()) || open_takes_bands(match, arrived.joined(), arrived);
+  if (!answered() && secure(*given) && fits) {
     video_head head = match.video();
     *head.mutable_open()->add_parts() =
         describe_part(head, *given->bytes, open.parts_size(), arrived.planned);
@@ -37,7 +39,8 @@ bool sealing::close_open(const match_metadata& match, const blob& base, const ar
       open.parts().end()) {
     return false;
   }
-  if (open_takes_bands(match, base, arrived) && secure(base)) {
+  const bool fits = open_takes_bands(match, base, arrived);
+  if (!answered() && secure(base) && fits) {
     commit(match.id(), close_as(match, base, parts, ended_by::publisher), sealed(201, open.number()));
   }
   return true;

@@ -2,6 +2,7 @@
 #include "media/parts.h"
 #include "origin/encoder/identity.h"
 #include "origin/encoder/inits.h"
+#include "origin/encoder/ladder.h"
 #include "origin/encoder/listings.h"
 #include "origin/encoder/part_files.h"
 #include "origin/encoder/parts.h"
@@ -124,6 +125,12 @@ class media_upload : public encoder_request {
     return settle(head);
   }
 
+  /// Both are slow, so they are begun together.
+  bool fits_and_is_secure(const match_metadata& match, encoder_state& state) {
+    const bool fits = fits_its_run(match, state);
+    return !answered() && secure(base_) && fits;
+  }
+
   /// Its encoder can only be told now. A segment whose init is not known yet is verified when it is due,
   /// and so are sound, whose picture may be yet to come, and a twin's copy, which is seldom used.
   bool fits_its_run(const match_metadata& match, encoder_state& state) {
@@ -181,6 +188,23 @@ class segment_upload final : public media_upload {
     }
   }
 
+  /// A ladder's tracks come together, and are verified and stored together. Only their writes take turns.
+  void prepare(const match_metadata& match) override {
+    if (segment().planned_parts() != 0 || segment().tracks().empty() ||
+        lacks_named_init(match.video().encoders())) {
+      return;
+    }
+    video_head head = match.video();
+    stage(head);
+    encoder_state& state = *head.mutable_encoders();
+    const staged_segment* own = encoder::find_in(
+        state.staged(), [this](const staged_segment& each) { return each.id() == signature(); });
+    if (const encoder_run* run = own == nullptr ? nullptr : encoder::find_run(state, own->run());
+        run != nullptr && run->has_sealed() && encoder::in_active_ladder(state, *run)) {
+      fits_and_is_secure(match, state);
+    }
+  }
+
   bool closes_open(const match_metadata& match) {
     const auto [bytes, parts] = from_open_segment(match);
     return close_open(match, bytes, parts);
@@ -220,7 +244,7 @@ class segment_upload final : public media_upload {
     if (const auto own = std::ranges::find(dropped, signature(), &encoder::dropped_segment::id);
         own != dropped.end()) {
       save(match, head, dropped, refusal_for(own->cause));
-    } else if (fits_its_run(match, *head.mutable_encoders()) && secure(base()) &&
+    } else if (fits_and_is_secure(match, *head.mutable_encoders()) &&
                !seal_if_due(match, head, dropped, signature())) {
       save(match, head, dropped, outcome_of_staging(match, head.encoders()));
     }
@@ -275,7 +299,7 @@ class part_upload final : public media_upload {
         describe_part(head, *arrived().parts.back().bytes, 0, arrived().planned).duration_ms();
     return encoder::may_open(*head.mutable_encoders(), signature(),
                              {head.open().parts().begin(), head.open().parts().end()}, newest_part_ms) &&
-           (!fits_its_run(match, *head.mutable_encoders()) || !secure(base()) ||
+           (!fits_and_is_secure(match, *head.mutable_encoders()) ||
             seal_if_due(match, head, dropped, signature(), &base()));
   }
 };
