@@ -111,6 +111,38 @@ TEST(Growth, AnEdgesLinksAndMessagesStayAboutLevelAsSitesAreAdded) {
   EXPECT_LT(large.messages, 1.5 * small.messages);
 }
 
+/// A second, between edges, while one match is watched and these others were half a minute ago.
+double bytes_beside_idle_matches(match_id idle) {
+  sim_cluster cluster(1, {.sites = 5, .machines = 1});
+  EXPECT_LT(cluster.world.run_until([&] { return cluster.settled(); }, 20'000), 20'000);
+  const auto watch = [&cluster](match_id which, segment_number number) {
+    for (shard_id shard = 0; std::cmp_less(shard, cluster.map().shards_size()); ++shard) {
+      cluster[cluster.edges().front()].edge->record({.session = {shard, 0, which}, .match = which},
+                                                    {{number, number, 0}}, [](const auto&) {});
+    }
+    cluster.world.run_for(100);
+  };
+  for (match_id other = match + 1; other <= match + idle; ++other) {
+    watch(other, 0);
+  }
+  cluster.world.run_for(30'000);
+  double bytes = 0;
+  cluster.world.filter = [&](node_id from, node_id to, rpc::channel, std::string_view message) {
+    const auto is_edge = [&](node_id node) { return std::ranges::count(cluster.edges(), node) > 0; };
+    bytes += is_edge(from) && is_edge(to) ? static_cast<double>(message.size()) : 0;
+    return true;
+  };
+  for (segment_number number = 0; number < 100; ++number) {
+    watch(match, number);
+  }
+  cluster.world.filter = nullptr;
+  return bytes / 10;
+}
+
+TEST(Growth, MatchesThatNobodyWatchesAddNoTrafficBetweenReplicas) {
+  EXPECT_LT(bytes_beside_idle_matches(100), 1.1 * bytes_beside_idle_matches(5));
+}
+
 TEST(Growth, ABillOfManyShardsIsWrittenWithinItsTime) {
   sim_cluster cluster(1, {.sites = 16, .machines = 4, .few_shards = false});
   ASSERT_LT(cluster.world.run_until([&] { return cluster.settled(); }, 20'000), 20'000);

@@ -1,6 +1,7 @@
 #include "sessions/replica/repair_fetch.h"
 
 #include "sessions/edge_metrics.h"
+#include "sessions/replica/diff_page.h"
 
 namespace touchline::sessions {
 namespace {
@@ -64,7 +65,11 @@ void repair_fetch::send_due_requests() {
     state.request_at_ms = now_ms + (state.has_more ? large_page_timeout_ms : small_page_timeout_ms);
     request_.mutable_compare()->set_position(state.position);
     request_.mutable_compare()->set_budget_bytes(state.has_more ? large_page_bytes : small_page_bytes);
-    context_.channel.send(member, request_);
+    wire::request sent = request_;
+    if (state.position == 0 && !state.wants_list) {
+      make_brief(*sent.mutable_compare());
+    }
+    context_.channel.send(member, sent);
   }
 }
 
@@ -88,6 +93,13 @@ void repair_fetch::describe_partitions() {
 void repair_fetch::take(node_id from, const wire::reply& reply) {
   const wire::page& page = reply.compared();
   const auto found = unfinished_.find(from);
+  if (found != unfinished_.end() && page.position() == brief_position && found->second.position == 0 &&
+      !std::exchange(found->second.wants_list, true)) {
+    unanswered_.erase(from);
+    found->second.request_at_ms = context_.clock.now_ms();
+    send_due_requests();
+    return;
+  }
   if (found == unfinished_.end() || page.position() != found->second.position) {
     return;
   }

@@ -41,7 +41,8 @@ class repair_fetch {
     bool has_more = false;
     bool counts = true;
     bool intact = true;
-    millis sent_ms = 0;  // the newest copy of the open request
+    millis sent_ms = 0;       // the newest copy of the open request
+    bool wants_list = false;  // a brief comparison did not do
   };
 
   void send_due_requests();

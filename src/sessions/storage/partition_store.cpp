@@ -23,6 +23,8 @@ template <class Cache>
 auto partitions_of(Cache& cache, shard_id shard) {
   return std::ranges::subrange(cache.lower_bound({shard, 0}), cache.upper_bound({shard, ~match_id{0}}));
 }
+/// Several repair rounds, by when the other replicas and the origins have had a change.
+constexpr millis quiet_after_ms = 10'000;
 
 }  // namespace
 
@@ -74,6 +76,7 @@ bool partition_store::merge(const partition_id& name, std::string_view records,
     // Refused runs stay out of the log, or a restart would take them.
     const bool refused = options.from_viewers && has_refusal(*options.answer);
     target.unsaved = true;
+    target.quiet_from_ms = clock_.now_ms() + quiet_after_ms;
     log_bytes_ += records.size();
     wal_.log(disk_keys::make(disk_keys::log, log_serial_++, name.first, name.second),
              refused ? target.contents->pack_named(records) : std::string(records));
@@ -99,7 +102,9 @@ void partition_store::keep_open(const partition_id& name) {
 summaries partition_store::describe(shard_id shard) const {
   summaries all;
   for (const auto& [name, each] : partitions_of(cache_, shard)) {
-    all[name.second] = each.contents ? each.contents->summary() : each.closed_summary;
+    wire::summary& summary = all[name.second] =
+        each.contents ? each.contents->summary() : each.closed_summary;
+    summary.set_quiet(!each.contents || clock_.now_ms() >= each.quiet_from_ms);
   }
   return all;
 }

@@ -65,6 +65,7 @@ class partition_store {
     bool reading = false;
     std::size_t saved_bytes = 0;
     millis needed_until_ms = 0;
+    millis quiet_from_ms = 0;
     std::vector<std::function<void()>> waiters;  // while it is being read back
   };
   struct checkpoint {

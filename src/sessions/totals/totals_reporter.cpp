@@ -33,11 +33,10 @@ wire::statement statement_of(const summaries& partitions, millis as_of_ms, std::
     if (match == emptied_mark_match) {
       statement.set_emptied_mark(summary.emptied_mark());
     }
-    const bool closed = summary.buckets().empty();
     wire::row row;
     *row.mutable_by_sponsor() = summary.by_sponsor();
     row.set_as_of_ms(as_of_ms);
-    if (has_turn(index++, partitions.size(), statements_made, repair_period_ms) || !closed) {
+    if (has_turn(index++, partitions.size(), statements_made, repair_period_ms) || !summary.quiet()) {
       (*statement.mutable_matches())[match] = std::move(row);
     } else {
       omit_row(statement, match, row_digest(match, row));
