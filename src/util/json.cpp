@@ -8,6 +8,10 @@
 namespace touchline::util {
 namespace {
 
+/// So few are searched sooner than they are hashed.
+constexpr std::size_t max_keys_searched = 8;
+constexpr std::size_t usual_members = 4;
+
 /// Builds a value in time that is linear in its text. The library's own builder searches an object's keys for
 /// each new one, and with a callback scans an array after each of its objects.
 class builder final : public json::json_sax_t {
@@ -27,6 +31,7 @@ class builder final : public json::json_sax_t {
   }
 
   bool key(string_t& name) override {
+    levels_.back().keys.reserve(usual_members);
     levels_.back().keys.push_back(std::move(name));
     return true;
   }
@@ -38,6 +43,12 @@ class builder final : public json::json_sax_t {
     level read = close();
     json::object_t object;
     object.reserve(read.keys.size());
+    if (read.keys.size() <= max_keys_searched) {
+      for (std::size_t at = 0; at < read.keys.size(); ++at) {
+        object[read.keys[at]] = std::move(read.values[at]);
+      }
+      return add(std::move(object));
+    }
     absl::flat_hash_map<std::string, json*> values;
     for (std::size_t at = 0; at < read.keys.size(); ++at) {
       json*& value = values[read.keys[at]];
@@ -66,7 +77,7 @@ class builder final : public json::json_sax_t {
 
   bool open() {
     const bool allowed = within_limit();
-    levels_.emplace_back();
+    levels_.emplace_back().values.reserve(usual_members);
     return allowed;
   }
 

@@ -19,12 +19,13 @@ class simulated_feed {
       }
       return post_events(at, name, lines);
     });
-    send(video_, now_ms, std::min<std::uint64_t>(video_.confirmed + 1, now_ms / 2000), [this](const publish_queue& at) {
-      if (events_before.size() < video_.sent) {
-        events_before.push_back(events_.confirmed);
-      }
-      return put_segment(at, name, video_.confirmed, static_cast<millis>(video_.sent) * 2000, "video");
-    });
+    send(video_, now_ms, std::min<std::uint64_t>(video_.confirmed + 1, now_ms / 2000),
+         [this](const publish_queue& at) {
+           if (events_before.size() < video_.sent) {
+             events_before.push_back(events_.confirmed);
+           }
+           return put_segment(at, name, video_.confirmed, static_cast<millis>(video_.sent) * 2000, "video");
+         });
   }
   [[nodiscard]] std::uint64_t events() const { return events_.confirmed; }
   [[nodiscard]] std::uint64_t segments() const { return video_.confirmed; }
@@ -41,7 +42,8 @@ class simulated_feed {
     std::vector<three_origins::pending> copies;
   };
 
-  void send(line& on, millis now_ms, std::uint64_t due, const std::function<submission(const publish_queue&)>& make) {
+  void send(line& on, millis now_ms, std::uint64_t due,
+            const std::function<submission(const publish_queue&)>& make) {
     for (const three_origins::pending& copy : on.copies) {
       EXPECT_TRUE(!*copy || (*copy)->status < 300 || (*copy)->status == 503) << (*copy)->text;
       on.confirmed = *copy && (*copy)->status < 300 ? on.sent : on.confirmed;
@@ -147,6 +149,32 @@ TEST_P(ManyMatchesAtOnce, KeepNoSegmentWaitingBehindEvents) {
   const millis sent_ms = rig.wall_ms();
   EXPECT_EQ(rig.put(0, 0, 1000).status, 201);
   EXPECT_LT(rig.wall_ms() - sent_ms, 150);
+}
+
+TEST_P(ManyMatchesAtOnce, ShareTheReadsOfAnOriginThatIsNotCurrent) {
+  create(200);
+  rig.etcd(0).reachable = false;
+  rig.world.run_for(1500);
+  rig.etcd(0).reachable = true;
+  const std::size_t walked = rig.stored.keys_walked;
+  for (const simulated_feed& feed : feeds) {
+    rig.send(0, post_events(rig.at(0), feed.name, note(1, 1)));
+  }
+  rig.world.run_for(50);
+  EXPECT_EQ(rig.feed(0).match("m199")->stored_through(), 1U);
+  EXPECT_LT(rig.stored.keys_walked - walked, 50U);
+}
+
+TEST_P(ManyMatchesAtOnce, ThatAreLateKeepANewOneOut) {
+  create(200);
+  rig.etcd(0).one_way_ms = 200;
+  for (const simulated_feed& feed : feeds) {
+    rig.send(0, post_events(rig.at(0), feed.name, note(1, 1)));
+  }
+  rig.world.run_for(500);
+  EXPECT_THAT(rig.create(0, "late").text, ::testing::HasSubstr("not keeping up"));
+  rig.world.run_for(2000);
+  EXPECT_EQ(rig.create(0, "late").status, 201);
 }
 
 INSTANTIATE_TEST_SUITE_P(, ManyMatchesAtOnce, ::testing::Values(1U));

@@ -118,7 +118,7 @@ double bytes_beside_idle_matches(match_id idle) {
   const auto watch = [&cluster](match_id which, segment_number number) {
     for (shard_id shard = 0; std::cmp_less(shard, cluster.map().shards_size()); ++shard) {
       cluster[cluster.edges().front()].edge->record({.session = {shard, 0, which}, .match = which},
-                                                    {{number, number, 0}}, [](const auto&) {});
+                                                    {{number, 0, 0}}, [](const auto&) {});
     }
     cluster.world.run_for(100);
   };

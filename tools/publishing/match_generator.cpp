@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cmath>
 #include <cstring>
 #include <map>
 #include <stdexcept>
@@ -44,18 +45,20 @@ std::string player_members(std::size_t player, std::string_view key) {
   return fmt::format(R"("{}":"{}","team":"{}")", key, player_id(player), is_home(player) ? "home" : "away");
 }
 
+/// To a centimetre, and never -0.
 std::string position_members(point at) {
-  return fmt::format(R"("x":{:.2f},"y":{:.2f})", at.real(), at.imag());
+  const auto rounded = [](double metres) { return (std::round(metres * 100) / 100) + 0.0; };
+  return fmt::format(R"("x":{},"y":{})", rounded(at.real()), rounded(at.imag()));
 }
 
-std::string tracking_members(const play_simulation& pitch) {
-  std::string members =
-      fmt::format(R"("type":"tracking","ball":{{{}}},"players":[)", position_members(pitch.ball()));
+/// It is written in its canonical form, since reading it back would cost more than all else that a feed does.
+overlay::event tracking_event(std::uint64_t seq, millis stamp_ms, const play_simulation& pitch) {
+  std::string text = fmt::format(R"({{"ball":{{{}}},"players":[)", position_members(pitch.ball()));
   for (std::size_t player = 0; player < players_in_all; ++player) {
-    members += fmt::format("{}{{{},{}}}", player == 0 ? "" : ",", player_members(player, "id"),
-                           position_members(pitch.position(player)));
+    text += fmt::format("{}{{{},{}}}", player == 0 ? "" : ",", player_members(player, "id"),
+                        position_members(pitch.position(player)));
   }
-  return members + ']';
+  return {seq, stamp_ms, text + fmt::format(R"(],"seq":{},"time":{},"type":"tracking"}})", seq, stamp_ms)};
 }
 
 std::string goal_members(std::size_t player) {
@@ -160,7 +163,7 @@ class match_generator::state {
   void send_frames(std::vector<overlay::event>& events) {
     const double frames_due = static_cast<double>(pitch_.elapsed_ms()) * settings_.tracking_hz / 1000;
     for (; settings_.tracking_hz > 0 && static_cast<double>(frames_sent_) <= frames_due; ++frames_sent_) {
-      events.push_back(numbered(now_ms(), tracking_members(pitch_)));
+      events.push_back(tracking_event(next_seq_++, now_ms(), pitch_));
     }
   }
 

@@ -22,9 +22,15 @@ json encode_span(const key_range& range, const std::string& prefix) {
 void append_reads(json& operations, const std::vector<key_range>& reads, const std::string& prefix) {
   for (const key_range& range : reads) {
     json read = encode_span(range, prefix);
-    read["limit"] = range.limit;
-    read["revision"] = range.as_of;
-    read["min_mod_revision"] = range.modified_after == 0 ? 0 : range.modified_after + 1;
+    // etcd is slow to read JSON, so what is 0 is left out.
+    for (const auto& [name, value] :
+         {std::pair("limit", range.limit),
+          {"revision", range.as_of},
+          {"min_mod_revision", range.modified_after == 0 ? 0 : range.modified_after + 1}}) {
+      if (value != 0) {
+        read[name] = value;
+      }
+    }
     operations.push_back({{"request_range", std::move(read)}});
   }
 }

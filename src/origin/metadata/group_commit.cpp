@@ -43,6 +43,11 @@ bool may_share(match_id match, const transaction& work) {
 
 }  // namespace
 
+bool writes_video(match_id match, const transaction& work) {
+  return std::ranges::any_of(
+      work.puts, [head = key_of(record::video_head, match)](const auto& put) { return put.first == head; });
+}
+
 group_commit::group_commit(util::scheduler& clock, sender send)
     : clock_(clock), send_(std::move(send)), expiry_(clock) {}
 
@@ -52,9 +57,9 @@ void group_commit::run(match_id match, transaction work, etcd::callback done, mi
     return;
   }
   round_trip_ms_ = round_trip_ms;
-  const bool is_video = std::ranges::any_of(
-      work.puts, [head = key_of(record::video_head, match)](const auto& put) { return put.first == head; });
-  waiting_[is_video ? video : events].push_back({match, std::move(work), std::move(done), clock_.now_ms() + max_wait_ms});
+  const bool is_video = writes_video(match, work);
+  waiting_[is_video ? video : events].push_back(
+      {match, std::move(work), std::move(done), clock_.now_ms() + max_wait_ms});
   send_due();
 }
 
@@ -80,7 +85,8 @@ std::vector<group_commit::write> group_commit::take_group() {
 }
 
 void group_commit::send_due() {
-  const int for_distance = std::min(static_cast<int>(round_trip_ms_ / distance_a_group_ms), max_open_for_distance);
+  const int for_distance =
+      std::min(static_cast<int>(round_trip_ms_ / distance_a_group_ms), max_open_for_distance);
   const auto may_send = [&](urgency kind, int max_open) {
     return !waiting_[kind].empty() && open_ < max_open + for_distance;
   };

@@ -15,6 +15,8 @@
 
 namespace touchline::origin {
 
+bool writes_video(match_id match, const transaction& work);
+
 class group_commit {
  public:
   using sender = std::function<void(transaction, etcd::callback)>;

@@ -129,9 +129,11 @@ std::optional<std::set<std::string>> metadata_cache::needed_blobs() const {
 
 void metadata_cache::commit(match_id id, transaction work, etcd::callback done) {
   work.reads_on_conflict = {{.first = key_of(record::video_head, id)},
-                            {.first = key_of(record::event_head, id)},
-                            next_records(id, gap::seals),
-                            next_records(id, gap::batches)};
+                            {.first = key_of(record::event_head, id)}};
+  if (writes_video(id, work)) {  // it is spared a round trip, for which every event would pay in etcd's log
+    work.reads_on_conflict.push_back(next_records(id, gap::seals));
+    work.reads_on_conflict.push_back(next_records(id, gap::batches));
+  }
   writes_.run(id, std::move(work), std::move(done), cluster::origin_timings(view_.map()).etcd_write_ms);
 }
 
@@ -170,6 +172,25 @@ void metadata_cache::refresh(std::vector<key_range> also, etcd::callback done) {
     }
     settle();
     done(std::move(result));
+  });
+}
+
+void metadata_cache::refresh_together(etcd::callback done) {
+  awaiting_refresh_.push_back(std::move(done));
+  send_refresh();
+}
+
+void metadata_cache::send_refresh() {
+  const millis max_open = 2 + (cluster::origin_timings(view_.map()).etcd_read_ms / poll_period_ms);
+  if (awaiting_refresh_.empty() || open_refreshes_ >= max_open) {
+    return;
+  }
+  ++open_refreshes_;
+  refresh({}, [this, waiters = std::exchange(awaiting_refresh_, {})](const outcome& result) {
+    --open_refreshes_;
+    const outcome verdict{.error = result.error, .held = result.held, .at = result.at};
+    std::ranges::for_each(waiters, [&verdict](const etcd::callback& done) { done(verdict); });
+    send_refresh();
   });
 }
 
@@ -327,26 +348,29 @@ void metadata_cache::settle() {
   bool all_seals = true;
   std::vector<match_id> changed;
   std::vector<match_id> lacking_seals;
+  std::vector<match_id> lacking_batches;
   for (const match_id id : std::exchange(unsettled_, {})) {
     match_metadata& copy = matches_.at(id);
     if (copy.update_complete_head()) {
       changed.push_back(id);
     }
-    if (!copy.has_all_seals()) {
-      all_seals = false;
+    const auto begins_to_fill = [&](gap lacking) {
       unsettled_.insert(id);
-      if (filling_.emplace(id, gap::seals).second) {
-        lacking_seals.push_back(id);
-      }
+      return filling_.emplace(id, lacking).second;
+    };
+    all_seals = all_seals && copy.has_all_seals();
+    if (!copy.has_all_seals() && begins_to_fill(gap::seals)) {
+      lacking_seals.push_back(id);
     }
-    if (!copy.has_all_batches()) {
-      fill(id, gap::batches);
+    if (!copy.has_all_batches() && begins_to_fill(gap::batches)) {
+      lacking_batches.push_back(id);
     }
-    if (copy.awaited_batch() != nullptr) {
-      fill(id, gap::batch_blob);
+    if (copy.awaited_batch() != nullptr && begins_to_fill(gap::batch_blob)) {
+      fill_blob(id);
     }
   }
-  fill_seals(lacking_seals);
+  fill(lacking_seals, gap::seals);
+  fill(lacking_batches, gap::batches);
   complete_poll_ms_ = all_seals ? polled_ms_ : complete_poll_ms_;
   for (const match_id id : changed) {
     std::ranges::for_each(watchers_, [id](const auto& on_change) { on_change(id); });
@@ -354,49 +378,39 @@ void metadata_cache::settle() {
   std::ranges::for_each(on_progress_, [](const auto& handler) { handler(); });
 }
 
-/// A restart lacks the seals of every match, so those with few share a read.
-void metadata_cache::fill_seals(std::span<const match_id> ids) {
+/// A restart lacks the seals of every match, and a scan of the heads can outrun the notices of many. So those
+/// that lack few records share a read.
+void metadata_cache::fill(std::span<const match_id> ids, gap lacking) {
   while (!ids.empty()) {
     transaction work;
     std::vector<match_id> group;
-    for (std::int64_t seals = 0; !ids.empty() && group.size() < ranges_a_read && seals < records_a_read;
+    for (std::uint64_t records = 0; !ids.empty() && group.size() < ranges_a_read && records < records_a_read;
          ids = ids.subspan(1)) {
       const match_metadata& match = matches_.at(group.emplace_back(ids.front()));
-      seals += match.video().next() - match.seals_held_to();
-      work.reads.push_back(next_records(ids.front(), gap::seals));
+      records += lacking == gap::seals ? match.video().next() - match.seals_held_to()
+                                       : match.stored_through() - match.recorded_through();
+      work.reads.push_back(next_records(ids.front(), lacking));
     }
-    run(work, [this, group](const outcome& result) {
+    run(work, [this, group, lacking](const outcome& result) {
       const bool gained = std::ranges::any_of(result.reads, [](const auto& range) { return !range.empty(); });
-      clock_.after(gained ? 0 : retry_ms, [this, group] {
-        std::ranges::for_each(group, [this](match_id id) { filling_.erase({id, gap::seals}); });
+      clock_.after(gained ? 0 : retry_ms, [this, group, lacking] {
+        std::ranges::for_each(group, [&](match_id id) { filling_.erase({id, lacking}); });
         settle();
       });
     });
   }
 }
 
-void metadata_cache::fill(match_id id, gap lacking) {
-  unsettled_.insert(id);
-  if (!filling_.emplace(id, lacking).second) {
-    return;
-  }
-  const auto go_on = [this, id, lacking](bool gained) {
-    clock_.after(gained ? 0 : retry_ms, [this, id, lacking] {
-      filling_.erase({id, lacking});
-      settle();
-    });
-  };
-  if (lacking != gap::batch_blob) {
-    run({.reads = {next_records(id, lacking)}},
-        [go_on](const outcome& result) { go_on(result.answered() && !result.reads.front().empty()); });
-    return;
-  }
+void metadata_cache::fill_blob(match_id id) {
   const batch* awaited = matches_.at(id).awaited_batch();
-  blobs_.read(awaited->list_hash, [this, id, first = awaited->first, go_on](const shared_bytes& bytes) {
+  blobs_.read(awaited->list_hash, [this, id, first = awaited->first](const shared_bytes& bytes) {
     if (bytes) {
       matches_.at(id).load_batch(first, *bytes);
     }
-    go_on(bytes != nullptr);
+    clock_.after(bytes ? 0 : retry_ms, [this, id] {
+      filling_.erase({id, gap::batch_blob});
+      settle();
+    });
   });
 }
 

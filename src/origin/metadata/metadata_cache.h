@@ -58,6 +58,8 @@ class metadata_cache final : public feed::source {
   void commit(match_id id, transaction work, etcd::callback done);
   /// Brings every head up to date, and reads `also`, whose results come first.
   void refresh(std::vector<key_range> also, etcd::callback done);
+  /// The same with nothing else to read. Callers that come together share one read, made after they came.
+  void refresh_together(etcd::callback done);
   /// Runs whenever a copy may have gained something.
   void on_progress(std::function<void()> handler) { on_progress_.push_back(std::move(handler)); }
 
@@ -78,8 +80,9 @@ class metadata_cache final : public feed::source {
   bool absorb(const key_value& entry);
   outcome absorb(outcome result);
   void settle();
-  void fill_seals(std::span<const match_id> ids);
-  void fill(match_id id, gap lacking);
+  void send_refresh();
+  void fill(std::span<const match_id> ids, gap lacking);
+  void fill_blob(match_id id);
   [[nodiscard]] key_range next_records(match_id id, gap lacking);
 
   util::scheduler& clock_;
@@ -100,6 +103,8 @@ class metadata_cache final : public feed::source {
   std::optional<key_range> unread_heads_ = all_heads(0);  // at the start
   millis answered_ms_ = clock_.now_ms();                  // when etcd last gave an answer that was believed
   int open_polls_ = 0;
+  int open_refreshes_ = 0;
+  std::vector<etcd::callback> awaiting_refresh_;
   std::optional<millis> polled_ms_;
   std::optional<millis> complete_poll_ms_;  // the last poll all of whose seals are held
   std::optional<match_id> highest_at_edges_ = 0;

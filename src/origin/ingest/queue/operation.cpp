@@ -121,7 +121,7 @@ void operation::answer_if_fresh(const publish_result& result) {
 
 void operation::refresh() {
   timeout_cause_ = "etcd has not answered";
-  context_.feed.refresh({}, then([this](const outcome& read) { note(read); }));
+  context_.feed.refresh_together(then([this](const outcome& read) { note(read); }));
 }
 
 void operation::commit(match_id id, transaction work, publish_result if_held, std::function<void()> on_held) {

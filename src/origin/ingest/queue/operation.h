@@ -84,6 +84,7 @@ class operation : public std::enable_shared_from_this<operation> {
   void advance();
   /// For one that waits behind others.
   void look_ahead();
+  [[nodiscard]] millis age_ms() const { return context_.clock.now_ms() - source_.arrived_ms; }
   [[nodiscard]] bool answered() const { return !done_; }
   [[nodiscard]] const std::string& match_name() const { return match_name_; }
 
@@ -150,7 +151,6 @@ class operation : public std::enable_shared_from_this<operation> {
   [[nodiscard]] const publishing_context& context() const { return context_; }
   /// No step runs until it is known.
   [[nodiscard]] millis cluster_time_ms() const { return context_.time.now_ms().value_or(0); }
-  [[nodiscard]] millis age_ms() const { return context_.clock.now_ms() - source_.arrived_ms; }
   /// Marks this request's writes.
   [[nodiscard]] std::uint64_t signature() const { return signature_; }
   /// The events that were stored when this request's first write lost. It needs to cover no later ones.

@@ -8,6 +8,9 @@ namespace {
 /// For each kind of lane, over all matches.
 constexpr std::size_t max_waiting_requests = 1024;
 constexpr std::size_t max_waiting_bytes = std::size_t{256} << 20;
+constexpr millis max_timely_wait_ms = 400;
+/// A few can be late for reasons of their own, such as a backlog.
+constexpr std::size_t min_late_matches = 10;
 
 }  // namespace
 
@@ -34,6 +37,18 @@ void publish_queue::submit(submission job, operation::callback done) {
     queue.back().request->look_ahead();
   }
   queue.front().request->advance();
+}
+
+bool publish_queue::is_overloaded() const {
+  const millis late_ms = max_timely_wait_ms + cluster::origin_timings(context_.view.map()).sealing_ms;
+  std::set<std::string_view> late_matches;
+  for (const auto& [name, queue] : lanes_) {
+    if ((name.second == lane::video || name.second == lane::events) && !queue.empty() &&
+        queue.front().request->age_ms() > late_ms) {
+      late_matches.insert(name.first);
+    }
+  }
+  return late_matches.size() >= min_late_matches;
 }
 
 void publish_queue::wake() {

@@ -32,6 +32,8 @@ class publish_queue {
   [[nodiscard]] live_uploads& uploads() { return uploads_; }
   /// `done` runs once, and may do so before this returns.
   void submit(submission job, operation::callback done);
+  /// Whether many live matches' requests are waiting here for longer than their publishers expect.
+  [[nodiscard]] bool is_overloaded() const;
 
  private:
   struct load {

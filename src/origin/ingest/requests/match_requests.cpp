@@ -25,8 +25,8 @@ std::string describe(const std::string& name) {
 
 class creation final : public operation {
  public:
-  creation(const publishing_context& context, std::string name, model::catalogue choices)
-      : operation(context, std::move(name)), choices_(std::move(choices)) {}
+  creation(const publish_queue& at, std::string name, model::catalogue choices)
+      : operation(at.context(), std::move(name)), queue_(at), choices_(std::move(choices)) {}
 
  private:
   void step(const match_metadata& match) override {
@@ -50,6 +50,12 @@ class creation final : public operation {
       return;  // members' records are placed by that count for ever
     }
     if (choices_.has_protection() && (!may_use(cluster::feature::protection) || !has_first_key())) {
+      return;
+    }
+    if (queue_.is_overloaded()) {
+      answer_if_fresh({503,
+                       "The origins are not keeping up with the matches that are live, so no more is "
+                       "created. End some, or give the origins more cores, and repeat it."});
       return;
     }
     const std::optional<match_id> free = context().feed.free_id();
@@ -103,6 +109,7 @@ class creation final : public operation {
     return false;
   }
 
+  const publish_queue& queue_;
   model::catalogue choices_;
   std::optional<model::content_key> first_key_;
   std::string key_failure_;
@@ -259,7 +266,7 @@ class init_change final : public closing {
 
 submission create_match(const publish_queue& at, std::string name, model::catalogue choices) {
   const bool needs_service = !choices.protection().cpix_url().empty();
-  submission job{std::make_shared<creation>(at.context(), std::move(name), std::move(choices))};
+  submission job{std::make_shared<creation>(at, std::move(name), std::move(choices))};
   job.timeout_ms += needs_service ? max_key_service_ms : 0;
   return job;
 }
