@@ -72,7 +72,7 @@ void origin_client::send(origin_request request, callback done) {
 }
 
 void origin_client::send_together(std::vector<origin_request> requests,
-                                  std::function<void(std::vector<answer>)> done) {
+                                  const std::function<void(std::vector<answer>)>& done) {
   const auto answers = std::make_shared<std::vector<answer>>(requests.size());
   unanswered_ = requests.size();
   while (helpers_.size() + 1 < requests.size()) {

@@ -66,7 +66,8 @@ class origin_client {
   /// Only when it is not busy.
   void send(origin_request request, callback done);
   /// Sends them all at once, each on connections of its own. `done` gets the answers in the same order.
-  void send_together(std::vector<origin_request> requests, std::function<void(std::vector<answer>)> done);
+  void send_together(std::vector<origin_request> requests,
+                     const std::function<void(std::vector<answer>)>& done);
   /// More of the present request's body. An origin that is tried later gets all of it.
   void append(std::string_view bytes, bool last);
   [[nodiscard]] bool busy() const { return done_ != nullptr || unanswered_ > 0; }

@@ -57,6 +57,10 @@ std::string_view cause_of_start(const encoder_run& run) {
   return run.joined_midway() ? "encoder_switched" : "encoder_restarted";
 }
 
+std::string_view cause_of_twins_start(const encoder_run& run, const media_span& first, millis until_ms) {
+  return leaves_no_hole(first, until_ms) ? twin_took_over : cause_of_start(run);
+}
+
 std::optional<due_segment> take_from_active(encoder_state& state, millis now_ms) {
   encoder_run* run = find_run(state, state.active_run());
   const run_queue queue = run == nullptr ? run_queue{} : queue_of(state, *run);
@@ -69,7 +73,7 @@ std::optional<due_segment> take_from_active(encoder_state& state, millis now_ms)
       due.overlaps = true;
       return due;
     }
-    due.break_cause = leaves_no_hole(queue.span, *until_ms) ? twin_took_over : cause_of_start(*run);
+    due.break_cause = cause_of_twins_start(*run, queue.span, *until_ms);
   } else if (state.sealed_run() != run->id()) {
     if (!may_start(*run, queue, now_ms) || may_be_of_parts(state, *run, now_ms)) {
       return std::nullopt;
