@@ -1,4 +1,6 @@
-"""One edge's processor time for 300 viewers of 1080p over HTTPS, in a clear and an encrypted match, in turn.
+"""One edge's processor time for 300 viewers of 1080p over HTTPS, in a clear and an encrypted match.
+
+The two run at once, so that a busy host slows both alike.
 
 Usage: edge_cost.py PATH_OF_TOUCHLINE
 """
@@ -8,6 +10,8 @@ import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 SCENARIO = """name = "cost"
@@ -17,6 +21,7 @@ network = {{ sites = 1, machines_per_site = 1, capacity = 2000, https = true }}
 match = {{ ladder = ["1080:6000"], commentaries = 1, pixels = true, encrypted = {encrypted} }}
 audience = {{ viewers = [[0, 0], [4, 300]] }}
 """
+REPORTED = ("violations", "answers ", "joins_refused ", "peak_viewers")
 BUSY_S = 0.3
 SETTLE_S = 8
 MEASURED_S = 12
@@ -57,11 +62,11 @@ def measure(program: str, seed: int, encrypted: str) -> None:
             time.sleep(MEASURED_S)
             used_s = processor_s(edge) - before_s
             lines = run.communicate()[0].splitlines()
-    verdict = [" ".join(line.split()) for line in lines if line.startswith(("violations", "answers "))]
+    verdict = [" ".join(line.split()) for line in lines if line.startswith(REPORTED)]
     print(f"encrypted = {encrypted}: {used_s:.2f} s in {MEASURED_S} s;", "; ".join(verdict), flush=True)
 
 
 if __name__ == "__main__":
     for number in (71, 72, 73):
-        for setting in ("false", "true"):
-            measure(sys.argv[1], number, setting)
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(partial(measure, sys.argv[1], number), ("false", "true")))

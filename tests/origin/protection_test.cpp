@@ -174,6 +174,8 @@ TEST(ProtectionInACatalogue, IsCheckedAndKeepsItsServiceFromMembers) {
   ASSERT_EQ(parsed.error, "");
   EXPECT_THAT(overlay::catalogue_json(parsed.choices),
               ::testing::AllOf(HasSubstr("cbcs"), Not(HasSubstr("secret"))));
+  EXPECT_EQ(overlay::parse_catalogue(overlay::catalogue_json(parsed.choices)).error, "")
+      << "`ingest` reads it";
 }
 
 }  // namespace

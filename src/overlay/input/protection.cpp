@@ -73,9 +73,6 @@ json protection_json(const model::protection& protection) {
   if (protection.rotate_s() != 0) {
     object["rotate_s"] = protection.rotate_s();
   }
-  if (!protection.cpix_url().empty()) {
-    object["drm_systems"] = protection.drm_systems();
-  }
   return object;
 }
 

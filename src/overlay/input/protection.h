@@ -11,7 +11,7 @@ namespace touchline::overlay {
 /// Returns the cause and the mend, or nothing if all is well.
 std::string read_protection(const util::json& catalogue, model::catalogue& out);
 
-/// Members can read it, so it leaves out where the key service is.
+/// Members can read it, so it leaves out all that concerns a key service. read_protection() takes it.
 util::json protection_json(const model::protection& protection);
 
 }  // namespace touchline::overlay
