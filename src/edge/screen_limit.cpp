@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "media/parts.h"
 #include "model/session_text.h"
 #include "util/log.h"
 
@@ -12,6 +13,8 @@ namespace {
 constexpr millis hold_ms = 7000;
 /// A little over one, so that the last player of a crowd can get back to the live edge.
 constexpr double screens_allowed = 1.1;
+/// For all the segments that the ration lets begin at once.
+constexpr int max_parts_paid_for = 4 * static_cast<int>(media::max_parts);
 
 }  // namespace
 
@@ -36,11 +39,18 @@ bool screen_limit::draw(viewer_slot& viewer, const model::seal& sealed, track_id
     return true;
   }
   hold& held = held_.at(viewer.place.session.session);
-  if (held.used_until_ms > now_ms + segment_period_ms) {
+  if (part > 1 ? held.parts_paid_for == 0 : held.used_until_ms > now_ms + segment_period_ms) {
     refused_.Increment();
     return false;
   }
-  const double video_ms = part == 0 ? sealed.duration_ms() : sealed.parts(part - 1).duration_ms();
+  if (part > 1) {
+    --held.parts_paid_for;
+    return true;
+  }
+  // A first part pays for its whole segment, or first parts alone would use up the ration.
+  const int parts = part == 0 ? 1 : std::max(static_cast<int>(sealed.planned_parts()), sealed.parts_size());
+  const double video_ms = part == 0 ? sealed.duration_ms() : sealed.parts(0).duration_ms() * parts;
+  held.parts_paid_for = std::min(held.parts_paid_for + parts - 1, max_parts_paid_for);
   held.used_until_ms = std::max(held.used_until_ms, now_ms - segment_period_ms) +
                        std::lround(video_ms * held.edges / screens_allowed);
   return true;

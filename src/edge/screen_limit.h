@@ -29,6 +29,7 @@ class screen_limit {
     std::uint32_t edges = 1;
     millis heard_ms = 0;
     millis used_until_ms = 0;
+    int parts_paid_for = 0;  // later ones, of segments whose first part has been sent
   };
 
   void on_sharing(const session_claims& session, sessions::sharing news);

@@ -90,6 +90,31 @@ TEST_P(screens, a_crowd_on_one_session_is_held_to_one_and_named_through_a_lost_s
   EXPECT_NEAR(watch(60, clients(60, 5)), 1.1, 0.2);
 }
 
+TEST_P(screens, a_crowd_that_takes_parts_gets_whole_segments_for_one) {
+  watch(24, clients(10, 1));
+  const edge::edge_context& edge = crowd.servers.edges[1].core.context();
+  model::seal sealed;
+  sealed.set_planned_parts(5);
+  int whole = 0;
+  for (int round = 0; round < 30; ++round) {
+    sealed.set_number(crowd.servers.published());
+    sealed.clear_parts();
+    int streams = 10;
+    for (int part = 1; part <= 5; ++part) {
+      sealed.add_parts()->set_duration_ms(segment_period_ms / 5);
+      edge::viewer_slot& slot = *edge.viewers.find(session.session);
+      slot.heard_ms = edge.clock.now_ms();
+      edge.sessions.note_fetch(slot.lease);
+      for (int asking = std::exchange(streams, 0); asking > 0; --asking) {
+        streams += edge.screens.draw(slot, sealed, 0, part) ? 1 : 0;
+      }
+      world.run_for(segment_period_ms / 5);
+    }
+    whole += streams;
+  }
+  EXPECT_NEAR(whole, 33, 4);
+}
+
 TEST_P(screens, three_are_found_whether_or_not_any_edge_sees_more_than_one) {
   const std::uint32_t edges = GetParam() % 2 == 0 ? 1 : 3;
   watch(26, clients(3, edges));
