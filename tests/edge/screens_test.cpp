@@ -95,22 +95,32 @@ TEST_P(screens, a_crowd_that_takes_parts_gets_whole_segments_for_one) {
   const edge::edge_context& edge = crowd.servers.edges[1].core.context();
   model::seal sealed;
   sealed.set_planned_parts(5);
-  int whole = 0;
+  std::array<int, 10> parts_had{};
+  // A stream that is refused starts again.
+  const auto stream_on = [&] {
+    edge::viewer_slot& slot = *edge.viewers.find(session.session);
+    slot.heard_ms = edge.clock.now_ms();
+    edge.sessions.note_fetch(slot.lease);
+    for (int& had : parts_had) {
+      for (bool sent = true; sent && had < sealed.parts_size();) {
+        sent = edge.screens.draw(slot, sealed, 0, had + 1);
+        had = sent ? had + 1 : 0;
+      }
+    }
+  };
+  std::ptrdiff_t whole = 0;
   for (int round = 0; round < 30; ++round) {
     sealed.set_number(crowd.servers.published());
     sealed.clear_parts();
-    int streams = 10;
-    for (int part = 1; part <= 5; ++part) {
-      sealed.add_parts()->set_duration_ms(segment_period_ms / 5);
-      edge::viewer_slot& slot = *edge.viewers.find(session.session);
-      slot.heard_ms = edge.clock.now_ms();
-      edge.sessions.note_fetch(slot.lease);
-      for (int asking = std::exchange(streams, 0); asking > 0; --asking) {
-        streams += edge.screens.draw(slot, sealed, 0, part) ? 1 : 0;
-      }
-      world.run_for(segment_period_ms / 5);
+    parts_had = {};
+    while (sealed.parts_size() < 5) {
+      sealed.add_parts()->set_duration_ms(400);
+      stream_on();
+      world.run_for(390);
+      stream_on();
+      world.run_for(10);
     }
-    whole += streams;
+    whole += std::ranges::count(parts_had, 5);
   }
   EXPECT_NEAR(whole, 33, 4);
 }
