@@ -53,6 +53,10 @@ ends the wait for a whole segment when its first part came a moment too soon. If
 In simulation, `TwinsInParts` stops the live encoder at each part, with the twin from 150 ms ahead to 5 s behind. No part is lost or repeated. Viewers are never more than three parts behind the twin's own pace.
 `Twins` stalls both ladders at random for up to 7 s, and kills one between two tracks. Each segment is sealed within 0.6 s of the sooner copy.
 
+`tests/takeover` killed the live `ingest` once with a 720p ladder on idle cores, and three times with small pictures on a busy host, two of them in parts. Every rendition had each frame once, and each bill was exact.
+The twin took over 0.5 s after the kill on the idle cores, and 0.8 to 2.8 s after it on the busy host. hls.js, GStreamer and mpv never stood still for over 0.1 s. Nor did VLC on the idle cores, but in each busy run it
+skipped 0.5 to 0.8 s of frames that it had been sent. Its log has clock resets at the change of encoder, where fragments' sequence numbers jump, and at other times too. The cause is not known.
+
 ## What is left
 
 - The origins do not compare the quality of copies. One that an encoder patched with repeated frames is taken if it comes 300 ms sooner.

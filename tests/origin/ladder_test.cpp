@@ -497,7 +497,7 @@ INSTANTIATE_TEST_SUITE_P(, HalfSent,
 
 class Twins : public Ladder, public ::testing::WithParamInterface<unsigned> {
  protected:
-  ladder_encoder twin(std::string streams, millis started_ms, std::string source = "truck") {
+  ladder_encoder twin(std::string streams, millis started_ms, const std::string& source = "truck") {
     return {.streams = std::move(streams),
             .started_ms = started_ms,
             .folder = encoder::new_id(head(), "twin") + "/",
@@ -524,7 +524,8 @@ TEST_P(Twins, GiveEverySegmentOnceAsSoonAsEitherHasAllItsTracks) {
     const int dies_at = index == GetParam() % 2 ? static_cast<int>(40 + (random() % 40)) : 1000;
     std::vector<millis> late_ms{0, 0, 0, 0, 0};
     while (late_ms.size() < segments) {
-      late_ms.push_back(std::max<millis>(late_ms.back() - 1900, random() % 4 == 0 ? random() % 7000 : 0));
+      late_ms.push_back(std::max<millis>(late_ms.back() - 1900,
+                                         random() % 4 == 0 ? static_cast<millis>(random() % 7000) : 0));
     }
     for (int number = 0; number < std::min(segments, dies_at / 5); ++number) {
       soonest_ms[number] =
