@@ -18,12 +18,13 @@
 
 ## Results
 
-Each row is one rehearsal, with one nginx process as the CDN. The last two ran on a busy host.
+Each row is one rehearsal, with one nginx process as the CDN. The last two ran on a busy host. A further run of `squeeze-cdn` shared its cores with compilers, and its load generator fell 1.7 s behind. It had 173,068 late segments, many before any squeeze, and no wrong answer.
 
 | Scenario | Late | Refused | Answers from the CDN | Pulls and objects | Also |
 |---|---|---|---|---|---|
 | `full-network-cdn` | 0 of 413,293 | 4 of 9,000 joins took over 1 s, and all got in | 81% | 67 for 61 | The bill was exact through an isolated site. |
 | `squeeze-cdn`, with viewers coming back all at once | 3,916 for 6,000 viewers | 2 joins | 159,490 | 76 for 76 | None was late while the link shrank to half. |
+| `squeeze-cdn`, as shipped | 0 | 0 | About 146,000 | Not recorded | The run was stopped in its last seconds, so these are its running counts at 146 s of 150, and the bill was not checked. |
 | `cdn-fails` | 0, and 266 stranded | 0 | 893 | 177 for 109 | Of about 90 at the CDN, most came back in the lowest rendition. |
 | `all-by-cdn` | 0 of 96,693 | 0 | All | 60 for 36 | Every answer had its own overlay, and the bill was exact through a killed site. |
 
@@ -36,6 +37,21 @@ Viewers now come back by a tenth a period.
 With room only below the reserve, about 14 of 90 came back from a failed CDN, and 1,099 segments were stranded while half of the link was idle. Lending them half of the reserve left 266.
 
 GStreamer, VLC, mpv and ffplay each played over 35 s from the CDN and came back to the edge, with no frame skipped (`python3 -m one_name --behind cdn`).
+
+## What all video by CDN costs an edge
+
+`bench/cdn_cost.py` reads the busy time of one edge's own core, with 3,000 viewers over HTTP and 4,800 combinations at cost 1,000. The rows took turns, and the third round was cut short.
+
+| Video | µs for a viewer and a segment | Viewers a core, against the first row |
+|---|---|---|
+| 4 KB from the edge | 207, 213, 171 | |
+| 4 KB from the CDN | 177, 154 | 117% and 138% |
+| 150 KB from the CDN | 247, 252 | 84% and 85% |
+
+The last column is worked out from each round's costs, and is no search for the largest audience. The goal was 80%, and it is met up to about 600 kbit/s. **It is missed for HD.**
+The edge composites the whole segment for each combination and sends only its first box, so it hashes and copies the video once a combination. At that rate 1.5 MB would cost about 1,000 µs, which is 20%. That was not run.
+
+The mend is an object of boxes alone, which would hash the base once and copy nothing. Its proofs would be the same, since PBKDF2 uses only the digest of a long password.
 
 ## Bands through the CDN
 
@@ -57,6 +73,5 @@ So it is not shipped. It could keep both promises for the module, which asks the
 
 ## What remains
 
-- In `carries = "video"` the edge still composites the whole segment for each combination, and sends its first box. That hashes and copies the video once a combination, which is the cost that large segments add.
 - The link's budget divides all bytes sent by the viewers whose video is sent, so boxes and the CDN's pulls are charged to those. The sum is right. But with very few of them each looks dear, and the budget then grows only in steps of 10 s.
 - A stock player cannot ask the edge for a segment that was listed at a CDN that then failed.
