@@ -22,9 +22,9 @@ Each row is one rehearsal, with one nginx process as the CDN. The last two ran o
 
 | Scenario | Late | Refused | Answers from the CDN | Pulls and objects | Also |
 |---|---|---|---|---|---|
-| `full-network-cdn` | 0 of 413,293 | 4 of 9,000 joins took over 1 s, and all got in | 81% | 67 for 61 | The bill was exact through an isolated site. |
+| `full-network-cdn`, before returns were paced | 0 of 413,293 | 4 of 9,000 joins took over 1 s, and all got in | 81% | 67 for 61 | The bill was exact through an isolated site. |
 | `squeeze-cdn`, with viewers coming back all at once | 3,916 for 6,000 viewers | 2 joins | 159,490 | 76 for 76 | None was late while the link shrank to half. |
-| `squeeze-cdn`, as shipped | 0 | 0 | About 146,000 | Not recorded | The run was stopped in its last seconds, so these are its running counts at 146 s of 150, and the bill was not checked. |
+| `squeeze-cdn`, as shipped | 0 of 432,959 | 0 | 148,076 | 76 for 76 | The good share was 66%, and the bill was exact. |
 | `cdn-fails` | 0, and 266 stranded | 0 | 893 | 177 for 109 | Of about 90 at the CDN, most came back in the lowest rendition. |
 | `all-by-cdn` | 0 of 96,693 | 0 | All | 60 for 36 | Every answer had its own overlay, and the bill was exact through a killed site. |
 
