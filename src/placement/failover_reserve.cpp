@@ -27,15 +27,27 @@ bool is_serving(const cluster::node_entry& node) {
   return node.role() == cluster::edge && node.state() == cluster::active;
 }
 
+bool is_lost(const cluster::node_entry& node) {
+  return node.role() == cluster::edge && node.state() == cluster::dead && !node.unstarted();
+}
+
 class loss_model {
  public:
   explicit loss_model(const cluster::map_view& map) : map_(map), flows_(map.map().nodes_size()) {
     std::set<site_id> sites;
+    std::set<site_id> with_lost;
     for (node_id id = 0; map.knows(id); ++id) {
       if (is_serving(map.node(id))) {
         edges_.push_back(id);
         sites.insert(map.node(id).site());
       }
+      if (is_serving(map.node(id)) || is_lost(map.node(id))) {
+        with_lost.insert(map.node(id).site());
+      }
+    }
+    if (sites.size() < 3 && with_lost.size() >= 3) {
+      edges_.clear();  // the loss for which room was kept has come
+      return;
     }
     by_site_ = sites.size() >= 3;
     two_at_once_ = sites.size() >= 5;
@@ -150,7 +162,7 @@ std::vector<double> stock_shares_of(const loss_model& losses, std::size_t nodes)
 std::size_t layout_hash(const cluster::cluster_map& map) {
   std::size_t hash = 1;
   for (const cluster::node_entry& node : map.nodes()) {
-    hash = absl::HashOf(hash, is_serving(node));
+    hash = absl::HashOf(hash, is_serving(node), is_lost(node));
   }
   for (const cluster::shard_entry& shard : map.shards()) {
     hash = absl::HashOf(hash, shard.home(), absl::MakeConstSpan(shard.replicas()));

@@ -16,7 +16,7 @@ enum class need : std::uint8_t {
   roomy = 0,     // for an optional move: well under the bound, on time lately, and within a rate
   on_time = 1,   // under the bound, as corrected by lateness
   slot = 2,      // under the capacity, on a machine that has the feed
-  any_slot = 3,  // under the capacity
+  any_slot = 3,  // for a join: under the capacity, with lost machines' viewers left out of the limit
   reserve = 4,   // for a displaced viewer: in the room that is kept for lost sites
 };
 constexpr std::size_t need_count = 5;

@@ -44,7 +44,7 @@ plan join_plan_for_full_network() {
           {.wanted = need::roomy},
           {.wanted = need::slot, .late_sites_only = true},
           {.wanted = need::on_time, .rate_limited = true},
-          {.wanted = need::slot, .own_site_only = true, .accepts_impaired = true}};
+          {.wanted = need::any_slot, .own_site_only = true, .accepts_impaired = true}};
 }
 
 class bounded_placement final : public placement_service {

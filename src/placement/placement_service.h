@@ -54,6 +54,8 @@ class viewer_host {
   [[nodiscard]] virtual std::uint32_t limit() const = 0;
   /// The same with the room that it keeps for lost sites.
   [[nodiscard]] virtual std::uint32_t limit_with_reserve() const { return limit(); }
+  /// Its viewers whose own machines are lost or out of service. They take that room.
+  [[nodiscard]] virtual std::uint32_t guests() const { return 0; }
   [[nodiscard]] virtual bool on_time() const { return true; }
   /// It is at its limit, and the network sets that.
   [[nodiscard]] virtual bool network_is_full() const { return false; }

@@ -83,6 +83,15 @@ TEST(Settings, AnEdgeGetsItsPlaceAddressesAndOwnCapacity) {
   EXPECT_TRUE(std::filesystem::is_directory(folder.path() / "data" / "l0"));
 }
 
+TEST(Settings, AnEdgeKnowsItsOwnLinkAndItsSites) {
+  const scratch_folder folder;
+  const std::string text = "link_mbit_s = 1000\n" + changed("y = 4.5", "link_mbit_s = 2.5");
+  EXPECT_EQ(load(folder, text, "l0").link_mbit_s, 1000);
+  const node_settings edge = load(folder, text + "link_mbit_s = 25000", "l0");
+  EXPECT_EQ(edge.link_mbit_s, 25000);
+  EXPECT_EQ(edge.site_link_mbit_s, 2.5);
+}
+
 TEST(Settings, AnOriginTriesItsOwnEtcdMemberFirst) {
   const scratch_folder folder;
   EXPECT_THAT(load(folder, sample, "o1").etcd.endpoints, ElementsAre("https://two:8102", "https://one:8102"));
@@ -157,6 +166,7 @@ TEST(Settings, MistakesAreNamedWithTheirLine) {
       {"capacity = 1500", "version = 2", "s.toml:1: this program reads settings of version 1"},
       {"y = 4.5", "y = 4,5", "s.toml:6: "},
       {"y = 4.5", "y = nan", "s.toml:6: 'y' must be a number"},
+      {"y = 4.5", "link_mbit_s = -1", "s.toml:3: link_mbit_s = -1 must be from 1 to"},
       {"[[site]]", "[site]", "s.toml:3: begin each site with a line [[site]]"},
       {"port = 443", "port = 70000", "s.toml:36: 'port' must be a whole number from 0 to 65535"},
       {"port = 443", "", "s.toml:31: 'port' is missing"},

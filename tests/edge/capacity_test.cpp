@@ -37,6 +37,19 @@ TEST_P(loop_capacity, hd_that_takes_a_third_of_the_loop_keeps_its_overlays) {
   EXPECT_EQ(seen.joins_failed, 0);
 }
 
+TEST_P(loop_capacity, a_lost_sites_viewers_keep_out_no_joiner_who_fitted_before) {
+  simulated_crowd crowd({.sites = 3, .seed = GetParam(), .all_shards = true});
+  crowd.servers.set_costs({.write_us = 2000, .render_ms = 0.01});
+  crowd.join(1100, 8000);
+  crowd.run_s(12);
+  crowd.servers.silence(2);
+  ASSERT_EQ(crowd.run_s(6).late, 0);
+  crowd.join(30, 2000);
+  const auto seen = crowd.run_s(24);  // some dial the silent site first
+  EXPECT_EQ(seen.late, 0) << seen;
+  EXPECT_EQ(crowd.admitted, 1130) << seen;
+}
+
 TEST_P(loop_capacity, a_crowd_that_comes_slowly_is_admitted) {
   const auto seen = play(rush_costs, 5, 700, 48);
   EXPECT_EQ(seen.plain + seen.joins_failed + seen.late, 0) << seen;
@@ -85,8 +98,10 @@ TEST(link_capacity, first_fallbacks_have_room_when_one_site_of_forty_is_lost) {
   }
 }
 
-TEST(link_capacity, stock_players_fit_when_two_sites_of_twelve_are_lost) {
-  EXPECT_EQ(filled_links(12, true).late_after_a_loss(2), 0);
+TEST(link_capacity, displaced_viewers_fit_when_two_sites_of_twelve_are_lost) {
+  for (const bool stock : {true, false}) {
+    EXPECT_EQ(filled_links(12, stock).late_after_a_loss(2), 0) << stock;
+  }
 }
 
 TEST(link_capacity, five_sites_admit_what_three_can_carry) {

@@ -100,6 +100,16 @@ TEST(failover_reserve, it_follows_the_map) {
   EXPECT_NEAR(net.reserve.share(0, 0), 2.0 / 3, 1e-9);
 }
 
+TEST(failover_reserve, three_sites_keep_no_room_once_one_is_dead) {
+  filled_network net(testing::test_map(3, 1, 1));
+  cluster::cluster_map after = net.view.map();
+  after.set_epoch(after.epoch() + 1);
+  after.mutable_nodes(2)->set_state(cluster::dead);
+  net.view.adopt(after);
+  net.reserve.update();
+  EXPECT_DOUBLE_EQ(net.reserve.share(0, 1), 1);
+}
+
 TEST(failover_reserve, forty_sites_of_stock_players_may_fill_two_thirds) {
   EXPECT_GT(filled_network(testing::test_map(40, 1, 1)).mean_share(), 0.66);
 }

@@ -54,6 +54,20 @@ void delivery_core::choose_keepalive_targets() {
   health_.send_keepalives_to({fallbacks.begin(), fallbacks.end()});
 }
 
+std::uint32_t delivery_core::guests() const {
+  std::uint32_t count = 0;
+  for (const auto& [id, viewers] : viewers_.by_shard()) {
+    const cluster::shard_entry* shard = placement::shard_of(edge_.view, {.shard = id});
+    if (shard == nullptr || shard->home() == edge_.view.self()) {
+      continue;
+    }
+    const auto heard_ms = health_.last_keepalive_ms(shard->home());
+    const bool silent = heard_ms && clock_.running_ms() - *heard_ms > tune::takeover_after_ms();
+    count += silent || !health_.in_service(shard->home()) ? viewers : 0;
+  }
+  return count;
+}
+
 placement::painter_state delivery_core::painter() const {
   if (painter_ == nullptr || !painter_->has_verdict()) {
     return placement::painter_state::untried;

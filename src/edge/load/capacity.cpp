@@ -29,6 +29,10 @@ double bytes_a_period(double media_bits_per_s) {
   return (media_bits_per_s / 8000 * segment_period_ms) + overhead_bytes;
 }
 
+std::uint32_t with_half_the_slack(std::uint32_t viewers, double fill) {
+  return whole_viewers(viewers * std::max((1 + fill) / (2 * fill), 1.0));
+}
+
 std::uint32_t whole_viewers(double viewers) {
   return static_cast<std::uint32_t>(std::clamp<double>(viewers, 0, no_limit));
 }

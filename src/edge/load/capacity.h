@@ -19,6 +19,10 @@ double reservable_bytes(double link_mbit_s, double share);
 /// What a viewer is sent in a segment period, if its picture and sound have that rate.
 double bytes_a_period(double media_bits_per_s);
 
+/// What displaced viewers may fill, of something that `viewers` fill to `fill`. With none of the slack, the
+/// last of them would find no edge that has a place.
+std::uint32_t with_half_the_slack(std::uint32_t viewers, double fill);
+
 /// Rounds down, into the range from 0 to `no_limit`.
 std::uint32_t whole_viewers(double viewers);
 

@@ -110,8 +110,7 @@ void link_budget::end_period(double share) {
     served = {.busy_ms = time_to_carry_ms(served_), .queued = true};
   }
   wanted_over_served_ = renditions_.observe(served);
-  std::shift_right(wanted_bytes_.begin(), wanted_bytes_.end(), 1);
-  wanted_bytes_.front() = bytes * wanted_over_served_;
+  wanted_bytes_.add(bytes * wanted_over_served_ * served_, served_);
   newcomer_bytes_ = 0;
   for (const auto& [match, dearest] : dearest_bytes_) {
     newcomer_bytes_ = std::max(newcomer_bytes_, dearest);
@@ -135,12 +134,13 @@ std::uint32_t link_budget::limit() const {
 }
 
 std::uint32_t link_budget::limit_with_reserve() const {
-  return std::min(reserved_limit(1), corrected() ? delivered_limit(1) : no_limit);
+  return with_half_the_slack(std::min(reserved_limit(1), corrected() ? delivered_limit(1) : no_limit),
+                             tune::max_link_fill());
 }
 
 std::uint32_t link_budget::reserved_limit(double share) const {
   // Joins go by the renditions that viewers want, or they would use up the room that a lower one makes.
-  const double seen_bytes = std::ranges::max(wanted_bytes_);
+  const double seen_bytes = wanted_bytes_.each();
   const double each_bytes = seen_bytes > 0 ? seen_bytes : newcomer_bytes_;
   if (known_mbit_s_ == 0 || each_bytes == 0) {
     return no_limit;
@@ -197,12 +197,14 @@ std::int64_t link_budget::estimated_room() const {
 bool link_budget::joins_must_wait() const {
   // A link that goes on filling after joins have stopped is being filled by those that this machine spills.
   constexpr double well_over = 1.25;
-  if (time_to_carry_ms(viewers_.arriving()) > on_time_ms) {
-    return true;
+  if (!corrected()) {
+    // A newcomer takes the newest segment as well as the next, so one period fills half of the share at most.
+    const std::uint32_t newcomers = viewers_.watching_here() - std::min(served_, viewers_.watching_here());
+    return static_cast<double>(2 * time_to_carry_ms(newcomers)) > share_ * segment_period_ms;
   }
-  return corrected() &&
-         (fill(estimate_.shared_download_ms()) > well_over ||
-          (estimate_.bytes_per_ms() == 0 && viewers_.arriving() > link_.window().newcomers_allowed()));
+  return fill(estimate_.shared_download_ms()) > well_over ||
+         time_to_carry_ms(viewers_.arriving()) > on_time_ms ||
+         (estimate_.bytes_per_ms() == 0 && viewers_.arriving() > link_.window().newcomers_allowed());
 }
 
 }  // namespace touchline::edge

@@ -14,6 +14,7 @@
 #include "cluster/map_view.h"
 #include "edge/delivery/viewer_table.h"
 #include "edge/load/link_estimate.h"
+#include "edge/load/recent_cost.h"
 #include "edge/load/rendition_cap.h"
 #include "edge/load/viewer_link.h"
 
@@ -37,8 +38,7 @@ class link_budget {
   [[nodiscard]] millis time_to_carry_ms(std::size_t viewers) const;
   /// How long a burst takes to arrive, if downloads show that the link has no room left. Else 0.
   [[nodiscard]] millis full_download_ms() const;
-  /// More are about to fetch their first segment than the link can carry at once, or the correction can
-  /// follow.
+  /// More have just joined than the link can start at once, or than the correction can follow.
   [[nodiscard]] bool joins_must_wait() const;
 
   /// Under the correction, machines may be behind one bottleneck that nobody has stated. This is how many
@@ -82,8 +82,7 @@ class link_budget {
   double newcomer_bytes_ = 0;
   std::uint32_t served_ = 0;
   double wanted_over_served_ = 1;  // bytes, while lower renditions stand in
-  /// For each viewer, the newest first. The highest counts, since video's rate varies.
-  std::array<double, 5> wanted_bytes_{};
+  recent_cost wanted_bytes_;
 
   prometheus::Gauge& speed_gauge_ = util::gauge("touchline_link_bits_per_second",
                                                 "The link's stated rate or, if that is unknown or doubted, "

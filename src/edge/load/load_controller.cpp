@@ -107,7 +107,7 @@ std::uint32_t load_controller::limit() const {
 
 std::uint32_t load_controller::limit_with_reserve() const {
   const std::uint32_t elsewhere = viewers_.count() - viewers_.count_here();
-  return std::min(viewers_for_loop(processor_.viewer_ms(), 0, 1),
+  return std::min(with_half_the_slack(viewers_for_loop(processor_.viewer_ms(), 0, 1), tune::max_loop_fill()),
                   admits_without_video_ ? no_limit : network_.limit_with_reserve() + elsewhere);
 }
 

@@ -74,10 +74,9 @@ void processor_budget::end_period(double compositing_ms) {
   // Those who have just joined, or are catching up, take more than a period's video.
   const double most_viewers = std::max(std::exchange(served_, viewers_.watching()), viewers_.watching());
   const double viewers = std::max({most_viewers, seen.video_ms / segment_period_ms, 1.0});
-  std::shift_right(samples_.begin(), samples_.end(), 1);
-  samples_.front() = {};
   if (seen.responses == 0) {
     writes_.fade();
+    viewers_ms_.add(0, 0);
     return;
   }
   write_ms_ = seen.processor_ms / seen.responses;
@@ -90,19 +89,13 @@ void processor_budget::end_period(double compositing_ms) {
   const double seen_stretch =
       std::max((seen.elapsed_ms + stretch_prior_ms) / (seen.processor_ms + stretch_prior_ms), 1.0);
   const double stretch = std::min(std::exchange(stretch_, seen_stretch), seen_stretch);
-  if (viewers >= min_viewers) {
-    samples_.front() = {(viewers_ms * stretch) + seen.writers_ms, viewers};
-  }
+  viewers_ms_.add(viewers >= min_viewers ? (viewers_ms * stretch) + seen.writers_ms : 0, viewers);
 }
 
 double processor_budget::viewer_ms() const {
-  // Writes show a change within a burst. A smaller audience's fixed costs are not multiplied up.
+  // Writes show a change within a burst.
   constexpr std::size_t many = 1000;
-  double each_ms = static_cast<double>(time_to_write_ms(many)) / many;
-  for (const sample& each : samples_) {
-    each_ms = std::max(each_ms, each.viewers_ms / std::max({each.viewers, samples_.front().viewers, 1.0}));
-  }
-  return each_ms;
+  return std::max(static_cast<double>(time_to_write_ms(many)) / many, viewers_ms_.each());
 }
 
 std::uint32_t processor_budget::limit(double share, double stock_share) const {

@@ -9,10 +9,10 @@
 // through most of that, until it is almost full.
 #pragma once
 
-#include <array>
 #include <cstdint>
 
 #include "edge/delivery/viewer_table.h"
+#include "edge/load/recent_cost.h"
 #include "edge/load/viewer_link.h"
 #include "edge/load/write_cost.h"
 
@@ -55,10 +55,6 @@ class processor_budget {
     double video_ms = 0;
     bool some_plain = false;
   };
-  struct sample {
-    double viewers_ms = 0;
-    double viewers = 0;
-  };
 
   /// Totals since the start, or the difference of two readings.
   struct reading {
@@ -88,8 +84,7 @@ class processor_budget {
   // These two are for one viewer and period.
   double writing_ms_ = 0;
   double besides_writing_ms_ = 0;  // with its overlay
-  /// The newest first. The highest counts, since bursts vary and whoever has been admitted stays.
-  std::array<sample, 5> samples_{};
+  recent_cost viewers_ms_;
 };
 
 }  // namespace touchline::edge
