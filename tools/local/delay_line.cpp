@@ -99,8 +99,11 @@ class delay_line::lane {
   void hold(tunnel_packet packet) {
     const packet_path path = line_.options_.path(packet.source(), packet.destination());
     clock::time_point leaves = clock::now();
-    if (path.queued) {
-      const shared_queue::passage passed = line_.queue_.offer(packet.train(), leaves);
+    for (shared_queue* queue : {path.queued ? &line_.queue_ : nullptr, path.own_line}) {
+      if (queue == nullptr) {
+        continue;
+      }
+      const shared_queue::passage passed = queue->offer(packet.train(), leaves);
       if (passed.packets == 0) {
         return;
       }

@@ -18,7 +18,8 @@ namespace touchline::local {
 
 struct packet_path {
   std::chrono::microseconds delay{};
-  bool queued = false;  // it passes the shared queue first
+  bool queued = false;               // it passes the shared queue first
+  shared_queue* own_line = nullptr;  // and then this one
 };
 
 struct delay_line_options {

@@ -24,7 +24,7 @@ shared_network::shared_network(const network_settings& settings, const ctl::clus
       queue_(settings.shared_mbit_s, settings.shared_queue_ms),
       line_(line_options(), queue_) {
   if (settings.other_downloads > 0) {
-    downloads_.emplace(settings.other_downloads, download_server, viewer_address(0, 0));
+    downloads_.emplace(settings.other_downloads, download_server, viewer_addresses(settings.sites).of(0, 0));
   }
 }
 
@@ -65,16 +65,28 @@ local::delay_line_options shared_network::line_options() const {
 /// Nodes apply the distance between sites themselves. An origin's machine sends through the line only to
 /// another's.
 local::packet_path shared_network::path(local::ipv4_address from, local::ipv4_address to) const {
-  if (const std::optional<site_id> nearest = nearest_site_of(to)) {
-    return {.delay = one_way(*nearest, from), .queued = !local_cdn::has_address(from)};
+  const viewer_addresses viewers(settings_.sites);
+  if (const std::optional<site_id> nearest = viewers.nearest_site_of(to)) {
+    return {.delay = one_way(*nearest, from),
+            .queued = !local_cdn::has_address(from),
+            .own_line = from == download_server ? nullptr : line_of(to)};
   }
-  if (const std::optional<site_id> nearest = nearest_site_of(from)) {
+  if (const std::optional<site_id> nearest = viewers.nearest_site_of(from)) {
     return {.delay = one_way(*nearest, to)};
   }
   if (std::ranges::count(origins_, from) > 0) {
     return {.delay = std::chrono::microseconds(settings_.origin_rtt_ms * 500)};
   }
   return {.queued = settings_.shared_by_nodes && to != coordinator_address};
+}
+
+local::shared_queue* shared_network::line_of(local::ipv4_address viewer) const {
+  constexpr double depth_ms = 100;
+  if (settings_.max_viewer_mbit_s == 0) {
+    return nullptr;
+  }
+  const std::scoped_lock lock(own_lines_mutex_);
+  return &own_lines_.try_emplace(viewer, viewer_mbit_s_of(settings_, viewer), depth_ms).first->second;
 }
 
 std::chrono::microseconds shared_network::one_way(site_id nearest, local::ipv4_address server) const {

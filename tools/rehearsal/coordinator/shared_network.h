@@ -5,6 +5,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
+#include <mutex>
 #include <optional>
 
 #include "local/delay_line.h"
@@ -35,6 +37,8 @@ class shared_network {
   [[nodiscard]] std::vector<local::ipv4_address> origin_addresses() const;
   [[nodiscard]] local::delay_line_options line_options() const;
   [[nodiscard]] local::packet_path path(local::ipv4_address from, local::ipv4_address to) const;
+  /// Null unless viewers have lines of their own.
+  [[nodiscard]] local::shared_queue* line_of(local::ipv4_address viewer) const;
   [[nodiscard]] std::chrono::microseconds one_way(site_id nearest, local::ipv4_address server) const;
 
   network_settings settings_;
@@ -43,6 +47,8 @@ class shared_network {
   absl::flat_hash_map<local::ipv4_address, site_id> edges_;
   std::vector<local::ipv4_address> origins_;
   local::shared_queue queue_;
+  mutable std::mutex own_lines_mutex_;
+  mutable std::map<local::ipv4_address, local::shared_queue> own_lines_;  // each made at its first packet
   local::delay_line line_;
   std::optional<local::downloads> downloads_;
 };

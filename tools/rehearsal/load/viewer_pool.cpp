@@ -52,8 +52,11 @@ void viewer_pool::fill(slot& place) {
   if (closing_) {
     return;
   }
-  place.occupant = &viewers_.emplace_back(context_, place.site,
-                                          context_.population.occupant(place.number, place.occupants++));
+  // A crowd's numbers have their happening in the upper half.
+  const std::uint64_t seat =
+      static_cast<std::uint32_t>(place.number) + (place.number >> 32 != 0 ? context_.population.slots() : 0);
+  place.occupant = &viewers_.emplace_back(
+      context_, place.site, context_.population.occupant(place.number, place.occupants++), seat);
   const millis stay_ms = place.occupant->arrive();
   if (static_cast<double>(stay_ms) < context_.settings.duration_s * 1000) {
     context_.group.loop().after(stay_ms, [this, &place, occupant = place.occupant] {

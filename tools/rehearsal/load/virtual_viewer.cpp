@@ -48,12 +48,14 @@ node_index virtual_viewer::likely_machine(const viewer_context& shared, site_id 
                                         machines, [](node_id) { return true; });
 }
 
-virtual_viewer::virtual_viewer(viewer_context& shared, site_id nearest, rng own)
+virtual_viewer::virtual_viewer(viewer_context& shared, site_id nearest, rng own, std::uint64_t seat)
     : context_(shared),
       rng_(own),
       record_{.nearest_site = nearest, .kind = draw_behaviour(shared, own)},
-      viewer_(shared.group_near(nearest), *this, kind_of(record_.kind, shared.released_player)),
-      tracks_(shared.group_near(nearest), viewer_.session(), *this),
+      line_(shared.line_for ? shared.line_for(nearest, seat) : nullptr),
+      viewer_(line_ ? line_->group : shared.group_near(nearest), *this,
+              kind_of(record_.kind, shared.released_player)),
+      tracks_(line_ ? line_->group : shared.group_near(nearest), viewer_.session(), *this),
       join_timer_(shared.group.loop()),
       change_timer_(shared.group.loop()),
       stall_timer_(shared.group.loop()) {}
@@ -262,7 +264,14 @@ void virtual_viewer::delivered(const player::delivery& response) {
 }
 
 void virtual_viewer::choose_rendition(rng from) {
-  record_.rendition = static_cast<track_id>(from.below(context_.settings.ladder.rungs.size()));
+  // As players do, it leaves some of its line for the sound and for catching up.
+  constexpr double usable = 0.7;
+  const std::vector<ingest::rung>& rungs = context_.settings.ladder.rungs;
+  std::size_t chosen = from.below(rungs.size());
+  while (line_ && chosen + 1 < rungs.size() && rungs[chosen].kbit_s > usable * line_->mbit_s * 1000) {
+    ++chosen;
+  }
+  record_.rendition = static_cast<track_id>(chosen);
   viewer_.set_track(record_.rendition);
   has_init_ = false;
 }

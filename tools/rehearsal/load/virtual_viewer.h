@@ -15,6 +15,15 @@
 
 namespace touchline::rehearsal {
 
+/// A viewer's own line. The network knows it by the address from which that group connects.
+struct viewer_line {
+  viewer_line(double rate, io::loop& owner, std::string match, const http::http_client_options& from)
+      : mbit_s(rate), group(owner, std::move(match), from) {}
+
+  double mbit_s;
+  player::viewer_group group;
+};
+
 /// What a worker's virtual viewers share. All of it outlives them.
 struct viewer_context {
   const scenario& settings;
@@ -31,6 +40,8 @@ struct viewer_context {
   /// Only where the network applies the round trips: a group for each site's viewers, with their address.
   std::deque<player::viewer_group> site_groups;
   match_key key;  // of an encrypted match
+  /// Only where viewers have lines of their own. No two who watch at once have the same seat.
+  std::function<std::unique_ptr<viewer_line>(site_id nearest, std::uint64_t seat)> line_for;
   std::uint32_t watching = 0;
   std::uint64_t unconfirmed = 0;  // acknowledgements
 
@@ -44,7 +55,7 @@ class virtual_viewer final : private player::viewer_observer {
   /// Where it will most likely be served.
   static node_index likely_machine(const viewer_context& shared, site_id nearest, const rng& own);
 
-  virtual_viewer(viewer_context& shared, site_id nearest, rng own);
+  virtual_viewer(viewer_context& shared, site_id nearest, rng own, std::uint64_t seat);
 
   /// Returns how long it means to stay.
   millis arrive();
@@ -117,6 +128,7 @@ class virtual_viewer final : private player::viewer_observer {
   viewer_context& context_;
   rng rng_;
   viewer_record record_;
+  std::unique_ptr<viewer_line> line_;  // null unless it has one of its own
   player::viewer viewer_;
   track_fetcher tracks_;
   util::timer join_timer_;

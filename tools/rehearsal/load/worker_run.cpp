@@ -29,7 +29,8 @@ scenario scenario_of(const wire::plan& plan) {
 http::http_client_options connection_options(const worker_options& options, const name_table& names,
                                              site_id nearest, std::uint32_t number) {
   const bool loopback = names.url(names.edges().front()).find("://127.") != std::string::npos;
-  return {.tls = options.tls, .source_address = loopback ? dotted(viewer_address(nearest, number)) : ""};
+  return {.tls = options.tls,
+          .source_address = loopback ? dotted(viewer_addresses(names.site_count()).of(nearest, number)) : ""};
 }
 
 }  // namespace
@@ -64,6 +65,17 @@ worker_run::worker_run(io::loop& owner, const worker_options& options, const wir
   if (settings_.match.pixels) {  // a host that lacks them says so before the start
     pixels::load_decoder();
     pixels::load_painter();
+  }
+  if (plan.real_round_trips() && settings_.network.max_viewer_mbit_s > 0) {
+    context_.line_for = [this, matches = plan.other_matches() + 1, index = plan.match_index()](
+                            site_id nearest, std::uint64_t seat) {
+      const std::uint32_t address =
+          viewer_addresses(names_.site_count()).of(nearest, (seat * matches) + index);
+      http::http_client_options from = group_.http();
+      from.source_address = dotted(address);
+      return std::make_unique<viewer_line>(viewer_mbit_s_of(settings_.network, address), loop_,
+                                           group_.match(), from);
+    };
   }
   for (site_id site = 0; site < settings_.network.sites; ++site) {
     if (plan.real_round_trips()) {

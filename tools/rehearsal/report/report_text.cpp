@@ -75,6 +75,7 @@ util::json scenario_json(const scenario& settings) {
             {"shared_queue_ms", network.shared_queue_ms},
             {"shared_by_nodes", network.shared_by_nodes},
             {"other_downloads", network.other_downloads},
+            {"viewer_mbit_s", {network.min_viewer_mbit_s, network.max_viewer_mbit_s}},
             {"links_stated", network.links_stated},
             {"cdn", network.cdn},
             {"https", network.https}}},

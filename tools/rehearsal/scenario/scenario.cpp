@@ -8,6 +8,8 @@
 
 #include "util/bytes.h"
 
+#include "rehearsal/scenario/rng.h"
+
 namespace touchline::rehearsal {
 namespace {
 
@@ -92,6 +94,11 @@ bool cdn_is_down_at(const scenario& settings, double at_s) {
     return each.target == target_kind::cdn && at_s >= each.at_s &&
            (!each.for_s || at_s < each.at_s + *each.for_s + restart_s);
   });
+}
+
+double viewer_mbit_s_of(const network_settings& network, std::uint32_t address) {
+  return network.min_viewer_mbit_s *
+         std::pow(network.max_viewer_mbit_s / network.min_viewer_mbit_s, rng(address).unit());
 }
 
 double shared_mbit_s_at(const scenario& settings, double at_s) {

@@ -26,6 +26,8 @@ struct network_settings {
   double shared_queue_ms = 100;
   bool shared_by_nodes = false;  // what edges send to other nodes passes it too
   std::uint32_t other_downloads = 0;
+  double min_viewer_mbit_s = 0;  // each viewer has a line of its own in this range, unless these are 0
+  double max_viewer_mbit_s = 0;
   bool links_stated = false;  // the edges are told the rates that the links have at the start
   bool https = false;
   std::string cdn;  // what a CDN carries, as under [cdn] in the settings; empty for none
@@ -137,6 +139,8 @@ inline segment_number first_timed_segment(const scenario& settings) {
 
 /// The shared queue's rate: that of the latest squeeze that is in force, if one is.
 double shared_mbit_s_at(const scenario& settings, double at_s);
+/// Of the own line of the viewer with that address. Each doubling within the range is as common as any other.
+double viewer_mbit_s_of(const network_settings& network, std::uint32_t address);
 
 /// Whether a happening holds the CDN then, or has only just let it go.
 bool cdn_is_down_at(const scenario& settings, double at_s);

@@ -130,7 +130,7 @@ void read_network(const toml::node& node, network_settings& network) {
   const section table(node, "[network]",
                       {"sites", "machines_per_site", "capacity", "rtt_ms", "viewer_rtt_ms", "origin_rtt_ms",
                        "link_mbit_s", "shared_mbit_s", "shared_queue_ms", "shared_by_nodes",
-                       "other_downloads", "cdn", "links_stated", "https"});
+                       "other_downloads", "cdn", "links_stated", "viewer_mbit_s", "https"});
   table.required("sites", network.sites, 1, 1000);
   table.required("machines_per_site", network.machines_per_site, 1, 1000);
   table.required("capacity", network.capacity, 1, max_viewers);
@@ -148,6 +148,10 @@ void read_network(const toml::node& node, network_settings& network) {
   table.flag("links_stated", network.links_stated);
   if (network.links_stated && network.link_mbit_s == 0 && network.shared_mbit_s == 0) {
     refuse(node.source(), "`links_stated` needs a rate to state; add `link_mbit_s` or `shared_mbit_s`");
+  }
+  table.range("viewer_mbit_s", network.min_viewer_mbit_s, network.max_viewer_mbit_s, min_mbit_s, max_mbit_s);
+  if (network.max_viewer_mbit_s > 0 && network.shared_mbit_s == 0) {
+    network.shared_mbit_s = max_mbit_s;  // the lines begin at the shared queue, which then never fills
   }
   table.flag("https", network.https);
   if (table.find("cdn") != nullptr) {
