@@ -17,6 +17,8 @@ constexpr double payload_share = 0.95;
 constexpr double unexplained = 1.1;
 /// The own lines of fewer can all slow at once, so even the fastest of those must be about to fall behind.
 constexpr double min_witnesses = 20;
+/// In a period, of a machine that has not measured its link while others find theirs full.
+constexpr std::uint32_t min_unmeasured_growth = 100;
 constexpr millis doubt_ms = 30'000;
 
 /// Of those that are known, which 0 is not.
@@ -86,8 +88,8 @@ void link_budget::review() {
   const double leaving_ms = speed > 0 ? viewers * estimate_.bytes_per_viewer() / speed : 0;
   const double arriving_ms = static_cast<double>(estimate_.slowed_download_ms() * segment_period_ms) /
                              static_cast<double>(std::max(segment_ms_, segment_period_ms));
-  const double took_ms = std::max(leaving_ms, viewers < min_witnesses ? arriving_ms * 2 / 3 : arriving_ms);
-  if (took_ms > tune::max_link_fill() * segment_period_ms &&
+  const double took_ms = std::max(leaving_ms, viewers < min_witnesses ? arriving_ms * share_ * 2 / 3 : arriving_ms);
+  if (took_ms > tune::max_link_fill() * share_ * segment_period_ms &&
       took_ms > unexplained * viewers * stated_ms_per_viewer()) {
     if (!corrected()) {
       log::warn("the link carries less than link_mbit_s says, so joins go by what it delivers",
@@ -161,7 +163,11 @@ std::uint32_t link_budget::corrected_limit() const {
   const auto owed = std::clamp<std::int64_t>(-others_room_, 0, std::max<std::int64_t>(estimated_room(), 0));
   const auto fitting = static_cast<std::uint32_t>(delivered_limit(share_) - owed);
   // What fits is known only once those admitted have had a burst, so a period fills a third of it at most.
-  const std::uint32_t shown = fitting == no_limit ? no_limit : std::min(fitting, served_ + (fitting / 3) + 1);
+  std::uint32_t shown = fitting == no_limit ? no_limit : std::min(fitting, served_ + (fitting / 3) + 1);
+  // The last machine to notice a shared bottleneck would otherwise get the crowd that the others turn away.
+  if (fitting == no_limit && others_room_ < 0) {
+    shown = served_ + std::max(served_ / 3, min_unmeasured_growth);
+  }
   return std::min({shown, link_.window().clients_allowed(),
                    full_download_ms() > 0 ? viewers_.watching_here() : no_limit});
 }
@@ -183,6 +189,9 @@ millis link_budget::full_download_ms() const {
 std::int64_t link_budget::estimated_room() const {
   if (!corrected()) {
     return 0;
+  }
+  if (estimate_.bytes_per_ms() == 0 && viewers_.arriving() > link_.window().newcomers_allowed()) {
+    return -1;  // it has yet to learn by how many
   }
   const std::int64_t room =
       estimate_.bytes_per_ms() > 0 ? std::int64_t{delivered_limit(share_)} - viewers_.count_here() : 0;

@@ -4,7 +4,7 @@
 // been sent, and a newcomer the dearest rendition that it might ask for. Responses leave at a stated rate, so
 // the queue for a burst is in the edge.
 //
-// One correction covers a rate that is wrong or has shrunk. When a burst fills its period, and the stated
+// One correction covers a rate that is wrong or has shrunk. When a burst outlasts its share, and the stated
 // rate cannot explain that, the budget falls to what link_estimate has seen delivered. It recovers by the
 // clock. A link with no stated rate is always under that correction.
 #pragma once
