@@ -49,3 +49,36 @@ Two gates were rewritten in terms of timed costs, and both were put back.
 
 With handshakes timed apart, two of three seeds still had failed joins. No gate refused them. That rig gave each edge one shard, so most standbys went to one edge, whose
 handshakes alone needed more than its whole loop. The case now uses the shards that origins really draw.
+
+## Faults in the first version
+
+- **After a loss, every join was refused.** A survivor was over its join limit, since it held the displaced viewers. In `hd-dense` that turned away each viewer who came to replace one who had left.
+  Those viewers now count against the reserve only, and three sites keep no further room once one is dead.
+- **Two lost sites of twelve left 77 segments late in 10 s.** The reserves together were exactly the need, so the last displaced viewers found no edge with a place. They may now use half of the slack too.
+- **A stated link admitted 21 viewers for 10 s, where 29 fit.** The bytes of a period with few viewers were remembered as each viewer's cost. A smaller audience's cost is now spread over the present one.
+- **A rate stated four times too high admitted 1,022 where 900 fit.** It was doubted only once a burst filled the period. It is now doubted once a burst outlasts the edge's share.
+- **The last edge to notice an unstated bottleneck took the crowd.** An unrelated change moved a seeded case onto this old fault. An edge whose window has not been cut now grows slowly while others say that they are full.
+  Of 24 crowds, two had over 700 late segments without that. At first it applied to every edge with no measured rate: a floor of 80 viewers a period then left 4 late in one crowd, and 50 refused a crowd that fitted.
+  Holding joins by recent arrivals instead left up to 204 late. Applied only to uncut edges, floors of 50, 80 and 100 all pass the seeded cases. It was chosen on those seeds.
+  Its cost is that one full site slows a rush at other sites whose links are unstated.
+
+Taking handshakes' bytes off a stated link's pace was tried for sudden crowds, and removed. Late segments went from 10, 95 and 33 to 110, 0 and 11, which is no gain.
+
+## Results
+
+Each row is one run, on a host that was building programs on its other cores. They were not played in turn, and the full table of goals has yet to be played on an idle host.
+
+| Scenario | Build | Refused | Plain | Late | Headline |
+|---|---|---|---|---|---|
+| The rush, on two sites of two edges | 28c9a5b | 0 | 109,111 | 0 | None, as over 1% was plain |
+| The same | With the timed gate that was put back | 477 | 0 | 0 | 194 ms |
+| 1,000 viewers of 1080p a core, and a site killed | The first version | 865 | 0 | 0 | 1,459 ms |
+
+In the last run a viewer cost 0.92 ms, so edges stopped at about 970. With only two workers to read the video, the same scenario was late and refused a fifth of its audience:
+slow readers look like a full link. `touchline plan` gave 90 viewers for `scenarios/load/own-lines.toml`, and its edges admitted 86.
+
+## Still open
+
+- With a stated link that is 92% full after a loss, a viewer whose own line is slow can be late, since its turn may come 1.8 s into the burst. `own-lines.toml` had 107 late segments of 683, by at most 0.7 s. The queue should start slow lines first.
+- Other people's downloads make the send window give way, whether or not the rate is stated. Bursts then really are slow, so joins stop.
+- Three tunables went, where half were meant to. Turning others into constants would have hidden them and removed nothing.

@@ -17,8 +17,8 @@ constexpr double payload_share = 0.95;
 constexpr double unexplained = 1.1;
 /// The own lines of fewer can all slow at once, so even the fastest of those must be about to fall behind.
 constexpr double min_witnesses = 20;
-/// In a period, of a machine that has not measured its link while others find theirs full.
-constexpr std::uint32_t min_unmeasured_growth = 100;
+/// In a period, of a machine whose window has not been cut, while others find their links full.
+constexpr std::uint32_t min_unmeasured_growth = 80;
 constexpr millis doubt_ms = 30'000;
 
 /// Of those that are known, which 0 is not.
@@ -88,7 +88,8 @@ void link_budget::review() {
   const double leaving_ms = speed > 0 ? viewers * estimate_.bytes_per_viewer() / speed : 0;
   const double arriving_ms = static_cast<double>(estimate_.slowed_download_ms() * segment_period_ms) /
                              static_cast<double>(std::max(segment_ms_, segment_period_ms));
-  const double took_ms = std::max(leaving_ms, viewers < min_witnesses ? arriving_ms * share_ * 2 / 3 : arriving_ms);
+  const double took_ms =
+      std::max(leaving_ms, viewers < min_witnesses ? arriving_ms * share_ * 2 / 3 : arriving_ms);
   if (took_ms > tune::max_link_fill() * share_ * segment_period_ms &&
       took_ms > unexplained * viewers * stated_ms_per_viewer()) {
     if (!corrected()) {
@@ -165,7 +166,7 @@ std::uint32_t link_budget::corrected_limit() const {
   // What fits is known only once those admitted have had a burst, so a period fills a third of it at most.
   std::uint32_t shown = fitting == no_limit ? no_limit : std::min(fitting, served_ + (fitting / 3) + 1);
   // The last machine to notice a shared bottleneck would otherwise get the crowd that the others turn away.
-  if (fitting == no_limit && others_room_ < 0) {
+  if (!link_.window().link_limited() && others_room_ < 0) {
     shown = served_ + std::max(served_ / 3, min_unmeasured_growth);
   }
   return std::min({shown, link_.window().clients_allowed(),
