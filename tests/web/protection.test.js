@@ -304,6 +304,20 @@ test("a protected match", async (t) => {
       cluster.start("ingest", "--match", "cup", "--input", input, "--rungs", "240,180");
       await eventually("four segments", async () => (await cluster.join("cup")).next_segment >= 4);
 
+      await t.test(
+        "a key frame has three subsamples, and one for each slice if Apple's player asks",
+        async () => {
+          const { urls } = await cluster.join("cup");
+          const subsamplesFor = async (agent) => {
+            const answer = await fetch(`${urls[0]}/2.m4s`, { headers: { "User-Agent": agent } });
+            const segment = Buffer.from(await answer.arrayBuffer());
+            return segment.readUInt16BE(segment.indexOf("senc") + 12);
+          };
+          assert.equal(await subsamplesFor("ExoPlayerLib/2.19"), 3);
+          assert.equal(await subsamplesFor("AppleCoreMedia/1.0"), 13);
+        },
+      );
+
       async function openStock(name, start) {
         const page = await openBarePage(t, cluster.edges[1]);
         await page.addScriptTag({
