@@ -9,7 +9,7 @@ Each bug has [an entry of its own](bugs/README.md).
 
 | Entry | Subject | Superseded |
 |---|---|---|
-| [load-controller](load-controller.md) | One signal, one limit and three states, in place of a rule for each failed run | |
+| [load-controller](load-controller.md) | One signal, one limit and three states, in place of a rule for each failed run | Its limit, by [known-capacity](known-capacity.md) |
 | [send-window](send-window.md) | Keeping the queue for a full network in the edge | Its rule for loss, by [stalls-and-thin-links](stalls-and-thin-links.md) |
 | [stalls-and-thin-links](stalls-and-thin-links.md) | When the send window makes video late by itself | |
 | [load-rules](load-rules.md) | The real player in the simulator, and what each rule gains by itself | |
@@ -24,6 +24,8 @@ Each bug has [an entry of its own](bugs/README.md).
 | [starved-edges](starved-edges.md) | What a starved edge does first, beside a bare server | Mostly, by [load-controller](load-controller.md) |
 | [first-slow-burst](first-slow-burst.md) | Where a starved edge's time goes, and admitting by arrivals | Mostly, by [load-controller](load-controller.md) |
 | [thin-links](thin-links.md) | A window for large segments, and the lower rendition | The window and the limit, by [send-window](send-window.md) and [load-controller](load-controller.md) |
+| [known-capacity](known-capacity.md) | Admission by arithmetic | |
+| [cdn](cdn.md) | A CDN for those who do not fit | |
 
 ## Delivery and speed
 
@@ -44,6 +46,9 @@ Each bug has [an entry of its own](bugs/README.md).
 | [speed-after-the-rewrite](speed-after-the-rewrite.md) | Finding why the delivery core was slower | Its figures, by [roofline](roofline.md) |
 | [burst-goals](burst-goals.md) | The profile behind each of seven speed goals | Its figures and its floor, by [roofline](roofline.md) |
 | [other-calls](other-calls.md) | The cost of everything but live segments | Its joins and acknowledgements, by [level-mesh](level-mesh.md) |
+| [streamed-segments](streamed-segments.md) | A segment is streamed as its parts are made | |
+| [send-path](send-path.md) | A socket is given what it has room for, by whichever thread is free | |
+| [cheaper-joins](cheaper-joins.md) | Joins in a surge, and handshakes in a storm | |
 
 ## Scale and the mesh
 
@@ -60,6 +65,10 @@ Each bug has [an entry of its own](bugs/README.md).
 | [shared-outages](shared-outages.md) | Telling "cut off" from "down for everyone" | |
 | [long-matches](long-matches.md) | Whether anything grows with a match's length | |
 | [seasons](seasons.md) | Whether anything grows with the number of matches | |
+| [revocation-pages](revocation-pages.md) | A million revocations, and a map that travels as differences | |
+| [regions](regions.md) | Origins in three regions | |
+| [many-matches](many-matches.md) | Many matches share their writes and reads of etcd | |
+| [hd-and-dense-edges-over-a-network](hd-and-dense-edges-over-a-network.md) | HD, and ten times the viewers an edge, across a network | |
 
 ## Players
 
@@ -70,6 +79,7 @@ Each bug has [an entry of its own](bugs/README.md).
 | [browser-player](browser-player.md) | A loader that hides failures from hls.js | What it does under load, by [browser-in-a-squeeze](browser-in-a-squeeze.md) |
 | [browser-in-a-squeeze](browser-in-a-squeeze.md) | The browser module waits for a slow machine, and skips nothing | |
 | [target-duration](target-duration.md) | A target duration that cannot change | |
+| [one-name](one-name.md) | One name for native players | |
 
 ## Sessions and impressions
 
@@ -86,6 +96,8 @@ Each bug has [an entry of its own](bugs/README.md).
 | [final-and-lost-totals](final-and-lost-totals.md) | Totals that are final, and totals that are lost | |
 | [session-store-leads](session-store-leads.md) | Suspicions that were no new bug | |
 | [deliveries-and-erasure](deliveries-and-erasure.md) | Counting stock players, and erasing a member | |
+| [one-screen](one-screen.md) | A session is one screen | |
+| [territories](territories.md) | Territories, and a slate made of the segment itself | |
 
 ## Publishing
 
@@ -106,6 +118,9 @@ Each bug has [an entry of its own](bugs/README.md).
 | [encoder-ids](encoder-ids.md) | An id for each encoder, in place of guesses | |
 | [one-timeline](one-timeline.md) | Media time that goes on across encoders | |
 | [likes-and-roles](likes-and-roles.md) | Which track may stand in for which | |
+| [twins](twins.md) | Two encoders of one source stand in for each other | |
+| [encryption](encryption.md) | Encrypting a match | |
+| [ten-encrypted-slices](ten-encrypted-slices.md) | Ten encrypted slices, and what encryption costs | |
 
 ## Overlays
 
@@ -128,6 +143,7 @@ Each bug has [an entry of its own](bugs/README.md).
 | [backups](backups.md) | Backing up a running cluster | |
 | [fresh-machine](fresh-machine.md) | Building and testing on a machine that has nothing | |
 | [ci-cost](ci-cost.md) | What a CI run costs in disk space and time | |
+| [changing-origins](changing-origins.md) | Adding, moving and removing origins | |
 
 ## Testing and measuring
 
@@ -148,3 +164,4 @@ Each bug has [an entry of its own](bugs/README.md).
 | [earlier-figures](earlier-figures.md) | The first release's figures | By [docs/performance.md](../docs/performance.md) |
 | [performance-of-the-parts](performance-of-the-parts.md) | Compositing, slow machines and the other calls in 0.2.0 | Its joins and acknowledgements, by [level-mesh](level-mesh.md) |
 | [second-release-figures](second-release-figures.md) | The second release's figures | By [docs/performance.md](../docs/performance.md) |
+| [hd-benchmark](hd-benchmark.md) | Benchmarking HD | |

@@ -17,6 +17,8 @@ An entry that is not marked open may still end with a part that remains.
 | [backup-replaces-a-bursty-encoder](backup-replaces-a-bursty-encoder.md) | A backup unseated a healthy encoder whose source comes in bursts | Partly open |
 | [bands-wait-for-a-long-segment](bands-wait-for-a-long-segment.md) | In parts, a segment of over 2 s showed the old bands for more than 4 s |  |
 | [browsers-playlists-were-short](browsers-playlists-were-short.md) | Browsers started with a playlist of two target durations |  |
+| [busy-host-lost-receipts-in-parts](busy-host-lost-receipts-in-parts.md) | On a busy host, a player of parts lost 2 of 29 receipts |  |
+| [busy-loop-looked-like-a-taken-processor](busy-loop-looked-like-a-taken-processor.md) | A busy event loop looked like a processor that had been taken away |  |
 | [change-after-a-pause-stalls-a-modest-line](change-after-a-pause-stalls-a-modest-line.md) | A change after a long pause stalled the player module on a line with little room |  |
 | [change-held-in-a-proxy](change-held-in-a-proxy.md) | A preference change that waited in a proxy undid a later one |  |
 | [change-waited-out-the-pause](change-waited-out-the-pause.md) | After a pause, a confirmed change took as long as the pause to show |  |
@@ -76,11 +78,14 @@ An entry that is not marked open may still end with a part that remains.
 | [filled-in-from-another-codec](filled-in-from-another-codec.md) | A missing H.264 segment was filled in with HEVC |  |
 | [first-sound-published-as-picture](first-sound-published-as-picture.md) | A first segment of sound was published as picture, and the sound was then lost |  |
 | [flipped-bit-in-the-schema](flipped-bit-in-the-schema.md) | One flipped bit in the first page of `ledger.db` left an edge unhealthy for good |  |
+| [floor-waited-for-its-slowest-core](floor-waited-for-its-slowest-core.md) | The benchmark's floor waited for its slowest core |  |
 | [full-disk-left-a-false-loss](full-disk-left-a-false-loss.md) | A disk that was once full during a repair made a later fault stop the totals for good |  |
 | [gap-after-a-restart-without-sound](gap-after-a-restart-without-sound.md) | A commentary had gaps until a restarted encoder's sound came |  |
 | [gap-in-the-only-commentary](gap-in-the-only-commentary.md) | One missing segment of the only commentary stalled stock players |  |
 | [held-numbered-change-undid-another-device](held-numbered-change-undid-another-device.md) | A numbered change that waited in a proxy undid another device's later one |  |
+| [held-reload-gave-a-cdn-url](held-reload-gave-a-cdn-url.md) | A held playlist reload gave a CDN URL to a viewer whose rights had ended |  |
 | [held-row-stopped-totals](held-row-stopped-totals.md) | One held row made a match's totals 503 at every node, and they never became final |  |
+| [held-session-got-no-whole-segment](held-session-got-no-whole-segment.md) | A shared session whose players took parts got no whole segment |  |
 | [hidden-video-was-counted](hidden-video-was-counted.md) | The module counted a video that was not displayed |  |
 | [higher-version-billed-after-failover](higher-version-billed-after-failover.md) | At an edge that had no lease yet, the wrong one of two sponsors was billed |  |
 | [hinted-part-refused-too-soon](hinted-part-refused-too-soon.md) | A hinted part was refused while the playlist that withdraws the hint was held |  |
@@ -88,6 +93,7 @@ An entry that is not marked open may still end with a part that remains.
 | [hlsjs-stayed-on-a-low-rendition](hlsjs-stayed-on-a-low-rendition.md) | hls.js stayed at 360p after a rolling restart | Partly open |
 | [ids-given-out-twice](ids-given-out-twice.md) | After etcd went back in time, a new match was billed for a lost match's impressions |  |
 | [ingest-chose-streams-by-index](ingest-chose-streams-by-index.md) | `touchline ingest` ignored programmes when it chose streams |  |
+| [ingest-could-not-read-a-catalogue-with-a-key-service](ingest-could-not-read-a-catalogue-with-a-key-service.md) | `ingest` could not publish to a match with a key service |  |
 | [interrupted-commands](interrupted-commands.md) | Interrupted commands could not be run again |  |
 | [join-slipped-past-an-erasure](join-slipped-past-an-erasure.md) | A join that raced its member's erasure stayed live, and was on no record |  |
 | [joins-ended-each-other](joins-ended-each-other.md) | Two joins at the member limit ended each other, and a third session too |  |
@@ -135,6 +141,7 @@ An entry that is not marked open may still end with a part that remains.
 | [old-revocations-tie-in-a-restore](old-revocations-tie-in-a-restore.md) | Restoring a backup of 0.4.0 undid that release's later revocations |  |
 | [older-preferences-after-newer](older-preferences-after-newer.md) | The player module showed older preferences after newer ones |  |
 | [one-busy-edge-said-no-site-had-room](one-busy-edge-said-no-site-had-room.md) | One edge in trouble told joiners that no site had room |  |
+| [one-glitch-held-up-the-feed](one-glitch-held-up-the-feed.md) | One glitched tracking frame held up the whole feed |  |
 | [one-slow-burst-kept-joins-out](one-slow-burst-kept-joins-out.md) | One slow burst elsewhere made an edge with a full link say that no site had room |  |
 | [operators-change-held-in-a-proxy](operators-change-held-in-a-proxy.md) | An operator's change that waited in a proxy undid a later one |  |
 | [operators-delay-overrode-capture-times](operators-delay-overrode-capture-times.md) | Stating the true delay made `touchline ingest`'s goals show before their picture |  |
@@ -160,6 +167,7 @@ An entry that is not marked open may still end with a part that remains.
 | [receipts-part-is-a-guess](receipts-part-is-a-guess.md) | In parts, a segment that ended early earned nothing |  |
 | [recover-took-any-folder](recover-took-any-folder.md) | `recover` took a folder that was no member's, and said that it had worked |  |
 | [recovery-waited-for-an-absent-machine](recovery-waited-for-an-absent-machine.md) | Shards waited for a machine that would never come, and `remove` could not excuse it |  |
+| [redirects-for-a-lease-went-to-frozen-edges](redirects-for-a-lease-went-to-frozen-edges.md) | An edge with no lease redirected its viewers to frozen or equally slow edges |  |
 | [refilled-edge-healthy-before-its-flush](refilled-edge-healthy-before-its-flush.md) | An edge was healthy before its disk held what it had recovered |  |
 | [refused-drain-was-half-done](refused-drain-was-half-done.md) | A refused drain had drained all but its last name |  |
 | [refused-post-was-counted](refused-post-was-counted.md) | An ended session's post got 403, and part of it was billed |  |
@@ -173,6 +181,7 @@ An entry that is not marked open may still end with a part that remains.
 | [renumbered-hls-source-hangs-ingest](renumbered-hls-source-hangs-ingest.md) | A live HLS source that numbers its segments anew hung ingest |  |
 | [repeated-add-did-not-wait](repeated-add-did-not-wait.md) | A repeated `add` exited with 0 before the machine served |  |
 | [replaced-logo-was-pruned](replaced-logo-was-pruned.md) | A replaced logo was deleted while kept segments still showed it |  |
+| [replacing-session-waited-for-receipts](replacing-session-waited-for-receipts.md) | A session that replaced another could go over 3 s without a receipt |  |
 | [replay-assumed-segment-lengths](replay-assumed-segment-lengths.md) | `touchline feed --video` rounded or assumed its segments' lengths |  |
 | [replayed-goals-came-early](replayed-goals-came-early.md) | A replayed recording showed its goals before their picture |  |
 | [requests-dated-by-an-earlier-one](requests-dated-by-an-earlier-one.md) | A connection's requests kept the arrival time of an earlier one |  |
@@ -202,6 +211,7 @@ An entry that is not marked open may still end with a part that remains.
 | [seal-ahead-of-its-events](seal-ahead-of-its-events.md) | An origin that had missed a backlog of events crashed at the next segment |  |
 | [second-loss-of-disks-unreported](second-loss-of-disks-unreported.md) | A second loss of most of a shard's disks was not reported |  |
 | [session-read-past-the-bill](session-read-past-the-bill.md) | A node with no totals yet gave a session's live runs, though the match had a bill |  |
+| [shaka-kept-returning-to-a-lost-site](shaka-kept-returning-to-a-lost-site.md) | In low latency, Shaka dropped half of its frames for as long as its site was down | Partly open |
 | [shootout-goals-joined-the-score](shootout-goals-joined-the-score.md) | Goals in the shoot-out turned 3–3 into 7–5 |  |
 | [short-shards](short-shards.md) | Nothing said when shards were safe again, so one site's fault lost confirmed impressions |  |
 | [short-turns-starved-handshakes](short-turns-starved-handshakes.md) | A run of very short turns starved handshakes |  |
