@@ -57,6 +57,7 @@ handshakes alone needed more than its whole loop. The case now uses the shards t
 - **Two lost sites of twelve left 77 segments late in 10 s.** The reserves together were exactly the need, so the last displaced viewers found no edge with a place. They may now use half of the slack too.
 - **A stated link admitted 21 viewers for 10 s, where 29 fit.** The bytes of a period with few viewers were remembered as each viewer's cost. A smaller audience's cost is now spread over the present one.
 - **A rate stated four times too high admitted 1,022 where 900 fit.** It was doubted only once a burst filled the period. It is now doubted once a burst outlasts the edge's share.
+- **That made all 40 edges of `stock-spill` doubt a true rate,** so they admitted 3,900 where 4,800 were planned. They delivered 12% less than their pace, and only 10% was excused. Now 35% is.
 - **The last edge to notice an unstated bottleneck took the crowd.** An unrelated change moved a seeded case onto this old fault. An edge whose window has not been cut now grows slowly while others say that they are full.
   Of 24 crowds, two had over 700 late segments without that. At first it applied to every edge with no measured rate: a floor of 80 viewers a period then left 4 late in one crowd, and 50 refused a crowd that fitted.
   Holding joins by recent arrivals instead left up to 204 late. Applied only to uncut edges, floors of 50, 80 and 100 all pass the seeded cases. It was chosen on those seeds.

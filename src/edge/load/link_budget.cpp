@@ -13,8 +13,9 @@ namespace {
 
 /// What remains of a link's rate after the headers of Ethernet, IP, TCP and TLS.
 constexpr double payload_share = 0.95;
-/// A burst that takes this many times what the stated rate allows shows that the rate is wrong.
-constexpr double unexplained = 1.1;
+/// A burst that takes this many times what the stated rate allows shows that the rate is wrong. Other nodes'
+/// traffic and the send window's caution add a seventh or so.
+constexpr double unexplained = 1.35;
 /// The own lines of fewer can all slow at once, so even the fastest of those must be about to fall behind.
 constexpr double min_witnesses = 20;
 /// In a period, of a machine whose window has not been cut, while others find their links full.
@@ -58,7 +59,8 @@ void link_budget::read_rates() {
   const auto sharing = std::ranges::count_if(view_.machines_of(view_.own_site()), [this](node_id peer) {
     return !cluster::is_absent(view_.node(peer));
   });
-  stated_mbit_s_ = lower_rate(rates.own_mbit_s, rates.site_mbit_s / std::max<double>(sharing, 1));
+  stated_mbit_s_ =
+      lower_rate(rates.own_mbit_s, rates.site_mbit_s / std::max(static_cast<double>(sharing), 1.0));
   known_mbit_s_ = rates.own_mbit_s > 0 ? stated_mbit_s_ : lower_rate(stated_mbit_s_, rates.card_mbit_s);
   link_.window().set_link_rate(stated_mbit_s_ * payload_share);
 }
