@@ -73,9 +73,18 @@ Each row is one run, on a host that was building programs on its other cores. Th
 |---|---|---|---|---|---|
 | The rush, on two sites of two edges | 28c9a5b | 0 | 109,111 | 0 | None, as over 1% was plain |
 | The same | With the timed gate that was put back | 477 | 0 | 0 | 194 ms |
+| The same | Final | 0 | 0 | 0 | 218 ms |
 | 1,000 viewers of 1080p a core, and a site killed | The first version | 865 | 0 | 0 | 1,459 ms |
+| The same | Final | 423, all before the kill | 0 | 0 | 1,138 ms |
+| `stock-spill`, unstated | Nearly final | 14,798, with 5,469 admitted | 0 | 209 of 336,706 | 4,067 ms |
+| `stock-spill`, stated | Excusing 10% | 23,690, with 3,914 admitted | 0 | 0 | 808 ms |
+| The same, on cores shared with compilers | Final | 20,612, with 4,458 admitted | 1,407 | 69,250 | None |
+| `full-network`, on two cores | Nearly final | 31,286, with 3,269 admitted | 593 | 9,316 | None |
 
-In the last run a viewer cost 0.92 ms, so edges stopped at about 970. With only two workers to read the video, the same scenario was late and refused a fifth of its audience:
+The last two runs settle nothing about lateness, since their load generators stalled for up to 2.5 s and 0.4 s. In the first of them nothing was late until the kill, 13 segments were late just after it,
+and the rest came from 15 s later, at all 40 edges, as the host filled. Both must be played again.
+
+In the HD runs a viewer cost about 0.92 ms at worst, so edges stopped at 940 to 1,020. After the kill they carried 1,500 each with a wait of at most 1 s, so the loop's fill of 70% is cautious for HD. With only two workers to read the video, the same scenario was late and refused a fifth of its audience:
 slow readers look like a full link. `touchline plan` gave 90 viewers for `scenarios/load/own-lines.toml`, and its edges admitted 86.
 
 ## Still open
