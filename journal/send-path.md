@@ -26,3 +26,5 @@ Figures are µs a MB. The lean server writes through the same code, and is the b
 
 On loopback the median fell by 5%, which is inside the noise. **The goal of 15% above the lean server is missed:** it is about 60% above. On those lines both servers had late segments, and
 nothing can be told between before and after. The changes were measured only together.
+
+An edge of four cores, where the write threads matter, was not measured, nor was memory for each viewer.
