@@ -50,7 +50,7 @@ class Members(Planting):
             (5, 3001, ["s3-m0"], 11_000, ("bytes.plain_or_not",)),
             (5, 3000, ["s3-m0"], 8500, ("bytes.plain_or_not",)),
             (4, 3000, ["s3-m0"], 11_000, ("bytes.plain_or_not",)),
-            (5, 3000, [], 11_000, ("bytes.plain_or_not",)),
+            (5, 3000, list[str](), 11_000, ("bytes.plain_or_not",)),
         ):
             self.record.entries.append(Spell("fault", "frozen: s3-m0", 8000, fault_ends, edges=edges))
             name = self.joins(count, self.record.puts[5].began - after_ms - 10, 3)[-1]
