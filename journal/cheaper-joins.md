@@ -40,9 +40,36 @@ Joiners are not always kept on their connection. [Placing them by combination](p
 
 ## The storm
 
-Before the last three changes, 40,000 viewers who reconnected together made over 130,000 connections in 7 s, and 13,000 to 16,000 requests a second failed.
+Before the last three changes, and under the earlier admission, 40,000 viewers who reconnected together made over 130,000 connections in 7 s, and 13,000 to 16,000 requests a second failed.
 A stock player gives up after 800 ms and dials again. Handshakes were taken in order, and those whose client had gone were skipped. So each one that was done was
 for the client that was nearest to giving up. We had thought that handshakes were too dear, but two thirds of them were not needed at all.
+
+## Measured
+
+Ten cores for the edges and 20 for the viewers, on an idle EPYC VM, over loopback with a limit of 20,000 files. Each figure is from **one run**, before (dc4ac0e4) and after (1caeacc5)
+all six changes together. Their gains were not measured one by one.
+
+| | Before | After | Goal |
+|---|---|---|---|
+| The busiest of five sites is killed: late segments | 0 | 0 | 0 |
+| Its viewers' longest wait, ms | 994 | 425 | Under 1,000 |
+| Hedges | 1,128 | 0 | |
+| Admitted, of 40,000 | 28,779 | 29,673 | |
+| Everyone reconnects: late segments | 6,325 | 2,183 | 0 |
+| Admitted, of 40,000 | 35,186 | 35,757 | |
+| `load/kickoff.toml`: the slowest 1% of first segments, ms | 5,648 | 646 | Under 1,000 |
+| Connections a second early in the surge, for 3,000 joins | About 5,900 | About 4,000 | |
+| Admitted, of 60,000 | 54,203 | **44,507** | All |
+
+Admission had changed meanwhile, and kept room for a lost site. So the first two rows are of a smaller audience than the one that had 637 and 812 late, with waits of 1.7 and 1.8 s.
+
+**Fewer were admitted to the surge.** By reading, admission charges viewers with whatever runs in the class of requests, and divides other nodes' messages between viewers and handshakes
+by their time on the loop. A hello that is answered elsewhere makes viewers look dearer. Its answer was also sent in the class of requests. That is mended, but has not been measured again.
+
+With everyone reconnecting, each core has 3,500 handshakes to make, which is well over a second before any session is taken over. What is left to try: a player whose standby raises no alarm could dial its own edge again.
+
+**Files.** 12,000 viewers and their standbys need 24,000 files, so that limit leaves about 4,400 viewers of each edge with none. By reading, each of those asks again every 40 s, pays a handshake,
+and takes another's place. The run with 10,800 viewers an edge had nobody late.
 
 ## A join's flush
 

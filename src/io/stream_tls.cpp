@@ -187,6 +187,7 @@ void stream::tls_layer::take_back(lent_session& lent) {
   if (lent.failed) {
     fail(lent.error);
   }
+  owner_.flush();  // in the owner's turn it would wait longer, and be timed as a viewer's work
   owner_.revisit();
 }
 
