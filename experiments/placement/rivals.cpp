@@ -81,8 +81,9 @@ class rival final : public placement::placement_service {
     return std::nullopt;
   }
 
-  std::optional<node_id> alternative(const session_claims& session) override {
-    return failover_.next_replica(session.session);
+  std::optional<node_id> alternative(const session_claims& session,
+                                     const std::function<bool(node_id)>& doubts) override {
+    return failover_.next_replica(session.session, doubts);
   }
   std::optional<node_id> relief(const session_claims& /*session*/) override { return std::nullopt; }
   [[nodiscard]] std::uint32_t capacity() const override { return admission_.bounds().capacity(); }

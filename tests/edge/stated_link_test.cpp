@@ -47,6 +47,11 @@ TEST(stated_link, a_crowd_twice_too_large_that_comes_in_five_seconds_makes_nobod
   EXPECT_EQ(late_if_twice_what_fits_comes_in(5000), 0);
 }
 
+TEST(stated_link, known_issue_one_that_comes_in_three_seconds_makes_some_video_late) {
+  const std::uint64_t late = late_if_twice_what_fits_comes_in(3000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "");
+}
+
 /// Its handshakes alone then take nearly half of the link.
 TEST(stated_link, known_issue_one_that_comes_within_one_period_makes_some_video_late) {
   const std::uint64_t late = late_if_twice_what_fits_comes_in(1500);
@@ -64,7 +69,8 @@ TEST(stated_link, known_issue_others_downloads_keep_joins_out_of_a_link_with_fou
   net.crowd.join(fit, 15'000);
   const auto seen = net.crowd.run_s(16);
   EXPECT_EQ(seen.late, 0) << seen;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seen.joins_failed, 0), "");
+  // The downloads keep the queue full, so now and then it drops a handshake or a segment twice.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(seen.late + seen.joins_failed, fit / 200), "");
 }
 
 TEST(stated_link, a_drop_to_the_stated_rate_behind_a_short_queue_makes_nobody_late) {

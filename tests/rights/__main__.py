@@ -93,7 +93,7 @@ def _play(rig: PlainRig, stack: ExitStack, options: argparse.Namespace) -> list[
     broadcast(stack, 240, [feed])
     began = time.monotonic()
     players = [Player(stack, each, rig.folder) for each in COMMANDS]
-    until(lambda: rig.join(match, edges[0], "early")["next_segment"], lambda newest: newest >= 3)
+    until(lambda: int(rig.join(match, edges[0], "early")["next_segment"]), lambda newest: newest >= 3)
     shared = rig.join(match, edges[-1], "lender")
     crowd = _Crowd(rig, stack, shared)
     page = serve_page(stack)

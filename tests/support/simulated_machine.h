@@ -30,7 +30,7 @@ class simulated_machine final : public placement::viewer_host {
   [[nodiscard]] bool needs_painter(match_id /*match*/) const override { return match_has_bands; }
   [[nodiscard]] std::uint32_t limit() const override {
     return link_full ? viewer_count()
-                     : static_cast<std::uint32_t>(static_cast<double>(segment_period_ms / 2) /
+                     : static_cast<std::uint32_t>(static_cast<double>(segment_period_ms) / 2 /
                                                   std::max(ms_per_write, 1e-3));
   }
   [[nodiscard]] millis join_patience_ms() const override { return 500; }

@@ -56,11 +56,11 @@ link_budget::link_budget(util::scheduler& clock, const cluster::map_view& view, 
 
 void link_budget::read_rates() {
   const link_rates rates = link_.rates();
-  const auto sharing = std::ranges::count_if(view_.machines_of(view_.own_site()), [this](node_id peer) {
-    return !cluster::is_absent(view_.node(peer));
-  });
-  stated_mbit_s_ =
-      lower_rate(rates.own_mbit_s, rates.site_mbit_s / std::max(static_cast<double>(sharing), 1.0));
+  const auto sharing =
+      static_cast<double>(std::ranges::count_if(view_.machines_of(view_.own_site()), [this](node_id peer) {
+        return !cluster::is_absent(view_.node(peer));
+      }));
+  stated_mbit_s_ = lower_rate(rates.own_mbit_s, rates.site_mbit_s / std::max(sharing, 1.0));
   known_mbit_s_ = rates.own_mbit_s > 0 ? stated_mbit_s_ : lower_rate(stated_mbit_s_, rates.card_mbit_s);
   link_.window().set_link_rate(stated_mbit_s_ * payload_share);
 }

@@ -70,6 +70,12 @@ void serve_result(const session_request& request, const feed::follower& feed) {
   }
 }
 
+void refuse_unknown_resource(const http::response_handle& reply) {
+  reply.problem(404,
+                "A session has GET {n}.m4s, master.m3u8, live.m3u8, init.mp4, keys/{id}, standby and result, "
+                "GET and PUT preferences, POST acks and licence, and DELETE on its own URL.");
+}
+
 }  // namespace
 
 void router::handle(const http::request& request, http::response_handle reply) {
@@ -194,37 +200,42 @@ void router::dispatch(const session_request& request, std::string_view resource)
   using enum http::method;
   const http::method verb = request.http.verb;
   lingering_.note(request, resource);
-  if (verb == get && request.track == 0 && resource.starts_with(track_prefix)) {
-    of_track(request, resource.substr(track_prefix.size()));
-  } else if (verb == get && resource.ends_with(segment_suffix)) {
-    segment(request, resource.substr(0, resource.size() - segment_suffix.size()));
-  } else if (verb == get && resource == "live.m3u8") {
-    throttle_.playlist(request);
-  } else if (verb == get && resource == "master.m3u8") {
-    to_.playlists.master(request);
-  } else if (verb == get && resource == "init.mp4") {
-    to_.playlists.init(request);
-  } else if (verb == get && resource.starts_with(key_prefix)) {
-    serve_key(edge_, request, resource.substr(key_prefix.size()));
+  if (verb == get) {
+    dispatch_get(request, resource);
   } else if (verb == post && resource == "licence") {
     serve_licence(edge_, request);
-  } else if (verb == get && resource == "standby") {
-    to_.standbys.get(request.http, request.reply);
-  } else if (verb == get && resource == "result") {
-    serve_result(request, edge_.feed);
   } else if (verb == put && resource == "preferences") {
     to_.sessions.put_preferences(request);
-  } else if (verb == get && resource == "preferences") {
-    to_.sessions.get_preferences(request);
   } else if (verb == post && resource == "acks") {
     to_.sessions.post_acks(request);
   } else if (verb == del && resource.empty()) {
     to_.sessions.leave(request);
   } else {
-    request.reply.problem(404,
-                          "A session has GET {n}.m4s, master.m3u8, live.m3u8, init.mp4, keys/{id}, standby "
-                          "and result, GET and PUT "
-                          "preferences, POST acks and licence, and DELETE on its own URL.");
+    refuse_unknown_resource(request.reply);
+  }
+}
+
+void router::dispatch_get(const session_request& request, std::string_view resource) {
+  if (request.track == 0 && resource.starts_with(track_prefix)) {
+    of_track(request, resource.substr(track_prefix.size()));
+  } else if (resource.ends_with(segment_suffix)) {
+    segment(request, resource.substr(0, resource.size() - segment_suffix.size()));
+  } else if (resource == "live.m3u8") {
+    throttle_.playlist(request);
+  } else if (resource == "master.m3u8") {
+    to_.playlists.master(request);
+  } else if (resource == "init.mp4") {
+    to_.playlists.init(request);
+  } else if (resource.starts_with(key_prefix)) {
+    serve_key(edge_, request, resource.substr(key_prefix.size()));
+  } else if (resource == "standby") {
+    to_.standbys.get(request.http, request.reply);
+  } else if (resource == "result") {
+    serve_result(request, edge_.feed);
+  } else if (resource == "preferences") {
+    to_.sessions.get_preferences(request);
+  } else {
+    refuse_unknown_resource(request.reply);
   }
 }
 

@@ -41,6 +41,7 @@ class router {
   void segment(session_request request, std::string_view name);
   void of_track(session_request request, std::string_view rest);
   void dispatch(const session_request& request, std::string_view resource);
+  void dispatch_get(const session_request& request, std::string_view resource);
 
   edge_context edge_;
   auth::sign_in& members_;
