@@ -210,10 +210,13 @@ TEST(Operating, EveryMetricInTheAlertRulesExists) {
   ASSERT_GT(missing.size(), 5U);
   // Only a node that has a certificate reports on it.
   const running_cluster secure({.sites = 1, .machines = 1, .https = true});
+  // The same goes for a CDN. This one is never asked, since its cluster has no match.
+  const running_cluster cached({.sites = 1, .machines = 1, .cdn = {.url = cluster.url("s0-m0")}});
   const std::string authorization = fmt::format("Authorization: Bearer {}\r\n", secure.file().operator_token);
   eventually([&] {
     const std::string text =
-        cluster.operate("s0-m0", "/metrics").body + cluster.operate("origin0", "/metrics").body +
+        cluster.operate("s0-m0", "/metrics").body + cached.operate("s0-m0", "/metrics").body +
+        cluster.operate("origin0", "/metrics").body +
         http::fetch(secure.url("s0-m0"), {.target = "/metrics", .headers = authorization},
                     ctl::client_options_for(secure.file()))
             .body;
