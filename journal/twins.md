@@ -25,7 +25,7 @@ FFmpeg's HLS muxer cuts sound by its own clock, so it could not follow. The tran
 ## How origins know twins
 
 Timestamps alone would not do, as any two ffmpegs start at 1.4 s. A segment names its first frame by its number and a hash of the decoded picture. One name in common gives the offset between the
-two encoders' timelines, and all else is arithmetic on those. So a picture that one feed damaged, or a jump, does not part them. An encoder that is locked to the epoch names its frames by its timestamps.
+two encoders' timelines, and all else is arithmetic on those. So a jump does not part them. A picture that one feed damaged [parts them](bugs/twins-by-a-black-frame.md) until their next name in common. An encoder that is locked to the epoch names its frames by its timestamps.
 
 A restarted `ingest` is no twin of its former self, because the two never ran together. Otherwise a rehearsal that played one source again would be taken for a repeat.
 

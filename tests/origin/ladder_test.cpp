@@ -24,6 +24,7 @@ using ::testing::ElementsAre;
 /// segments of 6 s, and V starts 1.9 s late. G has a key frame every 1.92 s, so ffmpeg's first segment of
 /// each 48 s has two. E, F and S are sound, as are the letters from a to o. Z is H in HEVC, T has one frame
 /// in 2 s, and Q is sound in AC-3. P and U are pictures, and R is sound, whose timestamps count from 1970.
+/// W is a picture that stops 0.4 s into its seventh segment.
 testing::hls_output encode_stream(char name) {
   const auto picture = [](std::string_view source, double segment_s = 2) {
     return testing::encode_hls_every(
@@ -55,6 +56,8 @@ testing::hls_output encode_stream(char name) {
       return picture("-i testsrc=size=128x72:rate=5");
     case 'L':
       return picture("-i testsrc=size=64x36:rate=5");
+    case 'W':
+      return picture("-i testsrc2=size=64x36:rate=5:duration=12.4");
     case 'D':
       return picture("-i testsrc=size=64x36:rate=5", 2.2);
     case 'X':
@@ -120,6 +123,8 @@ struct ladder_encoder {
   millis master_lateness_ms = 0;
   /// If it is not empty, each segment names its first frame in this source.
   std::string source;
+  /// Its first segments start with a frame that other sources have too.
+  int black_segments = 0;
 
   [[nodiscard]] std::string file(std::size_t track, int number) const {
     const std::string name = fmt::format("live_{}{}", track, number);
@@ -152,13 +157,14 @@ class Ladder : public ::testing::Test {
       playlist.ended = from.ends && (number + 2) * period_ms > seconds * 1000;
       const millis due_ms = first_ms + (number * period_ms) + (name == 'G' ? 1840 - (80 * (number % 24)) : 0);
       if (const auto late_ms = from.lateness_ms(name, number)) {
+        const std::string shows = number < from.black_segments ? "black" : from.source;
         upload_at(due_ms + *late_ms, [=](const publish_queue& at) {
           return upload_segment(
               at, "final",
               {.path = from.folder + from.file(track, number),
                .init_name = from.in_order ? playlist.init_uri : "",
                .in_order = from.in_order,
-               .source_frame = from.source.empty() ? "" : fmt::format("{}{}", from.source, number)},
+               .source_frame = from.source.empty() ? "" : fmt::format("{}{}", shows, number)},
               stream(name).segments.at(number));
         });
       }
@@ -570,6 +576,37 @@ TEST_F(Twins, AreNotEncodersOfTwoSourcesWithTheSameTimestamps) {
   encode(live, 24);
   encode(twin("HE", 100, "studio"), 24);
   EXPECT_EQ(play(), whole("HE", 11));
+}
+
+TEST_F(Twins, AreNotEncodersOfTwoSourcesThatBeganWithBlack) {
+  ladder_encoder live = twin("LE", 0);
+  ladder_encoder other = twin("WE", 100, "studio");
+  live.black_segments = other.black_segments = 3;
+  live.lateness_ms = [](char, int number) { return number < 4 ? 0 : 1500; };
+  encode(live, 24);
+  encode(other, 12);
+  EXPECT_EQ(play(), whole("LE", 11));
+}
+
+/// As after a signal, or when its source hangs up. Even seeds stop the live one, and odd seeds its twin.
+TEST_P(Twins, LoseNothingToTheShortLastSegmentOfEither) {
+  std::mt19937 random(GetParam());
+  const auto behind_ms = static_cast<millis>(50 + (random() % 5000));
+  const bool live_stops = GetParam() % 2 == 0;
+  ladder_encoder stopping = twin("WE", live_stops ? 0 : behind_ms % 1000);
+  stopping.lateness_ms = [](char, int number) { return number == 6 ? -1600 : 0; };
+  encode(stopping, 14);
+  encode(twin("LE", live_stops ? behind_ms : -50), 24);
+  EXPECT_EQ(play_unbroken().at(0),
+            live_stops ? names('W', 0, 5) + " " + names('L', 6, 11) : names('L', 0, 11));
+}
+
+TEST_F(Twins, GiveAShortLastSegmentIfTheOtherBringsNoMore) {
+  ladder_encoder live = twin("WE", 0);
+  live.lateness_ms = [](char, int number) { return number == 6 ? -1600 : 0; };
+  encode(live, 14);
+  encode(twin("LE", 100), 12);
+  EXPECT_EQ(play().at(0), names('W', 0, 6));
 }
 
 TEST_F(Ladder, ABackupThatKeepsRestartingTakesNothingFromTheLiveEncoder) {

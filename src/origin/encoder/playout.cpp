@@ -64,7 +64,7 @@ std::string_view cause_of_twins_start(const encoder_run& run, const media_span& 
 std::optional<due_segment> take_from_active(encoder_state& state, millis now_ms) {
   encoder_run* run = find_run(state, state.active_run());
   const run_queue queue = run == nullptr ? run_queue{} : queue_of(state, *run);
-  if (queue.first == nullptr) {
+  if (queue.first == nullptr || awaits_longer_copy(state, *run, {queue.first, queue.span}, now_ms)) {
     return std::nullopt;
   }
   due_segment due{.segment = *queue.first};

@@ -15,18 +15,44 @@ namespace {
 /// Spans are rounded to milliseconds. This is less than half of the shortest frame.
 constexpr millis rounding_ms = 5;
 
+/// Whether both have since brought one stretch of picture, under different names.
+bool have_parted(const encoder_run& live, const encoder_run& run, const media_span& last_shared,
+                 millis offset_ms) {
+  return std::ranges::any_of(run.spans(), [&](const media_span& own) {
+    return std::ranges::any_of(live.spans(), [&](const media_span& other) {
+      const millis other_start_ms = other.start_ms() + offset_ms;
+      return own.source_frame() != 0 && other.source_frame() != 0 &&
+             own.source_frame() != other.source_frame() &&
+             std::min(own.start_ms(), other_start_ms) > last_shared.start_ms() &&
+             std::min(own.end_ms(), other.end_ms() + offset_ms) - std::max(own.start_ms(), other_start_ms) >
+                 media::max_hole_ms;
+    });
+  });
+}
+
 /// From the times of `live` to those of `run`, at the latest frame that both have named. A source that is
-/// played again has the same frames, so the two must have brought it at about the same time.
+/// played again has the same frames, so the two must have brought it at about the same time. Two sources can
+/// share a frame, such as a black one, so it counts only until they differ.
 std::optional<millis> offset_ms(const encoder_run& live, const encoder_run& run) {
   for (const media_span& own : run.spans() | std::views::reverse) {
     for (const media_span& other : live.spans() | std::views::reverse) {
       if (own.source_frame() != 0 && own.source_frame() == other.source_frame() &&
           std::abs(own.arrived_ms() - other.arrived_ms()) <= max_stall_ms) {
-        return own.start_ms() - other.start_ms();
+        const millis offset = own.start_ms() - other.start_ms();
+        return have_parted(live, run, own, offset) ? std::nullopt : std::optional(offset);
       }
     }
   }
   return std::nullopt;
+}
+
+/// Whether most of the run's segments are longer, and none has followed it.
+bool may_be_cut_off(const encoder_run& run, const media_span& span) {
+  const auto is_longer = [&span](const media_span& each) {
+    return duration_ms(each) > duration_ms(span) + rounding_ms;
+  };
+  return newest_span(run).start_ms() == span.start_ms() &&
+         2 * std::ranges::count_if(run.spans(), is_longer) > run.spans_size();
 }
 
 using format_and_language = std::pair<std::string, std::string>;
@@ -82,6 +108,41 @@ bool is_spent(const encoder_run& run, const queued_segment& offered, millis unti
                                               : starts_before(offered.span, until_ms);
 }
 
+bool awaits_longer_copy(const encoder_state& state, const encoder_run& run, const queued_segment& offered,
+                        millis now_ms) {
+  if (offered.segment->planned_parts() != 0 || encoder_of(run).empty() ||
+      !may_be_cut_off(run, offered.span)) {
+    return false;
+  }
+  return std::ranges::any_of(state.runs(), [&](const encoder_run& twin) {
+    const bool is_comparable = !encoder_of(twin).empty() && encoder_of(twin) != encoder_of(run) &&
+                               can_lead(state, twin.init()) &&
+                               now_ms - twin.heard_ms() <= max_silence_ms(twin);
+    const auto offset = is_comparable ? offset_ms(twin, run) : std::nullopt;
+    if (!offset) {
+      return false;
+    }
+    const media_span& newest = newest_span(twin);
+    const millis ahead_ms = newest.start_ms() + *offset - offered.span.start_ms();
+    // One that has gone further without taking over never will.
+    return std::abs(ahead_ms) <= rounding_ms ? duration_ms(newest) > duration_ms(offered.span) + rounding_ms
+                                             : ahead_ms < 0 && !twin.ended();
+  });
+}
+
+bool awaits_live_parts(const encoder_state& state, std::uint64_t staged_id, millis now_ms) {
+  const staged_segment* segment =
+      find_in(state.staged(), [staged_id](const staged_segment& each) { return each.id() == staged_id; });
+  const encoder_run* run = segment == nullptr ? nullptr : find_run(state, segment->run());
+  const encoder_run* live = find_run(state, state.active_run());
+  if (run == nullptr || live == nullptr || segment->planned_parts() == 0 || in_active_ladder(state, *run) ||
+      has_stopped(*live, now_ms) || !shown_until_ms(state, *run)) {
+    return false;
+  }
+  const auto span = span_of(*segment, run->init());
+  return span && may_be_cut_off(*run, *span);
+}
+
 bool give_way_to_twin(encoder_state& state, millis now_ms) {
   for (const encoder_run& run : state.runs()) {
     const std::vector<queued_segment> queue = staged_in(state, run);
@@ -90,7 +151,8 @@ bool give_way_to_twin(encoder_state& state, millis now_ms) {
       continue;
     }
     if (const auto until_ms = shown_until_ms(state, run);
-        !until_ms || !leaves_no_hole(queue.front().span, *until_ms)) {
+        !until_ms || !leaves_no_hole(queue.front().span, *until_ms) ||
+        awaits_longer_copy(state, run, queue.front(), now_ms)) {
       continue;
     }
     std::multiset<format_and_language> wanted;
