@@ -63,6 +63,9 @@ all six changes together. Their gains were not measured one by one.
 
 Admission had changed meanwhile, and kept room for a lost site. So the first two rows are of a smaller audience than the one that had 637 and 812 late, with waits of 1.7 and 1.8 s.
 
+**A join's whole CPU did not fall,** and may have risen. `bench/viewer_cost.py --viewers 2000` gave 1,429 and 1,623 µs for 0.5.0, 1,508 and 1,474 just before these changes,
+and 1,876, 1,793, 1,807 and 1,555 after them, with other features that were added meanwhile. The VM had other work on its other cores. A profile showed no part that had grown.
+
 **Fewer were admitted to the surge.** By reading, admission charges viewers with whatever runs in the class of requests, and divides other nodes' messages between viewers and handshakes
 by their time on the loop. A hello that is answered elsewhere makes viewers look dearer. Its answer was also sent in the class of requests. That is mended, but has not been measured again.
 
@@ -81,7 +84,7 @@ Two flushes may start in 160 ms, so that a busy replica shares them. Joins that 
 | A wait in proportion to how many shared the last flush | By arithmetic, 50 requests a second would cause 45 flushes. Not built. |
 | **Wait only if two urgent requests have overlapped within the last three flushes** | Chosen. |
 
-In simulation, joins in turn take under 30 ms, and 3,000 joins in 10 s still take under 150 flushes. Several clients that join side by side overlap, and so wait as before.
+On five sites of one host, 60 joins in turn took 10.7 ms each, and 77.6 ms in release 0.5.0. In simulation, 3,000 joins in 10 s still take under 150 flushes. Several clients that join side by side overlap, and so wait as before.
 
 ## Member shards
 

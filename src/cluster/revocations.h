@@ -21,8 +21,9 @@ constexpr int max_map_entries = 25'000;
 constexpr int max_revoked_sessions = 5000;
 
 bool is_revoked(const cluster_map& map, const revocation_pages& pages, member_id member);
+/// Only the map can show that a member of a page has been let back in. A node that has none serves nobody.
 inline bool is_revoked(const map_view& view, member_id member) {
-  return is_revoked(view.map(), view.pages(), member);
+  return view.map().epoch() != 0 && is_revoked(view.map(), view.pages(), member);
 }
 
 revoked_session revocation_of(match_id match, const session_id& session);

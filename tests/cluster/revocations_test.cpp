@@ -174,6 +174,16 @@ TEST(Revocations, AnotherStoresEpochsAndTimesHoldBackNoChange) {
   EXPECT_FALSE(fresh.refuses(7));
 }
 
+TEST(Revocations, ANodeWithNoMapRefusesNobodyByItsPagesAlone) {
+  store live;
+  live.change({7}, true);
+  live.make_page();
+  live.change({7}, false);
+  cluster_map roster = store::first_map();
+  roster.clear_epoch();
+  EXPECT_FALSE(store(live.on_disk, roster).refuses(7));
+}
+
 TEST(Revocations, AListThatAnEarlierReleaseSavedIsRead) {
   const testing::scratch_folder folder;
   cluster_map holder;
