@@ -50,7 +50,9 @@ int run(const add_options& options) {
     return 0;
   }
   if (added.empty()) {
-    if (moved.empty() && !options.no_wait) {  // an earlier `add` may not have finished
+    // An earlier `add` may not have finished, and `keys` may already have recorded a move.
+    if (moved.empty() && !options.no_wait) {
+      running.await_origins(running.origins_in_state("active"));
       running.await_all_in_service();
     }
     fmt::print("The cluster already has every node of {}. 'touchline init --add' appends more.\n", path);

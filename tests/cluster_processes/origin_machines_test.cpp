@@ -59,6 +59,8 @@ TEST_F(origin_machines, one_is_added_and_moved_and_another_removed_during_a_matc
   settings.nodes.rbegin()[0].host = settings.nodes.rbegin()[1].host = new_host(251);
   util::write_file(settings.path, to_toml(settings));
   ASSERT_EQ(run_program({"keys", "--dir", cluster.dir()}).status, 0);
+  EXPECT_NE(run_program({"add", "--cluster", cluster.dir(), "--timeout", "2"}).status, 0)
+      << "it is not running";
   start_fourth();
   ASSERT_EQ(run({"add"}).status, 0);
   ASSERT_TRUE(

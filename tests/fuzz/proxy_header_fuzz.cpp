@@ -4,7 +4,9 @@
 #include "harness.h"
 
 void fuzz_one(std::string_view input) {
-  using namespace touchline::http;
+  using touchline::http::max_proxy_header_bytes;
+  using touchline::http::proxy_header;
+  using touchline::http::read_proxy_header;
   using enum proxy_header::outcome;
   const proxy_header whole = read_proxy_header(input);
   require(whole.size <= input.size() && (whole.read != incomplete || input.size() < max_proxy_header_bytes));

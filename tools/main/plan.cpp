@@ -39,6 +39,7 @@ struct plan_options {
 double media_bits_per_s(const plan_options& options) {
   std::vector<double> rates;
   rates.reserve(options.ladder.size());
+  rates.reserve(options.ladder.size());
   for (const std::string& rung : options.ladder) {
     rates.push_back(rehearsal::plan_rungs({rung}).front().kbit_s);
   }

@@ -100,7 +100,7 @@ void lease_table::note_fetch(lease_id lease) {
 
 void lease_table::note_draw(lease_id lease, segment_number number) {
   draw_list& draws = slots_[lease].draws;
-  if (const auto known = std::ranges::find(draws, number, &draw::number); known != draws.end()) {
+  if (auto* const known = std::ranges::find(draws, number, &draw::number); known != draws.end()) {
     ++known->copies;
   } else if (draws.size() < max_draws) {
     draws.push_back({number, 1});
