@@ -8,6 +8,7 @@ An entry that is not marked open may still end with a part that remains.
 | [a-change-stalled-the-module](a-change-stalled-the-module.md) | On a modest line, a change of preferences stopped the picture |  |
 | [a-few-slow-lines-closed-the-network](a-few-slow-lines-closed-the-network.md) | Three viewers' own lines made every site refuse joins | Partly open |
 | [add-beside-a-cut-stopped-totals](add-beside-a-cut-stopped-totals.md) | An `add` while one site was cut from the other edges stopped every match's totals |  |
+| [add-did-not-wait-for-a-moved-origin](add-did-not-wait-for-a-moved-origin.md) | `add` reported success while a moved origin was not running |  |
 | [alerts-that-could-not-fire](alerts-that-could-not-fire.md) | Two alerts stayed quiet in the trouble that they are for |  |
 | [alike-encoders-are-spliced](alike-encoders-are-spliced.md) | Two alike encoders were spliced |  |
 | [back-from-an-outage-far-behind](back-from-an-outage-far-behind.md) | A viewer who was back after five minutes offline skipped, and was still 270 s behind |  |
@@ -198,6 +199,7 @@ An entry that is not marked open may still end with a part that remains.
 | [restore-dropped-revocations-of-a-full-list](restore-dropped-revocations-of-a-full-list.md) | Once the list of revocations had been full, a restore undid later ones |  |
 | [restore-took-another-backups-ledger](restore-took-another-backups-ledger.md) | A restore took a ledger that was no part of its backup |  |
 | [restore-undoes-a-revocation](restore-undoes-a-revocation.md) | A restore undid later revocations and erasures |  |
+| [restored-member-refused-before-the-map](restored-member-refused-before-the-map.md) | A member who had been let back in got 403 just after a restore |  |
 | [restored-twice](restored-twice.md) | After a second restore of one backup, another match's URL played and its receipt was billed |  |
 | [resumed-replay-shows-next-goal-at-once](resumed-replay-shows-next-goal-at-once.md) | `touchline feed`, run again after Ctrl-C, showed the next goal at once |  |
 | [retracted-card-made-an-own-goal](retracted-card-made-an-own-goal.md) | A retracted card still decided its player's side, so his goal was shown as an own goal |  |
@@ -213,6 +215,7 @@ An entry that is not marked open may still end with a part that remains.
 | [session-read-past-the-bill](session-read-past-the-bill.md) | A node with no totals yet gave a session's live runs, though the match had a bill |  |
 | [shaka-kept-returning-to-a-lost-site](shaka-kept-returning-to-a-lost-site.md) | In low latency, Shaka dropped half of its frames for as long as its site was down | Partly open |
 | [shootout-goals-joined-the-score](shootout-goals-joined-the-score.md) | Goals in the shoot-out turned 3–3 into 7–5 |  |
+| [short-last-segment-of-a-twin](short-last-segment-of-a-twin.md) | A twin's short last segment cost the rest of that segment | Partly open |
 | [short-shards](short-shards.md) | Nothing said when shards were safe again, so one site's fault lost confirmed impressions |  |
 | [short-turns-starved-handshakes](short-turns-starved-handshakes.md) | A run of very short turns starved handshakes |  |
 | [silent-name-server-kept-an-origin-out](silent-name-server-kept-an-origin-out.md) | While one of two name servers was silent, a restarted origin host did not rejoin |  |
@@ -255,6 +258,7 @@ An entry that is not marked open may still end with a part that remains.
 | [totals-dated-by-an-old-copy](totals-dated-by-an-old-copy.md) | An origin that had just got etcd back gave totals that were dated 25 days ago |  |
 | [track-names-that-count-on](track-names-that-count-on.md) | With 11 or more tracks, viewers got another language's commentary |  |
 | [trick-play-as-a-rendition](trick-play-as-a-rendition.md) | A trick-play track was offered as a rendition |  |
+| [twins-by-a-black-frame](twins-by-a-black-frame.md) | A black frame made twins of two sources | Partly open |
 | [two-clocks-closed-a-match](two-clocks-closed-a-match.md) | Two wrong clocks made a bill final, and later receipts were confirmed and never counted |  |
 | [two-restarts-or-restores](two-restarts-or-restores.md) | Two `restart`s stopped two origins, and two `restore`s lost files |  |
 | [unchanged-write-lost-to-an-older-one](unchanged-write-lost-to-an-older-one.md) | A confirmed write that changed nothing was undone by an older, abandoned one |  |
