@@ -61,6 +61,22 @@ std::string_view cause_of_twins_start(const encoder_run& run, const media_span& 
   return leaves_no_hole(first, until_ms) ? twin_took_over : cause_of_start(run);
 }
 
+/// Claims a new init if the first segment of the queue has one. False while that is not yet known.
+bool settle_init(encoder_state& state, encoder_run& run, const run_queue& queue, millis now_ms) {
+  const encoder_init* init = run.has_sealed() ? unclaimed_init_before(state, run, *queue.first) : nullptr;
+  if (init == nullptr) {
+    return true;
+  }
+  const bool listed = is_listed(state, *queue.first, *init) && init->path() != run.init().path();
+  if (!listed && now_ms - init->arrived_ms() < duration_ms(queue.span) + 2 * jitter_ms) {
+    return false;
+  }
+  if (listed || init->path() == run.init().path()) {
+    claim_init(state, run, *init);
+  }
+  return true;
+}
+
 std::optional<due_segment> take_from_active(encoder_state& state, millis now_ms) {
   encoder_run* run = find_run(state, state.active_run());
   const run_queue queue = run == nullptr ? run_queue{} : queue_of(state, *run);
@@ -88,15 +104,8 @@ std::optional<due_segment> take_from_active(encoder_state& state, millis now_ms)
     }
     due.break_cause = none_missing ? "timestamps_jumped" : "numbers_skipped";
   }
-  if (const encoder_init* init =
-          run->has_sealed() ? unclaimed_init_before(state, *run, due.segment) : nullptr) {
-    const bool listed = is_listed(state, due.segment, *init) && init->path() != run->init().path();
-    if (!listed && now_ms - init->arrived_ms() < duration_ms(queue.span) + 2 * jitter_ms) {
-      return std::nullopt;
-    }
-    if (listed || init->path() == run->init().path()) {
-      claim_init(state, *run, *init);
-    }
+  if (!settle_init(state, *run, queue, now_ms)) {
+    return std::nullopt;
   }
   if (!followers_are_ready(state, queue.span) &&
       !has_waited_for_tracks(state, {queue.first, queue.span}, now_ms)) {
