@@ -111,3 +111,10 @@ Totals were exact in all, and no answer was wrong. "Real hosts" is 6 × 3 VMs of
 
 The edge's simulator differed between processes, because composites were rendered and delivered in the order of an Abseil table, which is salted with addresses. That table and three
 small ones now have a fixed order. Two runs of every test, in separate processes, then ended with the same counts, busy times and random state.
+
+## What a starved edge carries
+
+These figures were taken before [admission by arithmetic](known-capacity.md). With a tenth of a Zen 5 core, about 4,000 viewers fit over HTTP, 3,000 with the
+simplest player, and 2,000 over HTTPS. At that limit, `starved.toml` on 18 small VMs had [up to one late segment in a thousand](#runs), in the first 20 s. Beyond it, a
+server of ready files alone [keeps up to three times as many on time](#beyond-what-fits). The independent check fails on a VM whose one core, which also carries
+its network, is 90% taken.
