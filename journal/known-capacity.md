@@ -48,7 +48,7 @@ Two gates were rewritten in terms of timed costs, and both were put back.
 ## The simulated rush did not fit
 
 With handshakes timed apart, two of three seeds still had failed joins. No gate refused them. That rig gave each edge one shard, so most standbys went to one edge, whose
-handshakes alone needed more than its whole loop. The case now uses the shards that origins really draw.
+handshakes alone needed more than its whole loop. The case passes with the shards that origins really draw. A reviewer found that easier, so the first layout stays too, as an expected failure.
 
 ## Faults in the first version
 
