@@ -1,6 +1,7 @@
 """Times confirmations and counts failed health checks, with the origins that far apart and no fault.
 
-From tests/, as root: unshare --net env PYTHONPATH=. python3 ../experiments/regions/confirmations.py PROGRAM RTT_MS
+From tests/, as root:
+    unshare --net env PYTHONPATH=. python3 ../experiments/regions/confirmations.py PROGRAM RTT_MS
 A program that has the settings is told of the distance. Segments of 4 KB go to origin1 every second, and
 events ten times a second. The first 14 s are not counted.
 """
