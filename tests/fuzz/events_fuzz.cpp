@@ -13,8 +13,8 @@ void fuzz_one(std::string_view input) {
 
   overlay::parse_events(input, overlay::numbering::if_absent);
   overlay::match_tracker folded;
-  for (overlay::event event : overlay::parse_events(input).events) {
-    require(overlay::parse_event(event.canonical) == event);
+  for (overlay::event event : overlay::parse_with_glitches(input).events) {
+    require(overlay::parse_with_glitches(event.canonical).events == std::vector{event});
     event.seq = folded.feed_seq() + 1;
     folded.apply(event);
   }

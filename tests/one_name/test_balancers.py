@@ -16,10 +16,15 @@ _CAPACITY = 10
 
 
 class Balancers(unittest.TestCase):
-    def survive_each_loss(self, rig: PlayingRig) -> None:
+    def settled_player(self, rig: PlayingRig) -> StockPlayer:
+        """Only while no edge is over its limit, since such an edge asks some players to move."""
         player = StockPlayer(rig, rig.enter("ann")["playlist"])
         first = player.site()
         self.assertEqual({player.site() for _ in range(10)}, {first})
+        return player
+
+    def survive_each_loss(self, rig: PlayingRig, player: StockPlayer) -> None:
+        first = player.site()
         with frozen(*rig.cluster.sites[first]):
             second = player.site()
             self.assertNotEqual(second, first)
@@ -35,13 +40,15 @@ class Balancers(unittest.TestCase):
         )  # the drained one serves until its check fails
 
     def test_the_balancer_of_up(self) -> None:
-        self.survive_each_loss(self.enterContext(PlayingRig("--sites=5")))
+        rig = self.enterContext(PlayingRig("--sites=5"))
+        self.survive_each_loss(rig, self.settled_player(rig))
 
     def test_haproxy(self) -> None:
         rig = self.enterContext(PlayingRig(f"--sites=5 --capacity={_CAPACITY} --shared-url={{url}}"))
         start_haproxy(rig, rig.program, rig.folder, urlsplit(rig.spare_url).netloc)
+        player = self.settled_player(rig)
         self.fill_one_edge(rig)
-        self.survive_each_loss(rig)
+        self.survive_each_loss(rig, player)
 
     def fill_one_edge(self, rig: PlayingRig) -> None:
         """As a name with several addresses might."""
