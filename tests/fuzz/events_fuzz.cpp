@@ -13,8 +13,10 @@ void fuzz_one(std::string_view input) {
 
   overlay::parse_events(input, overlay::numbering::if_absent);
   overlay::match_tracker folded;
-  for (overlay::event event : overlay::parse_with_glitches(input).events) {
+  const overlay::event_batch batch = overlay::parse_with_glitches(input);
+  for (overlay::event event : batch.events) {
     require(overlay::parse_with_glitches(event.canonical).events == std::vector{event});
+    require(batch.glitches.contains(event.seq) || overlay::parse_event(event.canonical) == event);
     event.seq = folded.feed_seq() + 1;
     folded.apply(event);
   }

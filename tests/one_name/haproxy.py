@@ -9,11 +9,12 @@ _SETTINGS = Path(__file__).parents[2] / "packaging/haproxy.cfg"
 
 
 def start_haproxy(stack: ExitStack, program: Path, cluster: Path, bind: str) -> Path:
-    """Returns its log, which has a line for each request."""
+    """Returns its log, which has a line for each request. That has `{1}` if the edge asked for a move."""
     servers = subprocess.check_output([program, "haproxy", "--cluster", cluster], text=True)
     settings = _SETTINGS.read_text().replace(":443 ssl crt /etc/haproxy/live.pem", bind)
     settings = settings.replace("\nglobal\n", "\nglobal\n  log stdout format raw local0\n  nbthread 2\n")
     settings = settings.replace("\ndefaults\n", "\ndefaults\n  log global\n  option httplog\n")
+    settings = settings.replace("\nbackend ", "  capture response header Touchline-Move len 1\n\nbackend ")
     (cluster / "haproxy.cfg").write_text(settings + servers)
     log = cluster / "logs/haproxy.log"
     output = stack.enter_context(log.open("wb"))

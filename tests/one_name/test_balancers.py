@@ -5,6 +5,8 @@ import socket
 import subprocess
 import unittest
 from contextlib import closing
+from itertools import groupby
+from pathlib import Path
 from urllib.parse import urlsplit
 
 from encoder.rig import frozen, until
@@ -45,10 +47,17 @@ class Balancers(unittest.TestCase):
 
     def test_haproxy(self) -> None:
         rig = self.enterContext(PlayingRig(f"--sites=5 --capacity={_CAPACITY} --shared-url={{url}}"))
-        start_haproxy(rig, rig.program, rig.folder, urlsplit(rig.spare_url).netloc)
+        log = start_haproxy(rig, rig.program, rig.folder, urlsplit(rig.spare_url).netloc)
         player = self.settled_player(rig)
         self.fill_one_edge(rig)
+        self.move_only_when_asked(rig, log)
         self.survive_each_loss(rig, player)
+
+    def move_only_when_asked(self, rig: PlayingRig, log: Path) -> None:
+        player = StockPlayer(rig, rig.enter("bob")["playlist"])
+        moves = len(list(groupby(player.site() for _ in range(11)))) - 1
+        request = f'{{1}} "GET {urlsplit(player.playlist).path}'
+        until(lambda: log.read_text().count(request), lambda asked: asked >= moves)
 
     def fill_one_edge(self, rig: PlayingRig) -> None:
         """As a name with several addresses might."""
