@@ -67,7 +67,7 @@ Taking handshakes' bytes off a stated link's pace was tried for sudden crowds, a
 
 ## Results
 
-Each row is one run, on a host that was building programs on its other cores. They were not played in turn, and the full table of goals has yet to be played on an idle host.
+Each row is one run, on a host that was building programs on its other cores. They were not played in turn. [The next section](#the-goals-played-in-turn) has the runs that were.
 
 | Scenario | Build | Refused | Plain | Late | Headline |
 |---|---|---|---|---|---|
@@ -87,8 +87,47 @@ and the rest came from 15 s later, at all 40 edges, as the host filled. Both mus
 In the HD runs a viewer cost about 0.92 ms at worst, so edges stopped at 940 to 1,020. After the kill they carried 1,500 each with a wait of at most 1 s, so the loop's fill of 70% is cautious for HD. With only two workers to read the video, the same scenario was late and refused a fifth of its audience:
 slow readers look like a full link. `touchline plan` gave 90 viewers for `scenarios/load/own-lines.toml`, and its edges admitted 86.
 
+## The goals, played in turn
+
+28c9a5b (old) and f2a33c03 (new) ran in turn, by [this method](../docs/performance.md#hd-video-and-rushes). **No goal held on all three seeds.** These are all the runs.
+A dash means that the report gave no figure. Lag is the 99th percentile of the load generator's loop lag. Times are in ms.
+
+| Scenario | Seed | Build | Refused | Plain | Late | Answers | Peak viewers | Headline | From the upload | Good share | Lag | Goal |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `rush` | 9101 | Old | 62,372 | 554,816 | 0 | 1,033,709 | 62,295 | - | - | - | 54 | Missed |
+| | | New | 17,606 | 233 | 37 | 1,479,008 | 69,993 | 261 | 283 | 93.5% | 13 | Missed |
+| | 9102 | Old | 65,577 | 425,147 | 279 | 1,036,660 | 62,910 | - | - | - | 72 | Missed |
+| | | New | 517 | 8,854 | 0 | 1,601,018 | 70,000 | - | 405 | 99.4% | 3 | Missed |
+| | 9103 | Old | 3,316 | 1,425,581 | 0 | 1,594,449 | 70,000 | - | - | - | 13 | Missed |
+| | | New | 77,663 | 8,702 | 231 | 994,867 | 58,180 | - | 765 | 63.3% | 41 | Missed |
+| `hd-dense` | 9101 | Old | 16,068 | 16,547 | 0 | 36,320 | 1,119 | - | - | - | 7 | Missed |
+| | | New | 5,192 | 8 | 1 | 78,459 | 3,000 | 1,834 | 1,871 | 86.0% | 2 | Missed |
+| | 9102 | Old | 14,567 | 21,204 | 0 | 43,904 | 1,387 | - | - | - | 5 | Missed |
+| | | New | 9,777 | 110 | 108 | 61,809 | 2,723 | 2,006 | 1,967 | 68.3% | 3 | Missed |
+| | 9103 | Old | 17,026 | 17,750 | 0 | 30,351 | 942 | - | - | - | 12 | Missed |
+| | | New | 9,027 | 81 | 3,543 | 61,210 | 2,425 | 16,056 | 12,274 | 63.6% | 3 | Missed |
+| `hd-final`, in 5 parts | 9101 | Old | 0 | 0 | 0 | 92,142 | 3,000 | 269 | 416 | - | 4 | Missed |
+| | | New | 0 | 0 | 0 | 92,111 | 3,000 | 129 | 262 | 100% | 11 | Met |
+| | 9102 | Old | 38 | 0 | 0 | 92,050 | 3,000 | 299 | 427 | - | 5 | Missed |
+| | | New | 0 | 0 | 0 | 92,113 | 3,000 | 151 | 298 | 100% | 11 | Missed by 1 ms |
+| | 9103 | Old | 1,329 | 122 | 0 | 88,465 | 3,000 | 366 | 563 | - | 9 | Missed |
+| | | New | 0 | 0 | 0 | 92,116 | 3,000 | 123 | 251 | 100% | 9 | Met |
+| `stock-spill`, stated | 9101 | New | 21,872 | 170,160 | 173,051 | 241,322 | 4,180 | - | - | 14.8% | 58 | Missed |
+| | 9102 | New | 19,845 | 240 | 46 | 293,270 | 4,481 | 3,538 | 1,321 | 63.3% | 9 | Missed |
+| | 9103 | New | 20,179 | 0 | 0 | 291,399 | 4,450 | 753 | 617 | 62.9% | 1 | Met |
+
+The goals are none refused, plain or late for `rush` and `hd-dense`, with a headline under 300 ms for `rush`; 150 ms, and 400 ms from the upload, for `hd-final`;
+and none late with at least 4,400 admitted for `stock-spill`. Its goal with unstated links, under 1% late, was not played here.
+
+Delay was the only promise broken. Its violations equal the late segments, except in the new `hd-dense`, which had 226 on seed 9102 and 4,305 on seed 9103.
+
+The VM was idle, but its host was not. Its vCPUs waited for the host's for 721, 323 and 1,246 s in the old build's runs of about 270 s, and for 748, 269 and 391 s in the new build's runs of about 425 s.
+The worst new runs of `rush` and `stock-spill` are also those whose generators lagged most, which suggests the host but does not prove it.
+**The generator's lag does not explain `hd-dense`:** it was 2 to 3 ms, and the new build was late where the old one, which admitted about half as many or fewer, was not. No logs were kept, so the cause is not known.
+
 ## Still open
 
+- On a host without AVX-512, `hd-dense` breaks the promise on delay in three runs of three, and `rush` in two.
 - With a stated link that is 92% full after a loss, a viewer whose own line is slow can be late, since its turn may come 1.8 s into the burst. `own-lines.toml` had 107 late segments of 683, by at most 0.7 s. The queue should start slow lines first.
 - Other people's downloads make the send window give way, whether or not the rate is stated. Bursts then really are slow, so joins stop.
 - Three tunables went, where half were meant to. Turning others into constants would have hidden them and removed nothing.
