@@ -20,6 +20,7 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers $<$<CXX_COMPIL
 
 include(cmake/dependencies.cmake)
 include(cmake/embed.cmake)
+include(cmake/precompiled_headers.cmake)
 include(cmake/libraries.cmake)
 enable_testing()
 

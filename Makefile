@@ -19,6 +19,7 @@ PREFIX ?= /usr/local
 RELEASE := build/release
 SANITIZE := build/sanitize
 RACES := build/races
+LINT := build/lint
 CTEST := $(RELEASE)/with_sparse_logs ctest --output-on-failure --no-tests=error --timeout 900 --parallel $(TEST_JOBS) --test-dir
 
 .PHONY: build everything demo test sanitize races fuzz lint format bench bench-hd bench-small bench-pixels package install clean
@@ -58,9 +59,9 @@ fuzz:
 
 lint: test-tools
 	scripts/install-packages lint
-	cmake -S . -B $(RELEASE) --log-level=WARNING
-	cmake --build $(RELEASE) --target touchline_generated
-	scripts/lint $(RELEASE)
+	cmake -S . -B $(LINT) -G Ninja -DCMAKE_DISABLE_PRECOMPILE_HEADERS=ON --log-level=WARNING
+	cmake --build $(LINT) --target touchline_generated
+	scripts/lint $(LINT)
 
 format: test-tools
 	scripts/install-packages lint
@@ -93,7 +94,7 @@ install: build
 	cmake --install $(RELEASE) --prefix $(PREFIX)
 
 clean:
-	rm -rf $(RELEASE) $(SANITIZE) $(RACES) build/fuzz node_modules
+	rm -rf $(RELEASE) $(SANITIZE) $(RACES) $(LINT) build/fuzz node_modules
 
 configure:
 	@scripts/install-packages build
