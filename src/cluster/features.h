@@ -18,6 +18,7 @@ enum class feature : std::uint8_t {
   revocation_pages = 2,
   member_shards = 3,
   added_origins = 4,
+  ads = 5,
   count,  // stays last
 };
 

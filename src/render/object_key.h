@@ -3,6 +3,7 @@
 
 #include <compare>
 
+#include "model/ad_window.h"
 #include "model/types.h"
 
 namespace touchline::render {
@@ -16,6 +17,7 @@ struct source_key {
   bool redraws = false;    // a later part that draws the bands again, for a player that may have others
   bool slate = false;      // for a viewer who is blacked out: its timing, with none of its picture or sound
   bool encrypts_bands = false;  // of a protected match, for a player that takes every slice for encrypted
+  ad_window ads;                // that take the place of its picture and sound
 
   auto operator<=>(const source_key&) const = default;
 };

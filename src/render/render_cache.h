@@ -25,6 +25,7 @@ struct delivery {
   buffer_chain body;                   // empty if not even the source could be had
   bool redraws = false;                // as its source_key says
   bool slate = false;                  // likewise
+  ad_window ads;                       // likewise
 };
 
 class delivery_sink {

@@ -81,9 +81,9 @@ void read_sample_format(bit_reader& in, accepted video, sequence_parameters& val
   const std::array extras{in.ue(), in.ue(), in.bits(1)};  // two bit depths, and lossless coding
   values.is_8_bit_420 = chroma_format == 1 && std::ranges::max(extras) == 0;
   require_for_bands(video, values.is_8_bit_420, "it is not 8-bit 4:2:0");
-  const bool has_matrices = in.flag();
-  require_for_bands(video, !has_matrices, "it has scaling matrices");
-  for (int list = 0; has_matrices && list < (chroma_format == 3 ? 12 : 8); ++list) {
+  values.scaling_matrices = in.flag();
+  require_for_bands(video, !values.scaling_matrices, "it has scaling matrices");
+  for (int list = 0; values.scaling_matrices && list < (chroma_format == 3 ? 12 : 8); ++list) {
     if (in.flag()) {
       skip_scaling_list(in, list < 6 ? 16 : 64);
     }
@@ -184,20 +184,22 @@ picture_parameters read_pps(std::string_view nal, accepted video) {
   values.initial_qp = 26 + in.se();
   require_for_bands(video, values.initial_qp >= 0 && values.initial_qp <= 51, "its PPS is damaged");
   in.se();
-  const std::int32_t chroma_qp_offset = in.se();
+  coding_tools& tools = values.tools;
+  tools.chroma_qp_offsets.fill(in.se());
   values.controls_deblocking = in.flag();
-  const bool constrains_intra = in.flag();
+  tools.constrained_intra = in.flag();
   values.redundant_pictures = in.flag();
-  if (video == accepted::for_headers) {
-    return values;
+  if (in.remaining() > 0) {
+    tools.transform_8x8 = in.flag();
+    tools.scaling_matrices = in.flag();
+    tools.chroma_qp_offsets[1] = tools.scaling_matrices ? 0 : in.se();
   }
-  require(values.controls_deblocking, "its slices cannot turn deblocking off");
-  require(!constrains_intra, "it uses constrained intra prediction");
-  require(!values.redundant_pictures, "it has redundant pictures");
-  const bool extended = in.remaining() > 0;
-  require(!extended || !in.flag(), "it uses the 8x8 transform");
-  require(!extended || !in.flag(), "it has scaling matrices");
-  require(chroma_qp_offset == 0 && (!extended || in.se() == 0), "it has a chroma QP offset");
+  require_for_bands(video, values.controls_deblocking, "its slices cannot turn deblocking off");
+  require_for_bands(video, !tools.constrained_intra, "it uses constrained intra prediction");
+  require_for_bands(video, !values.redundant_pictures, "it has redundant pictures");
+  require_for_bands(video, !tools.transform_8x8, "it uses the 8x8 transform");
+  require_for_bands(video, !tools.scaling_matrices, "it has scaling matrices");
+  require_for_bands(video, tools.chroma_qp_offsets == std::array{0, 0}, "it has a chroma QP offset");
   return values;
 }
 

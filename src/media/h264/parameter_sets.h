@@ -28,8 +28,19 @@ struct sequence_parameters {
   bool separate_planes = false;
   bool interlaced = false;
   bool order_count_deltas = false;
+  bool scaling_matrices = false;
 
   [[nodiscard]] std::uint32_t width() const { return (columns * macroblock_pixels) - crop_right; }
+};
+
+/// What a PPS says about how a slice's data is decoded, as against its header.
+struct coding_tools {
+  bool transform_8x8 = false;
+  bool scaling_matrices = false;
+  bool constrained_intra = false;
+  std::array<std::int32_t, 2> chroma_qp_offsets{};
+
+  bool operator==(const coding_tools&) const = default;
 };
 
 struct picture_parameters {
@@ -44,6 +55,7 @@ struct picture_parameters {
   bool weighted_b_pictures = false;
   bool controls_deblocking = true;
   bool redundant_pictures = false;
+  coding_tools tools;
 };
 
 struct parameter_sets {
