@@ -19,6 +19,7 @@ enum class feature : std::uint8_t {
   member_shards = 3,
   added_origins = 4,
   ads = 5,
+  archive = 6,
   count,  // stays last
 };
 

@@ -3,9 +3,11 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "model/match.pb.h"
 #include "model/types.h"
@@ -22,6 +24,13 @@ struct held_seal {
   millis arrived_local_ms = 0;  // the same moment by this node's monotonic clock
 };
 
+/// The archive (feed/archive) holds a match's seals in pages of this many. Only its last page is shorter.
+constexpr segment_number page_segments = 32;
+using page_number = std::uint32_t;
+using held_page = std::vector<std::shared_ptr<const held_seal>>;
+
+class archive_reader;
+
 /// Its address is stable for the life of the follower.
 struct match {
   /// It shows the end only once the last seal is here.
@@ -33,6 +42,8 @@ struct match {
   /// The newest segment that has been heard of between its first part and its last.
   std::shared_ptr<const held_seal> open;
   shared_bytes newest_init;  // null if none has been published
+  /// The pages of its archive that viewers here have lately asked for.
+  std::map<page_number, held_page> recalled;
 
   /// Says whether and when it has ended, whichever seals are here.
   [[nodiscard]] const model::match_info& as_ended() const { return ending ? *ending : info; }
@@ -43,8 +54,11 @@ struct match {
     return seals.empty() ? model::seal::default_instance() : seals.back()->sealed;
   }
   [[nodiscard]] std::shared_ptr<const held_seal> find(segment_number number) const {
-    return number < next() && next() - number <= seals.size() ? seals[seals.size() - (next() - number)]
-                                                              : nullptr;
+    if (number < next() && next() - number <= seals.size()) {
+      return seals[seals.size() - (next() - number)];
+    }
+    const auto page = recalled.find(number / page_segments);
+    return number < next() && page != recalled.end() ? page->second.at(number % page_segments) : nullptr;
   }
   /// How many parts of segment next() have come.
   [[nodiscard]] int open_parts() const {
@@ -85,6 +99,9 @@ class follower {
   [[nodiscard]] virtual shared_bytes held(std::string_view hash) const = 0;
   /// Gets one from a site peer or an origin. Null if none has it within a second.
   virtual void fetch(std::string_view hash, std::function<void(shared_bytes)> done) = 0;
+
+  /// Null where there is no archive to read.
+  [[nodiscard]] virtual archive_reader* archive() { return nullptr; }
 
   /// The 16 bytes of a seal's key. Nothing if this node lacks the key that it is wrapped under.
   [[nodiscard]] virtual std::optional<std::string> unwrap(const model::content_key& /*key*/) const {

@@ -23,6 +23,8 @@ enum class channel : std::uint8_t {
   map = 11,
   map_bulk = 12,
   health = 20,
+  archive = 29,
+  archive_bulk = 30,
 };
 
 /// Two nodes may have a connection for each, so that large messages cannot hold up the others.
@@ -44,11 +46,13 @@ constexpr std::array channels = std::to_array<channel_info>({
     {channel::origin, "origin", lane::control},
     {channel::placement, "placement", lane::control},
     {channel::render, "assembly", lane::control},
+    {channel::archive, "archive", lane::control},
     {channel::feed_bulk, "feed_bulk", lane::bulk},
     {channel::map_bulk, "map_bulk", lane::bulk},
     {channel::origin_bulk, "origin_bulk", lane::bulk},
     {channel::render_bulk, "assembly_bulk", lane::bulk},
     {channel::sessions_bulk, "ledger_bulk", lane::bulk},
+    {channel::archive_bulk, "archive_bulk", lane::bulk},
 });
 
 /// Its index in `channels`, or their number for one that this version does not know.

@@ -51,6 +51,14 @@ struct key_service_settings {
   std::string key_file;
 };
 
+struct archive_settings {
+  std::string url;  // of an S3 bucket. If it is empty, the archive is on the origins' disks.
+  std::string region = "us-east-1";
+  std::string credentials_file;
+  std::string ca_file;
+  std::uint32_t mbit_s = 1000;
+};
+
 struct etcd_access {
   std::vector<std::string> endpoints;  // https://host:port, this origin's own member first
   std::string ca_file;
@@ -91,6 +99,7 @@ struct node_settings {
   sign_in_settings sign_in;
   geo_settings geo;
   key_service_settings key_service;
+  archive_settings archive;
   etcd_access etcd;  // origins and etcd members; one certificate serves as server, peer and client
   /// Empty if an existing etcd is named. Member k runs on the machine of origin k.
   std::vector<etcd_member_address> etcd_members;

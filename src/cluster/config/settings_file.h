@@ -75,6 +75,7 @@ struct settings_file {
   sign_in_settings sign_in;
   geo_settings geo;
   key_service_settings key_service;
+  archive_settings archive;
   cdn_settings cdn;
   etcd_section etcd;
   std::vector<site_section> sites;

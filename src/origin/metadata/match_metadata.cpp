@@ -4,7 +4,7 @@
 #include <stdexcept>
 #include <utility>
 
-#include "model/tracks.h"
+#include "model/seal_blobs.h"
 #include "origin/metadata/stretch_times.h"
 
 namespace touchline::origin {
@@ -181,10 +181,7 @@ void match_metadata::list_blobs(std::set<std::string>& hashes) const {
   list_logos(video_.info().choices().sponsor_records());
   list_logos(video_.open().sponsors());
   for (const auto& [number, stored] : seals_) {
-    list_logos(stored->sealed().sponsors());
-    hashes.insert(stored->sealed().base_hash());
-    hashes.insert(stored->sealed().init_hash());
-    std::ranges::move(model::track_blobs(stored->sealed()), std::inserter(hashes, hashes.end()));
+    hashes.merge(model::blobs_named(stored->sealed()));
   }
   for (const model::part& part : video_.open().parts()) {
     hashes.insert(part.hash());
