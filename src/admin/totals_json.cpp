@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "ads/tracking.h"
 #include "model/session_text.h"
 
 namespace touchline::admin {
@@ -17,7 +18,21 @@ util::json counts_json(const model::match_info& match, const std::vector<std::ui
       sponsors[match.choices().sponsors(index)] = by_sponsor[index];
     }
   }
-  return {{"total", total}, {"sponsors", std::move(sponsors)}};
+  util::json shown{{"total", total}, {"sponsors", std::move(sponsors)}};
+  if (match.choices().has_advertising()) {
+    shown["ads"] = ads::counts_json(match.choices().advertising(), by_sponsor);
+  }
+  return shown;
+}
+
+/// Otherwise this node's catalogue is behind the ledger.
+bool can_name(const model::catalogue& choices, const std::vector<std::uint64_t>& by_sponsor) {
+  for (std::size_t index = choices.sponsors_size(); index < by_sponsor.size(); ++index) {
+    if (by_sponsor[index] > 0 && !ads::events_of(choices.advertising(), index)) {
+      return false;
+    }
+  }
+  return true;
 }
 
 /// Which match it is for, as of when, and whether it is final.
@@ -35,7 +50,7 @@ bool same_counts(std::vector<std::uint64_t> a, std::vector<std::uint64_t> b) {
 }  // namespace
 
 std::optional<util::json> totals_json(const model::match_info& match, const sessions::totals& counted) {
-  if (std::ssize(counted.by_sponsor) > match.choices().sponsors_size()) {
+  if (!can_name(match.choices(), counted.by_sponsor)) {
     return std::nullopt;
   }
   util::json shown = counts_json(match, counted.by_sponsor);
@@ -82,15 +97,24 @@ std::optional<util::json> survey_json(const model::match_info& match, sessions::
 
 std::optional<util::json> runs_json(const model::match_info& match,
                                     const std::vector<sessions::impression_run>& runs) {
-  util::json listed = util::json::array();
+  util::json shown{{"runs", util::json::array()}};
   for (const sessions::impression_run& run : runs) {
+    const model::advertising& all = match.choices().advertising();
+    if (const auto events = ads::events_of(all, run.sponsor)) {
+      shown["ads"].push_back({{"first", run.first},
+                              {"last", run.last},
+                              {"creative", all.creatives(events->creative).name()},
+                              {"events", std::vector(ads::tracking_events.begin() + events->first,
+                                                     ads::tracking_events.begin() + events->end)}});
+      continue;
+    }
     if (run.sponsor >= match.choices().sponsors_size()) {
       return std::nullopt;
     }
-    listed.push_back(
+    shown["runs"].push_back(
         {{"first", run.first}, {"last", run.last}, {"sponsor", match.choices().sponsors(run.sponsor)}});
   }
-  return util::json{{"runs", std::move(listed)}};
+  return shown;
 }
 
 std::optional<util::json> export_json(const model::match_info& match, const sessions::totals& counted,
@@ -111,7 +135,7 @@ std::optional<util::json> export_json(const model::match_info& match, const sess
 }
 
 util::json deliveries_json(const model::match_info& match, const sessions::delivery_totals& delivered) {
-  if (std::ssize(delivered.by_sponsor) > match.choices().sponsors_size()) {
+  if (!can_name(match.choices(), delivered.by_sponsor)) {
     return nullptr;
   }
   util::json shown = counts_json(match, delivered.by_sponsor);

@@ -50,6 +50,7 @@ class node {
         checkpoint_worker_(context.loop, 1, "checkpointer"),
         verifiers_(context.loop, verifier_threads, "verifier"),
         key_fetchers_(context.loop, key_fetcher_threads, "key-fetcher"),
+        ad_encoder_(context.loop, 1, "ad-encoder"),
         etcd_(context, named, change_store),
         content_keys_(context.loop, secrets_, onto(key_fetchers_),
                       key_service_over_http(context.settings.key_service)),
@@ -58,7 +59,8 @@ class node {
                      onto(checkpoint_worker_), onto(verifiers_)},
                     {.edges_retime = [this] { return status_.edges_retime(); },
                      .check_feature = [this](cluster::feature wanted) { return status_.check(wanted); },
-                     .content_keys = &content_keys_}),
+                     .content_keys = &content_keys_,
+                     .ad_encoder = onto(ad_encoder_)}),
         shipper_(context, publishing_.feed()),
         ledger_(sessions::make_origin_sessions(context, shipper_)),
         lost_(context.loop, context.time, publishing_.feed(), [this] { return ledger_->highest_match(); }),
@@ -192,6 +194,7 @@ class node {
   io::workers checkpoint_worker_;
   io::workers verifiers_;
   io::workers key_fetchers_;
+  io::workers ad_encoder_;
   etcd_store etcd_;
   key_supplier content_keys_;
   publishing publishing_;

@@ -111,6 +111,7 @@ std::optional<node_id> render_cache::owner_of(match_id match, combination varian
 
 void render_cache::match_changed(const feed::match& match) {
   const match_id id = match.info.id();
+  creatives_.match_changed(match);
   auto& sources = store_.sources();
   for (auto next = sources.lower_bound({id}); next != sources.end() && next->first.match == id; ++next) {
     auto& [key, from] = *next;
@@ -158,8 +159,9 @@ void render_cache::source_arrived(const source_key& key, source& from, const fee
       ++burst_objects_total_;
     }
   }
-  read_source(feed_, match, key,
-              [this, key, &match](shared_bytes base) { load(key, match, std::move(base)); });
+  read_source(
+      feed_, match, key, [this, key, &match](shared_bytes base) { load(key, match, std::move(base)); },
+      creatives_.media_of(key));
 }
 
 void render_cache::load(const source_key& key, const feed::match& match, shared_bytes base) {
@@ -178,7 +180,7 @@ void render_cache::prepare(const source_key& key, const feed::match& match, shar
   try {
     if (base && held) {
       // Like the cost that it is weighed against, this is for one part.
-      if (!key.slate) {
+      if (!key.slate && !key.ads) {
         source_bytes_[{key.match, key.track}] =
             base->size() / (key.part == 0 ? std::max(held->sealed.parts_size(), 1) : 1);
       }

@@ -12,6 +12,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "render/creative_store.h"
 #include "render/hedge_policy.h"
 #include "render/object_store.h"
 #include "render/owner_table.h"
@@ -70,6 +71,7 @@ class render_cache final : peer_channel::receiver {
   void give_up(const object_key& key);
   void match_changed(const feed::match& match);
 
+  [[nodiscard]] const creative_store& creatives() const { return creatives_; }
   /// Objects that viewers were waiting for when their source arrived are still to come.
   [[nodiscard]] bool in_burst() const { return burst_objects_ > 0; }
   /// Since the start: how many such objects there have been, and the time spent rendering.
@@ -144,6 +146,7 @@ class render_cache final : peer_channel::receiver {
   delivery_sink& viewers_;
 
   object_store store_;
+  creative_store creatives_{clock_, feed_};
   render_scheduler scheduler_;
   owner_table owners_;
   peer_channel channel_;

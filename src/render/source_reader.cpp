@@ -61,9 +61,35 @@ read_callback slating(feed::follower& feed, std::string init_hash, read_callback
   };
 }
 
+read_callback stitching(feed::follower& feed, const feed::match& match, const model::seal& sealed,
+                        const source_key& key, creative_store::media_list creatives, read_callback done) {
+  const ads::stitch_order timing{
+      .segment_start_s = static_cast<double>(model::presentation_time(sealed)) / sealed.timescale(),
+      .starts_segment = key.part <= 1,
+      .slot_s = match.info.choices().advertising().slot_s(),
+      .first_slot = key.ads.first_slot};
+  return [&feed, timing, hash = model::init_hash(sealed, key.track), creatives = std::move(creatives),
+          done = std::move(done)](const shared_bytes& base) {
+    feed::read_joined(feed, {hash}, [=, order = timing](const shared_bytes& init) mutable {
+      shared_bytes stitched;
+      try {
+        media::require(base && init && !creatives.empty(), "its media could not be had");
+        order.init = *init;
+        order.init_hash = hash;
+        order.creatives = creatives;
+        stitched = share(ads::stitch(*base, order));
+      } catch (const media::unsupported& cause) {
+        log::error("an ad could not be put in a segment", {{"cause", cause.what()}});
+      }
+      done(std::move(stitched));
+    });
+  };
+}
+
 }  // namespace
 
-void read_source(feed::follower& feed, const feed::match& match, const source_key& key, read_callback done) {
+void read_source(feed::follower& feed, const feed::match& match, const source_key& key, read_callback done,
+                 creative_store::media_list creatives) {
   const auto held = match.find_or_open(key.sequence);
   if (!held || key.part > held->sealed.parts_size() || model::is_gap(held->sealed, key.track, key.part)) {
     done(nullptr);
@@ -75,6 +101,9 @@ void read_source(feed::follower& feed, const feed::match& match, const source_ke
   }
   if (key.slate) {
     done = slating(feed, model::init_hash(held->sealed, key.track), std::move(done));
+  }
+  if (key.ads) {
+    done = stitching(feed, match, held->sealed, key, std::move(creatives), std::move(done));
   }
   if (!model::retimings(held->sealed, key.track).empty()) {
     done = retiming(held->sealed, key, std::move(done));

@@ -3,13 +3,14 @@
 #pragma once
 
 #include "feed/follower.h"
+#include "render/creative_store.h"
 #include "render/object_key.h"
 
 namespace touchline::render {
 
 /// The source must have arrived. `done` gets null if its bytes cannot be had, and may run before this
-/// returns.
+/// returns. `creatives` are those of its ads.
 void read_source(feed::follower& feed, const feed::match& match, const source_key& key,
-                 std::function<void(shared_bytes)> done);
+                 std::function<void(shared_bytes)> done, creative_store::media_list creatives = {});
 
 }  // namespace touchline::render

@@ -8,15 +8,20 @@ BARS = 16
 TONES_HZ = {"en": 500, "es": 1500}
 
 
-def broadcast(stack: ExitStack, height: int, urls: list[str]) -> None:
+def numbered_frames(height: int, first: int = 0) -> str:
     """The upper half has the number's bits between two white bars, and the lower half moves."""
     half = f"{height * 16 // 9}x{height // 2}"
-    graph = (
+    return (
         f"color=size={BARS}x2:rate={FRAMES_PER_S},format=gray,"
-        f"geq='255*gt(bitand(1+2*N+2^{BARS - 1},2^X),0)',"
+        f"geq='255*gt(bitand(1+2*(N+{first})+2^{BARS - 1},2^X),0)',"
         f"scale={half}:flags=neighbor,setsar=1,format=yuv420p[bars];"
-        f"testsrc2=size={half}:rate={FRAMES_PER_S}[play];[bars][play]vstack[out0];"
-    ) + ";".join(f"sine={hz}:r=48000[out{n}]" for n, hz in enumerate(TONES_HZ.values(), 1))
+        f"testsrc2=size={half}:rate={FRAMES_PER_S}[play];[bars][play]vstack"
+    )
+
+
+def broadcast(stack: ExitStack, height: int, urls: list[str]) -> None:
+    tones = ";".join(f"sine={hz}:r=48000[out{n}]" for n, hz in enumerate(TONES_HZ.values(), 1))
+    graph = f"{numbered_frames(height)}[out0];{tones}"
     codecs = f"-c:v libx264 -preset ultrafast -tune zerolatency -g {FRAMES_PER_S} -b:v 3M -c:a aac"
     outputs = "|".join(f"[f=mpegts:onfail=ignore]{url}?pkt_size=1316" for url in urls)
     start(stack, f"ffmpeg -v error -re -f lavfi -i {graph} -map 0 {codecs} -f tee {outputs}".split())

@@ -1,4 +1,5 @@
 #include "edge/delivery/delivery_counter.h"
+#include "ads/tracking.h"
 
 #include <algorithm>
 #include <utility>
@@ -19,7 +20,7 @@ bool may_yet_close(const feed::match& match, segment_number number) {
 }  // namespace
 
 std::function<void()> delivery_counter::callback_for(const segment_request& request, impression shown) {
-  if (!request.match->info.choices().pixels()) {
+  if (!request.match->info.choices().pixels() && !ads::is_counter(shown.sponsor)) {
     return nullptr;
   }
   const session_claims& claims = request.viewer->place.session;

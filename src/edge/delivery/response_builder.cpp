@@ -41,7 +41,7 @@ response_builder::response_builder(const edge_context& edge)
 
 void response_builder::append_box(std::string& out, const viewer_slot& viewer, const feed::match& match,
                                   const feed::held_seal& held, const viewer_box_content& content) {
-  const auto& [chosen, receipts, part, part_bytes, ends_stream] = content;
+  const auto& [chosen, receipts, part, part_bytes, ends_stream, ads] = content;
   const session_id& session = viewer.place.session.session;
   json_ = R"({"session":")";
   json_.append(viewer.session_text.data(), viewer.session_text.size());
@@ -66,6 +66,14 @@ void response_builder::append_box(std::string& out, const viewer_slot& viewer, c
     append_number(json_, receipts.previous->segment);
     append_receipt(*receipts.previous);
     json_ += '}';
+  }
+  if (ads) {  // a creative's name has no character that JSON escapes
+    std::string_view separator = R"(,"ads":[")";
+    for (const creative_id creative : ads.shown()) {
+      json_ += std::exchange(separator, R"(",")");
+      json_ += match.info.choices().advertising().creatives(creative).name();
+    }
+    json_ += R"("])";
   }
   if (part_bytes) {
     json_ += R"(,"bytes":)";

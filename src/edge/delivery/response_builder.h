@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "edge/edge_context.h"
+#include "model/ad_window.h"
 #include "model/types.h"
 
 namespace touchline::edge {
@@ -26,6 +27,7 @@ struct viewer_box_content {
   int part = 0;
   std::optional<std::size_t> part_bytes;  // in a streamed response: how many follow, up to the next such box
   bool ends_stream = false;
+  ad_window ads;
 };
 
 class response_builder {

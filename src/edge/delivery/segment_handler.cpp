@@ -151,6 +151,7 @@ void segment_handler::advance(id which) {
   segment_request& request = *held_.find(which);
   viewer_slot& viewer = *request.viewer;
   request.slate = request.needs_slate();
+  request.ads = ads_for(request);
   if (edge_.sessions.ended(viewer.lease)) {
     refuse_ended(request.reply);
     edge_.viewers.release(viewer);
@@ -212,7 +213,7 @@ void segment_handler::await_object(id which) {
   request.now = step::await_object;
   const auto own = request.variant_for(edge_.sessions.last_known(viewer.lease).choice);
   // Plain would save nothing in a part that only repeats its bands, and would cost the segment its receipt.
-  const bool wants_plain = request.slate ||
+  const bool wants_plain = request.slate || request.ads ||
                            (request.by_cdn && !edge_.cdn.keeps_overlay(request.cdn, *request.match)) ||
                            (load_.plain_only() && !request.is_audio() && !request.repeats_bands_of(own));
   const auto variant = wants_plain ? std::nullopt : own;

@@ -78,6 +78,9 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   /// Every request for a segment that does not exist yet. `visit` may finish it.
   void for_each_early(absl::FunctionRef<void(id, const segment_request&)> visit);
 
+  // segment_handler_ads.cpp
+  [[nodiscard]] ad_window ads_for(const segment_request& request) const;
+
   // segment_handler_streams.cpp: from one part of a streamed response to the next.
   void pass_absent_part(id which);
   void await_reader(segment_request sent);

@@ -14,6 +14,7 @@ void segment_handler::deliver(const render::object_key& key, render::delivery re
                       (first->has_wait ? first->pressed(edge_.clock.now_ms()) : ready.waiters.size() == 1);
   ready.redraws = key.source.redraws;
   ready.slate = key.source.slate;
+  ready.ads = key.source.ads;
   queue_.add(key.variant, std::move(ready), prompt);
 }
 
@@ -75,7 +76,7 @@ bool segment_handler::write(const delivery_queue::item& next) {
     return false;
   } else if (sheds(request)) {
     request.by_cdn = true;
-    send(next.request, {.body = next.ready->body, .slate = next.ready->slate});
+    send(next.request, {.body = next.ready->body, .slate = next.ready->slate, .ads = next.ready->ads});
   } else if (next.ready->variant && request.part == 0 && !request.is_audio() && load_.plain_only()) {
     cache_.get_plain(request.key(), next.request);  // the overlay is made, but its receipt would cost more
   } else {
@@ -86,12 +87,13 @@ bool segment_handler::write(const delivery_queue::item& next) {
 
 void segment_handler::send(id which, const render::delivery& ready) {
   segment_request& request = *held_.find(which);
+  request.ads_failed |= ready.ads && ready.body.empty();
   if (is_revoked(edge_, request.viewer->place.session)) {
     refuse_ended(request.reply);  // it was revoked while the request was held
     finish(which);
   } else if (request.stream && request.lacks_part()) {
     pass_absent_part(which);
-  } else if (sender_.send(request, ready)) {
+  } else if (ready.ads == ads_for(request) && sender_.send(request, ready)) {
     finish(which);
   } else {
     request.redraws |= lacks_bands(request, ready);

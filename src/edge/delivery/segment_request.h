@@ -36,7 +36,9 @@ struct segment_request {
   bool slate = false;                 // likewise
   bool decrypts_every_slice = false;  // as in player_quirks, if the match is protected
   bool early = false;                 // it came before the segment did
-  std::uint8_t hops = 0;  // times that machines have redirected it, for want of a lease or of room
+  std::uint8_t hops = 0;    // times that machines have redirected it, for want of a lease or of room
+  ad_window ads;            // as in render::source_key
+  bool ads_failed = false;  // so it gets the match
   country_code country;
   std::shared_ptr<segment_stream> stream;  // null unless its part is one of a streamed response
   cdn_use cdn = cdn_use::cannot;
@@ -48,7 +50,7 @@ struct segment_request {
   }
   [[nodiscard]] bool is_audio() const { return model::is_separate_audio(match->newest_seal(), track); }
   [[nodiscard]] render::object_key key() const {
-    return {{match->info.id(), number, track, part, redraws, slate, decrypts_every_slice && has_bands()},
+    return {{match->info.id(), number, track, part, redraws, slate, decrypts_every_slice && has_bands(), ads},
             variant};
   }
   [[nodiscard]] bool has_bands() const { return !is_audio() && match->info.choices().pixels(); }

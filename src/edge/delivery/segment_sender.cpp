@@ -1,5 +1,6 @@
 #include "edge/delivery/segment_sender.h"
 
+#include "ads/tracking.h"
 #include "edge/cdn/cdn_overflow.h"
 #include "edge/delivery/availability.h"
 #include "edge/delivery/last_part.h"
@@ -72,7 +73,7 @@ receipts_due settle_receipts(const segment_request& request, const render::deliv
     if (owed) {  // for what was watched, whatever the viewer has chosen since
       parts->owe(sent, *owed);
       due.own = owed;
-    } else if (request.has_bands() && !parts->had_sponsor_throughout(sent)) {
+    } else if (request.has_bands() && !ready.ads && !parts->had_sponsor_throughout(sent)) {
       due.own.reset();
     } else if (shown && !last) {
       parts->owe(sent, *shown);
@@ -158,6 +159,11 @@ void segment_sender::send_video(const segment_request& request, const render::de
   if (chosen && ready.variant && request.number >= viewer.place.session.first_receipt) {
     shown = {request.number, ready.variant->sponsor, chosen->version};
   }
+  if (ready.ads && request.number >= viewer.place.session.first_receipt) {
+    if (const auto counter = ads::counter_of(request.match->info.choices().advertising(), ready.ads)) {
+      shown = {request.number, *counter, chosen ? chosen->version : 0};
+    }
+  }
   if (ready.slate) {
     viewer.last_slate = request.number;
   }
@@ -168,8 +174,9 @@ void segment_sender::send_video(const segment_request& request, const render::de
   const bool completes = request.completes(seal);
   const receipts_due receipts = settle_receipts(
       request, ready, shown, completes || reaches_usual_length(*request.match, seal.sealed, request.part));
-  http::response response = responses_.segment(
-      viewer, *request.match, seal, {.chosen = chosen, .receipts = receipts, .part = request.part});
+  http::response response =
+      responses_.segment(viewer, *request.match, seal,
+                         {.chosen = chosen, .receipts = receipts, .part = request.part, .ads = ready.ads});
   describe_video(response, request, ready, seal, chosen, now_ms);
   if (shown) {
     response.on_delivered = deliveries_.callback_for(request, *shown);
@@ -193,7 +200,7 @@ void segment_sender::send_video(const segment_request& request, const render::de
     edge_.cdn.note_pointed();
     stats_.sent(!ready.variant, request.early ? std::optional(wait_ms) : std::nullopt);
   } else if (completes) {
-    count_segment(request, seal, !ready.variant, now_ms);
+    count_segment(request, seal, !ready.variant && !ready.ads, now_ms);
   }
   viewer.told_to_retry = false;
 }

@@ -18,11 +18,11 @@ void segment_sender::stream_video(const segment_request& request, const render::
   const shown_part part{request.number, request.part, ready.variant};
   sent.parts.add(*request.match, part);
   sent.chosen = chosen;
-  sent.earned = sent.parts.had_sponsor_throughout(part) ? shown : std::nullopt;
-  sent.had_plain |= !ready.variant;
+  sent.earned = ready.ads || sent.parts.had_sponsor_throughout(part) ? shown : std::nullopt;
+  sent.had_plain |= !ready.variant && !ready.ads;
 
   const viewer_box_content box{
-      .chosen = chosen, .part = request.part, .part_bytes = http::size_of(ready.body)};
+      .chosen = chosen, .part = request.part, .part_bytes = http::size_of(ready.body), .ads = ready.ads};
   if (request.stream->begun()) {
     part_box_.clear();
     responses_.append_box(part_box_, *request.viewer, *request.match, seal, box);

@@ -101,6 +101,17 @@ parameter_sets read_first_stream(std::string_view init) {
   return read_configuration(locate(init).configuration).front();
 }
 
+std::string parameter_set_units(std::string_view init) {
+  std::string units;
+  for (const auto& of_a_kind : split_configuration(locate(init).configuration)) {
+    for (const std::string_view nal : of_a_kind) {
+      append_number(units, nal.size(), 4);
+      units += nal;
+    }
+  }
+  return units;
+}
+
 std::string resize_init(std::string_view init, std::uint32_t rows, std::uint32_t crop_bottom) {
   const located_track located = locate(init);
   const std::string old_sps = read_avc_track(init).sps;

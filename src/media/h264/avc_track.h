@@ -27,6 +27,9 @@ std::vector<parameter_sets> read_configuration(std::string_view configuration);
 /// The first of those, for the only video track.
 parameter_sets read_first_stream(std::string_view init);
 
+/// Every SPS and PPS of the only video track, as an MP4 sample holds them.
+std::string parameter_set_units(std::string_view init);
+
 /// The same initialisation segment, for pictures with this many rows of macroblocks.
 std::string resize_init(std::string_view init, std::uint32_t rows, std::uint32_t crop_bottom);
 

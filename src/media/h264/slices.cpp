@@ -126,6 +126,10 @@ std::vector<std::string_view> split_sample(std::string_view sample) {
   return units;
 }
 
+bool is_idr(std::string_view sample) {
+  return std::ranges::count(split_sample(sample), nal_type::idr_slice, type_of) > 0;
+}
+
 slice_header read_slice_header(std::string_view nal, const parameter_sets& stream) {
   const std::string rbsp = unescape(nal.substr(0, max_header_bytes));
   bit_reader in(rbsp);
@@ -183,7 +187,7 @@ slice_data skip_data(slice_type type, std::uint32_t macroblocks) {
 }
 
 bit_writer write_slice_header(const slice_header& sibling, const picture_parameters& pps,
-                              std::uint32_t first_macroblock, std::int32_t qp) {
+                              std::uint32_t first_macroblock, std::int32_t qp, bool deblocked) {
   bit_writer header;
   header.bits(sibling.nal_header, 8).ue(first_macroblock).ue(static_cast<std::uint32_t>(sibling.type));
   header.append(sibling.identity);
@@ -205,7 +209,9 @@ bit_writer write_slice_header(const slice_header& sibling, const picture_paramet
     header.ue(0);  // cabac_init_idc
   }
   header.se(qp - pps.initial_qp);
-  if (pps.controls_deblocking) {
+  if (pps.controls_deblocking && deblocked) {
+    header.ue(0).se(0).se(0);
+  } else if (pps.controls_deblocking) {
     header.ue(deblocking_off);
   }
   return header;
@@ -214,6 +220,25 @@ bit_writer write_slice_header(const slice_header& sibling, const picture_paramet
 void append_slice(std::string& out, const slice_header& sibling, const picture_parameters& pps,
                   std::uint32_t first_macroblock, const slice_data& data) {
   append_nal(out, write_slice_header(sibling, pps, first_macroblock, data.qp).finish(true) + data.bytes);
+}
+
+void append_moved_slice(std::string& out, std::string_view nal, const parameter_sets& from,
+                        const picture_parameters& to, bit_writer identity) {
+  const std::string rbsp = unescape(nal);
+  bit_reader in(rbsp);
+  slice_header slice = read_header(rbsp, in, from);
+  slice.identity = std::move(identity);
+  require(!to.cabac || slice.type == slice_type::i || in.ue() == 0, "a slice has another cabac_init_idc");
+  const std::int32_t qp = from.picture.initial_qp + in.se();
+  const bool deblocked = in.ue() != deblocking_off;
+  skip_codes(in, deblocked ? 2 : 0);
+  bit_writer header = write_slice_header(slice, to, slice.first_macroblock, qp, deblocked);
+  if (to.cabac) {
+    append_nal(out, header.finish(true) + rbsp.substr((in.position() + 7) / 8));
+  } else {
+    append_nal(out,
+               header.copy(rbsp, in.position(), in.position() + in.remaining()).flag(true).finish(false));
+  }
 }
 
 }  // namespace touchline::media::h264

@@ -27,6 +27,9 @@ inline bool is_slice(std::string_view nal) {
 /// The NAL units of an MP4 sample with 4-byte lengths. None is empty.
 std::vector<std::string_view> split_sample(std::string_view sample);
 
+/// Whether the sample is an IDR picture.
+bool is_idr(std::string_view sample);
+
 enum class slice_type : std::uint8_t { p, b, i };
 
 struct slice_header {
@@ -64,9 +67,14 @@ slice_data skip_data(slice_type type, std::uint32_t macroblocks);
 
 /// Of a slice of the same picture and type as `sibling`.
 bit_writer write_slice_header(const slice_header& sibling, const picture_parameters& pps,
-                              std::uint32_t first_macroblock, std::int32_t qp);
+                              std::uint32_t first_macroblock, std::int32_t qp, bool deblocked = false);
 /// Appends such a slice with CABAC's data, as an MP4 sample holds it.
 void append_slice(std::string& out, const slice_header& sibling, const picture_parameters& pps,
                   std::uint32_t first_macroblock, const slice_data& data);
+
+/// Appends a slice with one reference, under another PPS and with another `identity`. Its data stays as it
+/// is.
+void append_moved_slice(std::string& out, std::string_view nal, const parameter_sets& from,
+                        const picture_parameters& to, bit_writer identity);
 
 }  // namespace touchline::media::h264

@@ -186,6 +186,9 @@ void match_metadata::list_blobs(std::set<std::string>& hashes) const {
   for (const model::part& part : video_.open().parts()) {
     hashes.insert(part.hash());
   }
+  for (const model::creative& each : video_.info().choices().advertising().creatives()) {
+    hashes.insert(each.page_hashes().begin(), each.page_hashes().end());
+  }
   for (const staged_segment& segment : video_.encoders().staged()) {
     hashes.insert(segment.hash());
   }

@@ -40,6 +40,11 @@ inline const std::string init = "init";
 inline const std::string delay = "delay";
 inline const std::string rights = "rights";
 inline const std::string deletion = "deletion";
+inline const std::string ad_plan = "ads";
+inline const std::string ad_break = "breaks";
+inline std::string creative(const std::string& name) {
+  return "creatives/" + name;
+}
 inline std::string sponsor(const std::string& id) {
   return "sponsors/" + id;
 }

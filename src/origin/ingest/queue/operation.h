@@ -43,6 +43,7 @@ struct origin_services {
   std::function<bool()> edges_retime = [] { return true; };
   cluster::feature_check check_feature = [](cluster::feature) { return cluster::feature_refusal{}; };
   key_supplier* content_keys = nullptr;
+  offload ad_encoder;
 };
 
 struct publishing_context {

@@ -14,7 +14,7 @@
 
 namespace touchline::origin {
 
-enum class lane : std::uint8_t { video, events, edits, lookup, staged };
+enum class lane : std::uint8_t { video, events, edits, lookup, staged, creatives };
 
 struct submission {
   std::shared_ptr<operation> request;

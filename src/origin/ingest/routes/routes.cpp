@@ -8,7 +8,9 @@
 #include <utility>
 
 #include "admin/numbers.h"
+#include "ads/plan.h"
 #include "model/territories.h"
+#include "origin/ingest/requests/ad_requests.h"
 #include "origin/ingest/requests/match_admin_requests.h"
 #include "origin/ingest/requests/requests.h"
 #include "origin/ingest/requests/rights_requests.h"
@@ -109,6 +111,32 @@ parsed_request read_territories(const publish_queue& at, const http::request& re
   return change_rights(at, match_of(path), std::get<model::territories>(std::move(parsed)));
 }
 
+parsed_request read_creative(const publish_queue& at, const http::request& request, const path_parts& path) {
+  if (!valid_name(path[4])) {
+    return publish_result{
+        400, "A creative's id is up to 64 letters, digits, '-', '_' and '.', with no '.' first."};
+  }
+  return request.verb == method::put
+             ? put_creative(at, match_of(path), std::string(path[4]), share(std::string(request.body)))
+             : withdraw_creative(at, match_of(path), std::string(path[4]));
+}
+
+parsed_request read_ad_plan(const publish_queue& at, const http::request& request, const path_parts& path) {
+  return request.verb == method::get ? read_ads(at, match_of(path))
+                                     : put_ad_plan(at, match_of(path), std::string(request.body));
+}
+
+parsed_request read_break(const publish_queue& at, const http::request& request, const path_parts& path) {
+  if (request.verb == method::del) {
+    return stop_break(at, match_of(path));
+  }
+  const auto parsed = ads::parse_break(request.body);
+  if (const auto* error = std::get_if<std::string>(&parsed)) {
+    return publish_result{400, *error};
+  }
+  return start_break(at, match_of(path), std::get<millis>(parsed));
+}
+
 parsed_request read_listing(const publish_queue& at, const http::request& /*request*/,
                             const path_parts& /*path*/) {
   return list_matches(at);
@@ -142,6 +170,12 @@ constexpr auto routes = std::to_array<route>({
     {"encoder_id", role::publisher, read_encoder, method::post, "encoders"},
     {"events", role::publisher, read_events, method::post, "events"},
     {"end", role::publisher, read_end, method::post, "end"},
+    {"creative", role::operator_only, read_creative, method::put, "creatives/*"},
+    {"creative", role::operator_only, read_creative, method::del, "creatives/*"},
+    {"ads", role::operator_only, read_ad_plan, method::put, "ads"},
+    {"ads", role::operator_only, read_ad_plan, method::get, "ads"},
+    {"break", role::operator_only, read_break, method::post, "breaks"},
+    {"break", role::operator_only, read_break, method::del, "breaks"},
     {"delay", role::operator_only, read_delay_request, method::put, "delay"},
     {"rights", role::operator_only, read_territories, method::put, "rights"},
     {"rights", role::operator_or_monitor, read_territories, method::get, "rights"},

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "ads/breaks.h"
+#include "ads/pod.h"
 #include "feed/follower.h"
 #include "manifest/targets.h"
 #include "media/track_details.h"
@@ -82,6 +84,11 @@ model::seal make_seal(const video_head& head, const seal_facts& facts, const eve
   }
   *sealed.mutable_sponsors() =
       head.has_open() ? head.open().sponsors() : head.info().choices().sponsor_records();
+  if (const model::ad_break& pause =
+          head.has_open() ? head.open().ad_break() : head.info().choices().advertising().latest_break();
+      ads::covers(pause, sealed.number())) {
+    *sealed.mutable_ad_break() = pause;
+  }
   sealed.mutable_parts()->Add(facts.segment.parts.begin(), facts.segment.parts.end());
   sealed.set_planned_parts(facts.segment.planned_parts);
   sealed.set_closed_short(facts.segment.closed_short);
@@ -230,6 +237,9 @@ transaction retire(const match_metadata& match, video_head head) {
   head.set_retired(true);
   head.set_first(head.next());
   head.set_dropped_events(match.stored_through());
+  for (int index = 0; index < head.info().choices().advertising().creatives_size(); ++index) {
+    ads::withdraw(*head.mutable_info()->mutable_choices()->mutable_advertising()->mutable_creatives(index));
+  }
   head.clear_snapshot();
   head.clear_encoders();
   head.mutable_init()->clear_hash();

@@ -1,0 +1,45 @@
+// Runs ffmpeg and ffprobe on uploaded files, at a low priority, so that sealing never waits for them.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace touchline::ads {
+
+struct file_facts {
+  double duration_s = 0;  // of its picture
+  bool has_sound = false;
+};
+
+/// Its functions throw media::unsupported if a file cannot be read, and std::runtime_error for other
+/// failures.
+class ffmpeg {
+ public:
+  /// A program is killed once `wanted` returns false.
+  explicit ffmpeg(std::function<bool()> wanted);
+  ffmpeg(const ffmpeg&) = delete;
+  ffmpeg& operator=(const ffmpeg&) = delete;
+  ~ffmpeg();
+
+  /// The file lasts as long as this object.
+  [[nodiscard]] std::filesystem::path keep(const char* name, std::string_view bytes) const;
+  [[nodiscard]] file_facts probe(const std::filesystem::path& input) const;
+  /// By EBU R 128, in LUFS. Nothing for silence.
+  [[nodiscard]] std::optional<double> loudness(const std::filesystem::path& input) const;
+  /// An fMP4 file of the one stream that the options make.
+  [[nodiscard]] std::string encode(const std::filesystem::path& input,
+                                   std::vector<std::string> options) const;
+
+ private:
+  /// Returns what the program printed.
+  std::string run(std::vector<std::string> command, const std::filesystem::path& input,
+                  const std::vector<std::string>& options) const;
+
+  std::function<bool()> wanted_;
+  std::filesystem::path folder_;
+};
+
+}  // namespace touchline::ads

@@ -1,0 +1,105 @@
+#include "ads/pod.h"
+
+#include <algorithm>
+
+#include "model/tracks.h"
+#include "util/assert.h"
+#include "util/bytes.h"
+
+namespace touchline::ads {
+namespace {
+
+template <class List, class Value>
+bool allows(const List& list, const Value& value) {
+  return list.empty() || std::find(list.begin(), list.end(), value) != list.end();
+}
+
+}  // namespace
+
+bool carries_ads(const model::track& one) {
+  return (model::is_video(one) || model::is_audio(one)) && !one.media().hashes().empty();
+}
+
+bool fits(const model::creative& one, const model::seal& sealed) {
+  const auto knows = [&inits = one.init_hashes()](const std::string& init) {
+    return std::find(inits.begin(), inits.end(), init) != inits.end();
+  };
+  return knows(sealed.init_hash()) &&
+         std::all_of(sealed.tracks().begin(), sealed.tracks().end(), [&](const model::track& each) {
+           return !carries_ads(each) || knows(each.media().init_hash());
+         });
+}
+
+void withdraw(model::creative& one) {
+  one.clear_file_hash();
+  one.clear_init_hashes();
+  one.clear_page_hashes();
+  one.clear_bytes();
+}
+
+std::optional<creative_id> find_creative(const model::advertising& all, std::string_view name) {
+  for (int index = 0; index < all.creatives_size(); ++index) {
+    if (all.creatives(index).name() == name && !is_withdrawn(all.creatives(index))) {
+      return index;
+    }
+  }
+  return std::nullopt;
+}
+
+pod planned_pod(const model::advertising& all, const model::ad_break& pause, const session_claims& session) {
+  struct candidate {
+    creative_id creative;
+    std::uint32_t weight;
+    std::uint32_t slots;
+  };
+  absl::InlinedVector<candidate, 32> candidates;
+  for (const model::planned_ad& ad : pause.ads()) {
+    const auto creative = static_cast<creative_id>(ad.creative());
+    if (creative < all.creatives_size() && allows(ad.countries(), session.country.text()) &&
+        allows(ad.languages(), session.first_choice.language)) {
+      candidates.push_back({creative, ad.weight(), all.creatives(creative).slots()});
+    }
+  }
+  pod drawn;
+  for (std::uint32_t left = pause.slots();;) {
+    const auto too_long =
+        std::ranges::remove_if(candidates, [left](candidate each) { return each.slots > left; });
+    candidates.erase(too_long.begin(), too_long.end());
+    std::uint64_t weights = 0;
+    for (const candidate& each : candidates) {
+      weights += each.weight;
+    }
+    if (weights == 0) {
+      return drawn;
+    }
+    std::uint64_t ticket =
+        util::stable_hash(session.session.random, std::uint64_t{pause.number()} << 32 | drawn.size()) %
+        weights;
+    auto* winner = candidates.begin();
+    for (; ticket >= winner->weight; ++winner) {
+      ticket -= winner->weight;
+    }
+    drawn.push_back(winner->creative);
+    left -= winner->slots;
+    candidates.erase(winner);
+  }
+}
+
+ad_window window_of(const model::advertising& all, const model::ad_break& pause, const pod& ads,
+                    segment_number segment) {
+  TOUCHLINE_ASSERT(segment >= pause.first_segment());
+  const std::uint32_t first = (segment - pause.first_segment()) * all.slots_per_segment();
+  ad_window window;
+  std::uint32_t start = 0;
+  for (const creative_id creative : ads) {
+    const std::uint32_t end = start + all.creatives(creative).slots();
+    if (end > first && start < first + all.slots_per_segment()) {
+      window.first_slot = window ? window.first_slot : first - start;
+      window.creatives.at(window.count++) = creative;
+    }
+    start = end;
+  }
+  return window;
+}
+
+}  // namespace touchline::ads

@@ -1,0 +1,40 @@
+// A viewer's *pod* is the ads that they get in one break, in order.
+//
+// Lengths are counted in *slots*. A slot is a whole fraction of a segment, about a second long, that starts
+// with a key frame, so two ads can share a segment. Every segment of a break takes the same number of slots.
+// What a segment shows therefore follows from its number, before it has been sealed.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "model/ad_window.h"
+#include "model/match.pb.h"
+#include "model/types.h"
+
+namespace touchline::ads {
+
+using pod = absl::InlinedVector<creative_id, 16>;
+
+inline bool is_withdrawn(const model::creative& one) {
+  return one.page_hashes().empty();
+}
+
+/// Picture and sound do. Subtitles stay the match's.
+bool carries_ads(const model::track& one);
+/// Whether it was encoded for every such track of the seal.
+bool fits(const model::creative& one, const model::seal& sealed);
+/// Leaves only what its counts need.
+void withdraw(model::creative& one);
+
+/// The creative of that name that has not been withdrawn.
+std::optional<creative_id> find_creative(const model::advertising& all, std::string_view name);
+
+/// Draws from the break's ads by weight, each at most once, until no other fits. It is a pure function, so
+/// every edge agrees.
+pod planned_pod(const model::advertising& all, const model::ad_break& pause, const session_claims& session);
+
+/// Empty once the pod has played. The segment is in the break.
+ad_window window_of(const model::advertising& all, const model::ad_break& pause, const pod& ads,
+                    segment_number segment);
+
+}  // namespace touchline::ads

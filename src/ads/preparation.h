@@ -1,0 +1,40 @@
+// Encodes an uploaded ad for each of a match's tracks, with ffmpeg. It blocks for about as long as the ad
+// lasts.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "ads/stitching.h"
+
+namespace touchline::ads {
+
+constexpr int max_creative_s = 120;
+
+/// One of the match's tracks, as viewers get it before any bands or encryption.
+struct track_specimen {
+  std::string init;
+  std::string init_hash;
+  std::string segment;  // of the usual length
+  std::uint64_t bits_per_s = 0;
+};
+
+struct match_specimen {
+  std::vector<track_specimen> tracks;  // the first has the picture
+  std::string recent_sound;            // an fMP4 file; empty if the match has no sound
+  bool takes_bands = false;
+};
+
+struct prepared_creative {
+  std::uint32_t slots_per_segment = 0;
+  double slot_s = 0;
+  creative_media media;
+};
+
+/// Throws media::unsupported if the file or the match is at fault, and another std::runtime_error if this
+/// host is. It gives up once `wanted` returns false.
+prepared_creative prepare(std::string_view file, const match_specimen& match,
+                          const std::function<bool()>& wanted);
+
+}  // namespace touchline::ads

@@ -1,0 +1,102 @@
+#include "ads/specimen.h"
+
+#include <algorithm>
+#include <ranges>
+#include <stdexcept>
+
+#include "ads/pod.h"
+#include "media/init_format.h"
+#include "media/retiming.h"
+#include "media/segment_template.h"
+#include "media/unsupported.h"
+#include "model/timeline.h"
+#include "model/tracks.h"
+
+namespace touchline::ads {
+namespace {
+
+const std::string& bytes_of(const blob_table& read, const std::string& hash) {
+  const shared_bytes& bytes = read.at(hash);
+  if (!bytes) {
+    throw std::runtime_error("the match's newest segments could not be read");
+  }
+  return *bytes;
+}
+
+std::string segment_of(const model::seal& sealed, track_id track, const blob_table& read) {
+  std::string base;
+  for (const std::string& hash : model::base_hashes(sealed, track)) {
+    base += bytes_of(read, hash);
+  }
+  if (const std::uint32_t id = model::id_in_multiplex(sealed, track); id != 0) {
+    base = media::separate_track(base, id);
+  }
+  const auto& listed = model::retimings(sealed, track);
+  const std::vector<model::retiming> streams(listed.begin(), listed.end());
+  return streams.empty() ? base
+                         : media::retime(base, streams, model::seal_of_track(sealed, track).timescale());
+}
+
+}  // namespace
+
+specimen_order::specimen_order(const model::catalogue& choices, std::vector<model::seal> recent)
+    : choices_(choices) {
+  const auto rank = [&recent](const model::seal& sealed) {
+    const auto& tracks = sealed.tracks();
+    return std::tuple(model::discontinuities(sealed),
+                      std::ranges::count(recent, sealed.duration_ms(), &model::seal::duration_ms),
+                      std::none_of(tracks.begin(), tracks.end(), std::mem_fn(&model::track::substituted)),
+                      sealed.number());
+  };
+  usual_ = *std::ranges::max_element(recent, {}, rank);
+  tracks_ = {0};
+  for (track_id id = 1; std::cmp_less(id, usual_.tracks_size()); ++id) {
+    const auto has_same_init = [&](track_id other) {
+      return model::init_hash(usual_, other) == model::init_hash(usual_, id);
+    };
+    if (carries_ads(usual_.tracks(id)) && std::ranges::none_of(tracks_, has_same_init)) {
+      tracks_.push_back(id);
+      sound_track_ = sound_track_ == 0 && model::is_audio(usual_.tracks(id)) ? id : sound_track_;
+    }
+  }
+  std::erase_if(recent, [this](const model::seal& sealed) {
+    return !model::has_track(sealed, sound_track_) || model::is_gap(sealed, sound_track_) ||
+           model::init_hash(sealed, sound_track_) != model::init_hash(usual_, sound_track_);
+  });
+  heard_ = std::move(recent);
+}
+
+std::set<std::string> specimen_order::blobs() const {
+  std::set<std::string> hashes;
+  for (const track_id track : tracks_) {
+    hashes.insert(model::init_hash(usual_, track));
+    std::ranges::move(model::base_hashes(usual_, track), std::inserter(hashes, hashes.end()));
+  }
+  for (const model::seal& sealed : heard_) {
+    std::ranges::move(model::base_hashes(sealed, sound_track_), std::inserter(hashes, hashes.end()));
+  }
+  hashes.erase("");
+  return hashes;
+}
+
+match_specimen specimen_order::assemble(const blob_table& read) const {
+  media::require(!usual_.init_hash().empty(), "the match's video is not fragmented MP4");
+  match_specimen match{.takes_bands = choices_.pixels()};
+  for (const track_id track : tracks_) {
+    const std::string& hash = model::init_hash(usual_, track);
+    const model::track& listed = usual_.tracks().empty() ? usual_.sole_track() : usual_.tracks(track);
+    const std::uint64_t seen = usual_.tracks().empty() ? usual_.peak_bits_per_s() : listed.peak_bits_per_s();
+    match.tracks.push_back({bytes_of(read, hash), hash, segment_of(usual_, track, read),
+                            std::max(seen, listed.stated_peak_bits_per_s())});
+  }
+  const std::string& init = bytes_of(read, model::init_hash(usual_, sound_track_));
+  if (std::ranges::any_of(media::read_format(init).streams, &media::stream_format::sound)) {
+    match.recent_sound = init;
+    for (const model::seal& sealed : heard_) {
+      match.recent_sound += segment_of(sealed, sound_track_, read);
+    }
+  }
+  return match;
+}
+
+}  // namespace touchline::ads

@@ -1,0 +1,38 @@
+// Chooses the parts of a running match that an ad is encoded to go with.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "ads/preparation.h"
+#include "model/match.pb.h"
+#include "model/types.h"
+
+namespace touchline::ads {
+
+/// Enough to tell the usual length of a segment, and the loudness.
+constexpr segment_number specimen_segments = 15;
+
+/// By hash. Null for one that could not be read.
+using blob_table = std::map<std::string, shared_bytes>;
+
+class specimen_order {
+ public:
+  /// There is at least one seal.
+  specimen_order(const model::catalogue& choices, std::vector<model::seal> recent);
+
+  /// The newest seal of the usual length, and among those one in which no track was filled in.
+  [[nodiscard]] const model::seal& usual() const { return usual_; }
+  [[nodiscard]] std::set<std::string> blobs() const;
+  /// Throws if a blob is missing.
+  [[nodiscard]] match_specimen assemble(const blob_table& read) const;
+
+ private:
+  model::catalogue choices_;
+  model::seal usual_;
+  std::vector<track_id> tracks_;
+  track_id sound_track_ = 0;        // the first commentary, or else the picture's file
+  std::vector<model::seal> heard_;  // those whose sound is in the same format as the usual one's
+};
+
+}  // namespace touchline::ads

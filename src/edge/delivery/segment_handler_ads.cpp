@@ -1,0 +1,28 @@
+// Which ads, if any, take the place of the match in one response.
+#include "ads/breaks.h"
+#include "ads/pod.h"
+#include "edge/delivery/segment_handler.h"
+
+namespace touchline::edge {
+
+ad_window segment_handler::ads_for(const segment_request& request) const {
+  const feed::match& match = *request.match;
+  const model::advertising& all = match.info.choices().advertising();
+  const session_claims& session = request.viewer->place.session;
+  if (!all.has_latest_break() || request.slate || request.by_cdn || request.ads_failed) {
+    return {};
+  }
+  // Until the segment is sealed, the catalogue and the newest seal are the best guess.
+  const auto held = request.segment_exists() ? request.seal() : nullptr;
+  const model::seal& sealed = held ? held->sealed : match.newest_seal();
+  const model::ad_break& pause = held ? sealed.ad_break() : all.latest_break();
+  if (!ads::covers(pause, request.number) ||
+      (request.track < sealed.tracks_size() && !ads::carries_ads(sealed.tracks(request.track)))) {
+    return {};
+  }
+  render::source_key key = request.key().source;
+  key.ads = ads::window_of(all, pause, ads::planned_pod(all, pause, session), request.number);
+  return cache_.creatives().can_show(key, all, sealed) ? key.ads : ad_window{};
+}
+
+}  // namespace touchline::edge

@@ -1,0 +1,87 @@
+#include "render/creative_store.h"
+
+#include <algorithm>
+
+#include "ads/pod.h"
+
+namespace touchline::render {
+namespace {
+
+/// About 100 Mbit/s, which leaves the feed its time. A site's edges keep pace, so its relay fetches a page
+/// once.
+constexpr millis page_pause_ms = 80;
+constexpr millis idle_pause_ms = 2000;
+
+}  // namespace
+
+void creative_store::match_changed(const feed::match& match) {
+  bool added = false;
+  for (int index = 0; index < match.info.choices().advertising().creatives_size(); ++index) {
+    const creative_key key{match.info.id(), index};
+    added |= record_of(key) != nullptr && held_.try_emplace(key).second;
+  }
+  if (added && !fetching_) {
+    timer_.once(0, [this] { review(); });
+  }
+}
+
+const model::creative* creative_store::record_of(creative_key key) const {
+  const feed::match* match = feed_.find(key.first);
+  if (match == nullptr || match->seals.empty()) {
+    return nullptr;
+  }
+  const auto& creatives = match->info.choices().advertising().creatives();
+  return key.second < creatives.size() && !ads::is_withdrawn(creatives[key.second]) ? &creatives[key.second]
+                                                                                    : nullptr;
+}
+
+void creative_store::review() {
+  std::erase_if(held_, [this](const auto& each) { return record_of(each.first) == nullptr; });
+  const auto is_missing = [](const auto& each) { return !each.second.whole_at; };
+  missing_.Set(static_cast<double>(std::ranges::count_if(held_, is_missing)));
+  if (const auto next = std::ranges::find_if(held_, is_missing); next != held_.end()) {
+    fetching_ = true;
+    feed_.fetch(record_of(next->first)->page_hashes(next->second.pages),
+                [this, key = next->first](const shared_bytes& page) { add_page(key, page); });
+  } else if (!held_.empty()) {
+    timer_.once(idle_pause_ms, [this] { review(); });
+  }
+}
+
+void creative_store::add_page(creative_key key, const shared_bytes& page) {
+  fetching_ = false;
+  held_creative& held = held_.at(key);
+  const model::creative* record = record_of(key);
+  const bool added = record != nullptr && page && held.media->add_page(*page);
+  held.pages += added ? 1 : 0;
+  if (added && held.pages == record->page_hashes_size()) {
+    held.media->slots = record->slots();
+    held.whole_at = feed_.find(key.first)->next();
+  }
+  timer_.once(added ? page_pause_ms : idle_pause_ms, [this] { review(); });
+}
+
+bool creative_store::can_show(const source_key& key, const model::advertising& all,
+                              const model::seal& sealed) const {
+  return std::ranges::all_of(key.ads.shown(), [&](creative_id creative) {
+    const auto held = held_.find({key.match, creative});
+    const auto whole_at = held != held_.end() ? held->second.whole_at : std::nullopt;
+    // The earlier parts of the segment that was open then have shown the match, and an ad's would not decode.
+    return whole_at && (key.part == 0 || key.sequence != *whole_at) &&
+           ads::fits(all.creatives(creative), sealed);
+  });
+}
+
+creative_store::media_list creative_store::media_of(const source_key& key) const {
+  media_list found;
+  for (const creative_id creative : key.ads.shown()) {
+    const auto held = held_.find({key.match, creative});
+    if (held == held_.end() || !held->second.whole_at) {
+      return {};
+    }
+    found.push_back(held->second.media);
+  }
+  return found;
+}
+
+}  // namespace touchline::render

@@ -1,0 +1,49 @@
+// An edge's copy of each match's creatives. They are fetched as soon as they are announced, a page at a time,
+// so that a break finds them in memory. Video never waits for one: a viewer gets the match instead.
+#pragma once
+
+#include <map>
+
+#include "ads/stitching.h"
+#include "feed/follower.h"
+#include "render/object_key.h"
+#include "util/metrics.h"
+#include "util/scheduler.h"
+
+namespace touchline::render {
+
+class creative_store {
+ public:
+  using media_list = std::vector<std::shared_ptr<const ads::creative_media>>;
+
+  creative_store(util::scheduler& clock, feed::follower& feed) : feed_(feed), timer_(clock) {}
+
+  void match_changed(const feed::match& match);
+  /// Whether the source's ads are here, and were encoded for every track that `sealed` has.
+  [[nodiscard]] bool can_show(const source_key& key, const model::advertising& all,
+                              const model::seal& sealed) const;
+  /// Those of the source's ads, in order. Empty unless all are here.
+  [[nodiscard]] media_list media_of(const source_key& key) const;
+
+ private:
+  struct held_creative {
+    std::shared_ptr<ads::creative_media> media = std::make_shared<ads::creative_media>();
+    int pages = 0;
+    std::optional<segment_number> whole_at;  // the match's next segment, when the last page came
+  };
+  using creative_key = std::pair<match_id, creative_id>;
+
+  void review();
+  void add_page(creative_key key, const shared_bytes& page);
+  /// Null once nobody can be shown it.
+  [[nodiscard]] const model::creative* record_of(creative_key key) const;
+
+  feed::follower& feed_;
+  std::map<creative_key, held_creative> held_;
+  bool fetching_ = false;
+  util::timer timer_;
+  prometheus::Gauge& missing_ = util::gauge(
+      "touchline_creatives_missing", "Creatives that this machine has yet to fetch, and so cannot show.");
+};
+
+}  // namespace touchline::render

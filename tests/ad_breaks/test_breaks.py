@@ -1,0 +1,94 @@
+"""What viewers get through an ad break, frame by frame, and what is counted."""
+import itertools
+import os
+import re
+import signal
+import unittest
+from contextlib import ExitStack
+from pathlib import Path
+
+from encoder.rig import until
+from takeover.players import frames_in
+from takeover.rig import PlainRig
+
+from .match import AD_FRAMES, Match
+
+PROGRAM = Path(os.environ["TOUCHLINE"])
+EVENTS = ("start", "first_quartile", "midpoint", "third_quartile", "complete")
+
+
+class Viewer:
+    def __init__(self, match, member, query=""):
+        self.rig, self.query = match.rig, query
+        joined = self.rig.join(match.path, self.rig.cluster.edges[0], member)
+        self.urls, self.session = joined["urls"], joined["session"]
+        self.video = self.ask("GET", "/init.mp4")
+
+    def ask(self, method, path, body=None):
+        urls = itertools.cycle(self.urls)
+        return until(
+            lambda: self.rig.request(method, next(urls) + path, body), lambda got: got.status == 200
+        ).body
+
+    def watch(self, number):
+        self.video += self.ask("GET", f"/{number}.m4s{self.query}")
+
+    def acknowledge(self):
+        receipts = [each.decode() for each in re.findall(rb'"receipt":"([^"]+)"', self.video)]
+        self.ask("POST", "/acks", {"receipts": receipts})
+
+
+class Breaks(unittest.TestCase):
+    def start(self, catalogue, ingest=""):
+        rig = self.enterContext(PlainRig(PROGRAM, None))
+        match = Match(PROGRAM, rig, self.enterContext(ExitStack()), catalogue, ingest)
+        self.assertEqual(match.ask("POST", "/breaks", {"duration_s": 10}).status, 409)
+        match.upload_ads()
+        return match
+
+    def test_viewers_keep_their_ads_through_a_lost_site_and_each_event_counts_once(self):
+        match = self.start({"compositor": "pixels"}, "--parts 5 --whole-playlists")
+        viewers = [Viewer(match, f"member-{n}", "?stream=1" if n % 2 else "") for n in range(16)]
+        first = match.ask("POST", "/breaks", {"duration_s": 10}).json()["first_segment"]
+        for number in range(first - 1, first + 5):
+            for viewer in reversed(viewers):
+                viewer.watch(number)
+            if number == first:
+                os.kill(match.rig.cluster.edges[0].pid, signal.SIGKILL)
+        orders = set()
+        for viewer in viewers:
+            frames = frames_in(viewer.video)
+            order = sorted(AD_FRAMES.values(), key=lambda ad: frames.index(ad.start))
+            own = range(frames[0], frames[0] + 300)
+            self.assertEqual(frames, [*own[:50], *order[0], *order[1], *own[250:]])
+            orders.add(order[0])
+            viewer.acknowledge()
+            viewer.acknowledge()
+        self.assertEqual(len(orders), 2)
+        ads = {name: dict.fromkeys(EVENTS, 16) for name in AD_FRAMES}
+        until(
+            lambda: match.ask("GET", "/impressions").json(),
+            lambda got: (got.get("ads"), got.get("total")) == (ads, 32),
+        )
+
+    def test_an_early_return_cuts_back_at_the_next_segment_and_completes_no_ad(self):
+        match = self.start({})
+        self.assertEqual(match.ask("PUT", "/creatives/junk", b"junk").status, 422)
+        self.assertEqual(match.ask("PUT", "/ads", {"ads": [{"creative": "boots"}]}).status, 200)
+        viewer = Viewer(match, "ann")
+        first = match.ask("POST", "/breaks", {"duration_s": 60}).json()["first_segment"]
+        self.assertEqual(match.ask("POST", "/breaks", {"duration_s": 60}).json()["first_segment"], first)
+        self.assertEqual(match.ask("DELETE", "/creatives/boots").status, 409)
+        viewer.watch(first - 1)
+        viewer.watch(first)
+        self.assertEqual(match.ask("DELETE", "/breaks").status, 204)
+        shown = match.ask("GET", "/ads").json()["latest_break"]["end_segment"] - first
+        self.assertLess(shown, 3)
+        viewer.watch(first + 1)
+        viewer.watch(first + 2)
+        frames = frames_in(viewer.video)
+        own = range(frames[0], frames[0] + 200)
+        self.assertEqual(frames, [*own[:50], *AD_FRAMES["boots"][: 50 * shown], *own[50 + 50 * shown :]])
+        viewer.acknowledge()
+        counts = until(lambda: match.ask("GET", "/impressions").json().get("ads"))["boots"]
+        self.assertEqual((counts["start"], counts["complete"]), (1, 0))

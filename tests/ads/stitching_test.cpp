@@ -1,0 +1,153 @@
+// Real ads in real encoders' segments, as ffmpeg decodes them.
+#include "ads/stitching.h"
+
+#include <gmock/gmock.h>
+
+#include <cmath>
+#include <cstring>
+
+#include "ads/preparation.h"
+#include "media/fmp4.h"
+#include "media/unsupported.h"
+#include "support/ffmpeg.h"
+
+namespace touchline::ads {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
+
+std::string made_by_ffmpeg(const std::string& arguments, std::string_view input = "") {
+  const testing::scratch_folder folder;
+  util::write_file(folder.path() / "in", input);
+  testing::ffmpeg(fmt::format(
+      "{} {} {}", input.empty() ? "" : "-xerror -err_detect explode -i " + (folder.path() / "in").string(),
+      arguments, (folder.path() / "out").string()));
+  return util::read_file(folder.path() / "out");
+}
+
+/// It brightens steadily from that level, and has a quiet tone of 1 kHz. Its size and rates are not the
+/// match's.
+std::string ad_file(int first_level, double seconds) {
+  return made_by_ffmpeg(
+      fmt::format("-f lavfi -i 'color=s=480x270:r=60,geq={}+20*T:128:128,noise=c0s=8:c0f=t' -f lavfi -i "
+                  "sine=1000:r=44100,volume=0.2 -t {} "
+                  "-preset ultrafast -f mov",
+                  first_level, seconds));
+}
+
+/// Its picture's level is 230, and its tone 500 Hz.
+testing::hls_output match_with(std::string_view rate, double segment_s, std::string_view options) {
+  return testing::encode_hls_every(
+      segment_s, fmt::format("-f lavfi -i 'color=s=320x180:r={},geq=230:128:128,noise=c0s=8:c0f=t' -f lavfi "
+                             "-i sine=500:r=48000 -t 12.5 -c:v libx264 {}",
+                             rate, options));
+}
+
+match_specimen specimen_of(const testing::hls_output& match) {
+  return {.tracks = {{match.init, "init", match.segments[1], 600'000}},
+          .recent_sound = match.init + match.segments[0] + match.segments[1]};
+}
+
+prepared_creative prepared(const std::string& file, const testing::hls_output& match) {
+  return prepare(file, specimen_of(match), [] { return true; });
+}
+
+std::shared_ptr<const creative_media> through_pages(const creative_media& made) {
+  auto read = std::make_shared<creative_media>(creative_media{made.slots});
+  for (const clip& each : made.clips) {
+    for (const std::string& page : pages_of(each)) {
+      EXPECT_TRUE(read->add_page(page));
+    }
+  }
+  return read;
+}
+
+struct encoder_settings {
+  const char* rate;
+  double segment_s;
+  const char* options;
+};
+
+class Stitching : public ::testing::TestWithParam<encoder_settings> {};
+
+TEST_P(Stitching, TwoAdsPlayFrameForFrameAtTheMatchsLoudness) {
+  const auto& [rate, segment_s, options] = GetParam();
+  const testing::hls_output match = match_with(rate, segment_s, options);
+  const prepared_creative first = prepared(ad_file(40, 3), match);
+  const std::array ads{through_pages(first.media), through_pages(prepared(ad_file(120, 4), match).media)};
+  ASSERT_EQ(first.slots_per_segment, 2);
+  const media::init_info init = media::read_init(match.init).value();
+  const auto stitched = [&](int number, std::uint32_t slot,
+                            std::span<const std::shared_ptr<const creative_media>> shown) {
+    const std::string& base = match.segments.at(number);
+    const auto start = static_cast<double>(media::read_segment(base, init).value().presentation_time);
+    return stitch(base, {match.init, "init", start / init.timescale, true, first.slot_s, slot, shown});
+  };
+  const std::string watched = match.init + match.segments[0] + stitched(1, 0, std::span(ads).first(1)) +
+                              stitched(2, 2, ads) + stitched(3, 1, std::span(ads).last(1)) +
+                              stitched(4, 3, std::span(ads).last(1)) + match.segments[5];
+
+  const std::string levels = made_by_ffmpeg(
+      "-vsync passthrough -vf scale=2:2:flags=area,extractplanes=y,crop=1:1 -f rawvideo", watched);
+  const int per_slot = static_cast<int>(first.media.clips.front().frames_per_slot());
+  ASSERT_EQ(levels.size(), 12 * per_slot);
+  for (int frame = 0; frame < 12 * per_slot; ++frame) {
+    const int slot = frame / per_slot;
+    const double at = static_cast<double>(frame) / per_slot;
+    const double in_ad = slot < 5 ? 40 + (20 * (at - 2)) : 120 + (20 * (at - 5));
+    const double in_break = slot < 9 ? in_ad : 16;
+    ASSERT_NEAR(static_cast<unsigned char>(levels[frame]), slot < 2 || slot >= 10 ? 230 : in_break, 2.5)
+        << frame;
+  }
+
+  // A pure tone follows from its last two samples, so a frame that is skipped or repeated shows as a jump.
+  const std::string raw = made_by_ffmpeg("-ac 1 -f f32le", watched);
+  std::vector<float> sound(raw.size() / sizeof(float));
+  std::memcpy(sound.data(), raw.data(), sound.size() * sizeof(float));
+  for (const auto& [from_s, to_s] : {std::pair(2.15, 4.85), std::pair(5.15, 8.85)}) {
+    float peak = 0;
+    for (auto at = static_cast<std::size_t>(from_s * 48'000); at < static_cast<std::size_t>(to_s * 48'000);
+         ++at) {
+      peak = std::max(peak, sound.at(at));
+      ASSERT_NEAR(sound[at], (2 * std::cos(2 * M_PI / 48) * sound[at - 1]) - sound[at - 2], 0.01) << at;
+      if (at % 480 == 479) {
+        ASSERT_NEAR(std::exchange(peak, 0), 0.12, 0.025) << at;
+      }
+    }
+  }
+  EXPECT_NEAR(sound.at(9'500 * 48), 0, 1e-4);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Encoders, Stitching,
+    ::testing::Values(encoder_settings{"25", 2, "-preset medium"},
+                      encoder_settings{"30000/1001", 2.002, "-profile:v baseline -preset veryfast -ac 2"},
+                      encoder_settings{"50", 2,
+                                       "-profile:v main -tune zerolatency -b:v 500k -x264-params sps-id=3"}));
+
+TEST(Creatives, AreRefusedWithTheCause) {
+  const testing::hls_output match = match_with("25", 2, "-preset ultrafast");
+  const auto is_refused = [](const char* cause) {
+    return ThrowsMessage<media::unsupported>(HasSubstr(cause));
+  };
+  const std::string whole =
+      made_by_ffmpeg("-f lavfi -i testsrc2=s=320x180:d=8 -preset ultrafast -movflags faststart -f mp4");
+  EXPECT_THAT([&] { prepared("a letter", match); }, is_refused("not a whole video file"));
+  EXPECT_THAT([&] { prepared("#EXTM3U\n#EXT-X-TARGETDURATION:9\n#EXTINF:9,\nlog\n#EXT-X-ENDLIST\n", match); },
+              is_refused("not a whole video file"));
+  EXPECT_THAT([&] { prepared(whole.substr(0, whole.size() / 2), match); },
+              is_refused("not a whole video file"));
+  EXPECT_THAT([&] { prepared(made_by_ffmpeg("-f lavfi -i sine=d=5 -f mp4"), match); },
+              is_refused("no picture"));
+  EXPECT_THAT([&] { prepared(ad_file(40, 0.5), match); }, is_refused("shorter"));
+  EXPECT_THAT([&] { prepared(made_by_ffmpeg("-f lavfi -i color=s=32x32:r=1:d=130 -f mp4"), match); },
+              is_refused("longer"));
+  EXPECT_THAT([&] { prepared(whole, match_with("25", 2, "-preset ultrafast -c:a ac3")); }, is_refused("AAC"));
+  EXPECT_THAT([&] { prepared(whole, match_with("25", 2, "-preset superfast -x264-params cqm=jvt")); },
+              is_refused("matrices"));
+  EXPECT_EQ(prepared(whole, match).media.slots, 8);
+}
+
+}  // namespace
+}  // namespace touchline::ads
