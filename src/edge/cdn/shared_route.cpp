@@ -5,9 +5,8 @@
 #include "admin/routes.h"
 #include "edge/delivery/availability.h"
 #include "edge/routes/match_lookup.h"
+#include "edge/served_init.h"
 #include "feed/retention.h"
-#include "manifest/presentation.h"
-#include "media/cenc/encryption.h"
 #include "model/tracks.h"
 
 namespace touchline::edge {
@@ -70,20 +69,12 @@ void shared_route::send_init(const feed::match& match, const model::seal& sealed
     reply.problem(404, "That segment has no initialisation segment.");
     return;
   }
-  const auto serve = [this, &match, reply, key = sealed.keys().current()](shared_bytes published) {
-    render::buffer_chain body;
-    if (published) {
-      const shared_bytes init = manifest::served_init(match.info.choices(), std::move(published));
-      body.push_back(match.info.choices().has_protection() ? share(media::cenc::protect_init(*init, key))
-                                                           : init);
-    }
-    send(reply, "video/mp4", body);
-  };
-  if (shared_bytes held = edge_.feed.held(hash)) {
-    serve(std::move(held));
-  } else {
-    edge_.feed.fetch(hash, serve);
-  }
+  read_served_init(
+      edge_, match, hash,
+      match.info.choices().has_protection() ? std::optional(sealed.keys().current()) : std::nullopt,
+      [this, reply](const shared_bytes& init) {
+        send(reply, "video/mp4", init ? render::buffer_chain{init} : render::buffer_chain{});
+      });
 }
 
 void shared_route::send(const http::response_handle& reply, std::string_view type, http::buffer_chain body) {

@@ -10,9 +10,9 @@
 #include "edge/routes/join_handler.h"
 #include "edge/routes/key_routes.h"
 #include "edge/routes/match_lookup.h"
+#include "edge/served_init.h"
 #include "manifest/hls.h"
 #include "manifest/targets.h"
-#include "media/cenc/encryption.h"
 #include "media/track_details.h"
 #include "model/key_schedule.h"
 #include "model/tracks.h"
@@ -235,11 +235,9 @@ void playlist_handler::init(const session_request& request) {
   if (!find_key_of_init(edge_, request, key)) {
     return;
   }
-  const auto answer = [reply = request.reply, &match = request.match, key = std::move(key),
+  const auto answer = [reply = request.reply,
                        alternative = request.http.parameter("alternative") == "1"](shared_bytes bytes) {
     if (bytes) {
-      bytes = manifest::served_init(match.info.choices(), std::move(bytes));
-      bytes = key ? share(media::cenc::protect_init(*bytes, *key)) : bytes;
       reply.respond({.content_type = "video/mp4",
                      .headers = http::no_store,
                      .tail = alternative ? share(media::as_alternative(*bytes)) : bytes});
@@ -251,13 +249,9 @@ void playlist_handler::init(const session_request& request) {
   const std::string hash = version ? util::from_hex(*version).value_or("")
                                    : model::init_hash(request.match.newest_seal(), request.track);
   if (!version && request.track == 0 && request.match.newest_init) {
-    answer(request.match.newest_init);
+    read_served_init(edge_, request.match, std::nullopt, std::move(key), answer);
   } else if (uses_init(request.match, request.track, hash)) {
-    if (shared_bytes bytes = edge_.feed.held(hash)) {
-      answer(std::move(bytes));
-    } else {
-      edge_.feed.fetch(hash, answer);
-    }
+    read_served_init(edge_, request.match, hash, std::move(key), answer);
   } else {
     refuse_once_confirmed(
         edge_, request.reply, 404,
