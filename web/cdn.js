@@ -1,7 +1,7 @@
 // Video that an edge says to get from the CDN. The edge's answer then holds only the viewer's boxes, and its
 // Touchline-Video header has a signed URL for the plain segment.
 
-import { attempt, sleep } from "./routes.js";
+import { attempt, concatenate, sleep } from "./routes.js";
 
 /** @typedef {import('./routes.js').Answer} Answer */
 
@@ -16,16 +16,13 @@ const firstBoxLength = (bytes) => new DataView(bytes.buffer, bytes.byteOffset).g
 
 /**
  * The segment as the edge would have sent it. The viewer's own overlay box replaces the plain one.
- * @param {Uint8Array} boxes None for sound, and otherwise the viewer box and perhaps an overlay box.
- * @param {Uint8Array} plain
+ * @param {Uint8Array<ArrayBuffer>} boxes None for sound, and otherwise the viewer box and perhaps an overlay box.
+ * @param {Uint8Array<ArrayBuffer>} plain
  */
 export function assemble(boxes, plain) {
   const hasOverlay = boxes.length > 0 && firstBoxLength(boxes) < boxes.length;
   const rest = hasOverlay ? plain.subarray(firstBoxLength(plain)) : plain;
-  const whole = new Uint8Array(boxes.length + rest.length);
-  whole.set(boxes);
-  whole.set(rest, boxes.length);
-  return whole;
+  return concatenate([boxes, rest]);
 }
 
 export class Cdn {
@@ -50,16 +47,17 @@ export class Cdn {
    * @template {Answer} Given
    * @param {Given} answer
    * @param {AbortSignal} signal
+   * @param {(download: import('./routes.js').Download) => void} [onProgress]
    * @returns {Promise<Given | null>}
    */
-  async complete(answer, signal) {
+  async complete(answer, signal, onProgress) {
     const url = answer.headers.get("Touchline-Video");
     if (!url) return answer;
-    const got = await attempt(url, { signal }, 0, SILENCE_MS).catch(() => null);
+    const got = await attempt(url, { signal }, 0, SILENCE_MS, onProgress).catch(() => null);
     signal.throwIfAborted();
     if (got?.status === 200) {
       this.#failedAt = -Infinity;
-      return { ...answer, body: assemble(answer.body, got.body) };
+      return { ...answer, body: assemble(answer.body, got.body), download: got.download };
     }
     if (this.#hasFailed) await sleep(RETRY_MS, signal);
     this.#failedAt = performance.now();

@@ -16,6 +16,7 @@ import { CONNECT_MS, MAX_POLL_MS, PLAIN_DEADLINE_MS } from "./timeouts.js";
  * @property {(now: number) => Plan} plan
  * @property {(waitMs: number) => string} path Under the session's URL, with its query.
  * @property {boolean} [isSegment] Only the answer to a segment request says where the viewer belongs.
+ * @property {(download: import('./routes.js').Download) => void} [onProgress]
  * @property {(answer: Answer) => boolean} [usable] False for a 200 that shows its node to be behind.
  *
  * @typedef {Answer & {failedOver: boolean}} Result
@@ -168,7 +169,10 @@ class HedgedRequest {
    * @returns {Promise<Answer | null>}
    */
   async #send(url, path, waitMs) {
-    const onProgress = () => this.#noteProgress();
+    const onProgress = (/** @type {import('./routes.js').Download} */ download) => {
+      this.#noteProgress();
+      this.#read.onProgress?.(download);
+    };
     // Cancelling a request closes its connection, so one on the standby connection is left to end by itself.
     const signal = url !== this.#own && this.#reader.standby.isReadyAt(url) ? undefined : this.#signal;
     const silenceMs = url === this.#own ? OWN_SILENCE_MS : DEAD_MS;

@@ -100,7 +100,7 @@ export function textFrames(tag) {
 function firstBoxOf(bytes) {
   const size = bytes.subarray(0, 4).reduce((sum, byte) => sum * 256 + byte, 0);
   const box = bytes.subarray(0, size);
-  if (new TextDecoder().decode(box.subarray(4, 8)) !== "emsg") return { size };
+  if (box.length < size || new TextDecoder().decode(box.subarray(4, 8)) !== "emsg") return { size };
   // The tag follows the scheme and the value, which each end with a zero.
   const tag = box.subarray(box.indexOf(0, box.indexOf(0, EMSG_FIXED_BYTES) + 1) + 1);
   const viewer = textFrames(tag).find(([description]) => description === VIEWER_FRAME)?.[1];
@@ -118,25 +118,40 @@ export function versionShownBy(segment) {
 }
 
 /**
- * A streamed picture as it would have come whole: the viewer's last box, which has the receipt, and then the
- * parts. Null if the preferences changed on the way, or the stream lacks that box.
+ * What the edge wrote, a write at a time: a part with its viewer's box, a filler, or the last box.
  * @param {Uint8Array<ArrayBuffer>} stream
- * @returns {{pieces: Uint8Array<ArrayBuffer>[], writes: number} | null} `writes`: how many the edge made.
+ */
+function* writesOf(stream) {
+  for (let rest = stream; ;) {
+    const { size, viewer } = firstBoxOf(rest);
+    if (size === 0) return;
+    const end = size + (viewer?.bytes ?? 0);
+    yield { viewer, box: rest.subarray(0, size), part: rest.subarray(size, end) };
+    rest = rest.subarray(end);
+  }
+}
+
+/**
+ * How many of the edge's writes have begun to arrive.
+ * @param {Uint8Array<ArrayBuffer>} stream
+ */
+export const writesIn = (stream) => [...writesOf(stream)].length;
+
+/**
+ * The pieces of a streamed picture as it would have come whole: the viewer's last box, which has the receipt, and
+ * then the parts. Null if the preferences changed on the way, or the stream lacks that box.
+ * @param {Uint8Array<ArrayBuffer>} stream
  */
 export function readStream(stream) {
   const parts = [];
   const versions = new Set();
-  for (let [rest, writes] = [stream, 0]; ; writes++) {
-    const { size, viewer } = firstBoxOf(rest);
-    if (size === 0) return null;
-    const box = rest.subarray(0, size);
-    rest = rest.subarray(size);
+  for (const { viewer, box, part } of writesOf(stream)) {
     if (!viewer) continue; // a filler
     if (versions.add(viewer.preferences?.version).size > 1) return null;
-    if (viewer.bytes === undefined) return { pieces: [box, ...parts], writes };
-    parts.push(rest.subarray(0, viewer.bytes));
-    rest = rest.subarray(viewer.bytes);
+    if (viewer.bytes === undefined) return [box, ...parts];
+    parts.push(part);
   }
+  return null;
 }
 
 /**

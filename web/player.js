@@ -7,6 +7,7 @@
 // hls.js skips a segment after errors and forgets redirects, so it is never shown either: it sees
 // playlists at one address that never fails, and the session behind its loader moves between sites.
 
+import { estimatorOf } from "./adaptation.js";
 import { BufferedSegments } from "./buffered.js";
 import { changeCommentary, soundControllerFor } from "./commentary.js";
 import { licensing } from "./licences.js";
@@ -40,6 +41,9 @@ const SETTINGS = {
   maxBufferLength: 300, // keeps fetching through a pause, before the segments leave the playlist
   maxMaxBufferLength: 300,
   backBufferLength: 60,
+  // In seconds of downloading. The defaults suit segments three times as long.
+  abrEwmaFastLive: 1,
+  abrEwmaSlowLive: 3,
 };
 
 /**
@@ -193,6 +197,18 @@ function catchUpAfterStalls(video, hls, signal) {
 }
 
 /**
+ * WebKit starts to decode whatever is buffered within 2 s of time 0. With GStreamer, a seek at that moment hangs the
+ * whole page (WebKit bug 272975). So it plays a playlist that short from its start, which needs no seek.
+ * @param {import('hls.js').default} hls
+ * @param {import('./session.js').Session} session
+ */
+function avoidEarlySeek(hls, session) {
+  const usesGstreamer = navigator.vendor.startsWith("Apple") && navigator.platform.startsWith("Linux");
+  const soundFromS = session.listedS - (SEGMENTS_BEHIND + 1) * session.segmentS;
+  if (usesGstreamer && soundFromS < 3 && hls.config.startPosition < 0) hls.startLoad(0);
+}
+
+/**
  * Says whether the picture can be seen, and runs `onChange` when that may have changed.
  * @param {HTMLMediaElement} video
  * @param {() => void} onChange
@@ -222,9 +238,12 @@ function watchVisibility(video, onChange, signal) {
  * @param {import('./session.js').Session} options.session
  * @param {(metadata: Metadata) => void} [options.onSegment] Runs as each segment starts to play.
  * @param {(error: Error) => void} [options.onError] Runs if playback cannot go on.
+ * @param {number} [options.maxHeight] No taller rendition is played, unless there is no other.
  * @param {Partial<import('hls.js').HlsConfig>} [options.config] More settings for hls.js.
  */
-export function play({ Hls, video, session, onSegment, onError, config }) {
+export function play({ Hls, video, session, onSegment, onError, maxHeight = Infinity, config }) {
+  const { abrController, estimator } = estimatorOf(Hls);
+  Object.assign(session.adaptation, { estimator, maxHeight });
   /** @type {Refusal | undefined} */
   let refusal;
   /** @type {import('hls.js').default} */
@@ -232,6 +251,7 @@ export function play({ Hls, video, session, onSegment, onError, config }) {
     ...SETTINGS,
     audioStreamController: soundControllerFor(Hls),
     ...config,
+    abrController,
     ...licensing(session, config),
     loader: loaderFor(
       (path, signal) => read(hls, session, path, signal),
@@ -268,6 +288,7 @@ export function play({ Hls, video, session, onSegment, onError, config }) {
     if (session.segmentS && !config?.liveSyncDuration && !config?.liveSyncDurationCount) {
       hls.targetLatency = SEGMENTS_BEHIND * session.segmentS;
     }
+    avoidEarlySeek(hls, session);
   };
   session.events.addEventListener("playlist", setLatency, { once: true, signal: stopped.signal });
   hls.on(Hls.Events.FRAG_CHANGED, (_, { frag }) => {

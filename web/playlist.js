@@ -18,11 +18,14 @@ const END = "#EXT-X-ENDLIST";
  * @property {string[]} tags Its other lines.
  */
 
+/** @typedef {{track: number, bitRate: number, height: number}} Rendition */
+
 /**
  * The whole segments of an edge's media playlist.
  * @param {string} text
+ * @param {number} rendition The playlist's track, if it stands in for that of track 0.
  */
-function entriesOf(text) {
+function entriesOf(text, rendition = 0) {
   /** @type {Entry[]} */
   const entries = [];
   /** @type {string[]} */
@@ -41,7 +44,8 @@ function entriesOf(text) {
     else if (["#EXT-X-GAP", "#EXT-X-PROGRAM-DATE-TIME"].includes(tag)) tags.push(line);
     else if (/^\d/.test(line)) {
       const init = [...keys.values(), map].join("\n");
-      entries.push({ number: parseInt(line), name: line, init, discontinuities, seconds, tags });
+      const name = rendition && !line.includes("?") ? `${line}?rendition=${rendition}` : line;
+      entries.push({ number: parseInt(line), name, init, discontinuities, seconds, tags });
       tags = [];
     }
   }
@@ -82,10 +86,10 @@ export class MediaPlaylist {
   }
 
   get meanS() {
-    return this.#listedS / this.#entries.length;
+    return this.listedS / this.#entries.length;
   }
 
-  get #listedS() {
+  get listedS() {
     return this.#entries.reduce((sum, { seconds }) => sum + seconds, 0);
   }
 
@@ -104,16 +108,17 @@ export class MediaPlaylist {
    * needed, for as long as edges have them.
    * @param {string} text An edge's media playlist.
    * @param {number} needed The oldest segment that the player may yet ask for.
+   * @param {number} rendition The text's track, if it stands in for that of track 0.
    */
-  merge(text, needed) {
-    const latest = entriesOf(text);
+  merge(text, needed, rendition = 0) {
+    const latest = entriesOf(text, rendition);
     const first = latest.at(0)?.number ?? -1;
     if (first > this.newest + 1) this.#entries = [];
     for (const entry of this.#entries) entry.init ||= latest.at(0)?.init ?? ""; // it was published late
     this.#entries.push(...latest.filter(({ number }) => number > this.newest));
     this.#targetS = Number(text.match(/^#EXT-X-TARGETDURATION:(.*)/m)?.[1] ?? this.#targetS);
     this.ended ||= hasEnded(text);
-    let listedS = this.#listedS;
+    let listedS = this.listedS;
     while (this.oldest < Math.min(first, needed) || listedS > MAX_LISTED_S) {
       listedS -= this.#entries.shift()?.seconds ?? listedS;
     }
@@ -150,8 +155,27 @@ export class MediaPlaylist {
 export const urlsIn = (text) => text.match(/^http\S+\/v1\/s\/[^/]+(?=\/live\.m3u8)/gm) ?? [];
 
 /**
- * An edge's master playlist, cut down to the top rendition and its commentaries, with relative names. The edge
- * puts a lower rendition in its place when it must.
+ * The renditions that can take the first one's place with no change of decoder or sound, from the top.
+ * @param {string} text An edge's master playlist.
+ * @returns {Rendition[]}
+ */
+export function ladderOf(text) {
+  const variants = [...text.matchAll(/^#EXT-X-STREAM-INF(.*)\n.*?(?:\/tracks\/(\d+))?\/live\.m3u8/gm)];
+  const kindOf = (/** @type {string} */ attributes) =>
+    String(attributes.match(/(?<=CODECS="(?:[^"]*,)?)[^.,"]+|VIDEO-RANGE=\w+|AUDIO=".*?"/g));
+  return variants
+    .filter(([, attributes]) => kindOf(attributes) === kindOf(variants[0][1]))
+    .map(([, attributes, track = 0]) => ({
+      track: Number(track),
+      bitRate: Number(attributes.match(/[:,]BANDWIDTH=(\d+)/)?.[1]),
+      height: Number(attributes.match(/RESOLUTION=\d+x(\d+)/)?.[1] ?? 0),
+    }))
+    .sort((a, b) => b.height - a.height || b.bitRate - a.bitRate);
+}
+
+/**
+ * An edge's master playlist, cut down to the top rendition and its commentaries, with relative names. The session or
+ * the edge puts a lower rendition in its place when it must.
  * @param {string} text
  */
 export function topRenditionOf(text) {

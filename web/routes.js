@@ -2,12 +2,17 @@
 // URL at a time from here; hedging.js does the reading.
 
 /**
+ * @typedef {object} Download A body, as far as it has come.
+ * @property {Headers} headers
+ * @property {Uint8Array<ArrayBuffer>[]} pieces
+ * @property {number[]} gapsMs Before each piece.
+ *
  * @typedef {object} Answer
  * @property {number} status
  * @property {Headers} headers
  * @property {Uint8Array<ArrayBuffer>} body
  * @property {number} beganAt When its head arrived, by performance.now().
- * @property {number[]} gapsMs Before each piece of its body.
+ * @property {Download} download
  * @property {string} url After any redirects.
  *
  * @typedef {object} Question
@@ -76,7 +81,15 @@ export async function backOff(failures, urlCount, signal) {
 }
 
 /** @param {Uint8Array<ArrayBuffer>[]} pieces */
-export const concatenate = async (pieces) => new Uint8Array(await new Blob(pieces).arrayBuffer());
+export function concatenate(pieces) {
+  const whole = new Uint8Array(pieces.reduce((sum, { length }) => sum + length, 0));
+  let at = 0;
+  for (const piece of pieces) {
+    whole.set(piece, at);
+    at += piece.length;
+  }
+  return whole;
+}
 
 /**
  * One request. It fails if nothing comes for `silenceMs`, beyond `waitMs` at first, however long the body is.
@@ -84,7 +97,7 @@ export const concatenate = async (pieces) => new Uint8Array(await new Blob(piece
  * @param {RequestInit} init
  * @param {number} waitMs
  * @param {number} silenceMs
- * @param {() => void} [onProgress] Runs as each piece of a 200 arrives.
+ * @param {(download: Download) => void} [onProgress] Runs as each piece of a 200 arrives.
  * @returns {Promise<Answer>}
  */
 export async function attempt(url, init, waitMs, silenceMs, onProgress) {
@@ -95,19 +108,19 @@ export async function attempt(url, init, waitMs, silenceMs, onProgress) {
     const response = await fetch(url, { ...init, signal, cache: "no-store" });
     const beganAt = performance.now();
     const reader = response.body?.getReader();
-    const chunks = [];
-    const gapsMs = [];
+    /** @type {Download} */
+    const download = { headers: response.headers, pieces: [], gapsMs: [] };
     for (let lastAt = beganAt; ; lastAt = performance.now()) {
       clearTimeout(timer);
       timer = setTimeout(() => silence.abort(), silenceMs);
-      if (response.status === 200) onProgress?.();
+      if (response.status === 200) onProgress?.(download);
       const chunk = (await reader?.read())?.value;
       if (!chunk) break;
-      chunks.push(chunk);
-      gapsMs.push(performance.now() - lastAt);
+      download.pieces.push(chunk);
+      download.gapsMs.push(performance.now() - lastAt);
     }
-    const body = await concatenate(chunks);
-    return { status: response.status, headers: response.headers, body, beganAt, gapsMs, url: response.url };
+    const body = concatenate(download.pieces);
+    return { status: response.status, headers: response.headers, body, beganAt, download, url: response.url };
   } finally {
     clearTimeout(timer);
   }

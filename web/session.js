@@ -2,17 +2,19 @@
 // acknowledgements. It waits for the next segment with a `wait`, and reads the playlist only afterwards,
 // because a held playlist request cannot tell a frozen site from a late encoder.
 
+import { Adaptation, busyMsOf, isStreamed } from "./adaptation.js";
 import { Cdn } from "./cdn.js";
 import { HedgedReader } from "./hedging.js";
 import { Licences } from "./licences.js";
 import { readStream, versionShownBy } from "./metadata.js";
-import { MediaPlaylist, reaches, topRenditionOf, urlsIn } from "./playlist.js";
+import { MediaPlaylist, ladderOf, reaches, topRenditionOf, urlsIn } from "./playlist.js";
 import { Refusal, Routes, attempt, concatenate, jsonOf, problemOf, sleep, textOf } from "./routes.js";
-import { Timeouts } from "./timeouts.js";
+import { SEGMENT_MS, Timeouts } from "./timeouts.js";
 
 /**
  * @typedef {import('./routes.js').Answer} Answer
- * @typedef {Answer & {endedAt: number}} Held
+ * @typedef {import('./routes.js').Download} Download
+ * @typedef {{body: Answer['body'], track: number, beganAt: number, endedAt: number}} Held
  * @typedef {{language: string, stats: string, sponsor: string}} Choices
  * @typedef {Choices & {version: number}} Preferences
  * @typedef {{session: string, next_segment: number, urls: string[], sites?: string[], preferences: Preferences,
@@ -45,20 +47,6 @@ const MIN_STREAMED_BYTES = 64 * 1024;
 const pathOf = (track) => (track === 0 ? "" : `/tracks/${track}`);
 
 const newSender = () => crypto.getRandomValues(new Uint32Array(2)).join("-");
-
-/** @param {Answer} answer */
-const isStreamed = ({ headers }) => headers.has("Touchline-Stream");
-
-/**
- * How long a stream would have taken whole. Its longest gaps were spent waiting for the edge's next write.
- * @param {Answer} answer
- * @param {number} writes
- */
-const busyMsOf = ({ gapsMs }, writes) =>
-  [...gapsMs]
-    .sort((a, b) => b - a)
-    .slice(writes - 1)
-    .reduce((sum, gapMs) => sum + gapMs, 0);
 
 /** @param {Answer} answer */
 function insist(answer) {
@@ -110,6 +98,8 @@ export class Session {
   events = new EventTarget();
   /** @type {number | undefined} The segment on the screen, which a player sets. Later ones stay listed. */
   playing;
+  /** A player gives it an estimator. */
+  adaptation = new Adaptation();
 
   #routes;
   #timeouts = new Timeouts();
@@ -197,6 +187,10 @@ export class Session {
     return this.#playlistOf(0).meanS;
   }
 
+  get listedS() {
+    return this.#playlistOf(0).listedS;
+  }
+
   /** It could leave the playlist before it had been fetched again. -1 if no segment is that old. */
   get newestTooOldToRefetch() {
     return this.#playlistOf(0).newestTooOldToRefetch;
@@ -212,8 +206,11 @@ export class Session {
    * @param {AbortSignal} signal
    */
   async master(signal) {
+    const early = this.#newest >= 0 ? await this.#readMaster(signal) : undefined;
     await this.#awaitNext(signal);
-    return topRenditionOf(await this.#readMaster(signal));
+    const text = early ?? (await this.#readMaster(signal));
+    this.adaptation.choose(); // for the segments before that one, which the player fetches first
+    return topRenditionOf(text);
   }
 
   /**
@@ -366,14 +363,14 @@ export class Session {
    * @param {Held} held
    * @param {string} name The segment's, in the playlist.
    */
-  #isAsGoodAsNew({ headers, body, beganAt, endedAt }, name) {
-    const listed = new URLSearchParams(name.split("?")[1]).get("rendition") ?? "0";
+  #isAsGoodAsNew({ body, track, beganAt, endedAt }, name) {
+    const listed = new URLSearchParams(name.split("?")[1]).get("rendition");
     // One that the player takes at once is as if it had asked for it itself.
     const own = performance.now() - endedAt < POLL_MS ? 0 : (this.preferences?.version ?? 0);
     const current =
       beganAt > this.#changeShowsAt ||
       (versionShownBy(body) ?? Infinity) >= Math.max(own, this.#leastVersion);
-    return current && (headers.get("Touchline-Track") ?? "0") === listed;
+    return current && track === Number(listed);
   }
 
   /** @param {number} track */
@@ -384,17 +381,53 @@ export class Session {
   }
 
   /**
-   * Whether the segment after the newest listed has come. The edge chooses its rendition, as it will in the playlist.
+   * Whether the segment after the newest listed has come. The edge may lower its rendition, as it will in the playlist.
    * @param {AbortSignal} signal
    */
   async #awaitNext(signal) {
     const number = this.#newest + 1;
     if (this.#held.has(number)) return true;
-    const path = `/${number}.m4s?rendition=any${this.#wantsStream ? "&stream=1" : ""}`;
-    const segment = await this.#awaitSegment(path, true, signal, MAX_PLAYLIST_AGE_MS);
-    if (segment.status === 200) await this.#hold(number, segment);
+    this.adaptation.choose();
+    let segment;
+    while (!(segment = await this.#tryLive(number, signal))) {
+      if (this.adaptation.ladder.length > 0) continue;
+      await this.#readMaster(signal); // that was the match's first segment
+      this.adaptation.choose();
+    }
+    if (segment.status === 200) this.#hold(number, segment);
     else if (segment.status !== 410) insist(segment);
     return segment.status === 200;
+  }
+
+  /**
+   * A live segment, in the rendition that suits the line. Null if it was given up, for a lower one.
+   * @param {number} number
+   * @param {AbortSignal} signal
+   */
+  async #tryLive(number, signal) {
+    const { adaptation } = this;
+    const stream = this.#wantsStream && adaptation.mayStream ? "&stream=1" : "";
+    const path = `${pathOf(adaptation.track)}/${number}.m4s?rendition=any${stream}`;
+    const segmentMs = this.segmentS * 1000 || SEGMENT_MS;
+    const hopeless = new AbortController();
+    let judgeAt = 0;
+    const judge = (/** @type {Download} */ download) => {
+      judgeAt ||= performance.now() + segmentMs / 2;
+      if (performance.now() < judgeAt || hopeless.signal.aborted) return;
+      judgeAt = performance.now() + segmentMs / 8;
+      if (!adaptation.isHopeless(download, segmentMs)) return;
+      adaptation.giveUp(download);
+      hopeless.abort();
+    };
+    try {
+      const until = AbortSignal.any([signal, hopeless.signal]);
+      const segment = await this.#awaitSegment(path, true, until, MAX_PLAYLIST_AGE_MS, judge);
+      if (segment.status === 200) adaptation.measure(segment.download, segmentMs);
+      return segment;
+    } catch (error) {
+      if (!hopeless.signal.aborted) throw error;
+      return null;
+    }
   }
 
   /**
@@ -402,18 +435,14 @@ export class Session {
    * @param {number} number
    * @param {Answer} segment
    */
-  async #hold(number, segment) {
-    const endedAt = performance.now();
+  #hold(number, segment) {
     this.#wantsStream = segment.body.length >= MIN_STREAMED_BYTES;
-    if (!isStreamed(segment)) {
-      this.#downloadMs = endedAt - segment.beganAt;
-      this.#held.set(number, { ...segment, endedAt });
-      return;
-    }
-    const stream = readStream(segment.body);
-    if (!stream) return;
-    this.#downloadMs = busyMsOf(segment, stream.writes);
-    this.#held.set(number, { ...segment, body: await concatenate(stream.pieces), endedAt });
+    this.#downloadMs = busyMsOf(segment.download);
+    const pieces = isStreamed(segment) ? readStream(segment.body) : [segment.body];
+    if (!pieces) return;
+    const track = Number(segment.headers.get("Touchline-Track") ?? this.adaptation.track);
+    const { beganAt } = segment;
+    this.#held.set(number, { body: concatenate(pieces), track, beganAt, endedAt: performance.now() });
   }
 
   /**
@@ -427,10 +456,15 @@ export class Session {
     // A commentary that the viewer turns to must reach back as far as the picture does.
     const oldest = this.#playlistOf(0).oldest;
     const since = oldest === Infinity ? "" : `&since=${Math.max(playlist.newest + 1, oldest)}`;
-    const path = `${pathOf(track)}/live.m3u8?movable=1&keys=clearkey${this.#cdn.parameter}&_HLS_msn=${Math.max(least, 0)}${since}`;
+    const rendition = track === 0 ? this.adaptation.track : 0;
+    const path = `${pathOf(track || rendition)}/live.m3u8?movable=1&keys=clearkey${this.#cdn.parameter}&_HLS_msn=${Math.max(least, 0)}${since}`;
     const answer = insist(await this.#read(path, signal, usable));
     this.#licences.followHint(textOf(answer), this.#left.signal);
-    playlist.merge(textOf(answer), Math.min(this.playing ?? Infinity, this.#wanted) - SEGMENTS_IN_USE);
+    playlist.merge(
+      textOf(answer),
+      Math.min(this.playing ?? Infinity, this.#wanted) - SEGMENTS_IN_USE,
+      rendition,
+    );
     return answer;
   }
 
@@ -441,6 +475,7 @@ export class Session {
   async #readMaster(signal) {
     const text = textOf(insist(await this.#read("/master.m3u8?movable=1", signal)));
     this.#routes.learn(urlsIn(text));
+    this.adaptation.ladder = ladderOf(text);
     return text;
   }
 
@@ -464,8 +499,9 @@ export class Session {
    * @param {boolean} atLiveEdge It is not listed yet.
    * @param {AbortSignal} signal
    * @param {number} limitMs After this long, a slow machine's 204 is the result.
+   * @param {(download: Download) => void} [onProgress]
    */
-  async #awaitSegment(path, atLiveEdge, signal, limitMs = Infinity) {
+  async #awaitSegment(path, atLiveEdge, signal, limitMs = Infinity, onProgress) {
     const pauseMs = atLiveEdge ? this.#askAt - performance.now() : 0;
     if (pauseMs > 0) await sleep(pauseMs, this.#until(signal));
     const firstSentAt = performance.now();
@@ -473,6 +509,7 @@ export class Session {
     /** @type {import('./hedging.js').Read} */
     const read = {
       isSegment: true,
+      onProgress,
       plan: (now) => (atLiveEdge ? this.#timeouts.planLive(now, polled) : this.#timeouts.planNow(now)),
       path: (waitMs) => {
         const receipts = this.#oldestReceipts(RECEIPTS_A_REQUEST).join(",");
@@ -497,7 +534,7 @@ export class Session {
         this.#reader.segmentDelivered();
         this.#askAt = answer.beganAt + Math.min(Number(answer.headers.get("Touchline-Pause")), MAX_PAUSE_MS);
       }
-      const whole = await this.#cdn.complete(answer, this.#until(signal));
+      const whole = await this.#cdn.complete(answer, this.#until(signal), onProgress);
       if (whole) return whole;
       atLiveEdge = false;
     }

@@ -2,7 +2,7 @@
 // this viewer's own answers. All times are performance.now(), so no wall clock matters, here or at the edge.
 // tools/player/timeouts.h is the same in C++, and docs/players.md gives the rules.
 
-const SEGMENT_MS = 2000;
+export const SEGMENT_MS = 2000;
 const MIN_POLL_MS = 200;
 /** The longest `wait` for a segment that is overdue, and so the longest gap in a stream that is. */
 export const MAX_POLL_MS = 1000;

@@ -1,26 +1,9 @@
 // The player module, with all its video from a real nginx.
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
-import { randomInt } from "node:crypto";
-import { writeFileSync } from "node:fs";
-import { join } from "node:path";
 import { test } from "node:test";
-import { CHOICES, assertConsecutive, eventually, openBarePage, startPatientCluster } from "./support.js";
-
-async function startNginx(t, cluster, address) {
-  const site = await cluster.command("nginx", "--listen", address, "--cache-dir", join(cluster.dir, "cache"));
-  const temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map(
-    (kind) => `${kind}_temp_path temp;`,
-  );
-  writeFileSync(
-    join(cluster.dir, "nginx.conf"),
-    `daemon off; master_process off; pid nginx.pid; events {} http { access_log off; ${temporary.join(" ")}\n${site} }`,
-  );
-  const nginx = spawn("/usr/sbin/nginx", ["-p", cluster.dir, "-e", "nginx.log", "-c", "nginx.conf"]);
-  t.after(() => nginx.kill("SIGKILL"));
-  return nginx;
-}
+import { startCdnCluster } from "./nginx.js";
+import { CHOICES, assertConsecutive, eventually, openBarePage } from "./support.js";
 
 async function playInPage(joined) {
   const { Session, play } = await import("/ui/player.js");
@@ -31,17 +14,7 @@ async function playInPage(joined) {
 }
 
 test("the module plays from the CDN with its own overlay, through a lost site and then a frozen CDN", async (t) => {
-  const address = `127.251.${randomInt(250)}.${randomInt(1, 250)}:8090`;
-  const cluster = await startPatientCluster(
-    t,
-    3,
-    "--no-feed",
-    "--cdn",
-    `http://${address}`,
-    "--cdn-carries",
-    "video",
-  );
-  const nginx = await startNginx(t, cluster, address);
+  const { address, cluster, nginx } = await startCdnCluster(t, "video");
   cluster.startFeed("--match", "final", "--pitch");
   const joined = await cluster.join("final");
   const page = await openBarePage(t, cluster.edges[0]);
