@@ -23,9 +23,10 @@ struct playlist_urls {
 
 std::string master_playlist(const presentation& offered, const playlist_urls& urls);
 
-/// Names are relative: `N.m4s`, `N.m4s?part=INDEX` and `init.mp4?v=HASH`. Those of a stand-in's segments also
-/// have `rendition=ID`, and those of an alternative's inits `alternative=1`. A protected match's inits have
-/// `key=ID`, and its keys are `keys/ID` under the session's URL. `keys` matters only if the list offers them.
+/// Names are relative: `N.m4s`, `N.m4s?part=INDEX`, `iframes/N.mp4` and `init.mp4?v=HASH`. Those of a
+/// stand-in's segments also have `rendition=ID`, and those of an alternative's inits `alternative=1`. A
+/// protected match's inits have `key=ID`, and its keys are `keys/ID` under the session's URL. `keys` matters
+/// only if the list offers them.
 std::string media_playlist(const segment_list& list, bool alternative = false,
                            key_tags keys = key_tags::identity);
 

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "manifest/hls.h"
+#include "media/codecs.h"
 #include "media/track_listing.h"
 #include "model/tracks.h"
 
@@ -24,11 +25,14 @@ struct route {
   std::size_t index = 0;
 
   [[nodiscard]] std::string url_of(track_id id, bool alternative = false) const {
+    return url_of(folder_of(id) + "live.m3u8", alternative);
+  }
+
+  [[nodiscard]] std::string url_of(std::string_view path, bool alternative = false) const {
     std::string query = urls.from == 0 ? "" : fmt::format("&from={}", urls.from);
     query += alternative && urls.marks_alternatives ? "&alternative=1" : "";
     query += urls.asks_for_clear_key ? "&keys=clearkey" : "";
-    return fmt::format("{}{}/live.m3u8{}", urls.sessions[index], id == 0 ? "" : fmt::format("/tracks/{}", id),
-                       query.empty() ? "" : query.replace(0, 1, "?"));
+    return fmt::format("{}/{}{}", urls.sessions[index], path, query.empty() ? "" : query.replace(0, 1, "?"));
   }
 };
 
@@ -64,7 +68,7 @@ void append_commentaries(std::string& text, const sound_set& set, const std::str
     const bool autoselect = suits_some_device && automatic.emplace(track.language(), characteristics).second;
     text += fmt::format(
         "#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"{}\",NAME=\"{}\"{},DEFAULT={},AUTOSELECT={}{}{}{}\n", group,
-        name_of(track, names), quoted_attribute("LANGUAGE", track.language()), is_default ? "YES" : "NO",
+        name_of(track, names), quoted_attribute("LANGUAGE", language_of(track)), is_default ? "YES" : "NO",
         autoselect ? "YES" : "NO", quoted_attribute("CHARACTERISTICS", characteristics),
         quoted_attribute("CHANNELS", track.channels() == 0 ? "" : std::to_string(track.channels())),
         quoted_attribute("URI", id ? at.url_of(*id, !is_default) : ""));
@@ -75,7 +79,8 @@ void append_captions(std::string& text, std::uint32_t channels) {
   for (int channel = 1; channel <= 4; ++channel) {
     if ((channels >> (channel - 1) & 1) != 0) {
       text += fmt::format(
-          "#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID=\"captions\",NAME=\"CC{0}\",INSTREAM-ID=\"CC{0}\"\n",
+          "#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID=\"captions\",NAME=\"CC{0}\",INSTREAM-ID=\"CC{0}\","
+          "LANGUAGE=\"und\"\n",
           channel);
     }
   }
@@ -92,23 +97,32 @@ std::string codecs_of(const model::track& variant, const sound_set& sound) {
   return std::ranges::count(codecs, "") == 0 ? absl::StrJoin(codecs, ",") : "";
 }
 
+std::string picture_codec_of(const model::track& track) {
+  std::vector<std::string> codecs = absl::StrSplit(track.codecs(), ',');
+  std::erase_if(codecs, media::is_sound_codec);
+  return absl::StrJoin(codecs, ",");
+}
+
+std::string resolution_of(const model::track& track) {
+  return track.width() == 0 ? "" : fmt::format(",RESOLUTION={}x{}", track.width(), track.height());
+}
+
 std::string attributes_of(const rendition& variant, const sound_set& sound) {
   const auto& [id, track, rates] = variant;
-  std::string text = fmt::format("BANDWIDTH={}", rates.peak + sound.rates.peak);
-  if (rates.mean != 0) {
-    text += fmt::format(",AVERAGE-BANDWIDTH={}", rates.mean + sound.rates.mean);
-  }
-  text += quoted_attribute("CODECS", codecs_of(track, sound));
-  if (track.width() != 0) {
-    text += fmt::format(",RESOLUTION={}x{}", track.width(), track.height());
-  }
+  std::string text = fmt::format("BANDWIDTH={},AVERAGE-BANDWIDTH={}{}{}", rates.peak + sound.rates.peak,
+                                 rates.mean + sound.rates.mean,
+                                 quoted_attribute("CODECS", codecs_of(track, sound)), resolution_of(track));
   if (const std::uint32_t frames = track.frames_per_1000_s(); frames != 0 && model::is_video(track)) {
     text += fmt::format(",FRAME-RATE={}.{:03}", frames / 1000, frames % 1000);
   }
   return text;
 }
 
-const char* range_of(const model::track& track) {
+const char* range_of(const model::track& track, const presentation& among) {
+  if (std::ranges::all_of(among.renditions,
+                          [](const rendition& each) { return each.track.range() == model::sdr_range; })) {
+    return "";
+  }
   switch (track.range()) {
     case model::pq_range:
       return ",VIDEO-RANGE=PQ";
@@ -121,13 +135,23 @@ const char* range_of(const model::track& track) {
 
 void append_variants(std::string& text, const presentation& offered, const sound_set& sound,
                      const std::string& group, const route& at) {
-  const bool has_hdr = std::ranges::any_of(
-      offered.renditions, [](const rendition& each) { return each.track.range() != model::sdr_range; });
   for (const rendition& each : offered.renditions) {
     text += fmt::format("#EXT-X-STREAM-INF:{}{}{}{}\n{}\n", attributes_of(each, sound),
-                        has_hdr ? range_of(each.track) : "",
+                        range_of(each.track, offered),
                         quoted_attribute("CLOSED-CAPTIONS", offered.caption_channels == 0 ? "" : "captions"),
                         quoted_attribute("AUDIO", group), at.url_of(each.id));
+  }
+}
+
+/// Of a still picture the key frame is nearly all, so the rates are the rendition's.
+void append_key_frames(std::string& text, const presentation& offered, const route& at) {
+  for (const auto& [id, track, rates] : offered.renditions) {
+    if (model::is_video(track)) {
+      text += fmt::format("#EXT-X-I-FRAME-STREAM-INF:BANDWIDTH={},AVERAGE-BANDWIDTH={}{}{}{},URI=\"{}\"\n",
+                          rates.peak, rates.mean, quoted_attribute("CODECS", picture_codec_of(track)),
+                          resolution_of(track), range_of(track, offered),
+                          at.url_of(folder_of(id) + "iframes.m3u8"));
+    }
   }
 }
 
@@ -154,6 +178,9 @@ std::string master_playlist(const presentation& offered, const playlist_urls& ur
       append_commentaries(text, offered.sounds[set], group, at);
       append_variants(text, offered, offered.sounds[set], group, at);
     }
+  }
+  for (route at{urls}; at.index < urls.sessions.size(); ++at.index) {
+    append_key_frames(text, offered, at);
   }
   return text;
 }

@@ -59,6 +59,7 @@ class playlist_writer {
     const listed_segment first = list_.segments.empty() ? listed_segment{} : list_.segments.front();
     print("\n#EXT-X-MEDIA-SEQUENCE:{}\n#EXT-X-DISCONTINUITY-SEQUENCE:{}\n", first.number,
           first.discontinuities);
+    text_ += list_.content.of == list_content::type::key_frames ? "#EXT-X-I-FRAMES-ONLY\n" : "";
     text_ += list_.init_came_late ? "#EXT-X-MAP:URI=\"init.mp4\"\n" : "";
   }
 
@@ -81,9 +82,16 @@ class playlist_writer {
     write_parts(segment);
     if (!segment.open) {
       print("#EXTINF:{}.{:03},\n{}\n", segment.duration_ms / 1000, segment.duration_ms % 1000,
-            segment.url.empty()
-                ? fmt::format("{}.m4s{}", segment.number, rendition_parameter(segment.served, '?'))
-                : segment.url);
+            segment.url.empty() ? name_of(segment) : segment.url);
+    }
+  }
+
+  [[nodiscard]] std::string name_of(const listed_segment& segment) const {
+    switch (list_.content.of) {
+      case list_content::type::key_frames:
+        return fmt::format("iframes/{}.mp4", segment.number);
+      default:
+        return fmt::format("{}.m4s{}", segment.number, rendition_parameter(segment.served, '?'));
     }
   }
 

@@ -1,6 +1,7 @@
 #include "manifest/presentation.h"
 
 #include <absl/strings/ascii.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 
@@ -22,7 +23,7 @@ constexpr std::uint64_t unmeasured_bits_per_s = 1'000'000;
 /// A player is told only once, perhaps while the match is still a card that takes no bits.
 bit_rates rates_of(const model::track& track) {
   const std::uint64_t peak = std::max(track.peak_bits_per_s(), track.stated_peak_bits_per_s());
-  return {peak, std::min(peak, track.stated_mean_bits_per_s())};
+  return {peak, track.stated_mean_bits_per_s() == 0 ? peak : std::min(peak, track.stated_mean_bits_per_s())};
 }
 
 model::track sole_track_of(const feed::match& match) {
@@ -47,10 +48,9 @@ rendition with_overlay(const feed::match& match, track_id id, const model::track
       (match.info.choices().pixels()
            ? pixels::band_bits_per_s(track.width(), match.newest_seal().duration_ms())
            : 0);
-  return {
-      id,
-      track,
-      {own.peak == 0 ? unmeasured_bits_per_s : own.peak + overlay, own.mean == 0 ? 0 : own.mean + overlay}};
+  return {id, track,
+          own.peak == 0 ? bit_rates{unmeasured_bits_per_s, unmeasured_bits_per_s}
+                        : bit_rates{own.peak + overlay, own.mean + overlay}};
 }
 
 bool has_own_sound(const model::track& track) {
@@ -106,7 +106,7 @@ sound_set set_of(const std::vector<commentary>& commentaries, const std::string&
   for (const commentary& each : commentaries) {
     if (!each.id || model::codec_family(each.track) == family) {
       const auto [peak, mean] = rates_of(set.commentaries.emplace_back(each).track);
-      set.rates = {std::max(set.rates.peak, peak), std::max(set.rates.mean, mean == 0 ? peak : mean)};
+      set.rates = {std::max(set.rates.peak, peak), std::max(set.rates.mean, mean)};
     }
   }
   set.commentaries.front().is_default = has_equivalent(set, commentaries.front());
@@ -161,6 +161,14 @@ presentation present(const feed::match& match, const viewer_wishes& viewer) {
 
 bool has_choice_of_sound(const feed::match& match) {
   return commentaries_in(match.newest_seal()).size() > 1;
+}
+
+std::string_view language_of(const model::track& track) {
+  return track.language().empty() ? std::string_view("und") : track.language();
+}
+
+std::string folder_of(track_id id) {
+  return id == 0 ? "" : fmt::format("tracks/{}/", id);
 }
 
 shared_bytes served_init(const model::catalogue& choices, shared_bytes published) {

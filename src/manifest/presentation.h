@@ -13,7 +13,7 @@ namespace touchline::manifest {
 
 struct bit_rates {
   std::uint64_t peak = 0;
-  std::uint64_t mean = 0;  // 0 if the encoder states none
+  std::uint64_t mean = 0;  // the peak, if the encoder states none
 };
 
 /// A track that carries the overlay: a picture, or the first track of a match that has only sound.
@@ -53,6 +53,12 @@ presentation present(const feed::match& match, const viewer_wishes& viewer = {})
 
 /// Whether viewers' languages can make a difference to it.
 bool has_choice_of_sound(const feed::match& match);
+
+/// `und` if it is not known.
+std::string_view language_of(const model::track& track);
+
+/// Where a track's files are under a session's URL, with any slash.
+std::string folder_of(track_id id);
 
 /// What viewers get for a published initialisation segment: with bands, the picture is taller. Null for null.
 shared_bytes served_init(const model::catalogue& choices, shared_bytes published);

@@ -15,6 +15,12 @@ namespace {
 /// A player at the live edge is three parts behind it, and starts at a segment's first.
 constexpr segment_number segments_with_parts = 3;
 
+/// Of a seal or a track_media.
+template <class Media>
+media_span span_of(const Media& media) {
+  return {media.timescale(), model::presentation_time(media), media.duration_ticks()};
+}
+
 std::size_t listed_count(const feed::match& match, const listing_options& options) {
   std::size_t count = 0;
   millis listed_ms = 0;
@@ -35,6 +41,7 @@ std::size_t listed_count(const feed::match& match, const listing_options& option
 listed_segment describe(const feed::match& match, const model::seal& sealed, track_id track) {
   const model::track_media* media = sealed.tracks().empty() ? nullptr : &sealed.tracks(track).media();
   listed_segment listed{
+      .sealed = &sealed,
       .number = sealed.number(),
       .served = track,
       .init_hash = model::init_hash(sealed, track),
@@ -42,7 +49,10 @@ listed_segment describe(const feed::match& match, const model::seal& sealed, tra
       .discontinuities = model::discontinuities(sealed),
       .date_ms = sealed.time_ms() + sealed.date_offset_ms() + (media != nullptr ? media->offset_ms() : 0),
       .duration_ms = media != nullptr ? media->duration_ms() : sealed.duration_ms(),
+      .media = track == 0 || model::is_gap(sealed, track) ? span_of(sealed)
+                                                          : span_of(sealed.tracks(track).media()),
       .gap = model::is_gap(sealed, track),
+      .substituted = media != nullptr && sealed.tracks(track).substituted(),
       .open = sealed.number() == match.next()};
   const auto& key_tags = track == 0 ? sealed.key_tags() : sealed.tracks(track).media().key_tags();
   listed.key_tags.assign(key_tags.begin(), key_tags.end());
@@ -120,6 +130,17 @@ segment_list list_segments(const feed::match& match, const listing_options& opti
     list.edge = edge_of(match, options.track, track_at(match.next()));
   }
   fill_in_key_tags(list.segments);
+  return list;
+}
+
+segment_list derived_list(segment_list list, list_content content) {
+  list.content = content;
+  if (content.is_media()) {
+    return list;
+  }
+  std::erase_if(list.segments, [](const listed_segment& each) { return each.open; });
+  std::ranges::for_each(list.segments, [](listed_segment& each) { each.parts.clear(); });
+  list.edge.reset();
   return list;
 }
 

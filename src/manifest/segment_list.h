@@ -24,7 +24,15 @@ struct listed_part {
   bool gap = false;
 };
 
+/// On the match's timeline, in ticks.
+struct media_span {
+  std::uint32_t timescale = 0;
+  std::uint64_t start = 0;
+  std::uint64_t duration = 0;
+};
+
 struct listed_segment {
+  const model::seal* sealed = nullptr;
   segment_number number = 0;
   track_id served = 0;  // the list's own track, or the rendition that stands in for it
   std::string init_hash;
@@ -33,7 +41,9 @@ struct listed_segment {
   std::uint32_t discontinuities = 0;        // up to and including it
   millis date_ms = 0;
   std::uint32_t duration_ms = 0;
+  media_span media;
   bool gap = false;
+  bool substituted = false;        // as in model::track
   bool open = false;               // only some of its parts have come
   std::vector<listed_part> parts;  // only near the live edge
   std::string url;                 // of the whole segment, unless that is under the session's
@@ -59,8 +69,19 @@ struct coming_key {
   bool starts_next_part = false;
 };
 
+/// What a list's entries are.
+struct list_content {
+  enum class type : std::uint8_t { media, key_frames };
+
+  type of = type::media;
+
+  [[nodiscard]] bool is_media() const { return of == type::media; }
+  auto operator<=>(const list_content&) const = default;
+};
+
 struct segment_list {
   track_id track = 0;
+  list_content content;
   std::uint32_t target_duration_s = 0;
   std::optional<millis> part_target_ms;
   millis start_behind_ms = 0;   // how far from the end a player of whole segments had best start
@@ -83,6 +104,9 @@ struct listing_options {
 /// The 30 newest segments, or three target durations if that is more. It starts no earlier than the track
 /// did, and lists nothing that has passed retention.
 segment_list list_segments(const feed::match& match, const listing_options& options = {});
+
+/// The list of what is made from those segments. Only whole ones count for anything but their media.
+segment_list derived_list(segment_list list, list_content content);
 
 /// Whether the list has that part or something later. A part past a segment's last is the next's first.
 bool lists_part(const feed::match& match, std::uint64_t number, std::uint64_t index);

@@ -197,6 +197,11 @@ std::string codec_string(const box& sample_entry) {
   return {};
 }
 
+bool is_sound_codec(std::string_view name) {
+  const auto* known = std::ranges::find(codecs, name.substr(0, name.find('.')), &codec::entry_type);
+  return known != codecs.end() && known->entry_bytes == audio_entry_bytes;
+}
+
 std::string decoder_configuration(const box& sample_entry) {
   std::string_view children = children_of(sample_entry);
   if (children.empty()) {

@@ -13,6 +13,9 @@ namespace touchline::media {
 /// is unknown or its configuration is damaged.
 std::string codec_string(const box& sample_entry);
 
+/// Of such a name.
+bool is_sound_codec(std::string_view name);
+
 /// The boxes that follow its fixed fields. Empty if the codec is unknown.
 std::string_view children_of(const box& sample_entry);
 

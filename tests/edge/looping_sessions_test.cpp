@@ -2,6 +2,7 @@
 // edge.
 #include <gtest/gtest-spi.h>
 
+#include "edge/routes/playlist_handler.h"
 #include "edge/routes/request_throttle.h"
 #include "edge/simulated_network.h"
 
@@ -71,8 +72,10 @@ struct looping_sessions : ::testing::Test {
   simulated_network net{{.machines = 1}};
   simulated_edge& machine = net.edges[0];
   edge::playlist_handler handler{machine.core.context()};
-  edge::request_throttle throttle{machine.core.context(), handler, machine.core.segments()};
-  route playlists = std::bind_front(&edge::request_throttle::playlist, &throttle);
+  edge::request_throttle throttle{machine.core.context(), machine.core.segments()};
+  route playlists = [this](const edge::session_request& request) {
+    throttle.reload(request, [this](const edge::session_request& now) { handler.live(now); });
+  };
   route old_segments = [this](const edge::session_request& request) {
     throttle.segment(request, request.match.next() - net.world.between(2, 20));
   };
@@ -121,7 +124,7 @@ TEST_F(looping_sessions, known_issue_enough_of_them_fill_the_loop_within_their_a
 TEST_F(looping_sessions, a_player_that_reloads_three_playlists_twice_a_segment_never_waits) {
   for (int asked = 1; asked <= 30; ++asked) {
     simulated_connection& connection = connections.emplace_back();
-    throttle.playlist(
+    playlists(
         {{.query = "movable=1"}, connection.open(machine), net.viewers[0].session, machine.feed.match(1)});
     ASSERT_TRUE(connection.last) << asked;
     net.run_s(asked % 3 == 0 ? 1 : 0);

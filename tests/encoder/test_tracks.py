@@ -1,5 +1,6 @@
 """A ladder and two commentaries, from ffmpeg's HLS and DASH muxers to ffmpeg as the player."""
 import array
+import gzip
 import itertools
 import json
 import re
@@ -62,10 +63,11 @@ class Ladder(unittest.TestCase):
         lines = self.get(f"{self.session}/master.m3u8").decode().splitlines()
         listed = [
             attributes(line) | ({"URI": after} if line.startswith("#EXT-X-STREAM-INF") else {})
-            for line, after in zip(lines, lines[1:])
+            for line, after in zip(lines, [*lines[1:], ""])
         ]
         here = [each for each in listed if each.get("URI", "").startswith(self.session)]
-        self.variants = [each for each in here if "BANDWIDTH" in each]
+        self.variants = [each for each in here if "BANDWIDTH" in each and each["URI"].endswith("live.m3u8")]
+        self.key_frames = [each for each in here if each["URI"].endswith("iframes.m3u8")]
         self.commentaries = [each for each in here if each.get("TYPE") == "AUDIO"]
 
     def fetch(self, playlist_url: str) -> tuple[bytes, list[bytes], list[float]]:
@@ -84,7 +86,20 @@ class Ladder(unittest.TestCase):
         self.assertEqual((played.returncode, played.stderr), (0, b""))
         return played.stdout
 
+    def expect_key_frames(self) -> None:
+        self.assertEqual([each["RESOLUTION"] for each in self.key_frames], SIZES)
+        self.assertRegex(self.key_frames[0]["CODECS"], r"^avc1\.\w{6}$")
+        url = self.key_frames[0]["URI"]
+        playlist = gzip.decompress(self.rig.request("GET", url, headers={"Accept-Encoding": "gzip"}).body)
+        self.assertEqual(playlist, self.get(url))
+        self.assertIn(b"#EXT-X-I-FRAMES-ONLY\n", playlist)
+        names = re.findall(r'init\.mp4[^"]*|iframes/.*', playlist.decode())
+        video = b"".join(self.get(urljoin(url, name)) for name in names)
+        frames = [round(25 * float(each)) for each in re.findall(r"EXTINF:([\d.]+)", playlist.decode())]
+        self.assertEqual([*frame_numbers(video), 25 * SECONDS], list(itertools.accumulate(frames, initial=0)))
+
     def expect_every_track(self) -> None:
+        self.expect_key_frames()
         self.assertEqual([each["RESOLUTION"] for each in self.variants], SIZES)
         self.assertEqual(self.variants[0]["URI"], f"{self.session}/live.m3u8")
         self.assertEqual(
@@ -185,7 +200,9 @@ class Ladder(unittest.TestCase):
 
     def test_players_that_cannot_fail_over_are_offered_one_site(self) -> None:
         def variants(headers: dict[str, str]) -> int:
-            return self.rig.request("GET", self.joined["playlist"], headers=headers).body.count(b"STREAM-INF")
+            return self.rig.request("GET", self.joined["playlist"], headers=headers).body.count(
+                b"X-STREAM-INF"
+            )
 
         # A master playlist waits for the first segment.
         for name, body in sorted(encoded().items(), key=lambda file: not file[0].startswith("init")):

@@ -43,11 +43,12 @@ TEST_F(master, has_a_group_for_each_codec_of_sound_with_aac_first) {
   EXPECT_EQ(text("en"), R"(#EXTM3U
 #EXT-X-VERSION:6
 #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio-1",NAME="en",LANGUAGE="en",DEFAULT=YES,AUTOSELECT=YES,CHANNELS="2",URI="s/tracks/2/live.m3u8"
-#EXT-X-STREAM-INF:BANDWIDTH=212288,CODECS="avc1.64001f,mp4a.40.2",AUDIO="audio-1"
+#EXT-X-STREAM-INF:BANDWIDTH=212288,AVERAGE-BANDWIDTH=212288,CODECS="avc1.64001f,mp4a.40.2",AUDIO="audio-1"
 s/live.m3u8
 #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio-1-2",NAME="en",LANGUAGE="en",DEFAULT=YES,AUTOSELECT=YES,CHANNELS="6",URI="s/tracks/1/live.m3u8"
-#EXT-X-STREAM-INF:BANDWIDTH=512288,CODECS="avc1.64001f,ec-3",AUDIO="audio-1-2"
+#EXT-X-STREAM-INF:BANDWIDTH=512288,AVERAGE-BANDWIDTH=512288,CODECS="avc1.64001f,ec-3",AUDIO="audio-1-2"
 s/live.m3u8
+#EXT-X-I-FRAME-STREAM-INF:BANDWIDTH=112288,AVERAGE-BANDWIDTH=112288,CODECS="avc1.64001f",URI="s/iframes.m3u8"
 )");
 }
 
@@ -79,7 +80,7 @@ TEST_F(master, states_roles_and_gives_nobody_an_audio_description_unasked) {
 TEST_F(master, keeps_the_pictures_own_sound_as_the_default_beside_an_audio_description) {
   picture.set_codecs("avc1.64001f,mp4a.40.2");
   add("mp4a.40.2", "en", model::description_role);
-  EXPECT_THAT(text("en"), HasSubstr("NAME=\"Commentary\",DEFAULT=YES,AUTOSELECT=YES\n"));
+  EXPECT_THAT(text("en"), HasSubstr("NAME=\"Commentary\",LANGUAGE=\"und\",DEFAULT=YES,AUTOSELECT=YES\n"));
 }
 
 TEST_F(master, describes_the_picture_and_never_goes_below_its_stated_rate) {

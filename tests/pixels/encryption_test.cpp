@@ -6,6 +6,7 @@
 #include "media/box_writer.h"
 #include "media/cenc/drm_systems.h"
 #include "media/fmp4.h"
+#include "media/key_frame.h"
 #include "media/multiplex.h"
 #include "media/retiming.h"
 #include "pixels/real_video.h"
@@ -59,6 +60,17 @@ std::vector<cenc::subsample_map> maps_in(std::string_view segment) {
     }
   }
   return maps;
+}
+
+TEST(encrypted_key_frame, is_the_first_frame_of_its_segment) {
+  const auto video =
+      encode_hls(fmt::format("{} -f lavfi -i anoisesrc=d=2 -c:v libx264", moving_picture(10, 2, "160x96")));
+  const std::string frame =
+      media::key_frame_of(cenc::encrypt_segment(video.init, video.segments[0], secret()));
+  EXPECT_NE(media::find_box(frame, {"mdat"}),
+            media::find_box(media::key_frame_of(video.segments[0]), {"mdat"}));
+  const std::string whole = checksums(video.init + video.segments[0], "-an");
+  EXPECT_EQ(checksums(protect(video.init) + frame, "-an"), whole.substr(0, whole.find('\n') + 1));
 }
 
 class encryption : public ::testing::TestWithParam<const char*> {};

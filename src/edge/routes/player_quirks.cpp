@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "http/shared_text.h"
+
 namespace touchline::edge {
 namespace {
 
@@ -50,6 +52,7 @@ player_quirks quirks_of(const http::request& request) {
     quirks.in_page = from_page && !asks_for_range;
   }
   quirks.needs_clear_key = request.parameter("keys") == "clearkey";
+  quirks.accepts_gzip = http::accepts_gzip(request);
   // Every browser on iOS is WebKit, and names neither Chrome nor Android.
   quirks.decrypts_every_slice =
       names("AppleCoreMedia") || (names("AppleWebKit/") && names("Mac OS X") && !names("Chrome/"));

@@ -30,6 +30,7 @@ struct player_quirks {
   bool decrypts_every_slice = false;
   /// It says so with `keys=clearkey`, since nothing else tells hls.js from Shaka.
   bool needs_clear_key = false;
+  bool accepts_gzip = false;
 };
 
 player_quirks quirks_of(const http::request& request);

@@ -10,6 +10,7 @@
 #include "edge/routes/join_handler.h"
 #include "edge/routes/key_routes.h"
 #include "edge/routes/match_lookup.h"
+#include "edge/routes/stock_players.h"
 #include "edge/served_init.h"
 #include "manifest/hls.h"
 #include "manifest/targets.h"
@@ -22,18 +23,6 @@ namespace touchline::edge {
 namespace {
 
 constexpr std::string_view playlist_type = "application/vnd.apple.mpegurl";
-constexpr std::size_t max_blocked = 50'000;
-
-bool satisfied(const feed::match& match, std::uint64_t until_segment, std::optional<std::uint64_t> part) {
-  return (part ? manifest::lists_part(match, until_segment, *part) : until_segment < match.next()) ||
-         match.info.ended_ms() != 0;
-}
-
-bool is_stalled(const feed::match& match, millis now_ms) {
-  constexpr millis jitter_ms = 1000;
-  return !match.seals.empty() &&
-         now_ms - match.seals.back()->arrived_local_ms > match.newest_seal().duration_ms() + jitter_ms;
-}
 
 bool uses_init(const feed::match& match, track_id track, const std::string& hash) {
   return !hash.empty() && std::ranges::any_of(match.seals, [&](const auto& held) {
@@ -58,20 +47,6 @@ segment_number first_listed_for_script(const feed::match& match, const session_c
 
 }  // namespace
 
-void playlist_handler::mark_stock_player(const session_request& request) const {
-  viewer_slot* viewer = edge_.viewers.find(request.session.session);
-  // A player that remembers redirects says so.
-  if (viewer != nullptr && !request.http.parameter("movable")) {
-    viewer->uses_playlist = true;
-    viewer->place.movable = false;
-    viewer->heard_ms = edge_.clock.now_ms();
-    // It holds no request for a late segment, but reloads its playlist.
-    if (is_stalled(request.match, viewer->heard_ms)) {
-      edge_.sessions.note_waiting(viewer->lease);
-    }
-  }
-}
-
 listed_runs playlist_handler::sources_for(const session_id& session, cdn_use use,
                                           const feed::match& match) const {
   if (use ==
@@ -92,29 +67,14 @@ listed_runs playlist_handler::sources_for(const session_id& session, cdn_use use
   return runs;
 }
 
-void playlist_handler::find_choice(const session_claims& session, const feed::match& match,
-                                   std::function<void(combination)> done) const {
-  const viewer_slot* viewer = edge_.viewers.find(session.session);
-  const combination known =
-      viewer != nullptr ? edge_.sessions.last_known(viewer->lease).choice : session.first_choice;
-  if ((viewer != nullptr && edge_.sessions.leased(viewer->lease, edge_.clock.now_ms())) ||
-      !manifest::has_choice_of_sound(match)) {
-    done(known);
-    return;
-  }
-  edge_.sessions.read(session, [known, done = std::move(done)](const sessions::preferences_result& now) {
-    done(now.status == sessions::outcome::confirmed ? now.chosen.choice : known);
-  });
-}
-
 // A player reads its master only once, and only a seal says which tracks there are.
 void playlist_handler::master(const session_request& request) {
-  mark_stock_player(request);
+  mark_stock_player(edge_, request);
   const feed::match& match = request.match;
-  hold_until(match, 0, std::nullopt, request.reply,
+  hold_until(edge_, match, 0, std::nullopt, request.reply,
              [this, &match, player = quirks_of(request.http), session = request.session,
               reply = request.reply, shared_url = edge_.urls.shared_url_of(request.http)] {
-               find_choice(session, match, [=, this, &match](combination choice) {
+               find_choice(edge_, session, match, [=, this, &match](combination choice) {
                  send_master(reply, session, match, player, shared_url, choice);
                });
              });
@@ -123,14 +83,7 @@ void playlist_handler::master(const session_request& request) {
 void playlist_handler::send_master(const http::response_handle& reply, const session_claims& session,
                                    const feed::match& match, player_quirks player,
                                    std::string_view shared_url, combination choice) {
-  auto urls = edge_.urls.on(session, edge_.placement.route(session, edge_.view.self()));
-  if (!shared_url.empty()) {
-    urls.insert(urls.begin(), edge_.urls.under(shared_url, session));
-  }
-  // Only a page's script is known to leave the other entries alone until it needs them.
-  if (urls.size() > 1 && (player.takes_one_url || (!shared_url.empty() && !player.in_page))) {
-    urls.resize(1);
-  }
+  auto urls = urls_for(edge_, session, player, shared_url);
   // hls.js shuns an entry for five minutes once it has failed, and stops when none is left.
   if (urls.size() > 1 && player.in_browser) {
     const auto again = urls;
@@ -140,26 +93,25 @@ void playlist_handler::send_master(const http::response_handle& reply, const ses
   const auto withdrawn = [&](track_id track) {
     return player.keeps_init && edge_.renditions.is_withdrawn(match, track);
   };
-  const auto& languages = match.info.choices().languages();
-  const manifest::presentation offered = manifest::present(
-      match,
-      {choice.language < languages.size() ? languages[choice.language] : std::string_view(), withdrawn});
+  const manifest::presentation offered =
+      manifest::present(match, {language_tag(match, choice.language), withdrawn});
   const manifest::playlist_urls listed{
       .sessions = std::move(urls),
       .from = player.in_page ? first_listed_for_script(match, session) : 0,
       .marks_alternatives = player.reads_default_from_init,
       .asks_for_clear_key = player.needs_clear_key && model::makes_own_keys(match.info.choices())};
-  reply.respond({.content_type = playlist_type,
-                 .headers = http::no_store,
-                 .body = manifest::master_playlist(offered, listed)});
+  http::shared_text(manifest::master_playlist(offered, listed))
+      .send(reply, {.content_type = playlist_type, .headers = http::no_store}, player.accepts_gzip);
 }
 
-void playlist_handler::live(const session_request& request) {
-  mark_stock_player(request);
+void playlist_handler::live(const session_request& request, manifest::list_content content) {
+  mark_stock_player(edge_, request);
   const auto wanted = admin::parse_number(request.http.parameter("_HLS_msn").value_or("0"));
   const auto part = admin::parse_number(request.http.parameter("_HLS_part").value_or(""));
   const player_quirks player = quirks_of(request.http);
   const form listed{.track = request.track,
+                    .content = content,
+                    .gzip = player.accepts_gzip,
                     .keeps_init = player.keeps_init,
                     .alternative = request.http.parameter("alternative") == "1",
                     .clear_key = player.needs_clear_key,
@@ -176,7 +128,7 @@ void playlist_handler::live(const session_request& request) {
     return;
   }
   const auto is_out_of_reach = [&match, wanted, part] {
-    return !wanted || (!satisfied(match, *wanted, part) && *wanted > newest(match) + 2);
+    return !wanted || (!has_come(match, *wanted, part) && *wanted > newest(match) + 2);
   };
   if (!wanted || is_out_of_reach()) {
     refuse_once_confirmed(
@@ -187,7 +139,7 @@ void playlist_handler::live(const session_request& request) {
   }
   const bool move_on =
       !edge_.urls.shared_url_of(request.http).empty() && should_move_on(edge_, request.session);
-  hold_until(match, *wanted, part, request.reply,
+  hold_until(edge_, match, *wanted, part, request.reply,
              [this, &match, listed, move_on, reply = request.reply, session = request.session,
               country = request.country, use = edge_.cdn.use_by(edge_, request)] {
                // The viewer's rights may have ended while the request was held.
@@ -196,32 +148,11 @@ void playlist_handler::live(const session_request& request) {
                    may_fetch_elsewhere(edge_,
                                        {.http = {}, .session = session, .match = match, .country = country});
                form now = listed;
-               now.sources = sources_for(session.session, allowed ? use : cdn_use::cannot, match);
+               if (listed.content.is_media()) {
+                 now.sources = sources_for(session.session, allowed ? use : cdn_use::cannot, match);
+               }
                send(reply, match, now, move_on);
              });
-}
-
-void playlist_handler::hold_until(const feed::match& match, std::uint64_t segment,
-                                  std::optional<std::uint64_t> part, const http::response_handle& reply,
-                                  std::function<void()> answer) {
-  if (!satisfied(match, segment, part) && edge_.feed_waiters.size() >= max_blocked) {
-    reply.problem(503, "Too many playlist requests are waiting here. Ask the next URL.");
-    return;
-  }
-  edge_.feed_waiters.wait(
-      [this, &match, segment, part, reply] {
-        return satisfied(match, segment, part) || edge_.outage.cut_off() || !reply.open();
-      },
-      default_hold_ms(match),
-      [this, &match, segment, part, reply, answer = std::move(answer)] {
-        if (satisfied(match, segment, part)) {
-          answer();
-        } else if (edge_.outage.cut_off()) {
-          refuse_not_current(reply);
-        } else {
-          reply.problem(503, "That segment has not come yet. Ask again.", "Retry-After: 1\r\n");
-        }
-      });
 }
 
 void playlist_handler::init(const session_request& request) {
@@ -274,7 +205,7 @@ manifest::segment_list playlist_handler::list(const feed::match& match, const fo
   };
   const auto stand_in = [&](segment_number number) {
     const video_source source = source_of(number);
-    if (wanted.keeps_init || source == video_source::cdn) {
+    if (wanted.keeps_init || !wanted.content.is_media() || source == video_source::cdn) {
       return wanted.track;
     }
     return source == video_source::lowest ? lowest_rendition(match, number, wanted.track)
@@ -296,19 +227,18 @@ void playlist_handler::send(const http::response_handle& reply, const feed::matc
   };
   const std::size_t most = count_from(wanted.from);
   const std::size_t least = wanted.since ? count_from(*wanted.since) : 0;
-  shared_bytes& text = playlists_[match.info.id()][{wanted.track, wanted.keeps_init, wanted.alternative,
-                                                    wanted.clear_key, most, least, wanted.sources}];
+  auto& text =
+      playlists_[match.info.id()][{wanted.track, wanted.content, wanted.keeps_init, wanted.alternative,
+                                   wanted.clear_key, most, least, wanted.sources}];
   if (!text) {
-    text = share(manifest::media_playlist(
-        list(match, wanted, most, least), wanted.alternative,
+    text.emplace(manifest::media_playlist(
+        manifest::derived_list(list(match, wanted, most, least), wanted.content), wanted.alternative,
         wanted.clear_key ? manifest::key_tags::drm_systems : manifest::key_tags::identity));
   }
-  const cluster::node_entry& self = edge_.view.node(edge_.view.self());
-  const std::string headers = fmt::format(
-      "{}Touchline-Node: {}\r\nTouchline-Site: {}\r\n{}", http::no_store, self.name(),
-      edge_.view.map().sites(static_cast<int>(self.site())).name(), move_on ? move_on_headers : "");
-  reply.respond(
-      {.content_type = playlist_type, .headers = headers, .tail = text, .read_next_promptly = true});
+  text->send(
+      reply,
+      {.content_type = playlist_type, .headers = reload_headers(edge_, move_on), .read_next_promptly = true},
+      wanted.gzip);
 }
 
 }  // namespace touchline::edge

@@ -7,6 +7,7 @@
 
 #include "edge/edge_context.h"
 #include "edge/routes/player_quirks.h"
+#include "http/shared_text.h"
 #include "manifest/segment_list.h"
 #include "model/types.h"
 
@@ -17,7 +18,7 @@ class playlist_handler {
   explicit playlist_handler(const edge_context& edge) : edge_(edge) {}
 
   void master(const session_request& request);
-  void live(const session_request& request);
+  void live(const session_request& request, manifest::list_content content = {});
   void init(const session_request& request);
   void match_changed(const feed::match& match);
 
@@ -25,6 +26,8 @@ class playlist_handler {
   /// Which media playlist a request wants.
   struct form {
     track_id track = 0;
+    manifest::list_content content;
+    bool gzip = false;
     bool keeps_init = false;
     bool alternative = false;
     bool clear_key = false;
@@ -36,26 +39,18 @@ class playlist_handler {
   /// Where the player is to get each segment. That is fixed now for those that it has not been told of.
   [[nodiscard]] listed_runs sources_for(const session_id& session, cdn_use use,
                                         const feed::match& match) const;
-  void mark_stock_player(const session_request& request) const;
-  /// Runs `answer` once that segment or part has come, or the match has ended. Otherwise it answers 503.
-  void hold_until(const feed::match& match, std::uint64_t segment, std::optional<std::uint64_t> part,
-                  const http::response_handle& reply, std::function<void()> answer);
   void send_master(const http::response_handle& reply, const session_claims& session,
                    const feed::match& match, player_quirks player, std::string_view shared_url,
                    combination choice);
   [[nodiscard]] manifest::segment_list list(const feed::match& match, const form& wanted, std::size_t most,
                                             std::size_t least) const;
   void send(const http::response_handle& reply, const feed::match& match, const form& wanted, bool move_on);
-  /// Gives the viewer's present choice, or the last that is known here if its replicas do not answer.
-  void find_choice(const session_claims& session, const feed::match& match,
-                   std::function<void(combination)> done) const;
 
   edge_context edge_;
-  /// Every viewer of a match gets the same text, by the first four members of its form, and by its greatest
-  /// and least length and its sources.
-  absl::flat_hash_map<
-      match_id,
-      std::map<std::tuple<track_id, bool, bool, bool, std::size_t, std::size_t, listed_runs>, shared_bytes>>
+  /// Every viewer of a match gets the same text, by its form and by its greatest and least length.
+  absl::flat_hash_map<match_id, std::map<std::tuple<track_id, manifest::list_content, bool, bool, bool,
+                                                    std::size_t, std::size_t, listed_runs>,
+                                         std::optional<http::shared_text>>>
       playlists_;
 };
 

@@ -19,13 +19,8 @@ double changes_a_period(const model::seal& newest) {
 
 }  // namespace
 
-request_throttle::request_throttle(const edge_context& edge, playlist_handler& playlists,
-                                   segment_handler& segments)
-    : edge_(edge),
-      playlists_(playlists),
-      segments_(segments),
-      turn_(edge.clock, util::priority::upkeep),
-      sweep_(edge.clock) {
+request_throttle::request_throttle(const edge_context& edge, segment_handler& segments)
+    : edge_(edge), segments_(segments), turn_(edge.clock, util::priority::upkeep), sweep_(edge.clock) {
   sweep_.every(segment_period_ms, [this] {
     absl::erase_if(reloads_, [now_ms = edge_.clock.now_ms()](const auto& each) {
       return each.second.available(now_ms) == reloads_at_once;
@@ -33,16 +28,16 @@ request_throttle::request_throttle(const edge_context& edge, playlist_handler& p
   });
 }
 
-void request_throttle::playlist(const session_request& request) {
+void request_throttle::reload(const session_request& request, handler answer) {
   const millis now_ms = edge_.clock.now_ms();
   util::token_bucket& allowance =
       reloads_.try_emplace(request.session.session, reloads_a_second, reloads_at_once, now_ms).first->second;
   if (allowance.available(now_ms) == 0) {
-    defer(request, std::bind_front(&playlist_handler::live, &playlists_));
+    defer(request, std::move(answer));
     return;
   }
   allowance.add(-1 / changes_a_period(request.match.newest_seal()), now_ms);
-  playlists_.live(request);
+  answer(request);
 }
 
 void request_throttle::segment(const session_request& request, std::uint64_t number) {

@@ -13,21 +13,21 @@
 
 #include "edge/delivery/segment_handler.h"
 #include "edge/routes/kept_request.h"
-#include "edge/routes/playlist_handler.h"
 #include "util/token_bucket.h"
 
 namespace touchline::edge {
 
 class request_throttle {
  public:
-  request_throttle(const edge_context& edge, playlist_handler& playlists, segment_handler& segments);
+  using handler = std::function<void(const session_request&)>;
 
-  /// These hand the request to its handler, now or later.
-  void playlist(const session_request& request);
+  request_throttle(const edge_context& edge, segment_handler& segments);
+
+  /// These hand the request to its handler, now or later. The first is for anything but a segment.
+  void reload(const session_request& request, handler answer);
   void segment(const session_request& request, std::uint64_t number);
 
  private:
-  using handler = std::function<void(const session_request&)>;
   struct deferred {
     deferred(const session_request& kept, handler next) : request(kept), answer(std::move(next)) {}
 
@@ -39,7 +39,6 @@ class request_throttle {
   void answer_some();
 
   edge_context edge_;
-  playlist_handler& playlists_;
   segment_handler& segments_;
   /// Not in the viewers' slots, as a playlist needs none. A full one is forgotten.
   absl::flat_hash_map<session_id, util::token_bucket> reloads_;

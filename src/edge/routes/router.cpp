@@ -16,6 +16,13 @@ constexpr std::string_view key_prefix = "keys/";
 constexpr std::string_view segment_suffix = ".m4s";
 constexpr std::string_view challenge = "WWW-Authenticate: Bearer\r\n";
 
+std::optional<std::uint64_t> number_between(std::string_view prefix, std::string_view name,
+                                            std::string_view suffix) {
+  return name.starts_with(prefix) && name.substr(prefix.size()).ends_with(suffix)
+             ? admin::parse_number(name.substr(prefix.size(), name.size() - prefix.size() - suffix.size()))
+             : std::nullopt;
+}
+
 /// The track to send. Nothing if the request names one that the match lacks.
 std::optional<track_id> rendition_for(const session_request& request, std::uint64_t number,
                                       rendition_cap& cap) {
@@ -71,9 +78,10 @@ void serve_result(const session_request& request, const feed::follower& feed) {
 }
 
 void refuse_unknown_resource(const http::response_handle& reply) {
-  reply.problem(404,
-                "A session has GET {n}.m4s, master.m3u8, live.m3u8, init.mp4, keys/{id}, standby and result, "
-                "GET and PUT preferences, POST acks and licence, and DELETE on its own URL.");
+  reply.problem(
+      404,
+      "A session has GET {n}.m4s, master.m3u8, live.m3u8, iframes.m3u8, init.mp4, keys/{id}, "
+      "standby and result, GET and PUT preferences, POST acks and licence, and DELETE on its own URL.");
 }
 
 }  // namespace
@@ -183,6 +191,11 @@ void router::segment(session_request request, std::string_view name) {
   }
 }
 
+void router::playlist(const session_request& request, manifest::list_content content) {
+  throttle_.reload(request,
+                   [this, content](const session_request& now) { to_.playlists.live(now, content); });
+}
+
 void router::of_track(session_request request, std::string_view rest) {
   const std::string_view name = rest.substr(0, rest.find('/'));
   const std::uint64_t track = admin::parse_number(name).value_or(0);
@@ -221,7 +234,12 @@ void router::dispatch_get(const session_request& request, std::string_view resou
   } else if (resource.ends_with(segment_suffix)) {
     segment(request, resource.substr(0, resource.size() - segment_suffix.size()));
   } else if (resource == "live.m3u8") {
-    throttle_.playlist(request);
+    playlist(request, {});
+  } else if (resource == "iframes.m3u8") {
+    playlist(request, {manifest::list_content::type::key_frames});
+  } else if (const auto frame = number_between("iframes/", resource, ".mp4")) {
+    throttle_.reload(request,
+                     [this, number = *frame](const session_request& now) { key_frames_.get(now, number); });
   } else if (resource == "master.m3u8") {
     to_.playlists.master(request);
   } else if (resource == "init.mp4") {

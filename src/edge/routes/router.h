@@ -6,6 +6,7 @@
 #include "edge/delivery/segment_handler.h"
 #include "edge/delivery/standby_handler.h"
 #include "edge/routes/join_handler.h"
+#include "edge/routes/key_frame_handler.h"
 #include "edge/routes/lingering_players.h"
 #include "edge/routes/playlist_handler.h"
 #include "edge/routes/request_throttle.h"
@@ -39,6 +40,7 @@ class router {
   void of_session(const http::request& request, std::string_view rest, http::response_handle reply);
   void check_and_dispatch(const session_request& request, std::string_view resource);
   void segment(session_request request, std::string_view name);
+  void playlist(const session_request& request, manifest::list_content content);
   void of_track(session_request request, std::string_view rest);
   void dispatch(const session_request& request, std::string_view resource);
   void dispatch_get(const session_request& request, std::string_view resource);
@@ -47,7 +49,8 @@ class router {
   auth::sign_in& members_;
   handlers to_;
   session_gate gate_;
-  request_throttle throttle_{edge_, to_.playlists, to_.segments};
+  request_throttle throttle_{edge_, to_.segments};
+  key_frame_handler key_frames_{edge_, to_.segments.cache()};
   lingering_players lingering_{edge_};
 };
 

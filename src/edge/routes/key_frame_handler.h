@@ -1,0 +1,27 @@
+// The frames of I-frame playlists, which players show while a viewer seeks. Each is cut from the plain
+// segment, or from the slate for a viewer who is blacked out, and earns no receipt.
+#pragma once
+
+#include <deque>
+
+#include "edge/edge_context.h"
+#include "render/render_cache.h"
+
+namespace touchline::edge {
+
+class key_frame_handler {
+ public:
+  key_frame_handler(const edge_context& edge, render::render_cache& cache) : edge_(edge), cache_(cache) {}
+
+  void get(const session_request& request, std::uint64_t number);
+
+ private:
+  /// Null if there is none.
+  shared_bytes cut(const render::source_key& key, const render::buffer_chain& segment);
+
+  edge_context edge_;
+  render::render_cache& cache_;
+  std::deque<std::pair<render::source_key, shared_bytes>> recent_;  // oldest first
+};
+
+}  // namespace touchline::edge
