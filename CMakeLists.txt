@@ -30,7 +30,7 @@ touchline_library(src/util fmt::fmt spdlog::spdlog nlohmann_json::nlohmann_json 
                   OpenSSL::Crypto PkgConfig::sodium PkgConfig::xxhash ${prometheus_core} ${CMAKE_DL_LIBS})
 touchline_library(src/io util Threads::Threads Boost::headers OpenSSL::SSL)
 set(test_shards_of_http 4)
-touchline_library(src/http io ZLIB::ZLIB)
+touchline_library(src/http io ZLIB::ZLIB PkgConfig::nghttp2)
 touchline_library(src/rpc io)
 touchline_library(src/store io PkgConfig::sqlite)
 touchline_library(src/model util Boost::headers ICU::uc)

@@ -49,7 +49,8 @@ http::http_server_options server_options(const cluster::node_settings& settings,
           .certificate_use = {settings.public_host, settings.ca_file},
           .ticket_secrets = [&settings] { return settings.secrets.session_keys; },
           .proxy_protocol_from = io::parse_networks(settings.geo.proxy_protocol_from),
-          .time_ms = [&time] { return time.now_ms(); }};
+          .time_ms = [&time] { return time.now_ms(); },
+          .http2 = true};
 }
 
 link_rates rates_of(const cluster::node_settings& settings) {

@@ -19,6 +19,12 @@ void delivery_watch::note_written(const io::stream& stream) {
   }
 }
 
+void delivery_watch::forget_unwritten() {
+  if (std::exchange(newest_unwritten_, false)) {
+    pieces_.pop_back();
+  }
+}
+
 void delivery_watch::note_progress(const io::stream& stream) {
   for (piece& each : pieces_) {
     stream.locate(each.end);
@@ -40,6 +46,11 @@ bool delivery_watch::has_reports_due() const {
 
 millis delivery_watch::expiry_ms() const {
   return pieces_.empty() ? never : std::ranges::min_element(pieces_, {}, &piece::expiry_ms)->expiry_ms;
+}
+
+bool delivery_watch::written_piece_expires_by(millis at_ms) const {
+  return std::any_of(pieces_.begin(), pieces_.end() - (newest_unwritten_ ? 1 : 0),
+                     [at_ms](const piece& each) { return each.expiry_ms <= at_ms; });
 }
 
 void delivery_watch::renew_expiry() {

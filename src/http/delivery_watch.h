@@ -20,6 +20,8 @@ class delivery_watch {
   void add(const std::function<void()>& on_delivered, const std::function<millis()>& expires_ms);
   /// That piece is the last that the stream was given.
   void note_written(const io::stream& stream);
+  /// That piece, if it is still to be written, never will be.
+  void forget_unwritten();
   /// Call it whenever the stream has sent more.
   void note_progress(const io::stream& stream);
   /// Reports and forgets the pieces that lie within so many bytes of the wire.
@@ -29,6 +31,7 @@ class delivery_watch {
   [[nodiscard]] bool has_reports_due() const;
   /// The earliest of the pieces', as they last gave it.
   [[nodiscard]] millis expiry_ms() const;
+  [[nodiscard]] bool written_piece_expires_by(millis at_ms) const;
   void renew_expiry();
   void waive_expiry();
 

@@ -88,6 +88,7 @@ void exchange::abort() {
 
 void exchange::cancel() {
   state_ = state::ended;
+  deliveries_.forget_unwritten();
   if (const auto source = std::exchange(source_, nullptr)) {
     source->stop();
   }
@@ -153,7 +154,13 @@ void exchange::enforce_expiry() {
     return;
   }
   count_refusal(refusal::out_of_date);
-  transport_->reset(*this);
+  if (deliveries_.written_piece_expires_by(began_ms)) {
+    transport_->reset_connection();
+  } else {
+    deliveries_.forget_unwritten();
+    time_expiry();  // of the earlier pieces, which go on their way
+    transport_->reset(*this);
+  }
 }
 
 exchange& exchange_pool::take() {

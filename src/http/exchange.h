@@ -47,6 +47,9 @@ class exchange final : public responder, public body_writer::target, public exch
   /// Call it at least every `max_sweep_period_ms`.
   void sweep(millis now_ms);
 
+  [[nodiscard]] bool unanswered() const { return state_ == state::unanswered; }
+  /// It waits for written().
+  [[nodiscard]] bool sending() const { return state_ == state::sending; }
   [[nodiscard]] bool wants_to_proceed() const { return state_ == state::draining; }
   /// Nothing more will be sent.
   [[nodiscard]] bool ended() const { return state_ == state::ended; }
@@ -70,7 +73,7 @@ class exchange final : public responder, public body_writer::target, public exch
   [[nodiscard]] millis completed_ms() override { return arrival().last_bytes_ms(fd(), now_ms()); }
   [[nodiscard]] millis hello_unread_ms() const override { return arrival().hello_unread_ms(); }
   [[nodiscard]] bool pipelined() const override { return arrival().pipelined(); }
-  [[nodiscard]] bool client_gone() const override { return client_seen_to_go() || io::peer_has_closed(fd()); }
+  [[nodiscard]] bool client_gone() const override { return transport_->client_gone(); }
   [[nodiscard]] bool client_seen_to_go() const override { return transport_->client_seen_to_go(); }
   [[nodiscard]] millis probe_client() override;
   void hold_as_standby() override { transport_->hold_as_standby(); }
@@ -91,7 +94,7 @@ class exchange final : public responder, public body_writer::target, public exch
     ended,
   };
 
-  [[nodiscard]] arrival_tracker& arrival() const { return transport_->arrival_of(*this); }
+  [[nodiscard]] arrival_tracker& arrival() const { return transport_->arrival(); }
   [[nodiscard]] int fd() const { return transport_->stream().fd(); }
   void follow(const std::function<void()>& on_delivered, const std::function<millis()>& expires_ms);
   [[nodiscard]] bool expires_soon(millis now_ms) const;

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <boost/beast/http/basic_parser.hpp>
 #include <functional>
+#include <limits>
 #include <stdexcept>
 #include <string>
 #include <utility>
@@ -181,7 +182,7 @@ read_outcome http_reader<IsRequest>::read(std::string_view& input, const read_ru
   if (input.empty() || input == "\r") {
     return read_outcome::incomplete;
   }
-  message_parser<IsRequest> parser(rules, into);
+  message_parser<IsRequest> parser({std::numeric_limits<std::size_t>::max(), rules.no_body}, into);
   std::string_view rest = input.substr(0, max_head_bytes);
   const std::size_t offered = rest.size();
   if (const error_code error = parser.feed(rest)) {
@@ -194,12 +195,18 @@ read_outcome http_reader<IsRequest>::read(std::string_view& input, const read_ru
   if (parser.is_done()) {
     return read_outcome::complete;
   }
-  if (const auto length = parser.content_length(); length && *length <= input.size()) {
+  const auto length = parser.content_length();
+  const std::size_t max_body_bytes =
+      rules.max_body_bytes_for ? rules.max_body_bytes_for(into) : rules.max_body_bytes;
+  if (length && *length > max_body_bytes) {
+    return read_outcome::body_too_large;
+  }
+  if (length && *length <= input.size()) {
     into.body = input.substr(0, *length);
     input.remove_prefix(*length);
     return read_outcome::complete;
   }
-  partial_ = std::make_shared<partial>(head, rules);
+  partial_ = std::make_shared<partial>(head, read_rules{max_body_bytes, rules.no_body});
   return read_body(input, into);
 }
 

@@ -6,6 +6,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -33,6 +34,8 @@ enum class read_outcome : std::uint8_t { incomplete, complete, malformed, head_t
 struct read_rules {
   std::size_t max_body_bytes = 0;
   bool no_body = false;  // the response to a HEAD
+  /// If it is set, it gives the limit in place of `max_body_bytes`.
+  std::function<std::size_t(const http_message& head)> max_body_bytes_for;
 };
 
 template <bool IsRequest>

@@ -8,8 +8,10 @@
 
 #include "http/proxied_callers.h"
 #include "http/server_connection.h"
+#include "io/alpn.h"
 #include "io/hello_workers.h"
 #include "io/listener.h"
+#include "util/assert.h"
 #include "util/metrics.h"
 
 namespace touchline::http {
@@ -92,6 +94,9 @@ struct http_server::state {
 
   io::tls_session new_session() {
     io::tls_session session = tls ? tls->accept() : nullptr;
+    if (session && context.options.http2) {
+      io::offer_http2(session.get());
+    }
     if (greeters) {
       greeters->attach(session.get());
     }
@@ -102,7 +107,7 @@ struct http_server::state {
     count_refusal(refusal::out_of_connections);
     if (!tls) {
       const std::string whole =
-          refusal_response(refusal::out_of_connections, context.options, context.date_line);
+          refusal_response(refusal::out_of_connections, context.options.max_body_bytes, context.date_line);
       const std::span<char> discarded = context.owner.read_buffer();
       recv(socket.get(), discarded.data(), discarded.size(), 0);
       send(socket.get(), whole.data(), whole.size(), MSG_NOSIGNAL);
@@ -121,6 +126,9 @@ struct http_server::state {
     const millis running_ms = context.owner.running_ms();
     for (server_connection& connection : connections) {
       connection.sweep(now_ms, running_ms);
+    }
+    for (const auto& connection : context.http2_connections) {
+      connection->sweep(now_ms, running_ms);
     }
     proxied.sweep();
     const download_stats drained = context.window.downloads();
@@ -170,7 +178,12 @@ http_server::~http_server() {
 }
 
 void http_server::on_head(head_handler screen) {
+  TOUCHLINE_ASSERT(!state_->context.options.http2);
   state_->context.on_head = std::move(screen);
+}
+
+void http_server::limit_bodies(body_limiter limit_of) {
+  state_->context.body_limit = std::move(limit_of);
 }
 
 void http_server::on_refusal(refusal_handler observer) {

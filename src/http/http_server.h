@@ -1,4 +1,4 @@
-// An HTTP/1.1 server made for holding many requests and answering them all at once.
+// An HTTP server made for holding many requests and answering them all at once.
 // It deals with OPTIONS, HEAD, Expect, chunked and compressed bodies, CORS under /v1, `no-store` on errors,
 // `Date` and every limit. A Range gets the whole response, since a viewer's segment can differ from one
 // request to the next and parts would not fit together.
@@ -56,6 +56,9 @@ struct http_server_options {
   std::vector<io::ip_network> proxy_protocol_from;
   /// Unix time, for `Date`. It is asked every second. While it has no answer, the host's clock is used.
   std::function<std::optional<millis>()> time_ms;
+  /// Offers HTTP/2 to clients of HTTPS. Their requests come whole, so this is not for a server with
+  /// on_head().
+  bool http2 = false;
 };
 
 enum class deferred : std::uint8_t {
@@ -68,6 +71,7 @@ class http_server {
   using handler = std::function<void(const request&, response_handle)>;
   using head_handler = std::function<std::shared_ptr<body_sink>(const request&, response_handle)>;
 
+  using body_limiter = std::function<std::optional<std::size_t>(const request&)>;
   using refusal_handler = std::function<void(const request&, int status, std::string_view detail)>;
 
   /// Throws if it cannot listen.
@@ -80,6 +84,10 @@ class http_server {
   /// has `idle_timeout_ms` in place of `request_timeout_ms`: an encoder opens an upload before it has the
   /// bytes.
   void on_head(head_handler screen);
+
+  /// Gives some requests a limit of their own in place of `max_body_bytes`, for a body that is not
+  /// compressed.
+  void limit_bodies(body_limiter limit_of);
 
   /// Tells the handler of each request that the server rejects by itself, if its target is known.
   void on_refusal(refusal_handler observer);

@@ -20,7 +20,7 @@ struct refusal_text {
 
 constexpr std::string_view retry_soon = "Retry-After: 1\r\n";
 
-constexpr std::array<refusal_text, 13> refusal_texts{{
+constexpr std::array<refusal_text, 14> refusal_texts{{
     {"malformed", 400,
      "This is not valid HTTP/1.1. Check the request line, Host, the other headers and the body's length."},
     {"not_tls", 400,
@@ -43,6 +43,7 @@ constexpr std::array<refusal_text, 13> refusal_texts{{
      retry_soon},
     {"out_of_connections", 503, "This node has no room for another connection. Ask another node.",
      retry_soon},
+    {"frame_flood", 429, "Too many HTTP/2 frames led to no response. Send fewer."},
 }};
 
 const refusal_text& text_of(refusal reason) {
@@ -83,15 +84,19 @@ int status_of(refusal reason) {
   return text_of(reason).status;
 }
 
-std::string detail_of(refusal reason, const http_server_options& limits) {
+std::string detail_of(refusal reason, std::size_t max_body_bytes) {
   return fmt::format(fmt::runtime(text_of(reason).detail), fmt::arg("head", max_head_bytes),
-                     fmt::arg("body", limits.max_body_bytes));
+                     fmt::arg("body", max_body_bytes));
 }
 
-std::string refusal_response(refusal reason, const http_server_options& limits, std::string_view date_line,
+void respond_with(refusal reason, std::size_t max_body_bytes, const response_handle& reply) {
+  reply.problem(status_of(reason), detail_of(reason, max_body_bytes), text_of(reason).headers);
+}
+
+std::string refusal_response(refusal reason, std::size_t max_body_bytes, std::string_view date_line,
                              bool head_only) {
   const refusal_text& text = text_of(reason);
-  const std::string body = problem_body(text.status, detail_of(reason, limits), util::json::object());
+  const std::string body = problem_body(text.status, detail_of(reason, max_body_bytes), util::json::object());
   head_buffer head;
   format_head({.status = text.status, .content_type = problem_type, .headers = text.headers, .body = body},
               {}, date_line, head);

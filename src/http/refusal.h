@@ -1,4 +1,5 @@
-// The errors that the server sends by itself, without a handler. The connection closes after each.
+// The errors that the server sends by itself, without a handler. In HTTP/1.1 the connection closes after
+// each.
 #pragma once
 
 #include <cstdint>
@@ -22,6 +23,7 @@ enum class refusal : std::uint8_t {
   handler_failed,
   out_of_buffers,
   out_of_connections,
+  frame_flood,
 };
 
 /// Makes every reason's counter exist before its first event.
@@ -30,9 +32,10 @@ void count_refusal(refusal reason);
 /// A request whose client had given up before it was read.
 void count_abandoned();
 int status_of(refusal reason);
-std::string detail_of(refusal reason, const http_server_options& limits);
-/// The whole response.
-std::string refusal_response(refusal reason, const http_server_options& limits, std::string_view date_line,
+std::string detail_of(refusal reason, std::size_t max_body_bytes);
+void respond_with(refusal reason, std::size_t max_body_bytes, const response_handle& reply);
+/// The whole response, in HTTP/1.1.
+std::string refusal_response(refusal reason, std::size_t max_body_bytes, std::string_view date_line,
                              bool head_only = false);
 
 }  // namespace touchline::http

@@ -60,10 +60,9 @@ std::string format_date_line(millis unix_ms) {
   return fmt::format("Date: {:%a, %d %b %Y %H:%M:%S} GMT\r\n", fmt::gmtime(unix_ms / 1000));
 }
 
-void format_head(const response& content, response_style style, std::string_view date_line,
-                 head_buffer& into) {
-  append(into, "HTTP/1.1 ", digits(fmt::format_int(content.status)), " ", reason_phrase(content.status),
-         "\r\n", date_line);
+void format_fields(const response& content, response_style style, std::string_view date_line,
+                   head_buffer& into) {
+  append(into, date_line);
   if (!content.content_type.empty()) {
     append(into, "Content-Type: ", content.content_type, "\r\n");
   }
@@ -79,7 +78,15 @@ void format_head(const response& content, response_style style, std::string_view
   if (style.cors) {
     append_cors(into, content.headers);
   }
-  append(into, style.keep_alive ? "" : "Connection: close\r\n", content.headers, "\r\n");
+  append(into, style.keep_alive ? "" : "Connection: close\r\n", content.headers);
+}
+
+void format_head(const response& content, response_style style, std::string_view date_line,
+                 head_buffer& into) {
+  append(into, "HTTP/1.1 ", digits(fmt::format_int(content.status)), " ", reason_phrase(content.status),
+         "\r\n");
+  format_fields(content, style, date_line, into);
+  append(into, "\r\n");
 }
 
 std::string problem_body(int status, std::string_view detail, const util::json& members) {

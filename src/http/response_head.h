@@ -24,6 +24,10 @@ using head_buffer = fmt::basic_memory_buffer<char, 1024>;
 
 /// The `Date` header, with its CRLF.
 std::string format_date_line(millis unix_ms);
+/// Whole lines, each ending in CRLF.
+void format_fields(const response& content, response_style style, std::string_view date_line,
+                   head_buffer& into);
+/// The same as an HTTP/1.1 head.
 void format_head(const response& content, response_style style, std::string_view date_line,
                  head_buffer& into);
 bool status_has_body(int status);

@@ -12,19 +12,8 @@ using util::priority;
 
 /// Closing with input unread resets the connection, which can destroy the response: so read on for this long.
 constexpr millis hang_up_timeout_ms = 2000;
-/// Two looks at the sockets that are this close together date a GET well enough.
-constexpr millis max_dating_error_ms = 50;
-/// A client that sends or reads a body more slowly than this runs out of time in the end.
-constexpr std::size_t min_body_bytes_per_ms = 64;
-
-millis time_earned_ms(std::size_t bytes) {
-  return static_cast<millis>(bytes / min_body_bytes_per_ms);
-}
 
 }  // namespace
-
-server_connection::server_connection(server_context& server)
-    : server_(server), stream_(server.owner.client_poller(), *this) {}
 
 void server_connection::open(io::unique_fd socket, io::tls_session session, millis connected_after_ms,
                              const io::ip_address& peer) {
@@ -33,7 +22,7 @@ void server_connection::open(io::unique_fd socket, io::tls_session session, mill
   stream_.open(std::move(socket), std::move(session));
   ++server_.open_connections;
   phase_ = phase::idle;
-  writes_at_open_ = writes_;
+  forgotten_writes_ = writes_;
   waiting_for_ = wait::first_request;
   waiting_since_ms_ = server_.owner.running_ms();
   arrival_ = {};
@@ -56,8 +45,8 @@ void server_connection::on_ready(std::uint32_t events) {
   input_seen_ms_.reset();
   if (events != 0 && !std::exchange(is_new_, false)) {
     input_after_ms_ = ready_after_ms();
-    if (!stream_.has_input() && readable_by_ms() - ready_after_ms() <= max_dating_error_ms) {
-      input_seen_ms_ = readable_by_ms();
+    if (!stream_.has_input()) {
+      input_seen_ms_ = seen_to_come_ms();
     }
   }
   stream_.notice(events);
@@ -88,10 +77,6 @@ void server_connection::on_ready(std::uint32_t events) {
   settle();
 }
 
-bool server_connection::client_seen_to_go() const {
-  return stream_.hung_up() || stream_.ended() || hang_up_waits();
-}
-
 void server_connection::hold_as_standby() {
   set_standby(true);
   stream_.forgo_session_ticket();  // its client has one from the machine that it watches
@@ -120,11 +105,13 @@ void server_connection::refuse(refusal reason, const http_message* head) {
     reset();
     return;
   }
+  std::size_t max_body_bytes = server_.options.max_body_bytes;
   if (const http_message* known = reader_.unfinished() != nullptr ? reader_.unfinished() : head) {
+    max_body_bytes = max_body_bytes_for(*known);
     report_refusal(reason, *known);
   }
   const std::string whole =
-      refusal_response(reason, server_.options, server_.date_line, has_request() && style_.head_only);
+      refusal_response(reason, max_body_bytes, server_.date_line, has_request() && style_.head_only);
   stream_.write({rest_of(whole)});
   stop_serving();
   discard_input();
@@ -135,13 +122,6 @@ void server_connection::discard_input() {
   std::string().swap(input_);
   if (const auto sink = std::exchange(sink_, nullptr)) {
     guarded([&] { sink->on_abort(); });
-  }
-}
-
-void server_connection::set_standby(bool is_standby) {
-  standby_hook::unlink();
-  if (is_standby) {
-    server_.standbys.push_back(*this);
   }
 }
 
@@ -301,14 +281,9 @@ void server_connection::settle_closing() {
 }
 
 bool server_connection::account_for_buffers() {
-  const std::size_t queued = stream_.queued_bytes();
-  const std::size_t queued_before = std::exchange(accounted_queued_bytes_, queued);
-  server_.blocked_connections += (queued > 0 ? 1 : 0) - (queued_before > 0 ? 1 : 0);
-
-  const std::size_t held = input_.size() + reader_.buffered_bytes() + stream_.copied_bytes();
-  const std::size_t held_before = std::exchange(accounted_bytes_, held);
-  server_.buffered_bytes += held - held_before;
-  return held <= held_before || server_.buffered_bytes <= server_.options.max_buffered_bytes;
+  accounted_queued_bytes_ = stream_.queued_bytes();
+  return account_for(input_.size() + reader_.buffered_bytes() + stream_.copied_bytes(),
+                     accounted_queued_bytes_ > 0);
 }
 
 void server_connection::wait_for(wait what) {

@@ -16,61 +16,29 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <boost/intrusive/list.hpp>
 #include <string>
 #include <vector>
 
+#include "http/accepted_connection.h"
 #include "http/arrival_tracker.h"
 #include "http/content_coding.h"
 #include "http/exchange.h"
 #include "http/http_reader.h"
-#include "http/http_server.h"
-#include "http/read_gatherer.h"
 #include "http/response_head.h"
 #include "http/write_threads.h"
 #include "io/stream.h"
 
 namespace touchline::http {
 
-/// Puts a server_connection in the list of those that clients only keep in reserve.
-using standby_hook =
-    boost::intrusive::list_base_hook<boost::intrusive::tag<struct standby_tag>,
-                                     boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
-
-/// What the connections of one server share.
-struct server_context {
-  io::loop& owner;
-  http_server_options options;
-  http_server::handler on_request;
-  http_server::head_handler on_head;
-  http_server::refusal_handler on_refusal;
-  send_window window{owner, options.burst_mbit_s};
-  read_gatherer gatherer{owner};
-  exchange_pool exchanges{owner};
-  std::string date_line;
-  write_threads* writers = nullptr;
-  std::vector<server_connection*> unused;
-  boost::intrusive::list<server_connection, boost::intrusive::base_hook<standby_hook>,
-                         boost::intrusive::constant_time_size<false>>
-      standbys;  // newest last
-  std::size_t open_connections = 0;
-  std::size_t blocked_connections = 0;
-  std::size_t buffered_bytes = 0;
-};
-
-class server_connection final : public io::watcher,
-                                public transport,
-                                public standby_hook,
-                                send_window::connection {
+class server_connection final : public accepted_connection, public transport {
  public:
-  explicit server_connection(server_context& server);
+  using accepted_connection::accepted_connection;
 
   /// The client connected no earlier than `connected_after_ms`.
   void open(io::unique_fd socket, io::tls_session session, millis connected_after_ms,
             const io::ip_address& peer);
-  void sweep(millis now_ms, millis running_ms);
-  /// Closes a standby at once.
-  void give_up_place();
+  void sweep(millis now_ms, millis running_ms) override;
+  void give_up_place() override;
 
   [[nodiscard]] const io::stream& stream() const override { return stream_; }
   /// The stream's events and time limits are put off until it comes back.
@@ -78,21 +46,21 @@ class server_connection final : public io::watcher,
   [[nodiscard]] std::span<const std::byte> memory() const override {
     return std::as_bytes(std::span(this, 1));
   }
-  [[nodiscard]] arrival_tracker& arrival_of(const exchange& /*which*/) override { return arrival_; }
-  [[nodiscard]] bool client_seen_to_go() const override;
+  [[nodiscard]] arrival_tracker& arrival() override { return arrival_; }
+  [[nodiscard]] bool client_seen_to_go() const override { return seen_to_close(); }
+  [[nodiscard]] bool client_gone() override { return seen_to_close() || io::peer_has_closed(stream_.fd()); }
   void hold_as_standby() override;
   void hold_as_long_poll() override;
   void send(exchange& from, const response& start) override;
   void send(exchange& from, const body_piece& piece) override;
   /// HTTP/1.1 can withdraw one response only with the whole connection.
   void reset(exchange& /*which*/) override { reset(); }
+  void reset_connection() override { reset(); }
 
   /// For write_threads. The first can run on one of them, and the second runs on the loop.
   void write(const output& message);
   void give_back(bool written);
-  /// Likewise, for what was queued while the socket was full.
-  void write_queued();
-  void give_back_resumed(bool written);
+  void give_back_resumed(bool written) override;
 
  private:
   enum class phase : std::uint8_t {
@@ -106,7 +74,6 @@ class server_connection final : public io::watcher,
   /// Whom or what the connection is waiting for. Each has its own time limit.
   enum class wait : std::uint8_t { first_request, next_request, rest_of_request, handler, reader, hang_up };
 
-  [[nodiscard]] millis now_ms() const { return server_.owner.now_ms(); }
   /// There is one while it has a request, or is responding.
   [[nodiscard]] exchange& current() { return exchanges_.back(); }
   [[nodiscard]] bool has_request() const { return phase_ == phase::receiving || phase_ == phase::held; }
@@ -118,7 +85,6 @@ class server_connection final : public io::watcher,
   /// `head` is that of the request at fault, in case the reader does not have it.
   void refuse(refusal reason, const http_message* head = nullptr);
   void discard_input();
-  void set_standby(bool is_standby);
   /// Sends nothing more but what the stream has already.
   void stop_serving();
   void check_deliveries();
@@ -137,21 +103,21 @@ class server_connection final : public io::watcher,
 
   // server_input.cpp
   void read_requests();
+  void hand_over_to_http2(std::string_view input);
   bool read_next(std::string_view& input);
   void begin_request(const http_message& head, bool whole, bool more_follows);
   void screen_body(const http_message& head);
   void report_refusal(refusal reason, const http_message& head) const;
   void complete_request(const http_message& message);
+  [[nodiscard]] std::size_t max_body_bytes_for(const http_message& head) const;
   [[nodiscard]] std::size_t max_input_bytes() const;
   [[nodiscard]] bool can_read() const;
 
   // server_output.cpp
-  [[nodiscard]] std::optional<io::tcp_progress> progress(std::uint64_t serial) const override;
   [[nodiscard]] bool unwritten(std::uint64_t serial) const override {
     return serial == writes_ && lent_ && accounted_queued_bytes_ == 0;
   }
   [[nodiscard]] std::uint64_t wire_bytes() const override { return stream_.wire_bytes(); }
-  void cap_pace(std::optional<double> bytes_per_ms) override;
   /// For a client that has finished sending. One that has left answers the response's first byte with a
   /// reset.
   bool client_has_left();
@@ -163,35 +129,23 @@ class server_connection final : public io::watcher,
   void note_written();
   void reset();
 
-  server_context& server_;
-  io::stream stream_;
-  io::ip_address peer_;
   http_reader<true> reader_;
   std::string input_;  // received, and not yet parsed
   arrival_tracker arrival_;
   std::shared_ptr<body_sink> sink_;
-  exchange_list exchanges_;              // oldest first
-  std::uint64_t writes_ = 0;             // numbers them for the send window
-  std::uint64_t writes_at_open_ = 0;     // the last to an earlier client
-  millis input_after_ms_ = 0;            // what is read now came no earlier than this
-  std::optional<millis> input_seen_ms_;  // and at about this time, if the loop was watching
-  millis waiting_since_ms_ = 0;          // on the running clock
-  std::size_t accounted_bytes_ = 0;
+  exchange_list exchanges_;      // oldest first
+  millis waiting_since_ms_ = 0;  // on the running clock
   std::size_t accounted_queued_bytes_ = 0;
-  std::uint32_t missed_events_ = 0;  // while it is lent
   phase phase_ = phase::unused;
   wait waiting_for_ = wait::first_request;
   response_style style_;
   content_coding coding_ = content_coding::identity;
-  bool lent_ = false;
   bool is_get_ = false;
   bool is_new_ = false;       // it has had no event yet
   bool is_uploader_ = false;  // the handler has accepted a body from it
   bool last_was_503_ = false;
-  bool read_promptly_ = false;
   bool input_is_partial_ = false;  // input_ holds no whole request
   bool in_on_ready_ = false;
-  bool pace_capped_ = false;
   bool first_byte_sent_ = false;
 };
 

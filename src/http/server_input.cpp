@@ -1,6 +1,8 @@
 // How a server_connection turns its input into calls of the handlers.
 #include <algorithm>
 
+#include "http/http2_connection.h"
+#include "http/request_head.h"
 #include "http/server_connection.h"
 
 namespace touchline::http {
@@ -8,46 +10,11 @@ namespace {
 
 constexpr int requests_per_turn = 8;
 
-method method_named(std::string_view name) {
-  if (name == "GET" || name == "HEAD") {
-    return method::get;
-  }
-  if (name == "PUT") {
-    return method::put;
-  }
-  if (name == "POST") {
-    return method::post;
-  }
-  return name == "DELETE" ? method::del : method::other;
-}
-
-request request_from(const http_message& message, std::string_view body, const io::ip_address& peer = {}) {
-  const std::string_view path = message.target.substr(0, message.target.find('?'));
-  return {.verb = method_named(message.method),
-          .head_only = message.method == "HEAD",
-          .path = path.empty() ? "/" : path,
-          .query = message.target.substr(std::min(path.size() + 1, message.target.size())),
-          .body = body,
-          .fields = {message.fields.data(), message.fields.size()},
-          .peer = peer};
-}
-
 refusal refusal_for(read_outcome outcome) {
   if (outcome == read_outcome::head_too_large) {
     return refusal::head_too_large;
   }
   return outcome == read_outcome::body_too_large ? refusal::body_too_large : refusal::malformed;
-}
-
-/// A body that was encoded twice is not supported.
-content_coding coding_of(const http_message& head) {
-  content_coding found = content_coding::identity;
-  for (const http_field& field : head.fields) {
-    if (same_ignoring_case(field.name, "Content-Encoding")) {
-      found = found == content_coding::identity ? coding_named(field.value) : content_coding::unsupported;
-    }
-  }
-  return found;
 }
 
 }  // namespace
@@ -63,6 +30,10 @@ void server_connection::read_requests() {
       arrival_.before_read(stream_.fd(), input_after_ms_, now_ms());
     }
     input = stream_.read(buffer.first(std::min(buffer.size(), max_input_bytes() - input_.size())));
+  }
+  if (stream_.speaks_http2()) {
+    hand_over_to_http2(input);
+    return;
   }
   if (stream_.ended() && stream_.fall_back_to_plain_text()) {
     refuse(refusal::not_tls);
@@ -84,6 +55,13 @@ void server_connection::read_requests() {
   input_ = input.size() == joined.size() ? std::move(joined) : std::string(input);
 }
 
+void server_connection::hand_over_to_http2(std::string_view input) {
+  phase_ = phase::unused;
+  account_for(0, false);
+  server_.unused.push_back(this);
+  http2_connection::unused_of(server_).take_over(*this, arrival_, input);
+}
+
 /// True if it reached the end of a request.
 bool server_connection::read_next(std::string_view& input) {
   if (input.empty() || (phase_ != phase::idle && phase_ != phase::receiving) || stream_.queued_bytes() > 0) {
@@ -91,7 +69,11 @@ bool server_connection::read_next(std::string_view& input) {
   }
   http_message message;
   const std::size_t offered = input.size();
-  const read_outcome outcome = reader_.read(input, {server_.options.max_body_bytes}, message);
+  read_rules rules{server_.options.max_body_bytes};
+  if (server_.body_limit) {
+    rules.max_body_bytes_for = [this](const http_message& head) { return max_body_bytes_for(head); };
+  }
+  const read_outcome outcome = reader_.read(input, rules, message);
   const bool whole = outcome == read_outcome::complete;
   input_is_partial_ = outcome == read_outcome::incomplete;
   if (!whole && !input_is_partial_) {
@@ -130,14 +112,12 @@ void server_connection::begin_request(const http_message& head, bool whole, bool
     arrival_.request_seen(*input_seen_ms_);
   }
   coding_ = content_coding::identity;
-  style_ = {.cors = head.target.starts_with("/v1"),
+  style_ = {.cors = allows_any_origin(head),
             .head_only = head.method == "HEAD",
             .keep_alive = head.keep_alive,
             .chunks = head.is_http_1_1};
   current().open(*this, style_.head_only);
-  // Elsewhere OPTIONS is for the handler, since load balancers check health with it.
-  if (head.method == "OPTIONS" &&
-      (style_.cors || !request_from(head, {}).header("Access-Control-Request-Method").empty())) {
+  if (is_preflight(head)) {
     current().respond(preflight_response());
   } else if (!whole || !head.body.empty()) {
     screen_body(head);
@@ -174,7 +154,8 @@ void server_connection::screen_body(const http_message& head) {
 
 void server_connection::report_refusal(refusal reason, const http_message& head) const {
   if (server_.on_refusal && !head.method.empty()) {
-    server_.on_refusal(request_from(head, {}), status_of(reason), detail_of(reason, server_.options));
+    server_.on_refusal(request_from(head, {}), status_of(reason),
+                       detail_of(reason, max_body_bytes_for(head)));
   }
 }
 
@@ -206,6 +187,12 @@ void server_connection::complete_request(const http_message& message) {
     stream_.queue_session_ticket();  // now, so that the burst need not pay for it
     stream_.flush();
   }
+}
+
+std::size_t server_connection::max_body_bytes_for(const http_message& head) const {
+  const bool may_differ = server_.body_limit && coding_of(head) == content_coding::identity;
+  return (may_differ ? server_.body_limit(request_from(head, {})) : std::nullopt)
+      .value_or(server_.options.max_body_bytes);
 }
 
 std::size_t server_connection::max_input_bytes() const {

@@ -114,10 +114,6 @@ bool server_connection::lend_to_resume(std::uint32_t events) {
   return true;
 }
 
-void server_connection::write_queued() {
-  stream_.notice(EPOLLOUT);
-}
-
 void server_connection::give_back_resumed(bool written) {
   lent_ = false;
   const std::uint32_t missed = std::exchange(missed_events_, 0);
@@ -160,16 +156,6 @@ bool server_connection::client_has_left() {
 
 std::string_view server_connection::rest_of(std::string_view head) {
   return head.substr(std::exchange(first_byte_sent_, false) ? 1 : 0);
-}
-
-void server_connection::cap_pace(std::optional<double> bytes_per_ms) {
-  if (std::exchange(pace_capped_, bytes_per_ms.has_value()) || bytes_per_ms) {
-    io::cap_pace(stream_.fd(), bytes_per_ms);
-  }
-}
-
-std::optional<io::tcp_progress> server_connection::progress(std::uint64_t serial) const {
-  return phase_ == phase::unused || serial <= writes_at_open_ ? std::nullopt : io::progress_of(stream_.fd());
 }
 
 }  // namespace touchline::http

@@ -19,11 +19,11 @@ constexpr millis max_queued_ms = 400;
 
 struct write_threads::batch {
   struct entry {
-    server_connection* to;
+    server_connection* to = nullptr;
     std::size_t own_bytes = 0;
     std::size_t shared_buffers = 0;
     std::size_t suffix_bytes = 0;
-    bool resumes = false;
+    accepted_connection* resumed = nullptr;  // in place of all the above
   };
 
   void write(const io::loop& clock) {
@@ -31,8 +31,8 @@ struct write_threads::batch {
     buffer_chain shared = buffers;
     for (; sent < entries.size() && clock.now_ms() - begun_ms < max_queued_ms; ++sent) {
       const entry& next = entries[sent];
-      if (next.resumes) {
-        next.to->write_queued();
+      if (next.resumed != nullptr) {
+        next.resumed->write_queued();
         continue;
       }
       next.to->write({.prefix = own.substr(0, next.own_bytes),
@@ -45,8 +45,8 @@ struct write_threads::batch {
 
   void report() const {
     for (std::size_t i = 0; i < entries.size(); ++i) {
-      if (entries[i].resumes) {
-        entries[i].to->give_back_resumed(i < sent);
+      if (entries[i].resumed != nullptr) {
+        entries[i].resumed->give_back_resumed(i < sent);
       } else {
         entries[i].to->give_back(i < sent);
       }
@@ -82,9 +82,9 @@ void write_threads::submit(server_connection& to, const output& message) {
   hand_off_if_full();
 }
 
-void write_threads::resume(server_connection& which, std::size_t queued_bytes) {
+void write_threads::resume(accepted_connection& which, std::size_t queued_bytes) {
   batch& next = filling();
-  next.entries.push_back({.to = &which, .resumes = true});
+  next.entries.push_back({.resumed = &which});
   next.body_bytes += queued_bytes;
   hand_off_if_full();
 }

@@ -17,6 +17,7 @@
 
 namespace touchline::http {
 
+class accepted_connection;
 class server_connection;
 
 /// What one write puts on a connection, in this order.
@@ -37,8 +38,8 @@ class write_threads final : public io::watcher {
   write_threads(io::loop& owner, std::size_t threads) : loop_(owner), threads_(threads) {}
 
   void submit(server_connection& to, const output& message);
-  /// For a connection whose socket has room again for some of the `queued_bytes`.
-  void resume(server_connection& which, std::size_t queued_bytes);
+  /// For a connection whose socket has room for some of the `queued_bytes`.
+  void resume(accepted_connection& which, std::size_t queued_bytes);
   /// Whether every thread has enough queued to keep it busy.
   [[nodiscard]] bool saturated() const;
 

@@ -42,6 +42,23 @@ void stream::open(unique_fd socket, tls_session session) {
   if (session) {
     tls_ = std::make_unique<tls_layer>(*this, std::move(session));
   }
+  watch();
+}
+
+void stream::take_over(stream& other) {
+  close();
+  other.events_.remove(other.fd(), other.owner_);
+  socket_ = std::move(other.socket_);
+  status_ = std::exchange(other.status_, {});
+  wire_ = std::exchange(other.wire_, {});
+  tls_ = std::move(other.tls_);
+  if (tls_) {
+    tls_->move_to(*this);
+  }
+  watch();
+}
+
+void stream::watch() {
   if (!events_.add(socket_.get(), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, owner_)) {
     status_ = {.error = errno, .ended = true, .write_closed = true};
     revisit();
@@ -113,7 +130,7 @@ std::size_t stream::transmit(std::span<iovec> pieces, int flags) {
 
 std::size_t stream::transmit_front() {
   if (const int file = memory_files::of_this_thread().find(wire_.front_buffer()); file >= 0) {
-    auto offset = static_cast<off_t>(wire_.front_buffer()->size() - wire_.front().size());
+    auto offset = static_cast<off_t>(wire_.front().data() - wire_.front_buffer()->data());
     return note_sent(sendfile(socket_.get(), file, &offset, wire_.front().size()));
   }
   std::array<iovec, max_gathered_pieces> room{};
@@ -158,10 +175,8 @@ void stream::write(std::span<const write_piece> pieces) {
     }
     if (piece.shared == nullptr) {
       queue(piece.bytes.substr(done));
-    } else if (tls_) {
-      tls_->queue(*piece.shared, done);
     } else {
-      wire_.append(*piece.shared, done);
+      hold({*piece.shared, piece.bytes.substr(done)});
     }
   }
   flush();
@@ -175,6 +190,17 @@ void stream::queue(std::string_view bytes) {
     tls_->queue(bytes);
   } else {
     wire_.append(bytes);
+  }
+}
+
+void stream::hold(const write_piece& piece) {
+  if (status_.write_closed) {
+    return;
+  }
+  if (tls_) {
+    tls_->hold(piece);
+  } else {
+    wire_.add(piece);
   }
 }
 

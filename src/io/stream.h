@@ -19,16 +19,6 @@
 
 namespace touchline::io {
 
-/// Bytes to write. What the socket cannot take at once is copied, unless it is shared.
-struct write_piece {
-  write_piece(std::string_view view) : bytes(view) {}
-  /// Null is empty. The pointer itself must last until write() returns.
-  write_piece(const shared_bytes& buffer) : bytes(buffer ? *buffer : std::string_view()), shared(&buffer) {}
-
-  std::string_view bytes;
-  const shared_bytes* shared = nullptr;
-};
-
 /// A place in a stream's output.
 struct output_mark {
   static constexpr std::uint64_t unknown = std::numeric_limits<std::uint64_t>::max();
@@ -48,6 +38,8 @@ class stream {
 
   /// The socket may still be connecting. A null `session` means plain TCP. Writes wait for the first event.
   void open(unique_fd socket, tls_session session);
+  /// Takes the connection of another stream, whose handshake is over, and leaves that one closed.
+  void take_over(stream& other);
   /// Drops what is queued.
   void close();
   void notice(std::uint32_t events);
@@ -62,6 +54,8 @@ class stream {
   void write(std::initializer_list<write_piece> pieces) { write(std::span(pieces.begin(), pieces.end())); }
   /// Queues, for a later flush(). A large amount may start to leave at once.
   void queue(std::string_view bytes);
+  /// The same, but nothing leaves or is encrypted yet.
+  void hold(const write_piece& piece);
   void flush();
   /// Tells the peer that nothing more follows. Call it once the queue is empty.
   void finish_writing();
@@ -74,6 +68,8 @@ class stream {
   void forgo_session_ticket();
   /// For a TLS server: the client's first message has not been read yet.
   [[nodiscard]] bool awaits_client_hello() const;
+  /// For a TLS server: the handshake is over, and has chosen HTTP/2.
+  [[nodiscard]] bool speaks_http2() const { return status_.http2; }
   /// For a TLS server: if the input ended because the client does not speak TLS, carries on in plain text.
   bool fall_back_to_plain_text();
 
@@ -108,6 +104,8 @@ class stream {
   void locate(output_mark& place) const;
   /// Those that the socket has taken, and those that are ready for it.
   [[nodiscard]] std::uint64_t wire_bytes() const { return status_.sent_bytes + wire_.size(); }
+  /// The same with what has yet to be encrypted, which will only grow.
+  [[nodiscard]] std::uint64_t least_wire_bytes() const { return status_.sent_bytes + queued_bytes(); }
   /// So many of them are known to have reached the peer's host. Costs a system call.
   [[nodiscard]] std::uint64_t acknowledged_bytes() const;
 
@@ -127,8 +125,10 @@ class stream {
     bool ended = false;
     bool write_closed = false;
     bool fin_sent = false;
+    bool http2 = false;
   };
 
+  void watch();
   std::size_t receive(std::span<char> buffer);
   /// These three return how many bytes the socket took.
   std::size_t transmit(std::span<iovec> pieces, int flags);

@@ -7,6 +7,7 @@
 #include <array>
 #include <vector>
 
+#include "io/alpn.h"
 #include "io/send_room.h"
 
 namespace touchline::io {
@@ -74,7 +75,7 @@ const BIO_METHOD* stream::tls_layer::socket_method() {
     BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "touchline stream");
     BIO_meth_set_write(made, [](BIO* bio, const char* bytes, int size) {
       static_cast<tls_layer*>(BIO_get_data(bio))
-          ->owner_.wire_.append({bytes, static_cast<std::size_t>(size)});
+          ->owner_->wire_.append({bytes, static_cast<std::size_t>(size)});
       return size;
     });
     BIO_meth_set_read(made, [](BIO* bio, char* into, int room) {
@@ -92,7 +93,7 @@ const BIO_METHOD* stream::tls_layer::socket_method() {
 }
 
 stream::tls_layer::tls_layer(stream& owner, tls_session session)
-    : owner_(owner), session_(std::move(session)) {
+    : owner_(&owner), session_(std::move(session)) {
   attach_socket();
 }
 
@@ -108,13 +109,13 @@ void stream::tls_layer::attach_socket() {
 void stream::tls_layer::read_ahead() {
   if (unread_.empty()) {
     std::array<char, max_record_content_bytes> received;
-    unread_.assign(received.data(), owner_.receive(received));
+    unread_.assign(received.data(), owner_->receive(received));
   }
 }
 
 std::size_t stream::tls_layer::feed_openssl(std::span<char> into) {
   if (established_ && unread_.empty()) {
-    return owner_.receive(into);
+    return owner_->receive(into);
   }
   read_ahead();
   const std::size_t given = unread_.copy(into.data(), into.size());
@@ -133,7 +134,7 @@ std::size_t stream::tls_layer::read(std::span<char> buffer) {
 
 /// True once the handshake is over.
 bool stream::tls_layer::shake_hands() {
-  owner_.status_.tls_unread = false;
+  owner_->status_.tls_unread = false;
   if (lend_for_hello()) {
     return false;
   }
@@ -145,6 +146,7 @@ bool stream::tls_layer::shake_hands() {
     return false;
   }
   established_ = true;
+  owner_->status_.http2 = chose_http2(session_.get());
   records_ = take_over_records(session_.get());
   if (!records_) {
     SSL_set_read_ahead(session_.get(), 1);
@@ -167,7 +169,7 @@ bool stream::tls_layer::lend_for_hello() {
     return false;
   }
   lender_ = std::make_shared<tls_layer*>(this);
-  owner_.status_.tls_lent = true;
+  owner_->status_.tls_lent = true;
   workers->answer({std::move(session_), std::exchange(unread_, {})},
                   [lender = std::weak_ptr(lender_)](lent_session& lent) {
                     if (const std::shared_ptr<tls_layer*> layer = lender.lock()) {
@@ -179,16 +181,16 @@ bool stream::tls_layer::lend_for_hello() {
 
 void stream::tls_layer::take_back(lent_session& lent) {
   lender_.reset();
-  owner_.status_.tls_lent = false;
+  owner_->status_.tls_lent = false;
   session_ = std::move(lent.session);
   attach_socket();
   unread_ = std::move(lent.input);
-  owner_.wire_.append(lent.output);
+  owner_->wire_.append(lent.output);
   if (lent.failed) {
     fail(lent.error);
   }
-  owner_.flush();  // in the owner's turn it would wait longer, and be timed as a viewer's work
-  owner_.revisit();
+  owner_->flush();  // in the owner's turn it would wait longer, and be timed as a viewer's work
+  owner_->revisit();
 }
 
 std::size_t stream::tls_layer::read_records(std::span<char> buffer) {
@@ -199,7 +201,7 @@ std::size_t stream::tls_layer::read_records(std::span<char> buffer) {
     size = unread_.copy(received.data(), received.size());
     std::string().swap(unread_);
   } else if (!reader.has_data()) {
-    size = owner_.receive(
+    size = owner_->receive(
         std::span(received).first(std::clamp(buffer.size(), max_record_content_bytes, max_read_bytes)));
   }
   const std::size_t total = reader.read({received.data(), size}, buffer);
@@ -210,7 +212,7 @@ std::size_t stream::tls_layer::read_records(std::span<char> buffer) {
     take_ticket(ticket);
   }
   forget_outdated_secrets();
-  owner_.status_.tls_unread = reader.has_data();
+  owner_->status_.tls_unread = reader.has_data();
   if (reader.end() && !reader.has_data()) {
     end_records(*reader.end());
   }
@@ -233,13 +235,13 @@ void stream::tls_layer::forget_outdated_secrets() {
 
 /// After the peer's close_notify we may go on writing. After an error, the alert is the last record.
 void stream::tls_layer::end_records(record_reader::ending why) {
-  owner_.status_.ended = true;
+  owner_->status_.ended = true;
   if (why.alert == tls_alert::close_notify || !failure_.empty()) {
     return;
   }
   failure_ = describe(why);
   if (!why.from_peer) {
-    owner_.wire_.append(records_->writer.seal_alert(why.alert));
+    owner_->wire_.append(records_->writer.seal_alert(why.alert));
   }
 }
 
@@ -254,14 +256,14 @@ std::size_t stream::tls_layer::read_by_openssl(std::span<char> buffer) {
     succeeded = SSL_read_ex(session_.get(), &buffer[total], buffer.size() - total, &got) == 1;
     total += succeeded ? got : 0;
   } while (succeeded && total < buffer.size() &&
-           (owner_.status_.readable || !unread_.empty() || SSL_has_pending(session_.get()) == 1));
-  owner_.status_.tls_unread = total == buffer.size();
-  if (owner_.status_.tls_unread) {
+           (owner_->status_.readable || !unread_.empty() || SSL_has_pending(session_.get()) == 1));
+  owner_->status_.tls_unread = total == buffer.size();
+  if (owner_->status_.tls_unread) {
     return total;
   }
   if (limit.exceeded()) {
     failure_ = describe({.alert = tls_alert::unexpected_message, .from_peer = false});
-    owner_.status_.ended = true;
+    owner_->status_.ended = true;
   } else if (!succeeded && SSL_get_error(session_.get(), 0) != SSL_ERROR_WANT_READ) {
     fail();
   }
@@ -291,7 +293,7 @@ void stream::tls_layer::fail(unsigned long error) {
     failure_ = reason;
   }
   ERR_clear_error();
-  owner_.status_.ended = true;
+  owner_->status_.ended = true;
 }
 
 std::size_t stream::tls_layer::seal(std::span<const iovec> pieces, bool more_follows) {
@@ -299,17 +301,17 @@ std::size_t stream::tls_layer::seal(std::span<const iovec> pieces, bool more_fol
   for (const iovec& piece : pieces) {
     offered += piece.iov_len;
   }
-  const bool can_send = owner_.wire_.empty() && owner_.status_.writable && !owner_.status_.write_closed;
+  const bool can_send = owner_->wire_.empty() && owner_->status_.writable && !owner_->status_.write_closed;
   const bool is_large = can_send && offered > batch_bytes;
-  const std::size_t taken = std::min(offered, is_large ? batch_bytes_for(owner_.fd()) : batch_bytes);
+  const std::size_t taken = std::min(offered, is_large ? batch_bytes_for(owner_->fd()) : batch_bytes);
   thread_local std::vector<char> room(record_writer::max_sealed_bytes(largest_batch_bytes));
   std::string_view sealed = records_->writer.seal(pieces, taken, room.data());
   forget_outdated_secrets();
   if (!sealed.empty() && can_send) {
     std::array whole{to_iovec(sealed)};
-    sealed.remove_prefix(owner_.transmit(whole, more_follows || taken < offered ? MSG_MORE : 0));
+    sealed.remove_prefix(owner_->transmit(whole, more_follows || taken < offered ? MSG_MORE : 0));
   }
-  owner_.wire_.append(sealed);
+  owner_->wire_.append(sealed);
   encrypted_bytes_ += taken;
   return taken;
 }
@@ -332,7 +334,7 @@ void stream::tls_layer::queue(std::string_view bytes) {
   if (bytes.size() < write_queue::join_bytes || unencrypted_.size() > eager_flush_bytes || !can_encrypt()) {
     unencrypted_.append(bytes);
     if (unencrypted_.size() >= eager_flush_bytes) {
-      owner_.flush();  // while the bytes are still in the cache, and so that the peer can start on them
+      owner_->flush();  // while the bytes are still in the cache, and so that the peer can start on them
     }
     return;
   }
@@ -341,20 +343,12 @@ void stream::tls_layer::queue(std::string_view bytes) {
   }
   while (!bytes.empty()) {
     bytes.remove_prefix(encrypt(bytes));
-    owner_.flush_wire();
-  }
-}
-
-void stream::tls_layer::queue(const shared_bytes& bytes, std::size_t from) {
-  if (bytes->size() - from < write_queue::join_bytes) {
-    unencrypted_.append(std::string_view(*bytes).substr(from));
-  } else {
-    unencrypted_.append(bytes, from);
+    owner_->flush_wire();
   }
 }
 
 bool stream::tls_layer::encrypt_batch(bool more_follows) {
-  if (owner_.status_.write_closed) {
+  if (owner_->status_.write_closed) {
     unencrypted_ = {};
   }
   if (unencrypted_.empty() || !can_encrypt()) {
@@ -379,7 +373,7 @@ void stream::tls_layer::queue_session_ticket() {
     return;
   }
   if (records_) {
-    owner_.wire_.append(records_->writer.seal_handshake(make_session_ticket(session_.get())));
+    owner_->wire_.append(records_->writer.seal_handshake(make_session_ticket(session_.get())));
     session_.reset();
     return;
   }
@@ -414,7 +408,7 @@ void stream::tls_layer::send_close_notify() {
     return;
   }
   if (records_) {
-    owner_.wire_.append(records_->writer.seal_alert(tls_alert::close_notify));
+    owner_->wire_.append(records_->writer.seal_alert(tls_alert::close_notify));
   } else if (SSL_shutdown(session_.get()) < 0) {
     ERR_clear_error();
   }

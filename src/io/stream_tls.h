@@ -20,6 +20,7 @@ class stream::tls_layer {
   static constexpr std::size_t max_batch_ciphertext_bytes = batch_bytes + 1024;
 
   tls_layer(stream& owner, tls_session session);
+  void move_to(stream& owner) { owner_ = &owner; }
 
   /// Also drives the handshake.
   std::size_t read(std::span<char> buffer);
@@ -29,7 +30,7 @@ class stream::tls_layer {
   /// `more_follows` promises that something else is about to be written.
   std::size_t seal(std::span<const iovec> pieces, bool more_follows);
   void queue(std::string_view bytes);
-  void queue(const shared_bytes& bytes, std::size_t from);
+  void hold(const write_piece& piece) { unencrypted_.add(piece); }
   /// Moves the next batch of the queue to the socket or the wire. False if there was nothing to move.
   bool encrypt_batch(bool more_follows = false);
   void queue_session_ticket();
@@ -64,7 +65,7 @@ class stream::tls_layer {
   void fail();
   void fail(unsigned long error);
 
-  stream& owner_;
+  stream* owner_;
   std::unique_ptr<record_layer> records_;
   std::string_view failure_;  // static text
   write_queue unencrypted_;

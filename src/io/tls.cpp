@@ -9,6 +9,7 @@
 #include <stdexcept>
 #include <system_error>
 
+#include "io/alpn.h"
 #include "io/socket.h"
 #include "io/tls_handover.h"
 #include "util/bytes.h"
@@ -164,6 +165,7 @@ tls_context tls_server::load() {
   // and its kernel would then reset the connection and discard the end of the upload.
   SSL_CTX_set_num_tickets(context.get(), 0);
   ticket_keys_.install(context.get());
+  answer_alpn(context.get());
   // The file has the whole chain. Without this, each handshake searches an empty store for more of it.
   SSL_CTX_set_mode(context.get(), SSL_MODE_NO_AUTO_CHAIN);
   use_identity(context.get(), certificate_file_, key_file_);

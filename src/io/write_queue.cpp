@@ -17,10 +17,12 @@ void write_queue::append(std::string_view bytes) {
   size_ += bytes.size();
 }
 
-void write_queue::append(shared_bytes bytes, std::size_t from) {
-  if (from < bytes->size()) {
-    size_ += bytes->size() - from;
-    pieces_.push_back({.shared = std::move(bytes), .done = from});
+void write_queue::add(const write_piece& more) {
+  if (more.shared == nullptr) {
+    append(more.bytes);
+  } else if (!more.bytes.empty()) {
+    size_ += more.bytes.size();
+    pieces_.push_back({.shared = *more.shared, .part = more.bytes});
   }
 }
 

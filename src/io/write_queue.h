@@ -13,17 +13,30 @@
 
 namespace touchline::io {
 
+/// Bytes to write. What the socket cannot take at once is copied, unless it is shared.
+struct write_piece {
+  write_piece(std::string_view view) : bytes(view) {}
+  /// Null is empty. The pointer itself must last until write() returns.
+  write_piece(const shared_bytes& buffer) : bytes(buffer ? *buffer : std::string_view()), shared(&buffer) {}
+  /// A part of the buffer, or bytes that are not shared if that is null.
+  write_piece(const shared_bytes& buffer, std::string_view part)
+      : bytes(part), shared(buffer ? &buffer : nullptr) {}
+
+  std::string_view bytes;
+  const shared_bytes* shared = nullptr;
+};
+
 class write_queue {
  public:
   /// Pieces are joined up to the size of one TLS record.
   static constexpr std::size_t join_bytes = std::size_t{16} << 10;
 
   void append(std::string_view bytes);
-  void append(shared_bytes bytes, std::size_t from);
+  void add(const write_piece& more);
 
   /// The first piece. The queue must not be empty.
   [[nodiscard]] std::string_view front() const { return pieces_.front().rest(); }
-  /// Null unless the first piece is the end of a shared buffer.
+  /// Null unless the first piece is part of a shared buffer.
   [[nodiscard]] const shared_bytes& front_buffer() const { return pieces_.front().shared; }
   /// Points `into` at the first pieces, and returns how many. It stops before a later one that has a memory
   /// file.
@@ -40,10 +53,11 @@ class write_queue {
   struct piece {
     std::string copied;
     shared_bytes shared;
+    std::string_view part;  // of `shared`
     std::size_t done = 0;
 
     [[nodiscard]] std::string_view rest() const {
-      return std::string_view(shared ? *shared : copied).substr(done);
+      return (shared ? part : std::string_view(copied)).substr(done);
     }
   };
 

@@ -58,6 +58,11 @@ class tls_client {
   void resume(const tls_client& earlier) {
     SSL_set_session(session_.get(), SSL_get_session(earlier.session_.get()));
   }
+  /// Likewise. Each protocol's name follows its length.
+  void offer(std::string_view protocols) {
+    SSL_set_alpn_protos(session_.get(), reinterpret_cast<const unsigned char*>(protocols.data()),
+                        protocols.size());
+  }
   void send_hello() { SSL_connect(session_.get()); }
   void finish_handshake() {
     run_until(loop_, [&] { return SSL_connect(session_.get()) == 1; });
@@ -75,6 +80,12 @@ class tls_client {
   bool read_some() {
     std::array<char, 1024> buffer{};
     return run_until(loop_, [&] { return SSL_read(session_.get(), buffer.data(), buffer.size()) > 0; });
+  }
+  /// One record, if one has come.
+  std::string read_now() {
+    std::string bytes(std::size_t{16} << 10, '\0');
+    bytes.resize(std::max(SSL_read(session_.get(), bytes.data(), static_cast<int>(bytes.size())), 0));
+    return bytes;
   }
   [[nodiscard]] bool resumed() const { return SSL_session_reused(session_.get()) == 1; }
   [[nodiscard]] std::string ticket() const {

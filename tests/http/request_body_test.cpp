@@ -169,5 +169,20 @@ TEST_F(RequestBody, EndsForItsSinkWithAnEarlyResponse) {
   EXPECT_EQ(sink->seen, "one");
 }
 
+TEST_F(server_fixture, a_path_can_have_a_body_limit_of_its_own) {
+  start({.max_body_bytes = 4});
+  server->limit_bodies(
+      [](const request& head) { return head.path == "/big" ? std::optional<std::size_t>(8) : std::nullopt; });
+  const auto answer = [&](std::string_view path, std::string_view rest, std::string_view until) {
+    return client_that_sent(fmt::format("PUT {} HTTP/1.1\r\nHost: a\r\n{}", path, rest)).receive_until(until);
+  };
+  using ::testing::HasSubstr;
+  EXPECT_THAT(answer("/big", "Content-Length: 6\r\n\r\n123456", ">"), HasSubstr("</big|123456>"));
+  EXPECT_THAT(answer("/big", "Transfer-Encoding: chunked\r\n\r\n6\r\n123456\r\n0\r\n\r\n", ">"),
+              HasSubstr("</big|123456>"));
+  EXPECT_THAT(answer("/big", "Content-Length: 9\r\n\r\n", "}"), HasSubstr("over 8 bytes"));
+  EXPECT_THAT(answer("/a", "Content-Length: 6\r\n\r\n123456", "}"), HasSubstr("over 4 bytes"));
+}
+
 }  // namespace
 }  // namespace touchline::http

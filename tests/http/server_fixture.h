@@ -82,7 +82,7 @@ struct server_fixture : ::testing::Test {
   }
 
   /// Nothing reaches the client while that runs.
-  static void hold_up(const raw_client& client, const std::function<void()>& meanwhile) {
+  static void hold_up(const auto& client, const std::function<void()>& meanwhile) {
     sock_filter drop_all = BPF_STMT(BPF_RET | BPF_K, 0);
     const sock_fprog program{1, &drop_all};
     ASSERT_EQ(setsockopt(client.fd(), SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program), 0);

@@ -1,0 +1,45 @@
+#include "http/accepted_connection.h"
+
+#include <sys/epoll.h>
+
+namespace touchline::http {
+
+accepted_connection::accepted_connection(server_context& server)
+    : server_(server), stream_(server.owner.client_poller(), *this) {}
+
+std::optional<millis> accepted_connection::seen_to_come_ms() const {
+  // Two looks at the sockets that are this close together date a GET well enough.
+  constexpr millis max_dating_error_ms = 50;
+  return readable_by_ms() - ready_after_ms() <= max_dating_error_ms ? std::optional(readable_by_ms())
+                                                                    : std::nullopt;
+}
+
+bool accepted_connection::account_for(std::size_t held_bytes, bool blocked) {
+  server_.blocked_connections += (blocked ? 1 : 0) - (std::exchange(blocked_, blocked) ? 1 : 0);
+  const std::size_t held_before = std::exchange(accounted_bytes_, held_bytes);
+  server_.buffered_bytes += held_bytes - held_before;
+  return held_bytes <= held_before || server_.buffered_bytes <= server_.options.max_buffered_bytes;
+}
+
+void accepted_connection::set_standby(bool is_standby) {
+  standby_hook::unlink();
+  if (is_standby) {
+    server_.standbys.push_back(*this);
+  }
+}
+
+void accepted_connection::write_queued() {
+  stream_.notice(EPOLLOUT);
+}
+
+void accepted_connection::cap_pace(std::optional<double> bytes_per_ms) {
+  if (std::exchange(pace_capped_, bytes_per_ms.has_value()) || bytes_per_ms) {
+    io::cap_pace(stream_.fd(), bytes_per_ms);
+  }
+}
+
+std::optional<io::tcp_progress> accepted_connection::progress(std::uint64_t serial) const {
+  return !stream_.is_open() || serial <= forgotten_writes_ ? std::nullopt : io::progress_of(stream_.fd());
+}
+
+}  // namespace touchline::http

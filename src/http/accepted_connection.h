@@ -1,0 +1,106 @@
+// What a client's connection has in any version of HTTP: its socket, its share of the server's limits, and
+// its dealings with the send window and the write threads.
+//
+// The object is reused but never freed while its server lives.
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "http/exchange.h"
+#include "http/http_server.h"
+#include "http/read_gatherer.h"
+#include "http/write_threads.h"
+#include "io/stream.h"
+
+namespace touchline::http {
+
+class http2_connection;
+struct server_context;
+
+/// A client that sends or reads a body at less than 64 KB a second runs out of time in the end.
+constexpr millis time_earned_ms(std::size_t bytes) {
+  return static_cast<millis>(bytes / 64);
+}
+
+/// Puts a connection in the list of those that clients only keep in reserve.
+using standby_hook =
+    boost::intrusive::list_base_hook<boost::intrusive::tag<struct standby_tag>,
+                                     boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
+class accepted_connection : public io::watcher, public standby_hook, protected send_window::connection {
+ public:
+  explicit accepted_connection(server_context& server);
+
+  /// Applies the time limits.
+  virtual void sweep(millis now_ms, millis running_ms) = 0;
+  /// Closes a standby at once.
+  virtual void give_up_place() = 0;
+
+  /// For write_threads. The first can run on one of them, and the second runs on the loop.
+  void write_queued();
+  virtual void give_back_resumed(bool written) = 0;
+
+ private:
+  friend class server_connection;
+  friend class http2_connection;
+
+  [[nodiscard]] millis now_ms() const;
+  /// When the input that the loop has just reported came, if the loop was watching.
+  [[nodiscard]] std::optional<millis> seen_to_come_ms() const;
+  [[nodiscard]] bool seen_to_close() const { return stream_.hung_up() || stream_.ended() || hang_up_waits(); }
+  [[nodiscard]] util::priority reading_level() const {
+    return read_promptly_ ? util::priority::prompt_reads : util::priority::reads;
+  }
+  void set_standby(bool is_standby);
+  /// False if the server's buffers are full and this connection has just added to them.
+  bool account_for(std::size_t held_bytes, bool blocked);
+  [[nodiscard]] std::optional<io::tcp_progress> progress(std::uint64_t serial) const override;
+  void cap_pace(std::optional<double> bytes_per_ms) override;
+
+  server_context& server_;
+  io::stream stream_;
+  io::ip_address peer_;
+  std::uint64_t writes_ = 0;             // numbers them for the send window
+  std::uint64_t forgotten_writes_ = 0;   // the socket's progress says nothing of those up to this one
+  millis input_after_ms_ = 0;            // what is read now came no earlier than this
+  std::optional<millis> input_seen_ms_;  // and at about this time, if the loop was watching
+  std::size_t accounted_bytes_ = 0;
+  std::uint32_t missed_events_ = 0;  // while it is lent
+  bool lent_ = false;
+  bool blocked_ = false;
+  bool pace_capped_ = false;
+  bool read_promptly_ = false;
+};
+
+/// What the connections of one server share.
+struct server_context {
+  io::loop& owner;
+  http_server_options options;
+  http_server::handler on_request;
+  http_server::head_handler on_head;
+  http_server::refusal_handler on_refusal;
+  http_server::body_limiter body_limit;
+  send_window window{owner, options.burst_mbit_s};
+  read_gatherer gatherer{owner};
+  exchange_pool exchanges{owner};
+  std::string date_line;
+  write_threads* writers = nullptr;
+  std::vector<server_connection*> unused;
+  std::vector<std::unique_ptr<accepted_connection>> http2_connections;
+  std::vector<http2_connection*> unused_http2;
+  boost::intrusive::list<accepted_connection, boost::intrusive::base_hook<standby_hook>,
+                         boost::intrusive::constant_time_size<false>>
+      standbys;  // newest last
+  std::size_t open_connections = 0;
+  std::size_t blocked_connections = 0;
+  std::size_t buffered_bytes = 0;
+};
+
+inline millis accepted_connection::now_ms() const {
+  return server_.owner.now_ms();
+}
+
+}  // namespace touchline::http

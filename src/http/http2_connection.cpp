@@ -1,0 +1,387 @@
+#include "http/http2_connection.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/epoll.h>
+
+#include <algorithm>
+#include <array>
+#include <ranges>
+
+namespace touchline::http {
+namespace {
+
+using util::priority;
+
+constexpr int requests_per_turn = 8;
+constexpr std::size_t read_bytes = std::size_t{16} << 10;
+/// What has been framed can be neither passed nor withdrawn, so that is kept to one round here and two in the
+/// kernel. Smaller rounds cost more system calls.
+constexpr std::size_t round_bytes = std::size_t{128} << 10;
+constexpr int max_unsent_kernel_bytes = 2 * round_bytes;
+/// Of one connection's requests that wait, and likewise of its responses that had to be copied.
+constexpr std::size_t max_held_bytes = std::size_t{256} << 10;
+
+}  // namespace
+
+http2_connection& http2_connection::unused_of(server_context& server) {
+  if (server.unused_http2.empty()) {
+    auto made = std::make_unique<http2_connection>(server);
+    server.unused_http2.push_back(made.get());
+    server.http2_connections.push_back(std::move(made));
+  }
+  http2_connection& newest = *server.unused_http2.back();
+  server.unused_http2.pop_back();
+  return newest;
+}
+
+void http2_connection::take_over(accepted_connection& from, const arrival_tracker& handshake,
+                                 std::string_view input) {
+  stream_.take_over(from.stream_);
+  io::set_option(stream_.fd(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, max_unsent_kernel_bytes);
+  session_ = std::make_unique<http2_session>(server_, *this, stream_);
+  peer_ = from.peer_;
+  input_after_ms_ = from.input_after_ms_;
+  input_seen_ms_ = from.input_seen_ms_;
+  handshake_ = handshake;
+  forgotten_writes_ = offered_writes_ = writes_;
+  // Its first request has no longer to come than in HTTP/1.1.
+  used_ms_ =
+      server_.owner.running_ms() + server_.options.request_timeout_ms - server_.options.idle_timeout_ms;
+  read_promptly_ = true;
+  closing_ = resetting_ = false;
+  settle_after([&] {
+    receive(input);
+    handle_requests();
+  });
+}
+
+void http2_connection::on_ready(std::uint32_t events) {
+  if ((events & EPOLLIN) != 0) {
+    input_seen_ms_.reset();
+    if (!std::exchange(input_waits_, true)) {
+      input_after_ms_ = ready_after_ms();
+      input_seen_ms_ = seen_to_come_ms();
+    }
+  }
+  const bool has_room = (events & (EPOLLOUT | EPOLLERR | EPOLLHUP)) == EPOLLOUT;
+  if (lent_) {
+    missed_events_ |= events;
+  } else if (has_room && stream_.queued_bytes() > 0 && can_lend()) {
+    lend();
+    missed_events_ = events & ~std::uint32_t{EPOLLOUT};
+  } else {
+    take_turn(events, level() != priority::writes);
+  }
+}
+
+void http2_connection::take_turn(std::uint32_t events, bool handles_requests) {
+  settle_after([&] {
+    stream_.notice(events);
+    read_frames();
+    if (handles_requests) {
+      handle_requests();
+    }
+    for (http2_stream& each : streams()) {
+      if (each.wants_to_proceed()) {
+        each.proceed();
+      }
+    }
+  });
+}
+
+void http2_connection::request_turn::on_ready(std::uint32_t /*events*/) {
+  owner_.settle_after([this] { owner_.handle_requests(); });
+}
+
+void http2_connection::settle_after(absl::FunctionRef<void()> work) {
+  busy_ = true;
+  work();
+  busy_ = false;
+  settle();
+}
+
+void http2_connection::read_frames() {
+  std::array<char, read_bytes> buffer;  // not the loop's, which may hold a request that is being handled
+  receive(stream_.read(buffer));
+}
+
+void http2_connection::receive(std::string_view input) {
+  input_waits_ = stream_.has_input();
+  const std::size_t known = streams().size();
+  const bool alone = session_->receive(input) && !input_waits_;
+  for (http2_stream& begun : streams() | std::views::reverse | std::views::take(streams().size() - known)) {
+    arrival_tracker& arrival = begun.arrival();
+    arrival = std::exchange(handshake_, {});
+    arrival.request_began(alone ? std::nullopt : std::optional(input_after_ms_), now_ms());
+    if (begun.is_get() && input_seen_ms_) {
+      arrival.request_seen(*input_seen_ms_);
+    }
+    // Now, while the kernel's newest bytes are still this request's.
+    static_cast<void>(arrival.first_bytes_ms(stream_.fd(), now_ms()));
+    set_standby(false);
+  }
+}
+
+void http2_connection::read_ahead() {
+  if (lent_) {
+    return;
+  }
+  input_seen_ms_.reset();
+  if (!input_waits_) {
+    input_after_ms_ = std::max(input_after_ms_, ready_after_ms());
+  }
+  stream_.notice(EPOLLIN);
+  while (stream_.has_input() && !session_->fault()) {  // which the allowance of frames sees to in the end
+    read_frames();
+  }
+  stream_.revisit();
+}
+
+http2_stream* http2_connection::next_request() const {
+  std::size_t copied_bytes = 0;
+  for (http2_stream& each : streams()) {
+    if (each.awaits_handler()) {
+      return copied_bytes <= max_held_bytes && (!lent_ || each.is_get()) ? &each : nullptr;
+    }
+    copied_bytes += each.unframed().copied_bytes();
+  }
+  return nullptr;
+}
+
+void http2_connection::handle_requests() {
+  if (next_request() == nullptr || session_->fault()) {
+    return;
+  }
+  if (!lent_) {  // a request brings earlier responses' acknowledgements, and the socket is in the cache
+    std::ranges::for_each(streams(), &http2_stream::check_delivery);
+  }
+  for (int served = 0; served < requests_per_turn && next_request() != nullptr; ++served) {
+    next_request()->handle(peer_);
+  }
+  if (!lent_) {
+    stream_.queue_session_ticket();
+    stream_.flush();
+  }
+}
+
+bool http2_connection::is_only_use(const http2_stream& which) const {
+  return !lent_ && stream_.queued_bytes() == 0 && streams().size() == 1 && &streams().front() == &which;
+}
+
+void http2_connection::hold_as_standby(const http2_stream& held) {
+  if (is_only_use(held)) {
+    set_standby(true);
+    stream_.forgo_session_ticket();  // its client has one from the machine that it watches
+  }
+}
+
+void http2_connection::note_response(const http2_stream& on, const response& start) {
+  read_promptly_ = start.read_next_promptly || (!on.is_get() && start.status == 200);
+  set_standby(start.standby && is_only_use(on));
+}
+
+void http2_connection::send(const http2_stream& on, const exchange& from, std::size_t head_bytes) {
+  server_.gatherer.responded();
+  newest_start_ = lent_ ? lent_end_ : stream_.least_wire_bytes();
+  for (const http2_stream& other : streams()) {
+    const bool goes_first = std::pair(other.rank(), other.id()) < std::pair(on.rank(), on.id());
+    newest_start_ += goes_first ? other.unframed().size() : 0;
+  }
+  ++writes_;
+  // A head shrinks on the wire, and the window must never wait for more bytes than will leave.
+  if (!on.unframed().empty()) {
+    server_.window.sending(*this, writes_, on.unframed().size(), from.traffic(), from.viewer());
+  } else if (head_bytes > 0) {
+    server_.window.sending(*this, writes_, head_bytes, traffic_class::other);
+  }
+  settle();
+}
+
+void http2_connection::cap_pace(std::optional<double> bytes_per_ms) {
+  // Sound needs no cap, but must not lift that of the video which it passes.
+  const auto sends = [](const http2_stream& each) { return !each.unframed().empty(); };
+  if (bytes_per_ms || std::ranges::count_if(streams(), sends) <= 1) {
+    accepted_connection::cap_pace(bytes_per_ms);
+  }
+}
+
+bool http2_connection::has_unframed() const {
+  return std::ranges::any_of(streams(), [](const http2_stream& each) { return !each.unframed().empty(); });
+}
+
+bool http2_connection::write_frames() {
+  for (bool more = true; more && stream_.queued_bytes() == 0 && !stream_.write_closed();) {
+    const std::size_t body_bytes = session_->frame(round_bytes);
+    more = session_->has_more();
+    if (!more && has_unframed()) {  // the client's flow control holds it up, which says nothing of the link
+      forgotten_writes_ = writes_;
+    }
+    if (body_bytes > 0 && can_lend()) {
+      return true;
+    }
+    stream_.flush();
+  }
+  offered_writes_ = writes_;
+  return false;
+}
+
+bool http2_connection::can_lend() const {
+  // The handler of a write may ask at any moment whether its client has given up, and only reading tells.
+  const auto is_write = [](const http2_stream& each) { return !each.is_get() && each.unanswered(); };
+  return server_.writers != nullptr && !closing_ && std::ranges::none_of(streams(), is_write);
+}
+
+void http2_connection::lend() {
+  set_standby(false);
+  lent_ = true;
+  lent_end_ = stream_.least_wire_bytes();
+  lent_writes_ = writes_;
+  server_.writers->resume(*this, stream_.queued_bytes());
+}
+
+void http2_connection::give_back_resumed(bool written) {
+  lent_ = false;
+  const std::uint32_t missed = std::exchange(missed_events_, 0);
+  if (std::exchange(offered_writes_, lent_writes_) != lent_writes_ && !written) {
+    count_refusal(refusal::unanswered);
+    resetting_ = true;
+  }
+  if (resetting_) {
+    settle();
+  } else {
+    take_turn(written ? missed : missed | EPOLLOUT, false);
+  }
+}
+
+void http2_connection::reset() {
+  resetting_ = true;
+  settle();
+}
+
+void http2_connection::settle() {
+  unsettled_ = true;
+  if (busy_ || lent_) {
+    return;
+  }
+  busy_ = true;
+  bool wants_thread = false;
+  // Again if a source that was stopped has answered another stream.
+  while (std::exchange(unsettled_, false) && !resetting_) {
+    wants_thread = wants_thread || write_frames();
+    remove_finished();
+  }
+  if (const auto fault = account_for_buffers() ? session_->fault() : refusal::out_of_buffers) {
+    count_refusal(*fault);
+    resetting_ = true;
+  }
+  if (is_done()) {
+    close();
+  } else {
+    // Closing would turn the client's next WINDOW_UPDATE into a reset, which can destroy the last response.
+    if (stream_.queued_bytes() == 0 && session_->over()) {
+      stream_.finish_writing();
+    }
+    queue_turns();
+    if (wants_thread) {
+      lend();
+    }
+  }
+  busy_ = false;
+}
+
+void http2_connection::remove_finished() {
+  const bool over = session_->over();
+  if (!streams().empty()) {
+    used_ms_ = server_.owner.running_ms();
+  }
+  for (auto each = streams().begin(); each != streams().end();) {
+    if (over) {
+      each->note_closed();
+    }
+    if (each->closed() && !each->unframed().empty()) {  // the window would wait for bytes that never leave
+      forgotten_writes_ = writes_;
+    }
+    each = each->settle() ? streams().erase(each) : std::next(each);
+  }
+}
+
+bool http2_connection::account_for_buffers() {
+  std::size_t request_bytes = 0;
+  std::size_t copied_bytes = stream_.copied_bytes();
+  for (const http2_stream& each : streams()) {
+    request_bytes += sizeof each + each.request_bytes();
+    copied_bytes += each.unframed().copied_bytes();
+  }
+  // Streams themselves count only here, or a server whose buffers are full could hold no long poll.
+  const std::size_t held_bytes = request_bytes - (streams().size() * sizeof(http2_stream)) + copied_bytes;
+  return account_for(held_bytes, stream_.queued_bytes() > 0 || has_unframed()) &&
+         request_bytes <= max_held_bytes;
+}
+
+bool http2_connection::is_done() const {
+  // Whole requests of a client that has left are still handled.
+  return resetting_ || closing_ || (stream_.ended() && next_request() == nullptr);
+}
+
+void http2_connection::queue_turns() {
+  io::poller& events = server_.owner.client_poller();
+  const bool has_source_to_ask = std::ranges::any_of(streams(), &http2_stream::wants_to_proceed);
+  events.set_level(*this, blocked_ || has_source_to_ask ? priority::writes : reading_level());
+  if (blocked_) {
+    server_.owner.mute_clients(false);
+  }
+  if (has_source_to_ask || stream_.has_input()) {
+    stream_.revisit();
+  }
+  if (next_request() != nullptr) {
+    events.set_level(request_turn_, reading_level());
+    events.revisit(request_turn_);
+  }
+}
+
+void http2_connection::close() {
+  set_standby(false);
+  request_turn_.unlink();
+  std::ranges::for_each(streams(), &http2_stream::check_delivery);
+  // Nothing can stop the kernel from sending what a socket holds once it has been closed in good order.
+  if (resetting_ || stream_.queued_bytes() > 0 || std::ranges::any_of(streams(), &http2_stream::may_expire)) {
+    stream_.abort();
+  }
+  stream_.close();
+  std::ranges::for_each(streams(), &http2_stream::note_cancelled);
+  remove_finished();
+  session_.reset();
+  account_for(0, false);
+  --server_.open_connections;
+  server_.unused_http2.push_back(this);
+}
+
+void http2_connection::give_up_place() {
+  settle_after([this] {
+    std::ranges::for_each(streams(), &http2_stream::dismiss);
+    say_goodbye();
+  });
+}
+
+void http2_connection::say_goodbye() {
+  session_->say_goodbye();
+  closing_ = true;
+}
+
+void http2_connection::sweep(millis now_ms, millis running_ms) {
+  if (!session_) {
+    return;
+  }
+  session_->renew_allowance();
+  settle_after([&] {
+    for (http2_stream& each : streams()) {
+      each.sweep(now_ms, running_ms);
+    }
+    if (streams().empty() && running_ms - used_ms_ >= server_.options.idle_timeout_ms) {
+      say_goodbye();
+    }
+  });
+}
+
+}  // namespace touchline::http
