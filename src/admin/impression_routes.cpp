@@ -4,6 +4,7 @@
 
 #include <limits>
 
+#include "admin/audience_routes.h"
 #include "admin/numbers.h"
 #include "admin/totals_json.h"
 #include "model/session_text.h"
@@ -72,6 +73,8 @@ void read_details(sessions::accounts& accounts, const model::match_info& match, 
     accounts.export_page(match.id(), counted.bill, query.cursor, [match, counted, done](const auto& page) {
       done(page ? export_json(match, counted, *page) : std::nullopt);
     });
+  } else if (query.wants == subject::audience) {
+    read_audience(accounts, match, query, counted, done);
   } else {
     accounts.stretches_of(match.id(), counted.bill, [match, counted, done](const auto& table) {
       done(table ? survey_json(match, counted, *table) : std::nullopt);
@@ -94,10 +97,13 @@ std::optional<impression_query> read_impression_query(const http::request& reque
     query.wants = subject::one_session;
     query.session = *session;
     return query;
-  } else if (by != "sponsor" && by != "stretch" && by != "session") {
-    reply.problem(400, "'by' can be 'sponsor', 'stretch' or 'session'.");
+  } else if (by != "sponsor" && by != "stretch" && by != "session" && by != "viewer") {
+    reply.problem(400, "'by' can be 'sponsor', 'stretch', 'session' or 'viewer'.");
   } else if (!cursor || *cursor > std::numeric_limits<std::uint32_t>::max()) {
     reply.problem(400, "'cursor' must be the 'next' of an earlier page.");
+  } else if (by == "viewer") {
+    query.cursor = *cursor;
+    return as_audience_query(query, request, reply);
   } else if (by == "session") {
     query.wants = subject::all_sessions;
     query.cursor = *cursor;

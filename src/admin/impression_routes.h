@@ -12,11 +12,14 @@
 namespace touchline::admin {
 
 struct impression_query {
-  enum class subject : std::uint8_t { by_sponsor, by_stretch, one_session, all_sessions };
+  enum class subject : std::uint8_t { by_sponsor, by_stretch, one_session, all_sessions, audience };
 
   subject wants = subject::by_sponsor;
   session_id session;
   std::uint64_t cursor = 0;
+  /// For `audience`, as in sessions::audience_query.
+  std::optional<std::string> sponsor;
+  std::vector<segment_number> cuts;
   /// The operator takes what is left of a match that has lost impressions.
   bool partial = false;
   /// For the totals of a match with the sponsor in the picture. It asks every shard.

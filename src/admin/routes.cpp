@@ -7,6 +7,7 @@
 #include <fmt/format.h>
 
 #include "admin/assets.h"
+#include "admin/audience_routes.h"
 #include "admin/impression_routes.h"
 #include "admin/required_keys.h"
 #include "model/session_text.h"
@@ -52,14 +53,6 @@ void serve_page(const http::response_handle& reply, const asset& page) {
                  .headers = "Cache-Control: no-cache\r\nX-Content-Type-Options: nosniff\r\n"
                             "Access-Control-Allow-Origin: *\r\nReferrer-Policy: no-referrer\r\n",
                  .body = page.bytes});
-}
-
-void answer_lookup(const http::response_handle& reply, std::optional<bool> joined) {
-  if (joined) {
-    reply.json(200, util::dump({{"joined", *joined}}), http::no_store);
-  } else {
-    reply.problem(503, "Too few of the replicas that list members' sessions answered. Try again.");
-  }
 }
 
 /// Whether a match's path names its catalogue, its sponsors or its result.
@@ -245,9 +238,13 @@ std::optional<member_id> routes::operators_member(const http::request& request,
   if (!authorise(request, reply, secrets_.operator_token, "operator")) {
     return std::nullopt;
   }
-  const std::optional<member_id> member = members_.member_named_in(request.body);
+  const util::json body = util::parse_json(request.body).value_or(nullptr);
+  const std::optional<member_id> member = body.size() == 1 && body.contains("id") && body["id"].is_string()
+                                              ? parse_member(body["id"].get<std::string>())
+                                              : members_.member_named_in(request.body);
   if (!member) {
-    reply.problem(400, R"(The body must name the member as their tokens do: {"sub": "alice"}.)");
+    reply.problem(400,
+                  R"(The body must name the member as their tokens do, {"sub": "alice"}, or by their "id".)");
   }
   return member;
 }
@@ -257,8 +254,7 @@ void routes::find_session(const http::request& request, const path_parts& path,
   if (const std::optional<session_id> session = operators_session(request, path, reply)) {
     node_.with_match(path[2], freshness::since_request, reply,
                      [this, reply, session](const model::match_info& match) {
-                       accounts_.find_session(match.id(), sessions::member_layout::of(match), *session,
-                                              std::bind_front(answer_lookup, reply));
+                       serve_session(accounts_, match, *session, reply);
                      });
   }
 }
@@ -268,8 +264,7 @@ void routes::find_member(const http::request& request, std::string_view match_na
   if (const std::optional<member_id> member = operators_member(request, reply)) {
     node_.with_match(match_name, freshness::since_request, reply,
                      [this, reply, member](const model::match_info& match) {
-                       accounts_.find_member(match.id(), sessions::member_layout::of(match), *member,
-                                             std::bind_front(answer_lookup, reply));
+                       serve_member(accounts_, match, *member, reply);
                      });
   }
 }
@@ -319,6 +314,10 @@ void routes::erase_member(const http::request& request, std::string_view match_n
 void routes::impressions(const http::request& request, const path_parts& path,
                          const http::response_handle& reply) {
   if (const auto query = read_impression_query(request, path.size() == 5 ? path[4] : "", reply)) {
+    if (query->wants == impression_query::subject::audience &&
+        !authorise(request, reply, secrets_.operator_token, "operator")) {
+      return;
+    }
     node_.with_match(path[2], freshness::dated, reply, [this, reply, query](const model::match_info& match) {
       const millis named_as_of_ms = node_.time.now_ms().value_or(0) - node_.matches_age_ms();
       serve_impressions(accounts_, match, named_as_of_ms, node_.time.unproven_ms(), *query, reply);

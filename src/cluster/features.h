@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "cluster/config/secrets.h"
@@ -20,7 +21,8 @@ enum class feature : std::uint8_t {
   added_origins = 4,
   ads = 5,
   archive = 6,
-  count,  // stays last
+  sponsorship = 7,  // packages, choosing no sponsor, marks, and viewers' profiles in the ledger
+  count,            // stays last
 };
 
 /// One bit for each feature.
@@ -43,5 +45,7 @@ struct feature_refusal {
 };
 
 using feature_check = std::function<feature_refusal(feature)>;
+/// At an edge: whether every node has the feature. Nothing until the origins have had time to say.
+using feature_survey = std::function<std::optional<bool>(feature)>;
 
 }  // namespace touchline::cluster

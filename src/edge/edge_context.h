@@ -3,6 +3,7 @@
 
 #include "auth/credentials.h"
 #include "cluster/cluster_clock.h"
+#include "cluster/features.h"
 #include "cluster/map_view.h"
 #include "cluster/peer_health.h"
 #include "edge/delivery/viewer_table.h"
@@ -37,6 +38,7 @@ struct edge_context {
   rendition_cap& renditions;
   screen_limit& screens;
   cdn_overflow& cdn;
+  cluster::feature_survey all_nodes_have;
 };
 
 /// A request under a session's URL whose token has been checked.

@@ -31,4 +31,12 @@ std::string member_text(member_id member) {
   return member == 0 ? "" : fmt::format("{:016x}", member);
 }
 
+std::optional<member_id> parse_member(std::string_view text) {
+  const std::string bytes = util::from_hex(text).value_or("");
+  const member_id id = bytes.size() == sizeof(member_id)
+                           ? boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(bytes.data()))
+                           : 0;
+  return id % 2 == 1 ? std::optional(id) : std::nullopt;  // as every member's is
+}
+
 }  // namespace touchline

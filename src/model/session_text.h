@@ -14,5 +14,6 @@ std::optional<session_id> parse_session(std::string_view text);
 
 /// 16 hex digits, or none if the member is not known.
 std::string member_text(member_id member);
+std::optional<member_id> parse_member(std::string_view text);
 
 }  // namespace touchline

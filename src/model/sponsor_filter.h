@@ -15,6 +15,9 @@ struct sponsor_filter {
   std::vector<std::uint64_t> name_hashes;  // empty allows every sponsor
 
   void add(std::string_view name);
+  /// Of a member who is to be shown no sponsor and no ad. No sponsor has the empty name.
+  void allow_none() { add(""); }
+  [[nodiscard]] bool allows_none() const { return name_hashes.size() == 1 && lists(""); }
   [[nodiscard]] bool allows(std::string_view name) const { return name_hashes.empty() || lists(name); }
   [[nodiscard]] bool lists(std::string_view name) const;
   bool operator==(const sponsor_filter&) const = default;

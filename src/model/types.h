@@ -19,18 +19,22 @@ using track_id = std::uint16_t;
 
 constexpr millis segment_period_ms = 2000;
 
+/// In place of a sponsor's index.
+constexpr std::uint16_t no_sponsor = 0xffff;
+
 /// A viewer's three choices, as indexes into the match's catalogue.
 struct combination {
   std::uint16_t language = 0;
   std::uint16_t stats = 0;
   std::uint16_t sponsor = 0;
+  std::uint8_t mark = 0;  // never chosen: in what a marked segment shows, the variant, counted from 1
 
   [[nodiscard]] constexpr std::uint64_t packed() const {
-    return std::uint64_t{language} << 32 | std::uint64_t{stats} << 16 | sponsor;
+    return std::uint64_t{mark} << 48 | std::uint64_t{language} << 32 | std::uint64_t{stats} << 16 | sponsor;
   }
   static constexpr combination unpack(std::uint64_t bits) {
     return {static_cast<std::uint16_t>(bits >> 32), static_cast<std::uint16_t>(bits >> 16),
-            static_cast<std::uint16_t>(bits)};
+            static_cast<std::uint16_t>(bits), static_cast<std::uint8_t>(bits >> 48)};
   }
   auto operator<=>(const combination&) const = default;
   template <class H>

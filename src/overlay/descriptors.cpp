@@ -197,10 +197,11 @@ descriptors::descriptors(const model::match_info& match, const model::seal& seal
 std::string descriptors::of(combination choice) const {
   const phrasebook* book = books_.at(choice.language);
   const std::string& stats = stats_.at(choice.stats);
-  std::string descriptor =
-      absl::StrCat(head_, R"(,"plain":false,"language":)", languages_[choice.language], R"(,"stats":)",
-                   util::dump(stats), ",", sponsors_.at(choice.sponsor), ",", standing_, phrased_.at(book),
-                   R"(,"layer":)", layers_[choice.stats]);
+  std::string descriptor = absl::StrCat(
+      head_, R"(,"plain":false,"language":)", languages_[choice.language], R"(,"stats":)", util::dump(stats),
+      ",",
+      choice.sponsor == no_sponsor ? absl::string_view(R"("sponsor":null)") : sponsors_.at(choice.sponsor),
+      ",", standing_, phrased_.at(book), R"(,"layer":)", layers_[choice.stats]);
   if (const auto title = book->find(layer_kind(stats)); title != book->end()) {
     absl::StrAppend(&descriptor, R"(,"title":)", title->second);
   }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "pixels/mark.h"
 #include "pixels/modules.h"
 #include "util/metrics.h"
 
@@ -41,7 +42,11 @@ std::shared_ptr<const encoded_band> band_cache::get(const layout& places, const 
       find_or_add(fmt::format("{} {} {} {} {}", places.width, where.column, where.row, where.rows, text));
   return {band, &band->get([&] {
             encoded.Increment();
-            return encode_band(draw_band(places, where, text, logo));
+            image drawn = draw_band(places, where, text, logo);
+            if (content.contains("mark")) {
+              draw_mark(drawn, places, where, content["mark"]);
+            }
+            return encode_band(drawn);
           })};
 }
 

@@ -370,6 +370,9 @@ json stats_figures(const json& descriptor, const number_style& style) {
 }
 
 json sponsor_whole(const json& descriptor, const std::string& logo_hash) {
+  if (descriptor.at("sponsor").is_null()) {
+    return empty_band();
+  }
   const json details = descriptor.value("sponsor_details", json::object());
   std::vector<json> items{space()};
   if (!logo_hash.empty()) {

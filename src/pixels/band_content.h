@@ -13,6 +13,7 @@
 //   bar     the same, in two `colours` that meet at `share`
 //   pitch   `marks`, each with `at` in metres, `colour` and `radius`
 //   logo    the image that goes with the job, which `hash` names, at most `width` wide
+// Content with a `mark` has that code drawn over it (mark.h).
 #pragma once
 
 #include <map>

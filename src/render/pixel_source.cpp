@@ -8,6 +8,7 @@
 #include "overlay/descriptors.h"
 #include "overlay/input/sponsors.h"
 #include "pixels/band_content.h"
+#include "pixels/mark.h"
 #include "util/bytes.h"
 
 namespace touchline::render {
@@ -59,7 +60,9 @@ class pixel_source final : public prepared_source {
     if (!cache_) {
       throw std::runtime_error("this machine cannot draw bands");
     }
-    const auto [language, stats, sponsor] = variant;
+    const std::uint16_t language = variant.language;
+    const std::uint16_t stats = variant.stats;
+    const std::uint16_t sponsor = variant.sponsor;
     const model::sponsor* record = overlay::find_record(sealed_.sponsors(), sponsor);
     if (record != nullptr && !record->logo_hash().empty() && !logos_.contains(sponsor)) {
       throw std::runtime_error("its sponsor's logo could not be fetched");  // so it is plain, and not billed
@@ -67,13 +70,13 @@ class pixel_source final : public prepared_source {
     const std::string descriptor = descriptors_.of(variant);
     if (whole_stats_.at(stats)) {
       return assemble(descriptor, {{band_column::score, band_part::caption, {language}},
-                                   {band_column::score, band_part::figures},
+                                   {band_column::score, band_part::figures, {.mark = variant.mark}},
                                    {band_column::stats, band_part::whole, {.stats = stats}},
                                    {band_column::sponsor, band_part::whole, {.sponsor = sponsor}}});
     }
     return assemble(descriptor,
                     {{band_column::score, band_part::caption, {language}},
-                     {band_column::score, band_part::figures},
+                     {band_column::score, band_part::figures, {.mark = variant.mark}},
                      {band_column::stats, band_part::caption, {language, stats}},
                      {band_column::stats, band_part::figures, {first_with_style_[language], stats}},
                      {band_column::sponsor, band_part::whole, {.sponsor = sponsor}}});
@@ -128,7 +131,11 @@ class pixel_source final : public prepared_source {
                             pixels::sponsor_whole(descriptor, util::to_hex(found->second.hash)),
                             *found->second.file);
     } else {
-      encoded = cache_->get(base_.places(), where, content_of(key, descriptor));
+      util::json content = content_of(key, descriptor);
+      if (key.choices.mark != 0) {
+        content["mark"] = pixels::code_of({sealed_.number(), key.choices.mark});
+      }
+      encoded = cache_->get(base_.places(), where, content);
     }
     return {encoded, base_.place(*encoded, where)};
   }

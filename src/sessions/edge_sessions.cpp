@@ -73,6 +73,7 @@ class edge_sessions_impl final : public edge_sessions {
     return leases_.attach(session, just_joined);
   }
   void detach(lease_id lease) override { leases_.detach(lease); }
+  void describe(lease_id lease, const viewer_profile& viewer) override { leases_.describe(lease, viewer); }
   void note_draw(lease_id lease, segment_number number) override { leases_.note_draw(lease, number); }
   void on_sharing(std::function<void(lease_id, sharing)> handler) override {
     leases_.on_sharing(std::move(handler));

@@ -11,6 +11,7 @@
 #include "model/impression.h"
 #include "model/stretches.h"
 #include "model/types.h"
+#include "sessions/model/audience.h"
 #include "sessions/model/member_layout.h"
 
 namespace touchline::sessions {
@@ -119,6 +120,8 @@ class session_store {
   /// Acknowledgements that are still queued are written all the same, unless they were waiting for a lease.
   virtual void detach(lease_id lease) = 0;
 
+  /// Says who is watching. The replicas are told with the session's first draw or receipt here.
+  virtual void describe(lease_id /*lease*/, const viewer_profile& /*viewer*/) {}
   /// The viewer has asked for a segment. Of a member's sessions, one that has not lately is ended first.
   virtual void note_fetch(lease_id lease) = 0;
   /// The viewer wants a copy of that segment's video, which is ready. The next round tells the replicas.
@@ -245,6 +248,15 @@ class accounts {
                            std::function<void(std::optional<session_page>)> done) = 0;
   virtual void runs_of(match_id match, bill_id bill, session_id session,
                        std::function<void(std::optional<std::vector<impression_run>>)> done) = 0;
+
+  /// Some of the sessions that the query asks for. Cursors are as for export_page.
+  virtual void audience_of(match_id match, bill_id bill, const audience_query& query, std::uint64_t cursor,
+                           std::function<void(std::optional<audience_page>)> done) = 0;
+  /// The profile is empty if the session has fetched no video.
+  virtual void viewer_of(match_id match, session_id session,
+                         std::function<void(std::optional<viewer_profile>)> done) = 0;
+  /// Each of the member's sessions that has fetched video, ended or not. It asks every shard.
+  virtual void sessions_of(match_id match, member_id member, audience_callback done) = 0;
 
   /// Whether the session has joined the match, and no later join or erasure has ended it.
   virtual void find_session(match_id match, member_layout layout, session_id session,

@@ -12,8 +12,8 @@
 namespace touchline::store {
 namespace {
 
-/// Format 2 has the same table, and values that a reader of format 1 would misread.
-constexpr int format_version = 2;
+/// Every format has the same table, and values that a reader of the one before would misread.
+constexpr int format_version = 3;
 constexpr std::string_view items_columns = "(key BLOB PRIMARY KEY, checksum, value)";
 constexpr std::string_view owner_columns = "(label)";
 constexpr std::string_view commits_columns = "(count)";

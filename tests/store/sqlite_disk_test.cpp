@@ -242,7 +242,7 @@ TEST_F(SqliteDisk, AnErrorThatIsNotCorruptionLeavesTheFileAlone) {
 
 TEST_F(SqliteDisk, ANewerFormatIsRefusedAndLeftAlone) {
   commit({{action::put, "a", "x"}});
-  execute("PRAGMA user_version = 3; PRAGMA application_id = 3");
+  execute("PRAGMA user_version = 4; PRAGMA application_id = 4");
   EXPECT_NE(read("", health::failed).find("run the newer release"), std::string::npos);
   EXPECT_FALSE(exists(path.parent_path() / "test.db.damaged"));
 }

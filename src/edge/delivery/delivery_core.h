@@ -31,6 +31,7 @@ struct delivery_context {
   std::vector<std::string> shared_urls;
   cluster::cdn_settings cdn;
   std::function<std::string()> cdn_secret;
+  cluster::feature_survey all_nodes_have = [](cluster::feature) { return true; };
 };
 
 class delivery_core final : placement::viewer_host {

@@ -120,6 +120,11 @@ viewer_slot* segment_admission::admit(const session_request& request, segment_nu
     viewer->place.session = request.session;
     edge_.viewers.stop_expecting(*viewer);
   }
+  if (!viewer->described && edge_.all_nodes_have(cluster::feature::sponsorship) == true) {
+    viewer->described = true;
+    edge_.sessions.describe(viewer->lease,
+                            {request.session.member, request.country, request.session.first_choice.language});
+  }
   viewer->heard_ms = edge_.clock.now_ms();
   edge_.sessions.note_fetch(viewer->lease);
   viewer->by_shared_url = by_shared_url;

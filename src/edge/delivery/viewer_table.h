@@ -17,6 +17,7 @@
 #include "edge/delivery/viewer_draws.h"
 #include "edge/delivery/viewer_visit.h"
 #include "model/types.h"
+#include "packages/last_turn.h"
 #include "placement/placement_service.h"
 #include "sessions/session_store.h"
 #include "util/metrics.h"
@@ -33,6 +34,7 @@ struct viewer_slot {
   bool connected = false;  // until then it is only a reservation
   bool arriving = false;   // it has just joined, and its first request is expected
   bool uses_playlist = false;
+  bool described = false;        // to the session store
   bool video_elsewhere = false;  // as set_video_elsewhere() left it
   bool by_shared_url = false;    // its last request came that way, so it is not to be redirected
   bool quorum_lost = false;      // its replicas could not be reached when last asked
@@ -50,6 +52,7 @@ struct viewer_slot {
   viewer_visit visit;
   cdn_state cdn;
   viewer_draws draws;
+  packages::last_turn turn;
 };
 
 class viewer_table {

@@ -9,6 +9,7 @@
 #include "auth/member_token.h"
 #include "cluster/map_json.h"
 #include "cluster/revocations.h"
+#include "model/session_text.h"
 #include "origin/controller/cluster_controller.h"
 #include "origin/controller/origin_edits.h"
 #include "origin/write_order.h"
@@ -48,10 +49,8 @@ cluster_controller::edit parse_command(std::string_view path, const intact_test&
 /// any is unusable.
 std::vector<member_id> members_named_in(const util::json& body, std::string_view cluster_id) {
   if (body.size() == 1 && body.contains("id") && body["id"].is_string()) {
-    const std::string bytes = util::from_hex(body["id"].get<std::string>()).value_or("");
-    const member_id id =
-        bytes.size() == sizeof(member_id) ? std::stoull(util::to_hex(bytes), nullptr, 16) : 0;
-    return id % 2 == 1 ? std::vector{id} : std::vector<member_id>();  // as every member's is
+    const std::optional<member_id> id = parse_member(body["id"].get<std::string>());
+    return id ? std::vector{*id} : std::vector<member_id>();
   }
   if (!body.is_object() || body.contains("sub") == body.contains("subs")) {
     return {};

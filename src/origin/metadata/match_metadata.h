@@ -39,6 +39,7 @@ namespace subject {
 inline const std::string init = "init";
 inline const std::string delay = "delay";
 inline const std::string rights = "rights";
+inline const std::string mark = "mark";
 inline const std::string deletion = "deletion";
 inline const std::string ad_plan = "ads";
 inline const std::string ad_break = "breaks";

@@ -59,6 +59,7 @@ lease_id lease_table::attach(const session_claims& session, bool just_joined) {
   taken.ended = ends != relayed_ends_.end() && ends->second.contains(taken.key);
   taken.preferences_lost = false;
   taken.horizon = 0;
+  taken.untold = {};
   taken.asked_until_ms = taken.valid_until_ms;
   taken.in = joined;
   taken.place = static_cast<std::uint32_t>(joined->members.size());
@@ -80,7 +81,7 @@ void lease_table::detach(lease_id lease) {
   slots_[members.back()].place = freed.place;
   members.pop_back();
   if (!freed.draws.empty()) {
-    freed.in->parted.push_back({freed.key, {lease, freed.generation}, freed.draws});
+    freed.in->parted.push_back({freed.key, {lease, freed.generation}, freed.draws, freed.untold});
     freed.draws.clear();
   }
   freed.in->schedule->remove_session();

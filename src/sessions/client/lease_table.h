@@ -40,6 +40,7 @@ class lease_table {
 
   lease_id attach(const session_claims& session, bool just_joined);
   void detach(lease_id lease);
+  void describe(lease_id lease, const viewer_profile& viewer) { slots_[lease].untold = viewer; }
   void note_fetch(lease_id lease);
   void note_draw(lease_id lease, segment_number number);
   void on_sharing(std::function<void(lease_id, sharing)> handler) { on_sharing_ = std::move(handler); }
@@ -94,6 +95,7 @@ class lease_table {
     session_key key;
     lease_ref of;
     draw_list draws;
+    viewer_profile untold;
   };
   /// Who waits for those that were posted, by their place among the acknowledgements.
   using posted_acks = std::map<std::size_t, std::function<void(bool)>>;
@@ -137,6 +139,7 @@ class lease_table {
     segment_number horizon = 0;   // the highest that a round which renewed it has told the replicas
     bool ended = false;
     bool preferences_lost = false;
+    viewer_profile untold;  // until a read quorum has answered a round that carried it
   };
   /// One batch on its way. The records that carry acknowledgements come first.
   struct round {
@@ -148,7 +151,8 @@ class lease_table {
     std::string idle;
     wire::draw_report drawn;
     std::vector<lease_ref> leases;
-    std::vector<run_list> acks;  // less those that a replica has refused
+    std::vector<lease_ref> described;  // those whose records carry a profile
+    std::vector<run_list> acks;        // less those that a replica has refused
     posted_acks posted;
     std::map<std::size_t, queued_acks> deferred;  // those beyond the horizon, by their record's index
     posted_acks deferred_posted;
@@ -190,7 +194,8 @@ class lease_table {
   void renew_all(const std::shared_ptr<group>& due, millis now_ms);
   void ask_for_ends(const group& lapsed, millis now_ms);
   [[nodiscard]] round begin_round(const group& from, millis now_ms) const;
-  void add_record(round& batch, lease_ref ref, const session_key& key, std::span<const run> runs = {});
+  void add_record(round& batch, lease_ref ref, const session_key& key, std::span<const run> runs = {},
+                  viewer_profile untold = {});
   /// Moves them to the newest record.
   static void add_draws(round& batch, draw_list& draws);
   void send(round batch, std::function<void()> on_renewed = nullptr);

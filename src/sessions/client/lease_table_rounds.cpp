@@ -79,12 +79,21 @@ void lease_table::renew_urgent() {
   }
 }
 
-void lease_table::add_record(round& batch, lease_ref ref, const session_key& key, std::span<const run> runs) {
+void lease_table::add_record(round& batch, lease_ref ref, const session_key& key, std::span<const run> runs,
+                             viewer_profile untold) {
   slot* held = resolve(ref);
   if (held) {
     held->asked_until_ms = batch.sent_ms + lease_ms;
+    // An ended session draws nothing, so its URL cannot bring back a member who has been erased.
+    untold = held->draws.empty() && runs.empty() ? viewer_profile{} : held->untold;
   }
-  pack(batch.records, key, held ? held->known : preferences{}, runs);
+  const preferences known = held ? held->known : preferences{};
+  if (untold.empty()) {
+    pack(batch.records, key, known, runs);
+  } else {
+    pack(batch.records, key, record{known, {runs.begin(), runs.end()}, control_ref({.viewer = untold})});
+    batch.described.push_back(ref);
+  }
   batch.idle += pack_idle(held ? time_since(held->fetched_ms, batch.sent_ms) : std::nullopt);
   batch.leases.push_back(ref);
   if (held) {
@@ -124,7 +133,7 @@ void lease_table::renew_all(const std::shared_ptr<group>& due, millis now_ms) {
     }
   }
   for (parting_draws& each : std::exchange(due->parted, {})) {
-    add_record(batch, each.of, each.key);
+    add_record(batch, each.of, each.key, {}, each.untold);
     add_draws(batch, each.draws);
   }
   if (now_ms - due->renewed_ms >= lease_ms) {
@@ -249,6 +258,11 @@ void lease_table::learn_sharing(const round& batch, const wire::answer& answer) 
 }
 
 void lease_table::extend(const round& batch) {
+  for (const lease_ref ref : batch.described) {
+    if (slot* held = resolve(ref)) {
+      held->untold = {};
+    }
+  }
   for (const lease_ref ref : batch.leases) {
     slot* held = resolve(ref);
     if (!held || held->ended) {

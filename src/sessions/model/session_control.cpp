@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sessions/model/audience_codec.h"
 #include "sessions/model/record.h"
 #include "sessions/sessions.pb.h"
 
@@ -68,6 +69,7 @@ session_control merged(session_control a, const session_control& b) {
   if (b.billed.bill > a.billed.bill) {
     a.billed = b.billed;
   }
+  a.viewer = merged(a.viewer, b.viewer);
   return a;
 }
 
@@ -90,6 +92,9 @@ std::string encode(const session_control& control) {
     billed.set_bill(control.billed.bill);
     encode_runs(control.billed.runs, *billed.mutable_runs());
   }
+  if (!control.viewer.empty()) {
+    *message.mutable_viewer() = to_wire(control.viewer);
+  }
   return message.SerializeAsString();
 }
 
@@ -103,6 +108,7 @@ bool decode(std::string_view bytes, session_control& out) {
   for (const wire::last_attempt& each : message.attempts()) {
     merge_attempt(out.attempts, {each.sender(), each.number(), each.request_id(), each.version()});
   }
+  out.viewer = from_wire(message.viewer());
   out.billed.bill = message.billed().bill();
   return decode_runs(message.delivered(), out.delivered) &&
          decode_runs(message.billed().runs(), out.billed.runs);

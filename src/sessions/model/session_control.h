@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "model/types.h"
+#include "sessions/model/audience.h"
 #include "sessions/model/run.h"
 
 namespace touchline::sessions {
@@ -49,10 +50,12 @@ struct session_control {
   /// Segments that reached the player whole with the sponsor in the picture. Ordered as a run_list is.
   std::vector<run> delivered;
   billed_runs billed;
+  viewer_profile viewer;
 
   [[nodiscard]] bool ended() const { return ended_from != never_ended; }
   [[nodiscard]] bool empty() const {
-    return !ended() && reserved_version == 0 && attempts.empty() && delivered.empty() && billed.bill == 0;
+    return !ended() && reserved_version == 0 && attempts.empty() && delivered.empty() && billed.bill == 0 &&
+           viewer.empty();
   }
   /// Another request has used this attempt's number or a higher one.
   [[nodiscard]] bool supersedes(const last_attempt& attempt) const;

@@ -24,6 +24,8 @@ void answer_query(const partition& contents, const wire::batch& batch, const std
     contents.count_deliveries(answer);
   } else if (batch.query() == wire::all_runs) {
     contents.list_runs(batch.bill(), batch.first_bucket(), answer);
+  } else if (batch.query() == wire::audience_page) {
+    contents.list_audience(batch, answer);
   } else if (record_reader asked(batch.records()); batch.query() == wire::membership && asked.next()) {
     if (const std::optional<session_id> listed = contents.find_listed(asked.key())) {
       answer.set_listed_shard(listed->shard);
@@ -214,7 +216,7 @@ void replica_server::merge(node_id from, const wire::request& request, bool coun
   if (batch.query() != wire::no_query) {
     wire::reply reply = reply_to(request);
     *reply.mutable_answered() = std::move(answer);
-    if (batch.query() == wire::all_runs) {
+    if (batch.query() == wire::all_runs || batch.query() == wire::audience_page) {
       context_.channel.send_bulk(from, std::move(reply));
     } else if (batch.flush() != wire::no_flush) {
       context_.channel.send_soon(from,

@@ -4,6 +4,7 @@
 #include <bit>
 #include <numeric>
 
+#include "sessions/model/audience_codec.h"
 #include "sessions/model/record_codec.h"
 #include "util/assert.h"
 #include "util/bytes.h"
@@ -14,6 +15,7 @@ namespace {
 static_assert(std::endian::native == std::endian::little, "digests hash words as they lie in memory");
 
 constexpr std::size_t run_page_bytes = 64 << 10;
+constexpr int audience_page_sessions = 2000;
 
 std::uint64_t hash_words(const std::array<std::uint64_t, 4>& words) {
   return util::stable_hash({reinterpret_cast<const char*>(words.data()), sizeof words});
@@ -337,6 +339,16 @@ void partition::list_runs(std::uint32_t bill, std::size_t first_bucket, wire::an
       if (const std::span<const run> runs = held.runs_in(bill); !runs.empty()) {
         pack(*out.mutable_records(), key, held.chosen, runs);
       }
+    }
+  }
+  out.set_end_bucket(static_cast<std::uint32_t>(bucket));
+}
+
+void partition::list_audience(const wire::batch& asked, wire::answer& out) const {
+  std::size_t bucket = asked.first_bucket();
+  for (; bucket < bucket_count && out.audience_size() < audience_page_sessions; ++bucket) {
+    for (const auto& [key, held] : buckets_[bucket]) {
+      add_to_audience(asked, key, held, out);
     }
   }
   out.set_end_bucket(static_cast<std::uint32_t>(bucket));

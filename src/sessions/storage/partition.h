@@ -62,6 +62,8 @@ class partition {
   [[nodiscard]] bool holds_whole_bill(std::uint32_t bill) const;
   /// Answers an all_runs query.
   void list_runs(std::uint32_t bill, std::size_t first_bucket, wire::answer& out) const;
+  /// Answers an audience_page query.
+  void list_audience(const wire::batch& asked, wire::answer& out) const;
   void count_stretches(std::uint32_t bill, wire::answer& out) const;
   /// The same for segments that were delivered and not acknowledged.
   void count_deliveries(wire::answer& out) const;

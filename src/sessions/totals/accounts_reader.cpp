@@ -6,6 +6,7 @@
 #include "sessions/client/join_lookup.h"
 #include "sessions/client/member_erasure.h"
 #include "sessions/client/member_record.h"
+#include "sessions/totals/audience_survey.h"
 #include "sessions/totals/interval_survey.h"
 #include "sessions/totals/loss_detector.h"
 #include "sessions/totals/session_export.h"
@@ -62,7 +63,29 @@ void accounts_reader::erase_member(match_id match, member_layout layout, member_
   erase_member_record(
       quorum_, match, address_of(member, layout.or_present(view_.map().shards_size())), now_ms,
       [this, match](session_id ended) { note_revoked(cluster::revocation_of(match, ended)); },
-      std::move(done));
+      [this, match, member, done = std::move(done)](std::optional<std::size_t> ended) {
+        if (!ended) {
+          done(ended);
+          return;
+        }
+        forget_member(quorum_, shard_count({}), match, member,
+                      [done, ended](bool stored) { done(stored ? ended : std::nullopt); });
+      });
+}
+
+void accounts_reader::audience_of(match_id match, bill_id bill, const audience_query& query,
+                                  std::uint64_t cursor,
+                                  std::function<void(std::optional<audience_page>)> done) {
+  read_audience_page(quorum_, shard_count(bill), match, bill.number, query, cursor, std::move(done));
+}
+
+void accounts_reader::viewer_of(match_id match, session_id session,
+                                std::function<void(std::optional<viewer_profile>)> done) {
+  read_viewer(quorum_, match, session, std::move(done));
+}
+
+void accounts_reader::sessions_of(match_id match, member_id member, audience_callback done) {
+  survey_member(quorum_, shard_count({}), match, member, std::move(done));
 }
 
 void accounts_reader::stretches_of(match_id match, bill_id bill,

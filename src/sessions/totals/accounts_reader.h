@@ -22,6 +22,11 @@ class accounts_reader final : public accounts {
   void deliveries_of(match_id match, std::function<void(std::optional<delivery_totals>)> done) override;
   void export_page(match_id match, bill_id bill, std::uint64_t cursor,
                    std::function<void(std::optional<session_page>)> done) override;
+  void audience_of(match_id match, bill_id bill, const audience_query& query, std::uint64_t cursor,
+                   std::function<void(std::optional<audience_page>)> done) override;
+  void viewer_of(match_id match, session_id session,
+                 std::function<void(std::optional<viewer_profile>)> done) override;
+  void sessions_of(match_id match, member_id member, audience_callback done) override;
   void find_session(match_id match, member_layout layout, session_id session, lookup_callback done) override;
   void find_member(match_id match, member_layout layout, member_id member, lookup_callback done) override;
   void revoke(match_id match, session_id session, std::function<void(bool)> done) override;

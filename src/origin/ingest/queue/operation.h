@@ -26,6 +26,7 @@
 #include "origin/metadata/event_checkpointer.h"
 #include "origin/metadata/metadata_cache.h"
 #include "origin/offload.h"
+#include "packages/delivery_so_far.h"
 
 namespace touchline::origin {
 
@@ -44,6 +45,9 @@ struct origin_services {
   cluster::feature_check check_feature = [](cluster::feature) { return cluster::feature_refusal{}; };
   key_supplier* content_keys = nullptr;
   offload ad_encoder;
+  std::function<packages::delivery_so_far(match_id)> delivery = [](match_id) {
+    return packages::delivery_so_far{};
+  };
 };
 
 struct publishing_context {

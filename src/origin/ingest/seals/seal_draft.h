@@ -8,6 +8,7 @@
 
 #include "origin/ingest/seals/bridging.h"
 #include "origin/metadata/apply_events.h"
+#include "packages/delivery_so_far.h"
 
 namespace touchline::origin {
 
@@ -27,6 +28,7 @@ struct seal_facts {
   millis now_ms = 0;  // cluster time
   std::uint64_t signature = 0;
   init_formats formats;  // of its new_inits()
+  packages::delivery_so_far delivery;
 };
 
 /// Seals the match's next segment. `head` is its video head, with any other changes that go with the seal,

@@ -1,0 +1,16 @@
+// The turn that a session was last found to be in. With a cap, finding it means going over every turn since
+// the join, so that is done once a turn and not for each request.
+#pragma once
+
+#include "model/types.h"
+
+namespace touchline::packages {
+
+struct last_turn {
+  segment_number first_segment = 0;
+  std::uint16_t package = no_sponsor;
+  country_code country;
+  std::uint16_t sponsor = no_sponsor;
+};
+
+}  // namespace touchline::packages

@@ -1,0 +1,121 @@
+#include "packages/rotation.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "util/bytes.h"
+
+namespace touchline::packages {
+namespace {
+
+/// 2^64 over the golden ratio. Steps of it spread evenly, so even one session's turns keep close to the odds.
+constexpr std::uint64_t golden_step = 0x9e37'79b9'7f4a'7c15;
+
+/// One session's turns, which are drawn in order.
+class session_turns {
+ public:
+  /// A capped sponsor can be shown only if the turns are drawn `since_join`.
+  session_turns(const model::rotation& rotation, const model::catalogue& choices,
+                const session_claims& session, country_code country, bool since_join)
+      : start_(util::stable_hash(session.session.random, rotation.package())) {
+    const auto allows = [&](std::uint32_t index) {
+      return std::cmp_less(index, choices.sponsors_size()) &&
+             session.sponsors.allows(choices.sponsors(static_cast<int>(index)));
+    };
+    const bool allows_all = allows(rotation.package()) &&
+                            std::ranges::none_of(rotation.entries(), allows, &model::package_entry::sponsor);
+    for (int index = 0; index < rotation.entries_size(); ++index) {
+      const model::package_entry& entry = rotation.entries(index);
+      if ((allows_all || allows(entry.sponsor())) && (since_join || entry.cap_s() == 0) &&
+          (entry.countries().empty() || std::ranges::count(entry.countries(), country.text()) > 0)) {
+        candidates_.push_back({index, static_cast<std::uint16_t>(entry.sponsor()), takes_share(entry),
+                               entry.cap_s() * millis{1000}});
+      }
+    }
+  }
+
+  /// Of the stage's turn that begins at that segment.
+  [[nodiscard]] std::uint16_t draw(const model::rotation_stage& stage, segment_number first) const {
+    const auto odds = [&](const candidate& each) {
+      const millis turn_ms = millis{stage.turn_segments()} * stage.segment_ms();
+      return each.cap_ms != 0 && each.scheduled_ms + turn_ms > each.cap_ms ? 0.0 : odds_of(stage, each.entry);
+    };
+    double shares = 0;
+    double weights = 0;
+    for (const candidate& each : candidates_) {
+      (each.takes_share ? shares : weights) += odds(each);
+    }
+    const std::uint64_t turn = stage.first_turn() + ((first - stage.first_segment()) / stage.turn_segments());
+    const double whole = std::max<double>(shares, whole_share);
+    double point = std::ldexp(static_cast<double>((start_ + (turn * golden_step)) >> 32), -32) * whole;
+    for (const candidate& each : candidates_) {
+      point -= each.takes_share || weights == 0 ? odds(each) : odds(each) / weights * (whole - shares);
+      if (point < 0) {
+        return each.sponsor;
+      }
+    }
+    return no_sponsor;
+  }
+
+  /// Counts the stage's turns toward the caps, for the segments from `from` up to `end`.
+  void schedule(const model::rotation_stage& stage, segment_number from, segment_number end) {
+    for (from = std::max(from, stage.first_segment()); from < end;) {
+      const segment_number first = first_of_turn(stage, from);
+      const segment_number until = std::min(end, first + stage.turn_segments());
+      const std::uint16_t sponsor = draw(stage, first);
+      for (candidate& each : candidates_) {
+        each.scheduled_ms += each.sponsor == sponsor ? millis{until - from} * stage.segment_ms() : 0;
+      }
+      from = until;
+    }
+  }
+
+  static segment_number first_of_turn(const model::rotation_stage& stage, segment_number number) {
+    return number - ((number - stage.first_segment()) % stage.turn_segments());
+  }
+
+ private:
+  struct candidate {
+    int entry = 0;
+    std::uint16_t sponsor = 0;
+    bool takes_share = false;
+    millis cap_ms = 0;
+    millis scheduled_ms = 0;
+  };
+
+  std::uint64_t start_;
+  absl::InlinedVector<candidate, 8> candidates_;
+};
+
+}  // namespace
+
+std::uint16_t sponsor_shown(const model::rotation& rotation, const model::catalogue& choices,
+                            const session_claims& session, country_code country, segment_number number,
+                            last_turn& known) {
+  const auto& stages = rotation.stages();
+  const auto later = std::ranges::upper_bound(stages, number, {}, &model::rotation_stage::first_segment);
+  if (later == stages.begin()) {
+    return no_sponsor;
+  }
+  const segment_number first = session_turns::first_of_turn(*(later - 1), number);
+  if (known.first_segment == first && known.package == rotation.package() && known.country == country) {
+    return known.sponsor;
+  }
+  // The oldest stages are dropped in the end. What a session had in those is not known.
+  const bool since_join =
+      (stages[0].first_turn() == 0 || stages[0].first_segment() <= session.first_receipt) &&
+      first + (later - 1)->turn_segments() > session.first_receipt;
+  session_turns turns(rotation, choices, session, country, since_join);
+  if (since_join && std::ranges::any_of(rotation.entries(), &model::package_entry::cap_s)) {
+    for (auto stage = stages.begin(); stage != later; ++stage) {
+      turns.schedule(*stage, session.first_receipt,
+                     stage + 1 == later ? first : (stage + 1)->first_segment());
+    }
+  }
+  known = {first, static_cast<std::uint16_t>(rotation.package()), country, turns.draw(*(later - 1), first)};
+  return known.sponsor;
+}
+
+}  // namespace touchline::packages

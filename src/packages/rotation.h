@@ -1,0 +1,31 @@
+// Which of a package's sponsors a segment shows a session. It is a pure function of the seal's rotation and
+// the session, so a turn costs no write and every edge agrees.
+//
+// Invariant: the turns that are scheduled for a sponsor from the session's join on never add up to more than
+// its cap, as long as the viewer stays in one country.
+#pragma once
+
+#include "model/match.pb.h"
+#include "model/types.h"
+#include "packages/last_turn.h"
+
+namespace touchline::packages {
+
+/// The odds of an entry that is to have every turn.
+constexpr std::uint32_t whole_share = 1'000'000;
+
+/// Its odds are a share of the turns, and not a weight.
+inline bool takes_share(const model::package_entry& entry) {
+  return entry.goal() != 0 || !entry.after().empty();
+}
+
+inline std::uint32_t odds_of(const model::rotation_stage& stage, int entry) {
+  return entry < stage.odds_size() ? stage.odds(entry) : 0;
+}
+
+/// no_sponsor if the session may be shown none of them, or the segment is older than the rotation.
+std::uint16_t sponsor_shown(const model::rotation& rotation, const model::catalogue& choices,
+                            const session_claims& session, country_code country, segment_number number,
+                            last_turn& known);
+
+}  // namespace touchline::packages

@@ -1,0 +1,21 @@
+// Reads and erases viewers' profiles. The first three functions are those of `accounts`.
+#pragma once
+
+#include "sessions/client/quorum_client.h"
+#include "sessions/model/audience.h"
+
+namespace touchline::sessions {
+
+void read_audience_page(quorum_client& quorum, std::size_t shard_count, match_id match, std::uint32_t bill,
+                        const audience_query& query, std::uint64_t cursor,
+                        std::function<void(std::optional<audience_page>)> done);
+void read_viewer(quorum_client& quorum, match_id match, session_id session,
+                 std::function<void(std::optional<viewer_profile>)> done);
+void survey_member(quorum_client& quorum, std::uint32_t shard_count, match_id match, member_id member,
+                   audience_callback done);
+
+/// Takes the member's id out of all their sessions. False if some of that was not stored.
+void forget_member(quorum_client& quorum, std::uint32_t shard_count, match_id match, member_id member,
+                   std::function<void(bool)> done);
+
+}  // namespace touchline::sessions
