@@ -152,6 +152,15 @@ util::json read_promptly(const cluster_file& cluster, const std::string& target)
   return cluster_call(cluster, {.target = target}, prompt_answer_ms).run();
 }
 
+void for_each_page(const cluster_file& cluster, const std::string& target,
+                   const std::function<void(const util::json&)>& visit) {
+  for (util::json cursor = 0; !cursor.is_null();) {
+    const util::json page = request_cluster(cluster, "GET", target + "&cursor=" + cursor.dump());
+    visit(page);
+    cursor = page.at("next");
+  }
+}
+
 std::uint64_t match_version(const cluster_file& origins, const std::string& match) {
   const util::json listed = request_cluster(origins, "GET", "/v1/matches");
   std::uint64_t version = 0;

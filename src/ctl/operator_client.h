@@ -33,6 +33,10 @@ util::json request_cluster(const cluster_file& cluster, std::string_view verb, c
 /// The same for a GET that nodes answer at once: it asks the next node too whenever the last is slow.
 util::json read_promptly(const cluster_file& cluster, const std::string& target);
 
+/// For a GET whose answers each name the `next` cursor. The target has a query already.
+void for_each_page(const cluster_file& cluster, const std::string& target,
+                   const std::function<void(const util::json&)>& visit);
+
 /// What a write to the match must say that it follows. 0 if there is no such match.
 std::uint64_t match_version(const cluster_file& origins, const std::string& match);
 

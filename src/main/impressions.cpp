@@ -69,10 +69,8 @@ void print_totals(const ctl::cluster_file& cluster, const impressions_options& o
 
 /// Prints each page as it comes, so that the number of sessions does not matter.
 void print_sessions(const ctl::cluster_file& cluster, const impressions_options& options) {
-  for (util::json cursor = 0; !cursor.is_null();) {
-    const util::json page =
-        ctl::request_cluster(cluster, "GET", target_for(options) + "&cursor=" + cursor.dump());
-    const bool first_page = cursor == 0;
+  bool first_page = true;
+  ctl::for_each_page(cluster, target_for(options), [&](const util::json& page) {
     if (first_page) {
       warn_if_partial(page);
     }
@@ -84,8 +82,8 @@ void print_sessions(const ctl::cluster_file& cluster, const impressions_options&
       const std::string csv = ctl::with_bill_columns(ctl::session_table(page), page).to_csv();
       fmt::print("{}", first_page ? csv : csv.substr(csv.find('\n') + 1));
     }
-    cursor = page.at("next");
-  }
+    first_page = false;
+  });
 }
 
 int run(const impressions_options& options) {

@@ -33,6 +33,7 @@ const command feed("feed", feed_summary, declare);
 const command ingest("ingest", ingest_summary, declare);
 const command encoder("encoder", encoder_summary, declare);
 const command watch("watch", watch_summary, declare);
+const command trace("trace", trace_summary, declare);
 const command plan("plan", plan_summary, declare);
 const command rehearse("rehearse", rehearse_summary, declare);
 const command rehearse_worker("rehearse-worker", rehearse_worker_summary, declare);

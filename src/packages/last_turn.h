@@ -8,6 +8,7 @@ namespace touchline::packages {
 
 struct last_turn {
   segment_number first_segment = 0;
+  segment_number history_from = 0;  // where the rotation's oldest stage began
   std::uint16_t package = no_sponsor;
   country_code country;
   std::uint16_t sponsor = no_sponsor;

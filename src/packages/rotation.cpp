@@ -100,7 +100,8 @@ std::uint16_t sponsor_shown(const model::rotation& rotation, const model::catalo
     return no_sponsor;
   }
   const segment_number first = session_turns::first_of_turn(*(later - 1), number);
-  if (known.first_segment == first && known.package == rotation.package() && known.country == country) {
+  if (known.first_segment == first && known.history_from == stages[0].first_segment() &&
+      known.package == rotation.package() && known.country == country) {
     return known.sponsor;
   }
   // The oldest stages are dropped in the end. What a session had in those is not known.
@@ -114,7 +115,8 @@ std::uint16_t sponsor_shown(const model::rotation& rotation, const model::catalo
                      stage + 1 == later ? first : (stage + 1)->first_segment());
     }
   }
-  known = {first, static_cast<std::uint16_t>(rotation.package()), country, turns.draw(*(later - 1), first)};
+  known = {first, stages[0].first_segment(), static_cast<std::uint16_t>(rotation.package()), country,
+           turns.draw(*(later - 1), first)};
   return known.sponsor;
 }
 

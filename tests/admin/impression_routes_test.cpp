@@ -23,6 +23,11 @@ struct accounts_without_totals final : sessions::accounts {
   void deliveries_of(match_id, std::function<void(std::optional<sessions::delivery_totals>)>) override {}
   void export_page(match_id, sessions::bill_id, std::uint64_t,
                    std::function<void(std::optional<sessions::session_page>)>) override {}
+  void audience_of(match_id, sessions::bill_id, const sessions::audience_query&, std::uint64_t,
+                   std::function<void(std::optional<sessions::audience_page>)>) override {}
+  void viewer_of(match_id, session_id,
+                 std::function<void(std::optional<sessions::viewer_profile>)>) override {}
+  void sessions_of(match_id, member_id, sessions::audience_callback) override {}
   void find_session(match_id, sessions::member_layout, session_id, sessions::lookup_callback) override {}
   void find_member(match_id, sessions::member_layout, member_id, sessions::lookup_callback) override {}
   void revoke(match_id, session_id, std::function<void(bool)>) override {}

@@ -4,6 +4,7 @@
 
 #include "edge/delivery/availability.h"
 #include "overlay/input/sponsors.h"
+#include "pixels/mark.h"
 
 namespace touchline::edge {
 
@@ -44,10 +45,14 @@ std::optional<combination> segment_request::variant_for(combination chosen) cons
   const model::catalogue& choices = match->info.choices();
   const auto held = segment_exists() ? seal() : match->find(newest(*match));
   const sponsor_filter& filter = viewer->place.session.sponsors;
-  return overlay::shown_combination(
-      choices, held ? held->sealed : model::seal::default_instance(), chosen, [&](std::uint16_t sponsor) {
-        return sponsor < choices.sponsors_size() && filter.allows(choices.sponsors(sponsor));
-      });
+  const model::seal& sealed = held ? held->sealed : model::seal::default_instance();
+  auto shown = overlay::shown_combination(choices, sealed, chosen, [&](std::uint16_t sponsor) {
+    return sponsor < choices.sponsors_size() && filter.allows(choices.sponsors(sponsor));
+  });
+  if (shown) {
+    shown->mark = pixels::mark_variant(sealed.mark_key(), viewer->place.session.session, number);
+  }
+  return shown;
 }
 
 }  // namespace touchline::edge

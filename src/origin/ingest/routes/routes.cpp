@@ -11,6 +11,7 @@
 #include "ads/plan.h"
 #include "model/territories.h"
 #include "origin/ingest/requests/ad_requests.h"
+#include "origin/ingest/requests/mark_requests.h"
 #include "origin/ingest/requests/match_admin_requests.h"
 #include "origin/ingest/requests/requests.h"
 #include "origin/ingest/requests/rights_requests.h"
@@ -137,6 +138,11 @@ parsed_request read_break(const publish_queue& at, const http::request& request,
   return start_break(at, match_of(path), std::get<millis>(parsed));
 }
 
+parsed_request read_mark(const publish_queue& at, const http::request& request, const path_parts& path) {
+  return request.verb == method::get ? read_marks(at, match_of(path))
+                                     : change_mark(at, match_of(path), request.body);
+}
+
 parsed_request read_listing(const publish_queue& at, const http::request& /*request*/,
                             const path_parts& /*path*/) {
   return list_matches(at);
@@ -179,6 +185,8 @@ constexpr auto routes = std::to_array<route>({
     {"delay", role::operator_only, read_delay_request, method::put, "delay"},
     {"rights", role::operator_only, read_territories, method::put, "rights"},
     {"rights", role::operator_or_monitor, read_territories, method::get, "rights"},
+    {"mark", role::operator_only, read_mark, method::put, "mark"},
+    {"mark", role::operator_only, read_mark, method::get, "mark"},
     {"sponsor", role::operator_only, read_sponsor, method::put, "sponsors/*"},
     {"sponsor", role::operator_only, read_sponsor, method::del, "sponsors/*"},
     {"sponsor", role::operator_only, read_sponsor, method::put, "sponsors/*/logo"},

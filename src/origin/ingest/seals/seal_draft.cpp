@@ -12,6 +12,7 @@
 #include "media/track_details.h"
 #include "model/tracks.h"
 #include "origin/encoder/listings.h"
+#include "origin/ingest/seals/showing.h"
 #include "origin/keys/encoder_key_tags.h"
 #include "origin/metadata/fingerprints.h"
 #include "origin/metadata/stretch_times.h"
@@ -189,6 +190,7 @@ transaction seal_next(const match_metadata& match, video_head head, const seal_f
     sealed.set_figures(overlay::timed_figures(applied.figures, sealed.time_ms(), head.previous().banners(),
                                               head.previous().feed_seq()));
   }
+  fix_showing(match, facts, head, sealed);
 
   transaction work;
   head.set_snapshot(applied.snapshot);

@@ -1,0 +1,76 @@
+#include "origin/ingest/requests/mark_requests.h"
+
+#include "origin/ingest/seals/marking.h"
+#include "origin/ingest/seals/seal_draft.h"
+#include "overlay/input/labels.h"
+#include "util/bytes.h"
+
+namespace touchline::origin {
+namespace {
+
+constexpr std::uint32_t max_mark_s = 3600;
+
+class mark_change final : public operation {
+ public:
+  mark_change(const publishing_context& context, std::string match, std::string_view body)
+      : operation(context, std::move(match)) {
+    const util::json object = util::parse_json(body).value_or(nullptr);
+    error_ = object.contains("duration_s")
+                 ? overlay::first_error(
+                       {overlay::check_keys(object, "a mark", {"duration_s"}),
+                        overlay::read_count(object, "duration_s", "seconds", max_mark_s, duration_s_)})
+                 : R"(Say how long to mark the picture, as in {"duration_s": 120}. 0 ends the mark.)";
+  }
+
+ private:
+  void step(const match_metadata& match) override {
+    video_head head = match.video();
+    const publish_result done{200, util::dump({{"match", match_name()}, {"duration_s", duration_s_}})};
+    if (!error_.empty()) {
+      answer({400, error_});
+    } else if (has_signed(head, subject::mark)) {
+      answer(done);
+    } else if (!head.info().choices().pixels()) {
+      answer_if_fresh({409, R"(Only a match with "compositor": "pixels" has bands that can be marked.)"});
+    } else if (head.info().ended_ms() != 0) {
+      answer({409, "The match has ended, so there is nothing left to mark."});
+    } else if ((!head.marks().empty() || may_use(cluster::feature::sponsorship)) &&
+               !refuse_if_late(match, subject::mark) && take_order(head, {subject::mark}, std::nullopt)) {
+      sign_edit(head, subject::mark);
+      mark_next(head, duration_s_ * millis{1000});
+      commit(match.id(), replace_head(match, head), done);
+    }
+  }
+
+  std::uint32_t duration_s_ = 0;
+  std::string error_;
+};
+
+class marks_reading final : public operation {
+ public:
+  using operation::operation;
+
+ private:
+  void step(const match_metadata& match) override {
+    util::json marks = util::json::array();
+    for (const mark_window& each : match.video().marks()) {
+      marks.push_back({{"key", util::to_hex(each.key())},
+                       {"first", each.first()},
+                       {"segments", each.end() - each.first()},
+                       {"left_ms", each.left_ms()}});
+    }
+    answer_if_fresh({200, util::dump({{"marks", marks}})});
+  }
+};
+
+}  // namespace
+
+submission change_mark(const publish_queue& at, std::string match, std::string_view body) {
+  return {std::make_shared<mark_change>(at.context(), std::move(match), body), lane::edits};
+}
+
+submission read_marks(const publish_queue& at, std::string match) {
+  return {std::make_shared<marks_reading>(at.context(), std::move(match)), lane::lookup};
+}
+
+}  // namespace touchline::origin
