@@ -30,8 +30,8 @@ json with_viewer(json shown, const model::catalogue& choices, const sessions::vi
 json sessions_json(const model::catalogue& choices, const std::vector<sessions::audience_entry>& entries) {
   json listed = json::array();
   for (const sessions::audience_entry& each : entries) {
-    json& shown = listed.emplace_back(with_viewer(json::object(), choices, each.viewer));
-    shown["session"] = session_text(each.session);
+    json& shown =
+        listed.emplace_back(with_viewer({{"session", session_text(each.session)}}, choices, each.viewer));
     shown["ended"] = each.ended;
     if (!each.impressions.empty()) {
       shown["impressions"] = each.impressions;

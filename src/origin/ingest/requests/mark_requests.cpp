@@ -18,7 +18,9 @@ class mark_change final : public operation {
     error_ = object.contains("duration_s")
                  ? overlay::first_error(
                        {overlay::check_keys(object, "a mark", {"duration_s"}),
-                        overlay::read_count(object, "duration_s", "seconds", max_mark_s, duration_s_)})
+                        object["duration_s"] == 0
+                            ? ""
+                            : overlay::read_count(object, "duration_s", "seconds", max_mark_s, duration_s_)})
                  : R"(Say how long to mark the picture, as in {"duration_s": 120}. 0 ends the mark.)";
   }
 
