@@ -77,6 +77,7 @@ class Spell:
 
     # fault (within the model), outage (beyond it), encoder_stall, busy_host or relief (from starvation).
     # A wrong_clock, cut_off, silent, killed or held (frozen or cut off) is named by its nodes' addresses.
+    # An upgraded is named by the address of an edge that runs the new release from then on.
     # The kinds of overload are in judge/overload.py.
     kind: str
     name: str

@@ -52,7 +52,8 @@ class _Operator:
     async def _restart(self, machines: list[list[Node]]) -> None:
         for machine in machines:
             async with self._driver.spell(f"restart: {names(machine)}"), self._driver.broken("kill", machine):
-                pass
+                for edge in (node for node in machine if node in self._cluster.edges):
+                    self._driver.day.stage.sink(Spell("upgraded", edge.address, now_ms(), now_ms()))
 
     async def _replace(self, name: str, successor: str) -> None:
         async with self._driver.spell(f"{successor} joins"):

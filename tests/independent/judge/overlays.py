@@ -1,5 +1,6 @@
 """Promise 1: a segment shows a prefix of the feed, with no event from its future. And its bytes are right."""
 import hashlib
+import math
 from typing import Callable, Iterator
 
 from ..record import Json
@@ -12,11 +13,24 @@ CHOICES = ("language", "stats", "sponsor")
 
 def judge(history: History) -> Iterator[Finding]:
     yield from history.malformed
+    # Releases may word an overlay differently, so copies are compared within each release.
+    upgrades = {spell.name: spell.began for spell in history.spells if spell.kind == "upgraded"}
     for match in history.matches.values():
         variants: dict[tuple[int, bytes, str | None], Delivery] = {}
+        descriptors: dict[tuple[Json, ...], bytes] = {}
         for viewer in (viewer for viewer in history.viewers.values() if viewer.match is match):
             for delivery in viewer.deliveries:
                 yield from _judge_copy(history, viewer, delivery)
+                where, served = delivery.exchange, delivery.segment
+                is_upgraded = where.began >= upgrades.get(where.node, math.inf)
+                combination = (delivery.number, *map(served.overlay.get, CHOICES))
+                if (
+                    descriptors.setdefault((is_upgraded, *combination), served.descriptor)
+                    != served.descriptor
+                ):
+                    yield Finding(
+                        "bytes.descriptors_differ", f"{where} differs from another copy of {combination}"
+                    )
                 variants[delivery.number, delivery.segment.descriptor, delivery.segment.proof] = delivery
         yield from _judge_variants(match, [variants[key] for key in sorted(variants)])
 
@@ -72,7 +86,6 @@ def _proof(match: Match, delivery: Delivery) -> str | None:
 def _judge_variants(match: Match, variants: list[Delivery]) -> Iterator[Finding]:
     """`variants` has each distinct descriptor once, in order of segment number."""
     lengths: dict[int, int] = {}
-    descriptors: dict[tuple[Json, ...], bytes] = {}
     feed = [match.events[seq] for seq in sorted(match.events)]
     last_length = 0
     for delivery in (variant for variant in variants if variant.number in match.segments):
@@ -80,9 +93,6 @@ def _judge_variants(match: Match, variants: list[Delivery]) -> Iterator[Finding]
         length = served.overlay["feed_seq"]
         if served.proof != _proof(match, delivery):
             yield Finding("bytes.proof", f"{where} has a wrong proof")
-        combination = (number, *map(served.overlay.get, CHOICES))
-        if descriptors.setdefault(combination, served.descriptor) != served.descriptor:
-            yield Finding("bytes.descriptors_differ", f"{where} differs from another copy of {combination}")
         if number not in lengths:
             yield from _judge_length(feed, match.segments[number], delivery)
         if lengths.setdefault(number, length) != length or length < last_length:

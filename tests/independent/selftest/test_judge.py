@@ -72,6 +72,14 @@ class Planted(Planting):
         self.serves(5, served(5, overlay={"plain": True}, rounds=1), "bytes.plain_or_not")
         self.serves_aside(12_500, 5, served(5, overlay={"title": "Score"}))
         self.finds("bytes.descriptors_differ")
+        for upgraded, rules in (
+            (12_400, []),
+            (0, ["bytes.descriptors_differ"]),
+            (12_600, ["bytes.descriptors_differ"]),
+        ):
+            self.record.entries.append(Spell("upgraded", self.record.gets[5].node, upgraded, upgraded))
+            self.serves_aside(12_500, 5, served(5, overlay={"title": "Score"}))
+            self.finds(*rules)
 
     def test_preferences(self) -> None:
         self.serves(5, served(5, version=0), "preferences.stale_segment")
