@@ -18,11 +18,11 @@ groups:
           summary: "No machine of {{ $labels.site }} answers. Check that the other sites have room."
 
       - alert: TouchlineOriginsAtRisk
-        expr: (sum(touchline_origin_current) or vector(0)) < 3
+        expr: (sum(touchline_origin_current) or vector(0)) < (max(touchline_origins) or vector(3))
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: "{{ $value }} of 3 origins are current. Video stops when two are lost."
+          summary: "Only {{ $value }} of the origins are current. Video stops without a majority."
 
       - alert: TouchlineEtcdAtRisk
         expr: max(touchline_etcd_members_down) > 0

@@ -149,6 +149,7 @@ void origin_status::tick() {
   add_relaying(own);
   facts_.report_to_origins(own.SerializeAsString());
   edges_cut_.Set(own.cut_from_size());
+  origins_.Set(static_cast<double>(view_.origins().size()));
   healthy_.Set(facts_.problem().empty() ? 1 : 0);
   short_shards_.Set(static_cast<double>(sessions::short_shards(view_.map())));
   etcd_down_.Set(static_cast<double>(std::ranges::count_if(

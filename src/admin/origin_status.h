@@ -143,6 +143,8 @@ class origin_status {
   std::vector<http::response_handle> held_;
   bool snapshot_wanted_ = false;
   std::array<prometheus::Gauge*, match_state_names.size()> matches_by_state_{};
+  prometheus::Gauge& origins_ =
+      util::gauge("touchline_origins", "Origins that the cluster has, working or not.");
   prometheus::Gauge& healthy_ = util::gauge("touchline_origin_healthy", "1 while /healthz answers 200.");
   prometheus::Gauge& etcd_down_ =
       util::gauge("touchline_etcd_members_down", "Members of etcd that do not answer this origin.");

@@ -28,7 +28,7 @@ constexpr std::string_view health_metrics_path = "/healthz/metrics";
 constexpr auto health_metrics = std::to_array<std::string_view>(
     {"touchline_clock_error_seconds", "touchline_edge_problem", "touchline_etcd_members_down",
      "touchline_feed_current", "touchline_feed_cut_off", "touchline_ledger_disk_behind",
-     "touchline_origin_current", "touchline_origin_healthy"});
+     "touchline_origin_current", "touchline_origin_healthy", "touchline_origins"});
 
 void serve_health(const http::response_handle& reply, const node_facts& node, bool for_joins) {
   // These let a client on another host measure this node's clocks.

@@ -366,7 +366,19 @@ std::string maintenance::etcd_blocker(const name_list& members, const util::json
   return "";
 }
 
-void maintenance::await_origin_hosts(const name_list& origins) {
+void maintenance::await_origin_hosts() {
+  await_origin_hosts([this] { return file_.names(process_role::origin); });
+}
+
+void maintenance::await_origin_hosts(const std::function<name_list()>& awaited) {
+  const auto waited_ms = [began = std::chrono::steady_clock::now()] {
+    return (std::chrono::steady_clock::now() - began) / std::chrono::milliseconds(1);
+  };
+  await([&] { return origin_hosts_blocker(awaited(), waited_ms); });
+}
+
+std::string maintenance::origin_hosts_blocker(const name_list& origins,
+                                              const std::function<millis()>& waited_ms) {
   const auto is_awaited = [&](const std::string& name) { return std::ranges::count(origins, name) > 0; };
   const name_list listed = file_.names(process_role::origin);
   name_list members = file_.names(process_role::etcd);
@@ -375,25 +387,21 @@ void maintenance::await_origin_hosts(const name_list& origins) {
       members.erase(members.begin() + static_cast<std::ptrdiff_t>(index));
     }
   }
-  const auto began = std::chrono::steady_clock::now();
-  await([&] {
-    for (const std::string& name : origins) {
-      if (std::string blocker = health_blocker(name, file_.node(name).url, "/healthz", client_);
-          !blocker.empty()) {
-        return blocker;
-      }
+  for (const std::string& name : origins) {
+    if (std::string blocker = health_blocker(name, file_.node(name).url, "/healthz", client_);
+        !blocker.empty()) {
+      return blocker;
     }
-    // An origin whose disk has failed still answers for the feed, but is no copy of a new segment.
-    const util::json status = request_cluster(origins_, "GET", "/v1/status");
-    for (const util::json& origin : status.at("origins")) {
-      if (origin.at("state") != "ok" && is_awaited(origin.at("name"))) {
-        return fmt::format("{} is not healthy ({})", origin.at("name").get<std::string>(),
-                           origin.value("problem", "another origin does not hear it"));
-      }
+  }
+  // An origin whose disk has failed still answers for the feed, but is no copy of a new segment.
+  const util::json status = request_cluster(origins_, "GET", "/v1/status");
+  for (const util::json& origin : status.at("origins")) {
+    if (origin.at("state") != "ok" && is_awaited(origin.at("name"))) {
+      return fmt::format("{} is not healthy ({})", origin.at("name").get<std::string>(),
+                         origin.value("problem", "another origin does not hear it"));
     }
-    return etcd_blocker(members, status,
-                        (std::chrono::steady_clock::now() - began) / std::chrono::milliseconds(1));
-  });
+  }
+  return etcd_blocker(members, status, waited_ms());
 }
 
 }  // namespace touchline::ctl

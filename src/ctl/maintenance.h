@@ -48,7 +48,7 @@ class maintenance {
 
   /// Returns when every origin and etcd member has answered since the call, and is healthy, so that one may
   /// be stopped.
-  void await_origin_hosts() { await_origin_hosts(file_.names(process_role::origin)); }
+  void await_origin_hosts();
   /// Those of the map, or those in this state.
   name_list origins_in_state(std::optional<std::string_view> state = {});
   /// Returns when those origins have started, have their copy of every segment, and vote in etcd.
@@ -61,7 +61,9 @@ class maintenance {
   void await_all_in_service();
 
  private:
-  void await_origin_hosts(const name_list& origins);
+  /// The list is made again for each poll, since someone else may remove one meanwhile.
+  void await_origin_hosts(const std::function<name_list()>& awaited);
+  std::string origin_hosts_blocker(const name_list& origins, const std::function<millis()>& waited_ms);
   std::uint64_t await_drained(const name_list& machines, silent_machines silent);
   void await_health(const name_list& machines);
   void await_service(const name_list& machines);

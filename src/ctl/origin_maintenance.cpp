@@ -46,9 +46,7 @@ void maintenance::await_origins(const name_list& names) {
     const auto late = std::ranges::find_first_of(names, unstarted);
     return late == names.end() ? "" : fmt::format("{} has not started", *late);
   });
-  if (!names.empty()) {
-    await_origin_hosts(names);
-  }
+  await_origin_hosts([&names] { return names; });
 }
 
 void maintenance::remove_origin(const std::string& name, const std::filesystem::path& cluster_json) {
@@ -66,7 +64,13 @@ void maintenance::remove_origin(const std::string& name, const std::filesystem::
       staying.push_back(origin.at("name"));
     }
   }
-  await_origin_hosts(staying);
+  const auto still_staying = [&] {
+    for (const std::string& removed : origins_in_state("removed")) {
+      std::erase(staying, removed);
+    }
+    return staying;
+  };
+  await_origin_hosts(still_staying);
   send_command({name}, "remove");
   await([&] {
     const util::json members = request_cluster(origins_, "GET", "/v1/status").at("etcd");
@@ -78,7 +82,7 @@ void maintenance::remove_origin(const std::string& name, const std::filesystem::
   mark_removed(file_.settings_file, name);
   note_removed_nodes(file_);
   forget_nodes(machine, cluster_json);
-  await_origin_hosts(staying);
+  await_origin_hosts(still_staying);
 }
 
 }  // namespace touchline::ctl

@@ -12,57 +12,51 @@ struct add_options {
   bool no_wait = false;
 };
 
-/// Also for those that have moved, or that an earlier `add` did not see start. False if there are none.
-bool await_new_origins(const add_options& options, const ctl::name_list& known, const ctl::name_list& moved) {
-  ctl::maintenance running = options.common.connect();  // with the new addresses
+/// With those that have moved, or that an earlier `add` did not see start.
+ctl::name_list new_origins(ctl::maintenance& running, const ctl::name_list& known,
+                           const ctl::name_list& moved) {
   const ctl::name_list unstarted = running.origins_in_state("dead");
   ctl::name_list origins = running.origins_in_state("active");
   std::erase_if(origins, [&](const std::string& name) {
     return std::ranges::count(known, name) > 0 && std::ranges::count(moved, name) == 0;
   });
   std::ranges::copy(unstarted, std::back_inserter(origins));
-  if (origins.empty()) {
-    return false;
-  }
-  fmt::print(stderr, "The cluster knows of {}. Each joins once it has been started.\n",
-             fmt::join(origins, ", "));
-  if (!options.no_wait) {
-    running.await_origins(origins);
-    fmt::print(
-        "In service: {}\nCopy the settings to the other origin hosts, and give publishers the new URLs.\n",
-        fmt::join(origins, ", "));
-  }
-  return true;
+  return origins;
 }
 
 int run(const add_options& options) {
   const std::string path = ctl::read_cluster_file(options.common.cluster).settings_file;
-  ctl::maintenance running = options.common.connect();
+  ctl::maintenance before = options.common.connect();
   const cluster::settings_file settings = cluster::read_settings_file(path);
-  const ctl::name_list known_origins = running.origins_in_state();
-  const ctl::name_list added = running.publish(cluster::roster_of(settings));
+  const ctl::name_list known_origins = before.origins_in_state();
+  const ctl::name_list edges = before.publish(cluster::roster_of(settings));
   const ctl::name_list moved = ctl::record_addresses(settings, options.common.cluster);
-  const bool has_new_origins = await_new_origins(options, known_origins, moved);
+  ctl::maintenance running = options.common.connect();  // with the new addresses
+  const ctl::name_list origins = new_origins(running, known_origins, moved);
+  ctl::name_list added = origins;
+  std::ranges::copy(edges, std::back_inserter(added));
+  if (!added.empty()) {
+    fmt::print(stderr, "The cluster knows of {}. Each joins once it has been started.\n",
+               fmt::join(added, ", "));
+  }
+  // An earlier `add` may not have finished, and `keys` may already have recorded a move.
+  const bool awaits_all = added.empty() && moved.empty();
+  if (!options.no_wait && (awaits_all || !origins.empty())) {
+    running.await_origins(awaits_all ? running.origins_in_state("active") : origins);
+  }
+  if (!options.no_wait && (awaits_all || !edges.empty())) {
+    awaits_all ? running.await_all_in_service() : running.undrain(edges);
+  }
   if (!moved.empty()) {
     fmt::print("At a new address: {}\n", fmt::join(moved, ", "));
   }
-  if (added.empty() && has_new_origins) {
-    return 0;
-  }
   if (added.empty()) {
-    // An earlier `add` may not have finished, and `keys` may already have recorded a move.
-    if (moved.empty() && !options.no_wait) {
-      running.await_origins(running.origins_in_state("active"));
-      running.await_all_in_service();
-    }
     fmt::print("The cluster already has every node of {}. 'touchline init --add' appends more.\n", path);
-    return 0;
-  }
-  fmt::print(stderr, "The origins know of {}. Each serves once it has been started.\n",
-             fmt::join(added, ", "));
-  if (!options.no_wait) {
-    running.undrain(added);
-    fmt::print("In service: {}\n", fmt::join(added, ", "));
+  } else if (!options.no_wait) {
+    fmt::print("In service: {}\n{}", fmt::join(added, ", "),
+               origins.empty()
+                   ? ""
+                   : "Copy the settings to the other origin hosts, and give publishers the new URLs.\n");
   }
   return 0;
 }

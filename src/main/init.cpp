@@ -153,11 +153,21 @@ int run(const init_options& options) {
   const cluster::settings_file file = write_folder(options, plan, path);
 
   std::set<std::string> hosts;
+  std::vector<std::string> origins;
   for (const cluster::node_section& node : file.nodes) {
     hosts.insert(node.host);
+    if (node.role == cluster::process_role::origin && !node.removed) {
+      origins.push_back(node.name);
+    }
   }
-  fmt::print("{} describes {} sites and {} processes on {} hosts.\n", path.string(), file.sites.size(),
-             file.nodes.size(), hosts.size());
+  const bool adds_origins = options.add && !plan.origins.empty();
+  if (adds_origins) {
+    fmt::print("{} now has {} origins: {}.\n", path.string(), origins.size(), fmt::join(origins, ", "));
+  }
+  if (!plan.sites.empty()) {
+    fmt::print("{} describes {} sites and {} processes on {} hosts.\n", path.string(), file.sites.size(),
+               file.nodes.size(), hosts.size());
+  }
   if (!options.named_sites.empty() &&
       !std::ranges::all_of(plan.sites, [](const auto& site) { return site.place.has_value(); })) {
     fmt::print("New sites without @X,Y were placed at random. Set their x and y before the first start.\n");
@@ -168,6 +178,10 @@ int run(const init_options& options) {
       cluster::settings_file_name, options.add ? "new " : "", cluster::settings_file_name);
   if (options.add) {
     fmt::print("Then tell the running cluster with 'touchline add'.\n");
+  }
+  if (adds_origins && origins.size() % 2 == 0) {
+    fmt::print("{} origins survive no more losses than {} do, so then add another, or remove one.\n",
+               origins.size(), origins.size() - 1);
   }
   return 0;
 }

@@ -53,6 +53,23 @@ tests:
           - { labels: '{alertname="TouchlineOriginUnhealthy"}', value: 1 }
           - { labels: '{alertname="TouchlineFeedStopped"}', value: 1 }
 
+  - name: one origin of five is lost, and then removed
+    interval: 10s
+    input_series:
+      - { series: 'touchline_origin_current{node="origin0", role="origin"}', values: 1x12 }
+      - { series: 'touchline_origin_current{node="origin1", role="origin"}', values: 1x12 }
+      - { series: 'touchline_origin_current{node="origin2", role="origin"}', values: 1x12 }
+      - { series: 'touchline_origin_current{node="origin3", role="origin"}', values: 1x12 }
+      - { series: 'touchline_origins{node="origin0", role="origin"}', values: 5x8 4x3 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - { labels: '{alertname="TouchlineOriginsAtRisk"}', value: 1 }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: []
+
   - name: clocks are wrong in either direction
     interval: 10s
     input_series:

@@ -1,6 +1,8 @@
 // Origin machines are added, moved and removed while a match is played, and five of them fail in pairs.
 #include <gmock/gmock.h>
 
+#include <future>
+
 #include "cluster/config/settings_file.h"
 #include "faults/disks.h"
 #include "support/live_match.h"
@@ -85,6 +87,24 @@ TEST_F(origin_machines, one_is_added_and_moved_and_another_removed_during_a_matc
   EXPECT_TRUE(
       eventually([&] { return http("GET", cluster.url("origin0") + "/healthz").status == 200; }, 60'000));
   EXPECT_EQ(match.total(&loyal_viewer::failures), 0);
+}
+
+TEST_F(origin_machines, two_are_removed_at_once) {
+  ASSERT_NO_FATAL_FAILURE(add_fourth());
+  EXPECT_THAT(run_program({"init", "--dir", cluster.dir(), "--add", "--shared-hosts", "--origins",
+                           "us=" + new_host(251)})
+                  .output,
+              HasSubstr("now has 5 origins"));
+  for (const char* name : {"etcd4", "origin4"}) {
+    fourth.emplace_back(ctl::child_options{.argv = listed(name).argv, .log = cluster.log_file(name)});
+  }
+  ASSERT_EQ(run({"add"}).status, 0);
+  auto other = std::async(std::launch::async, [this] { return run({"remove", "origin3"}); });
+  for (const outcome& removed : {run({"remove", "origin4"}), other.get()}) {
+    EXPECT_EQ(removed.status, 0) << removed.output;
+  }
+  EXPECT_EQ(ctl::read_cluster_file(cluster.dir()).nodes.size(), cluster.file().nodes.size());
+  EXPECT_TRUE(match.play(1));
 }
 
 TEST_F(origin_machines, a_backup_is_restored_on_the_origins_that_the_settings_now_have) {
