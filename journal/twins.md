@@ -59,7 +59,7 @@ skipped 0.5 to 0.8 s of frames that it had been sent. Its log has clock resets a
 
 ## What is left
 
-- The origins do not compare the quality of copies. One that an encoder patched with repeated frames is taken if it comes 300 ms sooner.
+- Only [pictures are marked as filler](bugs/filler-beat-a-real-copy.md). A hole in one twin's sound alone is published as silence.
 - A source of over 60 frames a second, or with a varying rate, can leave the two on different frames. They are then ordinary backups.
 - An ordinary backup that runs behind now repeats nothing by its stated times, and loses up to a segment in place of 1.5 s. One that keeps up can still repeat 0.5 s. Taking its times at their word as well was
   tried: a backup with the same cuts, whose uploads came 400 ms sooner, then lost a whole segment where it had lost nothing.

@@ -16,8 +16,8 @@ In parts, a finished short upload from the one that stands by waits while the li
 
 **Result.** With real processes and whole segments, three SIGTERMs in turn lost none of 2,350 frames.
 
-**Still open.** In parts, the live encoder's last part is published as it comes, even if it is short. The twin has a key frame only at each part's start, so the rest of that part is lost: 4 and 6 frames in
-two of three real stops. The origins would have to hold a short part back, or `ingest` would have to read on to the part's end after a signal. Neither has been tried.
+**In parts,** the live encoder's short last part was still published as it came. The twin has a key frame only at each part's start, so up to 8 frames were lost. Reading on to the part's end after
+a signal would not have covered a source that hangs up. So a part now waits by the same rule, if a segment of such parts would be short. Three real SIGTERMs then lost none of 2,390 frames.
 
 **Tests.** `Twins.LoseNothingToTheShortLastSegmentOfEither` (seeded), `Twins.GiveAShortLastSegmentIfTheOtherBringsNoMore` and `TwinsInParts.LoseNothingWhenTheOneThatStandsByEndsItsUploadEarly`.
-`TwinsInParts.LoseNothingWhenTheLiveOneEndsInTheMiddleOfAPart` is an expected failure.
+`TwinsInParts.LoseNothingWhenTheLiveOneEndsInTheMiddleOfAPart` tries each part.

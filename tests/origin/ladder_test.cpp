@@ -5,6 +5,7 @@
 #include <random>
 
 #include "admin/match_status.h"
+#include "media/filler.h"
 #include "media/fmp4.h"
 #include "media/late_start.h"
 #include "model/tracks.h"
@@ -125,6 +126,8 @@ struct ladder_encoder {
   std::string source;
   /// Its first segments start with a frame that other sources have too.
   int black_segments = 0;
+  /// The segments of its first track that have filler.
+  std::set<int> filler;
 
   [[nodiscard]] std::string file(std::size_t track, int number) const {
     const std::string name = fmt::format("live_{}{}", track, number);
@@ -165,7 +168,9 @@ class Ladder : public ::testing::Test {
                .init_name = from.in_order ? playlist.init_uri : "",
                .in_order = from.in_order,
                .source_frame = from.source.empty() ? "" : fmt::format("{}{}", shows, number)},
-              stream(name).segments.at(number));
+              track == 0 && from.filler.contains(number)
+                  ? media::marked_as_filler(stream(name).segments.at(number))
+                  : stream(name).segments.at(number));
         });
       }
       if (number < from.listed_until) {
@@ -599,6 +604,38 @@ TEST_P(Twins, LoseNothingToTheShortLastSegmentOfEither) {
   encode(twin("LE", live_stops ? behind_ms : -50), 24);
   EXPECT_EQ(play_unbroken().at(0),
             live_stops ? names('W', 0, 5) + " " + names('L', 6, 11) : names('L', 0, 11));
+}
+
+TEST_P(Twins, GiveFillerOnlyWhereBothHaveIt) {
+  std::mt19937 random(GetParam());
+  const auto behind_ms = static_cast<millis>(50 + (random() % 5000));
+  std::array both{twin("LE", 0), twin("LE", behind_ms)};
+  std::string expected = names('L', 0, 5);
+  for (int number = 6; number < 24; ++number) {
+    for (ladder_encoder& each : both) {
+      if (random() % 3 == 0) {
+        each.filler.insert(number);
+      }
+    }
+    const bool in_both = both[0].filler.contains(number) && both[1].filler.contains(number);
+    expected += in_both ? " -" : fmt::format(" L{}", number);
+  }
+  encode(both[0], 48);
+  encode(both[1], 48);
+  ASSERT_THAT(play_unbroken(), ElementsAre(expected, names('E', 0, 23)));
+  for (int number = 6; number < 24; ++number) {
+    EXPECT_LE(sealed_ms(number), (2000 * (number + 1)) + behind_ms + encoder::twin_wait_ms + 300) << number;
+  }
+}
+
+TEST_F(Twins, GiveFillerIfTheOtherHasStoppedOrLacksATrack) {
+  ladder_encoder live = twin("HLE", 0);
+  live.filler = {5, 10};
+  encode(live, 28);
+  encode(twin("LE", 100), 20);
+  EXPECT_EQ(play().at(0), names('H', 0, 4) + " - " + names('H', 6, 9) + " - " + names('H', 11, 13));
+  EXPECT_LE(sealed_ms(5), 12'000 + 2500);
+  EXPECT_LE(sealed_ms(10), 22'000 + 3000);
 }
 
 TEST_F(Twins, GiveAShortLastSegmentIfTheOtherBringsNoMore) {

@@ -1,9 +1,10 @@
 // A ladder that comes as one multiplex in parts, at three simulated origins.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <numeric>
+#include <random>
 
+#include "media/filler.h"
 #include "media/fmp4.h"
 #include "media/multiplex.h"
 #include "model/tracks.h"
@@ -51,7 +52,7 @@ struct live_encoder {
     std::shared_ptr<http::body_sink> sink;
   };
 
-  const chunked_output& video;
+  chunked_output video;
   std::string folder;
   millis started_ms = 0;
   int sent = 0;  // chunks
@@ -77,7 +78,9 @@ class multiplex_rig : public three_origins {
   void play(millis for_ms) {
     for (const millis until_ms = wall_ms() + for_ms; wall_ms() < until_ms; world.run_for(20)) {
       for (live_encoder& each : encoders) {
-        if (!each.paused && wall_ms() >= each.started_ms + ((each.sent + 1) * part_ms)) {
+        const bool awaits_answer =
+            each.in_order && each.sent >= planned && !each.answers.contains((each.sent / planned) - 1);
+        if (!each.paused && !awaits_answer && wall_ms() >= each.started_ms + ((each.sent + 1) * part_ms)) {
           send_chunk(each);
         }
       }
@@ -87,6 +90,16 @@ class multiplex_rig : public three_origins {
           record(known->video().open());
         }
       }
+    }
+  }
+
+  /// As when an encoder is stopped in mid-segment.
+  void end_with(live_encoder& from, const std::string& last_chunk) {
+    from.video.chunks.at(from.sent) = last_chunk;
+    send_chunk(from);
+    play(20);
+    for (const live_encoder::upload& each : std::exchange(from.uploads, {})) {
+      each.sink->on_end();
     }
   }
 
@@ -292,6 +305,19 @@ class TwinsInParts : public ::testing::TestWithParam<int> {
       rig.play(20);
     }
   }
+  void play_until_twin_has_sent(int chunks) {
+    while (twin->sent < chunks) {
+      rig.play(20);
+    }
+    rig.play(200);
+  }
+  static millis behind_ms() { return std::array{0, 150, -150, 900, 5000}.at(GetParam() / planned); }
+  static int struck_part() { return 35 + (GetParam() % planned); }
+  /// The encoder has filler for this part of the source.
+  static void fill(live_encoder& encoder, int part) {
+    std::string& chunk = encoder.video.chunks.at(part - (encoder.joined_source_at.value_or(0) * planned));
+    chunk = media::marked_as_filler(chunk);
+  }
   /// The source's parts that viewers get, in order. Each encoder must begin with a key frame.
   std::vector<int> shown() {
     std::vector<int> numbers;
@@ -336,9 +362,8 @@ class TwinsInParts : public ::testing::TestWithParam<int> {
 };
 
 TEST_P(TwinsInParts, LoseNoFrameAndLittleTimeWhereverTheLiveOneStops) {
-  const millis behind_ms = std::array{0, 150, -150, 900, 5000}.at(GetParam() / planned);
-  start('K', behind_ms);
-  play_until_live_has_sent(35 + (GetParam() % planned));
+  start('K', behind_ms());
+  play_until_live_has_sent(struck_part());
   live->paused = true;
   millis worst_ms = 0;
   while (twin->sent < 52) {
@@ -347,7 +372,7 @@ TEST_P(TwinsInParts, LoseNoFrameAndLittleTimeWhereverTheLiveOneStops) {
   }
   rig.play(200);
   EXPECT_EQ(shown(), all_before(60));
-  EXPECT_LE(worst_ms, std::max<millis>(behind_ms, 0) + (3 * part_ms));
+  EXPECT_LE(worst_ms, std::max<millis>(behind_ms(), 0) + (3 * part_ms));
   EXPECT_TRUE(rig.head().has_open());
 }
 
@@ -386,20 +411,79 @@ TEST_F(TwinsInParts, LoseNothingWhenTheOneThatStandsByEndsItsUploadEarly) {
   EXPECT_EQ(shown(), all_before(60));
 }
 
-/// A known issue: the half part is published, and the twin can go on only from its next part.
-TEST_F(TwinsInParts, LoseNothingWhenTheLiveOneEndsInTheMiddleOfAPart) {
-  start('K', 0);
-  play_until_live_has_sent(37);
+TEST_P(TwinsInParts, LoseNothingWhenTheLiveOneEndsInTheMiddleOfAPart) {
+  start('K', behind_ms());
+  play_until_live_has_sent(struck_part());
   live->paused = true;
-  const chunked_output cut_off = encode_ladder("testsrc", "-s:v:1 64x36 -t 15");
-  for (const live_encoder::upload& each : live->uploads) {
-    each.sink->on_data(cut_off.chunks.at(37));
-    each.sink->on_end();
+  const chunked_output cut_off = encode_ladder(
+      "testsrc", fmt::format("-s:v:1 64x36 -t {}ms", (struck_part() * part_ms) + (part_ms / 2)));
+  rig.end_with(*live, cut_off.chunks.at(struck_part()));
+  play_until_twin_has_sent(62);
+  EXPECT_EQ(shown(), all_before(70));
+}
+
+TEST_P(TwinsInParts, GiveNoFillerThatTheOtherHasThePictureFor) {
+  start('K', behind_ms());
+  for (int part = struck_part(); part < struck_part() + 3; ++part) {
+    fill(*live, part);
   }
-  rig.play(10'200);
-  const std::vector<int> numbers = shown();
-  ASSERT_EQ(numbers.back(), 59);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(numbers, all_before(60)), "");
+  play_until_twin_has_sent(62);
+  EXPECT_EQ(shown(), all_before(std::max(70, static_cast<int>(shown().size()))));
+}
+
+TEST_P(TwinsInParts, GiveNoFillerOfTheOneThatStandsByWhileTheLiveOneStalls) {
+  start('K', behind_ms());
+  fill(*twin, struck_part());
+  play_until_live_has_sent(struck_part());
+  live->paused = true;
+  rig.play(1500);
+  live->paused = false;
+  play_until_twin_has_sent(62);
+  EXPECT_EQ(shown(), all_before(std::max(70, static_cast<int>(shown().size()))));
+}
+
+TEST_P(TwinsInParts, GiveFillerAndAllThatFollowsItIfTheOtherHasItTooOrHasStopped) {
+  start('K', behind_ms());
+  fill(*live, struck_part());
+  fill(*twin, struck_part());
+  play_until_live_has_sent(struck_part());
+  twin->paused = GetParam() % 2 == 0;
+  play_until_live_has_sent(72);
+  std::vector<int> expected = all_before(70);
+  expected.at(struck_part()) = -1;
+  EXPECT_EQ(shown(), expected);
+}
+
+TEST_P(TwinsInParts, LoseNothingWhenTheLiveOnesSegmentClosesShortAndItGoesOn) {
+  start('K', behind_ms());
+  play_until_live_has_sent(struck_part());
+  live->paused = true;
+  live->uploads.clear();
+  rig.play(2200);
+  live->paused = false;
+  play_until_twin_has_sent(62);
+  EXPECT_EQ(shown(), all_before(std::max(70, static_cast<int>(shown().size()))));
+}
+
+/// At most one has filler in any segment, and each stalls at random and then sends its backlog.
+TEST_P(TwinsInParts, GiveEveryRealPartOnceThroughStallsAndFiller) {
+  std::mt19937 random(GetParam());
+  live = &add('K', "a/", 0);
+  twin = &add('K', "b/", 0);
+  twin->started_ms += static_cast<millis>(50 + (random() % 1000));
+  for (int segment = 6; segment < 22; ++segment) {
+    if (const auto dice = random() % 4; dice < 2) {
+      fill(dice == 0 ? *live : *twin, (segment * planned) + static_cast<int>(random() % planned));
+    }
+  }
+  for (rig.play(10'000); twin->sent < 105; rig.play(static_cast<millis>(500 + (random() % 3000)))) {
+    live_encoder& stalled = random() % 2 == 0 ? *live : *twin;
+    stalled.paused = true;
+    rig.play(static_cast<millis>(random() % 2000));
+    stalled.paused = false;
+  }
+  play_until_twin_has_sent(132);
+  EXPECT_EQ(shown(), all_before(std::max(130, static_cast<int>(shown().size()))));
 }
 
 TEST_F(TwinsInParts, RepeatNothingAfterTheirSourceWasSilentForLong) {

@@ -6,6 +6,7 @@
 
 #include "ingest/sound_buffer.h"
 #include "ingest/track_files.h"
+#include "media/filler.h"
 
 namespace touchline::ingest {
 namespace {
@@ -125,6 +126,8 @@ void muxer::cut(std::int64_t end_frame, bool is_last) {
   for (std::size_t track = 0; is_first && track < writers_.size(); ++track) {
     on_file_(init_file(plan_, track, writers_[track].init()), nullptr);
   }
+  const bool has_filler =
+      std::erase_if(unsent_filler_, [end_frame](std::int64_t frame) { return frame < end_frame; }) > 0;
   std::vector<hls_file> files;
   for (std::size_t track = 0; track < writers_.size(); ++track) {
     hls_file file{.name = segment_name(plan_, track, segment.index),
@@ -135,6 +138,9 @@ void muxer::cut(std::int64_t end_frame, bool is_last) {
                                  : "",
                   .continues = !starts,
                   .unfinished = !ends};
+    if (has_filler && track < plan_.rungs.size()) {
+      file.bytes = media::marked_as_filler(file.bytes);
+    }
     if (!file.bytes.empty() || !starts) {  // the last segment can be too short for any sound
       files.push_back(std::move(file));
     }

@@ -32,6 +32,8 @@ class muxer {
 
   /// Before its first frame.
   void begin_segment(const segment_plan& next);
+  /// Before that frame is added. See media/filler.h.
+  void mark_filler(std::int64_t frame) { unsent_filler_.push_back(frame); }
   /// `pts` counts frames or samples from 0, and has no holes. Tracks wait for each other, so all must go on.
   void add(std::size_t track, AVFrame* frame);
   void finish();
@@ -50,6 +52,7 @@ class muxer {
   std::vector<av::codec> encoders_;
   std::deque<fragment_writer> writers_;  // one for each track, or one for all
   std::deque<segment_plan> unsent_;
+  std::vector<std::int64_t> unsent_filler_;
   std::int64_t frames_ = 0;
   std::int64_t sent_frames_ = 0;
   std::int64_t last_sent_index_ = -1;

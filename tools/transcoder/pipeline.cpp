@@ -8,7 +8,6 @@
 #include <stdexcept>
 
 #include "transcoder/demuxer.h"
-#include "transcoder/picture_digest.h"
 #include "transcoder/picture_losses.h"
 #include "util/log.h"
 
@@ -156,7 +155,7 @@ void pipeline::add_picture(AVFrame& picture, const stream_format& stream) {
     left_out_.add("rotation by other than right angles");
   }
   captions_.take_from(picture);
-  attach_digest(picture);
+  digester_.attach_digest(picture);
   filter(&picture);
 }
 
@@ -206,7 +205,8 @@ void pipeline::show(rung_frames frames) {
 
 void pipeline::repeat_until(std::int64_t time_us) {
   // A damaged presentation time is not to be trusted further than the timeline has got.
-  for (time_us = std::min(time_us, position_us_ + picture_wait_us()); start_us_ + length_us() < time_us;) {
+  repeats_until_us_ = std::min(time_us, position_us_ + picture_wait_us());
+  while (start_us_ + length_us() < repeats_until_us_) {
     encode_frame();
   }
 }
@@ -217,11 +217,19 @@ std::int64_t pipeline::number_in_source() const {
          times_shown_;
 }
 
+/// One repeat only makes up for a source that runs a little slow.
+bool pipeline::is_filler() const {
+  const bool more_follow = start_us_ + length_us() + frame_us() < repeats_until_us_;
+  return source_.live && (times_shown_ > 1 || more_follow || shown_.front()->decode_error_flags != 0);
+}
+
 void pipeline::begin_segment() {
   segment_ = {.index = segment_.index + 1, .first_frame = frames_, .frames = plan_.segment_frames};
   if (source_.live) {
     const std::int64_t number = number_in_source();
-    segment_.source_frame = fmt::format("{}-{}", number, digest_of(*shown_.front()));
+    if (const std::string_view digest = digest_of(*shown_.front()); !digest.empty() && !is_filler()) {
+      segment_.source_frame = fmt::format("{}-{}", number, digest);
+    }
     segment_.parts_stand_alone = standing_by_();
     if (segment_.index != 0) {
       segment_.frames = frames_to_next_cut(plan_, number);
@@ -237,6 +245,9 @@ void pipeline::begin_segment() {
 void pipeline::encode_frame() {
   if (frames_ == segment_.end_frame()) {
     begin_segment();
+  }
+  if (is_filler()) {
+    muxer_->mark_filler(frames_);
   }
   const std::string captions = captions_.due_before(start_us_ + length_us() + (frame_us() * 3 / 4));
   for (std::size_t track = 0; track < shown_.size(); ++track) {

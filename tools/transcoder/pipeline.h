@@ -12,6 +12,7 @@
 #include "transcoder/commentary.h"
 #include "transcoder/decoder.h"
 #include "transcoder/muxer.h"
+#include "transcoder/picture_digest.h"
 #include "transcoder/reader.h"
 
 namespace touchline::ingest {
@@ -33,8 +34,9 @@ class pipeline {
   void encode_frame();
   void encode_sound(bool ending);
   void begin_segment();
-  /// Of the next frame of the output.
+  /// These two are of the next frame of the output.
   [[nodiscard]] std::int64_t number_in_source() const;
+  [[nodiscard]] bool is_filler() const;
   void publish(hls_file file, const segment_plan* starts);
   /// Of the output so far.
   [[nodiscard]] std::int64_t length_us() const;
@@ -52,6 +54,7 @@ class pipeline {
   std::deque<decoder> decoders_;  // by track
   std::vector<commentary> commentaries_;
   caption_queue captions_;
+  picture_digester digester_;
   ladder plan_;                                   // from the first picture on
   std::optional<orientation> coded_orientation_;  // which holds until the next key frame
   std::optional<picture_filter> filter_;
@@ -63,7 +66,8 @@ class pipeline {
   std::int64_t times_shown_ = 0;
   std::int64_t start_us_ = 0;     // of the output, on the source's timeline
   std::int64_t position_us_ = 0;  // of that timeline
-  std::int64_t sound_end_us_ = std::numeric_limits<std::int64_t>::min();  // on it
+  std::int64_t sound_end_us_ = std::numeric_limits<std::int64_t>::min();      // on it
+  std::int64_t repeats_until_us_ = std::numeric_limits<std::int64_t>::min();  // likewise
   std::int64_t frames_ = 0;
   std::int64_t undecoded_us_ = 0;  // of the pictures that have gone into the decoder since one last came out
 };

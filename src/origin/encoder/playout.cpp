@@ -80,7 +80,8 @@ bool settle_init(encoder_state& state, encoder_run& run, const run_queue& queue,
 std::optional<due_segment> take_from_active(encoder_state& state, millis now_ms) {
   encoder_run* run = find_run(state, state.active_run());
   const run_queue queue = run == nullptr ? run_queue{} : queue_of(state, *run);
-  if (queue.first == nullptr || awaits_longer_copy(state, *run, {queue.first, queue.span}, now_ms)) {
+  if (queue.first == nullptr ||
+      (!queue.first->unfinished() && awaits_better_copy(state, *run, {queue.first, queue.span}, now_ms))) {
     return std::nullopt;
   }
   due_segment due{.segment = *queue.first};
@@ -100,6 +101,9 @@ std::optional<due_segment> take_from_active(encoder_state& state, millis now_ms)
     // An encoder that sends parts sends them in order, and the hole is the rest of one that closed short.
     if (!none_missing && due.segment.planned_parts() == 0 &&
         now_ms - queue.waiting_since_ms < reorder_window_ms) {
+      return std::nullopt;
+    }
+    if (!none_missing && twin_may_fill_hole(state, *run, *queue.first, now_ms)) {
       return std::nullopt;
     }
     due.break_cause = none_missing ? "timestamps_jumped" : "numbers_skipped";

@@ -154,6 +154,7 @@ void join(encoder_state& state, encoder_run& run, staged_segment& segment, const
   if (carries_on || run.spans().empty()) {
     *run.mutable_newest() = segment;
     run.mutable_newest()->clear_tracks();
+    run.mutable_newest()->clear_unfinished();
     run.set_ended(false);
   }
   if (carries_on) {

@@ -2,6 +2,7 @@
 
 #include "media/boxes.h"
 #include "media/captions.h"
+#include "media/filler.h"
 #include "media/sample_kind.h"
 #include "model/types.h"
 #include "origin/encoder/anchor.h"
@@ -244,6 +245,7 @@ staged_segment describe_segment(std::string hash, std::string_view bytes) {
   segment.set_hash(std::move(hash));
   segment.set_size(static_cast<std::uint32_t>(bytes.size()));
   segment.set_caption_channels(media::caption_channels(bytes));
+  segment.set_has_filler(media::has_filler(bytes));
   segment.set_first_sequence(fragments.first_sequence);
   segment.set_last_sequence(fragments.last_sequence);
   const std::string_view first_samples = media::find_box(bytes, {"mdat"});

@@ -55,6 +55,43 @@ bool may_be_cut_off(const encoder_run& run, const media_span& span) {
          2 * std::ranges::count_if(run.spans(), is_longer) > run.spans_size();
 }
 
+/// Of those that are still heard. The predicate also gets the offset from the twin's times to the run's.
+template <class Predicate>
+bool any_twin(const encoder_state& state, const encoder_run& run, millis now_ms, const Predicate& holds) {
+  return !encoder_of(run).empty() && std::ranges::any_of(state.runs(), [&](const encoder_run& twin) {
+    const bool is_comparable = !encoder_of(twin).empty() && encoder_of(twin) != encoder_of(run) &&
+                               can_lead(state, twin.init()) &&
+                               now_ms - twin.heard_ms() <= max_silence_ms(twin);
+    const auto offset = is_comparable ? offset_ms(twin, run) : std::nullopt;
+    return offset && holds(twin, *offset);
+  });
+}
+
+/// A twin's copy that has not taken over within a period lacks a track, and never will.
+bool may_yet_win(const encoder_run& twin, const staged_segment& copy, const staged_segment& rival,
+                 millis now_ms) {
+  return now_ms - std::max(copy.staged_ms(), rival.staged_ms()) <= period_ms(twin);
+}
+
+bool is_better(const queued_segment& copy, const queued_segment& than) {
+  const millis longer_ms = duration_ms(copy.span) - duration_ms(than.span);
+  return longer_ms > rounding_ms ||
+         (longer_ms >= -rounding_ms && than.segment->has_filler() && !copy.segment->has_filler());
+}
+
+/// `start_ms` is where the flawed copy starts on the twin's timeline.
+bool may_bring_better(const encoder_state& state, const encoder_run& twin, const queued_segment& flawed,
+                      millis start_ms, millis now_ms) {
+  const millis ahead_ms = newest_span(twin).start_ms() - start_ms;
+  if (ahead_ms < -rounding_ms || (ahead_ms <= rounding_ms && state.open_run() == twin.id())) {
+    return !twin.ended();
+  }
+  return std::ranges::any_of(staged_in(state, twin), [&](const queued_segment& copy) {
+    return std::abs(copy.span.start_ms() - start_ms) <= rounding_ms && is_better(copy, flawed) &&
+           may_yet_win(twin, *copy.segment, *flawed.segment, now_ms);
+  });
+}
+
 using format_and_language = std::pair<std::string, std::string>;
 
 format_and_language format_of(const encoder_state& state, const encoder_run& run) {
@@ -108,39 +145,27 @@ bool is_spent(const encoder_run& run, const queued_segment& offered, millis unti
                                               : starts_before(offered.span, until_ms);
 }
 
-bool awaits_longer_copy(const encoder_state& state, const encoder_run& run, const queued_segment& offered,
+bool awaits_better_copy(const encoder_state& state, const encoder_run& run, const queued_segment& offered,
                         millis now_ms) {
-  if (offered.segment->planned_parts() != 0 || encoder_of(run).empty() ||
-      !may_be_cut_off(run, offered.span)) {
+  if (!offered.segment->has_filler() && !may_be_cut_off(run, offered.span)) {
     return false;
   }
-  return std::ranges::any_of(state.runs(), [&](const encoder_run& twin) {
-    const bool is_comparable = !encoder_of(twin).empty() && encoder_of(twin) != encoder_of(run) &&
-                               can_lead(state, twin.init()) &&
-                               now_ms - twin.heard_ms() <= max_silence_ms(twin);
-    const auto offset = is_comparable ? offset_ms(twin, run) : std::nullopt;
-    if (!offset) {
-      return false;
-    }
-    const media_span& newest = newest_span(twin);
-    const millis ahead_ms = newest.start_ms() + *offset - offered.span.start_ms();
-    // One that has gone further without taking over never will.
-    return std::abs(ahead_ms) <= rounding_ms ? duration_ms(newest) > duration_ms(offered.span) + rounding_ms
-                                             : ahead_ms < 0 && !twin.ended();
+  return any_twin(state, run, now_ms, [&](const encoder_run& twin, millis offset) {
+    return may_bring_better(state, twin, offered, offered.span.start_ms() - offset, now_ms);
   });
 }
 
-bool awaits_live_parts(const encoder_state& state, std::uint64_t staged_id, millis now_ms) {
-  const staged_segment* segment =
-      find_in(state.staged(), [staged_id](const staged_segment& each) { return each.id() == staged_id; });
-  const encoder_run* run = segment == nullptr ? nullptr : find_run(state, segment->run());
-  const encoder_run* live = find_run(state, state.active_run());
-  if (run == nullptr || live == nullptr || segment->planned_parts() == 0 || in_active_ladder(state, *run) ||
-      has_stopped(*live, now_ms) || !shown_until_ms(state, *run)) {
-    return false;
-  }
-  const auto span = span_of(*segment, run->init());
-  return span && may_be_cut_off(*run, *span);
+bool twin_may_fill_hole(const encoder_state& state, const encoder_run& run, const staged_segment& after_hole,
+                        millis now_ms) {
+  return any_twin(state, run, now_ms, [&](const encoder_run& twin, millis offset) {
+    const millis hole_ms = run.sealed().end_ms() - offset;
+    if (newest_span(twin).end_ms() <= hole_ms + rounding_ms) {
+      return !twin.ended();
+    }
+    return std::ranges::any_of(staged_in(state, twin), [&](const queued_segment& copy) {
+      return leaves_no_hole(copy.span, hole_ms) && may_yet_win(twin, *copy.segment, after_hole, now_ms);
+    });
+  });
 }
 
 bool give_way_to_twin(encoder_state& state, millis now_ms) {
@@ -152,7 +177,7 @@ bool give_way_to_twin(encoder_state& state, millis now_ms) {
     }
     if (const auto until_ms = shown_until_ms(state, run);
         !until_ms || !leaves_no_hole(queue.front().span, *until_ms) ||
-        awaits_longer_copy(state, run, queue.front(), now_ms)) {
+        (!queue.front().segment->unfinished() && awaits_better_copy(state, run, queue.front(), now_ms))) {
       continue;
     }
     std::multiset<format_and_language> wanted;

@@ -30,12 +30,14 @@ bool leaves_no_hole(const media_span& span, millis until_ms);
 /// Whether none of a twin's segment can be used without repeating picture.
 bool is_spent(const encoder_run& run, const queued_segment& offered, millis until_ms);
 
-/// Whether this may be the short last segment of an encoder that has stopped, and a twin may have more of it.
-/// Sealing it would waste the twin's, which can be joined only at its start.
-bool awaits_longer_copy(const encoder_state& state, const encoder_run& run, const queued_segment& offered,
+/// Whether this copy is flawed, and a twin may yet bring a better one. It is flawed if it has filler, or may
+/// be the short last segment of an encoder that has stopped. An unfinished one is given with its expected
+/// span.
+bool awaits_better_copy(const encoder_state& state, const encoder_run& run, const queued_segment& offered,
                         millis now_ms);
-/// The same for a finished upload in parts by the twin that stands by. The live one's parts may go further.
-bool awaits_live_parts(const encoder_state& state, std::uint64_t staged_id, millis now_ms);
+/// Whether a twin may yet bring what the live run has left out after its last seal.
+bool twin_may_fill_hole(const encoder_state& state, const encoder_run& run, const staged_segment& after_hole,
+                        millis now_ms);
 
 /// Makes a twin active, if it has had every track of what comes next for long enough. False if none has.
 bool give_way_to_twin(encoder_state& state, millis now_ms);

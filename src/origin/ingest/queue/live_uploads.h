@@ -10,7 +10,7 @@ namespace touchline::origin {
 
 struct live_upload {
   std::string match;
-  std::string newest_part_hash;
+  std::string part_hash;  // of one that it has brought
 
   bool operator==(const live_upload&) const = default;
 };

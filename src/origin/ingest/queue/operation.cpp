@@ -22,6 +22,7 @@ operation::operation(const publishing_context& context, std::string match_name)
       match_name_(std::move(match_name)),
       signature_(util::random_u64()),
       pause_(context.clock),
+      aside_(context.clock),
       deadline_(context.clock) {}
 
 operation::operation(const publishing_context& context, const model::match_info& match)
@@ -40,7 +41,7 @@ void operation::begin(request_source source, millis timeout_ms, std::function<vo
 }
 
 void operation::advance() {
-  if (awaited_ == 0 && !pause_.pending() && !answered()) {
+  if (awaited_ == 0 && !pause_.pending() && !stands_aside() && !answered()) {
     guarded([this] { take_step(); });
   }
 }
@@ -109,6 +110,10 @@ void operation::answer(const publish_result& result) {
   deadline_.stop();
   wake_();
   std::exchange(done_, nullptr)(result);
+}
+
+void operation::step_aside() {
+  aside_.once(retry_pause_ms, wake_);
 }
 
 void operation::answer_if_fresh(const publish_result& result) {

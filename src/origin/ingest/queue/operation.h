@@ -91,6 +91,7 @@ class operation : public std::enable_shared_from_this<operation> {
   void look_ahead();
   [[nodiscard]] millis age_ms() const { return context_.clock.now_ms() - source_.arrived_ms; }
   [[nodiscard]] bool answered() const { return !done_; }
+  [[nodiscard]] bool stands_aside() const { return aside_.pending(); }
   [[nodiscard]] const std::string& match_name() const { return match_name_; }
 
  protected:
@@ -105,6 +106,8 @@ class operation : public std::enable_shared_from_this<operation> {
   [[nodiscard]] virtual freshness needs() const { return freshness::current; }
 
   void answer(const publish_result& result);
+  /// Lets the requests behind it go first, and runs step() again in a moment.
+  void step_aside();
   /// Answers if the metadata cache is known to be fresh, and otherwise makes it so.
   void answer_if_fresh(const publish_result& result);
   void commit(match_id id, transaction work, publish_result if_held, std::function<void()> on_held = {});
@@ -192,6 +195,7 @@ class operation : public std::enable_shared_from_this<operation> {
   std::map<std::string, std::string> pages_;
   std::string timeout_cause_ = "this origin is waiting for earlier requests, or catching up";
   util::timer pause_;
+  util::timer aside_;
   util::timer deadline_;
 };
 

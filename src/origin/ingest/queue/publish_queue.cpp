@@ -37,6 +37,9 @@ void publish_queue::submit(submission job, operation::callback done) {
     queue.back().request->look_ahead();
   }
   queue.front().request->advance();
+  if (queue.front().request->stands_aside()) {
+    wake();
+  }
 }
 
 bool publish_queue::is_overloaded() const {
@@ -59,14 +62,18 @@ void publish_queue::wake() {
 
 void publish_queue::advance_all() {
   for (auto& [name, queue] : lanes_) {
-    while (!queue.empty()) {
-      queue.front().request->advance();
-      if (!queue.front().request->answered()) {
+    for (std::size_t turn = 0; turn < queue.size();) {
+      operation& request = *queue[turn].request;
+      request.advance();
+      if (request.answered()) {
+        --loads_[name.second].requests;
+        loads_[name.second].bytes -= queue[turn].bytes;
+        queue.erase(queue.begin() + static_cast<std::ptrdiff_t>(turn));
+      } else if (request.stands_aside()) {
+        ++turn;
+      } else {
         break;
       }
-      --loads_[name.second].requests;
-      loads_[name.second].bytes -= queue.front().bytes;
-      queue.pop_front();
     }
   }
   std::erase_if(lanes_, [](const auto& entry) { return entry.second.empty(); });

@@ -30,14 +30,16 @@ class part_sink final : public http::body_sink, public std::enable_shared_from_t
 
   void on_end() override {
     if (respond_) {
-      submit(requests_.whole(std::exchange(body_, {}), arrived_), std::exchange(respond_, nullptr));
+      submit(requests_.whole(std::exchange(body_, {}), arrived_),
+             [respond = std::exchange(respond_, nullptr),
+              live = std::move(live_)](const publish_result& result) { respond(result); });
     }
   }
 
   /// Every whole part is kept, and the segment stays open, since the encoder may repeat it here or elsewhere.
   void on_abort() override {
     connected_ = false;
-    live_.reset();
+    live_.clear();
     if (respond_) {
       respond_ = [](const publish_result&) {};
       seal_next_part();
@@ -57,7 +59,7 @@ class part_sink final : public http::body_sink, public std::enable_shared_from_t
       arrived_.parts.push_back(blob::of(std::string(*part)));
       parsed_request parsed = requests_.part(arrived_);
       if (const auto* job = std::get_if<submission>(&parsed); job != nullptr && connected_) {
-        live_ = queue_.uploads().add({job->request->match_name(), arrived_.parts.back().hash});
+        live_.push_back(queue_.uploads().add({job->request->match_name(), arrived_.parts.back().hash}));
       }
       submit(std::move(parsed),
              [self = shared_from_this()](const publish_result& result) { self->on_sealed(result); });
@@ -69,7 +71,7 @@ class part_sink final : public http::body_sink, public std::enable_shared_from_t
     if (result.status < 300) {
       queue_.context().clock.after(0, [self = shared_from_this()] { self->seal_next_part(); });
     } else if (respond_) {
-      live_.reset();
+      live_.clear();
       std::exchange(respond_, nullptr)(result);
     }
   }
@@ -93,7 +95,7 @@ class part_sink final : public http::body_sink, public std::enable_shared_from_t
   arrived_parts arrived_;
   bool sealing_ = false;
   bool connected_ = true;
-  std::shared_ptr<const live_upload> live_;
+  std::vector<std::shared_ptr<const live_upload>> live_;  // one for each part, until the upload is answered
   util::timer next_part_;
 };
 

@@ -79,9 +79,6 @@ bool encoder_request::seal_if_due(const match_metadata& match, video_head head,
                                   const dropped_segments& dropped, std::uint64_t id,
                                   const blob* first_parts) {
   encoder_state& state = *head.mutable_encoders();
-  if (first_parts == nullptr && encoder::awaits_live_parts(state, id, cluster_time_ms())) {
-    return false;
-  }
   auto due = encoder::take_due_segment(state, cluster_time_ms());
   blob known = first_parts != nullptr ? *first_parts : blob{};
   if (due && due->overlaps && due->segment.id() == id) {

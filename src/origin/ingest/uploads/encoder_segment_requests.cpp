@@ -116,10 +116,24 @@ class media_upload : public encoder_request {
            follows_namesake(head, segment_.captured_ms());
   }
 
-  dropped_segments stage(video_head& head) {
+  /// For an upload that is not to be staged first. `expected_ms` is the length that an unfinished one will
+  /// have.
+  [[nodiscard]] bool awaits_better_copy(const encoder_state& state,
+                                        std::optional<millis> expected_ms = std::nullopt) const {
+    const encoder_run* run = encoder::run_with(state, segment_);
+    auto span = run == nullptr ? std::nullopt : encoder::span_of(segment_, run->init());
+    if (!span) {
+      return false;
+    }
+    span->set_end_ms(span->start_ms() + expected_ms.value_or(encoder::duration_ms(*span)));
+    return encoder::awaits_better_copy(state, *run, {&segment_, *span}, cluster_time_ms());
+  }
+
+  dropped_segments stage(video_head& head, bool unfinished = false) {
     adopt_init_in_force(head, segment_);
     encoder::add_left_out(*head.mutable_encoders(), left_out_);
     segment_.set_arrived_ms(arrived_ms());
+    segment_.set_unfinished(unfinished);
     segment_.set_staged_ms(cluster_time_ms());
     *head.mutable_encoders()->add_staged() = segment_;
     return settle(head);
@@ -206,6 +220,12 @@ class segment_upload final : public media_upload {
   }
 
   bool closes_open(const match_metadata& match) {
+    const encoder_state& state = match.video().encoders();
+    if (const encoder_run* run = encoder::run_with(state, segment());
+        run != nullptr && run->id() == state.open_run() && awaits_better_copy(state)) {
+      step_aside();
+      return true;
+    }
     const auto [bytes, parts] = from_open_segment(match);
     return close_open(match, bytes, parts);
   }
@@ -281,12 +301,20 @@ class part_upload final : public media_upload {
 
  private:
   void update(const match_metadata& match) override {
-    if (!extend_open(match, from_open_segment(match).second) && !open(match)) {
+    const millis newest_part_ms =
+        describe_part(match.video(), *arrived().parts.back().bytes, 0, arrived().planned).duration_ms();
+    if (awaits_better_part(match.video().encoders(), newest_part_ms) ||
+        (!extend_open(match, from_open_segment(match).second) && !open(match, newest_part_ms))) {
       answer_if_fresh(accepted(200));
     }
   }
 
-  bool open(const match_metadata& match) {
+  /// A part's length is rounded to a millisecond.
+  [[nodiscard]] bool awaits_better_part(const encoder_state& state, millis newest_part_ms) const {
+    return awaits_better_copy(state, (newest_part_ms + 1) * arrived().planned);
+  }
+
+  bool open(const match_metadata& match, millis newest_part_ms) {
     if (match.video().info().ended_ms() != 0 || lacks_named_init(match.video().encoders())) {
       return false;
     }
@@ -294,10 +322,9 @@ class part_upload final : public media_upload {
       return true;
     }
     video_head head = match.video();
-    const dropped_segments dropped = stage(head);
-    const millis newest_part_ms =
-        describe_part(head, *arrived().parts.back().bytes, 0, arrived().planned).duration_ms();
-    return encoder::may_open(*head.mutable_encoders(), signature(),
+    const dropped_segments dropped = stage(head, true);
+    return !awaits_better_part(head.encoders(), newest_part_ms) &&
+           encoder::may_open(*head.mutable_encoders(), signature(),
                              {head.open().parts().begin(), head.open().parts().end()}, newest_part_ms) &&
            (!fits_and_is_secure(match, *head.mutable_encoders()) ||
             seal_if_due(match, head, dropped, signature(), &base()));
