@@ -14,7 +14,8 @@
 A flawed part is passed over. The end of its upload cannot be staged, since its first parts are sealed, so that request steps aside in its lane until the twin's copy has decided.
 The upload keeps its segment open meanwhile, or a twin that had just died would cost the rest of it.
 
-**The price.** A hole that both have is published at the pace of the later twin. And if both have filler in different parts of one segment, viewers get the live one's.
+**The price.** A hole that both have is published at the pace of the later twin. And if both fail within one segment, viewers can get filler. The seeded test found
+that: a twin took over from a stalled one, and then had a hole of its own. The first could not have come back in any case, since a live encoder's parts do not start with key frames.
 
 **What real processes then showed,** on a starved host:
 

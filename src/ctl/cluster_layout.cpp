@@ -137,8 +137,7 @@ void record_cluster(const cluster::settings_file& file, const std::filesystem::p
 }
 
 void forget_nodes(const std::vector<std::string>& names, const std::filesystem::path& path) {
-  const util::file_lock lock(std::filesystem::absolute(cluster_json_at(path)).parent_path(),
-                             std::chrono::minutes(1),
+  const util::file_lock lock(cluster_json_at(path).string() + ".lock", std::chrono::minutes(1),
                              "another command is changing cluster.json; run this again");
   cluster_file recorded = read_cluster_file(path);
   std::erase_if(recorded.nodes,

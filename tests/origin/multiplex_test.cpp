@@ -33,12 +33,13 @@ chunked_output encode_ladder(std::string_view pattern, std::string_view sizes, i
 }
 
 /// B has its rungs in the other order. S's second commentary stops after 7 s. O has one track. K is A with
-/// a key frame in each part.
+/// a key frame in each part, and J is K with other bytes.
 const chunked_output& stream(char name) {
   static const std::map<char, chunked_output> streams{
       {'A', encode_ladder("testsrc", "-s:v:1 64x36")},
       {'B', encode_ladder("testsrc2", "-s:v:0 64x36")},
       {'K', encode_ladder("testsrc", "-s:v:1 64x36 -g 2")},
+      {'J', encode_ladder("testsrc2", "-s:v:1 64x36 -g 2")},
       {'S', encode_ladder("testsrc", "-s:v:1 64x36", 7)},
       {'O', testing::encode_multiplex(
                 "-f lavfi -i testsrc=size=64x36:rate=5:d=20 -c:v libx264 -preset ultrafast")}};
@@ -311,6 +312,8 @@ class TwinsInParts : public ::testing::TestWithParam<int> {
     }
     rig.play(200);
   }
+  /// At most one has filler in any segment, and each stalls and then sends its backlog.
+  void stall_and_fill_at_random(char twins_stream);
   static millis behind_ms() { return std::array{0, 150, -150, 900, 5000}.at(GetParam() / planned); }
   static int struck_part() { return 35 + (GetParam() % planned); }
   /// The encoder has filler for this part of the source.
@@ -465,11 +468,10 @@ TEST_P(TwinsInParts, LoseNothingWhenTheLiveOnesSegmentClosesShortAndItGoesOn) {
   EXPECT_EQ(shown(), all_before(std::max(70, static_cast<int>(shown().size()))));
 }
 
-/// At most one has filler in any segment, and each stalls at random and then sends its backlog.
-TEST_P(TwinsInParts, GiveEveryRealPartOnceThroughStallsAndFiller) {
+void TwinsInParts::stall_and_fill_at_random(char twins_stream) {
   std::mt19937 random(GetParam());
   live = &add('K', "a/", 0);
-  twin = &add('K', "b/", 0);
+  twin = &add(twins_stream, "b/", 0);
   twin->started_ms += static_cast<millis>(50 + (random() % 1000));
   for (int segment = 6; segment < 22; ++segment) {
     if (const auto dice = random() % 4; dice < 2) {
@@ -483,7 +485,24 @@ TEST_P(TwinsInParts, GiveEveryRealPartOnceThroughStallsAndFiller) {
     stalled.paused = false;
   }
   play_until_twin_has_sent(132);
-  EXPECT_EQ(shown(), all_before(std::max(130, static_cast<int>(shown().size()))));
+  const std::vector<int> numbers = shown();
+  ASSERT_GE(numbers.size(), 130U);
+  for (int first = 0, number = 0; first < std::ssize(numbers); first += rig.sealed(number++).parts_size()) {
+    // One that has been replaced in mid-segment cannot come back within that segment.
+    const bool both_failed =
+        first % planned != 0 && media::has_filler(rig.read(0, rig.sealed(number).base_hash()));
+    for (int part = first; part < first + rig.sealed(number).parts_size(); ++part) {
+      EXPECT_TRUE(numbers.at(part) == part || (both_failed && numbers.at(part) == -1)) << part;
+    }
+  }
+}
+
+TEST_P(TwinsInParts, GiveEveryRealPartOnceThroughStallsAndFiller) {
+  stall_and_fill_at_random('J');
+}
+
+TEST_P(TwinsInParts, GiveEveryRealPartOnceIfTheyMakeTheSameBytes) {
+  stall_and_fill_at_random('K');
 }
 
 TEST_F(TwinsInParts, RepeatNothingAfterTheirSourceWasSilentForLong) {

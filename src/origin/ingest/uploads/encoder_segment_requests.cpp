@@ -122,8 +122,9 @@ class media_upload : public encoder_request {
                                         std::optional<millis> expected_ms = std::nullopt) const {
     const encoder_run* run = encoder::run_with(state, segment_);
     auto span = run == nullptr ? std::nullopt : encoder::span_of(segment_, run->init());
-    if (!span) {
-      return false;
+    if (!span) {  // A twin that has made the same bytes so far can go on with the live one's segment.
+      const encoder_run* live = encoder::find_run(state, state.open_run());
+      return segment_.has_filler() && live != nullptr && !encoder::has_stopped(*live, cluster_time_ms());
     }
     span->set_end_ms(span->start_ms() + expected_ms.value_or(encoder::duration_ms(*span)));
     return encoder::awaits_better_copy(state, *run, {&segment_, *span}, cluster_time_ms());
@@ -220,13 +221,13 @@ class segment_upload final : public media_upload {
   }
 
   bool closes_open(const match_metadata& match) {
-    const encoder_state& state = match.video().encoders();
-    if (const encoder_run* run = encoder::run_with(state, segment());
-        run != nullptr && run->id() == state.open_run() && awaits_better_copy(state)) {
+    const auto [bytes, parts] = from_open_segment(match);
+    const auto& open = match.video().open().parts();
+    if (!open.empty() && awaits_better_copy(match.video().encoders()) &&
+        util::sha256(std::string_view(*bytes.bytes).substr(0, open[0].size())) == open[0].hash()) {
       step_aside();
       return true;
     }
-    const auto [bytes, parts] = from_open_segment(match);
     return close_open(match, bytes, parts);
   }
 
