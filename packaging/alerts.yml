@@ -107,6 +107,12 @@ groups:
         annotations:
           summary: "A match is open and has had no segment yet. If its encoder runs, read the origins' logs."
 
+      - alert: TouchlineEventFeedSilent
+        expr: min by (match) (touchline_silent_event_feeds unless on (node) touchline_origin_current == 0) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "An event feed of {{ $labels.match }} has stopped in play, so the score may be wrong. `touchline status` names it."
+
       - alert: TouchlineEncoderLagging
         expr: max(touchline_matches{state="lagging"}) > 0
         for: 30s

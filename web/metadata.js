@@ -9,6 +9,7 @@
  * @property {'home' | 'away'} [team]
  * @property {string} [player]
  * @property {string} [player_name]
+ * @property {string} [player_short]
  * @property {string} [colour]
  * @property {boolean} [second_yellow]
  * @property {boolean} [own_goal] `player` is of the other side than `team`.
@@ -19,7 +20,7 @@
  * @property {string} [on]
  * @property {string} [on_name]
  *
- * @typedef {Partial<Record<'home' | 'away', {name?: string, short?: string, colour?: string}>>} Teams
+ * @typedef {Partial<Record<'home' | 'away', {name?: string, short?: string, colour?: string, crest?: string}>>} Teams
  * @typedef {{text?: string, colour?: string, click?: string, logo?: string}} SponsorDetails `logo` is a path on any edge.
  *
  * @typedef {object} Overlay
@@ -39,6 +40,9 @@
  * @property {string} [period_text]
  * @property {number} [period_seq]
  * @property {number} [clock_s]
+ * @property {number} [added_minutes]
+ * @property {string} [var_text] A VAR check is running.
+ * @property {Partial<Record<'font' | 'panel' | 'label' | 'text' | 'accent', string>>} [theme]
  * @property {{home: number, away: number}} [shootout]
  * @property {{home: boolean[], away: boolean[]}} [shootout_kicks]
  * @property {string} [shootout_text]

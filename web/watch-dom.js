@@ -22,6 +22,12 @@ export function element(tag, className, ...children) {
 export const isolated = (text) => element("bdi", "", text);
 
 /**
+ * A player's name or shirt number. Any other id means nothing to a viewer.
+ * @param {string} [name]
+ */
+export const playerLabel = (name, id = "") => name ?? (/^\d\d?$/.test(id) ? `#${id}` : "");
+
+/**
  * For figures that are told apart by side: home is on the left in every language, beside its colour.
  * @param {HTMLElement} pair
  */

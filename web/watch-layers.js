@@ -1,6 +1,6 @@
 // Draws the stats layers.
 
-import { element, homeOnLeft, isolated } from "./watch-dom.js";
+import { element, homeOnLeft, isolated, playerLabel } from "./watch-dom.js";
 
 /**
  * @typedef {'home' | 'away'} Team
@@ -86,15 +86,19 @@ const LAYERS = {
   },
   /** @param {{home: number | null, away: number | null}} layer */
   possession: (layer, format) => [contest(layer, (share) => format(share, "percent"))],
+  /** @param {{home: number | null, away: number | null}} layer */
+  figure: (layer, format) => [contest(layer, format)],
   /** @param {{home: number, away: number, leaders: Runner[]}} layer */
   distance: (layer, format, tracking) => [
     contest(layer, (metres) => format(tracking === "none" ? null : (metres ?? 0) / 1000, "kilometer")),
-    ...layer.leaders.map(({ id, name, metres, team }) => row(name ?? id, format(metres, "meter"), team)),
+    ...layer.leaders.map(({ id, name, metres, team }) =>
+      row(playerLabel(name, id), format(metres, "meter"), team),
+    ),
   ],
   /** @param {{leaders: Runner[]}} layer */
   speed: (layer, format, tracking) =>
     (tracking ? [] : layer.leaders).map(({ id, name, kmh, team }) =>
-      row(name ?? id, format(kmh, "kilometer-per-hour"), team),
+      row(playerLabel(name, id), format(kmh, "kilometer-per-hour"), team),
     ),
   /** @param {{ball: Position | null} & Record<Team, Record<string, Position>>} layer */
   radar(layer, _format, tracking) {
@@ -108,7 +112,7 @@ const LAYERS = {
   /** @param {Runner & Cards & {at: Position | null, goals: number}} layer */
   player: (layer, format, tracking) => [
     row(
-      layer.name ?? layer.id,
+      playerLabel(layer.name, layer.id),
       counters(["goal", format(layer.goals)], ...byColour(layer, format)),
       layer.team,
     ),

@@ -21,7 +21,7 @@ export const formatFor = (tag) => (value, unit) =>
   value?.toLocaleString(parse(tag) ?? "en", {
     style: unit ? "unit" : "decimal",
     unit,
-    maximumFractionDigits: 1,
+    maximumFractionDigits: unit ? 1 : 2,
   }) ?? "–";
 
 /** @param {string} tag */

@@ -1,6 +1,6 @@
 // Draws a segment's overlay descriptor: the score, the sponsor, banners, the stats layer and the list of events.
 
-import { byId, element, homeOnLeft, isolated, update } from "./watch-dom.js";
+import { byId, element, homeOnLeft, isolated, playerLabel, update } from "./watch-dom.js";
 import { drawLayer } from "./watch-layers.js";
 import { directionOf, formatFor } from "./watch-locale.js";
 
@@ -62,17 +62,25 @@ function drawShootout({ shootout, shootout_kicks: kicks = { home: [], away: [] }
 /**
  * @param {Standing} overlay
  * @param {Format} format
+ * @param {string} edge
  */
-function drawScore(overlay, format) {
-  const team = (/** @type {'home' | 'away'} */ side) =>
-    element("span", `team ${side}`, overlay.teams?.[side]?.short ?? overlay.teams?.[side]?.name ?? "");
+function drawScore(overlay, format, edge) {
+  const team = (/** @type {'home' | 'away'} */ side) => {
+    const { short, name, crest } = overlay.teams?.[side] ?? {};
+    const image = crest ? [Object.assign(new Image(), { src: edge + crest, alt: "" })] : [];
+    return element("span", `team ${side}`, ...image, short ?? name ?? "");
+  };
   const score = homeOnLeft(
     element("div", "scorebug", team("home"), drawPair(overlay.score, format), team("away")),
   );
   const details = [
     ...(overlay.period_text ? [isolated(overlay.period_text)] : []),
     ...drawClock(overlay, format),
+    ...(overlay.added_minutes
+      ? [element("mark", "added-time", isolated(`+${format(overlay.added_minutes)}`))]
+      : []),
     ...drawShootout(overlay, format),
+    ...(overlay.var_text ? [element("mark", "var", "VAR ", isolated(overlay.var_text))] : []),
   ];
   return details.length > 0 ? [score, element("div", "period", ...details)] : [score];
 }
@@ -115,18 +123,31 @@ function drawEvent(event, overlay, tag) {
   const player = (/** @type {string} */ arrow, name = "") => element("span", "player", arrow, isolated(name));
   const players =
     event.type === "substitution"
-      ? [player("▲ ", event.on_name ?? event.on), " ", player("▼ ", event.off_name ?? event.off)]
-      : [player("", event.player_name ?? event.player)];
+      ? [
+          player("▲ ", playerLabel(event.on_name, event.on)),
+          " ",
+          player("▼ ", playerLabel(event.off_name, event.off)),
+        ]
+      : [player("", playerLabel(event.player_name, event.player))];
   const classes = `event ${sideOf(event) ?? ""} ${cancelled ? "cancelled" : ""}`;
   return element(tag, classes, mark, element("b", "", isolated(event.text)), element("span", "", ...players));
 }
 
 /** @param {Standing} standing */
-export function showScore(standing) {
+export function showScore(standing, edge = "") {
+  const { font, panel, text, accent } = standing.theme ?? {};
+  // Either of the two colours alone could leave the text unreadable.
+  const styles = {
+    "--theme-font": font && CSS.escape(font),
+    "--theme-panel": text && panel,
+    "--theme-text": panel && text,
+    "--theme-accent": accent,
+  };
+  for (const [name, value] of Object.entries(styles)) byId("overlay").style.setProperty(name, value ?? null);
   for (const side of /** @type {const} */ (["home", "away"])) {
     document.body.style.setProperty(`--${side}`, standing.teams?.[side]?.colour ?? null);
   }
-  update("score-slot", drawScore(standing, formatFor(standing.language ?? "en")));
+  update("score-slot", drawScore(standing, formatFor(standing.language ?? "en"), edge));
 }
 
 export class OverlayView {
@@ -150,7 +171,7 @@ export class OverlayView {
     // Screen readers still need what the picture already shows.
     byId("overlay").classList.toggle("in-picture", overlay.compositor === "pixels");
     const banners = this.#bannerEvents(overlay, events);
-    showScore(overlay);
+    showScore(overlay, this.edge);
     update("sponsor-slot", drawSponsor(overlay, this.edge));
     update(
       "banner-slot",

@@ -48,8 +48,7 @@ void report_encoding_together() {
   const pixels::banded_match match;
   const auto descriptor =
       touchline::util::json::parse(touchline::overlay::descriptors(match.info, match.seal()).of({0, 1, 1}));
-  const pixels::image whole = pixels::draw_band(places, {0, 0, places.columns, places.band_rows},
-                                                touchline::util::dump(pixels::score_figures(descriptor)), "");
+  const pixels::image whole = pixels::draw_all_bands(places, descriptor, {}, {});
   report("all bands encoded together: 1 combination", [&] { pixels::encode_band(whole); });
 }
 

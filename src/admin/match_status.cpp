@@ -6,6 +6,7 @@
 
 #include "model/timeline.h"
 #include "model/tracks.h"
+#include "overlay/match/match_clock.h"
 
 namespace touchline::admin {
 namespace {
@@ -14,6 +15,10 @@ namespace {
 constexpr millis stalled_after_segments = 5;
 /// Twice what own times may be out by.
 constexpr millis max_lag_ms = 1000;
+// Tracking comes ten times a second and goals twice an hour, so each feed is judged by its own pace.
+constexpr std::uint64_t batches_to_know_pace = 10;
+constexpr millis silent_after_gaps = 30;
+constexpr millis min_silence_ms = 20'000;
 
 /// Those that the live encoder does not make, and for which no other track can stand in.
 std::vector<std::string> empty_tracks(const model::seal& sealed) {
@@ -42,6 +47,23 @@ match_state match_figures::state(millis now_ms) const {
   return lag_ms > max_lag_ms ? match_state::lagging : match_state::live;
 }
 
+std::vector<event_feed> match_figures::silent_feeds(millis now_ms) const {
+  const auto is_overdue = [now_ms](const event_feed& feed, millis since_ms) {
+    return feed.batches >= batches_to_know_pace &&
+           now_ms - std::max(feed.last_heard_ms, since_ms) >
+               std::max(min_silence_ms, silent_after_gaps * (feed.last_heard_ms - feed.first_heard_ms) /
+                                            static_cast<millis>(feed.batches));
+  };
+  std::vector<event_feed> silent = event_feeds;
+  std::erase_if(silent, [&](const event_feed& feed) { return ended || !newest || !is_overdue(feed, 0); });
+  if (overlay::match_state shown; !silent.empty() && shown.ParseFromString(newest->figures())) {
+    std::erase_if(silent, [&](const event_feed& feed) {
+      return !overlay::in_play(shown) || !is_overdue(feed, shown.period().began_ms());
+    });
+  }
+  return silent;
+}
+
 util::json match_figures::to_json(millis now_ms) const {
   util::json shown{{"name", name},
                    {"segments", segments},
@@ -56,6 +78,10 @@ util::json match_figures::to_json(millis now_ms) const {
   }
   if (lag_ms && !ended) {
     shown["lag_ms"] = *lag_ms;
+  }
+  if (!event_feeds.empty() && !ended) {
+    shown["events_age_ms"] = std::max<millis>(
+        now_ms - std::ranges::max(event_feeds, {}, &event_feed::last_heard_ms).last_heard_ms, 0);
   }
   if (!left_out.empty()) {
     shown["left_out"] = left_out;

@@ -18,6 +18,13 @@ namespace touchline::admin {
 enum class match_state : std::uint8_t { waiting, live, lagging, stalled, ended };
 constexpr std::array<std::string_view, 5> match_state_names{"waiting", "live", "lagging", "stalled", "ended"};
 
+struct event_feed {
+  std::string source;  // empty for the one that numbers its own events
+  std::uint64_t batches = 0;
+  millis first_heard_ms = 0;
+  millis last_heard_ms = 0;
+};
+
 struct match_figures {
   match_id id = 0;
   std::string name;
@@ -31,9 +38,12 @@ struct match_figures {
   std::optional<millis> totals_as_of_ms;
   bool totals_final = false;
   bool counts_deliveries = false;
+  std::vector<event_feed> event_feeds;
 
   /// `now_ms` is cluster time.
   [[nodiscard]] match_state state(millis now_ms) const;
+  /// Those that have sent nothing for far longer than they usually do, though play goes on.
+  [[nodiscard]] std::vector<event_feed> silent_feeds(millis now_ms) const;
   [[nodiscard]] util::json to_json(millis now_ms) const;
 };
 

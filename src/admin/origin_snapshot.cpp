@@ -240,6 +240,13 @@ json origin_status::snapshot() const {
     problems.push_back(fmt::format("{} machines lack the feed", machines.without_feed()));
   }
   list_cuts(problems);
+  for (const match_figures& match : figures) {
+    for (const event_feed& feed : match.silent_feeds(shown_time_ms())) {
+      problems.push_back(fmt::format("the event feed {}of {} has been silent for {} s; check its supplier",
+                                     feed.source.empty() ? "" : util::dump(feed.source) + ' ', match.name,
+                                     (shown_time_ms() - feed.last_heard_ms) / 1000));
+    }
+  }
   if (const std::vector<std::string> stale = stale_totals(figures); !stale.empty()) {
     const std::string whose =
         stale.size() == 1 ? stale[0] : fmt::format("{} matches, such as {},", stale.size(), stale.back());

@@ -167,7 +167,9 @@ void routes::handle(const http::request& request, http::response_handle reply) {
     reply.respond({.status = 307, .headers = "Location: /ui/control.html\r\n"});
   } else if (of_match && is_description(path)) {
     catalogue(request, path, reply);
-  } else if (of_match && path.size() == 6 && path[3] == "sponsors" && path[5] == "logo" && node_.read_blob) {
+  } else if (of_match && path.size() == 6 &&
+             ((path[3] == "sponsors" && path[5] == "logo") || (path[3] == "teams" && path[5] == "crest")) &&
+             node_.read_blob) {
     logo(request, path, reply);
   } else if (of_match && path.size() == 5 && path[3] == "sessions") {
     find_session(request, path, reply);
@@ -185,14 +187,15 @@ void routes::handle(const http::request& request, http::response_handle reply) {
 }
 
 void routes::logo(const http::request& request, const path_parts& path, const http::response_handle& reply) {
-  const std::string sponsor = http::percent_decoded(path[4]);
+  const auto hash_in = [is_crest = path[3] == "teams", owner = http::percent_decoded(path[4])](
+                           const model::match_info& match) { return image_hash(match, is_crest, owner); };
   const std::string version = request.parameter("v").value_or("");
-  const auto serve = [this, reply, sponsor, version](const model::match_info& match) {
-    serve_logo(reply, match, sponsor, version, node_.read_blob);
+  const auto serve = [this, reply, hash_in, version](const model::match_info& match) {
+    serve_image(reply, hash_in(match), version, node_.read_blob);
   };
   // A logo that is asked for by its hash is right however old the copy is.
   node_.with_match(path[2], freshness::any, reply, [=, this](const model::match_info& match) {
-    if (has_logo_version(match, sponsor, version)) {
+    if (is_version_of(hash_in(match), version)) {
       serve(match);
     } else {
       node_.with_match(match.name(), freshness::since_request, reply, serve);

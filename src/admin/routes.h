@@ -6,7 +6,7 @@
 #include <functional>
 #include <string_view>
 
-#include "admin/sponsor_logo.h"
+#include "admin/match_images.h"
 #include "auth/sign_in.h"
 #include "cluster/cluster_clock.h"
 #include "cluster/config/settings.h"
@@ -53,7 +53,6 @@ struct node_facts {
   std::function<millis()> matches_age_ms;
   /// Answers GET /v1/status.
   std::function<void(http::response_handle)> status;
-  /// Edges only.
   blob_reader read_blob;
   /// Edges only. An operator has taken it out of service.
   std::function<bool()> draining;

@@ -22,7 +22,9 @@ enum class feature : std::uint8_t {
   ads = 5,
   archive = 6,
   sponsorship = 7,  // packages, choosing no sponsor, marks, and viewers' profiles in the ledger
-  count,            // stays last
+  looks = 8,
+  named_events = 9,
+  count,  // stays last
 };
 
 /// One bit for each feature.

@@ -109,6 +109,9 @@ void print_match(const json& match) {
   if (match.contains("lag_ms")) {
     fmt::print(", encoder lag {} ms", match.value("lag_ms", millis{0}));
   }
+  if (match.contains("events_age_ms")) {
+    fmt::print(", last event {} s ago", match.value("events_age_ms", millis{0}) / 1000);
+  }
   if (const int discontinuities = match.value("discontinuities", 0); discontinuities > 0) {
     fmt::print(", discontinuities: {}", discontinuities);
   }

@@ -32,6 +32,8 @@ const command up("up", up_summary, declare);
 const command feed("feed", feed_summary, declare);
 const command ingest("ingest", ingest_summary, declare);
 const command encoder("encoder", encoder_summary, declare);
+const command preview("preview", preview_summary, declare);
+const command statsbomb("statsbomb", statsbomb_summary, declare);
 const command watch("watch", watch_summary, declare);
 const command trace("trace", trace_summary, declare);
 const command plan("plan", plan_summary, declare);

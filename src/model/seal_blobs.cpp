@@ -6,12 +6,20 @@
 
 namespace touchline::model {
 
+std::set<std::string> images_named(const google::protobuf::RepeatedPtrField<sponsor>& sponsors,
+                                   const looks& shown) {
+  std::set<std::string> hashes{shown.home().crest_hash(), shown.away().crest_hash()};
+  for (const sponsor& record : sponsors) {
+    hashes.insert(record.logo_hash());
+  }
+  hashes.erase("");
+  return hashes;
+}
+
 std::set<std::string> blobs_named(const seal& sealed) {
   std::set<std::string> hashes{sealed.base_hash(), sealed.init_hash()};
   std::ranges::move(track_blobs(sealed), std::inserter(hashes, hashes.end()));
-  for (const sponsor& record : sealed.sponsors()) {
-    hashes.insert(record.logo_hash());
-  }
+  hashes.merge(images_named(sealed.sponsors(), sealed.looks()));
   hashes.erase("");
   return hashes;
 }

@@ -8,6 +8,10 @@
 
 namespace touchline::model {
 
+/// The hash of each logo and crest.
+std::set<std::string> images_named(const google::protobuf::RepeatedPtrField<sponsor>& sponsors,
+                                   const looks& shown);
+
 /// The hash of every blob that the seal names.
 std::set<std::string> blobs_named(const seal& sealed);
 

@@ -129,7 +129,8 @@ class node {
         .with_match = [this](std::string_view name, freshness needed, http::response_handle reply,
                              const match_user& use) { with_match(std::string(name), needed, reply, use); },
         .matches_age_ms = [this] { return publishing_.feed().age_ms(); },
-        .status = [this](http::response_handle reply) { status_.serve(reply); }};
+        .status = [this](http::response_handle reply) { status_.serve(reply); },
+        .read_blob = std::bind_front(&metadata_cache::read, &publishing_.feed())};
   }
 
   void with_match(const std::string& name, freshness needed, const http::response_handle& reply,
@@ -180,6 +181,10 @@ class node {
                          .totals_as_of_ms = totals ? std::optional(totals->complete_as_of_ms) : std::nullopt,
                          .totals_final = totals && totals->is_final,
                          .counts_deliveries = head.info.choices().pixels()});
+      for (const overlay::event_source& each : match.events().sources()) {
+        figures.back().event_feeds.push_back(
+            {each.name(), each.batches(), each.first_heard_ms(), each.last_heard_ms()});
+      }
     }
     return figures;
   }

@@ -4,7 +4,9 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include "overlay/input/catalogue.h"
+#include <map>
+
+#include "overlay/input/looks.h"
 #include "overlay/input/sponsors.h"
 #include "overlay/layers.h"
 #include "overlay/match/match_clock.h"
@@ -16,13 +18,11 @@ namespace touchline::overlay {
 namespace {
 
 using incident_list = google::protobuf::RepeatedPtrField<incident>;
-using texts_by_book = std::map<const phrasebook*, std::string>;
 
-std::string incident_members(const match_state& state, const model::catalogue& choices,
-                             const incident& action) {
+std::string incident_members(const match_state& state, const model::looks& looks, const incident& action) {
   const auto player_members = [&](const std::string& key, const std::string& id) {
     return fmt::format(R"(,"{}":{}{})", key, util::dump(id),
-                       name_member(state, choices, key + "_name", id, players_side(action)));
+                       name_members(state, looks, key + '_', id, players_side(action)));
   };
   std::string members = fmt::format(R"("seq":{},"time":{},"type":"{}")", action.seq(), action.time_ms(),
                                     incident::kind_Name(action.type()));
@@ -76,32 +76,11 @@ const char* phrase_key(const incident& action) {
   }
 }
 
-void append_incident(texts_by_book& texts, std::string_view before, const match_state& state,
-                     const model::catalogue& choices, const incident& action) {
-  const std::string members = incident_members(state, choices, action);
-  for (auto& [book, text] : texts) {
-    fmt::format_to(std::back_inserter(text), R"({}{{{},"text":{}}})", before, members,
-                   book->at(phrase_key(action)));
-  }
-}
-
-void append_list(texts_by_book& texts, const char* key, const match_state& state,
-                 const model::catalogue& choices, const incident_list& list) {
-  for (auto& [book, text] : texts) {
-    absl::StrAppend(&text, ",\"", key, "\":[");
-  }
-  for (int index = 0; index < list.size(); ++index) {
-    append_incident(texts, index == 0 ? "" : ",", state, choices, list.Get(index));
-  }
-  for (auto& [book, text] : texts) {
-    text += ']';
-  }
-}
-
-std::string score_members(const model::catalogue& choices, const match_state& state) {
+std::string score_members(const model::match_info& match, const model::looks& looks, const phrasebook& book,
+                          const match_state& state) {
   std::string members =
       fmt::format(R"("score":{{"home":{},"away":{}}})", state.home().goals(), state.away().goals());
-  if (const util::json teams = teams_json(choices); !teams.empty()) {
+  if (const util::json teams = teams_json(looks, match.name(), book); !teams.empty()) {
     members += R"(,"teams":)" + util::dump(teams);
   }
   return members;
@@ -120,9 +99,13 @@ std::string shootout_members(const match_state& state) {
   return members;
 }
 
-std::string standing_members(const model::catalogue& choices, const model::seal& sealed,
-                             const match_state& state) {
-  std::string members = fmt::format(R"("feed_seq":{},{})", sealed.feed_seq(), score_members(choices, state));
+std::string standing_members(const model::match_info& match, const model::seal& sealed,
+                             const model::looks& looks, const phrasebook& book, const match_state& state) {
+  std::string members =
+      fmt::format(R"("feed_seq":{},{})", sealed.feed_seq(), score_members(match, looks, book, state));
+  if (const util::json theme = theme_json(looks); !theme.empty()) {
+    members += R"(,"theme":)" + util::dump(theme);
+  }
   if (state.has_period()) {
     members += fmt::format(R"(,"period":"{}","clock_s":{})", period_state::kind_Name(state.period().name()),
                            clock_s(state.period(), sealed.time_ms()));
@@ -130,8 +113,59 @@ std::string standing_members(const model::catalogue& choices, const model::seal&
   if (state.period().seq() != 0) {
     members += fmt::format(R"(,"period_seq":{})", state.period().seq());
   }
+  if (state.added().minutes() > 0 && state.added().seq() > state.period().seq()) {
+    members += fmt::format(R"(,"added_minutes":{})", state.added().minutes());
+  }
   return members + shootout_members(state);
 }
+
+/// Writes the members that hold phrases, in any number of languages.
+class phrased_members {
+ public:
+  phrased_members(const match_state& state, const model::looks& looks) : state_(state), looks_(looks) {}
+
+  std::string in(const phrasebook& book) {
+    std::string text;
+    if (state_.has_period()) {
+      text = R"(,"period_text":)" + book.at(period_state::kind_Name(state_.period().name()));
+    }
+    text += list("events", state_.incidents(), book);
+    if (!state_.substitutions().empty()) {
+      text += list("substitutions", state_.substitutions(), book);
+    }
+    if (!state_.kicks().empty()) {
+      text += R"(,"shootout_text":)" + book.at("shootout") + list("kicks", state_.kicks(), book);
+    }
+    if (!state_.banners().empty()) {
+      text += R"(,"banner":)" + object(state_.banners(0), book);
+    }
+    if (state_.var().running() && state_.var().seq() > state_.period().seq()) {
+      text += R"(,"var_text":)" + book.at("var_check");
+    }
+    return text;
+  }
+
+ private:
+  std::string object(const incident& action, const phrasebook& book) {
+    std::string& members = members_[&action];
+    if (members.empty()) {
+      members = incident_members(state_, looks_, action);
+    }
+    return absl::StrCat("{", members, R"(,"text":)", book.at(phrase_key(action)), "}");
+  }
+
+  std::string list(const char* key, const incident_list& incidents, const phrasebook& book) {
+    std::string text = absl::StrCat(",\"", key, "\":[");
+    for (const incident& each : incidents) {
+      absl::StrAppend(&text, text.back() == '[' ? "" : ",", object(each, book));
+    }
+    return text + ']';
+  }
+
+  const match_state& state_;
+  const model::looks& looks_;
+  std::map<const incident*, std::string> members_;  // those that are the same in every language
+};
 
 std::vector<std::string> sponsor_members(const model::match_info& match, const model::seal& sealed) {
   std::vector<std::string> members;
@@ -160,67 +194,52 @@ descriptors::descriptors(const model::match_info& match, const model::seal& seal
   if (!state.ParseFromString(sealed.figures())) {
     log::error("a seal's figures cannot be read", {{"match", match.name()}, {"segment", sealed.number()}});
   }
-  standing_ = standing_members(choices, sealed, state);
+  const model::looks looks = looks_of(choices, sealed);
   for (const std::string& stats : choices.stats()) {
     stats_.push_back(stats);
-    layers_.push_back(layer_json(state, choices, stats));
+    layers_.push_back(layer_json(state, looks, stats));
   }
-  phrased_.try_emplace(&phrasebook_for("en"));
-  for (const std::string& language : choices.languages()) {
-    languages_.push_back(util::dump(language));
-    books_.push_back(&phrasebook_for(language));
-    phrased_.try_emplace(books_.back());
-  }
-  if (state.has_period()) {
-    for (auto& [book, text] : phrased_) {
-      text = R"(,"period_text":)" + book->at(period_state::kind_Name(state.period().name()));
-    }
-  }
-  append_list(phrased_, "events", state, choices, state.incidents());
-  if (!state.substitutions().empty()) {
-    append_list(phrased_, "substitutions", state, choices, state.substitutions());
-  }
-  if (!state.kicks().empty()) {
-    for (auto& [book, text] : phrased_) {
-      text += R"(,"shootout_text":)" + book->at("shootout");
-    }
-    append_list(phrased_, "kicks", state, choices, state.kicks());
-  }
-  if (!state.banners().empty()) {
-    append_incident(phrased_, R"(,"banner":)", state, choices, state.banners(0));
-  }
+  phrased_members phrased(state, looks);
+  const auto wording_in = [&](const std::string& language) {
+    wording made{.language = util::dump(language), .book = phrasebook_for(looks, language)};
+    made.members = standing_members(match, sealed, looks, *made.book, state) + phrased.in(*made.book);
+    return made;
+  };
+  std::ranges::transform(choices.languages(), std::back_inserter(wordings_), wording_in);
+  plain_members_ = wording_in("en").members;
   if (state.tracking() != live) {
     tracking_ = tracking_status_Name(state.tracking());
   }
 }
 
 std::string descriptors::of(combination choice) const {
-  const phrasebook* book = books_.at(choice.language);
+  const wording& words = wordings_.at(choice.language);
   const std::string& stats = stats_.at(choice.stats);
   std::string descriptor = absl::StrCat(
-      head_, R"(,"plain":false,"language":)", languages_[choice.language], R"(,"stats":)", util::dump(stats),
-      ",",
+      head_, R"(,"plain":false,"language":)", words.language, R"(,"stats":)", util::dump(stats), ",",
       choice.sponsor == no_sponsor ? absl::string_view(R"("sponsor":null)") : sponsors_.at(choice.sponsor),
-      ",", standing_, phrased_.at(book), R"(,"layer":)", layers_[choice.stats]);
-  if (const auto title = book->find(layer_kind(stats)); title != book->end()) {
-    absl::StrAppend(&descriptor, R"(,"title":)", title->second);
+      ",", words.members, R"(,"layer":)", layers_[choice.stats]);
+  if (const std::string title = layer_title(*words.book, stats); !title.empty()) {
+    absl::StrAppend(&descriptor, R"(,"title":)", title);
   }
   if (!tracking_.empty() && needs_tracking(stats)) {
     absl::StrAppend(&descriptor, R"(,"tracking":")", tracking_, R"(","tracking_text":)",
-                    book->at("no_tracking"));
+                    words.book->at("no_tracking"));
   }
   descriptor += '}';
   return descriptor;
 }
 
 std::string descriptors::plain() const {
-  return absl::StrCat(head_, R"(,"plain":true,)", standing_, phrased_.at(&phrasebook_for("en")), "}");
+  return absl::StrCat(head_, R"(,"plain":true,)", plain_members_, "}");
 }
 
 std::string plain_standing(const model::match_info& match, const model::seal& sealed) {
   match_state state;
   state.ParseFromString(sealed.figures());
-  return absl::StrCat(R"({"plain":true,)", standing_members(match.choices(), sealed, state), "}");
+  const model::looks looks = looks_of(match.choices(), sealed);
+  return absl::StrCat(R"({"plain":true,)",
+                      standing_members(match, sealed, looks, *phrasebook_for(looks, "en"), state), "}");
 }
 
 std::string result_json(const model::match_info& match) {
@@ -228,8 +247,9 @@ std::string result_json(const model::match_info& match) {
   if (match.result().empty() || !state.ParseFromString(match.result())) {
     return util::dump({{"ended", match.ended_ms() != 0}});
   }
-  return absl::StrCat(R"({"ended":true,)", score_members(match.choices(), state), shootout_members(state),
-                      "}");
+  const model::looks looks = looks_of(match.choices());
+  return absl::StrCat(R"({"ended":true,)", score_members(match, looks, *phrasebook_for(looks, "en"), state),
+                      shootout_members(state), "}");
 }
 
 }  // namespace touchline::overlay

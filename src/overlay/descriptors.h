@@ -2,7 +2,7 @@
 // done once, here, so that a descriptor is a handful of copies.
 #pragma once
 
-#include <map>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -20,15 +20,18 @@ class descriptors {
   [[nodiscard]] std::string of(combination choice) const;
   /// Its events' text is in English.
   [[nodiscard]] std::string plain() const;
-  [[nodiscard]] bool tracking_is_live() const { return tracking_.empty(); }
+  [[nodiscard]] const phrasebook& book(std::size_t language) const { return *wordings_.at(language).book; }
 
  private:
-  std::string head_;      // match, segment and time
-  std::string standing_;  // feed_seq, score, teams, period and shoot-out
-  std::vector<std::string> languages_;
-  std::vector<const phrasebook*> books_;  // by language
-  std::map<const phrasebook*, std::string>
-      phrased_;           // the members that hold phrases; languages can share a book
+  struct wording {
+    std::string language;  // as JSON
+    std::shared_ptr<const phrasebook> book;
+    std::string members;  // all that depends on neither the layer nor the sponsor
+  };
+
+  std::string head_;               // match, segment and time
+  std::vector<wording> wordings_;  // by language
+  std::string plain_members_;
   std::string tracking_;  // its status; empty while it is live
   std::vector<std::string> stats_;
   std::vector<std::string> layers_;    // by stats layer

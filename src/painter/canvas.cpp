@@ -31,8 +31,7 @@ double colour::contrast_with(const colour& other) const {
 
 colour colour::ink() const {
   constexpr colour white{1, 1, 1};
-  constexpr double enough_for_large_text = 3;
-  return contrast_with(white) >= enough_for_large_text ? white : colour{};
+  return contrast_with(white) >= min_text_contrast ? white : colour{};
 }
 
 rectangle rectangle::centred(double new_width, double new_height) const {

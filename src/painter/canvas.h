@@ -17,6 +17,9 @@ struct releaser {
 template <class Object, auto Release>
 using owned = std::unique_ptr<Object, releaser<Object, Release>>;
 
+/// WCAG's, for large text.
+constexpr double min_text_contrast = 3;
+
 struct colour {
   double red = 0;
   double green = 0;

@@ -15,12 +15,12 @@ constexpr colour white{1, 1, 1};
 constexpr colour near_black{0.04, 0.06, 0.1};
 constexpr colour grass{0.07, 0.27, 0.17};
 constexpr colour chalk{0.45, 0.65, 0.52};
-constexpr double ball_width = 22;
+constexpr double ball_width = 20;
 constexpr double pitch_length_m = 105;
 constexpr double pitch_width_m = 68;
 /// The radar is seen as from a camera in the stand, which makes better use of a low band.
-constexpr double pitch_aspect = 4;
-constexpr double pitch_share_of_height = 0.88;
+constexpr double pitch_aspect = 6;
+constexpr double pitch_share_of_height = 0.92;
 
 class graphic final : public item {
  public:
@@ -137,11 +137,11 @@ std::unique_ptr<item> make_graphic(const band_context& band, const json& content
     return make(ball_width * band.job.scale, false, draw_ball);
   }
   if (kind == "bar") {
-    return make(band.job.width / 4.0, true, draw_bar);
+    return make(band.job.place.width / 4.0, true, draw_bar);
   }
   if (kind == "pitch") {
-    const double width = band.job.height * pitch_share_of_height * pitch_aspect;
-    return make(std::min(width, band.job.width * 0.6), false, draw_pitch);
+    const double width = band.job.place.height * pitch_share_of_height * pitch_aspect;
+    return make(width, false, draw_pitch);
   }
   return make(0, true, [](const auto&...) {});
 }

@@ -12,6 +12,8 @@ struct band_context {
   const canvas& target;
   const pixels::paint_job& job;
   colour background;
+  colour ink;
+  std::string font;  // empty for the usual one
   std::string language;
   std::string& flaw;  // what paint() returns
 };
@@ -24,6 +26,8 @@ class item {
   /// It takes a share of the width that is left over.
   [[nodiscard]] virtual bool grows() const { return false; }
   [[nodiscard]] virtual bool shrinks() const { return false; }
+  /// Makes a person's name shorter. False if it cannot.
+  virtual bool shorten() { return false; }
   /// Sets its type at this share of the usual size.
   virtual void set_type_scale(double /*share*/) {}
   /// `slot` is as high as the band. It is narrower than width() only if the item shrinks.

@@ -3,6 +3,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
+#include <mutex>
 #include <span>
 #include <stdexcept>
 
@@ -154,6 +156,25 @@ bool needs_backing(const pixbuf& image, const colour& background) {
   return is_cut_out && lost_on(background) > std::max(std::ssize(inks) / 4, lost_on(background.ink()));
 }
 
+/// A crest is drawn afresh with each step of the clock, and its file may take a second to decode.
+pixbuf decode_once(const std::string& hash, std::string_view file, const rectangle& room) {
+  constexpr std::size_t max_kept = 256;
+  static std::mutex mutex;
+  static std::map<std::tuple<std::string, double, double>, pixbuf> kept;
+  const std::tuple key{hash, room.width, room.height};
+  std::unique_lock lock(mutex);
+  if (!kept.contains(key)) {
+    lock.unlock();
+    pixbuf image = decode(file, room);
+    lock.lock();
+    if (kept.size() >= max_kept) {
+      kept.clear();
+    }
+    kept[key] = std::move(image);
+  }
+  return pixbuf(gdk_pixbuf_copy(kept.at(key).get()));
+}
+
 class logo final : public item {
  public:
   logo(const band_context& band, pixbuf image) : band_(band), image_(std::move(image)) {}
@@ -190,9 +211,14 @@ class logo final : public item {
 }  // namespace
 
 std::unique_ptr<item> make_logo(const band_context& band, const nlohmann::json& content) {
+  const auto file = band.job.images.find(content.at("hash"));
+  if (file == band.job.images.end()) {
+    return nullptr;
+  }
   try {
-    pixbuf image = decode(band.job.logo, {.width = content.at("width").get<double>() * band.job.scale,
-                                          .height = band.job.height * share_of_height});
+    pixbuf image = decode_once(file->first, *file->second,
+                               {.width = content.at("width").get<double>() * band.job.scale,
+                                .height = band.job.place.height * share_of_height});
     if (inks_of(image).empty()) {
       throw unreadable("it comes out blank, as an SVG does that links to its picture");
     }

@@ -11,9 +11,8 @@ namespace {
 using nlohmann::json;
 using item_list = std::vector<std::unique_ptr<item>>;
 
-constexpr double margin = 18;
-constexpr double gap = 10;
-constexpr double divider = 2;
+constexpr double padding = 11;
+constexpr double gap = 7;
 /// Text that is too wide is set this much smaller before any of it is cut.
 constexpr double small_type = 0.85;
 
@@ -48,6 +47,12 @@ double width_of(const item_list& items, double gap_width, double limit) {
 
 void draw_row(const item_list& items, const rectangle& room, double gap_width, bool right_to_left) {
   double limit = room.width;
+  std::vector<item*> longest_first;
+  std::ranges::transform(items, std::back_inserter(longest_first), &std::unique_ptr<item>::get);
+  for (bool shortened = true; shortened && width_of(items, gap_width, 2 * room.width) > room.width;) {
+    std::ranges::stable_sort(longest_first, std::greater{}, &item::width);
+    shortened = std::ranges::any_of(longest_first, &item::shorten);
+  }
   if (width_of(items, gap_width, 2 * room.width) > room.width) {
     std::ranges::for_each(items, [](const auto& each) { each->set_type_scale(small_type); });
   }
@@ -72,17 +77,24 @@ class cairo_painter final : public pixels::painter {
     const json content = json::parse(job.content);
     const canvas target(job);
     std::string flaw;
-    const band_context band{target, job, colour::parse(content.at("background")),
-                            content.value("language", "en"), flaw};
-    target.use(band.background);
-    cairo_paint(target.context());
-    const rectangle shown{0, 0, static_cast<double>(job.width), static_cast<double>(job.height)};
-    if (job.divided) {
-      target.fill({0, 0, std::ceil(divider * job.scale), shown.height}, {});
+    const colour background = colour::parse(content.at("background"));
+    const std::string ink = content.value("ink", "");
+    const band_context band{target,
+                            job,
+                            background,
+                            ink.empty() ? background.ink() : colour::parse(ink),
+                            content.value("font", ""),
+                            content.value("language", "en"),
+                            flaw};
+    if (band.ink.contrast_with(background) < min_text_contrast) {
+      flaw = "The colour of the text is too like that of its panel. Make one of them lighter.";
     }
+    const rectangle card{static_cast<double>(job.place.left), 0, static_cast<double>(job.place.width),
+                         static_cast<double>(job.place.height)};
+    target.fill(card, background);
     draw_row(make_items(band, content.at("items")),
-             shown.centred(shown.width - (2 * margin * job.scale), shown.height), gap * job.scale,
-             content.at("rtl"));
+             card.centred(card.width - (2 * padding * job.scale), card.height), gap * job.scale,
+             content.value("rtl", false));
     return flaw;
   }
 };

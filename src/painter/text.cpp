@@ -1,6 +1,8 @@
 // Text, shaped by Pango, which also finds a font for each script and orders text that runs both ways.
 #include <pango/pangocairo.h>
 
+#include <algorithm>
+#include <array>
 #include <cmath>
 
 #include "painter/items.h"
@@ -11,11 +13,13 @@ namespace {
 constexpr const char* font_families = "Inter, Noto Sans Arabic UI, Noto Sans, sans-serif";
 /// Of the size. Capitals and digits are centred in the band, whatever else is on the line.
 constexpr double capital_height = 0.727;
-constexpr double box_padding = 0.42;
+constexpr double box_padding = 0.3;
 constexpr double box_height = 1.28;
 /// Sizes of wrapped text, in a picture 1280 wide.
-constexpr int largest_wrapped_size = 21;
-constexpr int smallest_legible_size = 16;
+constexpr int largest_wrapped_size = 16;
+constexpr int smallest_legible_size = 12;
+/// None of these is a surname.
+constexpr std::array name_suffixes{"Jr", "Jr.", "Junior", "Júnior", "Filho", "II", "III"};
 
 PangoContext* shared_context() {
   thread_local const auto context = [] {
@@ -34,8 +38,12 @@ class text final : public item {
  public:
   text(const band_context& band, const nlohmann::json& content)
       : band_(band), content_(content), layout_(pango_layout_new(shared_context())) {
-    const auto& words = content.at("text").get_ref<const std::string&>();
-    pango_layout_set_text(layout_.get(), words.data(), static_cast<int>(words.size()));
+    set_words(content.at("text"));
+    if (!band.font.empty() &&
+        pango_font_map_get_family(pango_cairo_font_map_get_default(), band.font.c_str()) == nullptr) {
+      band.flaw = "No font here is called \"" + band.font +
+                  "\". Spell it as `fc-list : family` does, or install it on every node and restart them.";
+    }
     pango_layout_set_single_paragraph_mode(layout_.get(), TRUE);
     const owned<PangoAttrList, pango_attr_list_unref> attributes(pango_attr_list_new());
     pango_attr_list_insert(attributes.get(),
@@ -55,6 +63,19 @@ class text final : public item {
   [[nodiscard]] bool shrinks() const override {
     return !content_.contains("width") && !content_.contains("box");
   }
+  bool shorten() override {
+    if (!content_.contains("short")) {
+      return false;
+    }
+    std::string shorter = content_.at("short");
+    if (shorter.empty()) {
+      shorter = words_.substr(words_.find(' ') + 1);
+      shorter = std::ranges::count(name_suffixes, shorter) == 0 ? shorter : words_;
+    }
+    const bool changes = !shorter.empty() && shorter != words_;
+    set_words(changes ? shorter : words_);
+    return changes;
+  }
   void set_type_scale(double share) override { set_font(share); }
 
   void draw(const rectangle& slot) override {
@@ -66,26 +87,43 @@ class text final : public item {
       content_.contains("wrap") ? wrap_in(slot) : cut_to(slot.width);
     }
     if (pango_layout_get_unknown_glyphs_count(layout_.get()) > 0) {
-      band_.flaw =
-          "Its text has a character that no font here can draw. Leave that out, or put it in the logo.";
+      band_.flaw = '"' + words_ + "\" has a character that no font here can draw. Leave that out.";
     }
     const PangoRectangle used = extents();
     const double top = pango_layout_get_line_count(layout_.get()) > 1
                            ? (slot.height - used.height) / 2
                            : ((slot.height + (capital_height * size_)) / 2) -
                                  pango_units_to_double(pango_layout_get_baseline(layout_.get()));
+    // Tiny glyphs overhang their advances, and would leave the safe area.
+    const rectangle limit = slot.inset(-std::floor(band_.job.scale));
+    cairo_rectangle(band_.target.context(), std::round(limit.x), slot.y, std::round(limit.width),
+                    slot.height);
+    cairo_clip(band_.target.context());
     cairo_move_to(band_.target.context(), std::round(slot.x + ((slot.width - used.width) / 2) - used.x),
                   std::round(slot.y + top));
-    band_.target.use(content_.contains("colour") ? colour::parse(content_.at("colour"))
-                                                 : band_.background.ink());
+    band_.target.use(ink());
     pango_cairo_show_layout(band_.target.context(), layout_.get());
+    cairo_reset_clip(band_.target.context());
   }
 
  private:
+  void set_words(std::string words) {
+    words_ = std::move(words);
+    pango_layout_set_text(layout_.get(), words_.data(), static_cast<int>(words_.size()));
+  }
+
+  [[nodiscard]] colour ink() const {
+    if (content_.contains("box")) {
+      return colour::parse(content_.at("box")).ink();
+    }
+    return content_.contains("colour") ? colour::parse(content_.at("colour")) : band_.ink;
+  }
+
   void set_font(double share) {
     size_ = std::round(content_.at("size").get<double>() * band_.job.scale * share);
     const owned<PangoFontDescription, pango_font_description_free> font(pango_font_description_new());
-    pango_font_description_set_family_static(font.get(), font_families);
+    pango_font_description_set_family(font.get(),
+                                      (band_.font + (band_.font.empty() ? "" : ",") + font_families).c_str());
     pango_font_description_set_weight(font.get(),
                                       content_.at("bold") == true ? PANGO_WEIGHT_BOLD : PANGO_WEIGHT_MEDIUM);
     pango_font_description_set_absolute_size(font.get(), size_ * PANGO_SCALE);
@@ -100,19 +138,34 @@ class text final : public item {
   /// The end of a sponsor's text is where its warning is, so it is never cut.
   void wrap_in(const rectangle& slot) {
     pango_layout_set_width(layout_.get(), pango_units_from_double(slot.width));
-    pango_layout_set_wrap(layout_.get(), PANGO_WRAP_WORD_CHAR);
     pango_layout_set_alignment(layout_.get(), PANGO_ALIGN_CENTER);
     int size = largest_wrapped_size + 1;
     for (bool fits = false; !fits && size > 4;) {
       set_font(--size / content_.at("size").get<double>());
-      fits = extents().height <= slot.height;
+      pango_layout_set_wrap(layout_.get(),
+                            size > smallest_legible_size ? PANGO_WRAP_WORD : PANGO_WRAP_WORD_CHAR);
+      pango_layout_set_spacing(layout_.get(), -PANGO_SCALE * static_cast<int>(std::ceil(size_ / 8)));
+      fits = extents().height <= slot.height && extents().width <= std::ceil(slot.width);
     }
-    if (size < smallest_legible_size) {
-      band_.flaw =
-          "Its text is too long to be read in its band, which holds about 120 letters, or 70 beside a wide "
-          "logo. "
-          "Shorten the text, or go without the logo.";
+    if (size > smallest_legible_size) {
+      balance_lines(slot.width);
+    } else if (size < smallest_legible_size) {
+      band_.flaw = '"' + words_ + "\" is too long to be read in its band. Shorten it.";
     }
+  }
+
+  /// So that no word is left alone on the last.
+  void balance_lines(double width) {
+    const int lines = pango_layout_get_line_count(layout_.get());
+    while (width > 2 * size_) {
+      const double tried = width - size_;
+      pango_layout_set_width(layout_.get(), pango_units_from_double(tried));
+      if (pango_layout_get_line_count(layout_.get()) > lines || extents().width > tried) {
+        break;
+      }
+      width = tried;
+    }
+    pango_layout_set_width(layout_.get(), pango_units_from_double(width));
   }
 
   [[nodiscard]] PangoRectangle extents() const {
@@ -124,6 +177,7 @@ class text final : public item {
   const band_context& band_;
   const nlohmann::json& content_;
   owned<PangoLayout, g_object_unref> layout_;
+  std::string words_;
   double size_ = 0;
 };
 

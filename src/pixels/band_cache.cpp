@@ -12,39 +12,37 @@ namespace touchline::pixels {
 
 using media::h264::macroblock_pixels;
 
-image draw_band(const layout& places, const area& where, std::string_view content, std::string_view logo,
+image draw_band(const layout& places, band_slot slot, std::string_view content, const image_files& images,
                 std::string* flaw) {
-  const std::uint32_t right = std::min((where.column + where.columns) * macroblock_pixels, places.width);
-  const std::uint32_t bottom = std::min((where.row + where.rows) * macroblock_pixels,
-                                        (places.band_rows * macroblock_pixels) - places.crop_bottom);
+  const area where = places.area_of(slot);
   image band(where.columns, where.rows);
-  std::string found =
-      load_painter().paint({.content = content,
-                            .logo = logo,
-                            .pixels = band.pixels,
-                            .stride = static_cast<int>(where.columns * macroblock_pixels),
-                            .width = static_cast<int>(right - (where.column * macroblock_pixels)),
-                            .height = static_cast<int>(bottom - (where.row * macroblock_pixels)),
-                            .scale = places.width / 1280.0,
-                            .divided = where.column > 0});
+  std::string found = load_painter().paint({.content = content,
+                                            .images = images,
+                                            .pixels = band.pixels,
+                                            .stride = static_cast<int>(where.columns * macroblock_pixels),
+                                            .place = places.card_of(slot),
+                                            .scale = places.width / 1280.0});
   if (flaw != nullptr) {
     *flaw = std::move(found);
   }
   return band;
 }
 
-std::shared_ptr<const encoded_band> band_cache::get(const layout& places, const area& where,
-                                                    const util::json& content, std::string_view logo) {
+std::shared_ptr<const encoded_band> band_cache::get(const layout& places, band_slot slot,
+                                                    const util::json& content, const image_files& images) {
   static prometheus::Counter& encoded =
       util::counter("touchline_bands_encoded_total", "Bands that this machine has drawn and encoded.");
   const std::string text = util::dump(content);
+  const auto held = std::ranges::count_if(content.at("items"), [&](const util::json& item) {
+    return item.contains("hash") && images.contains(item.at("hash"));
+  });
   const std::shared_ptr<entry> band =
-      find_or_add(fmt::format("{} {} {} {} {}", places.width, where.column, where.row, where.rows, text));
+      find_or_add(fmt::format("{} {} {} {}", places.width, static_cast<int>(slot), held, text));
   return {band, &band->get([&] {
             encoded.Increment();
-            image drawn = draw_band(places, where, text, logo);
+            image drawn = draw_band(places, slot, text, images);
             if (content.contains("mark")) {
-              draw_mark(drawn, places, where, content["mark"]);
+              draw_mark(drawn, places, places.area_of(slot), content["mark"]);
             }
             return encode_band(drawn);
           })};

@@ -11,6 +11,7 @@
 
 #include "pixels/band_encoder.h"
 #include "pixels/layout.h"
+#include "pixels/modules.h"
 #include "util/json.h"
 
 namespace touchline::pixels {
@@ -33,15 +34,15 @@ class lazy {
   std::optional<Value> value_;
 };
 
-/// `content` is as band_content.h makes it, and `logo` an image file or empty. `flaw` gets what the painter
+/// `content` is as band_content.h makes it. `flaw` gets what the painter
 /// returns.
-image draw_band(const layout& places, const area& where, std::string_view content, std::string_view logo,
-                std::string* flaw = nullptr);
+image draw_band(const layout& places, band_slot slot, std::string_view content,
+                const image_files& images = {}, std::string* flaw = nullptr);
 
 class band_cache {
  public:
-  std::shared_ptr<const encoded_band> get(const layout& places, const area& where, const util::json& content,
-                                          std::string_view logo = {});
+  std::shared_ptr<const encoded_band> get(const layout& places, band_slot slot, const util::json& content,
+                                          const image_files& images = {});
 
  private:
   using entry = lazy<encoded_band>;

@@ -2,6 +2,7 @@
 
 #include <wels/codec_api.h>
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -17,8 +18,8 @@ using h264::macroblock_pixels;
 /// Small text stays sharp.
 constexpr int text_qp = 24;
 constexpr int exact_qp = 10;
-/// A rendition needs two.
-constexpr std::size_t max_open_encoders = 16;
+/// A rendition needs three, or four with a mark.
+constexpr std::size_t max_open_encoders = 32;
 
 void check(int result) {
   if (result != 0) {
@@ -156,11 +157,13 @@ image::image(std::uint32_t macroblock_columns, std::uint32_t macroblock_rows)
       pixels(std::size_t{columns} * rows * macroblock_pixels * macroblock_pixels) {}
 
 encoded_band encode_band(const image& band) {
-  const std::shared_ptr<row_encoder> encoder = open_encoder(band.columns);
   const std::size_t row_pixels = band.pixels.size() / band.rows;
   encoded_band rows;
   for (std::size_t row = 0; row < band.rows; ++row) {
-    rows.push_back(encoder->encode(std::span(band.pixels).subspan(row * row_pixels, row_pixels)));
+    const auto pixels = std::span(band.pixels).subspan(row * row_pixels, row_pixels);
+    const bool is_black =
+        std::ranges::all_of(pixels, [](std::uint32_t pixel) { return (pixel & 0xffffff) == 0; });
+    rows.push_back(is_black ? black_row(band.columns) : open_encoder(band.columns)->encode(pixels));
   }
   return rows;
 }

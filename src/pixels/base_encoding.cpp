@@ -15,16 +15,19 @@ std::vector<std::string> base_encoding::arguments() const {
   return words;
 }
 
-base_encoding base_encoding_for(std::uint32_t height) {
+base_encoding base_encoding_for(std::uint32_t height, framing play) {
   using media::h264::macroblock_pixels;
   const layout places(width_for_height(height));
   const std::uint32_t play_height = places.play_rows * macroblock_pixels;
+  const std::uint32_t scaled_height = play == framing::fill ? height : play_height;
+  // The bands hide at most a quarter of the play. A small rendition loses the rest from the top.
   // `addroi` gives the guard the finest quantiser, which keeps it exactly black at any bit rate.
   std::string filter = fmt::format(
-      "scale=w='2*round(min({0},{1}*dar)/2)':h='2*round(min({1},{0}/dar)/2)':out_color_matrix=bt709:"
-      "out_range=tv,setsar=1,format=yuv420p,pad={0}:{2}:(ow-iw)/2:({1}-ih)/2:black,addroi=0:{1}:{0}:{3}:-1",
+      "scale=w='2*round(min({0},{4}*dar)/2)':h='2*round(min({4},{0}/dar)/2)':out_color_matrix=bt709:"
+      "out_range=tv,setsar=1,format=yuv420p,crop=iw:'min(ih,{1})':0:'max(0,ih*3/4-oh)',"
+      "pad={0}:{2}:(ow-iw)/2:({1}-ih)/2:black,addroi=0:{1}:{0}:{3}:-1",
       places.width, play_height, play_height + (guard_rows * macroblock_pixels),
-      guard_rows * macroblock_pixels);
+      guard_rows * macroblock_pixels, scaled_height);
   // Only with several frame threads does x264 keep every vector within the strip's height of the picture.
   // Past a QP of 51, where a starved encoder would go, it weakens `addroi`. With its headers repeated, a
   // segment can stand in for another rendition's even in a player that reads only one init.

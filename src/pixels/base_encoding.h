@@ -18,7 +18,12 @@ struct base_encoding {
   [[nodiscard]] std::vector<std::string> arguments() const;
 };
 
+enum class framing : std::uint8_t {
+  fill,  // the play takes the whole width, and the bands hide its foot
+  fit,   // all of it is shown, between black borders
+};
+
 /// `height` is that of the 16:9 picture that viewers get, bands included: 360, 720 or 1080, say.
-base_encoding base_encoding_for(std::uint32_t height);
+base_encoding base_encoding_for(std::uint32_t height, framing play = framing::fit);
 
 }  // namespace touchline::pixels

@@ -12,9 +12,13 @@ namespace {
 
 using media::h264::macroblock_pixels;
 
-/// Two lines of text that can be read across a room take a ninth of a 16:9 picture.
+/// A line of text that can be read across a room, and the margin, take a ninth of a 16:9 picture.
 constexpr std::uint32_t width_to_band_height = 16;
 constexpr std::uint32_t min_band_rows = 3;
+// In a picture 1280 wide. With a card's own padding, the first is 5%.
+constexpr std::uint32_t side_margin = 54;
+constexpr std::uint32_t card_gap = 6;
+constexpr std::uint32_t max_card_height = 48;
 
 constexpr std::uint32_t macroblocks_for(std::uint32_t pixels) {
   return (pixels + macroblock_pixels - 1) / macroblock_pixels;
@@ -28,6 +32,12 @@ constexpr std::uint32_t height_for_width(std::uint32_t width) {
   return nearest_even(width * 9, 16);
 }
 
+std::uint32_t card_lines(const layout& places) {
+  const std::uint32_t unsafe_lines = (height_for_width(places.width) + 19) / 20;
+  return std::min((places.band_rows * macroblock_pixels) - places.crop_bottom - unsafe_lines,
+                  places.width * max_card_height / 1280);
+}
+
 }  // namespace
 
 layout::layout(std::uint32_t visible_width)
@@ -39,16 +49,28 @@ layout::layout(std::uint32_t visible_width)
   media::require(width >= min_width, "it is under 320 pixels wide");
 }
 
-area layout::area_of(band_column column, band_part part) const {
-  // The first two have the same width, and so the same encoder.
-  const std::uint32_t wide = columns * 3 / 8;
-  const std::array<std::uint32_t, 4> edges{0, wide, 2 * wide, columns};
-  const auto index = static_cast<std::size_t>(column);
-  // Two fifths of the lines that are shown.
-  const std::uint32_t caption_rows = ((((band_rows * macroblock_pixels) - crop_bottom) * 2) + 40) / 80;
-  const std::uint32_t first_row = part == band_part::figures ? caption_rows : 0;
-  const std::uint32_t end_row = part == band_part::caption ? caption_rows : band_rows;
-  return {edges.at(index), first_row, edges.at(index + 1) - edges.at(index), end_row - first_row};
+area layout::area_of(band_slot slot) const {
+  const std::uint32_t card_rows = macroblocks_for(card_lines(*this));
+  if (slot == band_slot::margin) {
+    return {0, card_rows, columns, band_rows - card_rows};
+  }
+  // The last two have the same width, and so the same encoder.
+  const std::uint32_t last = ((columns * 11) + 20) / 40;
+  const std::array<std::uint32_t, 5> edges{0, ((columns * 27) + 30) / 80, columns - (2 * last),
+                                           columns - last, columns};
+  const auto index = static_cast<std::size_t>(slot);
+  return {edges.at(index), 0, edges.at(index + 1) - edges.at(index), card_rows};
+}
+
+card layout::card_of(band_slot slot) const {
+  const area where = area_of(slot);
+  const std::uint32_t side = ((width * side_margin) + 1279) / 1280;
+  const std::uint32_t gap = slot == band_slot::label ? 0 : nearest_even(width * card_gap, 1280);
+  const std::uint32_t first = where.column * macroblock_pixels;
+  const std::uint32_t left = std::max(first, side);
+  const std::uint32_t right = std::min(first + (where.columns * macroblock_pixels) - gap, width - side);
+  return {static_cast<int>(left - first), static_cast<int>(right - left),
+          static_cast<int>(card_lines(*this))};
 }
 
 std::uint32_t width_for_height(std::uint32_t height) {

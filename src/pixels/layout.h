@@ -3,11 +3,13 @@
 //     the play     from the base
 //     the guard    one black row of macroblocks, the base's last
 //     the strip    two more black rows. Motion vectors that point below the base must find black here too
-//     the bands    side by side, in three columns: the score, the stats layer and the sponsor
+//     the bands    side by side: the score, the stats layer's label and its figures, and the sponsor
+//     the margin   a black band, which keeps the others inside the safe area of EBU R 95
 //
 // All of it follows from the width, so that a 16:9 rendition comes out at its usual size.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -27,21 +29,30 @@ struct area {
   std::uint32_t rows = 0;
 };
 
-enum class band_column : std::uint8_t { score, stats, sponsor };
-/// A column holds one whole band, or a caption above its figures.
-enum class band_part : std::uint8_t { whole, caption, figures };
+enum class band_slot : std::uint8_t { score, label, figures, sponsor, margin };
+/// In the order in which they are spliced.
+constexpr std::array band_slots{band_slot::score, band_slot::label, band_slot::figures, band_slot::sponsor,
+                                band_slot::margin};
+
+/// The part of a band that is not black, in pixels from the band's top left corner.
+struct card {
+  int left = 0;
+  int width = 0;
+  int height = 0;
+};
 
 struct layout {
   /// Throws media::unsupported below min_width.
   explicit layout(std::uint32_t visible_width);
 
-  [[nodiscard]] area area_of(band_column column, band_part part) const;
+  [[nodiscard]] area area_of(band_slot slot) const;
+  [[nodiscard]] card card_of(band_slot slot) const;
 
   std::uint32_t width;        // pixels
   std::uint32_t columns;      // macroblocks
   std::uint32_t crop_bottom;  // lines of the last row that are not shown
-  std::uint32_t band_rows;
-  std::uint32_t play_rows;  // what a 16:9 composite has left
+  std::uint32_t band_rows;    // with the margin's
+  std::uint32_t play_rows;    // what a 16:9 composite has left
 };
 
 /// The width of a 16:9 rendition, rounded to an even number.

@@ -3,29 +3,34 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "pixels/layout.h"
+#include "util/types.h"
+
 namespace touchline::pixels {
+
+/// By their hashes, in hexadecimal.
+using image_files = std::map<std::string, shared_bytes>;
 
 struct paint_job {
   std::string_view content;         // JSON, as band_content.h makes it
-  std::string_view logo;            // an image file, or empty
+  const image_files& images;        // one that it lacks is left out
   std::span<std::uint32_t> pixels;  // 0x00RRGGBB, and black so far
   int stride = 0;                   // pixels in a line
-  int width = 0;                    // of the part that is shown
-  int height = 0;
-  double scale = 1;      // the picture's width over 1280
-  bool divided = false;  // from a band on its left
+  card place;
+  double scale = 1;  // the picture's width over 1280
 };
 
 class painter {
  public:
   virtual ~painter() = default;
-  /// Returns why a viewer could not make out all of a sponsor's text or logo, with the mend, or nothing.
+  /// Returns why a viewer could not make out all of the text or an image, with the mend, or nothing.
   [[nodiscard]] virtual std::string paint(const paint_job& job) const = 0;
 };
 

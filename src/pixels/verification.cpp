@@ -39,17 +39,11 @@ image noise(const area& where) {
 }
 
 std::string splice_noise(const splicer& base) {
-  const auto band_in = [&base](band_column column) {
-    const area where = base.places().area_of(column, band_part::whole);
-    return base.place(encode_band(noise(where)), where);
-  };
-  std::array<placed_band, 3> bands;
-  if (base.pictures_with_bands() > 0) {
-    bands = {band_in(band_column::score), band_in(band_column::stats), band_in(band_column::sponsor)};
-  }
+  const area where{0, 0, base.places().columns, base.places().band_rows};
+  const placed_band band =
+      base.pictures_with_bands() > 0 ? base.place(encode_band(noise(where)), where) : placed_band();
   std::string composite;
-  for (const shared_bytes& buffer :
-       base.splice(std::array<const placed_band*, 3>{&bands.at(0), &bands.at(1), &bands.at(2)})) {
+  for (const shared_bytes& buffer : base.splice(std::array{&band})) {
     composite += *buffer;
   }
   return composite;

@@ -12,9 +12,8 @@ std::string draw_trial_band() {
   try {
     const pixels::layout places(pixels::width_for_height(720));
     std::string flaw;
-    pixels::encode_band(
-        pixels::draw_band(places, places.area_of(pixels::band_column::sponsor, pixels::band_part::whole),
-                          util::dump(pixels::sponsor_whole({{"sponsor", "Touchline"}}, "")), "", &flaw));
+    pixels::encode_band(pixels::draw_band(places, pixels::band_slot::sponsor,
+                                          util::dump(pixels::text_band({}, "Touchline")), {}, &flaw));
     return flaw.empty() ? "" : "it has no fonts";
   } catch (const std::exception& failure) {
     return failure.what();

@@ -1,36 +1,38 @@
 #include "render/pixel_compositor.h"
 
 #include "media/h264/avc_track.h"
+#include "model/seal_blobs.h"
 #include "model/tunables.h"
 #include "overlay/descriptors.h"
 #include "pixels/band_content.h"
 #include "render/source_encryption.h"
+#include "util/bytes.h"
 #include "util/log.h"
 
 namespace touchline::render {
 namespace {
 
 util::json plain_score(const model::match_info& match, const model::seal& sealed) {
-  return pixels::score_figures(util::json::parse(overlay::plain_standing(match, sealed)));
+  return pixels::band_content(pixels::band_slot::score,
+                              util::json::parse(overlay::plain_standing(match, sealed)));
 }
 
 }  // namespace
 
 void pixel_compositor::load(const model::match_info& match, const model::seal& sealed,
                             const std::function<void()>& done) {
-  auto count_down = [left = std::make_shared<int>(sealed.sponsors_size() + 1), done] {
+  const std::set<std::string> images = model::images_named(sealed.sponsors(), sealed.looks());
+  auto count_down = [left = std::make_shared<std::size_t>(images.size() + 1), done] {
     if (--*left == 0) {
       done();
     }
   };
-  for (const model::sponsor& sponsor : sealed.sponsors()) {
-    if (sponsor.logo_hash().empty()) {
-      count_down();
-    } else if (blobs_[sponsor.logo_hash()].failed) {
-      fetch(sponsor.logo_hash(), [] {});
+  for (const std::string& hash : images) {
+    if (blobs_[hash].failed) {
+      fetch(hash, [] {});
       count_down();
     } else {
-      fetch(sponsor.logo_hash(), count_down);
+      fetch(hash, count_down);
     }
   }
   fetch(sealed.init_hash(), [this, hash = sealed.init_hash(), score = plain_score(match, sealed),
@@ -123,10 +125,10 @@ std::shared_ptr<const prepared_source> pixel_compositor::prepare(const source_ke
   if (plain == plain_.end() || plain->second.bands.empty()) {
     throw std::runtime_error("its plain bands could not be drawn");
   }
-  logo_table logos;
-  for (const model::sponsor& sponsor : sealed.sponsors()) {
-    if (shared_bytes bytes = bytes_of(sponsor.logo_hash())) {
-      logos[sponsor.index()] = {sponsor.logo_hash(), std::move(bytes)};
+  pixels::image_files images;
+  for (const std::string& hash : model::images_named(sealed.sponsors(), sealed.looks())) {
+    if (shared_bytes bytes = bytes_of(hash)) {
+      images[util::to_hex(hash)] = std::move(bytes);
     }
   }
   std::optional<pixels::encrypted_base> encryption;
@@ -137,7 +139,7 @@ std::shared_ptr<const prepared_source> pixel_compositor::prepare(const source_ke
   pixels::splicer spliced(*init, *base, key.part > 1 ? 1 : 0,
                           key.redraws ? pixels::earlier_bands::redraw : pixels::earlier_bands::repeat,
                           std::move(encryption));
-  return make_pixel_source(match, sealed, std::move(spliced), std::move(logos), usable_bands(), key.part,
+  return make_pixel_source(match, sealed, std::move(spliced), std::move(images), usable_bands(), key.part,
                            plain->second.bands);
 }
 

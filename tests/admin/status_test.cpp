@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "admin/origin_status.h"
+#include "overlay/state.pb.h"
 #include "support/fake_world.h"
 #include "util/bytes.h"
 #include "util/json.h"
@@ -634,6 +635,29 @@ TEST_F(Status, LostImpressionsAreListedByTheirMatchsName) {
   loss.set_impressions(70);
   view.adopt(next);
   EXPECT_EQ(snapshot()["lost"], json::parse(R"([{"match": "final", "shard": 5, "impressions": 70}])"));
+}
+
+TEST_F(Status, AnEventFeedIsSilentByItsOwnPaceAndOnlyInPlay) {
+  match_figures& match = matches.emplace_back();
+  match.name = "cup";
+  match.totals_final = true;
+  const millis heard_ms = world[2].wall_ms();
+  match.event_feeds = {{"cameras", 6000, heard_ms - 600'000, heard_ms},
+                       {"goals", 12, heard_ms - 3'600'000, heard_ms}};
+  const auto problems_in = [&](overlay::period_state::kind period) {
+    overlay::match_state shown;
+    shown.mutable_period()->set_name(period);
+    model::seal sealed;
+    sealed.set_figures(shown.SerializeAsString());
+    match.newest = std::make_shared<model::seal>(sealed);
+    return snapshot()["problems"].dump();
+  };
+  run_with_all(19);
+  EXPECT_EQ(problems_in(overlay::period_state::first_half), "[]");
+  run_with_all(3);
+  EXPECT_EQ(problems_in(overlay::period_state::first_half),
+            R"(["the event feed \"cameras\" of cup has been silent for 22 s; check its supplier"])");
+  EXPECT_EQ(problems_in(overlay::period_state::half_time), "[]");
 }
 
 TEST_F(Status, AMatchWaitsGoesLiveLagsStallsAndEnds) {

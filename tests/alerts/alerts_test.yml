@@ -111,6 +111,21 @@ tests:
         exp_samples:
           - { labels: '{alertname="TouchlineVideoStalled"}', value: 1 }
 
+  - name: a silent event feed, and an origin that has not heard of it
+    interval: 10s
+    input_series:
+      - { series: 'touchline_origin_current{node="origin1", role="origin"}', values: 0x12 }
+      - { series: 'touchline_silent_event_feeds{node="origin0", match="cup"}', values: 0x5 1x6 }
+      - { series: 'touchline_silent_event_feeds{node="origin1", match="cup"}', values: 0x12 }
+    promql_expr_test:
+      - expr: count by (match) (ALERTS{alertname="TouchlineEventFeedSilent"})
+        eval_time: 30s
+        exp_samples: []
+      - expr: count by (match) (ALERTS{alertname="TouchlineEventFeedSilent"})
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{match="cup"}', value: 1 }
+
   - name: a discontinuity
     interval: 10s
     input_series:

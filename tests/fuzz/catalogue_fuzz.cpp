@@ -1,6 +1,8 @@
-// An accepted catalogue survives its JSON form, and an accepted choice is inside the catalogue.
+// An accepted catalogue, theme or list of players survives its JSON form, and an accepted choice is inside
+// the catalogue.
 #include "harness.h"
 #include "overlay/input/catalogue.h"
+#include "overlay/input/looks.h"
 
 void fuzz_one(std::string_view input) {
   namespace overlay = touchline::overlay;
@@ -9,10 +11,25 @@ void fuzz_one(std::string_view input) {
 
   if (const auto parsed = overlay::parse_catalogue(input); parsed.error.empty()) {
     const auto again = overlay::parse_catalogue(overlay::catalogue_json(parsed.choices));
-    require(overlay::same_catalogue(again.choices, parsed.choices));
+    auto without_short_names = parsed.choices;
+    std::ranges::for_each(*without_short_names.mutable_players(),
+                          &touchline::model::player::clear_short_name);
+    require(overlay::same_catalogue(again.choices, without_short_names));
     const std::string first = "{" + overlay::choice_members(parsed.choices, {}) + "}";
     require(overlay::parse_choice(parsed.choices, first).status == 200);
   }
+  touchline::model::looks looks;
+  if (!overlay::put_theme(looks, usual, input).empty()) {
+    looks.Clear();
+  }
+  if (!overlay::put_players(looks, input).empty()) {
+    looks.clear_players();
+  }
+  touchline::model::looks copy;
+  require(overlay::put_theme(copy, usual, overlay::theme_body(looks).dump()).empty());
+  require(overlay::put_players(copy, overlay::players_body(looks).dump()).empty());
+  require(overlay::theme_body(copy) == overlay::theme_body(looks) &&
+          overlay::players_body(copy) == overlay::players_body(looks));
   const overlay::parsed_choice chosen = overlay::parse_choice(usual, input);
   require(chosen.error.empty() == (chosen.status == 200));
   require(chosen.choice.language < 2 && chosen.choice.stats == 0 && chosen.choice.sponsor == 0);

@@ -2,21 +2,30 @@
 #include "harness.h"
 #include "overlay/descriptors.h"
 #include "overlay/input/catalogue.h"
+#include "overlay/input/event_register.h"
 #include "overlay/match/match_tracker.h"
 #include "util/json.h"
 
 void fuzz_one(std::string_view input) {
   namespace overlay = touchline::overlay;
   static const auto choices = overlay::parse_catalogue(R"({"languages":["es"],"sponsors":["a"],
-      "stats":["score","possession","distance","speed","radar","player:h9"]})")
+      "stats":["score","possession","distance","speed","radar","player:h9","figure:xg"]})")
                                   .choices;
 
   overlay::parse_events(input, overlay::numbering::if_absent);
   overlay::match_tracker folded;
-  const overlay::event_batch batch = overlay::parse_with_glitches(input);
+  overlay::event_batch batch = overlay::parse_with_glitches(input);
+  if (batch.named) {
+    overlay::event_register names;
+    overlay::source_list sources;
+    const overlay::event_batch named = std::exchange(batch, names.number(batch, 1, sources));
+    require(!batch.error.empty() || names.number(named, batch.events.size() + 1, sources).events.empty());
+  }
   for (overlay::event event : batch.events) {
-    require(overlay::parse_with_glitches(event.canonical).events == std::vector{event});
-    require(batch.glitches.contains(event.seq) || overlay::parse_event(event.canonical) == event);
+    require(!event.source.empty() ||
+            overlay::parse_with_glitches(event.canonical).events == std::vector{event});
+    require(!event.source.empty() || batch.glitches.contains(event.seq) ||
+            overlay::parse_event(event.canonical) == event);
     event.seq = folded.feed_seq() + 1;
     folded.apply(event);
   }

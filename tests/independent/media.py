@@ -59,7 +59,7 @@ def decode(segments: bytes) -> tuple[list[Frame], str]:
         result = subprocess.run(
             "ffmpeg -v error -y -threads 1 -f h264 -i - "
             "-vf crop=iw:ih*0.7:0:0 -fps_mode passthrough -f framemd5 - "
-            "-vf crop=8:4:iw-14:ih-10,format=rgb24,scale=1:1 -fps_mode passthrough -f rawvideo".split()
+            "-vf crop=4:4:iw*0.93:ih-36,format=rgb24,scale=1:1 -fps_mode passthrough -f rawvideo".split()
             + [corners.name],
             input=b"".join(units),
             capture_output=True,

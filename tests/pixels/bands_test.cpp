@@ -5,9 +5,12 @@
 
 #include "overlay/input/sponsors.h"
 #include "pixels/band_content.h"
+#include "pixels/layer_bands.h"
 #include "pixels/real_video.h"
+#include "pixels/trial_drawing.h"
 #include "render/pixel_compositor.h"
 #include "support/fake_rendering.h"
+#include "util/bytes.h"
 #include "util/metrics.h"
 
 namespace touchline::pixels {
@@ -18,9 +21,9 @@ using ::testing::Not;
 
 constexpr millis now_ms = 1799100002000;
 // At 360p.
-constexpr std::string_view score_column = "240:40:0:320";
-constexpr std::string_view stats_column = "240:40:240:320";
-constexpr std::string_view sponsor_column = "160:40:480:320";
+constexpr std::string_view score_column = "208:40:0:320";
+constexpr std::string_view stats_column = "256:40:208:320";
+constexpr std::string_view sponsor_column = "176:40:464:320";
 
 class bands : public ::testing::Test, protected banded_match {
  protected:
@@ -30,7 +33,7 @@ class bands : public ::testing::Test, protected banded_match {
         R"("type":"tracking","ball":{"x":1,"y":1},"players":[{"id":"h9","team":"home","x":1,"y":2}])");
   }
 
-  [[nodiscard]] auto source(render::logo_table logos = {}) const {
+  [[nodiscard]] auto source(image_files logos = {}) const {
     return prepare(base.init, base.segments.at(0), std::move(logos));
   }
   [[nodiscard]] std::string shown(const render::buffer_chain& segment, std::string_view column) const {
@@ -39,7 +42,10 @@ class bands : public ::testing::Test, protected banded_match {
   [[nodiscard]] util::json descriptor(std::uint16_t stats = 0) const {
     return util::json::parse(overlay::descriptors(info, seal()).of({.stats = stats}));
   }
-  [[nodiscard]] std::string event_caption() const { return score_caption(descriptor(), {}).dump(); }
+  [[nodiscard]] std::string event_caption() const {
+    return band_content(band_slot::label, descriptor()).dump() +
+           band_content(band_slot::figures, descriptor()).dump();
+  }
   static double encoded() {
     return util::counter("touchline_bands_encoded_total", "Bands that this machine has drawn and encoded.")
         .Value();
@@ -64,9 +70,56 @@ TEST_F(bands, each_choice_changes_its_own_column_and_no_other) {
     }
     return columns;
   };
-  EXPECT_EQ(changed({1, 2, 0}), std::vector({true, true, false}));
+  EXPECT_EQ(changed({1, 2, 0}), std::vector({false, true, false}));
   EXPECT_EQ(changed({0, 5, 0}), std::vector({false, true, false}));
   EXPECT_EQ(changed({0, 2, 1}), std::vector({false, false, true}));
+}
+
+TEST_F(bands, nothing_but_a_background_lies_outside_the_safe_area) {
+  util::json crowded = descriptor(6);
+  crowded["sponsor_details"]["text"] = std::string(40, 'W');
+  crowded["teams"]["away"]["name"] = "Wolverhampton Wanderers";
+  for (const std::uint32_t height : {180, 240, 360, 480, 540, 720, 1080, 2160}) {
+    const layout places(width_for_height(height));
+    const image all = draw_all_bands(places, crowded, {}, {});
+    const std::size_t stride = std::size_t{places.columns} * 16;
+    const std::size_t top = height + places.crop_bottom - (places.band_rows * 16);
+    std::set<std::uint32_t> colours;
+    for (std::size_t at = 0; at < all.pixels.size(); ++at) {
+      const std::size_t x = at % stride;
+      if (x < places.width / 20 || x >= places.width - (places.width / 20) ||
+          top + (at / stride) >= height - (height / 20)) {
+        colours.insert(all.pixels[at] & 0xffffff);
+      }
+    }
+    EXPECT_EQ(colours, std::set<std::uint32_t>({0, 0x16213c})) << height;
+  }
+}
+
+TEST_F(bands, the_play_fills_the_width_unless_all_of_it_must_fit) {
+  const auto corner = [](framing play) {
+    const std::string arguments = absl::StrJoin(base_encoding_for(360, play).arguments(), R"(" ")");
+    const testing::hls_output white =
+        testing::encode_hls("-f lavfi -i color=white:s=640x360:d=0.1 \"" + arguments + '"');
+    return static_cast<unsigned char>(samples_in(white.init + white.segments.at(0), "2:2:0:268").at(0));
+  };
+  EXPECT_NEAR(corner(framing::fill), 235, 2);
+  EXPECT_NEAR(corner(framing::fit), 16, 2);
+}
+
+TEST_F(bands, a_long_name_keeps_its_surname_and_an_id_is_never_drawn) {
+  add(now_ms - 1000, R"("type":"goal","team":"home","player":"sr:player:1047")");
+  EXPECT_THAT(event_caption(), ::testing::AllOf(HasSubstr("Harbour Town"), Not(HasSubstr("1047"))));
+  const auto drawn = [this](const util::json& names) {
+    util::json named = descriptor();
+    named["banner"].update(names);
+    return draw_all_bands(layout(1280), named, {}, {}).pixels;
+  };
+  const std::string given = "Wolfeschlegelsteinhausen-Bergerdorff";
+  EXPECT_TRUE(drawn({{"player_name", given + " van Dijk"}}) == drawn({{"player_name", "van Dijk"}}));
+  EXPECT_TRUE(drawn({{"player_name", "Son " + given}, {"player_short", "Son"}}) ==
+              drawn({{"player_name", "Son"}}));
+  EXPECT_TRUE(drawn({{"player_name", "Matheus Cunha"}}) != drawn({{"player_name", "Cunha"}}));
 }
 
 TEST_F(bands, plain_shows_the_score_and_nothing_else) {
@@ -95,7 +148,7 @@ TEST_F(bands, combinations_share_their_video_and_segments_share_their_bands) {
   const double before = encoded();
   add(now_ms - 1000, R"("type":"shootout_kick","team":"home","scored":true)");
   render_all(*source(), segments);
-  EXPECT_EQ(encoded() - before, 1 + 4) << "only the score has changed, and its caption in each language";
+  EXPECT_EQ(encoded() - before, 1 + (2 * 4)) << "only the score has changed, and the banner in each language";
 }
 
 TEST_F(bands, a_logo_of_any_format_is_drawn_and_a_damaged_one_leaves_the_name) {
@@ -108,10 +161,17 @@ TEST_F(bands, a_logo_of_any_format_is_drawn_and_a_damaged_one_leaves_the_name) {
     files.push_back(util::read_file(folder.path() / name));
   }
   const auto with_logo = [this](const std::string& file, std::string_view crop) {
-    return shown(source({{0, {file, share(file)}}})->render({}), crop);
+    overlay::set_logo(*info.mutable_choices(), "aurora", util::sha256(file));
+    model::seal sealed = seal();
+    *sealed.mutable_sponsors() = info.choices().sponsor_records();
+    const image_files logos{{util::to_hex(util::sha256(file)), share(file)}};
+    return shown(
+        render::make_pixel_source(info, sealed, splicer(base.init, base.segments.at(0)), logos, cache)
+            ->render({}),
+        crop);
   };
   for (const std::string& file : files) {
-    EXPECT_NEAR(static_cast<unsigned char>(with_logo(file, "2:2:560:340").at(5)), 240, 6) << "Cr of red";
+    EXPECT_NEAR(static_cast<unsigned char>(with_logo(file, "2:2:538:330").at(5)), 240, 6) << "Cr of red";
   }
   EXPECT_TRUE(with_logo(files[1].substr(0, 40), sponsor_column) ==
               shown(source()->render({}), sponsor_column));
@@ -142,20 +202,20 @@ TEST_F(bands, nothing_of_an_earlier_period_lingers_and_a_shootout_shows_its_miss
 TEST_F(bands, a_red_card_is_red_and_an_own_goal_has_its_players_colour) {
   add(now_ms - 1000, R"("type":"card","team":"home","player":"h9","colour":"red")");
   for (const std::uint16_t stats : {1, 6}) {
-    EXPECT_THAT(stats_figures(descriptor(stats), {}).dump(), HasSubstr("#f0383f"));
+    EXPECT_THAT(layer_figures(descriptor(stats), {}).dump(), HasSubstr("#f0383f"));
   }
   add(now_ms - 1000, R"("type":"goal","team":"away","player":"h9")");
   EXPECT_THAT(event_caption(), ::testing::AllOf(HasSubstr("Own goal"), HasSubstr("#ff4d5e")));
 }
 
 TEST_F(bands, figures_that_are_not_live_are_not_drawn) {
-  EXPECT_THAT(stats_figures(descriptor(2), {}).dump(), Not(HasSubstr("bar"))) << "nobody has had the ball";
+  EXPECT_THAT(layer_figures(descriptor(2), {}).dump(), Not(HasSubstr("bar"))) << "nobody has had the ball";
   add(now_ms - 500, R"("type":"tracking","players":[{"id":"h9","team":"home","x":3,"y":2}])");
   const auto radar_and_speed = [this](millis time_ms) {
     const auto from = render::make_pixel_source(info, seal_at(time_ms, {}),
                                                 splicer(base.init, base.segments.at(0)), {}, cache);
     return std::vector{shown(from->render({0, 5, 0}), stats_column),
-                       shown(from->render({0, 4, 0}), "240:24:240:336")};
+                       shown(from->render({0, 4, 0}), "176:22:288:320")};
   };
   const auto live = radar_and_speed(now_ms);
   const auto stopped = radar_and_speed(now_ms + 10'000);
@@ -167,7 +227,7 @@ TEST_F(bands, the_far_touchline_is_at_the_top_of_the_radar) {
   const auto halves = [this](std::string_view players, millis time_ms) {
     add(time_ms, fmt::format(R"("type":"tracking","ball":{{"x":0,"y":0}},"players":[{}])", players));
     const auto segment = source()->render({0, 5, 0});
-    return std::pair(shown(segment, "240:20:240:320"), shown(segment, "240:20:240:340"));
+    return std::pair(shown(segment, "176:10:288:320"), shown(segment, "176:10:288:332"));
   };
   const auto difference = [](const std::string& a, const std::string& b) {
     return std::transform_reduce(a.begin(), a.end(), b.begin(), 0, std::ranges::max,

@@ -51,7 +51,7 @@ struct banded_match : overlay::folded_match {
   std::shared_ptr<band_cache> cache = std::make_shared<band_cache>();
 
   [[nodiscard]] auto prepare(const std::string& init, const std::string& segment,
-                             render::logo_table logos = {}) const {
+                             image_files logos = {}) const {
     return render::make_pixel_source(info, seal(), splicer(init, segment), std::move(logos), cache);
   }
 };

@@ -5,7 +5,8 @@
 
 #include "pixels/band_content.h"
 #include "pixels/real_video.h"
-#include "pixels/sponsor_check.h"
+#include "pixels/trial_drawing.h"
+#include "util/bytes.h"
 
 namespace touchline::pixels {
 namespace {
@@ -31,11 +32,13 @@ std::string picture(const char* name) {
   return util::read_file(folder.path() / name);
 }
 
-std::vector<std::uint32_t> drawn(const json& descriptor, const std::string& logo,
-                                 std::uint32_t height = 720) {
-  const layout places(width_for_height(height));
-  return draw_band(places, places.area_of(band_column::sponsor, band_part::whole),
-                   sponsor_whole(descriptor, logo.empty() ? "" : "hash").dump(), logo)
+std::vector<std::uint32_t> drawn(json descriptor, const std::string& logo, std::uint32_t height = 720) {
+  const std::string hash = util::to_hex(util::sha256(logo));
+  if (!logo.empty()) {
+    descriptor["sponsor_details"]["logo"] = hash;
+  }
+  return draw_band(layout(width_for_height(height)), band_slot::sponsor,
+                   band_content(band_slot::sponsor, descriptor).dump(), {{hash, share(logo)}})
       .pixels;
 }
 
@@ -65,9 +68,9 @@ TEST(sponsor_band, a_photograph_is_turned_as_its_exif_says) {
        {picture("a.jpg").insert(2, "\xFF\xE1\0\"Exif\0\0"s + orientation_6),
         picture("a.png").insert(33, "\0\0\0\x1A"s + "eXIf" + orientation_6 + "\xD6\x67\x4B\x69"s)}) {
     const auto band = drawn({{"sponsor", "bank"}}, file);
-    const auto red_at = [&band](std::size_t line) { return band.at((line * 320) + 155) >> 16 & 0xff; };
-    EXPECT_GT(red_at(20), 200U);
-    EXPECT_LT(red_at(60), 50U);
+    const auto red_at = [&band](std::size_t line) { return band.at((line * 352) + 149) >> 16 & 0xff; };
+    EXPECT_GT(red_at(12), 200U);
+    EXPECT_LT(red_at(32), 50U);
   }
 }
 

@@ -18,8 +18,8 @@ const HEIGHTS = [360, 240, 180];
 const FRAMES_A_SECOND = 10;
 const TONES_HZ = { en: 440, es: 1760 };
 const SPONSORS = { red: [224, 0, 0], green: [0, 160, 0], blue: [0, 0, 224] };
-/** A point of the sponsor's band that has no text, in fractions of the picture. */
-const SPONSOR_AT = { x: 0.985, y: 0.9 };
+/** A point of the sponsor's band that has no text, in every rung: a share of the width, and lines from the bottom. */
+const SPONSOR_AT = { x: 0.93, y: 35 };
 /** The longest that a picture may stand still, or that a player may jump. */
 const MAX_GAP_S = 1;
 /** A segment that is requested this long after a change was confirmed must show it. */
@@ -84,7 +84,7 @@ function record({ x, y }) {
     if (video.getVideoPlaybackQuality().totalVideoFrames < 10) return;
     const { videoWidth: width, videoHeight: height, currentTime: time, buffered } = video;
     const bufferedS = buffered.length > 0 ? buffered.end(buffered.length - 1) : 0;
-    canvas.drawImage(video, x * width, y * height, 1, 1, 0, 0, 1, 1);
+    canvas.drawImage(video, x * width, height - y, 1, 1, 0, 0, 1, 1);
     analyser.getFloatFrequencyData(levels);
     const hz = (levels.indexOf(Math.max(...levels)) * audio.sampleRate) / analyser.fftSize;
     const rgb = [...canvas.getImageData(0, 0, 1, 1).data];
@@ -174,7 +174,7 @@ async function watchInBrowser(t, cluster, name, session) {
 /** ffmpeg never changes rung, so it plays all three at once, and both commentaries. */
 async function watchInFfmpeg(t, cluster, session, sponsor) {
   const frames = join(cluster.dir, "frames.txt");
-  const corner = `crop=2:2:iw*${SPONSOR_AT.x}:ih*${SPONSOR_AT.y},format=rgb24`;
+  const corner = `crop=2:2:iw*${SPONSOR_AT.x}:ih-${SPONSOR_AT.y},format=rgb24`;
   const player = startFfmpeg(
     t,
     `-v error -xerror -http_persistent 0 -i ${session.playlist}

@@ -17,7 +17,7 @@ async function ballInPictureAndRadar() {
     });
   });
   const context = new window.OffscreenCanvas(640, 360).getContext("2d");
-  context.drawImage(document.getElementById("video"), 114, 0, 1052, 592, 0, 0, 640, 360); // the play, above the bands
+  context.drawImage(document.getElementById("video"), 115, 0, 1050, 590, 0, 0, 640, 360); // the play, above the bands
   const { data } = context.getImageData(0, 0, 640, 360);
   const whiteness = (pixel) => Math.min(...data.subarray(4 * pixel, 4 * pixel + 3));
   let whitest = 0;
@@ -96,7 +96,7 @@ test("the watch page", async (t) => {
       const offsets = [
         link.x + link.width - (video.x + (video.width + width) / 2),
         link.y + link.height - (video.y + (video.height + (width * 9) / 16) / 2),
-        link.width - width / 4,
+        link.width - width * 0.275,
       ];
       assert.ok(Math.hypot(...offsets) < 2, `off by ${offsets} at ${size.width} x ${size.height}`);
     }
@@ -105,7 +105,7 @@ test("the watch page", async (t) => {
   await t.test("keeps markup in names as text", async (t) => {
     const [catalogue, events] = ["catalogue.json", "events.jsonl"].map((name) => join(cluster.dir, name));
     const lists = { languages: ["x-none"], stats: [`player:${MARKUP}`], sponsors: [MARKUP] };
-    writeFileSync(catalogue, JSON.stringify(lists));
+    writeFileSync(catalogue, JSON.stringify({ ...lists, players: { [MARKUP]: MARKUP } }));
     writeFileSync(events, JSON.stringify({ time: 0, type: "goal", team: "away", player: MARKUP }));
     cluster.startFeed(
       "--match",

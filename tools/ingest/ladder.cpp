@@ -122,7 +122,8 @@ ladder plan_ladder(const source_info& source, const ladder_options& options) {
               .languages = choose_languages(source, options),
               .rate = source.rate,
               .pixels = options.pixels,
-              .whole_playlists = options.whole_playlists};
+              .whole_playlists = options.whole_playlists,
+              .uncropped = options.uncropped};
   plan.rate.seconds *= std::llround(std::ceil(source.rate.value() / max_frames_a_second));
   plan.segment_frames = std::max<std::int64_t>(std::llround(options.segment_s * plan.rate.value()), 1);
 

@@ -30,6 +30,7 @@ struct ladder_options {
   bool pixels = false;           // the rungs must be able to take bands
   int parts = 1;                 // of each segment
   bool whole_playlists = false;  // stock players are not to be shown the parts
+  bool uncropped = false;        // bands are to hide none of the play
 };
 
 /// For viewers' playlists: two segments, or one and 4 s if that is less. Many players start three target
@@ -46,6 +47,7 @@ struct ladder {
   bool pixels = false;
   std::int64_t part_frames = 0;  // of all but a segment's last part; 0 for whole segments
   bool whole_playlists = false;
+  bool uncropped = false;
 
   [[nodiscard]] bool is_low_latency() const { return in_parts() && !whole_playlists; }
   [[nodiscard]] bool in_parts() const { return part_frames != 0; }

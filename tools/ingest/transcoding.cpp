@@ -25,6 +25,7 @@ std::string to_argument(const transcoding_job& job) {
   message.set_pixels(job.ladder.pixels);
   message.set_parts(job.ladder.parts);
   message.set_whole_playlists(job.ladder.whole_playlists);
+  message.set_uncropped(job.ladder.uncropped);
   if (job.delay_ms) {
     message.set_delay_ms(*job.delay_ms);
   }
@@ -43,7 +44,8 @@ transcoding_job from_argument(std::string_view argument) {
                                  .segment_s = message.segment_s(),
                                  .pixels = message.pixels(),
                                  .parts = message.parts(),
-                                 .whole_playlists = message.whole_playlists()},
+                                 .whole_playlists = message.whole_playlists(),
+                                 .uncropped = message.uncropped()},
                       .delay_ms = message.has_delay_ms() ? std::optional(message.delay_ms()) : std::nullopt};
   for (const wire::job::rung& each : message.rungs()) {
     job.ladder.rungs.push_back({each.height(), each.kbit_s()});

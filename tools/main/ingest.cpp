@@ -109,6 +109,11 @@ action declare(CLI::App& app) {
   app.add_flag("--whole-playlists", options->ladder.whole_playlists,
                "With --parts, list only whole segments, so that every stock player plays as without them")
       ->needs(parts);
+  app.add_option_function<std::string>(
+         "--layout", [options](const std::string& layout) { options->ladder.uncropped = layout == "fit"; },
+         "With overlays in the picture: the play fills the width, or all of it fits above them")
+      ->default_str("fill")
+      ->check(CLI::IsMember({"fill", "fit"}));
   app.add_option("--languages", options->ladder.languages,
                  "Of the input's audio streams, in order: en,es. Further streams are left out")
       ->delimiter(',')

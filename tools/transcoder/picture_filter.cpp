@@ -109,7 +109,9 @@ void picture_format::describe(source_info& source) const {
 }
 
 pixels::base_encoding encoding_of(const ladder& plan, const rung& which) {
-  return plan.pixels ? pixels::base_encoding_for(which.height) : ordinary_encoding(plan.source, which.height);
+  return plan.pixels ? pixels::base_encoding_for(
+                           which.height, plan.uncropped ? pixels::framing::fit : pixels::framing::fill)
+                     : ordinary_encoding(plan.source, which.height);
 }
 
 picture_filter::picture_filter(const picture_format& format, const ladder& plan)

@@ -24,6 +24,10 @@ bool match_metadata::absorb(const record_key& key, const key_value& entry, milli
     }
   } else if (key.kind == record::batch && key.index > loaded_through_ && !batches_.contains(key.index)) {
     valid = absorb_batch(key.index, entry.value);
+  } else if (key.kind == record::event_summaries && !video_.retired()) {
+    summary_list parsed;
+    valid = parsed.ParseFromString(entry.value);
+    summaries_.absorb(key.index, valid ? parsed : summary_list());
   }
   advance();
   return valid;
@@ -38,6 +42,9 @@ bool match_metadata::absorb_video_head(const key_value& entry, millis now_ms) {
   note_edits(head, now_ms);
   video_ = std::move(head);
   video_at_ = entry.modified;
+  if (video_.retired()) {
+    summaries_ = event_summaries();
+  }
   while (!batches_.empty() && batches_.begin()->first <= video_.dropped_events()) {
     event_bytes_ -= batches_.begin()->second.bytes;
     list_hashes_.erase(batches_.begin()->first);
@@ -173,13 +180,9 @@ std::vector<batch> match_metadata::batches_with(std::uint64_t first, std::uint64
 }
 
 void match_metadata::list_blobs(std::set<std::string>& hashes) const {
-  const auto list_logos = [&hashes](const auto& sponsors) {
-    for (const model::sponsor& record : sponsors) {
-      hashes.insert(record.logo_hash());
-    }
-  };
-  list_logos(video_.info().choices().sponsor_records());
-  list_logos(video_.open().sponsors());
+  const model::catalogue& choices = video_.info().choices();
+  hashes.merge(model::images_named(choices.sponsor_records(), choices.looks()));
+  hashes.merge(model::images_named(video_.open().sponsors(), video_.open().looks()));
   for (const auto& [number, stored] : seals_) {
     hashes.merge(model::blobs_named(stored->sealed()));
   }

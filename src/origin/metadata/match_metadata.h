@@ -15,6 +15,7 @@
 
 #include "feed/origin/source.h"
 #include "model/types.h"
+#include "origin/metadata/event_summaries.h"
 #include "origin/metadata/record_keys.h"
 #include "origin/records.pb.h"
 
@@ -98,7 +99,9 @@ class match_metadata {
   [[nodiscard]] const video_head& video() const { return video_; }
   [[nodiscard]] revision video_at() const { return video_at_; }
   [[nodiscard]] std::uint64_t stored_through() const { return events_.stored_through(); }
-  [[nodiscard]] std::uint64_t last_sound_frame() const { return events_.last_sound_frame(); }
+  [[nodiscard]] const event_head& events() const { return events_; }
+  /// They may be behind the event head, and are then read only when they are needed.
+  [[nodiscard]] const event_summaries& summaries() const { return summaries_; }
   [[nodiscard]] revision events_at() const { return events_at_; }
 
   /// When this origin first saw the match, which was created before then.
@@ -141,6 +144,7 @@ class match_metadata {
   millis first_seen_ms_ = 0;
   std::map<std::string, millis> edits_seen_ms_;
   event_head events_;
+  event_summaries summaries_;
   revision events_at_ = 0;
   std::map<segment_number, std::shared_ptr<const stored_seal>> seals_;
   segment_number seals_held_to_ = 0;

@@ -12,8 +12,8 @@ namespace touchline::origin {
 namespace {
 
 /// In the order of `record`.
-constexpr std::array<std::string_view, 6> folders{"head-video", "head-events",    "seal",
-                                                  "batch",      "segment-prints", "event-prints"};
+constexpr std::array<std::string_view, 7> folders{"head-video",     "head-events",  "seal",     "batch",
+                                                  "segment-prints", "event-prints", "summaries"};
 
 }  // namespace
 

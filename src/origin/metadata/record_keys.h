@@ -22,6 +22,7 @@ enum class record : std::uint8_t {
   batch,                 // by first `seq`
   segment_fingerprints,  // by page
   event_fingerprints,    // by page
+  event_summaries,       // by the `seq` of the summary before
 };
 
 struct record_key {

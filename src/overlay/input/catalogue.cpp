@@ -9,6 +9,7 @@
 #include <algorithm>
 
 #include "overlay/input/labels.h"
+#include "overlay/input/looks.h"
 #include "overlay/input/protection.h"
 #include "overlay/input/sponsors.h"
 #include "overlay/layers.h"
@@ -20,7 +21,6 @@ namespace {
 using util::json;
 using name_list = google::protobuf::RepeatedPtrField<std::string>;
 
-constexpr std::size_t max_named_players = 128;
 constexpr std::uint32_t max_declared_segment_s = 60;
 
 /// The shape of a BCP 47 tag. The language need not exist.
@@ -47,7 +47,8 @@ struct list_rule {
 constexpr list_rule language_rule{"languages", "language", is_language, R"(a BCP 47 tag, such as "es-MX")",
                                   true};
 constexpr list_rule stats_rule{"stats", "stats", is_stats,
-                               "none, score, possession, distance, speed, radar or player:ID", false};
+                               "none, score, possession, distance, speed, radar, player:ID or figure:NAME",
+                               false};
 constexpr list_rule sponsor_rule{"sponsors", "sponsor", is_name, name_rule.allowed, false};
 
 std::string read_list(const json& object, const list_rule& rule, name_list& out) {
@@ -66,41 +67,6 @@ std::string read_list(const json& object, const list_rule& rule, name_list& out)
     }
     out.Add(std::move(name));
   }
-  return {};
-}
-
-std::string read_team(const json& teams, const char* side, model::team& out) {
-  const json team = teams.is_object() ? teams.value(side, json::object()) : json::object();
-  return first_error({check_keys(team, fmt::format("the {} team", side), {"name", "short", "colour"}),
-                      read_text(team, "name", name_rule, *out.mutable_name()),
-                      read_text(team, "short", name_rule, *out.mutable_short_name()),
-                      read_text(team, "colour", colour_rule, *out.mutable_colour())});
-}
-
-std::string read_teams(const json& object, model::catalogue& out) {
-  const json teams = object.value("teams", json::object());
-  return first_error({check_keys(teams, R"("teams")", {"home", "away"}),
-                      read_team(teams, "home", *out.mutable_home()),
-                      read_team(teams, "away", *out.mutable_away())});
-}
-
-std::string read_players(const json& object, model::catalogue& out) {
-  const json players = object.value("players", json::object());
-  if (!players.is_object() || players.size() > max_named_players) {
-    return fmt::format(R"("players" must give up to {} names by id, as in {{"h9": "Ana Silva"}})",
-                       max_named_players);
-  }
-  for (const auto& [id, name] : players.items()) {
-    if (!is_name(id) || !name.is_string() || !is_name(name.get<std::string>())) {
-      return fmt::format(R"("players" has {}: {}, but each must be {})", excerpt(id), excerpt(name),
-                         name_rule.allowed);
-    }
-    model::player& added = *out.add_players();
-    added.set_id(id);
-    added.set_name(name.get<std::string>());
-  }
-  std::sort(out.mutable_players()->begin(), out.mutable_players()->end(),
-            [](const auto& a, const auto& b) { return a.id() < b.id(); });
   return {};
 }
 
@@ -127,6 +93,7 @@ model::catalogue as_created(model::catalogue choices) {
   const auto added = static_cast<int>(choices.added_sponsors());
   choices.mutable_sponsors()->DeleteSubrange(choices.sponsors_size() - added, added);
   choices.clear_sponsor_records();
+  choices.clear_looks();
   return choices;
 }
 
@@ -166,17 +133,18 @@ parsed_catalogue parse_catalogue(std::string_view body) {
   model::catalogue choices;
   std::uint32_t cost = default_cost;
   std::uint32_t max_segment_s = 0;
-  std::string error =
-      first_error({check_keys(*object, "the catalogue",
-                              {"languages", "stats", "sponsors", "cost", "teams", "players", "max_segment_s",
-                               "compositor", "protection"}),
-                   read_list(*object, language_rule, *choices.mutable_languages()),
-                   read_list(*object, stats_rule, *choices.mutable_stats()),
-                   read_list(*object, sponsor_rule, *choices.mutable_sponsors()),
-                   read_count(*object, "cost", "rounds", max_cost, cost),
-                   read_count(*object, "max_segment_s", "seconds", max_declared_segment_s, max_segment_s),
-                   read_teams(*object, choices), read_players(*object, choices),
-                   read_compositor(*object, choices), read_protection(*object, choices)});
+  std::string error = first_error(
+      {check_keys(*object, "the catalogue",
+                  {"languages", "stats", "sponsors", "cost", "teams", "players", "max_segment_s",
+                   "compositor", "protection"}),
+       read_list(*object, language_rule, *choices.mutable_languages()),
+       read_list(*object, stats_rule, *choices.mutable_stats()),
+       read_list(*object, sponsor_rule, *choices.mutable_sponsors()),
+       read_count(*object, "cost", "rounds", max_cost, cost),
+       read_count(*object, "max_segment_s", "seconds", max_declared_segment_s, max_segment_s),
+       read_teams(object->value("teams", json::object()), *choices.mutable_home(), *choices.mutable_away()),
+       read_players(object->value("players", json::object()), *choices.mutable_players()),
+       read_compositor(*object, choices), read_protection(*object, choices)});
   if (!error.empty()) {
     return {.error = std::move(error)};
   }
@@ -190,10 +158,11 @@ std::string catalogue_json(const model::catalogue& choices) {
                  {"stats", choices.stats()},
                  {"sponsors", open_sponsors(choices)},
                  {"cost", choices.cost()}};
-  if (json teams = teams_json(choices); !teams.empty()) {
+  const model::looks looks = looks_of(choices);
+  if (json teams = teams_json(looks); !teams.empty()) {
     object["teams"] = std::move(teams);
   }
-  for (const model::player& player : choices.players()) {
+  for (const model::player& player : looks.players()) {
     object["players"][player.id()] = player.name();
   }
   if (choices.max_segment_s() != 0) {
@@ -210,7 +179,14 @@ std::string catalogue_json(const model::catalogue& choices) {
 
 bool same_catalogue(const model::catalogue& a, const model::catalogue& b) {
   return catalogue_json(as_created(a)) == catalogue_json(as_created(b)) &&
+         std::ranges::equal(a.players(), b.players(), {}, &model::player::short_name,
+                            &model::player::short_name) &&
          a.protection().SerializeAsString() == b.protection().SerializeAsString();
+}
+
+bool uses_looks(const model::catalogue& choices) {
+  return std::ranges::any_of(choices.stats(), is_figure_layer) ||
+         !std::ranges::all_of(choices.players(), &std::string::empty, &model::player::short_name);
 }
 
 parsed_choice parse_choice(const model::catalogue& choices, std::string_view body) {
@@ -239,26 +215,6 @@ std::string choice_members(const model::catalogue& choices, combination choice) 
   return fmt::format(R"("language":{},"stats":{},"sponsor":{})",
                      util::dump(choices.languages(choice.language)), util::dump(choices.stats(choice.stats)),
                      util::dump(choices.sponsors(choice.sponsor)));
-}
-
-json teams_json(const model::catalogue& choices) {
-  json teams = json::object();
-  for (const auto& [side, team] : {std::pair{"home", &choices.home()}, {"away", &choices.away()}}) {
-    json members =
-        texts_json({{"name", team->name()}, {"short", team->short_name()}, {"colour", team->colour()}});
-    if (!members.empty()) {
-      teams[side] = std::move(members);
-    }
-  }
-  return teams;
-}
-
-std::string player_name_member(const model::catalogue& choices, std::string_view key, std::string_view id) {
-  const auto found = std::partition_point(choices.players().begin(), choices.players().end(),
-                                          [id](const model::player& each) { return each.id() < id; });
-  return found == choices.players().end() || found->id() != id
-             ? ""
-             : fmt::format(R"(,"{}":{})", key, util::dump(found->name()));
 }
 
 }  // namespace touchline::overlay

@@ -22,10 +22,12 @@ struct parsed_catalogue {
 };
 
 parsed_catalogue parse_catalogue(std::string_view body);
-/// What parse_catalogue reads, with the sponsors that a viewer can choose now.
+/// What parse_catalogue reads, with the sponsors that a viewer can choose now, and today's names.
 std::string catalogue_json(const model::catalogue& choices);
-/// Whether they were created alike. Later changes to the sponsors do not count.
+/// Whether they were created alike. Later changes to the sponsors or the looks do not count.
 bool same_catalogue(const model::catalogue& a, const model::catalogue& b);
+/// Whether a node needs cluster::feature::looks to show a match that is created with it.
+bool uses_looks(const model::catalogue& choices);
 
 struct parsed_choice {
   combination choice;
@@ -42,10 +44,5 @@ bool in_catalogue(const model::catalogue& choices, combination choice);
 
 /// `"language":"es","stats":"radar","sponsor":"aurora"`, with no braces. `choice` must be in the catalogue.
 std::string choice_members(const model::catalogue& choices, combination choice);
-
-/// Empty if the catalogue describes neither team.
-util::json teams_json(const model::catalogue& choices);
-/// `,"KEY":"Name"`, or nothing if the catalogue does not name the player.
-std::string player_name_member(const model::catalogue& choices, std::string_view key, std::string_view id);
 
 }  // namespace touchline::overlay

@@ -2,12 +2,14 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cmath>
 #include <set>
 
 #include "overlay/input/event_spelling.h"
 #include "overlay/input/events.h"
 #include "overlay/input/labels.h"
+#include "overlay/input/spelling.h"
 #include "overlay/input/tracking_units.h"
 
 namespace touchline::overlay {
@@ -16,6 +18,8 @@ namespace {
 using util::json;
 
 constexpr double max_coordinate_m = 1000;
+constexpr std::uint64_t max_added_minutes = 60;
+constexpr double max_figure = 99'999;
 
 /// A missing member and a null one mean the same.
 const json& member(const json& object, const char* key) {
@@ -51,9 +55,16 @@ class content_reader {
       content_.is_glitch = !content_.error.empty();
     } else if (type == "period") {
       content_.period = read_period(member(object, "period"));
+    } else if (type == "added_time") {
+      read_added_time(member(object, "minutes"));
+    } else if (type == "var") {
+      read_var(member(object, "state"));
+    } else if (type == "figures") {
+      read_figures(member(object, "figures"));
     } else if (incident::kind_Parse(type.get<std::string>(), &kind)) {
       content_.action = read_incident(object, kind);
     }
+    read_amends(object);
     return std::move(content_);
   }
 
@@ -123,14 +134,65 @@ class content_reader {
     return period;
   }
 
+  void read_added_time(const json& minutes) {
+    if (minutes.is_number_unsigned() && minutes.get<std::uint64_t>() <= max_added_minutes) {
+      content_.added_minutes = minutes.get<std::uint32_t>();
+    } else {
+      fail(fmt::format(R"("minutes" must be a whole number from 0 to {})", max_added_minutes));
+    }
+  }
+
+  void read_var(const json& state) {
+    content_.var_is_running = state != "over";
+    if (!state.is_null() && state != "check" && state != "over") {
+      fail(R"("state" must be "check" or "over")");
+    }
+  }
+
+  void read_figures(const json& figures) {
+    const auto is_valid = [](const json& value) {
+      return value.is_number() && value >= 0.0 && value <= max_figure;
+    };
+    const auto is_pair = [&](const json& pair) {
+      return is_valid(member(pair, "home")) && is_valid(member(pair, "away"));
+    };
+    if (!figures.is_object() || figures.size() > max_supplied_figures ||
+        !std::ranges::all_of(figures, is_pair)) {
+      fail(fmt::format(
+          R"("figures" must give up to {} totals from 0 to {}, as in {{"xg": {{"home": 1.2, "away": 0}}}})",
+          max_supplied_figures, max_figure));
+      return;
+    }
+    const auto hundredths = [](const json& value) {
+      return static_cast<std::uint32_t>(std::lround(value.get<double>() * 100));
+    };
+    for (const auto& [name, pair] : figures.items()) {
+      supplied_figure& added = content_.figures.emplace_back();
+      added.set_name(folded(read_name(name, "figures")));
+      added.set_home(hundredths(pair.at("home")));
+      added.set_away(hundredths(pair.at("away")));
+    }
+  }
+
+  void read_amends(const json& object) {
+    const json& amends = member(object, "amends");
+    if (amends.is_number_unsigned() && amends > 0 && amends < member(object, "seq")) {
+      content_.amends = amends.get<std::uint64_t>();
+    } else if (object.contains("amends")) {
+      content_.is_glitch = false;
+      fail(R"("amends" must be the seq of an earlier event)");
+    }
+  }
+
   incident read_incident(const json& object, incident::kind kind) {
     incident action;
     action.set_type(kind);
     if (kind == incident::retract) {
       const json& ref = member(object, "ref");
       action.set_ref(ref.is_number_unsigned() ? ref.get<std::uint64_t>() : 0);
-      if (action.ref() == 0) {
-        fail(R"("ref" must be the seq of the goal or card to cancel)");
+      if (is_named(object) ? !ref.is_string() : action.ref() == 0) {
+        fail(fmt::format(R"("ref" must be the {} of the goal or card to cancel)",
+                         is_named(object) ? "id" : "seq"));
       }
       return action;
     }

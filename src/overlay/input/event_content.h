@@ -27,8 +27,12 @@ struct event_content {
   std::optional<incident> action;  // without its seq and time
   std::optional<bool> own_goal;    // if a goal says whether it is one
   std::optional<period_state::kind> period;
-  std::string error;       // if not empty, the others mean nothing
-  bool is_glitch = false;  // the error is only in what a tracker measured
+  std::optional<std::uint32_t> added_minutes;
+  std::optional<bool> var_is_running;
+  std::vector<supplied_figure> figures;
+  std::uint64_t amends = 0;  // the `seq` of an earlier revision, whatever the type
+  std::string error;         // if not empty, the others mean nothing
+  bool is_glitch = false;    // the error is only in what a tracker measured
 };
 
 event_content read_content(const util::json& object);

@@ -29,7 +29,10 @@ struct vocabularies {
                    {"retract", {"retraction", "retracted"}},
                    {"period"},
                    {"substitution", {"sub", "substitute"}},
-                   {"shootout_kick", {}, {"shootoutgoal", "shootoutpenalty"}}};
+                   {"shootout_kick", {}, {"shootoutgoal", "shootoutpenalty"}},
+                   {"added_time", {"stoppagetime", "injurytime"}},
+                   {"var", {"varcheck"}},
+                   {"figures"}};
   vocabulary teams{{"home", {"h", "hometeam"}}, {"away", {"a", "awayteam", "visitor", "visitors"}}};
   /// Folded. Those who are tracked but play for neither side.
   std::vector<std::string_view> official_teams{"referee",  "referees",  "ref",
@@ -45,6 +48,8 @@ struct vocabularies {
                      {"extra_second"},
                      {"shootout"},
                      {"full_time"}};
+  vocabulary var_states{{"check", {"checking", "review", "start", "started"}},
+                        {"over", {"complete", "completed", "done", "end", "ended"}}};
 
   known_word team{"team", {"side"}, {"teamid"}};
   known_word player{"player", {"playerid"}, {"scorer"}};
@@ -59,7 +64,10 @@ struct vocabularies {
       {"period", {{"period"}}},
       {"substitution",
        {team, {"off", {"out", "playeroff", "playerout"}}, {"on", {"in", "playeron", "playerin"}}}},
-      {"shootout_kick", {team, player, {"scored"}}}};
+      {"shootout_kick", {team, player, {"scored"}}},
+      {"added_time", {{"minutes"}}},
+      {"var", {{"state", {"status"}}}},
+      {"figures", {{"figures"}}}};
 };
 
 const vocabularies& known() {
@@ -175,14 +183,20 @@ void normalise_frame(json& event) {
 void normalise_event(json& event) {
   normalise_fields(event, known().common_fields);
   normalise_value(event, "type", known().types);
+  if (is_named(event)) {
+    normalise_id(event, "id");
+    normalise_id(event, "ref");
+  }
   const auto type = event.find("type");
   if (type == event.end() || !type->is_string() || !is_known_type(type->get<std::string>())) {
     return;
   }
   const vocabulary& fields = known().fields_by_type.at(type->get<std::string>());
   normalise_fields(event, fields);
-  for (const auto& [key, words] :
-       {std::pair{"team", &known().teams}, {"colour", &known().colours}, {"period", &known().periods}}) {
+  for (const auto& [key, words] : {std::pair{"team", &known().teams},
+                                   {"colour", &known().colours},
+                                   {"period", &known().periods},
+                                   {"state", &known().var_states}}) {
     if (has_name(fields, key)) {
       normalise_value(event, key, *words);
     }
@@ -212,8 +226,17 @@ std::string normalise_spelling(json& event) {
   }
 }
 
+bool is_named(const json& event) {
+  return !event.contains("seq") && event.contains("source") && event.contains("id");
+}
+
 bool is_known_type(std::string_view type) {
   return has_name(known().types, type);
+}
+
+bool is_known_field(const std::string& type, std::string_view key) {
+  return has_name(known().common_fields, key) ||
+         (is_known_type(type) && has_name(known().fields_by_type.at(type), key));
 }
 
 bool names_officials(const std::string& team) {

@@ -18,6 +18,9 @@ std::string normalise_spelling(util::json& event);
 
 /// Of a normalised event: whether its type can change an overlay.
 bool is_known_type(std::string_view type);
+bool is_known_field(const std::string& type, std::string_view key);
+/// Whether it has a source and an id in place of a number.
+bool is_named(const util::json& event);
 
 /// Whether a tracked person of that `team` is a referee or the like, and not a player of an unstated side.
 bool names_officials(const std::string& team);

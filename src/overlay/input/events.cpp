@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "overlay/input/event_content.h"
+#include "overlay/input/event_register.h"
 #include "overlay/input/event_spelling.h"
 #include "overlay/input/event_time.h"
 #include "overlay/input/labels.h"
@@ -67,14 +68,13 @@ class batch_reader {
     if (std::string error = normalise_spelling(*object); !error.empty()) {
       return error;
     }
-    if (seqs_ == numbering::if_absent) {
-      if (std::string error = assign_seq(*object); !error.empty()) {
-        return error;
-      }
+    if (std::string error = check_identity(*object); !error.empty()) {
+      return error;
     }
-    const std::uint64_t seq = whole_member(*object, "seq").value_or(0);
+    const std::uint64_t seq =
+        batch_.named ? batch_.events.size() + 1 : whole_member(*object, "seq").value_or(0);
     if (seq == 0) {
-      return R"("seq" must be a whole number from 1: the event's place in the feed)";
+      return R"("seq" must be a whole number from 1: the event's place in the feed. Or leave it out, and give a "source" and an "id")";
     }
     const parsed_stamp stamp = parse_stamp((*object)["time"]);
     if (!stamp.error.empty()) {
@@ -90,7 +90,9 @@ class batch_reader {
     } else if (content.frame) {
       batch_.last_sound_frame = std::max(batch_.last_sound_frame, seq);
     }
-    batch_.events.push_back({seq, stamp.time_ms, nlohmann::json(*object).dump()});
+    batch_.events.push_back({seq, stamp.time_ms, nlohmann::json(*object).dump(), summary_of(*object),
+                             batch_.named ? object->at("source").get<std::string>() : ""});
+    batch_.amends = batch_.amends || content.amends != 0;
     batch_.lines.push_back(line_number);
     return {};
   }
@@ -99,6 +101,23 @@ class batch_reader {
   event_batch batch() && { return std::move(batch_); }
 
  private:
+  std::string check_identity(json& object) {
+    if (std::exchange(batch_.named, is_named(object)) != is_named(object) && !batch_.events.empty()) {
+      return R"(only some events have a "source" and an "id" in place of a "seq"; give them to all or none)";
+    }
+    if (!batch_.named) {
+      return seqs_ == numbering::if_absent ? assign_seq(object) : "";
+    }
+    for (const char* key : {"source", "id"}) {
+      if (!object.at(key).is_string() || !is_name(object.at(key))) {
+        return fmt::format(R"("{}" must be {})", key, name_rule.allowed);
+      }
+    }
+    return object.contains("amends") || (object.contains("revision") && !whole_member(object, "revision"))
+               ? R"(to amend an event, send its id again with a higher whole number in "revision")"
+               : "";
+  }
+
   std::string assign_seq(json& object) {
     const std::uint64_t place = batch_.events.size() + 1;
     if (batch_.events.empty()) {
@@ -145,6 +164,10 @@ event_batch parse_with_glitches(std::string_view json_lines, numbering seqs) {
 
 event_batch parse_events(std::string_view json_lines, numbering seqs) {
   event_batch batch = parse_with_glitches(json_lines, seqs);
+  if (batch.named) {
+    source_list sources;
+    batch = event_register().number(batch, 1, sources);
+  }
   if (!batch.glitches.empty() && batch.last_sound_frame == 0) {
     return {.error = batch.glitches.begin()->second, .status = 400};
   }

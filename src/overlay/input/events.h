@@ -16,12 +16,15 @@ namespace touchline::overlay {
 
 constexpr std::size_t max_event_bytes = std::size_t{64} << 10;
 constexpr std::size_t max_players_a_frame = 64;
+constexpr std::size_t max_supplied_figures = 64;
 
 struct event {
   std::uint64_t seq = 0;
   millis time_ms = 0;
   /// One line of compact JSON with sorted keys and no line end. It keeps unknown fields.
   std::string canonical;
+  std::string summary;  // as in event_register.h
+  std::string source;   // empty unless it is named
 
   bool operator==(const event&) const = default;
 };
@@ -35,17 +38,22 @@ struct event_batch {
   /// nothing.
   std::map<std::uint64_t, std::string> glitches;
   std::uint64_t last_sound_frame = 0;  // the highest `seq` of any other tracking frame
+  /// The events have a source and an id, and are yet to be numbered. Each `seq` is only a place in the batch.
+  bool named = false;
+  bool amends = false;  // some numbered event does
 };
 
 enum class numbering : std::uint8_t {
-  required,   // every line has a `seq`. Whether they are consecutive is for the caller to check.
+  required,   // every line has a `seq`, which the caller checks, or every line is named
   if_absent,  // either every line has one, from 1 with no gaps, or none has and they are numbered from 1
 };
 
 /// A tracker's glitches come among sound frames. Without any, they are the feed's mistake, and an error.
+/// Named events are numbered from 1.
 event_batch parse_events(std::string_view json_lines, numbering seqs = numbering::required);
 
-/// The same for a caller that knows the frames before these, and judges the glitches itself.
+/// The same for a caller that knows the frames before these, and judges the glitches and numbers named events
+/// itself.
 event_batch parse_with_glitches(std::string_view json_lines, numbering seqs = numbering::required);
 
 /// Nothing unless the line is one valid event.

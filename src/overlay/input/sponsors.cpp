@@ -178,6 +178,17 @@ sponsor_edit set_logo(model::catalogue& choices, const std::string& name, const 
   return check_size(choices, hash.empty() ? 204 : 200);
 }
 
+sponsor_edit check_logo(const std::string& image) {
+  if (image.size() > max_logo_bytes) {
+    return {413,
+            fmt::format("A logo or a crest is at most {} KiB. Send a smaller one.", max_logo_bytes >> 10)};
+  }
+  if (logo_type(image).empty()) {
+    return {422, "The body is not a PNG, JPEG, GIF, WebP or SVG image. Send the file's bytes as they are."};
+  }
+  return {};
+}
+
 std::string_view logo_type(std::string_view bytes) {
   if (bytes.starts_with("\x89PNG\r\n\x1A\n")) {
     return "image/png";

@@ -53,5 +53,7 @@ sponsor_edit set_logo(model::catalogue& choices, const std::string& name, const 
 constexpr std::size_t max_logo_bytes = std::size_t{1} << 20;
 /// The media type, from the bytes themselves. Empty unless they are PNG, JPEG, GIF, WebP or SVG.
 std::string_view logo_type(std::string_view bytes);
+/// Its size and its type.
+sponsor_edit check_logo(const std::string& image);
 
 }  // namespace touchline::overlay

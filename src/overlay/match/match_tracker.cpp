@@ -6,8 +6,10 @@
 #include <vector>
 
 #include "overlay/input/event_content.h"
+#include "overlay/match/incidents.h"
 #include "overlay/match/match_clock.h"
 #include "overlay/match/movement.h"
+#include "overlay/match/notices.h"
 #include "overlay/match/players.h"
 #include "util/json.h"
 
@@ -21,85 +23,15 @@ constexpr int max_kicks_shown = 32;
 
 using incident_list = google::protobuf::RepeatedPtrField<incident>;
 
-template <class Counters>
-void add_to(Counters& counters, incident::kind type, int change) {
-  const auto changed = [change](std::uint32_t count) {
-    return static_cast<std::uint32_t>(std::max<std::int64_t>(std::int64_t{count} + change, 0));
-  };
-  if (type == incident::goal) {
-    counters.set_goals(changed(counters.goals()));
-  } else {
-    counters.set_cards(changed(counters.cards()));
+void apply_period(match_state& state, period_state::kind period, millis time_ms, std::uint64_t seq) {
+  if (seq < state.period().seq()) {
+    return;  // it amends one that is over
   }
-}
-
-void count(match_state& state, const incident& action, int change) {
-  if (action.type() != incident::goal && action.type() != incident::card) {
-    return;
+  if (period == period_state::first_half && !state.has_period()) {
+    kick_off(state, time_ms);
   }
-  if (team_state* team = team_of(state, action.team())) {
-    add_to(*team, action.type(), change);
-  }
-  if (action.has_player() && !action.own_goal()) {
-    add_to(player_named(state, action.player(), action.team()), action.type(), change);
-  }
-}
-
-incident_list& list_for(match_state& state, incident::kind type) {
-  if (type == incident::substitution) {
-    return *state.mutable_substitutions();
-  }
-  return type == incident::shootout_kick ? *state.mutable_kicks() : *state.mutable_incidents();
-}
-
-/// A retraction of anything but a standing goal, card, substitution or kick is listed, and changes nothing.
-void cancel(match_state& state, incident& retraction) {
-  for (incident_list* list :
-       {state.mutable_incidents(), state.mutable_substitutions(), state.mutable_kicks()}) {
-    const auto target = std::partition_point(
-        list->begin(), list->end(), [&](const incident& each) { return each.seq() < retraction.ref(); });
-    if (target != list->end() && target->seq() == retraction.ref() && target->type() != incident::retract &&
-        !target->retracted()) {
-      target->set_retracted(true);
-      retraction.set_cancels(target->type());
-      retraction.set_team(target->team());
-      count(state, *target, -1);
-      forget_sides(state, *target);
-    }
-  }
-}
-
-/// Many feeds report a scored kick of the shoot-out as a goal.
-void record(match_state& state, incident action) {
-  if (action.type() == incident::goal && is_of_shootout(state, action.time_ms())) {
-    action.set_type(incident::shootout_kick);
-    action.set_scored(true);
-    action.clear_own_goal();
-  }
-  note_sides(state, action);
-  if (action.type() == incident::retract) {
-    cancel(state, action);
-  } else {
-    count(state, action, 1);
-  }
-  incident_list& list = list_for(state, action.type());
-  list.Add(std::move(action));
-}
-
-/// The start of the shoot-out can join the feed behind its first kicks.
-void recount_goals_as_kicks(match_state& state) {
-  incident_list& incidents = *state.mutable_incidents();
-  const auto first = std::stable_partition(incidents.begin(), incidents.end(), [&](const incident& each) {
-    return each.type() != incident::goal || each.retracted() || each.time_ms() <= state.period().began_ms();
-  });
-  const std::vector<incident> goals(first, incidents.end());
-  incidents.erase(first, incidents.end());
-  for (const incident& goal : goals) {
-    count(state, goal, -1);
-    record(state, goal);
-  }
-  std::sort(state.mutable_kicks()->begin(), state.mutable_kicks()->end(),
-            [](const incident& a, const incident& b) { return a.seq() < b.seq(); });
+  begin_period(state, period, time_ms);
+  state.mutable_period()->set_seq(seq);
 }
 
 /// Worked out afresh for each seal, because retracting a first yellow card undoes the second. By Law 10, a
@@ -187,14 +119,13 @@ void match_tracker::apply(const event& next) {
   if (!content.error.empty()) {
     return;
   }
+  const std::uint64_t first_seq = content.amends != 0 ? content.amends : next.seq;
+  apply_notices(state_, content, next.time_ms, first_seq);
   if (content.frame) {
     apply_frame(state_, next.time_ms, *content.frame);
   } else if (content.period) {
-    if (*content.period == period_state::first_half && !state_.has_period()) {
-      kick_off(state_, next.time_ms);
-    }
-    begin_period(state_, *content.period, next.time_ms);
-    if (*content.period == period_state::shootout) {
+    apply_period(state_, *content.period, next.time_ms, first_seq);
+    if (state_.period().name() == period_state::shootout) {
       recount_goals_as_kicks(state_);
     }
   } else if (content.action) {
@@ -205,7 +136,11 @@ void match_tracker::apply(const event& next) {
                         content.own_goal.value_or(is_own_goal(state_, action)));
     action.set_in_shootout(action.type() == incident::card &&
                            state_.period().name() == period_state::shootout);
-    record(state_, std::move(action));
+  }
+  if (content.amends != 0) {
+    amend(state_, content.amends, std::move(content.action));
+  } else if (content.action) {
+    record(state_, *std::move(content.action));
   }
 }
 
@@ -214,6 +149,9 @@ std::string match_tracker::figures(std::uint64_t previous_feed_seq) const {
   mark_second_yellows(*shown.mutable_incidents());
   count_card_colours(shown);
   total_kicks(shown);
+  auto& amendments = *shown.mutable_amendments();
+  amendments.erase(amendments.begin(),
+                   std::ranges::upper_bound(amendments, previous_feed_seq, {}, &amendment::seq));
   keep_listed(*shown.mutable_incidents(), previous_feed_seq);
   for (incident_list* list : {shown.mutable_substitutions(), shown.mutable_kicks()}) {
     list->erase(std::remove_if(list->begin(), list->end(), std::mem_fn(&incident::retracted)), list->end());

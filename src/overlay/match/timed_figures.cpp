@@ -15,6 +15,8 @@ constexpr millis longest_turn_ms = 12'000;
 constexpr millis shortest_turn_ms = 6000;
 /// An older event, such as one from a feed's backlog, is no longer news.
 constexpr millis max_news_age_ms = 120'000;
+/// In case the feed never says that it is over.
+constexpr millis longest_var_check_ms = 300'000;
 constexpr std::size_t max_banners = 12;
 
 bool changes_score(const incident& action) {
@@ -68,9 +70,17 @@ void queue_banners(match_state& state, millis time_ms, const match_state& previo
                    std::uint64_t previous_feed_seq) {
   std::vector<incident> queue(previous.banners().begin(), previous.banners().end());
   const std::uint64_t on_screen = queue.empty() ? 0 : queue.front().seq();
+  std::set<std::uint64_t> amended;
+  for (const amendment& each : state.amendments()) {
+    if (std::erase_if(queue, [&](const incident& queued) { return queued.seq() == each.of_incident(); }) >
+        0) {
+      amended.insert(each.of_incident());
+    }
+  }
   for (const auto* list : {&state.incidents(), &state.substitutions(), &state.kicks()}) {
-    std::copy_if(list->begin(), list->end(), std::back_inserter(queue),
-                 [&](const incident& each) { return each.seq() > previous_feed_seq; });
+    std::copy_if(list->begin(), list->end(), std::back_inserter(queue), [&](const incident& each) {
+      return each.seq() > previous_feed_seq || amended.contains(each.seq());
+    });
   }
   std::set<std::uint64_t> retracted;
   for (const incident& each : state.incidents()) {
@@ -111,6 +121,9 @@ std::string timed_figures(const std::string& figures, millis time_ms, const std:
     state.set_tracking(none);
   } else if (time_ms - state.frame_ms() > max_gap_ms) {
     state.set_tracking(stopped);
+  }
+  if (state.has_var() && time_ms - state.var().began_ms() > longest_var_check_ms) {
+    state.clear_var();
   }
   mark_replaced_goals(state, time_ms, previous, previous_feed_seq);
   queue_banners(state, time_ms, previous, previous_feed_seq);

@@ -19,39 +19,12 @@ namespace touchline::rehearsal {
 namespace {
 
 using media::h264::macroblock_pixels;
-using pixels::band_column;
-using pixels::band_part;
+using pixels::band_slot;
 using util::json;
 
 /// How far a luma sample may be from the drawing. The bands' encoder stays within half of this, and a stroke
 /// of text is three times as far from its background.
 constexpr double max_luma_error = 56;
-
-struct band {
-  band_column column;
-  band_part part;
-  json content;
-};
-
-std::vector<band> bands_of(const json& descriptor) {
-  if (descriptor.at("plain") == true) {
-    return {{band_column::score, band_part::whole, pixels::score_figures(descriptor)},
-            {band_column::stats, band_part::whole, pixels::empty_band()},
-            {band_column::sponsor, band_part::whole, pixels::empty_band()}};
-  }
-  const pixels::number_style style =
-      pixels::style_in(overlay::phrasebook_for(descriptor.at("language").get<std::string>()));
-  std::vector<band> bands{{band_column::score, band_part::figures, pixels::score_figures(descriptor)},
-                          {band_column::score, band_part::caption, pixels::score_caption(descriptor, style)},
-                          {band_column::sponsor, band_part::whole, pixels::sponsor_whole(descriptor, "")}};
-  if (pixels::is_whole_band(descriptor.at("stats").get<std::string>(), !descriptor.contains("tracking"))) {
-    bands.push_back({band_column::stats, band_part::whole, pixels::stats_whole(descriptor)});
-  } else {
-    bands.push_back({band_column::stats, band_part::caption, pixels::stats_caption(descriptor, style)});
-    bands.push_back({band_column::stats, band_part::figures, pixels::stats_figures(descriptor, style)});
-  }
-  return bands;
-}
 
 /// BT.709, in limited range.
 double luma_of(std::uint32_t rgb) {
@@ -60,9 +33,10 @@ double luma_of(std::uint32_t rgb) {
 }
 
 /// `luma` is the picture from the top of the strip down.
-double largest_error(const band& expected, const pixels::layout& places, std::string_view luma) {
-  const pixels::area where = places.area_of(expected.column, expected.part);
-  const pixels::image drawn = pixels::draw_band(places, where, util::dump(expected.content), {});
+double largest_error(band_slot slot, const json& content, const pixels::layout& places,
+                     std::string_view luma) {
+  const pixels::area where = places.area_of(slot);
+  const pixels::image drawn = pixels::draw_band(places, slot, util::dump(content));
   const std::size_t width = std::size_t{where.columns} * macroblock_pixels;
   double largest = 0;
   for (std::size_t at = 0; at < drawn.pixels.size(); ++at) {
@@ -95,12 +69,15 @@ std::vector<std::uint64_t> digests_of_play(const std::vector<pixels::decoded_pic
 
 std::optional<violation> check_bands(const json& descriptor, const pixels::layout& places,
                                      std::string_view luma) {
-  for (const band& expected : bands_of(descriptor)) {
-    if (const double error = largest_error(expected, places, luma); error > max_luma_error) {
+  const pixels::number_style style =
+      pixels::style_in(overlay::phrasebook_for(descriptor.value("language", "en")));
+  for (const band_slot slot : pixels::band_slots) {
+    if (const double error = largest_error(slot, pixels::band_content(slot, descriptor, style), places, luma);
+        error > max_luma_error) {
       return violation{
-          promise_of(expected.column),
+          promise_of(slot),
           fmt::format("its {} band is not a drawing of its descriptor: luma is off by up to {:.0f}",
-                      name_of(expected.column), error)};
+                      name_of(slot), error)};
     }
   }
   return std::nullopt;
@@ -108,9 +85,9 @@ std::optional<violation> check_bands(const json& descriptor, const pixels::layou
 
 }  // namespace
 
-std::string_view name_of(band_column column) {
-  constexpr std::array names{"score", "stats", "sponsor"};
-  return names.at(static_cast<std::size_t>(column));
+std::string_view name_of(band_slot slot) {
+  constexpr std::array names{"score", "stats", "stats", "sponsor", "margin"};
+  return names.at(static_cast<std::size_t>(slot));
 }
 
 std::vector<std::uint64_t> digests_of_base_pictures(std::string_view init,

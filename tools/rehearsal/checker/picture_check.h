@@ -27,10 +27,10 @@ struct picture_sample {
 /// Throws if this machine cannot decode or draw.
 std::optional<violation> check_pictures(const picture_sample& sample);
 
-/// The promise that a wrong band in this column breaks.
-constexpr topic promise_of(pixels::band_column column) {
-  return column == pixels::band_column::score ? topic::events : topic::preferences;
+/// The promise that a wrong band in this slot breaks.
+constexpr topic promise_of(pixels::band_slot slot) {
+  return slot == pixels::band_slot::score ? topic::events : topic::preferences;
 }
-std::string_view name_of(pixels::band_column column);
+std::string_view name_of(pixels::band_slot slot);
 
 }  // namespace touchline::rehearsal

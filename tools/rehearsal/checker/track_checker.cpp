@@ -14,34 +14,35 @@
 namespace touchline::rehearsal {
 namespace {
 
-using pixels::band_column;
+using pixels::band_slot;
 
-constexpr std::size_t columns = 3;
+constexpr std::size_t slots = pixels::band_slots.size();
 
-/// One for each column, and a last for what is the same for every viewer.
-std::array<std::uint64_t, columns + 1> digests_by_column(const spliced_video& video,
-                                                         const pixels::layout& places) {
-  const auto first_of = [&places](band_column column) {
-    return places.area_of(column, pixels::band_part::whole).column;
-  };
-  std::array<std::uint64_t, columns + 1> digests{0, 0, 0, video.later_digest};
+/// One for each band, and a last for what is the same for every viewer.
+std::array<std::uint64_t, slots + 1> digests_by_slot(const spliced_video& video,
+                                                     const pixels::layout& places) {
+  std::array<std::uint64_t, slots + 1> digests{};
+  digests.back() = video.later_digest;
   for (const auto& [first_macroblock, digest] : video.key_frame) {
-    const std::uint32_t left = first_macroblock % places.columns;
-    std::size_t column = columns;
-    if (first_macroblock / places.columns >= places.play_rows + pixels::guard_rows + pixels::strip_rows) {
-      column =
-          (left >= first_of(band_column::stats) ? 1 : 0) + (left >= first_of(band_column::sponsor) ? 1 : 0);
-    }
-    digests.at(column) = util::stable_hash(digest, digests.at(column));
+    const std::uint32_t column = first_macroblock % places.columns;
+    const std::uint32_t row = first_macroblock / places.columns;
+    const auto* const slot = std::ranges::find_if(pixels::band_slots, [&](band_slot each) {
+      const pixels::area where = places.area_of(each);
+      const std::uint32_t top = places.play_rows + pixels::guard_rows + pixels::strip_rows + where.row;
+      return column == where.column && row >= top && row < top + where.rows;
+    });
+    std::uint64_t& sum = digests.at(slot - pixels::band_slots.begin());
+    sum = util::stable_hash(digest, sum);
   }
   return digests;
 }
 
-std::array<std::uint64_t, columns + 1> choices_by_column(const std::optional<combination>& choice) {
+std::array<std::uint64_t, slots + 1> choices_by_slot(const std::optional<combination>& choice) {
   if (!choice) {
-    return {plain_combination, plain_combination, plain_combination, 0};
+    return {plain_combination, plain_combination, plain_combination, plain_combination, 0, 0};
   }
-  return {choice->language, combination{choice->language, choice->stats}.packed(), choice->sponsor, 0};
+  const std::uint64_t layer = combination{choice->language, choice->stats}.packed();
+  return {choice->language, layer, layer, choice->sponsor, 0, 0};
 }
 
 }  // namespace
@@ -68,20 +69,20 @@ std::optional<violation> track_checker::check_video(cached_overlay& overlay, con
 }
 
 std::optional<violation> track_checker::compare_bands(const cached_overlay& overlay, segment_number number) {
-  const auto digests = digests_by_column(*overlay.spliced, pixels::layout(width_of(overlay.rendition)));
-  const auto choices = choices_by_column(overlay.verdict->choice);
+  const auto digests = digests_by_slot(*overlay.spliced, pixels::layout(width_of(overlay.rendition)));
+  const auto choices = choices_by_slot(overlay.verdict->choice);
   if (std::ranges::count(digests, 0) > 0) {
     return violation{topic::bytes, "its picture lacks a band"};
   }
-  for (std::size_t column = 0; column <= columns; ++column) {
-    const band_key key(overlay.rendition, column, choices.at(column));
-    if (bands_[number].try_emplace(key, digests.at(column)).first->second == digests.at(column)) {
+  for (std::size_t slot = 0; slot <= slots; ++slot) {
+    const band_key key(overlay.rendition, slot, choices.at(slot));
+    if (bands_[number].try_emplace(key, digests.at(slot)).first->second == digests.at(slot)) {
       continue;
     }
-    if (column == columns) {
+    if (slot == slots) {
       return violation{topic::bytes, "the slices between its bands differ from another viewer's"};
     }
-    const auto differing = static_cast<band_column>(column);
+    const auto differing = static_cast<band_slot>(slot);
     return violation{
         promise_of(differing),
         fmt::format("its {} band differs from that of a viewer with the same choice", name_of(differing))};

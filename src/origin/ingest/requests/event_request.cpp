@@ -2,7 +2,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
 #include <ranges>
+#include <set>
 
 #include "origin/ingest/requests/requests.h"
 #include "origin/metadata/fingerprints.h"
@@ -23,10 +25,67 @@ constexpr std::size_t max_backlog_bytes = std::size_t{256} << 20;
 /// A frame that cannot be true is a tracker's glitch if a sound one came within so many events before it.
 constexpr std::uint64_t max_glitch_events = 250;
 
-class event_post final : public operation {
+/// Summaries lie in etcd itself.
+constexpr std::size_t max_batch_summary_bytes = std::size_t{512} << 10;
+constexpr std::size_t max_match_summary_bytes = std::size_t{8} << 20;
+constexpr std::int64_t summary_records_a_read = 512;
+constexpr std::ptrdiff_t events_a_listing = 1000;
+
+class event_operation : public operation {
+ protected:
+  using operation::operation;
+
+  /// True if this origin has all that the event head names. Otherwise it starts to read them.
+  bool has_summaries(const match_metadata& match) {
+    const std::uint64_t held = match.summaries().through();
+    if (held >= match.events().summarised_through()) {
+      return true;
+    }
+    if (std::exchange(read_from_, held) == held) {
+      answer({503, "This origin could not read the match's earlier events. Repeat the request."});
+      return false;
+    }
+    key_range rest = range_of(record::event_summaries, match.id(), held, match.events().summarised_through());
+    rest.limit = summary_records_a_read;
+    context().feed.refresh({rest}, then([](const outcome&) {}));
+    return false;
+  }
+
+ private:
+  std::optional<std::uint64_t> read_from_;
+};
+
+class event_listing final : public event_operation {
+ public:
+  event_listing(const publishing_context& context, std::string name, std::uint64_t from)
+      : event_operation(context, std::move(name)), from_(from) {}
+
+ private:
+  [[nodiscard]] freshness needs() const override { return freshness::since_request; }
+
+  void step(const match_metadata& match) override {
+    if (match.video().retired()) {
+      answer({410, "The match ended over an hour ago, and its events are no longer kept."});
+    } else if (has_summaries(match)) {
+      const std::vector<event_summary>& all = match.summaries().all();
+      const auto first = std::ranges::lower_bound(all, from_, {}, &event_summary::seq);
+      const auto end = first + std::min(all.end() - first, events_a_listing);
+      std::vector<std::string_view> texts;
+      std::transform(first, end, std::back_inserter(texts), std::mem_fn(&event_summary::text));
+      answer({200, fmt::format(R"({{"stored_through":{},"events":[{}]{}{}}})", match.stored_through(),
+                               fmt::join(texts, ","),
+                               end == all.end() ? "" : fmt::format(R"(,"next":{})", end->seq()),
+                               match.events().lacks_summaries() ? R"(,"incomplete":true)" : "")});
+    }
+  }
+
+  std::uint64_t from_;
+};
+
+class event_post final : public event_operation {
  public:
   event_post(const publishing_context& context, std::string name, std::string body, millis min_time_ms)
-      : operation(context, std::move(name)), body_(share(std::move(body))), min_time_ms_(min_time_ms) {}
+      : event_operation(context, std::move(name)), body_(share(std::move(body))), min_time_ms_(min_time_ms) {}
 
  private:
   void step(const match_metadata& match) override {
@@ -37,8 +96,40 @@ class event_post final : public operation {
       answer({parsed_.status, parsed_.error});
     } else if (match.video().retired()) {
       answer({409, "The match ended over an hour ago and takes no more events.", match.stored_through() + 1});
+    } else if ((parsed_.named || parsed_.amends) && !keeps_summaries(match) &&
+               !may_use(cluster::feature::named_events)) {
+      return;
+    } else if (parsed_.named) {
+      number_and_append(match);
     } else if (check_repeats(match)) {
-      append(match);
+      append(match, parsed_, match.events());
+    }
+  }
+
+  /// An older origin could not read them. Once a match has begun to, every node has been seen to be newer.
+  [[nodiscard]] bool keeps_summaries(const match_metadata& match) const {
+    return match.events().summarised_through() != 0 ||
+           !context().services.check_feature(cluster::feature::named_events);
+  }
+
+  void number_and_append(const match_metadata& match) {
+    const auto sizes = parsed_.events |
+                       std::views::transform([](const overlay::event& each) { return each.summary.size(); });
+    if (std::accumulate(sizes.begin(), sizes.end(), std::size_t{0}) > max_batch_summary_bytes) {
+      answer(too_many());
+      return;
+    }
+    if (!has_summaries(match)) {
+      return;
+    }
+    event_head head = match.events();
+    const overlay::event_batch numbered =
+        overlay::event_register(&match.summaries().names())
+            .number(parsed_, match.stored_through() + 1, *head.mutable_sources());
+    if (numbered.error.empty()) {
+      append(match, numbered, std::move(head));
+    } else {
+      answer_if_fresh({numbered.status, numbered.error});
     }
   }
 
@@ -89,12 +180,21 @@ class event_post final : public operation {
     return fingerprint_at(*page, (line.seq - 1) % events_a_page) == event_fingerprint(line.canonical);
   }
 
-  [[nodiscard]] publish_result stored(std::uint64_t through) const {
+  [[nodiscard]] publish_result stored(const overlay::event_batch& batch, std::uint64_t through) const {
     util::json body{{"stored_through", through}};
-    if (!parsed_.glitches.empty()) {
-      body["not_shown"] = {{"frames", parsed_.glitches.size()}, {"first", parsed_.glitches.begin()->second}};
+    if (parsed_.named) {
+      body["repeats"] = parsed_.events.size() - batch.events.size();
+    }
+    if (!batch.glitches.empty()) {
+      body["not_shown"] = {{"frames", batch.glitches.size()}, {"first", batch.glitches.begin()->second}};
     }
     return {200, util::dump(body)};
+  }
+
+  static publish_result too_many() {
+    return {413, fmt::format("Tracking aside, a batch's events may total {} KiB, and a match's {} MiB. "
+                             "Nothing was stored: send fewer.",
+                             max_batch_summary_bytes >> 10, max_match_summary_bytes >> 20)};
   }
 
   static publish_result taken(const match_metadata& match, std::uint64_t seq) {
@@ -103,10 +203,11 @@ class event_post final : public operation {
   }
 
   /// Collects the lines that are new, or says why the batch is refused.
-  std::optional<publish_result> collect(const match_metadata& match, event_list& fresh) const {
+  std::optional<publish_result> collect(const match_metadata& match, const overlay::event_batch& batch,
+                                        event_list& fresh, summary_list& summaries) const {
     const std::uint64_t first = match.stored_through() + 1;
     const millis now_ms = cluster_time_ms();
-    for (const overlay::event& line : parsed_.events) {
+    for (const overlay::event& line : batch.events) {
       const std::uint64_t next = first + static_cast<std::uint64_t>(fresh.events_size());
       if (line.seq > next) {
         return publish_result{
@@ -132,6 +233,11 @@ class event_post final : public operation {
         stored_event& added = *fresh.add_events();
         added.set_time_ms(line.time_ms);
         added.set_canonical(line.canonical);
+        if (!line.summary.empty()) {
+          event_summary& summary = *summaries.add_events();
+          summary.set_seq(line.seq);
+          summary.set_text(line.summary);
+        }
       } else if (line.seq >= first &&
                  fresh.events(static_cast<int>(line.seq - first)).canonical() != line.canonical) {
         return taken(match, line.seq);
@@ -140,21 +246,55 @@ class event_post final : public operation {
     return std::nullopt;
   }
 
-  void append(const match_metadata& match) {
+  /// False if the batch has been refused. A numbered one needs no summaries, and goes on without.
+  bool add_summaries(const match_metadata& match, const summary_list& summaries, event_head& head,
+                     transaction& work) {
+    const std::size_t bytes = summaries.ByteSizeLong();
+    if (bytes == 0) {
+      return true;
+    }
+    if (bytes <= max_batch_summary_bytes && head.summary_bytes() + bytes <= max_match_summary_bytes &&
+        keeps_summaries(match)) {
+      work.puts.emplace_back(key_of(record::event_summaries, match.id(), head.summarised_through()),
+                             summaries.SerializeAsString());
+      head.set_summarised_through(summaries.events().rbegin()->seq());
+      head.set_summary_bytes(head.summary_bytes() + bytes);
+      return true;
+    }
+    head.set_lacks_summaries(true);
+    if (parsed_.named) {
+      answer_if_fresh(too_many());
+    }
+    return !parsed_.named;
+  }
+
+  void note_sources(const overlay::event_batch& batch, event_head& head) const {
+    const auto names = batch.events | std::views::transform(&overlay::event::source);
+    for (const std::string& name : std::set(names.begin(), names.end())) {
+      if (overlay::event_source* source = overlay::source_named(*head.mutable_sources(), name)) {
+        source->set_first_heard_ms(source->batches() == 0 ? cluster_time_ms() : source->first_heard_ms());
+        source->set_last_heard_ms(cluster_time_ms());
+        source->set_batches(source->batches() + 1);
+      }
+    }
+  }
+
+  void append(const match_metadata& match, const overlay::event_batch& batch, event_head head) {
     stored_batch added;
-    if (const auto refusal = collect(match, *added.mutable_list())) {
+    summary_list summaries;
+    if (const auto refusal = collect(match, batch, *added.mutable_list(), summaries)) {
       answer_if_fresh(*refusal);
       return;
     }
     added.set_count(static_cast<std::uint64_t>(added.list().events_size()));
     if (added.count() == 0) {
-      answer_if_fresh(stored(match.stored_through()));
+      answer_if_fresh(stored(batch, match.stored_through()));
       return;
     }
-    const std::uint64_t sound_frame = std::max(match.last_sound_frame(), parsed_.last_sound_frame);
-    const auto mistake = parsed_.glitches.upper_bound(
+    const std::uint64_t sound_frame = std::max(head.last_sound_frame(), batch.last_sound_frame);
+    const auto mistake = batch.glitches.upper_bound(
         std::max(match.stored_through(), sound_frame == 0 ? 0 : sound_frame + max_glitch_events));
-    if (mistake != parsed_.glitches.end()) {
+    if (mistake != batch.glitches.end()) {
       answer_if_fresh({400, mistake->second});
       return;
     }
@@ -168,6 +308,10 @@ class event_post final : public operation {
           {503, "256 MiB of events are waiting for their video. Publish segments, then repeat this batch."});
       return;
     }
+    transaction work;
+    if (!add_summaries(match, summaries, head, work)) {
+      return;
+    }
     if (added.list().ByteSizeLong() > max_inline_bytes) {
       const blob list = blob::of(added.list().SerializeAsString());
       if (!secure(list)) {
@@ -175,21 +319,23 @@ class event_post final : public operation {
       }
       added.set_list_hash(list.hash);
     }
-    event_head head;
+    if (match.stored_through() > 0 && match.events().sources().empty()) {  // an older origin stored those
+      head.set_lacks_summaries(true);
+    }
+    note_sources(batch, head);
     head.set_stored_through(match.stored_through() + added.count());
     head.set_last_sound_frame(sound_frame);
     const std::string head_key = key_of(record::event_head, match.id());
-    commit(
-        match.id(),
-        {.conditions = {{head_key, match.events_at()}},
-         .puts = {{key_of(record::batch, match.id(), match.stored_through() + 1), added.SerializeAsString()},
-                  {head_key, head.SerializeAsString()}}},
-        stored(head.stored_through()), [this] {
-          if (!parsed_.glitches.empty()) {
-            log::warn("a tracking frame is not shown",
-                      {{"match", match_name()}, {"cause", parsed_.glitches.begin()->second}});
-          }
-        });
+    work.conditions.push_back({head_key, match.events_at()});
+    work.puts.emplace_back(key_of(record::batch, match.id(), match.stored_through() + 1),
+                           added.SerializeAsString());
+    work.puts.emplace_back(head_key, head.SerializeAsString());
+    commit(match.id(), std::move(work), stored(batch, head.stored_through()), [this] {
+      if (!parsed_.glitches.empty()) {
+        log::warn("a tracking frame is not shown",
+                  {{"match", match_name()}, {"cause", parsed_.glitches.begin()->second}});
+      }
+    });
   }
 
   shared_bytes body_;  // until it is parsed
@@ -206,6 +352,10 @@ submission post_events(const publish_queue& at, std::string name, std::string js
   const std::size_t size = json_lines.size();
   return {std::make_shared<event_post>(at.context(), std::move(name), std::move(json_lines), min_time_ms),
           lane::events, size};
+}
+
+submission list_events(const publish_queue& at, std::string name, std::uint64_t from) {
+  return {std::make_shared<event_listing>(at.context(), std::move(name), from), lane::lookup};
 }
 
 }  // namespace touchline::origin

@@ -33,7 +33,9 @@ class creation final : public operation {
     if (overlay::same_catalogue(match.video().info().choices(), choices_)) {
       answer({match.video().created_by() == signature() ? 201 : 200, describe(match_name())});
     } else {
-      answer({409, "The match exists with another catalogue, which cannot change. Use another name."});
+      answer({409,
+              "The match exists with another catalogue, which cannot change. Use another name, or PUT its "
+              "/players, /theme or /sponsors."});
     }
   }
 
@@ -50,6 +52,9 @@ class creation final : public operation {
       return;  // members' records are placed by that count for ever
     }
     if (choices_.has_protection() && (!may_use(cluster::feature::protection) || !has_first_key())) {
+      return;
+    }
+    if (overlay::uses_looks(choices_) && !may_use(cluster::feature::looks)) {
       return;
     }
     if (queue_.is_overloaded()) {

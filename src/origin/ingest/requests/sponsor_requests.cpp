@@ -4,7 +4,7 @@
 
 #include "origin/ingest/seals/seal_draft.h"
 #include "overlay/input/sponsors.h"
-#include "pixels/sponsor_check.h"
+#include "pixels/trial_drawing.h"
 
 namespace touchline::origin {
 namespace {
@@ -108,16 +108,6 @@ class sponsor_change final : public operation {
   int attempted_status_ = 0;  // of a write whose answer may have been lost
 };
 
-overlay::sponsor_edit check_logo(const std::string& image) {
-  if (image.size() > overlay::max_logo_bytes) {
-    return {413, fmt::format("A logo is at most {} KiB. Send a smaller one.", overlay::max_logo_bytes >> 10)};
-  }
-  if (overlay::logo_type(image).empty()) {
-    return {422, "The body is not a PNG, JPEG, GIF, WebP or SVG image. Send the file's bytes as they are."};
-  }
-  return {};
-}
-
 }  // namespace
 
 submission change_sponsor(const publish_queue& at, std::string match, std::string sponsor,
@@ -137,7 +127,7 @@ submission change_sponsor(const publish_queue& at, std::string match, std::strin
 
 submission change_logo(const publish_queue& at, std::string match, std::string sponsor,
                        std::optional<std::string> image) {
-  const overlay::sponsor_edit checked = image ? check_logo(*image) : overlay::sponsor_edit{};
+  const overlay::sponsor_edit checked = image ? overlay::check_logo(*image) : overlay::sponsor_edit{};
   std::optional<blob> logo;
   if (image && checked.error.empty()) {
     logo = blob::of(std::move(*image));

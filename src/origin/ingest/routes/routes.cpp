@@ -11,6 +11,7 @@
 #include "ads/plan.h"
 #include "model/territories.h"
 #include "origin/ingest/requests/ad_requests.h"
+#include "origin/ingest/requests/looks_requests.h"
 #include "origin/ingest/requests/mark_requests.h"
 #include "origin/ingest/requests/match_admin_requests.h"
 #include "origin/ingest/requests/requests.h"
@@ -90,6 +91,31 @@ parsed_request read_events(const publish_queue& at, const http::request& request
   return post_events(at, match_of(path), std::string(request.body), overlay::min_unix_ms);
 }
 
+parsed_request read_event_listing(const publish_queue& at, const http::request& request,
+                                  const path_parts& path) {
+  const auto from = admin::parse_number(request.parameter("from").value_or("1"));
+  if (!from) {
+    return publish_result{400, "`from` is the seq of the first event to list."};
+  }
+  return list_events(at, match_of(path), *from);
+}
+
+parsed_request read_looks(const publish_queue& at, const http::request& request, const path_parts& path) {
+  if (request.verb == method::get) {
+    return describe_looks(at, match_of(path), std::string(path[3]));
+  }
+  return (path[3] == "players" ? change_players : change_theme)(at, match_of(path),
+                                                                std::string(request.body));
+}
+
+parsed_request read_crest(const publish_queue& at, const http::request& request, const path_parts& path) {
+  if (path[4] != "home" && path[4] != "away") {
+    return publish_result{404, "A team is `home` or `away`."};
+  }
+  return change_crest(at, match_of(path), path[4] == "home",
+                      request.verb == method::put ? std::optional<std::string>(request.body) : std::nullopt);
+}
+
 parsed_request read_end(const publish_queue& at, const http::request& /*request*/, const path_parts& path) {
   return end_match(at, match_of(path));
 }
@@ -156,7 +182,7 @@ parsed_request read_deletion(const publish_queue& at, const http::request& reque
   return delete_match(at, match_of(path), force == "true");
 }
 
-enum class role : std::uint8_t { publisher, operator_only, operator_or_monitor };
+enum class role : std::uint8_t { publisher, operator_only, operator_or_monitor, publisher_or_reader };
 
 struct route {
   const char* name;  // labels the metrics
@@ -175,6 +201,14 @@ constexpr auto routes = std::to_array<route>({
     {"init", role::publisher, read_init, method::put, "init"},
     {"encoder_id", role::publisher, read_encoder, method::post, "encoders"},
     {"events", role::publisher, read_events, method::post, "events"},
+    {"event_listing", role::publisher_or_reader, read_event_listing, method::get, "events"},
+    {"looks", role::operator_only, read_looks, method::put, "players"},
+    {"looks", role::operator_only, read_looks, method::put, "theme"},
+    {"looks", role::operator_or_monitor, read_looks, method::get, "players"},
+    {"looks", role::operator_or_monitor, read_looks, method::get, "theme"},
+    {"looks", role::operator_or_monitor, read_looks, method::get, "teams"},
+    {"looks", role::operator_only, read_crest, method::put, "teams/*/crest"},
+    {"looks", role::operator_only, read_crest, method::del, "teams/*/crest"},
     {"end", role::publisher, read_end, method::post, "end"},
     {"creative", role::operator_only, read_creative, method::put, "creatives/*"},
     {"creative", role::operator_only, read_creative, method::del, "creatives/*"},
@@ -303,7 +337,8 @@ bool awaits_challenge(const http::request& request) {
 
 bool authorise(const cluster::keys& secrets, const route& wanted, const http::request& request,
                const http::response_handle& reply) {
-  if (wanted.sender == role::operator_or_monitor) {
+  if (wanted.sender == role::operator_or_monitor ||
+      (wanted.sender == role::publisher_or_reader && !is_publisher(secrets, request))) {
     return admin::authorise_read(request, reply, secrets);
   }
   const bool allowed = wanted.sender == role::operator_only

@@ -90,6 +90,9 @@ model::seal make_seal(const video_head& head, const seal_facts& facts, const eve
       ads::covers(pause, sealed.number())) {
     *sealed.mutable_ad_break() = pause;
   }
+  if (head.has_open() ? head.open().has_looks() : head.info().choices().has_looks()) {
+    *sealed.mutable_looks() = head.has_open() ? head.open().looks() : head.info().choices().looks();
+  }
   sealed.mutable_parts()->Add(facts.segment.parts.begin(), facts.segment.parts.end());
   sealed.set_planned_parts(facts.segment.planned_parts);
   sealed.set_closed_short(facts.segment.closed_short);
@@ -253,7 +256,8 @@ transaction retire(const match_metadata& match, video_head head) {
   transaction work = replace_head(match, head);
   work.conditions.push_back({events_key, match.events_at()});
   work.puts.emplace_back(events_key, events.SerializeAsString());
-  for (const record kind : {record::seal, record::batch, record::event_fingerprints}) {
+  for (const record kind :
+       {record::seal, record::batch, record::event_fingerprints, record::event_summaries}) {
     work.erases.push_back(range_of(kind, match.id(), 0, std::numeric_limits<std::uint64_t>::max()));
   }
   return work;

@@ -1,0 +1,50 @@
+// Numbers the events that come with a source and an id, and tells a repeat from an amendment. What it gives
+// out is an ordinary numbered event, so nothing after it knows of ids. journal/named-events.md has the
+// reasons.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <string>
+#include <utility>
+
+#include "overlay/input/events.h"
+#include "overlay/state.pb.h"
+#include "util/json.h"
+
+namespace touchline::overlay {
+
+constexpr int max_sources = 16;
+
+using source_list = google::protobuf::RepeatedPtrField<event_source>;
+
+/// Adds it if need be. Null if there are too many.
+event_source* source_named(source_list& sources, const std::string& name);
+
+/// What is kept of an event for the whole match: only the members that mean something here. Empty for a
+/// tracking frame.
+std::string summary_of(const util::json& event);
+
+class event_register {
+ public:
+  /// It also knows all that `earlier` does, which must outlive it.
+  explicit event_register(const event_register* earlier = nullptr) : earlier_(earlier) {}
+
+  /// Takes the summaries of stored events, in order.
+  void add(const std::string& summary);
+  /// The new events of a named batch, numbered from `next_seq`. They are added here, and to `sources`.
+  event_batch number(const event_batch& named, std::uint64_t next_seq, source_list& sources);
+
+ private:
+  using event_name = std::pair<std::string, std::string>;  // its source and its id
+
+  /// The summary of its latest revision, or null.
+  [[nodiscard]] const util::json* find(const event_name& name) const;
+  /// False for a repeat. Otherwise it turns the ids that the event names into numbers.
+  bool resolve(util::json& event) const;
+
+  const event_register* earlier_;
+  absl::flat_hash_map<event_name, util::json> latest_;
+};
+
+}  // namespace touchline::overlay

@@ -1,0 +1,19 @@
+// Keeps a match's goals, cards, substitutions, kicks and retractions in order of `seq`, and the counts that
+// follow from them.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "overlay/state.pb.h"
+
+namespace touchline::overlay {
+
+void record(match_state& state, incident action);
+/// Puts `action`, or nothing, in the place of the event `seq`. An incident that keeps its type keeps its
+/// `seq`, and so is not news again. What was retracted stays so.
+void amend(match_state& state, std::uint64_t seq, std::optional<incident> action);
+/// The start of the shoot-out can join the feed behind its first kicks.
+void recount_goals_as_kicks(match_state& state);
+
+}  // namespace touchline::overlay

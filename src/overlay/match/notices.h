@@ -1,0 +1,12 @@
+// Added time, VAR checks and supplied figures. Each event of these kinds replaces the last.
+#pragma once
+
+#include "overlay/input/event_content.h"
+#include "util/types.h"
+
+namespace touchline::overlay {
+
+/// `seq` is that of the event's first revision, so that amending an old one does not undo a newer one.
+void apply_notices(match_state& state, const event_content& content, millis time_ms, std::uint64_t seq);
+
+}  // namespace touchline::overlay

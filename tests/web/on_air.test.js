@@ -1,0 +1,67 @@
+// Names, looks and a supplier's own events, changed under a browser while a site is lost.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { LOGO, createMatch, encode } from "./publisher.js";
+import { openPage, startPatientCluster } from "./support.js";
+
+test("line-ups, a theme and an amended goal reach the watch page and a preview", async (t) => {
+  const cluster = await startPatientCluster(t, 3, "--no-feed");
+  const video = await encode(cluster, "video", Array(12).fill(1));
+  const match = await createMatch(cluster, "cup", video, { stats: ["figure:xg"] });
+  const send = async (...request) => {
+    const answer = await match.call(...request);
+    assert.ok(answer.ok, await answer.clone().text());
+    return answer.json();
+  };
+  const report = (event) =>
+    send("publisher", "POST", "/events", JSON.stringify({ source: "scouts", time: match.timeMs, ...event }));
+  const preview = async () => {
+    await cluster.command(
+      "preview",
+      "--match",
+      "cup",
+      "--height",
+      360,
+      "--out",
+      join(cluster.dir, "frame.png"),
+    );
+    return readFileSync(join(cluster.dir, "frame.png"));
+  };
+
+  await report({ id: 1, type: "goal", team: "home", player: "sr:player:9" });
+  await match.publish(3);
+  const page = await openPage(t, match.link);
+  await page.waitForSelector("#events li");
+  assert.equal(await page.textContent("#events"), "Goal!");
+
+  const before = await preview();
+  assert.deepEqual([before.readUInt32BE(16), before.readUInt32BE(20)], [640, 360]);
+  await send("operator", "PUT", "/teams/home/crest", LOGO);
+  assert.notDeepEqual(await preview(), before);
+  await send("operator", "PUT", "/players", '{"sr:player:4": "Ana Silva"}');
+  await send("operator", "PUT", "/theme", '{"phrases": {"en": {"goal": "In!"}}}');
+  await report({ id: 1, revision: 1, type: "goal", team: "home", player: "sr:player:4" });
+  await report({ id: 2, type: "figures", figures: { xg: { home: 1.25, away: 0 } } });
+  await report({ id: 3, type: "var" });
+  const site = await page.textContent("#site");
+  process.kill(cluster.edges.find((edge) => edge.site === site).pid, "SIGKILL");
+  await match.publish(8);
+
+  await page.waitForSelector(".var");
+  assert.equal(await page.textContent("#events"), "In!Ana Silva");
+  assert.equal(await page.textContent(".layer"), "xG1.250");
+  await page.waitForFunction(() => document.querySelector(".scorebug img")?.naturalWidth > 0);
+  const { events } = await send("publisher", "GET", "/events");
+  assert.deepEqual(
+    events.map(({ id, amends }) => [id, amends]),
+    [
+      ["1", undefined],
+      ["1", 1],
+      ["2", undefined],
+      ["3", undefined],
+    ],
+  );
+});
