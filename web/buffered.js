@@ -36,6 +36,7 @@ export class BufferedSegments {
       session.requireVersion(preferences.version); // a later segment may have been fetched before this one
       this.#seen = preferences;
     });
+    hls.on(Hls.Events.MANIFEST_LOADING, () => this.#segments.clear());
     hls.on(Hls.Events.BACK_BUFFER_REACHED, (_, { bufferEnd }) => {
       const longestS = hls.latestLevelDetails?.targetduration ?? Infinity;
       for (const [number, { startS }] of this.#segments) {

@@ -305,8 +305,23 @@ export function play({ Hls, video, session, onSegment, onError, maxHeight = Infi
 
   hls.loadSource(`${BASE}master.m3u8`);
   hls.attachMedia(video);
+  let seeks = 0;
   return {
     hls,
+    /**
+     * Plays from that segment, or the nearest that the viewer may have.
+     * @param {number} segment Without it, from the live edge.
+     */
+    async seek(segment = Infinity) {
+      const own = ++seeks;
+      const { first, newest } = await session.timeline();
+      if (own !== seeks || stopped.signal.aborted) return;
+      hls.stopLoad();
+      started = false;
+      session.seek(Math.max(Math.min(segment, newest + 1 - SEGMENTS_BEHIND), first));
+      hls.loadSource(`${BASE}master.m3u8?${own}`); // with another URL it empties its buffers
+      video.play().catch(() => {});
+    },
     /** Stops playing and leaves the match. */
     stop() {
       stopped.abort();

@@ -18,8 +18,10 @@ import { SEGMENT_MS, Timeouts } from "./timeouts.js";
  * @typedef {{language: string, stats: string, sponsor: string}} Choices
  * @typedef {Choices & {version: number}} Preferences
  * @typedef {{session: string, next_segment: number, urls: string[], sites?: string[], preferences: Preferences,
- *   standby_after_ms?: number, cdn?: true}} Joined
+ *   standby_after_ms?: number, cdn?: true, replay?: true}} Joined
  * @typedef {Joined & {receipts?: [number, string][], sender?: string, attempt?: number}} Saved
+ * @typedef {{segment: number, team?: 'home' | 'away'}} Goal
+ * @typedef {{first: number, newest: number, segment_ms: number, ended: boolean, goals: Goal[]}} Timeline
  * @typedef {{url: string, site: string | null, node: string | null}} Server
  */
 
@@ -40,6 +42,8 @@ const LEAVE_MS = 15000;
 const CHANGE_MS = 4000;
 /** A player that has stalled is at the end of the segment before the one that it is waiting for. */
 const SEGMENTS_IN_USE = 2;
+/** How far a viewer who has gone back is fetched ahead of the picture. It outlasts a failover. */
+const REWOUND_SEGMENTS_AHEAD = 5;
 /** A smaller segment costs an edge less in one write than in one for each part. */
 const MIN_STREAMED_BYTES = 64 * 1024;
 
@@ -113,6 +117,8 @@ export class Session {
   #playlists = new Map();
   /** The segment that the player last asked for. */
   #wanted = Infinity;
+  /** @type {number | undefined} Where the viewer has gone back to, until the session has reached the live edge again. */
+  #start;
   /** When the last Touchline-Pause ends. */
   #askAt = 0;
   #servedBy = "";
@@ -154,6 +160,7 @@ export class Session {
     this.#reader.standby.postpone(joined.standby_after_ms ?? 0);
     this.#cdn = new Cdn(joined.cdn);
     this.#newest = joined.next_segment - 1;
+    if (joined.replay) this.#start = joined.next_segment;
     this.#receipts = new Map(joined.receipts);
     this.#sender = joined.sender ?? newSender();
     this.#attempt = joined.attempt ?? 0;
@@ -167,7 +174,8 @@ export class Session {
   toJSON() {
     return {
       session: this.id,
-      next_segment: Math.max(this.#newest, 0),
+      next_segment: this.#start === undefined ? Math.max(this.#newest, 0) : (this.playing ?? this.#start),
+      ...(this.#start !== undefined && { replay: true }),
       ...this.#routes.toJSON(),
       preferences: this.preferences,
       ...(this.#cdn.exists && { cdn: true }),
@@ -295,6 +303,28 @@ export class Session {
   }
 
   /**
+   * How far the viewer may seek, and where the goals are.
+   * @returns {Promise<Timeline>}
+   */
+  async timeline() {
+    return jsonOf(insist(await this.#read("/timeline", this.#left.signal)));
+  }
+
+  /**
+   * Begins again from that segment. The player must then start from the master playlist.
+   * @param {number} segment
+   */
+  seek(segment) {
+    this.#start = segment;
+    this.#newest = segment - 1;
+    this.#wanted = Infinity;
+    this.#lastSlate = -1;
+    this.playing = undefined;
+    this.#playlists.clear();
+    this.#held.clear();
+  }
+
+  /**
    * Has each segment that was fetched ahead of the player fetched again, if it shows older preferences.
    * @param {number} version
    */
@@ -387,6 +417,8 @@ export class Session {
   async #awaitNext(signal) {
     const number = this.#newest + 1;
     if (this.#held.has(number)) return true;
+    while (this.#start !== undefined && number > (this.playing ?? this.#start) + REWOUND_SEGMENTS_AHEAD)
+      await sleep(POLL_MS, this.#until(signal));
     this.adaptation.choose();
     let segment;
     while (!(segment = await this.#tryLive(number, signal))) {
@@ -396,6 +428,8 @@ export class Session {
     }
     if (segment.status === 200) this.#hold(number, segment);
     else if (segment.status !== 410) insist(segment);
+    // Only a segment that was waited for has no age.
+    if (segment.status === 200 && !segment.headers.has("Touchline-Age")) this.#start = undefined;
     return segment.status === 200;
   }
 
@@ -455,14 +489,17 @@ export class Session {
     const playlist = this.#playlistOf(track);
     // A commentary that the viewer turns to must reach back as far as the picture does.
     const oldest = this.#playlistOf(0).oldest;
-    const since = oldest === Infinity ? "" : `&since=${Math.max(playlist.newest + 1, oldest)}`;
+    const from = Math.max(playlist.newest + 1, oldest);
+    const live = from === Infinity ? "" : `&since=${from}`;
+    const until = Math.max(least, (this.#start ?? 0) + SEGMENTS_IN_USE - 1); // a player starts that far from the end
+    const since = this.#start === undefined ? live : `&start=${Math.min(from, least)}&until=${until}`;
     const rendition = track === 0 ? this.adaptation.track : 0;
     const path = `${pathOf(track || rendition)}/live.m3u8?movable=1&keys=clearkey${this.#cdn.parameter}&_HLS_msn=${Math.max(least, 0)}${since}`;
     const answer = insist(await this.#read(path, signal, usable));
     this.#licences.followHint(textOf(answer), this.#left.signal);
     playlist.merge(
       textOf(answer),
-      Math.min(this.playing ?? Infinity, this.#wanted) - SEGMENTS_IN_USE,
+      Math.min(this.playing ?? this.#start ?? Infinity, this.#wanted) - SEGMENTS_IN_USE,
       rendition,
     );
     return answer;

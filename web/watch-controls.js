@@ -30,6 +30,8 @@ export class Controls {
   connected = true;
   /** @type {string | null} "slow" or "full", while the serving machine is not on time. */
   load = null;
+  /** @type {import('./watch-timeline.js').SeekBar | undefined} If the match can be rewound. */
+  seekBar;
 
   #video;
   #session;
@@ -49,7 +51,8 @@ export class Controls {
     this.#hls = hls;
     connectButtons(video);
     byId("live").addEventListener("click", () => {
-      video.currentTime = hls.liveSyncPosition ?? video.currentTime;
+      if (this.seekBar?.behindS) this.seekBar.goTo();
+      else video.currentTime = hls.liveSyncPosition ?? video.currentTime;
       video.play().catch(() => {});
     });
     this.#timer = setInterval(() => this.#refresh(), CHECK_EVERY_MS);
@@ -74,7 +77,7 @@ export class Controls {
     byId("pause").textContent = video.paused ? "Play" : "Pause";
     byId("sound").textContent = video.muted ? "Sound on" : "Mute";
     this.#showLive(notice !== "");
-    if (video.ended) this.stop();
+    if (video.ended && !this.seekBar) this.stop();
   }
 
   #notice() {
@@ -97,10 +100,12 @@ export class Controls {
   #showLive(stalled) {
     const button = /** @type {HTMLButtonElement} */ (byId("live"));
     const playlist = this.#hls.latestLevelDetails;
-    const behindS = (this.#hls.liveSyncPosition ?? 0) - this.#position;
+    const behindS = this.seekBar?.behindS || (this.#hls.liveSyncPosition ?? 0) - this.#position;
     const behind = behindS > BEHIND_SEGMENTS * (playlist?.averagetargetduration ?? 0);
-    button.hidden = !playlist?.live || stalled || (this.#video.paused && !behind);
+    button.hidden = !playlist?.live || this.seekBar?.isReplay || stalled || (this.#video.paused && !behind);
     button.disabled = !behind;
-    button.textContent = behind ? `Go live (−${duration(behindS)})` : "● Live";
+    button.textContent = behind
+      ? `${this.seekBar ? "Back to live" : "Go live"} (−${duration(behindS)})`
+      : "● Live";
   }
 }

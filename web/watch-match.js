@@ -10,6 +10,7 @@ import { notify } from "./watch-dom.js";
  * @property {Record<string, import('./metadata.js').SponsorDetails>} sponsorDetails
  * @property {string[]} sponsors Those that the member may be shown.
  * @property {import('./metadata.js').Teams} [teams]
+ * @property {number} [rewind_s]
  * @property {Record<string, string>} [players] Names, by id.
  *
  * @typedef {Catalogue & import('./metadata.js').Result} Match

@@ -7,6 +7,7 @@ import { Controls } from "./watch-controls.js";
 import { byId, element, notify } from "./watch-dom.js";
 import { ENDED, explain, explainUnsaved, readMatch, waitForMatch } from "./watch-match.js";
 import { OverlayView, showScore } from "./watch-overlay.js";
+import { SeekBar } from "./watch-timeline.js";
 
 /**
  * @typedef {import('./watch-match.js').Link} Link
@@ -19,6 +20,7 @@ import { OverlayView, showScore } from "./watch-overlay.js";
  * @property {Match} [match]
  * @property {number[]} [confirmed] Segment numbers.
  * @property {import('./metadata.js').Overlay} [result] The last overlay, if the match was watched to its end.
+ * @property {number} [from] The segment from which a new session is to play the replay.
  * @property {string} [closed] Why the service has refused the session, if it has.
  */
 
@@ -46,9 +48,12 @@ function withStorage(use) {
 /** @param {Saved} saved */
 const save = (saved) => withStorage((storage) => storage.setItem(STORAGE_KEY, JSON.stringify(saved)));
 
-/** @param {import('./session.js').Choices} choices */
-function joinAfresh(choices) {
-  save({ choices });
+/**
+ * @param {import('./session.js').Choices} choices
+ * @param {number} [from]
+ */
+function joinAfresh(choices, from) {
+  save({ choices, from });
   location.reload();
 }
 
@@ -81,6 +86,8 @@ class Viewing {
   /** @type {string | undefined} */
   #closed;
   #discarded = false;
+  /** @type {SeekBar | undefined} */
+  #seekBar;
 
   /**
    * @param {Link} link
@@ -108,6 +115,7 @@ class Viewing {
       },
     });
     const controls = new Controls(video, player.hls, session);
+    if (match.rewind_s) controls.seekBar = this.#seekBar = new SeekBar(session, player.seek);
     session.onConnection = (connected) => (controls.connected = connected);
     session.onLoad = (load) => (controls.load = load);
 
@@ -120,7 +128,7 @@ class Viewing {
     byId("sponsor").addEventListener("focus", () => this.#refreshMatch());
     video.addEventListener("ended", () => {
       this.#finished = true;
-      this.#disableChoices();
+      if (!this.#seekBar) this.#disableChoices();
     });
     if (saved?.unsaved) this.#sendChoices();
 
@@ -173,6 +181,8 @@ class Viewing {
     const { overlay, viewer } = metadata;
     const wasPlain = this.#overlay?.plain;
     this.#overlay = overlay;
+    this.#finished = false;
+    this.#seekBar?.played(overlay);
     this.#view.show(overlay);
     byId("segment").textContent = `${overlay.segment}${overlay.plain ? " (plain)" : ""}`;
     if (viewer.preferences) this.#follow(viewer.preferences);
@@ -234,7 +244,8 @@ class Viewing {
 
   #joinAfresh() {
     this.#discarded = true;
-    joinAfresh(this.#choices);
+    const { replay, next_segment: next } = this.#session.toJSON();
+    joinAfresh(this.#choices, replay && next);
   }
 
   /**
@@ -245,6 +256,7 @@ class Viewing {
     const refused = error instanceof Refusal;
     // What was saved has only gone stale. A 403 is the service's decision.
     if (refused && resumed && !this.#overlay && error.status !== 403) return this.#joinAfresh();
+    if (refused && error.status === 410 && this.#seekBar?.isReplay) return this.#joinAfresh(); // its bill has closed
     this.#closed = refused ? error.message : undefined;
     this.#disableChoices();
     this.#save();
@@ -269,13 +281,17 @@ async function recallMatch(match, session) {
 /**
  * @param {Match} match
  * @param {Saved | null} saved
+ * @param {Partial<import('./session.js').Choices>} choices
  */
-function showEnd(match, saved) {
+function showEnd(match, saved, choices) {
   if (saved) save({ ...saved, match });
   if (saved?.result) new OverlayView().show({ ...saved.result, compositor: undefined, sponsor: undefined });
   else if (match.score) showScore({ ...match, score: match.score });
   byId("impressions").textContent = String(saved?.confirmed?.length ?? "–");
-  notify(ENDED);
+  if (!match.rewind_s) return notify(ENDED);
+  fillPickers(match, choices);
+  const onclick = () => joinAfresh(chosen(), 0);
+  return notify(ENDED, Object.assign(element("button", "", "Watch the replay"), { type: "button", onclick }));
 }
 
 async function watch() {
@@ -293,8 +309,10 @@ async function watch() {
   );
   const { home, away } = match.teams ?? {};
   if (home?.name && away?.name) byId("match").textContent = `${home.name} – ${away.name}`;
-  if (match.ended || saved?.closed) resumed?.leave(); // sends any receipts that were left
-  if (match.ended) return showEnd(match, saved);
+  const replaying = saved?.from !== undefined || (saved?.session?.replay && !saved.result);
+  const over = match.ended && !replaying;
+  if (over || saved?.closed) resumed?.leave(); // sends any receipts that were left
+  if (over) return showEnd(match, saved, saved?.choices ?? parameters);
   if (saved?.closed) return offerToJoin(saved.closed, () => joinAfresh(saved.choices));
 
   fillPickers(match, saved?.choices ?? parameters);
@@ -303,6 +321,7 @@ async function watch() {
       `${full ? "The network is full" : "Cannot join just now"}. Trying again in ${Math.ceil(seconds)} s.`,
     );
   const session = resumed ?? (await join({ edge: location.origin, ...link, choices: chosen(), onWait }));
+  if (saved?.from !== undefined) session.seek(saved.from);
   return new Viewing(link, match, session, saved);
 }
 

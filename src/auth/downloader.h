@@ -14,6 +14,11 @@ struct download_request {
   std::vector<std::string> headers;  // whole lines
   std::string certificate_file;
   std::string key_file;
+  std::string method;          // if it is neither GET nor POST
+  std::string s3_region;       // with one, the request is signed by AWS Signature Version 4
+  std::string s3_credentials;  // ACCESS_KEY:SECRET
+  long timeout_ms = 3000;
+  std::size_t max_bytes = std::size_t{1} << 20;
 };
 
 class downloader {

@@ -21,7 +21,7 @@ std::string checksum_of(const fs::path& file) {
 }  // namespace
 
 bool backup_folder::has_blob(const std::string& hash) const {
-  return fs::exists(blobs() / hash) && checksum_of(blobs() / hash) == hash;
+  return fs::exists(blobs() / hash) && checksum_of(blobs() / hash) == fs::path(hash).filename();
 }
 
 void backup_folder::write_manifest(const cluster::data_owner& restored) const {

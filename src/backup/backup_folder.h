@@ -3,6 +3,7 @@
 //   manifest.json   the cluster's id, a seed for the ids of restored stores, and each file's SHA-256
 //   keys.json       the store's keys in etcd: matches, seals, events, totals and the cluster map
 //   blobs/HASH      the segments, logos and large batches of events that those refer to
+//   blobs/MATCH/    the match's archive, as it is on an origin's disk
 //   edges/NAME.db   each edge's session replicas
 #pragma once
 

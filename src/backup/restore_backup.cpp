@@ -5,11 +5,13 @@
 #include <algorithm>
 #include <list>
 
+#include "backup/archive_contents.h"
 #include "backup/store_contents.h"
 #include "cluster/data_folder.h"
 #include "cluster/map_check.h"
 #include "cluster/saved_revocations.h"
 #include "io/port_probe.h"
+#include "origin/archive/disk_shelf.h"
 #include "origin/controller/origin_edits.h"
 #include "origin/etcd/member_disk.h"
 #include "origin/etcd/member_list.h"
@@ -105,6 +107,7 @@ store_contents read_store(const backup_folder& from, const cluster::cluster_map&
         fmt::format("the backup lacks most replicas of a shard ({}); use another", fmt::join(lacking, ", ")));
   }
   store.blobs = blobs_named_in(store.keys);
+  store.blobs.merge(archived_blobs_named_in(store.keys, from));
   const std::size_t named = store.blobs.size();
   const std::size_t missing = std::erase_if(store.blobs, [&](auto& hash) { return !from.has_blob(hash); });
   if (missing > 0 && policy == missing_blobs::refuse) {
@@ -144,7 +147,8 @@ void write_data(const backup_folder& from, const store_contents& store, const cl
   if (node.role == cluster::process_role::origin) {
     origin::write_keys(to / origin::keys_to_load, store.keys);
     for (const std::string& hash : store.blobs) {
-      copy_durably(from.blobs() / hash, to / "blobs-1" / hash);
+      copy_durably(from.blobs() / hash,
+                   to / (fs::path(hash).has_parent_path() ? origin::archive_folder : "blobs-1") / hash);
     }
   } else if (fs::exists(from.edge(node.name))) {
     copy_ledger(from.edge(node.name), to / "ledger.db");

@@ -10,6 +10,7 @@
 #include <map>
 #include <thread>
 
+#include "backup/archive_contents.h"
 #include "backup/backup_folder.h"
 #include "backup/revocation_copy.h"
 #include "backup/store_contents.h"
@@ -74,13 +75,14 @@ std::string layout_of(cluster::cluster_map map) {
 
 class copier {
  public:
-  copier(const ctl::cluster_file& cluster, backup_folder to, missing_blobs policy)
+  copier(const ctl::cluster_file& cluster, backup_folder to, missing_blobs policy, archives old_video)
       : cluster_(cluster),
         origins_(ctl::origins_of(cluster).nodes),
         authorization_(fmt::format("Authorization: Bearer {}\r\n", cluster.operator_token)),
         client_(ctl::client_options_for(cluster)),
         to_(std::move(to)),
-        policy_(policy) {}
+        policy_(policy),
+        old_video_(old_video) {}
 
   /// Why it must be tried again. Empty if the backup has been made.
   std::string attempt(backup_gaps& gaps) {
@@ -261,9 +263,10 @@ class copier {
     if (blob.status != 200) {
       return blob.body;
     }
-    if (util::to_hex(util::sha256(blob.body)) != hash) {
+    if (util::to_hex(util::sha256(blob.body)) != fs::path(hash).filename()) {
       return " it was altered on the way";
     }
+    fs::create_directories((to_.blobs() / hash).parent_path());
     util::write_file(to_.blobs() / hash, blob.body);
     return "";
   }
@@ -282,6 +285,12 @@ class copier {
     return failures;
   }
 
+  /// Copies the archives' indexes and then their pages, as far as it can, and gives all that those name.
+  std::set<std::string> copy_archived_pages(const origin::stored_keys& keys) {
+    return archived_blobs_named_in(keys, to_,
+                                   [this](const std::vector<std::string>& absent) { copy_blobs(absent); });
+  }
+
   /// Gives the matches' keys, having copied every blob that they name. A live match's oldest segments pass
   /// out of retention meanwhile. Only newer keys can show that, and those are then the ones to keep. So each
   /// round copies what was published during the last.
@@ -292,7 +301,11 @@ class copier {
     std::set<std::string> lost;
     for (int round = 0; round < max_attempts; ++round) {
       keys = dump_feed(heads.store, std::move(keys));
-      const std::set<std::string> named = blobs_named_in(keys);
+      if (old_video_ == archives::leave_out) {
+        forget_archives(keys);
+      }
+      std::set<std::string> named = blobs_named_in(keys);
+      named.merge(copy_archived_pages(keys));
       for (const auto& [hash, cause] : failures) {
         if (named.contains(hash) && policy_ == missing_blobs::refuse) {
           throw std::runtime_error(
@@ -309,6 +322,9 @@ class copier {
       std::vector<std::string> wanted;
       std::ranges::copy_if(named, std::back_inserter(wanted),
                            [&](const std::string& hash) { return is_absent(hash) && !lost.contains(hash); });
+      // Live video goes first, since it expires soonest.
+      std::ranges::stable_partition(
+          wanted, [](const std::string& name) { return !fs::path(name).has_parent_path(); });
       if (failures = copy_blobs(wanted); failures.empty()) {
         gaps.blobs = std::ranges::count_if(named, is_absent);
         return keys;
@@ -328,6 +344,7 @@ class copier {
   http::http_client_options client_;
   backup_folder to_;
   missing_blobs policy_;
+  archives old_video_;
 };
 
 backup_gaps copy_cluster(copier& from) {
@@ -358,7 +375,8 @@ void clear(const backup_folder& folder) {
 
 }  // namespace
 
-backup_gaps take_backup(const ctl::cluster_file& cluster, const fs::path& folder, missing_blobs policy) {
+backup_gaps take_backup(const ctl::cluster_file& cluster, const fs::path& folder, missing_blobs policy,
+                        archives old_video) {
   const backup_folder to{folder};
   fs::create_directories(folder);
   const util::file_lock lock(folder, {}, fmt::format("{} is in use by another command", folder.string()));
@@ -371,7 +389,7 @@ backup_gaps take_backup(const ctl::cluster_file& cluster, const fs::path& folder
   fs::permissions(folder, fs::perms::owner_all);
   try {
     std::ofstream(to.unfinished()).close();
-    copier from(cluster, to, policy);
+    copier from(cluster, to, policy, old_video);
     return copy_cluster(from);
   } catch (const std::exception&) {
     clear(to);

@@ -17,6 +17,8 @@
 
 namespace touchline::backup {
 
+enum class archives : std::uint8_t { copy, leave_out };
+
 struct backup_gaps {
   std::vector<std::string> edges;  // could not be copied, and were not needed
   std::size_t blobs = 0;           // needed, and missing
@@ -24,6 +26,6 @@ struct backup_gaps {
 
 /// `folder` must be empty or missing. Throws, naming the cause and the mend, and leaves it empty.
 backup_gaps take_backup(const ctl::cluster_file& cluster, const std::filesystem::path& folder,
-                        missing_blobs policy);
+                        missing_blobs policy, archives old_video = archives::copy);
 
 }  // namespace touchline::backup

@@ -114,6 +114,8 @@ class rotation {
       const std::string next = state_.at("next");
       state_ = {{"previous", secrets_.text(request_.secret)}};
       secrets_.set_secret(request_.secret, next);
+    } else if (request_.secret == "wrapping_key") {
+      secrets_.keep_for_unwrapping(state_.at("previous"));
     } else if (lasts_a_match(request_.secret) && !request_.force) {
       require_old_sessions_closed();
     }

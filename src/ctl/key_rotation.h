@@ -21,9 +21,9 @@ constexpr std::string_view https_authority = "https";
 
 enum class rotation_step : std::uint8_t { start, switch_over, finish };
 
-/// What is made under it, a session's URL or a wrapped content key, is in use until its match has closed.
+/// What is made under it, a session's URL, is in use until its match has closed.
 inline bool lasts_a_match(std::string_view secret) {
-  return secret == "session_key" || secret == "wrapping_key";
+  return secret == "session_key";
 }
 
 struct rotation_request {

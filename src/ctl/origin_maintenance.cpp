@@ -71,6 +71,10 @@ void maintenance::remove_origin(const std::string& name, const std::filesystem::
     return staying;
   };
   await_origin_hosts(still_staying);
+  await([&] {
+    const name_list behind = lacking_archive(file_, still_staying());
+    return behind.empty() ? "" : fmt::format("{} does not yet have the whole archive", behind.front());
+  });
   send_command({name}, "remove");
   await([&] {
     const util::json members = request_cluster(origins_, "GET", "/v1/status").at("etcd");

@@ -163,11 +163,20 @@ void note_removed_nodes(const cluster_file& cluster) {
   }
 }
 
+std::vector<std::string> lacking_archive(const cluster_file& cluster,
+                                         const std::vector<std::string>& origins) {
+  return failing(cluster, origins, [&, client = client_options_for(cluster)](const node_record& node) {
+    const http::fetched metrics = metrics_at(cluster, node.url, client);
+    return metrics.status == 200 &&
+           value_of("touchline_archive_missing_pages", metrics.body).value_or(0) == 0;
+  });
+}
+
 std::vector<std::string> open_matches(const cluster_file& cluster) {
   const util::json listing = request_cluster(origins_of(cluster), "GET", "/v1/matches");
   std::vector<std::string> names;
   for (const util::json& match : listing.at("matches")) {
-    if (!match.value("final", false)) {
+    if (!match.value("final", false) && match.at("state") != "replay") {
       names.push_back(match.at("match"));
     }
   }

@@ -29,7 +29,11 @@ void require_tls(const cluster_file& cluster, std::vector<std::string> names,
 /// if the origins cannot be asked.
 void note_removed_nodes(const cluster_file& cluster);
 
-/// The matches whose sessions still work.
+/// Those of these origins that have yet to check or fetch some of the archive.
+std::vector<std::string> lacking_archive(const cluster_file& cluster,
+                                         const std::vector<std::string>& origins);
+
+/// The matches whose sessions still work, apart from replay bills, of which one is always open.
 std::vector<std::string> open_matches(const cluster_file& cluster);
 
 }  // namespace touchline::ctl

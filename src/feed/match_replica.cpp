@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "model/replay.h"
 #include "model/tracks.h"
 
 namespace touchline::feed {
@@ -82,9 +83,27 @@ bool match_replica::apply(const wire::match_entry& entry) {
   if (added || new_init || new_sponsors || new_deletion) {
     changed_.insert(id);
   }
+  if (model::is_replay(entry.info())) {
+    note_replay(entry.info());
+  }
   info_version_ += added || new_sponsors || new_end || new_deletion ? 1 : 0;
   skip_to(copy, entry.at().first());
   return added || new_init || new_sponsors || new_stretch || new_end || new_deletion;
+}
+
+/// A bill has the rights of its match, whichever of them is heard of first.
+void match_replica::note_replay(const model::match_info& info) {
+  const match_id watched = model::watched_match(info);
+  std::set<match_id>& bills = replays_[watched];
+  if (info.replay_of() != 0) {
+    bills.insert(info.id());
+    by_name_[model::newest_bill_alias(watched)] = *bills.rbegin();
+  }
+  if (const match* original = find(watched); original != nullptr && original->info.choices().has_rights()) {
+    for (const match_id bill : bills) {
+      *copies_.at(bill).shown.info.mutable_choices()->mutable_rights() = original->info.choices().rights();
+    }
+  }
 }
 
 bool match_replica::apply(const wire::shipped_seal& shipped) {
@@ -188,7 +207,9 @@ void match_replica::expire() {
     if (ended_for_ms <= ended_retention_ms) {
       return false;
     }
-    copy.shown.seals = {};
+    auto& seals = copy.shown.seals;
+    // The last seal says what tracks a replay has.
+    seals = {seals.end() - (model::has_archive(copy.shown.info) && !seals.empty() ? 1 : 0), seals.end()};
     copy.shown.newest_init = nullptr;
     return true;
   });
@@ -226,6 +247,11 @@ wire::position match_replica::position() const {
   for (const match_id id : live_) {
     if (const match_copy& copy = copies_.at(id); !copy.ended()) {
       *held.add_running() = copy.head();
+    }
+  }
+  for (const auto& [id, bills] : replays_) {
+    if (const match* replay = find(id); replay != nullptr && model::is_replay_with_rights(replay->info)) {
+      *held.add_running() = copies_.at(id).head();
     }
   }
   return held;

@@ -40,6 +40,8 @@ class match_replica final : public update_source {
 
   [[nodiscard]] const match* find(match_id id) const;
   [[nodiscard]] const match* find(std::string_view name) const;
+  /// The match must be known.
+  std::map<page_number, held_page>& recalled(match_id id) { return copies_.at(id).shown.recalled; }
   /// Rises when a match is created, ended or deleted, or its sponsors change.
   [[nodiscard]] std::uint32_t info_version() const { return info_version_; }
 
@@ -71,6 +73,7 @@ class match_replica final : public update_source {
   bool apply(const wire::shipped_seal& shipped);
   bool apply_open(const wire::shipped_seal& shipped);
   [[nodiscard]] std::shared_ptr<const held_seal> hold(const wire::shipped_seal& shipped) const;
+  void note_replay(const model::match_info& info);
   void skip_to(match_copy& copy, segment_number first);
   void pin(match_copy& copy, const model::seal& sealed) const;
   void advance(match_copy& copy);
@@ -84,6 +87,7 @@ class match_replica final : public update_source {
   absl::flat_hash_map<std::string, match_id> by_name_;
   std::set<match_id> live_;  // running, or ended and within retention
   std::set<match_id> changed_;
+  std::map<match_id, std::set<match_id>> replays_;  // with their bills
   match_listing listing_;
   std::uint32_t info_version_ = 0;
 };

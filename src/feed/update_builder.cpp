@@ -4,6 +4,7 @@
 #include <ranges>
 #include <utility>
 
+#include "model/replay.h"
 #include "model/tracks.h"
 
 namespace touchline::feed {
@@ -123,6 +124,12 @@ void update_builder::send_match(std::vector<node_id> to, match_id match, segment
     }
     bytes += next->ByteSizeLong();
     *update.add_seals() = std::move(*next);
+  }
+  // Replays stay until they are deleted, so an edge that starts would be sent the last video of them all.
+  if (const model::match_info& info = entry->info();
+      model::has_archive(info) && info.ended_ms() != 0 && entry->at().first() + 1 == info.segment_count()) {
+    send(peers_, to, packet);
+    return;
   }
   attach(std::move(packet), entry->init_hash(), &wire::update::mutable_init,
          [this, to = std::move(to)](wire::packet& filled) { send_with_base(to, std::move(filled)); });

@@ -19,6 +19,7 @@ struct backup_options {
   std::filesystem::path revocations;
   std::uint32_t attempt = 1;
   bool partial = false;
+  bool no_archive = false;
 
   [[nodiscard]] backup::missing_blobs policy() const {
     return partial ? backup::missing_blobs::accept : backup::missing_blobs::refuse;
@@ -27,7 +28,8 @@ struct backup_options {
 
 int back_up(const backup_options& options) {
   const backup::backup_gaps gaps =
-      backup::take_backup(ctl::read_cluster_file(options.cluster), options.folder, options.policy());
+      backup::take_backup(ctl::read_cluster_file(options.cluster), options.folder, options.policy(),
+                          options.no_archive ? backup::archives::leave_out : backup::archives::copy);
   if (!gaps.edges.empty()) {
     fmt::print("These edges could not be copied, but other replicas have their data: {}\n",
                fmt::join(gaps.edges, ", "));
@@ -102,6 +104,7 @@ action declare_backup(CLI::App& app) {
   app.add_option("folder", options->folder, "A new folder for the backup")->required();
   app.add_flag("--partial", options->partial,
                "Go on without segments, logos or events that no origin supplies");
+  app.add_flag("--no-archive", options->no_archive, "Leave out the video that is kept only for rewinding");
   app.footer("Example:\n  touchline backup --cluster live backups/after-the-final");
   return [options] { return back_up(*options); };
 }

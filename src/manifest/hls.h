@@ -15,6 +15,8 @@ struct playlist_urls {
   std::vector<std::string> sessions;
   /// Unless it is 0, the media playlists are asked to list nothing before it.
   segment_number from = 0;
+  /// The media playlists are asked to play from there.
+  std::optional<segment_number> start;
   /// Commentaries other than the default are asked for with `alternative=1`.
   bool marks_alternatives = false;
   /// The media playlists are asked for with `keys=clearkey`.

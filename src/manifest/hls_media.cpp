@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "manifest/hls.h"
+#include "manifest/long_list.h"
 #include "util/bytes.h"
 
 namespace touchline::manifest {
@@ -45,21 +46,30 @@ class playlist_writer {
   }
 
   void write_head() {
-    print("#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:{}\n#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES",
-          list_.target_duration_s);
+    print("#EXTM3U\n#EXT-X-VERSION:{}\n#EXT-X-TARGETDURATION:{}\n#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES",
+          list_.skipped ? 9 : 6, list_.target_duration_s);
+    if (list_.can_skip) {
+      print(",CAN-SKIP-UNTIL={}", skip_boundary_targets * list_.target_duration_s);
+    }
     const millis start_behind_s = (list_.start_behind_ms + 500) / 1000;
     if (list_.part_target_ms) {
       // HLS recommends holding back three parts.
       const double target_s = static_cast<double>(*list_.part_target_ms) / 1000;
       print(",PART-HOLD-BACK={:.3f}\n#EXT-X-PART-INF:PART-TARGET={:.3f}", 3 * target_s, target_s);
-    } else if (!list_.ended && start_behind_s < 3 * millis{list_.target_duration_s}) {
+    } else if (!list_.ended && !list_.is_long && start_behind_s < 3 * millis{list_.target_duration_s}) {
       // Left to itself a player starts three target durations behind. FFmpeg refuses a master with this tag.
       print("\n#EXT-X-START:TIME-OFFSET=-{}", start_behind_s);
     }
+    text_ += list_.is_long ? "\n#EXT-X-START:TIME-OFFSET=0" : "";
     const listed_segment first = list_.segments.empty() ? listed_segment{} : list_.segments.front();
-    print("\n#EXT-X-MEDIA-SEQUENCE:{}\n#EXT-X-DISCONTINUITY-SEQUENCE:{}\n", first.number,
-          first.discontinuities);
+    print("\n#EXT-X-MEDIA-SEQUENCE:{}\n#EXT-X-DISCONTINUITY-SEQUENCE:{}\n",
+          list_.skipped ? list_.skipped->first : first.number,
+          list_.skipped ? list_.skipped->discontinuities : first.discontinuities);
     text_ += list_.content.of == list_content::type::key_frames ? "#EXT-X-I-FRAMES-ONLY\n" : "";
+    if (list_.skipped) {
+      print("#EXT-X-SKIP:SKIPPED-SEGMENTS={}\n{}", first.number - list_.skipped->first,
+            first.discontinuities != list_.skipped->last_discontinuities ? "#EXT-X-DISCONTINUITY\n" : "");
+    }
     text_ += list_.init_came_late ? "#EXT-X-MAP:URI=\"init.mp4\"\n" : "";
   }
 
@@ -78,7 +88,7 @@ class playlist_writer {
       write_map(segment.init_hash, segment.key);
     }
     text_ += segment.gap ? "#EXT-X-GAP\n" : "";
-    print("#EXT-X-PROGRAM-DATE-TIME:{}\n", date_text(segment.date_ms));
+    write_date(segment, previous == nullptr || segment.discontinuities != previous->discontinuities);
     write_parts(segment);
     if (!segment.open) {
       print("#EXTINF:{}.{:03},\n{}\n", segment.duration_ms / 1000, segment.duration_ms % 1000,
@@ -93,6 +103,16 @@ class playlist_writer {
       default:
         return fmt::format("{}.m4s{}", segment.number, rendition_parameter(segment.served, '?'));
     }
+  }
+
+  /// Dates would be two thirds of a long list, so it leaves out those that a player can work out.
+  void write_date(const listed_segment& segment, bool is_needed) {
+    constexpr millis max_drift_ms = 20;
+    if (is_needed || !list_.is_long || std::abs(segment.date_ms - next_date_ms_) > max_drift_ms) {
+      print("#EXT-X-PROGRAM-DATE-TIME:{}\n", date_text(segment.date_ms));
+      next_date_ms_ = segment.date_ms;
+    }
+    next_date_ms_ += segment.duration_ms;
   }
 
   void write_map(const std::string& init_hash, const model::content_key* key) {
@@ -157,6 +177,7 @@ class playlist_writer {
   bool alternative_;
   key_tags keys_;
   std::vector<std::string_view> encoder_keys_;  // those in force
+  millis next_date_ms_ = 0;
   std::string text_;
 };
 

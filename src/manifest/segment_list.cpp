@@ -22,6 +22,9 @@ media_span span_of(const Media& media) {
 }
 
 std::size_t listed_count(const feed::match& match, const listing_options& options) {
+  if (options.exactly) {
+    return *options.exactly;
+  }
   std::size_t count = 0;
   millis listed_ms = 0;
   const millis required_ms = millis{target_duration_s(match)} * 3000;  // RFC 8216, 6.2.2

@@ -79,6 +79,13 @@ struct list_content {
   auto operator<=>(const list_content&) const = default;
 };
 
+/// The start of a list, which an update leaves out.
+struct skipped_segments {
+  segment_number first = 0;
+  std::uint32_t discontinuities = 0;  // up to and including the first
+  std::uint32_t last_discontinuities = 0;
+};
+
 struct segment_list {
   track_id track = 0;
   list_content content;
@@ -90,6 +97,10 @@ struct segment_list {
   std::optional<live_edge> edge;
   bool offers_keys = false;  // a session can fetch them. Otherwise only DRM systems have them.
   std::optional<coming_key> next_key;
+  // These three are for long_list.h.
+  bool is_long = false;
+  bool can_skip = false;
+  std::optional<skipped_segments> skipped;
   bool ended = false;
 };
 
@@ -99,6 +110,7 @@ struct listing_options {
   std::function<track_id(segment_number)> stand_in;
   std::size_t most = SIZE_MAX;
   std::size_t least = 0;
+  std::optional<std::size_t> exactly;  // in place of those two, and whatever has passed retention
 };
 
 /// The 30 newest segments, or three target durations if that is more. It starts no earlier than the track

@@ -14,6 +14,24 @@ namespace {
 /// etcd keeps a revision for 30 s, so a distant caller must get all the keys in a few round trips.
 constexpr std::size_t page_bytes = std::size_t{1} << 20;
 
+void send_blob(const http::response_handle& reply, const shared_bytes& bytes) {
+  if (bytes) {
+    reply.respond({.content_type = "application/octet-stream", .headers = http::no_store, .tail = bytes});
+  } else {
+    reply.problem(503, "This origin lacks that blob, and no other supplied it in time.");
+  }
+}
+
+std::optional<archive::item> archived_blob_at(const admin::path_parts& path) {
+  if (path.size() != 6 || path[2] != "blobs") {
+    return std::nullopt;
+  }
+  const auto match = admin::parse_number(path[3]);
+  const auto page = admin::parse_number(path[4]);
+  const auto hash = util::from_hex(path[5]);
+  return match && page && hash ? std::optional(archive::item_at(*match, *page, *hash)) : std::nullopt;
+}
+
 }  // namespace
 
 struct backup_routes::page {
@@ -35,7 +53,10 @@ bool backup_routes::handle(const http::request& request, const http::response_ha
   if (kind == "keys" && (path[3] == "feed" || path[3] == "map" || path[3] == "totals")) {
     send_keys(path[3], request, reply);
   } else if (const auto hash = kind == "blobs" ? util::from_hex(path[3]) : std::nullopt) {
-    send_blob(*hash, reply);
+    blobs_.read(*hash, std::bind_front(send_blob, reply));
+  } else if (const auto blob = request.verb == http::method::get ? archived_blob_at(path) : std::nullopt) {
+    archive_.read(
+        *blob, [reply](archive::outcome /*result*/, const shared_bytes& bytes) { send_blob(reply, bytes); });
   } else if (cluster::page_id id = 0;
              kind == "revocations" && absl::SimpleHexAtoi(std::string(path[3]), &id)) {
     send_revocations(id, reply);
@@ -76,16 +97,6 @@ void backup_routes::fill(const std::shared_ptr<page>& reading) {
     }
     reading->scan.advance(result.reads.at(0), result.at);
     fill(reading);
-  });
-}
-
-void backup_routes::send_blob(std::string_view hash, const http::response_handle& reply) {
-  blobs_.read(hash, [reply](const shared_bytes& bytes) {
-    if (bytes) {
-      reply.respond({.content_type = "application/octet-stream", .headers = http::no_store, .tail = bytes});
-    } else {
-      reply.problem(503, "This origin lacks that blob, and no other supplied it in time.");
-    }
   });
 }
 

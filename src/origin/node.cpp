@@ -3,6 +3,8 @@
 #include "admin/origin_status.h"
 #include "admin/routes.h"
 #include "feed/origin/feed_publisher.h"
+#include "origin/archive/bucket_shelf.h"
+#include "origin/archive/origin_archive.h"
 #include "origin/backup_routes.h"
 #include "origin/controller/cluster_routes.h"
 #include "origin/encoder/status.h"
@@ -30,6 +32,9 @@ constexpr unsigned verifier_threads = 3;
 /// So that one key service that hangs does not hold up the creation of every match.
 constexpr unsigned key_fetcher_threads = 2;
 
+/// Each may be waiting for a bucket.
+constexpr unsigned archive_threads = 8;
+
 offload onto(io::workers& thread) {
   return [&thread](std::function<void()> job, std::function<void()> done) {
     thread.run(std::move(job), std::move(done));
@@ -51,6 +56,8 @@ class node {
         verifiers_(context.loop, verifier_threads, "verifier"),
         key_fetchers_(context.loop, key_fetcher_threads, "key-fetcher"),
         ad_encoder_(context.loop, 1, "ad-encoder"),
+        archive_readers_(context.loop, archive_threads, "archive-reader"),
+        archive_writers_(context.loop, archive_threads, "archive-writer"),
         etcd_(context, named, change_store),
         content_keys_(context.loop, secrets_, onto(key_fetchers_),
                       key_service_over_http(context.settings.key_service)),
@@ -61,6 +68,10 @@ class node {
                      .check_feature = [this](cluster::feature wanted) { return status_.check(wanted); },
                      .content_keys = &content_keys_,
                      .ad_encoder = onto(ad_encoder_)}),
+        archive_(context.loop, context.peers, publishing_,
+                 {context.settings.data_dir,
+                  open_bucket(context.settings.archive, context.settings.owner.cluster_id),
+                  context.settings.archive.mbit_s, onto(archive_readers_), onto(archive_writers_)}),
         shipper_(context, publishing_.feed()),
         ledger_(sessions::make_origin_sessions(context, shipper_)),
         lost_(context.loop, context.time, publishing_.feed(), [this] { return ledger_->highest_match(); }),
@@ -74,7 +85,7 @@ class node {
             [this](shard_id shard, node_id machine) { return ledger_->is_intact(shard, machine); },
             [this](cluster::feature wanted) { return status_.check(wanted); }),
         publishing_routes_(context.settings.secrets, publishing_.requests()),
-        backups_(context.settings, etcd_, publishing_.feed(), context.view.pages()),
+        backups_(context.settings, etcd_, publishing_.feed(), archive_.store(), context.view.pages()),
         sign_in_(context),
         operator_routes_(context.settings.secrets, sign_in_, ledger_->impressions(), facts()),
         server_(
@@ -200,9 +211,12 @@ class node {
   io::workers verifiers_;
   io::workers key_fetchers_;
   io::workers ad_encoder_;
+  io::workers archive_readers_;
+  io::workers archive_writers_;
   etcd_store etcd_;
   key_supplier content_keys_;
   publishing publishing_;
+  origin_archive archive_;
   feed::feed_publisher shipper_;
   std::unique_ptr<sessions::origin_sessions> ledger_;
   lost_matches lost_;

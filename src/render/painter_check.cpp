@@ -1,5 +1,6 @@
 #include "render/painter_check.h"
 
+#include "model/replay.h"
 #include "pixels/band_cache.h"
 #include "pixels/band_content.h"
 #include "util/log.h"
@@ -25,7 +26,7 @@ std::string draw_trial_band() {
 painter_check::painter_check(util::scheduler& clock, feed::follower& feed, executor run)
     : run_(std::move(run)), retry_(clock) {
   feed.watch([this](const feed::match& match) {
-    if (!match.info.choices().pixels() || match.info.ended_ms() != 0) {
+    if (!match.info.choices().pixels() || (match.info.ended_ms() != 0 && !model::is_replay(match.info))) {
       open_matches_.erase(match.info.id());
     } else if (open_matches_.insert(match.info.id()).second) {
       try_again();

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "manifest/hls.h"
+#include "manifest/long_list.h"
 #include "manifest/targets.h"
 #include "util/files.h"
 
@@ -62,6 +63,33 @@ TEST(playlists, a_restarted_encoder_gives_a_discontinuity_and_its_own_init) {
 2.m4s
 #EXT-X-ENDLIST
 )");
+}
+
+TEST(playlists, a_delta_update_keeps_the_first_segments_numbers_and_a_discontinuity_after_the_skip) {
+  feed::match match;
+  while (match.next() < 400) {
+    model::seal& added = add_segment(match);
+    added.set_init_hash("\x01");
+    added.set_source_discontinuities(static_cast<int>(added.number() >= 5) +
+                                     static_cast<int>(added.number() >= 99) +
+                                     static_cast<int>(added.number() >= 387));
+  }
+  EXPECT_THAT(media_playlist(list_changes(match, 0, match.find(7)->sealed)), HasSubstr(R"(
+#EXT-X-MEDIA-SEQUENCE:7
+#EXT-X-DISCONTINUITY-SEQUENCE:1
+#EXT-X-SKIP:SKIPPED-SEGMENTS=380
+#EXT-X-DISCONTINUITY
+#EXT-X-MAP:URI="init.mp4?v=01"
+#EXT-X-PROGRAM-DATE-TIME:2027-01-04T22:12:54.005Z
+#EXTINF:2.000,
+387.m4s
+#EXTINF:2.000,
+388.m4s
+)"));
+  EXPECT_THAT(media_playlist(list_changes(match, 0, match.find(390)->sealed)), Not(HasSubstr("SKIP")));
+  const std::string whole = media_playlist(list_all(match, 0));
+  EXPECT_THAT(whole, HasSubstr("MEDIA-SEQUENCE:0\n"));
+  EXPECT_THAT(whole, HasSubstr("98.m4s\n#EXT-X-DISCONTINUITY\n#EXT-X-PROGRAM-DATE-TIME"));
 }
 
 TEST(playlists, a_discontinuity_that_slides_out_is_counted_in_the_sequence) {

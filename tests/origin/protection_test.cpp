@@ -109,7 +109,7 @@ TEST_F(Protection, KeepsOneKeyUnlessItsWrappingKeyIsLost) {
   EXPECT_EQ(publish(2), "AA");
   rig.secrets.wrapping_keys.insert(rig.secrets.wrapping_keys.begin(), std::string(32, 'n'));
   EXPECT_EQ(publish(2), "AA");
-  rig.secrets.drop_old_value("wrapping_key");
+  rig.secrets.wrapping_keys.resize(1);
   EXPECT_EQ(publish(2), "BB");
 }
 

@@ -13,6 +13,7 @@ namespace {
 
 constexpr millis alarm_check_ms = 10;
 constexpr millis stock_timeout_ms = 800;
+constexpr millis buffered_segments = 3;
 constexpr std::size_t stock_receipts_per_post = 5;
 /// A smaller segment costs an edge less in one write than in one for each part
 /// (journal/streamed-segments.md).
@@ -36,6 +37,9 @@ std::optional<playlist_span> read_playlist(std::string_view text) {
     segment_number number = 0;
     if (absl::ConsumePrefix(&line, "#EXT-X-MEDIA-SEQUENCE:") && absl::SimpleAtoi(line, &number)) {
       span.first = span.end = number;
+    } else if (absl::ConsumePrefix(&line, "#EXT-X-SKIP:SKIPPED-SEGMENTS=") &&
+               absl::SimpleAtoi(line, &number)) {
+      span.end += number;
     } else if (absl::StartsWith(line, "#EXT-X-ENDLIST")) {
       span.ended = true;
     } else if (!line.empty() && line.front() != '#') {
@@ -69,6 +73,21 @@ viewer::viewer(viewer_group& group, viewer_observer& observer, player_kind kind)
   }
 }
 
+void viewer::rewind_to(segment_number start) {
+  return_to_live(start);
+  rewound_ = {start, group_.loop().now_ms()};
+  playable_end_ = 0;
+  next_poll_ms_ = 0;
+  wanted_wall_ms_ = group_.loop().wall_ms();
+}
+
+void viewer::return_to_live(segment_number next) {
+  rewound_.reset();
+  listed_urls_.clear();
+  timeouts_ = timeouts();
+  next_ = next;
+}
+
 void viewer::lose_connection() {
   if (watching()) {
     const bool in_flight = (connection_ && connection_->busy()) || (cdn_ && cdn_->busy());
@@ -100,6 +119,13 @@ void viewer::request_next() {
     return;
   }
   const millis now_ms = group_.loop().now_ms();
+  if (const millis due_ms =
+          rewound_ ? rewound_->at_ms + ((next_ - rewound_->start + 1 - buffered_segments) * segment_period_ms)
+                   : now_ms;
+      now_ms < due_ms) {
+    request_after(due_ms - now_ms);
+    return;
+  }
   const millis stall_ms = std::exchange(stall_ms_, 0);
   const bool wants_segment = kind_ != player_kind::stock || next_ < playable_end_;
   if (stall_ms > 0 || (wanted_wall_ms_ == 0 && wants_segment)) {
@@ -173,10 +199,13 @@ void viewer::request_stock_segment() {
 }
 
 void viewer::request_playlist() {
+  const std::string query =
+      rewound_ ? fmt::format("?start={}{}", rewound_->start, rewound_->has_playlist ? "&_HLS_skip=YES" : "")
+               : "";
   connect_stock();
   next_poll_ms_ = group_.loop().now_ms();
   send<&viewer::playlist_answered>(
-      {.target = fmt::format("{}/{}live.m3u8", session_.path(), track_folder(track_)),
+      {.target = fmt::format("{}/{}live.m3u8{}", session_.path(), track_folder(track_), query),
        .timeout_ms = stock_timeout_ms,
        .host = session_.shared_host()});
 }
@@ -256,7 +285,7 @@ void viewer::take_answer(const http::client_response& response, bool from_cdn) {
     history_.polled = true;
     observer_.undelivered(next_, response.status, connection_->origin());
   }
-  if (pause_ms > 0) {
+  if (pause_ms > 0 && !rewound_) {
     // The pause is the edge's doing, so it counts in any wait.
     wanted_wall_ms_ = group_.loop().wall_ms();
     history_ = {.first_sent_ms = group_.loop().now_ms() + pause_ms};
@@ -294,7 +323,9 @@ void viewer::take_segment(const http::client_response& response, bool from_cdn) 
   if (kind_ == player_kind::live) {
     history_.age_ms = to_number(response.header("Touchline-Age"));
     history_.polled |= streamed;  // it ended when the segment did
-    timeouts_.delivered(streamed ? connection_->last_input_ms() : connection_->first_input_ms(), history_);
+    if (!rewound_) {
+      timeouts_.delivered(streamed ? connection_->last_input_ms() : connection_->first_input_ms(), history_);
+    }
     wants_stream_ = response.body.size() >= min_streamed_bytes;
     hedger_.segment_delivered();
   } else if (kind_ == player_kind::released) {
@@ -315,6 +346,9 @@ void viewer::playlist_answered(const http::client_response& response) {
     if (number >= next_) {
       listed_urls_.try_emplace(number, url);
     }
+  }
+  if (rewound_) {
+    rewound_->has_playlist = true;
   }
   observer_.listed(*span, connection_->sent_wall_ms(), connection_->origin());
   const segment_number end =

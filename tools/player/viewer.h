@@ -1,7 +1,7 @@
 // A player. It joins, and asks for each segment once it has the one before and any Touchline-Pause is over.
 // On an error it asks the next URL for the same number; what it does on silence depends on its kind.
-// Invariant: numbers are asked for in order, each until it is delivered or skipped. A viewer must outlive the
-// running of its group's loop; leave() frees its connection.
+// Invariant: numbers are asked for in order, each until it is delivered or skipped, unless it seeks. A viewer
+// must outlive the running of its group's loop; leave() frees its connection.
 #pragma once
 
 #include <cstdint>
@@ -53,6 +53,10 @@ class viewer : private hedger::owner {
   }
   /// For the observer, when it is told that a segment is too old. The viewer then goes on from this one.
   void skip_to(segment_number next) { next_ = next; }
+  /// For the observer, when it is given a segment. The viewer goes back to that one, fills its buffer, and
+  /// then plays on in real time.
+  void rewind_to(segment_number start);
+  void return_to_live(segment_number next);
   /// As if the network had dropped the connection.
   void lose_connection();
   /// From the next request on, for this long, it either does not read the answer or does not ask.
@@ -68,6 +72,11 @@ class viewer : private hedger::owner {
     std::string body;
     std::vector<std::string> named_edges;  // by the last refusal and not yet tried, the next one last
     std::optional<millis> retry_after_ms;  // of that refusal
+  };
+  struct rewind {
+    segment_number start = 0;
+    millis at_ms = 0;
+    bool has_playlist = false;
   };
   using response_handler = void (viewer::*)(const http::client_response&);
 
@@ -135,6 +144,7 @@ class viewer : private hedger::owner {
   std::string detour_;                     // where a stock player has been sent, for one request
   std::optional<unsigned> reconnections_;  // of a player that has only one URL
   std::unique_ptr<join_request> join_;
+  std::optional<rewind> rewound_;
   util::timer timer_;
   request_history history_;             // of the next segment
   std::optional<millis> wait_ends_ms_;  // of the open request, if its answer says how prompt the machine is

@@ -46,7 +46,7 @@ std::vector<std::string_view> viewer_session::receipts_to_send() {
   std::vector<std::string_view> texts;
   for (receipt& each : std::span(receipts_).first(std::min(receipts_.size(), receipts_per_request))) {
     if (!std::exchange(each.sent, true)) {
-      acknowledged_end_ = each.number + 1;
+      acknowledged_end_ = std::max(acknowledged_end_, each.number + 1);
       observer_.acknowledged(each.number, each.sponsor);
     }
     texts.emplace_back(each.text);

@@ -90,6 +90,7 @@ model::catalogue generate_catalogue(const match_settings& settings) {
   fill(*choices.mutable_stats(), settings.stats, layers, "player:h");
   fill(*choices.mutable_sponsors(), settings.sponsors, sponsors, "sponsor-");
   choices.set_cost(settings.cost);
+  choices.set_rewind_s(settings.rewind_s);
   if (settings.encrypted) {
     choices.mutable_protection();
   }

@@ -31,6 +31,7 @@ struct match_settings {
   millis feed_lead_ms = 3000;
   bool pixels = false;     // the overlay is in the picture, and has teams and a clock to show
   bool encrypted = false;  // under one key, which the cluster makes
+  std::uint32_t rewind_s = 0;
 };
 
 /// Throws if a stand-in segment could be too small to mark its parts.

@@ -49,6 +49,7 @@ std::map<std::string, host_needs> needs_by_host(const settings_file& file, const
       needs.files.insert({https.certificate_file, https.key_file});
     }
     if (node.role == process_role::origin) {
+      needs.files.insert({file.resolve(file.archive.credentials_file), file.resolve(file.archive.ca_file)});
       const auto& [headers, authority, certificate, key] = file.key_service;
       needs.files.insert(
           {file.resolve(headers), file.resolve(authority), file.resolve(certificate), file.resolve(key)});

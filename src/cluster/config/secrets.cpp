@@ -28,7 +28,6 @@ void keys::drop_old_value(std::string_view secret) {
   drop_if("cdn_token", cdn_token.digests);
   drop_if("member_secret", member_secrets);
   drop_if("session_key", session_keys);
-  drop_if("wrapping_key", wrapping_keys);
   drop_if("mesh_key", link_keys);
 }
 

@@ -18,6 +18,8 @@ constexpr std::size_t min_token_bytes = 16;
 constexpr std::size_t min_hs256_secret_bytes = 32;
 constexpr std::array token_names{"publisher_token", "operator_token", "monitor_token", "cdn_token"};
 
+constexpr const char* former_wrapping_keys = "former_wrapping_keys";
+
 std::string key_from(const std::string& hex) {
   return util::from_hex(hex).value_or("");
 }
@@ -157,6 +159,9 @@ keys secrets_file::for_node(std::optional<node_id> node) const {
   const auto held = [this](const char* name) {
     return stored_.contains(name) ? values(name) : std::vector<std::string>();
   };
+  std::vector<std::string> wrapping_keys = held("wrapping_key");
+  std::ranges::copy(stored_.value(former_wrapping_keys, std::vector<std::string>()),
+                    std::back_inserter(wrapping_keys));
   return {.generation = generation(),
           .required_generation = required_generation(),
           .finished_secret = text("finished_secret"),
@@ -167,7 +172,7 @@ keys secrets_file::for_node(std::optional<node_id> node) const {
           .cdn_secret = text("cdn_secret"),
           .member_secrets = held("member_secret"),
           .session_keys = converted(held("session_key"), key_from),
-          .wrapping_keys = converted(held("wrapping_key"), key_from),
+          .wrapping_keys = converted(wrapping_keys, key_from),
           .link_keys = node ? link_keys_of(*node) : std::vector<rpc::link_keys>()};
 }
 
@@ -191,6 +196,9 @@ secrets_file secrets_file::for_host(const std::filesystem::path& folder, std::sp
       copy[name] = text(name);
       copy["rotating"][name] = rotation_of(name);
     }
+  }
+  if (!nodes.empty() && stored_.contains(former_wrapping_keys)) {
+    copy[former_wrapping_keys] = stored_.at(former_wrapping_keys);
   }
   for (const node_id node : nodes) {
     for (const rpc::link_keys& each : link_keys_of(node)) {
@@ -221,6 +229,10 @@ void secrets_file::amend_rotation(const std::string& name, const json& state) {
   if (state.is_null()) {
     stored_["rotating"].erase(name);
   }
+}
+
+void secrets_file::keep_for_unwrapping(const std::string& wrapping_key) {
+  stored_[former_wrapping_keys].push_back(wrapping_key);
 }
 
 void secrets_file::set_secret(const std::string& name, const std::string& value) {

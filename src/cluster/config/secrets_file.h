@@ -60,6 +60,8 @@ class secrets_file {
   /// For a note that no node needs, so the generation stays.
   void amend_rotation(const std::string& name, const util::json& state);
   void set_secret(const std::string& name, const std::string& value);
+  /// Archived seals never change, so a wrapping key that wraps nothing new must still unwrap theirs.
+  void keep_for_unwrapping(const std::string& wrapping_key);
   /// Empty if this copy does not have it.
   [[nodiscard]] std::string text(const std::string& name) const;
   /// The value in use, and then the other one of a rotation.

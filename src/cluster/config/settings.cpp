@@ -117,6 +117,9 @@ node_settings settings_for(const settings_file& file, const std::string& node_na
   settings.owner.cluster_id = secrets.cluster_id();
   settings.sign_in = file.sign_in;
   settings.sign_in.jwks_ca_file = file.resolve(file.sign_in.jwks_ca_file);
+  settings.archive = file.archive;
+  settings.archive.credentials_file = file.resolve(file.archive.credentials_file);
+  settings.archive.ca_file = file.resolve(file.archive.ca_file);
   settings.key_service = {file.resolve(file.key_service.headers_file), file.resolve(file.key_service.ca_file),
                           file.resolve(file.key_service.certificate_file),
                           file.resolve(file.key_service.key_file)};

@@ -46,6 +46,7 @@ class checker {
     check_link(file_.link_mbit_s, 0);
     check_sign_in();
     check_cdn();
+    check_archive();
     check_geo();
     check_whole();
     check_regions();
@@ -185,6 +186,20 @@ class checker {
             R"(carries under [cdn] is "overflow" or "video")");
     require(cdn.signing == "md5" || cdn.signing == "hmac-sha256", 0,
             R"(signing under [cdn] is "md5" or "hmac-sha256")");
+  }
+
+  void check_archive() const {
+    const archive_settings& archive = file_.archive;
+    const std::string& url = archive.url;
+    require(
+        url.empty() || ((url.starts_with("https://") || url.starts_with("http://")) && !url.ends_with('/') &&
+                        std::ranges::count(url, '/') <= 3),
+        0,
+        "url '{}' under [archive] must be like https://s3.example.com/BUCKET, with no folder or final slash",
+        url);
+    require(url.empty() || (!archive.credentials_file.empty() && !archive.region.empty()), 0,
+            "with url, give credentials_file and region under [archive]");
+    require(archive.mbit_s > 0, 0, "mbit_s under [archive] must be at least 1");
   }
 
   void check_whole() const {

@@ -155,14 +155,18 @@ settings_file parse_settings_file(std::string_view text, const std::filesystem::
     read_section(*cdn, cdn_table, "in [cdn]", file.cdn);
     top.erase("cdn");
   }
+  if (const toml::table* archive = top["archive"].as_table()) {
+    read_section(*archive, archive_table, "in [archive]", file.archive);
+    top.erase("archive");
+  }
   if (const toml::table* etcd = top["etcd"].as_table()) {
     read_section(*etcd, etcd_settings, "in [etcd]", file.etcd);
     top.erase("etcd");
   }
-  read_section(
-      top, top_settings,
-      "at the top of the file, beside [sign_in], [geo], [key_service], [cdn], [etcd], [[site]] and [[node]]",
-      file);
+  read_section(top, top_settings,
+               "at the top of the file, beside [sign_in], [geo], [key_service], [cdn], [archive], [etcd], "
+               "[[site]] and [[node]]",
+               file);
   check_settings_file(file);
   return file;
 }

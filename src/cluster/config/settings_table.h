@@ -100,6 +100,18 @@ constexpr auto cdn_table = std::to_array<setting<cdn_settings>>({
      "How viewers' URLs are signed: 'md5' for nginx's secure_link, or 'hmac-sha256' for bunny.net."},
 });
 
+constexpr auto archive_table = std::to_array<setting<archive_settings>>({
+    {"url", &archive_settings::url, "URL",
+     "An S3 bucket for the video of matches with rewind_s. If empty, it stays on the origins' disks."},
+    {"region", &archive_settings::region, "", "The bucket's region, for which requests are signed."},
+    {"credentials_file", &archive_settings::credentials_file, "path",
+     "Holds one line, ACCESS_KEY:SECRET. It is read for each request."},
+    {"ca_file", &archive_settings::ca_file, "path",
+     "The authority of that URL's certificate. If empty, the system's."},
+    {"mbit_s", &archive_settings::mbit_s, "Mbit/s",
+     "The most old video that one origin sends to other nodes."},
+});
+
 constexpr auto etcd_settings = std::to_array<setting<etcd_section>>({
     {"endpoints", &etcd_section::endpoints, "URLs",
      "An existing etcd to use, in place of nodes with the role etcd."},

@@ -86,12 +86,13 @@ std::string to_toml(const node_section& node) {
 }
 
 std::string to_toml(const settings_file& file) {
-  std::string text = "# Touchline Edge. Every host has the same copy of this file.\n" +
-                     with_help(top_settings, file) + "\n[sign_in]\n" +
-                     with_help(sign_in_table, file.sign_in) + "\n[geo]\n" + with_help(geo_table, file.geo) +
-                     "\n[key_service]\n" + with_help(key_service_table, file.key_service) + "\n[cdn]\n" +
-                     with_help(cdn_table, file.cdn) + "\n[etcd]\n" + with_help(etcd_settings, file.etcd) +
-                     "\n# Add sites and nodes at the end of the file. Never move or delete one.\n";
+  std::string text =
+      "# Touchline Edge. Every host has the same copy of this file.\n" + with_help(top_settings, file) +
+      "\n[sign_in]\n" + with_help(sign_in_table, file.sign_in) + "\n[geo]\n" +
+      with_help(geo_table, file.geo) + "\n[key_service]\n" + with_help(key_service_table, file.key_service) +
+      "\n[cdn]\n" + with_help(cdn_table, file.cdn) + "\n[archive]\n" +
+      with_help(archive_table, file.archive) + "\n[etcd]\n" + with_help(etcd_settings, file.etcd) +
+      "\n# Add sites and nodes at the end of the file. Never move or delete one.\n";
   for (const site_section& site : file.sites) {
     text += to_toml(site);
   }
@@ -102,11 +103,11 @@ std::string to_toml(const settings_file& file) {
 }
 
 std::string settings_reference() {
-  return fmt::format("{}\n{}\n{}\n{}\n{}\n{}\n{}\n{}", reference("The top of the file", top_settings),
+  return fmt::format("{}\n{}\n{}\n{}\n{}\n{}\n{}\n{}\n{}", reference("The top of the file", top_settings),
                      reference("`[sign_in]`", sign_in_table), reference("`[geo]`", geo_table),
                      reference("`[key_service]`", key_service_table), reference("`[cdn]`", cdn_table),
-                     reference("`[etcd]`", etcd_settings), reference("`[[site]]`", site_settings),
-                     reference("`[[node]]`", node_settings_table));
+                     reference("`[archive]`", archive_table), reference("`[etcd]`", etcd_settings),
+                     reference("`[[site]]`", site_settings), reference("`[[node]]`", node_settings_table));
 }
 
 }  // namespace touchline::cluster

@@ -9,7 +9,16 @@
 
 namespace touchline::edge {
 
-enum class availability : std::uint8_t { present, coming, too_far_ahead, too_old, after_the_end, unknown };
+enum class availability : std::uint8_t {
+  present,
+  coming,
+  too_far_ahead,
+  too_old,
+  after_the_end,
+  unknown,
+  archived,  // and not recalled
+  lost,      // it could not be archived in time
+};
 
 /// The longest that any request is held. It is less than the silence that frees a slot.
 constexpr millis max_hold_ms = 25'000;
@@ -17,6 +26,14 @@ constexpr millis max_hold_ms = 25'000;
 /// 0 before the first.
 inline segment_number newest(const feed::match& match) {
   return match.next() == 0 ? 0 : match.next() - 1;
+}
+
+/// Whether a viewer who asks for that segment has gone back, and is not merely late. Stock players keep up to
+/// this far behind the newest.
+inline bool is_rewound(const feed::match& match, std::uint64_t number) {
+  constexpr segment_number live_segments = 15;
+  return match.info.choices().rewind_s() != 0 && number < match.next() &&
+         match.next() - number > std::min<std::size_t>(live_segments, match.seals.size());
 }
 
 /// No clock is consulted, so a stall ages nothing. `current` is whether the node is in sync with the feed.

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "edge/balancing.h"
+#include "edge/delivery/availability.h"
 #include "model/tunables.h"
 
 namespace touchline::edge {
@@ -91,7 +92,8 @@ viewer_slot* segment_admission::admit(const session_request& request, segment_nu
                                                   absl::HashOf(request.track, number, part));
   } else if (viewer->place.movable && !viewer->moving_to && !redirected && load_.overfull()) {
     elsewhere = edge_.placement.relief(request.session);
-  } else if (number >= request.match.next() || !viewer->place.movable) {  // a move waits for the live edge
+  } else if (number >= request.match.next() || !viewer->place.movable ||
+             is_rewound(request.match, number)) {  // a move waits for a late viewer to catch up
     elsewhere = viewer->moving_to;
   }
   const bool by_shared_url = !edge_.urls.shared_url_of(request.http).empty();

@@ -60,8 +60,10 @@ void segment_handler::get(const session_request& request, std::uint64_t number) 
     return;
   }
   acknowledge(request, viewer);
-  // Parts are not cached.
-  query->cdn = viewer->parts || query->part != 0 ? cdn_use::cannot : edge_.cdn.use_by(edge_, request);
+  // Parts are not cached, nor is old video.
+  query->cdn = viewer->parts || query->part != 0 || is_rewound(request.match, number)
+                   ? cdn_use::cannot
+                   : edge_.cdn.use_by(edge_, request);
   if (!model::is_separate_audio(request.match.newest_seal(), request.track)) {
     edge_.cdn.choose(*viewer, query->cdn, request.match);
   }
@@ -115,6 +117,7 @@ void segment_handler::hold(const session_request& request, viewer_slot& viewer, 
       .survives_reset = query.has_wait ? reset_tolerance::always : quirks_of(request.http).survives_reset,
       .decrypts_every_slice =
           request.match.info.choices().has_protection() && quirks_of(request.http).decrypts_every_slice,
+      .rewound = is_rewound(request.match, number),
       .hops = query.hops,
       .country = request.country,
       .stream = query.stream

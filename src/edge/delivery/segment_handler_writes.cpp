@@ -43,6 +43,9 @@ std::optional<delivery_queue::lane> segment_handler::lane_of(id which) {
   if (request == nullptr) {
     return std::nullopt;
   }
+  if (request->rewound) {
+    return delivery_queue::lane::behind;
+  }
   if (request->lost(edge_.clock.now_ms())) {
     request->now = request->now == step::await_object ? step::send : request->now;
     return delivery_queue::lane::behind;
@@ -52,7 +55,9 @@ std::optional<delivery_queue::lane> segment_handler::lane_of(id which) {
 
 millis segment_handler::base_ms(id which) {
   const millis now_ms = edge_.clock.now_ms();
-  return now_ms - held_.find(which)->age_ms(now_ms);
+  const segment_request& request = *held_.find(which);
+  // The latest goes first. So those who have gone back follow all others, in the order in which they asked.
+  return request.rewound ? -feed::retention_ms - request.arrived_ms : now_ms - request.age_ms(now_ms);
 }
 
 /// The first in a queue that is too long are sent to the CDN, since they have the most time left to get

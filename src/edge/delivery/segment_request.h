@@ -36,6 +36,7 @@ struct segment_request {
   bool slate = false;                 // likewise
   bool decrypts_every_slice = false;  // as in player_quirks, if the match is protected
   bool early = false;                 // it came before the segment did
+  bool rewound = false;               // see is_rewound(). It gets only what live viewers leave.
   std::uint8_t hops = 0;    // times that machines have redirected it, for want of a lease or of room
   ad_window ads;            // as in render::source_key
   bool ads_failed = false;  // so it gets the match

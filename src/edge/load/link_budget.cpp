@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "edge/load/capacity.h"
+#include "model/replay.h"
 #include "model/tracks.h"
 #include "model/tunables.h"
 #include "util/log.h"
@@ -66,7 +67,8 @@ void link_budget::read_rates() {
 }
 
 void link_budget::match_changed(const feed::match& match) {
-  if (match.seals.empty() || match.info.deleted() || match.info.ended_ms() != 0) {
+  if (match.seals.empty() || match.info.deleted() ||
+      (match.info.ended_ms() != 0 && !model::is_replay(match.info))) {
     dearest_bytes_.erase(match.info.id());
     return;
   }

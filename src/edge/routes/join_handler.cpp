@@ -8,6 +8,7 @@
 #include "edge/delivery/response_builder.h"
 #include "edge/routes/match_lookup.h"
 #include "manifest/targets.h"
+#include "model/replay.h"
 #include "model/session_text.h"
 #include "overlay/input/catalogue.h"
 #include "util/bytes.h"
@@ -26,6 +27,11 @@ prometheus::Counter& join_counter(const char* outcome) {
 
 void refuse_sponsor(const http::response_handle& reply) {
   reply.problem(403, "The member token does not allow that sponsor. Choose one that its 'sponsors' lists.");
+}
+
+segment_number first_receipt_of(const feed::match& match) {
+  return model::has_archive(match.info) ? 0
+                                        : newest(match) - std::min(newest(match), max_receipts_before_join);
 }
 
 }  // namespace
@@ -81,8 +87,8 @@ void join_handler::choose(const join_request& asked, bool confirmed) {
                        [this, asked, refer](bool came) { came ? choose(asked, true) : refer(); });
   } else if (match == nullptr) {
     refuse_unknown_match(asked.reply);
-  } else if (!answered_if_closed(edge_, *match, asked.reply)) {
-    join_with(*match, asked.member, parsed, asked.reply);
+  } else if (const feed::match* billed = match_to_join(edge_, *match, asked.reply)) {
+    join_with(*billed, asked.member, parsed, asked.reply);
   }
 }
 
@@ -176,7 +182,7 @@ void join_handler::admit(const pending_join& join) {
                         .max_sessions = join.max_sessions,
                         .layout = sessions::member_layout::of(match->info).or_present(shard_count),
                         .newest = newest(*match),
-                        .first_receipt = newest(*match) - std::min(newest(*match), max_receipts_before_join),
+                        .first_receipt = first_receipt_of(*match),
                         .now_ms = *now_ms,
                         .segment_ms = manifest::usual_segment_ms(*match)},
                        std::bind_front(&join_handler::conclude, this, join));
@@ -223,12 +229,13 @@ void join_handler::welcome(const pending_join& join, const feed::match& match) {
   join.reply.json(
       201,
       fmt::format(R"({{"session":"{}","next_segment":{},"urls":{},"sites":{},"playlist":{},"preferences":{},)"
-                  R"("standby_after_ms":{}{}}})",
-                  session_text(join.claims.session), newest(match), util::dump(urls),
-                  util::dump(edge_.urls.sites_of(route)),
+                  R"("standby_after_ms":{}{}{}}})",
+                  session_text(join.claims.session), model::is_replay(match.info) ? 0 : newest(match),
+                  util::dump(urls), util::dump(edge_.urls.sites_of(route)),
                   util::dump(edge_.urls.entry(join.claims, join.machine) + "/master.m3u8"),
                   preferences_json(match, {0, join.claims.first_choice}), join.standby_after_ms,
-                  edge_.cdn.configured() ? R"(,"cdn":true)" : ""),
+                  edge_.cdn.configured() ? R"(,"cdn":true)" : "",
+                  model::is_replay(match.info) ? R"(,"replay":true)" : ""),
       http::no_store);
 }
 

@@ -1,7 +1,6 @@
 #include "edge/routes/key_routes.h"
 
-#include <ranges>
-
+#include "edge/rewind/recall.h"
 #include "edge/routes/match_lookup.h"
 #include "model/key_schedule.h"
 #include "util/bytes.h"
@@ -50,7 +49,17 @@ std::optional<std::string> key_or_refusal(const edge_context& edge, const sessio
   return key;
 }
 
-/// Empty if it is not a licence request.
+const model::content_key* key_in(const model::seal& sealed, std::string_view id) {
+  for (const model::content_key* key : {&sealed.keys().current(), &sealed.keys().next()}) {
+    if (!id.empty() && key->id() == id) {
+      return key;
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace
+
 std::vector<std::string> key_ids_in(std::string_view body) {
   const util::json asked = util::parse_json(body).value_or(nullptr);
   if (!asked.contains("kids") || !asked["kids"].is_array() || asked["kids"].size() > max_keys_in_licence) {
@@ -67,24 +76,10 @@ std::vector<std::string> key_ids_in(std::string_view body) {
   return ids;
 }
 
-const model::content_key* key_in(const model::seal& sealed, std::string_view id) {
-  for (const model::content_key* key : {&sealed.keys().current(), &sealed.keys().next()}) {
-    if (!id.empty() && key->id() == id) {
-      return key;
-    }
-  }
-  return nullptr;
-}
-
-}  // namespace
-
 const model::content_key* find_key(const feed::match& match, std::string_view id) {
-  for (const auto& held : match.seals | std::views::reverse) {
-    if (const model::content_key* key = key_in(held->sealed, id)) {
-      return key;
-    }
-  }
-  return match.open_parts() > 0 ? key_in(match.open->sealed, id) : nullptr;
+  const model::seal* sealed =
+      find_seal(match, [id](const model::seal& each) { return key_in(each, id) != nullptr; });
+  return sealed != nullptr ? key_in(*sealed, id) : nullptr;
 }
 
 bool find_key_of_init(const edge_context& edge, const session_request& request,

@@ -23,4 +23,7 @@ void serve_key(const edge_context& edge, const session_request& request, std::st
 /// POST licence: a Clear Key request and its answer (W3C Encrypted Media Extensions, 9.1).
 void serve_licence(const edge_context& edge, const session_request& request);
 
+/// Empty if it is not a licence request.
+std::vector<std::string> key_ids_in(std::string_view body);
+
 }  // namespace touchline::edge

@@ -1,5 +1,6 @@
 #include "edge/routes/match_lookup.h"
 
+#include "model/replay.h"
 #include "sessions/model/receipt_window.h"
 
 namespace touchline::edge {
@@ -19,6 +20,25 @@ void await(util::scheduler& clock, const feed::follower& feed, millis asked_ms, 
   }
   clock.after(check_period_ms, [&clock, &feed, asked_ms, settled = std::move(settled),
                                 then = std::move(then)] { await(clock, feed, asked_ms, settled, then); });
+}
+
+/// Nothing if this node cannot tell.
+std::optional<bool> has_closed(const edge_context& edge, const feed::match& match) {
+  if (match.as_ended().ended_ms() == 0) {
+    return false;
+  }
+  const auto is_closed_at = [&match](std::optional<millis> time_ms) {
+    return time_ms && sessions::receipts_closed(match.as_ended(), *time_ms);
+  };
+  // While the time is held, only its totals can tell a match that had closed before.
+  const std::optional<bool> is_final = edge.sessions.is_final(match.info.id());
+  if (is_closed_at(edge.time.proven_ms()) || is_final.value_or(false)) {
+    return true;
+  }
+  if (!edge.time.earliest_ms() || (is_closed_at(edge.time.earliest_ms()) && !is_final.has_value())) {
+    return std::nullopt;
+  }
+  return false;
 }
 
 }  // namespace
@@ -63,27 +83,38 @@ void refuse_once_confirmed(const edge_context& edge, const http::response_handle
 
 bool answered_if_closed(const edge_context& edge, const feed::match& match,
                         const http::response_handle& reply) {
-  if (match.info.deleted()) {
+  const feed::match* watched = match.info.replay_of() == 0 ? &match : edge.feed.find(match.info.replay_of());
+  if (match.info.deleted() || (watched != nullptr && watched->info.deleted())) {
     reply.problem(404, "The match has been deleted, and its sessions with it.");
     return true;
   }
-  if (match.as_ended().ended_ms() == 0) {
-    return false;
-  }
-  const auto is_closed_at = [&match](std::optional<millis> time_ms) {
-    return time_ms && sessions::receipts_closed(match.as_ended(), *time_ms);
-  };
-  // While the time is held, only its totals can tell a match that had closed before.
-  const std::optional<bool> is_final = edge.sessions.is_final(match.info.id());
-  if (is_closed_at(edge.time.proven_ms()) || is_final.value_or(false)) {
-    reply.problem(410, "The match ended over an hour ago, and its sessions have closed.");
-    return true;
-  }
-  if (!edge.time.earliest_ms() || (is_closed_at(edge.time.earliest_ms()) && !is_final.has_value())) {
+  const std::optional<bool> closed = has_closed(edge, match);
+  if (!closed.has_value()) {
     refuse_not_current(reply);
-    return true;
+  } else if (*closed && model::has_archive(match.info)) {
+    reply.problem_with(410, "This session's bill has closed. Join again to go on watching.",
+                       {{"rejoin", true}});
+  } else if (*closed) {
+    reply.problem(410, "The match ended over an hour ago, and its sessions have closed.");
   }
-  return false;
+  return closed.value_or(true);
+}
+
+const feed::match* match_to_join(const edge_context& edge, const feed::match& match,
+                                 const http::response_handle& reply) {
+  if (match.info.replay_of() != 0) {  // members' tokens and rights go by the name of the match
+    refuse_unknown_match(reply);
+    return nullptr;
+  }
+  if (!model::has_archive(match.info) || match.info.segment_count() == 0 || has_closed(edge, match) != true) {
+    return answered_if_closed(edge, match, reply) ? nullptr : &match;
+  }
+  const feed::match* bill = edge.feed.find(model::newest_bill_alias(match.info.id()));
+  if (bill == nullptr || bill->seals.empty() || has_closed(edge, *bill) != false) {
+    refuse_not_current(reply);
+    return nullptr;
+  }
+  return bill;
 }
 
 }  // namespace touchline::edge

@@ -27,4 +27,8 @@ void refuse_once_confirmed(const edge_context& edge, const http::response_handle
 bool answered_if_closed(const edge_context& edge, const feed::match& match,
                         const http::response_handle& reply);
 
+/// The match, or its replay bill if its own has closed. Null if the join has been answered.
+const feed::match* match_to_join(const edge_context& edge, const feed::match& match,
+                                 const http::response_handle& reply);
+
 }  // namespace touchline::edge

@@ -7,6 +7,7 @@
 #include "edge/balancing.h"
 #include "edge/cdn/cdn_overflow.h"
 #include "edge/delivery/availability.h"
+#include "edge/rewind/recall.h"
 #include "edge/routes/join_handler.h"
 #include "edge/routes/key_routes.h"
 #include "edge/routes/match_lookup.h"
@@ -25,12 +26,13 @@ namespace {
 constexpr std::string_view playlist_type = "application/vnd.apple.mpegurl";
 
 bool uses_init(const feed::match& match, track_id track, const std::string& hash) {
-  return !hash.empty() && std::ranges::any_of(match.seals, [&](const auto& held) {
-    // A playlist may name another rendition's.
-    const auto is_its = [&](const model::track& each) { return each.media().init_hash() == hash; };
-    return std::ranges::any_of(held->sealed.tracks(), is_its) ||
-           (model::has_track(held->sealed, track) && model::init_hash(held->sealed, track) == hash);
-  });
+  return !hash.empty() &&
+         nullptr != find_seal(match, [&](const model::seal& sealed) {
+           // A playlist may name another rendition's.
+           const auto is_its = [&](const model::track& each) { return each.media().init_hash() == hash; };
+           return std::ranges::any_of(sealed.tracks(), is_its) ||
+                  (model::has_track(sealed, track) && model::init_hash(sealed, track) == hash);
+         });
 }
 
 /// video.js starts three target durations behind whatever the playlists say. Where that is before the
@@ -70,19 +72,24 @@ listed_runs playlist_handler::sources_for(const session_id& session, cdn_use use
 // A player reads its master only once, and only a seal says which tracks there are.
 void playlist_handler::master(const session_request& request) {
   mark_stock_player(edge_, request);
+  std::optional<segment_number> start;
+  if (!read_start(request, start)) {
+    return;
+  }
   const feed::match& match = request.match;
   hold_until(edge_, match, 0, std::nullopt, request.reply,
-             [this, &match, player = quirks_of(request.http), session = request.session,
+             [this, &match, start, player = quirks_of(request.http), session = request.session,
               reply = request.reply, shared_url = edge_.urls.shared_url_of(request.http)] {
                find_choice(edge_, session, match, [=, this, &match](combination choice) {
-                 send_master(reply, session, match, player, shared_url, choice);
+                 send_master(reply, session, match, player, shared_url, choice, start_of(match, start));
                });
              });
 }
 
 void playlist_handler::send_master(const http::response_handle& reply, const session_claims& session,
                                    const feed::match& match, player_quirks player,
-                                   std::string_view shared_url, combination choice) {
+                                   std::string_view shared_url, combination choice,
+                                   std::optional<segment_number> start) {
   auto urls = urls_for(edge_, session, player, shared_url);
   // hls.js shuns an entry for five minutes once it has failed, and stops when none is left.
   if (urls.size() > 1 && player.in_browser) {
@@ -97,7 +104,8 @@ void playlist_handler::send_master(const http::response_handle& reply, const ses
       manifest::present(match, {language_tag(match, choice.language), withdrawn});
   const manifest::playlist_urls listed{
       .sessions = std::move(urls),
-      .from = player.in_page ? first_listed_for_script(match, session) : 0,
+      .from = player.in_page && !start ? first_listed_for_script(match, session) : 0,
+      .start = start,
       .marks_alternatives = player.reads_default_from_init,
       .asks_for_clear_key = player.needs_clear_key && model::makes_own_keys(match.info.choices())};
   http::shared_text(manifest::master_playlist(offered, listed))
@@ -109,14 +117,20 @@ void playlist_handler::live(const session_request& request, manifest::list_conte
   const auto wanted = admin::parse_number(request.http.parameter("_HLS_msn").value_or("0"));
   const auto part = admin::parse_number(request.http.parameter("_HLS_part").value_or(""));
   const player_quirks player = quirks_of(request.http);
-  const form listed{.track = request.track,
-                    .content = content,
-                    .gzip = player.accepts_gzip,
-                    .keeps_init = player.keeps_init,
-                    .alternative = request.http.parameter("alternative") == "1",
-                    .clear_key = player.needs_clear_key,
-                    .from = admin::parse_number(request.http.parameter("from").value_or("0")).value_or(0),
-                    .since = admin::parse_number(request.http.parameter("since").value_or(""))};
+  form listed{
+      .track = request.track,
+      .content = content,
+      .gzip = player.accepts_gzip,
+      .keeps_init = player.keeps_init,
+      .alternative = request.http.parameter("alternative") == "1",
+      .clear_key = player.needs_clear_key,
+      .from = admin::parse_number(request.http.parameter("from").value_or("0")).value_or(0),
+      .since = admin::parse_number(request.http.parameter("since").value_or("")),
+      .delta = request.http.parameter("_HLS_skip") == "YES" || request.http.parameter("_HLS_skip") == "v2",
+      .until = admin::parse_number(request.http.parameter("until").value_or("")).value_or(UINT32_MAX)};
+  if (!read_start(request, listed.start)) {
+    return;
+  }
   const feed::match& match = request.match;
   if (request.http.parameter("_HLS_part") && !request.http.parameter("_HLS_msn")) {
     request.reply.problem(400,
@@ -148,7 +162,7 @@ void playlist_handler::live(const session_request& request, manifest::list_conte
                    may_fetch_elsewhere(edge_,
                                        {.http = {}, .session = session, .match = match, .country = country});
                form now = listed;
-               if (listed.content.is_media()) {
+               if (listed.content.is_media() && !listed.start) {
                  now.sources = sources_for(session.session, allowed ? use : cdn_use::cannot, match);
                }
                send(reply, match, now, move_on);
@@ -222,6 +236,26 @@ manifest::segment_list playlist_handler::list(const feed::match& match, const fo
 
 void playlist_handler::send(const http::response_handle& reply, const feed::match& match, const form& wanted,
                             bool move_on) {
+  const auto keys = wanted.clear_key ? manifest::key_tags::drm_systems : manifest::key_tags::identity;
+  const auto respond = [this, reply, &match, move_on, gzip = wanted.gzip](http::shared_text* text) {
+    if (text == nullptr) {
+      refuse(reply, availability::archived, match);
+      return;
+    }
+    text->send(reply,
+               {.content_type = playlist_type,
+                .headers = reload_headers(edge_, move_on),
+                .read_next_promptly = true},
+               gzip);
+  };
+  if (wanted.start && !match.seals.empty()) {
+    long_playlists_.get(
+        match,
+        {*wanted.start, static_cast<segment_number>(std::min<std::uint64_t>(wanted.until, UINT32_MAX)),
+         wanted.delta, wanted.track, wanted.content, wanted.alternative, keys},
+        respond);
+    return;
+  }
   const auto count_from = [&](std::uint64_t first) -> std::size_t {
     return first < match.next() ? std::min<std::size_t>(match.next() - first, match.seals.size()) : 1;
   };
@@ -232,13 +266,9 @@ void playlist_handler::send(const http::response_handle& reply, const feed::matc
                                    wanted.clear_key, most, least, wanted.sources}];
   if (!text) {
     text.emplace(manifest::media_playlist(
-        manifest::derived_list(list(match, wanted, most, least), wanted.content), wanted.alternative,
-        wanted.clear_key ? manifest::key_tags::drm_systems : manifest::key_tags::identity));
+        manifest::derived_list(list(match, wanted, most, least), wanted.content), wanted.alternative, keys));
   }
-  text->send(
-      reply,
-      {.content_type = playlist_type, .headers = reload_headers(edge_, move_on), .read_next_promptly = true},
-      wanted.gzip);
+  respond(&*text);
 }
 
 }  // namespace touchline::edge

@@ -6,6 +6,8 @@
 #include <map>
 
 #include "edge/edge_context.h"
+#include "edge/rewind/long_playlists.h"
+#include "edge/rewind/long_timelines.h"
 #include "edge/routes/player_quirks.h"
 #include "http/shared_text.h"
 #include "manifest/segment_list.h"
@@ -21,6 +23,7 @@ class playlist_handler {
   void live(const session_request& request, manifest::list_content content = {});
   void init(const session_request& request);
   void match_changed(const feed::match& match);
+  long_timelines& timelines() { return timelines_; }
 
  private:
   /// Which media playlist a request wants.
@@ -31,9 +34,12 @@ class playlist_handler {
     bool keeps_init = false;
     bool alternative = false;
     bool clear_key = false;
-    std::uint64_t from = 0;              // none before this one
-    std::optional<std::uint64_t> since;  // all from this one, as far as they are kept
-    listed_runs sources;                 // the edge, if there are none
+    std::uint64_t from = 0;               // none before this one
+    std::optional<std::uint64_t> since;   // all from this one, as far as they are kept
+    std::optional<segment_number> start;  // of a long playlist
+    bool delta = false;
+    std::uint64_t until = 0;
+    listed_runs sources;  // the edge, if there are none
   };
 
   /// Where the player is to get each segment. That is fixed now for those that it has not been told of.
@@ -41,12 +47,14 @@ class playlist_handler {
                                         const feed::match& match) const;
   void send_master(const http::response_handle& reply, const session_claims& session,
                    const feed::match& match, player_quirks player, std::string_view shared_url,
-                   combination choice);
+                   combination choice, std::optional<segment_number> start);
   [[nodiscard]] manifest::segment_list list(const feed::match& match, const form& wanted, std::size_t most,
                                             std::size_t least) const;
   void send(const http::response_handle& reply, const feed::match& match, const form& wanted, bool move_on);
 
   edge_context edge_;
+  long_timelines timelines_{edge_.clock, edge_.feed};
+  long_playlists long_playlists_{edge_.clock, timelines_};
   /// Every viewer of a match gets the same text, by its form and by its greatest and least length.
   absl::flat_hash_map<match_id, std::map<std::tuple<track_id, manifest::list_content, bool, bool, bool,
                                                     std::size_t, std::size_t, listed_runs>,

@@ -3,9 +3,12 @@
 #include "admin/numbers.h"
 #include "cluster/revocations.h"
 #include "edge/delivery/availability.h"
+#include "edge/rewind/recall.h"
+#include "edge/rewind/timeline_route.h"
 #include "edge/routes/key_routes.h"
 #include "edge/routes/match_lookup.h"
 #include "overlay/descriptors.h"
+#include "util/bytes.h"
 
 namespace touchline::edge {
 namespace {
@@ -54,7 +57,8 @@ bool spares_replicas(const session_request& request, std::string_view resource, 
     return false;
   }
   const availability state = availability_of(request.match, *number, current);
-  return state == availability::present || state == availability::unknown ||
+  return state == availability::present || state == availability::archived ||
+         state == availability::unknown ||
          (state == availability::coming && request.http.parameter("wait") != "0");
 }
 
@@ -77,11 +81,15 @@ void serve_result(const session_request& request, const feed::follower& feed) {
   }
 }
 
+std::string named(const std::optional<std::string>& hex) {
+  return util::from_hex(hex.value_or("")).value_or("");
+}
+
 void refuse_unknown_resource(const http::response_handle& reply) {
-  reply.problem(
-      404,
-      "A session has GET {n}.m4s, master.m3u8, live.m3u8, iframes.m3u8, init.mp4, keys/{id}, "
-      "standby and result, GET and PUT preferences, POST acks and licence, and DELETE on its own URL.");
+  reply.problem(404,
+                "A session has GET {n}.m4s, master.m3u8, live.m3u8, iframes.m3u8, init.mp4, keys/{id}, "
+                "standby, timeline and result, GET and PUT preferences, POST acks and licence, and DELETE on "
+                "its own URL.");
 }
 
 }  // namespace
@@ -183,7 +191,8 @@ void router::segment(session_request request, std::string_view name) {
                                request.http.parameter("cdn") == "failed" ? *served : request.track, *served,
                                request.http.parameter("part").has_value());
     request.track = *served;
-    throttle_.segment(request, *number);
+    with_segment(edge_, request, *number,
+                 [this, number](const session_request& again) { throttle_.segment(again, *number); });
   } else {
     refuse_once_confirmed(edge_, request.reply, 400,
                           "'rendition' is 'any', or the number of a track. Use the names in the playlist.",
@@ -216,7 +225,8 @@ void router::dispatch(const session_request& request, std::string_view resource)
   if (verb == get) {
     dispatch_get(request, resource);
   } else if (verb == post && resource == "licence") {
-    serve_licence(edge_, request);
+    with_names(edge_, request, key_ids_in(request.http.body),
+               std::bind_front(serve_licence, std::cref(edge_)));
   } else if (verb == put && resource == "preferences") {
     to_.sessions.put_preferences(request);
   } else if (verb == post && resource == "acks") {
@@ -238,16 +248,22 @@ void router::dispatch_get(const session_request& request, std::string_view resou
   } else if (resource == "iframes.m3u8") {
     playlist(request, {manifest::list_content::type::key_frames});
   } else if (const auto frame = number_between("iframes/", resource, ".mp4")) {
-    throttle_.reload(request,
-                     [this, number = *frame](const session_request& now) { key_frames_.get(now, number); });
+    with_segment(edge_, request, *frame, [this, number = *frame](const session_request& again) {
+      throttle_.reload(again, [this, number](const session_request& now) { key_frames_.get(now, number); });
+    });
   } else if (resource == "master.m3u8") {
     to_.playlists.master(request);
   } else if (resource == "init.mp4") {
-    to_.playlists.init(request);
+    with_names(edge_, request, {named(request.http.parameter("v")), named(request.http.parameter("key"))},
+               std::bind_front(&playlist_handler::init, &to_.playlists));
   } else if (resource.starts_with(key_prefix)) {
-    serve_key(edge_, request, resource.substr(key_prefix.size()));
+    const std::string id(resource.substr(key_prefix.size()));
+    with_names(edge_, request, {named(id)},
+               [this, id](const session_request& again) { serve_key(edge_, again, id); });
   } else if (resource == "standby") {
     to_.standbys.get(request.http, request.reply);
+  } else if (resource == "timeline") {
+    serve_timeline(to_.playlists.timelines(), request);
   } else if (resource == "result") {
     serve_result(request, edge_.feed);
   } else if (resource == "preferences") {

@@ -9,6 +9,7 @@
 #include "feed/relay/last_seen_table.h"
 #include "feed/subscriber_table.h"
 #include "feed/update_builder.h"
+#include "model/replay.h"
 #include "model/tracks.h"
 #include "util/metrics.h"
 
@@ -236,6 +237,9 @@ class feed_publisher::state final : public update_source {
     held.set_map_epoch(view_.map().epoch());
     listing_.describe(held);
     for (const auto& [id, head] : heads_) {
+      if (model::is_replay_with_rights(head.info)) {
+        *held.add_running() = head_of(head);
+      }
       if (head.info.ended_ms() == 0) {
         *held.add_running() = head_of(head);
         const auto size = base_bytes_.find(id);

@@ -52,8 +52,17 @@ feed_subscriber::feed_subscriber(util::scheduler& clock, rpc::transport& peers, 
   upkeep_.every(upkeep_period_ms, [this] { do_upkeep(); });
 }
 
+shared_bytes feed_subscriber::held(std::string_view hash) const {
+  shared_bytes live = blobs_.find(hash);
+  return live ? live : archive_.held(hash);
+}
+
 void feed_subscriber::fetch(std::string_view hash, std::function<void(shared_bytes)> done) {
-  fetcher_.fetch(hash, std::move(done));
+  if (shared_bytes bytes = held(hash)) {
+    done(std::move(bytes));
+  } else if (!archive_.fetch_if_recalled(hash, done)) {
+    fetcher_.fetch(hash, std::move(done));
+  }
 }
 
 void feed_subscriber::watch(std::function<void(const match&)> on_change) {
@@ -236,6 +245,7 @@ void feed_subscriber::report_changes() {
 void feed_subscriber::do_upkeep() {
   replica_.expire();
   blobs_.expire();
+  archive_.expire();
   for (const std::string& hash : replica_.missing_inits()) {
     fetcher_.fetch(hash, [](const shared_bytes&) {});
   }

@@ -6,6 +6,7 @@
 
 #include <array>
 
+#include "feed/archive/archive_reader.h"
 #include "feed/blobs/blob_fetcher.h"
 #include "feed/origin/origin_clock_sync.h"
 #include "feed/subscriber/catch_up.h"
@@ -29,7 +30,8 @@ class feed_subscriber : public edge_feed {
   [[nodiscard]] std::optional<millis> confirmed_ms() const override { return beats_.confirmed_ms(); }
   [[nodiscard]] const match* find(match_id id) const override { return replica_.find(id); }
   [[nodiscard]] const match* find(std::string_view name) const override { return replica_.find(name); }
-  [[nodiscard]] shared_bytes held(std::string_view hash) const override { return blobs_.find(hash); }
+  [[nodiscard]] shared_bytes held(std::string_view hash) const override;
+  [[nodiscard]] archive_reader* archive() override { return &archive_; }
   void fetch(std::string_view hash, std::function<void(shared_bytes)> done) override;
   void watch(std::function<void(const match&)> on_change) override;
 
@@ -69,6 +71,7 @@ class feed_subscriber : public edge_feed {
   feed_state_notifier notifier_{clock_, beats_};
   catch_up catch_up_{clock_, peers_, view_, replica_, beats_};
   blob_fetcher fetcher_{clock_, peers_, blobs_, beats_};
+  archive_reader archive_{clock_, peers_, view_, *this, replica_};
   update_builder updates_{peers_, view_, replica_, std::bind_front(&blob_fetcher::fetch, &fetcher_)};
   std::vector<std::function<void(const match&)>> watchers_;
   std::array<prometheus::Counter*, 3> bases_received_;  // by peer_kind

@@ -37,6 +37,7 @@ class local_blob_store {
   /// In memory only.
   void remember(const blob& item);
 
+  [[nodiscard]] const std::filesystem::path& folder() const { return folder_; }
   [[nodiscard]] bool on_disk(const std::string& hash) const;
   /// The disk did not take the last segment that it was given, nor the same bytes since.
   [[nodiscard]] bool failing() const { return failing_; }

@@ -1,5 +1,6 @@
 #include "origin/ingest/publishing.h"
 
+#include "model/replay.h"
 #include "origin/ingest/requests/requests.h"
 #include "origin/ingest/seals/seal_draft.h"
 #include "origin/ingest/seals/sealing.h"
@@ -9,6 +10,8 @@ namespace touchline::origin {
 namespace {
 
 constexpr millis retirement_period_ms = 30'000;
+/// An archive that takes nothing must not fill the disks with the ends of matches.
+constexpr millis retire_unarchived_after_ms = 24 * retire_after_ms;
 
 }  // namespace
 
@@ -34,8 +37,10 @@ publishing::publishing(util::scheduler& clock, const cluster::cluster_clock& tim
 void publishing::retire_ended_matches() {
   for (const auto& [id, copy] : metadata_.matches()) {
     const model::match_info& info = copy.video().info();
+    const bool unarchived = model::has_archive(info) && copy.video().archive().next() < copy.video().next();
     if (info.ended_ms() != 0 && !is_retired(copy.video()) &&
-        time_.proven_ms().value_or(0) - info.ended_ms() > retire_after_ms) {
+        time_.proven_ms().value_or(0) - info.ended_ms() >
+            (unarchived ? retire_unarchived_after_ms : retire_after_ms)) {
       queue_.submit(retire_match(queue_, info), [](const publish_result&) {});
     }
   }

@@ -31,6 +31,7 @@ class publishing {
 
   [[nodiscard]] metadata_cache& feed() { return metadata_; }
   [[nodiscard]] publish_queue& requests() { return queue_; }
+  [[nodiscard]] const local_blob_store& own_blobs() const { return local_store_; }
   /// It knows the feed as it is now, and has checked or fetched its own copy of every segment.
   [[nodiscard]] bool healthy() const { return metadata_.current() && repair_.swept_once(); }
   [[nodiscard]] bool disk_failing() const { return local_store_.failing(); }

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 
+#include "model/replay.h"
 #include "overlay/input/labels.h"
 #include "overlay/input/looks.h"
 #include "overlay/input/protection.h"
@@ -122,6 +123,16 @@ std::uint16_t read_choice(const json& object, const list_rule& rule, const name_
   return found == names.end() ? 0 : static_cast<std::uint16_t>(found - names.begin());
 }
 
+std::string read_rewind(const json& object, model::catalogue& choices) {
+  std::uint32_t rewind_s = 0;
+  const bool is_valid = read_count(object, "rewind_s", "seconds", model::max_rewind_s, rewind_s).empty() &&
+                        (rewind_s == 0 || rewind_s >= model::min_rewind_s);
+  choices.set_rewind_s(rewind_s);
+  return is_valid ? ""
+                  : fmt::format(R"("rewind_s" must be a whole number of seconds, from {} to {})",
+                                model::min_rewind_s, model::max_rewind_s);
+}
+
 }  // namespace
 
 parsed_catalogue parse_catalogue(std::string_view body) {
@@ -136,7 +147,7 @@ parsed_catalogue parse_catalogue(std::string_view body) {
   std::string error = first_error(
       {check_keys(*object, "the catalogue",
                   {"languages", "stats", "sponsors", "cost", "teams", "players", "max_segment_s",
-                   "compositor", "protection"}),
+                   "compositor", "protection", "rewind_s"}),
        read_list(*object, language_rule, *choices.mutable_languages()),
        read_list(*object, stats_rule, *choices.mutable_stats()),
        read_list(*object, sponsor_rule, *choices.mutable_sponsors()),
@@ -144,7 +155,7 @@ parsed_catalogue parse_catalogue(std::string_view body) {
        read_count(*object, "max_segment_s", "seconds", max_declared_segment_s, max_segment_s),
        read_teams(object->value("teams", json::object()), *choices.mutable_home(), *choices.mutable_away()),
        read_players(object->value("players", json::object()), *choices.mutable_players()),
-       read_compositor(*object, choices), read_protection(*object, choices)});
+       read_compositor(*object, choices), read_protection(*object, choices), read_rewind(*object, choices)});
   if (!error.empty()) {
     return {.error = std::move(error)};
   }
@@ -167,6 +178,9 @@ std::string catalogue_json(const model::catalogue& choices) {
   }
   if (choices.max_segment_s() != 0) {
     object["max_segment_s"] = choices.max_segment_s();
+  }
+  if (choices.rewind_s() != 0) {
+    object["rewind_s"] = choices.rewind_s();
   }
   if (choices.pixels()) {
     object["compositor"] = "pixels";

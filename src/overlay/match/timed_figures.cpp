@@ -135,6 +135,7 @@ std::string banner_queue(const std::string& figures) {
   whole.ParseFromString(figures);
   match_state queue;
   queue.mutable_banners()->Swap(whole.mutable_banners());
+  queue.mutable_goal_marks()->Swap(whole.mutable_goal_marks());
   queue.set_banner_since_ms(whole.banner_since_ms());
   std::copy_if(whole.incidents().begin(), whole.incidents().end(),
                google::protobuf::RepeatedPtrFieldBackInserter(queue.mutable_incidents()),

@@ -81,6 +81,11 @@ void latency_checker::note_arrival(segment_number number, node_index node, milli
 }
 
 void latency_checker::time_response(const response_record& response, outcome got) {
+  if (response.rewound) {
+    follow_moves(response, *facts_.segment(response.number));
+    time_rewound(response, got);
+    return;
+  }
   viewer_record& who = *response.who;
   const wire::segment& published = *facts_.segment(response.number);
   count_wanted(results_, response.number, shortfall_of(response, got, check_delay(response, published)));
@@ -100,6 +105,31 @@ void latency_checker::time_response(const response_record& response, outcome got
   if (who.last_response_ms == 0 && who.kind == behaviour::live) {
     results_.time(timing::first_segment, response.received_ms - who.join_sent_ms,
                   facts_.second(who.join_sent_ms));
+  }
+  who.last_response_ms = response.received_ms;
+  who.next = response.number + 1;
+}
+
+void latency_checker::time_rewound(const response_record& response, outcome got) {
+  viewer_record& who = *response.who;
+  const wire::segment* published = facts_.segment(who.next);
+  const millis latest_ms = std::max(who.last_response_ms + segment_period_ms,
+                                    published != nullptr ? expected_request_ms(who, *published) : never);
+  const millis from_ms = response.departure ? latest_ms : std::min(response.wanted_ms, latest_ms);
+  const bool in_time = facts_.judged_ms(from_ms, response.received_ms) <= promised_video_ms;
+  if (response.departure && in_time) {
+    return;
+  }
+  const millis taken_ms = response.received_ms - from_ms;
+  count_wanted(results_, facts_.published_by(from_ms) - 1, shortfall_of(response, got, in_time));
+  results_.time(response.sought ? timing::rewind_start : timing::rewound,
+                got == outcome::own_overlay ? taken_ms : never);
+  if (!in_time) {
+    results_.add(count::late, facts_.second(response.received_ms));
+    results_.find(topic::delay, [&] {
+      return fmt::format("{}: it had gone back, and waited {} ms{}", describe(response, names_, facts_),
+                         taken_ms, describe_misses(response, from_ms, names_));
+    });
   }
   who.last_response_ms = response.received_ms;
   who.next = response.number + 1;
@@ -226,6 +256,10 @@ void latency_checker::time_departure(const response_record& departure) {
     count_not_admitted(who, who.next);
   }
   --viewers_[who.node];
+  if (departure.rewound) {
+    time_rewound(departure, outcome::plain);
+    return;
+  }
   const millis timeout_ms = promised_video_ms + (who.kind == behaviour::slow ? max_stall_ms : 0);
   who.catching_up = facts_.under_fault(who.node, who.last_response_ms, departure.received_ms);
   for (; who.next < facts_.segment_count(); ++who.next) {

@@ -40,6 +40,8 @@ class latency_checker {
 
  private:
   void follow_moves(const response_record& response, const wire::segment& published);
+  /// A viewer who has gone back needs a segment each period, and is promised as little delay as the others.
+  void time_rewound(const response_record& response, outcome got);
   void time_due(const response_record& response, const wire::segment& published, outcome got);
   void count_due(const viewer_record& who, segment_number number, millis wait_ms);
   /// Returns whether the promise was kept.

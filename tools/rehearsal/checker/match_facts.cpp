@@ -60,6 +60,14 @@ const wire::segment* match_facts::segment(segment_number number) const {
   return number < segments_.size() ? &segments_[number] : nullptr;
 }
 
+segment_number match_facts::first_goal() const {
+  const auto goal =
+      std::ranges::find_if(incidents_, [](const known_incident& each) { return each.home + each.away > 0; });
+  const auto shown = std::ranges::lower_bound(segments_, goal == incidents_.end() ? 0 : goal->seq, {},
+                                              &wire::segment::max_feed_seq);
+  return shown == segments_.end() ? 0 : shown->number();
+}
+
 segment_number match_facts::published_by(millis at_ms) const {
   return static_cast<segment_number>(
       std::ranges::upper_bound(segments_, at_ms, {}, &wire::segment::published_ms) - segments_.begin());

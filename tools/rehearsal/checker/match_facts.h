@@ -41,6 +41,8 @@ class match_facts {
   /// How many of those had been published by this moment.
   [[nodiscard]] segment_number published_by(millis at_ms) const;
   [[nodiscard]] bool feed_ended() const { return feed_ended_; }
+  /// The first segment that may show a goal, or 0.
+  [[nodiscard]] segment_number first_goal() const;
   [[nodiscard]] const std::vector<known_incident>& incidents() const { return incidents_; }
 
   /// Whether a fault held this node at any time in the span, or had only just let it go.

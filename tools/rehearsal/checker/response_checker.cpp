@@ -60,6 +60,8 @@ void response_checker::take(viewer_record& who, const player::delivery& got) {
                                                                     .rendition = who.rendition});
   response.chosen_by_edge = static_cast<track_id>(got.track.value_or(who.rendition));
   response.from_cdn = got.from_cdn;
+  response.sought = std::exchange(who.sought, std::nullopt);
+  response.rewound = who.rewound;
   if (got.arrived_ms) {
     latency_.note_arrival(got.number, response.node, *got.arrived_ms);
   }
@@ -133,8 +135,12 @@ std::optional<violation> response_checker::read_parts(std::span<const player::se
 }
 
 void response_checker::take_departure(viewer_record& who, millis left_ms) {
-  waiting_.push_back(
-      {.who = &who, .received_ms = left_ms, .misses = std::move(who.misses), .departure = true});
+  waiting_.push_back({.who = &who,
+                      .received_ms = left_ms,
+                      .misses = std::move(who.misses),
+                      .sought = who.sought,
+                      .rewound = who.rewound,
+                      .departure = true});
 }
 
 bool response_checker::check_some(millis received_by_ms, bool publishing_ended) {
@@ -148,6 +154,10 @@ bool response_checker::check_some(millis received_by_ms, bool publishing_ended) 
       return false;
     }
     const response_record& response = waiting_.front();
+    if (response.sought) {  // it is owed nothing from before
+      response.who->next = *response.sought;
+      response.who->joined_ms = response.who->last_response_ms;
+    }
     if (response.departure) {
       latency_.time_departure(response);
     } else if (facts_.segment(response.number) != nullptr) {

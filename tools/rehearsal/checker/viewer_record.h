@@ -50,9 +50,11 @@ struct viewer_record {
   millis join_sent_ms = 0;  // the first attempt since it last waited out a refusal
   millis joined_ms = 0;     // 0 until it is admitted
   preference_history preferences;
-  track_id rendition = 0;    // that it asks for
-  std::vector<miss> misses;  // the last few since the last segment
-  millis stranded_ms = 0;    // when a CDN that the scenario had stopped last failed it
+  track_id rendition = 0;                // that it asks for
+  std::vector<miss> misses;              // the last few since the last segment
+  millis stranded_ms = 0;                // when a CDN that the scenario had stopped last failed it
+  std::optional<segment_number> sought;  // since the last segment
+  bool rewound = false;
 
   // As of the last answer that was checked.
   segment_number next = 0;
@@ -86,6 +88,8 @@ struct response_record {
   track_id chosen_by_edge = 0;
   bool has_receipt = false;
   bool from_cdn = false;
+  std::optional<segment_number> sought;  // the viewer has just jumped there
+  bool rewound = false;
   bool departure = false;  // not an answer: the viewer left at `received_ms`
 };
 

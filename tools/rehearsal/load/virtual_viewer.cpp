@@ -81,6 +81,9 @@ millis virtual_viewer::arrive() {
   plan_change(0);
   if (record_.kind == behaviour::slow) {
     plan_stall(0);
+  } else if (rng own = rng_.fork(rewinds);
+             !context_.peer && own.chance(context_.settings.audience.rewind_share)) {
+    rewinder_.emplace(own.chance(0.5));
   }
   return rng_.fork(stay).gap_ms(context_.settings.audience.leaves_per_hour);
 }
@@ -256,10 +259,24 @@ void virtual_viewer::delivered(const player::delivery& response) {
       rng_.fork(repeats).fork(got.number).chance(context_.settings.audience.repeat_ack_share)) {
     context_.group.when_idle([this, number = got.number] { viewer_.session().repeat_ack(number); });
   }
+  if (rewinder_) {
+    seek_after(got.number);
+  }
   if (context_.peer && wanted_) {
     viewer_.session().set_path(peer_path(*wanted_));
     change_confirmed(*std::exchange(wanted_, std::nullopt), record_.preferences.confirmed.size(),
                      got.received_ms);
+  }
+}
+
+void virtual_viewer::seek_after(segment_number delivered) {
+  const match_facts& facts = context_.facts;
+  const bool past_halfway = 2 * facts.second(context_.time.now_ms()) >= context_.settings.duration_s;
+  if (const auto jump =
+          rewinder_->after(delivered, past_halfway, facts.first_goal(), facts.segment_count() - 1)) {
+    record_.sought = jump->to;
+    record_.rewound = jump->is_back;
+    jump->is_back ? viewer_.rewind_to(jump->to) : viewer_.return_to_live(jump->to);
   }
 }
 
@@ -394,6 +411,11 @@ void virtual_viewer::listed(const player::playlist_span& span, millis sent_ms, s
 }
 
 void virtual_viewer::acknowledged(segment_number number, std::string_view sponsor) {
+  if (rewinder_ && std::ranges::any_of(
+                       runs_, [&](const run& each) { return each.first <= number && number <= each.last; })) {
+    return;  // it counts once, for the sponsor that it showed first
+  }
+  unconfirmed_.push_back(number);
   const std::uint16_t index = context_.names.find_sponsor(sponsor).value_or(0);
   if (runs_.empty() || runs_.back().last + 1 != number || runs_.back().sponsor != index) {
     runs_.push_back({.first = number, .sponsor = index});
@@ -404,7 +426,12 @@ void virtual_viewer::acknowledged(segment_number number, std::string_view sponso
   context_.results.add(count::acknowledged_at, context_.facts.steps(context_.time.now_ms(), tick_ms));
 }
 
-void virtual_viewer::confirmed(segment_number /*number*/) {
+void virtual_viewer::confirmed(segment_number number) {
+  auto* const awaited = std::ranges::find(unconfirmed_, number);
+  if (awaited == unconfirmed_.end()) {
+    return;
+  }
+  unconfirmed_.erase(awaited);
   --context_.unconfirmed;
   context_.results.add(count::confirmed_at, context_.facts.steps(context_.time.now_ms(), tick_ms));
 }
@@ -435,6 +462,7 @@ wire::session_record virtual_viewer::acknowledged_runs() const {
     added.set_last(each.last);
     added.set_sponsor(context_.names.catalogue().sponsors(each.sponsor));
   }
+  std::ranges::sort(*all.mutable_runs(), {}, &wire::run::first);
   return all;
 }
 

@@ -12,6 +12,7 @@
 #include "rehearsal/checker/response_checker.h"
 #include "rehearsal/load/clocks.h"
 #include "rehearsal/load/track_fetcher.h"
+#include "rehearsal/scenario/rewinder.h"
 
 namespace touchline::rehearsal {
 
@@ -86,7 +87,8 @@ class virtual_viewer final : private player::viewer_observer {
     departure,
     devices,
     member_id,
-    renditions
+    renditions,
+    rewinds
   };
 
   std::string join_origin(unsigned attempt) override;
@@ -117,6 +119,7 @@ class virtual_viewer final : private player::viewer_observer {
   void plan_stall(std::uint32_t nth);
   void choose_rendition(rng from);
   void follow_ladder(segment_number delivered);
+  void seek_after(segment_number delivered);
   void fetch_init();
   void fetch_commentary(segment_number number);
   void send_change();
@@ -135,6 +138,9 @@ class virtual_viewer final : private player::viewer_observer {
   util::timer change_timer_;
   util::timer stall_timer_;
   absl::InlinedVector<run, 1> runs_;
+  absl::InlinedVector<segment_number, 4>
+      unconfirmed_;  // of those that it has acknowledged for the first time
+  std::optional<rewinder> rewinder_;
   std::optional<combination> wanted_;  // a change that has not been sent yet
   segment_number listed_end_ = 0;
   bool has_init_ = false;  // of its rendition

@@ -92,6 +92,8 @@ enum class timing : std::uint8_t {
   first_segment,  // by the second of the join
   stock,
   slow,
+  rewound,
+  rewind_start,  // from a jump back to its first segment
   backlog,
   join,
   change,

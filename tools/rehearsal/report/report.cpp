@@ -367,6 +367,8 @@ json make_report(const report_inputs& from) {
       {"video_wait_ms", timed(timing::video)},
       {"stock_wait_ms", timed(timing::stock)},
       {"slow_wait_ms", timed(timing::slow)},
+      {"rewind_wait_ms", timed(timing::rewound)},
+      {"rewind_first_picture_ms", timed(timing::rewind_start)},
       {"backlog_wait_ms", timed(timing::backlog)},
       {"publish_ms", timed(timing::publish)},
       {"join_ms", timed(timing::join)},

@@ -108,6 +108,7 @@ util::json scenario_json(const scenario& settings) {
             {"playlist_share", population.playlist_share},
             {"one_url_share", population.one_url_share},
             {"slow_share", population.slow_share},
+            {"rewind_share", population.rewind_share},
             {"repeat_ack_share", population.repeat_ack_share}}},
           {"happening", list}};
 }

@@ -61,6 +61,7 @@ struct audience_settings {
   double playlist_share = 0;
   double one_url_share = 0;
   double slow_share = 0;
+  double rewind_share = 0;
   double repeat_ack_share = 0.01;
 };
 

@@ -11,6 +11,7 @@
 
 #include "cluster/origin_timings.h"
 #include "media/parts.h"
+#include "model/replay.h"
 #include "rehearsal/scenario/scenario.h"
 #include "util/files.h"
 
@@ -225,7 +226,7 @@ void read_audience(const toml::node& node, audience_settings& audience) {
   const section table(node, "[audience]",
                       {"viewers", "site_skew", "choice_skew", "local_taste", "changes_per_hour",
                        "other_device_share", "leaves_per_hour", "playlist_share", "one_url_share",
-                       "slow_share", "repeat_ack_share", "rendition_changes_per_hour"});
+                       "slow_share", "rewind_share", "repeat_ack_share", "rendition_changes_per_hour"});
   audience.viewers = read_curve(table.at("viewers"));
   table.optional("site_skew", audience.site_skew, 0, 100);
   table.optional("choice_skew", audience.choice_skew, 0, 100);
@@ -237,6 +238,7 @@ void read_audience(const toml::node& node, audience_settings& audience) {
   table.optional("playlist_share", audience.playlist_share, 0, 1);
   table.optional("one_url_share", audience.one_url_share, 0, 1);
   table.optional("slow_share", audience.slow_share, 0, 1);
+  table.optional("rewind_share", audience.rewind_share, 0, 1);
   table.optional("repeat_ack_share", audience.repeat_ack_share, 0, 1);
 }
 
@@ -341,6 +343,7 @@ scenario read_scenario(const toml::table& file) {
   top.required("duration_s", settings.duration_s, 1, max_seconds);
   read_network(top.at("network"), settings.network);
   read_audience(top.at("audience"), settings.audience);
+  settings.match.rewind_s = settings.audience.rewind_share > 0 ? model::max_rewind_s : 0;
   if (const toml::node* match = top.find("match")) {
     read_match(*match, settings);
   }

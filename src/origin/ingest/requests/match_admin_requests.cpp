@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "model/replay.h"
 #include "origin/ingest/seals/seal_draft.h"
 #include "util/json.h"
 
@@ -13,8 +14,9 @@ util::json describe(const video_head& head) {
   const model::match_info& info = head.info();
   const bool ended = info.ended_ms() != 0;
   const char* const running = head.next() == 0 ? "waiting" : "live";
+  const char* const over = info.replay_of() != 0 ? "replay" : "ended";
   return {{"match", info.name()},
-          {"state", ended ? "ended" : running},
+          {"state", ended ? over : running},
           {"segments", head.next()},
           {"ended", ended ? util::json(info.ended_ms()) : util::json()},
           {"final", head.has_final_totals()},
@@ -73,6 +75,9 @@ class deletion final : public operation {
     tombstone.set_name_used_until_ms(std::max(
         {cluster_time_ms(), last.time_ms() + last.duration_ms(), match.video().name_used_until_ms()}));
     tombstone.set_next(match.video().next());
+    if (model::has_archive(match.video().info())) {
+      tombstone.mutable_archive();  // so that every origin deletes its files
+    }
     transaction work = retire(match, std::move(tombstone));
     work.erases.push_back(
         range_of(record::segment_fingerprints, match.id(), 0, std::numeric_limits<std::uint64_t>::max()));

@@ -57,6 +57,9 @@ class creation final : public operation {
     if (overlay::uses_looks(choices_) && !may_use(cluster::feature::looks)) {
       return;
     }
+    if (choices_.rewind_s() != 0 && !may_use(cluster::feature::archive)) {
+      return;
+    }
     if (queue_.is_overloaded()) {
       answer_if_fresh({503,
                        "The origins are not keeping up with the matches that are live, so no more is "

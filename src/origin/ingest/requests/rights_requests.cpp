@@ -1,5 +1,6 @@
 #include "origin/ingest/requests/rights_requests.h"
 
+#include "model/replay.h"
 #include "model/territories.h"
 #include "origin/ingest/seals/seal_draft.h"
 
@@ -23,7 +24,8 @@ class rights_change final : public operation {
     const publish_result done = described(rule_);
     if (has_signed(head, subject::rights)) {
       answer(done);
-    } else if (head.info().ended_ms() != 0) {
+    } else if (head.info().ended_ms() != 0 &&
+               (!model::is_replay(head.info()) || head.info().replay_of() != 0)) {
       answer(changes ? publish_result{409, "The match has ended, so its rights can no longer change."}
                      : done);
     } else if ((choices.has_rights() || !changes || may_use(cluster::feature::territories)) &&

@@ -10,12 +10,14 @@
 #include "feed/follower.h"
 #include "manifest/targets.h"
 #include "media/track_details.h"
+#include "model/replay.h"
 #include "model/tracks.h"
 #include "origin/encoder/listings.h"
 #include "origin/ingest/seals/showing.h"
 #include "origin/keys/encoder_key_tags.h"
 #include "origin/metadata/fingerprints.h"
 #include "origin/metadata/stretch_times.h"
+#include "overlay/match/goal_marks.h"
 #include "overlay/match/timed_figures.h"
 
 namespace touchline::origin {
@@ -133,17 +135,33 @@ previous_segment as_previous(const video_head& head, const model::seal& sealed,
 }
 
 /// Age is the media that has followed, so neither a stall nor a wrong clock erases anything.
-segment_number first_kept(const match_metadata& match, const model::seal& newest) {
+segment_number first_within(millis age_ms, const match_metadata& match, const model::seal& newest) {
   segment_number first = newest.number();
   for (millis behind_ms = 0; first > match.video().first() && newest.number() - first + 1 < max_kept_seals;
        --first) {
     const auto stored = match.seal(first - 1);
     behind_ms += stored ? stored->sealed().duration_ms() : 0;
-    if (behind_ms > kept_ms) {
+    if (behind_ms > age_ms) {
       break;
     }
   }
   return first;
+}
+
+/// A page waits for the archive, but only for as long again: a full disk costs rewinding, and not live video.
+segment_number first_kept(const match_metadata& match, const model::seal& newest) {
+  const segment_number usual = first_within(kept_ms, match, newest);
+  const segment_number archived = match.video().archive().next();
+  if (!model::has_archive(match.video().info()) || archived >= usual) {
+    return usual;
+  }
+  const segment_number oldest = first_within(2 * kept_ms, match, newest);
+  return std::max(archived, oldest - (oldest % feed::page_segments));
+}
+
+/// A replay keeps its last seal, which says what tracks it has.
+segment_number first_after_retirement(const video_head& head) {
+  return head.next() - (model::has_archive(head.info()) && head.next() > 0 ? 1 : 0);
 }
 
 void expire_segments(const match_metadata& match, const model::seal& newest, video_head& head,
@@ -192,6 +210,9 @@ transaction seal_next(const match_metadata& match, video_head head, const seal_f
   if (!head.has_open()) {  // the first part fixes what a segment shows
     sealed.set_figures(overlay::timed_figures(applied.figures, sealed.time_ms(), head.previous().banners(),
                                               head.previous().feed_seq()));
+    if (model::has_archive(head.info())) {
+      overlay::add_goal_marks(sealed, applied.snapshot, head.previous().banners());
+    }
   }
   fix_showing(match, facts, head, sealed);
 
@@ -208,6 +229,10 @@ transaction seal_next(const match_metadata& match, video_head head, const seal_f
     head.set_next(sealed.number() + 1);
     time_stretches(head,
                    std::exchange(*head.mutable_previous(), as_previous(head, sealed, facts.segment.place)));
+    if (model::has_archive(head.info())) {
+      sealed.set_played_ms(head.previous().played_ms());
+      sealed.set_first_archived(head.archive().first());
+    }
     work.puts.emplace_back(key_of(record::seal, match.id(), sealed.number()), stored.SerializeAsString());
     expire_segments(match, sealed, head, work);
   }
@@ -232,7 +257,7 @@ transaction replace_head(const match_metadata& match, const video_head& head, tr
 }
 
 bool is_retired(const video_head& head) {
-  return head.retired() && head.first() == head.next();  // a79dc75 kept the last segment
+  return head.retired() && head.first() == first_after_retirement(head);  // a79dc75 kept the last segment
 }
 
 transaction retire(const match_metadata& match, video_head head) {
@@ -240,7 +265,7 @@ transaction retire(const match_metadata& match, video_head head) {
     throw std::logic_error("a match that has not ended cannot be retired");
   }
   head.set_retired(true);
-  head.set_first(head.next());
+  head.set_first(first_after_retirement(head));
   head.set_dropped_events(match.stored_through());
   for (int index = 0; index < head.info().choices().advertising().creatives_size(); ++index) {
     ads::withdraw(*head.mutable_info()->mutable_choices()->mutable_advertising()->mutable_creatives(index));
@@ -256,8 +281,8 @@ transaction retire(const match_metadata& match, video_head head) {
   transaction work = replace_head(match, head);
   work.conditions.push_back({events_key, match.events_at()});
   work.puts.emplace_back(events_key, events.SerializeAsString());
-  for (const record kind :
-       {record::seal, record::batch, record::event_fingerprints, record::event_summaries}) {
+  work.erases.push_back(range_of(record::seal, match.id(), 0, head.first()));
+  for (const record kind : {record::batch, record::event_fingerprints, record::event_summaries}) {
     work.erases.push_back(range_of(kind, match.id(), 0, std::numeric_limits<std::uint64_t>::max()));
   }
   return work;

@@ -1,0 +1,51 @@
+# The archive: how a match outlives its last five minutes
+
+## The problem
+
+A match was its last five minutes. Its seals lived in etcd, every origin and edge held all of them in memory, and an edge's cache of video was 64 MiB, first in, first out.
+Raising the retention would have grown all three with the match's length, and let old video push live video out. Old segments also came over the feed's own channel, through the site's relay.
+
+None of the rejected options below was built. Their figures are arithmetic.
+
+## Storage
+
+| Question | Options | Choice |
+|---|---|---|
+| The unit | A segment: one write to etcd more for each. A page of fixed length in time: an edge would need an index to find a segment. A page of 32 segments. | 32 segments. A segment's page is its number divided by 32, at any node. |
+| The index | In the match's head: 5 KB after three hours, rewritten with every seal. A key in etcd for each page: rewinding would stop with etcd. A blob that the head names by its hash. | A blob. The head grows by 40 bytes, and one compare-and-set commits a page. |
+| The files | One pool with reference counts. A folder for each page, with every blob that it names. | Folders. Trimming and deleting remove folders, and nothing is counted or kept in memory. Inits and logos are in every page, but as hard links. |
+| The write | Copy the bytes. Link the live store's file. | A link, if the live store has checked the file. Archiving then costs no reads, writes or network for the video. A copy is the fallback, for another file system. |
+| When | As a segment expires. As soon as its page is whole. | At once, which leaves nine minutes for trying again. |
+
+A page is safe when most origins have flushed it, which is the rule for live segments, so it outlives a region in the same way. Until then its segments stay in the live store.
+That wait must end, or a full disk would stop the match. It ends at twice the usual retention, rounded to a whole page, so a page is either whole or absent. The archive stops taking pages while the
+live store still has room to double.
+
+A bucket and a disk have one interface of three functions. An origin reads its disk first in either case, so a cluster can change to a bucket without moving anything.
+
+**Old keys.** A seal holds its content key under the cluster's wrapping key, and a rotation used to delete that once the open matches had closed. A replay never closes. Wrapping every page again would
+make pages mutable. So hosts keep former wrapping keys, and only unwrap with them. That gives a thief of the old key nothing new, since no node accepts seals from outside.
+
+## Edges
+
+A second handler for old video would have repeated leases, revocations, territories, screens, encryption and receipts, and drifted from them. Instead the router *recalls* the page and the base, and then calls the usual
+handler. `feed::match::find` looks in recalled pages too. The only differences are the lane, which is last, and that the wait is not counted as lateness.
+
+Each blob has an owner in the site by rendezvous hashing. Going through the relay would also fetch it once, but would put all old video on the machine that carries live video, with one machine's cache.
+
+Players ask for inits and keys without a segment's number, perhaps at an edge that they have just failed over to. A hint in the URL would have made long playlists differ from live ones. So the index names the last page that has each.
+
+## Playlists
+
+A list from `start=N` begins at N. Listing the whole match with `EXT-X-START` at N would let all viewers share one text, but ffmpeg ignores that tag, and everyone would pay for the whole match.
+A long list has a date only where a player could not work it out. A delta update reads one old seal.
+
+The player module does not use long lists. It keeps its short window, and moves that through the match with `start` and `until`.
+
+## Bills
+
+[The plan](ledger-records.md) was a fresh match id for each later bill. A replay bill is simply a match: it has a head, a name, the catalogue, the last seal, and an end that lies 31 days ahead.
+No line of the ledger changed. Bills are opened ahead of time, since opening one at the first join would make a join wait for etcd.
+
+Carrying a session over to the next bill was weighed. Every edge would have to read its preferences, its end and its runs from the closed partition, and its old receipts would have to be refused in the new one.
+A session closes with its bill instead, and the player joins again. A stock player that is still watching an hour after the whistle therefore needs its app's help.

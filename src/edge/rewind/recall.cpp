@@ -1,0 +1,98 @@
+#include "edge/rewind/recall.h"
+
+#include <ranges>
+
+#include "edge/delivery/availability.h"
+#include "edge/routes/kept_request.h"
+#include "feed/archive/archive_reader.h"
+#include "model/replay.h"
+#include "model/tracks.h"
+
+namespace touchline::edge {
+namespace {
+
+namespace archive = feed::archive;
+using shared_request = std::shared_ptr<const kept_request>;
+
+/// A composite has a deadline, after which it is plain. That must not start to run while its base is fetched.
+void read_bases(feed::follower& feed, const shared_request& kept, segment_number number,
+                std::vector<std::string> hashes, const request_handler& then) {
+  std::erase_if(hashes, [&feed](const std::string& hash) { return feed.held(hash) != nullptr; });
+  if (hashes.empty()) {
+    then(kept->get());
+    return;
+  }
+  const std::string hash = std::move(hashes.back());
+  hashes.pop_back();
+  feed.archive()->read_blob(
+      kept->get().match, number, hash, [=, &feed](archive::outcome result, const shared_bytes& bytes) {
+        bytes ? read_bases(feed, kept, number, hashes, then)
+              : refuse(kept->get().reply,
+                       result == archive::absent ? availability::lost : availability::archived,
+                       kept->get().match);
+      });
+}
+
+}  // namespace
+
+const model::seal* find_seal(const feed::match& match, absl::FunctionRef<bool(const model::seal&)> passes) {
+  if (match.open_parts() > 0 && passes(match.open->sealed)) {
+    return &match.open->sealed;
+  }
+  for (const auto& held : match.seals | std::views::reverse) {
+    if (passes(held->sealed)) {
+      return &held->sealed;
+    }
+  }
+  for (const auto& [number, page] : match.recalled | std::views::reverse) {
+    for (const auto& held : page | std::views::reverse) {
+      if (held && passes(held->sealed)) {
+        return &held->sealed;
+      }
+    }
+  }
+  return nullptr;
+}
+
+void with_old_segment(const edge_context& edge, const session_request& request, segment_number number,
+                      request_handler then) {
+  const auto kept = std::make_shared<const kept_request>(request);
+  const auto with_seal = [&feed = edge.feed, kept, number, then = std::move(then)](archive::outcome result) {
+    const session_request asked = kept->get();
+    if (result == archive::absent) {
+      refuse(asked.reply, availability::lost, asked.match);
+    } else if (availability_of(asked.match, number, true) == availability::present) {
+      read_bases(feed, kept, number, model::base_hashes(asked.match.find(number)->sealed, asked.track), then);
+    } else {
+      then(asked);
+    }
+  };
+  if (request.match.next() - number <= request.match.seals.size() ||
+      availability_of(request.match, number, true) == availability::too_old) {
+    with_seal(archive::found);
+  } else {
+    edge.feed.archive()->recall(request.match, number, with_seal);
+  }
+}
+
+void with_names(const edge_context& edge, const session_request& request, std::vector<std::string> names,
+                const request_handler& then) {
+  std::erase_if(names, [&match = request.match](const std::string& name) {
+    return name.empty() || !model::has_archive(match.info) ||
+           find_seal(match, [&](const model::seal& each) { return archive::names_in(each).contains(name); });
+  });
+  if (names.empty()) {
+    then(request);
+    return;
+  }
+  const std::string name = std::move(names.back());
+  names.pop_back();
+  edge.feed.archive()->recall_named(
+      request.match, name,
+      [=, kept = std::make_shared<const kept_request>(request)](archive::outcome result) {
+        result == archive::failed ? refuse(kept->get().reply, availability::archived, kept->get().match)
+                                  : with_names(edge, kept->get(), names, then);
+      });
+}
+
+}  // namespace touchline::edge

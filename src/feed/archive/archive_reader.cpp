@@ -1,0 +1,165 @@
+#include "feed/archive/archive_reader.h"
+
+#include <algorithm>
+
+#include "model/replay.h"
+#include "model/seal_blobs.h"
+#include "util/bytes.h"
+
+namespace touchline::feed {
+namespace {
+
+constexpr std::size_t max_cached_bytes = std::size_t{128} << 20;
+/// As they are sent. In memory they take about four times that.
+constexpr std::size_t max_recalled_bytes = std::size_t{8} << 20;
+/// Longer than a request is held.
+constexpr millis idle_ms = 120'000;
+
+std::string key_of(const archive::item& wanted) {
+  return wanted.hash().empty() ? wanted.SerializeAsString() : wanted.hash();
+}
+
+}  // namespace
+
+archive_reader::archive_reader(util::scheduler& clock, rpc::transport& peers, const cluster::map_view& view,
+                               const cluster::gossip& site, match_replica& matches)
+    : clock_(clock),
+      view_(view),
+      site_(site),
+      matches_(matches),
+      link_(clock, peers,
+            [this](node_id /*from*/, const archive::request& asked, archive_link::callback done) {
+              read(asked.wanted(), true, std::move(done));
+            }),
+      bytes_(clock, max_cached_bytes),
+      recalled_(clock, max_recalled_bytes) {}
+
+void archive_reader::recall(const match& of, segment_number number, callback done) {
+  const page_number page = archive::page_of(number);
+  if (recalled_.find({of.info.id(), page}) != nullptr) {
+    done(archive::found);
+  } else {
+    read_and_recall(of, archive::item_at(model::watched_match(of.info), page), std::move(done));
+  }
+}
+
+void archive_reader::recall_named(const match& of, const std::string& name, callback done) {
+  archive::item wanted = archive::item_at(model::watched_match(of.info), 0);
+  wanted.set_name(name);
+  read_and_recall(of, wanted, std::move(done));
+}
+
+void archive_reader::read_page(const match& of, page_number page, archive_link::callback done) {
+  read(archive::item_at(model::watched_match(of.info), page), false, std::move(done));
+}
+
+void archive_reader::read_blob(const match& of, segment_number number, const std::string& hash,
+                               archive_link::callback done) {
+  read(archive::item_at(model::watched_match(of.info), archive::page_of(number), hash), false,
+       std::move(done));
+}
+
+shared_bytes archive_reader::held(std::string_view hash) const {
+  const shared_bytes* kept = bytes_.find(std::string(hash));
+  return kept != nullptr ? *kept : nullptr;
+}
+
+bool archive_reader::fetch_if_recalled(std::string_view hash, const std::function<void(shared_bytes)>& done) {
+  const auto place = places_.lower_bound({std::string(hash), {}});
+  if (place == places_.end() || place->first != hash) {
+    return false;
+  }
+  const auto [id, page] = place->second;
+  const match& of = *matches_.find(id);
+  if (model::blobs_named(of.newest_seal()).contains(place->first)) {
+    return false;  // live video does not wait for the archive
+  }
+  read_blob(of, page * page_segments, place->first,
+            [done](archive::outcome /*result*/, const shared_bytes& bytes) { done(bytes); });
+  return true;
+}
+
+void archive_reader::expire() {
+  bytes_.drop_unused_for(retention_ms);
+  recalled_.drop_unused_for(idle_ms);
+  cache_bytes_.Set(static_cast<double>(bytes_.bytes() + recalled_.bytes()));
+}
+
+void archive_reader::read(const archive::item& wanted, bool for_site_peer, archive_link::callback done) {
+  const std::string key = key_of(wanted);
+  if (const shared_bytes bytes = held(key)) {
+    done(archive::found, bytes);
+    return;
+  }
+  archive::request asked;
+  *asked.mutable_wanted() = wanted;
+  link_.ask(asked, sources_of(key, for_site_peer),
+            [this, key, done = std::move(done)](archive::outcome result, const shared_bytes& bytes) {
+              if (bytes) {
+                bytes_.put(key, bytes, bytes->size());
+              }
+              failures_.Increment(result == archive::failed ? 1 : 0);
+              done(result, bytes);
+            });
+}
+
+// A request from a site peer goes straight to the origins, so edges that disagree about an owner form no
+// loop.
+std::vector<node_id> archive_reader::sources_of(const std::string& key, bool for_site_peer) const {
+  const auto rank = [&key](node_id node) { return util::stable_hash(key, node); };
+  std::vector<node_id> nodes = view_.origins();
+  std::ranges::sort(nodes, {}, rank);
+  node_id owner = view_.self();
+  for (const node_id site_peer : view_.machines_of(view_.own_site())) {
+    if (!for_site_peer && site_.alive(site_peer) && rank(site_peer) < rank(owner)) {
+      owner = site_peer;
+    }
+  }
+  if (owner != view_.self()) {
+    nodes.insert(nodes.begin(), owner);
+  }
+  return nodes;
+}
+
+void archive_reader::read_and_recall(const match& of, const archive::item& wanted, callback done) {
+  read(wanted, false,
+       [this, id = of.info.id(), wanted, done = std::move(done)](archive::outcome result,
+                                                                 const shared_bytes& bytes) {
+         const bool is_there = wanted.name().empty() && recalled_.find({id, wanted.page()}) != nullptr;
+         done(bytes && !is_there && !add_recalled(id, *bytes) ? archive::failed : result);
+       });
+}
+
+bool archive_reader::add_recalled(match_id id, const std::string& bytes) {
+  std::optional<archive::page> page = archive::unpack(bytes);
+  if (!page) {
+    return false;
+  }
+  const page_key key{id, archive::page_of(page->seals(0).number())};
+  if (recalled_.find(key) != nullptr) {
+    return true;
+  }
+  const std::size_t size = page->ByteSizeLong();
+  std::set<std::string> hashes = archive::blobs_named(*page);
+  for (const std::string& hash : hashes) {
+    places_.emplace(hash, key);
+  }
+  held_page& held = matches_.recalled(id)[key.second];
+  for (model::seal& sealed : *page->mutable_seals()) {
+    sealed.set_match(id);
+    const millis sealed_ms = sealed.sealed_ms();
+    held.push_back(
+        std::make_shared<const held_seal>(std::move(sealed), sealed_ms, clock_.now_ms() - retention_ms));
+  }
+  held.resize(page_segments);
+  const auto forget = [this, key, hashes = std::move(hashes)](void* /*nothing*/) {
+    matches_.recalled(key.first).erase(key.second);
+    for (const std::string& hash : hashes) {
+      places_.erase({hash, key});
+    }
+  };
+  recalled_.put(key, std::shared_ptr<void>(nullptr, forget), size);
+  return true;
+}
+
+}  // namespace touchline::feed

@@ -1,0 +1,63 @@
+// An edge's way into the archive. Each page and each blob has an owner in the site, which alone asks the
+// origins for it, so a site fetches it once and its edges' caches add up. The caches have budgets of their
+// own: old video never pushes live video out, and memory does not depend on the archive's length.
+#pragma once
+
+#include "cluster/gossip.h"
+#include "cluster/map_view.h"
+#include "feed/archive/archive_link.h"
+#include "feed/archive/page.h"
+#include "feed/match_replica.h"
+#include "util/lru_cache.h"
+#include "util/metrics.h"
+
+namespace touchline::feed {
+
+/// Every callback may run before its function returns.
+class archive_reader {
+ public:
+  using callback = std::function<void(archive::outcome)>;
+
+  archive_reader(util::scheduler& clock, rpc::transport& peers, const cluster::map_view& view,
+                 const cluster::gossip& site, match_replica& matches);
+
+  /// Puts that segment's page among the match's `recalled` ones, or keeps it there.
+  void recall(const match& of, segment_number number, callback done);
+  /// The same for a page that has one of archive::names_in().
+  void recall_named(const match& of, const std::string& name, callback done);
+  /// Gives a page as archive::pack() made it, without recalling it.
+  void read_page(const match& of, page_number page, archive_link::callback done);
+  /// Gets a blob of that segment, which need not have left the live store.
+  void read_blob(const match& of, segment_number number, const std::string& hash,
+                 archive_link::callback done);
+
+  [[nodiscard]] shared_bytes held(std::string_view hash) const;
+  /// Gets a blob that only recalled seals name. False if it is not one, and then `done` never runs.
+  bool fetch_if_recalled(std::string_view hash, const std::function<void(shared_bytes)>& done);
+  /// Lets go of what nobody has asked for lately.
+  void expire();
+
+ private:
+  using page_key = std::pair<match_id, page_number>;
+
+  void read(const archive::item& wanted, bool for_site_peer, archive_link::callback done);
+  [[nodiscard]] std::vector<node_id> sources_of(const std::string& key, bool for_site_peer) const;
+  void read_and_recall(const match& of, const archive::item& wanted, callback done);
+  /// False if the bytes are not a page.
+  bool add_recalled(match_id id, const std::string& bytes);
+
+  util::scheduler& clock_;
+  const cluster::map_view& view_;
+  const cluster::gossip& site_;
+  match_replica& matches_;
+  archive_link link_;
+  mutable util::lru_cache<std::string, shared_bytes> bytes_;   // a blob's key is its hash
+  std::set<std::pair<std::string, page_key>> places_;          // of the blobs that recalled seals name
+  util::lru_cache<page_key, std::shared_ptr<void>> recalled_;  // a value's end takes its page from the match
+  prometheus::Gauge& cache_bytes_ =
+      util::gauge("touchline_archive_cache_bytes", "Archived segments and seals kept in memory.");
+  prometheus::Counter& failures_ = util::counter("touchline_archive_fetch_failures_total",
+                                                 "Archived segments and pages that nobody supplied in time.");
+};
+
+}  // namespace touchline::feed

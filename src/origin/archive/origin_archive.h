@@ -1,0 +1,53 @@
+// An origin's whole part in the archive, put together. It has no sockets, threads or clock of its own.
+#pragma once
+
+#include "origin/archive/archive_repair.h"
+#include "origin/archive/archive_server.h"
+#include "origin/archive/archiver.h"
+#include "origin/archive/replay_bills.h"
+#include "origin/ingest/publishing.h"
+
+namespace touchline::origin {
+
+struct archive_options {
+  std::filesystem::path data_dir;
+  std::shared_ptr<const shelf> bucket;
+  std::uint32_t mbit_s = 0;
+  offload readers;
+  offload writers;
+  disk_shelf::space_query space;  // if it is empty, the file system is asked
+};
+
+class origin_archive {
+ public:
+  origin_archive(util::scheduler& clock, rpc::transport& peers, publishing& live,
+                 const archive_options& options)
+      : link_(clock, peers, std::bind_front(&archive_server::serve, &server_)),
+        context_{clock,
+                 live.requests().context().view,
+                 live.feed(),
+                 live.own_blobs(),
+                 link_,
+                 std::make_shared<disk_shelf>(options.data_dir / archive_folder, live.own_blobs().folder(),
+                                              options.space),
+                 options.bucket,
+                 options.readers,
+                 options.writers},
+        server_(context_, store_, options.mbit_s),
+        archiver_(context_, store_, live.requests()),
+        bills_(live.requests()) {}
+
+  [[nodiscard]] archive_store& store() { return store_; }
+  [[nodiscard]] std::size_t missing_pages() const { return repair_.missing_pages(); }
+
+ private:
+  feed::archive_link link_;
+  archive_context context_;
+  archive_store store_{context_};
+  archive_server server_;
+  archiver archiver_;
+  archive_repair repair_{context_, store_};
+  replay_bills bills_;
+};
+
+}  // namespace touchline::origin
