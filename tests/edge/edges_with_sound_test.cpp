@@ -76,12 +76,12 @@ struct sending_edge {
 
 /// Of 1,485 segments. Everyone asks for the logo, if there is one, once the audience has built.
 int late_segments(std::uint64_t seed, std::optional<millis> sound_after_ms,
-                  const shared_bytes& logo = nullptr) {
+                  const shared_bytes& logo = nullptr, bool stated = false) {
   fake_world world(seed);
   bottleneck link{.mbit_s = 100, .depth_ms = 100};
   std::deque<sending_edge> edges;
   for (node_id id = 0; id < 3; ++id) {
-    edges.emplace_back(world[id], sound_after_ms);
+    edges.emplace_back(world[id], sound_after_ms).window.set_link_rate(stated ? link.mbit_s / 3 * 0.95 : 0);
   }
   for (std::size_t period = 1; period <= 20; ++period) {
     for (sending_edge& each : edges) {
@@ -111,6 +111,10 @@ TEST_P(edges_with_sound, none_is_starved_of_a_link_that_they_fill_to_60_percent)
 
 TEST_P(edges_with_sound, none_stays_slow_beside_an_idle_link_if_sound_is_sent_amid_its_video) {
   EXPECT_EQ(late_segments(GetParam(), 40), 0);
+}
+
+TEST_P(edges_with_sound, everyones_request_for_a_large_logo_makes_nobody_late_on_a_stated_link) {
+  EXPECT_EQ(late_segments(GetParam(), std::nullopt, share(std::string(1'000'000, 'x')), true), 0);
 }
 
 TEST(large_logo, known_issue_everyones_request_for_it_makes_video_late_on_a_shared_link) {

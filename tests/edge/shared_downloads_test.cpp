@@ -58,6 +58,36 @@ TEST_F(shared_downloads, known_issue_an_uneven_share_of_several_matches_makes_th
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(full()), "");
 }
 
+TEST_F(shared_downloads, a_stated_link_fills_by_arithmetic_although_its_matches_are_out_of_step) {
+  machine.feed.base = share(std::string(750'000, 'x'));
+  machine.feed.publish(7);
+  load.match_changed(machine.feed.match(7));
+  for (const double mbit_s : {20, 30}) {  // of which joins may fill 61%, and these viewers take 12
+    machine.costs.stated_mbit_s = mbit_s;
+    play(3, 100, 3);
+    play(4, 450, 3);
+    EXPECT_EQ(full(), mbit_s == 20);
+  }
+}
+
+TEST_F(shared_downloads, another_sites_full_link_paces_joins_here_and_hides_no_room) {
+  load.end_period();
+  load.set_others_link_room(-200, 300);
+  std::uint64_t next = sockets.size();
+  const auto add = [&](int viewers, bool joining) {
+    for (; viewers > 0; --viewers) {
+      parts.viewers.take({.session = {.random = next++}}, joining).requests = 1;
+    }
+  };
+  add(150, false);  // who have left the full link
+  add(40, true);
+  EXPECT_GT(load.limit(), 4000);
+  add(40, true);
+  EXPECT_TRUE(full());
+  load.end_period();
+  EXPECT_GT(load.limit(), 4000);
+}
+
 TEST_F(shared_downloads, one_burst_of_that_length_leaves_room) {
   play(3, 100);
   play(3, 380);

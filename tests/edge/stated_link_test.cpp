@@ -176,5 +176,26 @@ TEST_F(few_viewers, a_viewer_whose_video_comes_from_elsewhere_reserves_none_of_t
   EXPECT_GT(load.limit(), 1000);
 }
 
+TEST(stated_link, those_who_wait_for_kick_off_reserve_hd_video_until_the_first_segment_shows_its_rate) {
+  simulated_network net{{.sites = 3, .machines = 1}};
+  simulated_edge& machine = net.edges[0];
+  machine.costs.stated_mbit_s = 1000;
+  const edge::edge_context& parts = machine.core.context();
+  edge::load_controller load{machine.host, machine.view, machine, parts.viewers, parts.renditions};
+  constexpr match_id final = 7;
+  load.match_changed(machine.feed.match(final));
+  for (std::uint64_t viewer = 0; viewer < 1000 && parts.viewers.count() < load.limit(); ++viewer) {
+    parts.viewers.take({.session = {.random = viewer}, .match = final}, true).requests = 1;
+    if (viewer % 30 == 0) {
+      load.end_period();
+    }
+  }
+  EXPECT_EQ(parts.viewers.count(), 98);  // 1,000 Mbit/s, times 92%, times two thirds, over 6.2 Mbit/s
+  machine.feed.base = share(std::string(250'000, 'x'));
+  machine.feed.publish(final);
+  load.match_changed(machine.feed.match(final));
+  EXPECT_EQ(load.limit(), 608);
+}
+
 }  // namespace
 }  // namespace touchline::testing

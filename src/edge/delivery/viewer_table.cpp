@@ -42,6 +42,8 @@ viewer_slot& viewer_table::take(const session_claims& session, bool just_joined)
   by_lease_[taken.lease] = &taken;
   arriving_ += just_joined ? 1 : 0;
   ++by_nearest_site_[session.nearest_site];
+  joins_ += just_joined ? 1 : 0;
+  ++by_match_[session.match];
   ++by_shard_[session.session.shard];
   viewers_.Set(count());
   return taken;
@@ -63,6 +65,9 @@ void viewer_table::release(viewer_slot& held) {
   --by_nearest_site_[held.place.session.nearest_site];
   if (const shard_id shard = held.place.session.session.shard; --by_shard_[shard] == 0) {
     by_shard_.erase(shard);
+  }
+  if (const match_id match = held.place.session.match; --by_match_[match] == 0) {
+    by_match_.erase(match);
   }
   viewers_.Set(count());
   recycle_if_done(held);

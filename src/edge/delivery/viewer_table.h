@@ -94,6 +94,9 @@ class viewer_table {
   [[nodiscard]] const std::map<site_id, std::uint32_t>& by_nearest_site() const { return by_nearest_site_; }
 
   [[nodiscard]] const std::map<shard_id, std::uint32_t>& by_shard() const { return by_shard_; }
+  [[nodiscard]] const std::map<match_id, std::uint32_t>& by_match() const { return by_match_; }
+  /// Since the start. Viewers who came from another machine are not counted.
+  [[nodiscard]] std::uint64_t joins() const { return joins_; }
   /// Spare ones included.
   [[nodiscard]] const std::deque<viewer_slot>& slots() const { return all_; }
   [[nodiscard]] const std::deque<handover>& recent_handovers() const { return handovers_; }
@@ -111,7 +114,9 @@ class viewer_table {
   std::vector<viewer_slot*> by_lease_;
   std::map<site_id, std::uint32_t> by_nearest_site_;
   std::map<shard_id, std::uint32_t> by_shard_;  // none is 0
-  std::uint32_t quiet_ = 0;                     // at the last sweep
+  std::map<match_id, std::uint32_t> by_match_;  // likewise
+  std::uint64_t joins_ = 0;
+  std::uint32_t quiet_ = 0;  // at the last sweep
   std::uint32_t quiet_here_ = 0;
   std::uint32_t video_elsewhere_ = 0;
   std::uint32_t arriving_ = 0;

@@ -22,6 +22,9 @@ constexpr double min_witnesses = 20;
 /// In a period, of a machine whose window has not been cut, while others find their links full.
 constexpr std::uint32_t min_unmeasured_growth = 80;
 constexpr millis doubt_ms = 30'000;
+util::tunable<double> unseen_video_mbit_s(
+    {"unseen_video_mbit_s", 6.2, "Mbit/s", 0, 1000,
+     "What a viewer reserves of the link until its match's first segment."});
 
 /// Of those that are known, which 0 is not.
 double lower_rate(double one, double other) {
@@ -67,6 +70,11 @@ void link_budget::read_rates() {
 }
 
 void link_budget::match_changed(const feed::match& match) {
+  if (match.seals.empty() && !match.info.deleted() && match.info.ended_ms() == 0) {
+    unstarted_.insert(match.info.id());
+  } else {
+    unstarted_.erase(match.info.id());
+  }
   if (match.seals.empty() || match.info.deleted() ||
       (match.info.ended_ms() != 0 && !model::is_replay(match.info))) {
     dearest_bytes_.erase(match.info.id());
@@ -108,6 +116,7 @@ void link_budget::end_period(double share) {
   share_ = share;
   read_rates();
   served_ = viewers_.watching_here();
+  joins_ = viewers_.joins();
   const double bytes = estimate_.bytes_per_viewer();
   if (const double speed = estimate_.bytes_per_ms(); !corrected() || speed > 0) {
     speed_gauge_.Set(std::round(corrected() ? speed * 8000 : stated_mbit_s_ * 1e6));
@@ -145,14 +154,26 @@ std::uint32_t link_budget::limit_with_reserve() const {
                              tune::max_link_fill());
 }
 
+std::uint32_t link_budget::waiting() const {
+  std::uint32_t sum = 0;
+  for (const auto& [match, viewers] : viewers_.by_match()) {
+    sum += unstarted_.contains(match) ? viewers : 0;
+  }
+  return std::min(sum, viewers_.count_here());
+}
+
 std::uint32_t link_budget::reserved_limit(double share) const {
+  const std::uint32_t early = waiting();
+  const double unseen_bytes = early > 0 ? bytes_a_period(unseen_video_mbit_s() * 1e6) : 0;
   // Joins go by the renditions that viewers want, or they would use up the room that a lower one makes.
   const double seen_bytes = wanted_bytes_.each();
-  const double each_bytes = seen_bytes > 0 ? seen_bytes : newcomer_bytes_;
+  const double known_bytes = seen_bytes > 0 ? seen_bytes : newcomer_bytes_;
+  const double each_bytes = known_bytes > 0 ? known_bytes : unseen_bytes;
   if (known_mbit_s_ == 0 || each_bytes == 0) {
     return no_limit;
   }
-  const double left_bytes = reservable_bytes(known_mbit_s_, share) - (served_ * each_bytes);
+  const double left_bytes = reservable_bytes(known_mbit_s_, share) - (served_ * each_bytes) -
+                            (early * std::max(unseen_bytes - each_bytes, 0.0));
   const double next_bytes = left_bytes > 0 ? std::max(each_bytes, newcomer_bytes_) : each_bytes;
   return std::max(whole_viewers(served_ + (left_bytes / next_bytes)), 1U);
 }
@@ -168,13 +189,13 @@ std::uint32_t link_budget::corrected_limit() const {
   const auto owed = std::clamp<std::int64_t>(-others_room_, 0, std::max<std::int64_t>(estimated_room(), 0));
   const auto fitting = static_cast<std::uint32_t>(delivered_limit(share_) - owed);
   // What fits is known only once those admitted have had a burst, so a period fills a third of it at most.
-  std::uint32_t shown = fitting == no_limit ? no_limit : std::min(fitting, served_ + (fitting / 3) + 1);
+  const std::uint32_t shown = fitting == no_limit ? no_limit : std::min(fitting, served_ + (fitting / 3) + 1);
   // The last machine to notice a shared bottleneck would otherwise get the crowd that the others turn away.
-  if (!link_.window().link_limited() && others_room_ < 0) {
-    shown = served_ + std::max(served_ / 3, min_unmeasured_growth);
-  }
+  // This is a pace for joins, and says nothing of the room that is left until they have used it up.
+  const bool grown = !link_.window().link_limited() && others_room_ < 0 &&
+                     viewers_.joins() - joins_ >= std::max(served_ / 3, min_unmeasured_growth);
   return std::min({shown, link_.window().clients_allowed(),
-                   full_download_ms() > 0 ? viewers_.watching_here() : no_limit});
+                   grown || full_download_ms() > 0 ? viewers_.watching_here() : no_limit});
 }
 
 double link_budget::fill(millis download_ms) const {

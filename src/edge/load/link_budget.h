@@ -1,8 +1,8 @@
 // How many viewers' video the link can carry.
 //
 // Where its rate is known, that is arithmetic. A viewer who has been served reserves what viewers have lately
-// been sent, and a newcomer the dearest rendition that it might ask for. Responses leave at a stated rate, so
-// the queue for a burst is in the edge.
+// been sent, and a newcomer the dearest rendition that it might ask for. One who waits for a match's first
+// segment reserves HD video. Responses leave at a stated rate, so the queue for a burst is in the edge.
 //
 // One correction covers a rate that is wrong or has shrunk. When a burst outlasts its share, and the stated
 // rate cannot explain that, the budget falls to what link_estimate has seen delivered. It recovers by the
@@ -10,6 +10,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "cluster/map_view.h"
 #include "edge/delivery/viewer_table.h"
@@ -56,6 +57,8 @@ class link_budget {
   void review();
   /// By the stated rate alone.
   [[nodiscard]] double stated_ms_per_viewer() const;
+  /// For their match's first segment.
+  [[nodiscard]] std::uint32_t waiting() const;
   [[nodiscard]] std::uint32_t reserved_limit(double share) const;
   [[nodiscard]] std::uint32_t delivered_limit(double share) const;
   [[nodiscard]] std::uint32_t corrected_limit() const;
@@ -70,6 +73,7 @@ class link_budget {
   link_estimate estimate_;
   util::timer reviewer_;
   absl::flat_hash_map<match_id, double> dearest_bytes_;  // of each live match, for a period
+  absl::flat_hash_set<match_id> unstarted_;
   millis doubted_until_ms_ = 0;
   millis segment_ms_ = segment_period_ms;
   std::int64_t others_room_ = 0;
@@ -81,6 +85,7 @@ class link_budget {
   double known_mbit_s_ = 0;  // that, or the card's
   double newcomer_bytes_ = 0;
   std::uint32_t served_ = 0;
+  std::uint64_t joins_ = 0;
   double wanted_over_served_ = 1;  // bytes, while lower renditions stand in
   recent_cost wanted_bytes_;
 
