@@ -16,7 +16,7 @@ from pathlib import Path
 
 VIEWERS = 3000
 ROUNDS = 3
-ROWS = (("", 4096), ('cdn = "video"', 4096), ('cdn = "video"', 150_000))
+ROWS = (("", 4096), ('cdn = "video"', 4096), ('cdn = "video"', 1_500_000))
 SCENARIO = """name = "cdn-cost"
 seed = {seed}
 duration_s = 16

@@ -1,9 +1,11 @@
 #include "overlay/compositor.h"
 
 #include <openssl/evp.h>
+#include <openssl/sha.h>
 
 #include <algorithm>
 #include <array>
+#include <mutex>
 #include <new>
 
 #include "media/emsg.h"
@@ -33,7 +35,8 @@ media::emsg_timing timing_of(const model::seal& sealed, box_kind kind, int part 
                 static_cast<std::uint32_t>(kind)};
 }
 
-/// This call stands for a video encoder. Its cost is the point: never cache, split or shorten it.
+/// This call stands for a video encoder. Its cost is the point: never cache, split or shorten it
+/// for a composite that holds video.
 std::string transform(std::string_view base, const std::string& descriptor, std::uint32_t rounds) {
   std::array<unsigned char, 32> key{};
   const auto* salt = reinterpret_cast<const unsigned char*>(descriptor.data());
@@ -59,27 +62,49 @@ struct compositor::prepared {
   std::uint32_t cost = 0;
   std::vector<slice> parts;  // of the base; none if the segment came whole
   std::shared_ptr<part_proofs> proofs;
+  mutable std::once_flag hashed;
+  mutable std::vector<std::string> hmac_keys;
 
-  [[nodiscard]] std::string prove(const std::string& descriptor) const {
+  [[nodiscard]] std::string_view bytes_at(std::size_t place) const {
+    return parts.empty() ? std::string_view(*base) : parts[place].bytes;
+  }
+
+  /// HMAC replaces a key that is longer than a block by its digest (RFC 2104), so this gives the same proof.
+  [[nodiscard]] std::string_view hmac_key_at(std::size_t place) const {
+    std::call_once(hashed, [this] {
+      hmac_keys.resize(std::max<std::size_t>(parts.size(), 1));
+      for (std::size_t each = 0; each < hmac_keys.size(); ++each) {
+        const std::string_view bytes = bytes_at(each);
+        hmac_keys[each] = bytes.size() > SHA256_CBLOCK ? util::sha256(bytes) : std::string(bytes);
+      }
+    });
+    return hmac_keys[place];
+  }
+
+  [[nodiscard]] std::string prove(const std::string& descriptor, bool with_video) const {
+    const auto password = [&](std::size_t place) {
+      return with_video ? bytes_at(place) : hmac_key_at(place);
+    };
     if (parts.empty()) {
-      return transform(*base, descriptor, cost);
+      return transform(password(0), descriptor, cost);
     }
     std::string listed;
-    for (const slice& each : parts) {
+    for (std::size_t place = 0; place < parts.size(); ++place) {
       listed += listed.empty() ? "" : ",";
-      listed +=
-          proofs->get(descriptor, each.index, [&] { return transform(each.bytes, descriptor, each.rounds); });
+      listed += proofs->get(descriptor, parts[place].index,
+                            [&] { return transform(password(place), descriptor, parts[place].rounds); });
     }
     return listed;
   }
 
-  [[nodiscard]] std::string assemble(const std::string& descriptor, const std::string& proof) const {
+  [[nodiscard]] std::string assemble(const std::string& descriptor, const std::string& proof,
+                                     std::string_view video) const {
     const std::initializer_list<media::text_frame> frames = {{"touchline.overlay", descriptor},
                                                              {"touchline.proof", proof}};
     std::string out;
-    out.reserve(media::emsg_size(frames) + base->size());
+    out.reserve(media::emsg_size(frames) + video.size());
     media::append_emsg(out, timing, frames);
-    out += *base;
+    out += video;
     return out;
   }
 };
@@ -107,12 +132,17 @@ compositor::~compositor() = default;
 
 std::string compositor::composite(combination choice) const {
   const std::string descriptor = prepared_->texts.of(choice);
-  return prepared_->assemble(descriptor, prepared_->prove(descriptor));
+  return prepared_->assemble(descriptor, prepared_->prove(descriptor, true), *prepared_->base);
+}
+
+std::string compositor::box(combination choice) const {
+  const std::string descriptor = prepared_->texts.of(choice);
+  return prepared_->assemble(descriptor, prepared_->prove(descriptor, false), {});
 }
 
 std::string compositor::plain() const {
   const std::string descriptor = prepared_->texts.plain();
-  return prepared_->assemble(descriptor, transform(*prepared_->base, descriptor, 1));
+  return prepared_->assemble(descriptor, transform(*prepared_->base, descriptor, 1), *prepared_->base);
 }
 
 std::string overlay_box(const model::seal& sealed, std::string_view descriptor, int part) {

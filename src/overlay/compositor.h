@@ -22,7 +22,9 @@ class compositor {
 
   /// emsg(overlay) followed by the base. This is the expensive call. `choice` must be in the catalogue.
   [[nodiscard]] std::string composite(combination choice) const;
-  /// The same with the plain descriptor, at one round.
+  /// That composite's first box. It makes no video, so it takes the match's rounds whatever the base's size.
+  [[nodiscard]] std::string box(combination choice) const;
+  /// A composite with the plain descriptor, at one round.
   [[nodiscard]] std::string plain() const;
 
  private:

@@ -8,16 +8,17 @@ namespace {
 class metadata_source final : public prepared_source {
  public:
   metadata_source(const model::match_info& match, const model::seal& sealed, shared_bytes base,
-                  std::shared_ptr<overlay::part_proofs> proofs, int part)
-      : overlays_(match, sealed, std::move(base), std::move(proofs), part) {}
+                  std::shared_ptr<overlay::part_proofs> proofs, const source_key& key)
+      : overlays_(match, sealed, std::move(base), std::move(proofs), key.part), boxes_only_(key.boxes_only) {}
 
   [[nodiscard]] buffer_chain render(combination variant) const override {
-    return {share(overlays_.composite(variant))};
+    return {share(boxes_only_ ? overlays_.box(variant) : overlays_.composite(variant))};
   }
   [[nodiscard]] buffer_chain plain() const override { return {share(overlays_.plain())}; }
 
  private:
   overlay::compositor overlays_;
+  bool boxes_only_;
 };
 
 }  // namespace
@@ -26,7 +27,7 @@ std::shared_ptr<const prepared_source> metadata_compositor::prepare(const source
                                                                     const model::match_info& match,
                                                                     const model::seal& sealed,
                                                                     shared_bytes base) {
-  return std::make_shared<metadata_source>(match, sealed, std::move(base), proofs_for(key, sealed), key.part);
+  return std::make_shared<metadata_source>(match, sealed, std::move(base), proofs_for(key, sealed), key);
 }
 
 std::shared_ptr<overlay::part_proofs> metadata_compositor::proofs_for(const source_key& key,

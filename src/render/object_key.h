@@ -18,6 +18,7 @@ struct source_key {
   bool slate = false;      // for a viewer who is blacked out: its timing, with none of its picture or sound
   bool encrypts_bands = false;  // of a protected match, for a player that takes every slice for encrypted
   ad_window ads;                // that take the place of its picture and sound
+  bool boxes_only = false;      // its composites lack the video, which their viewers get from the CDN
 
   auto operator<=>(const source_key&) const = default;
 };

@@ -13,11 +13,15 @@ void write(const source_key& source, wire::source& out) {
   out.set_sequence(source.sequence);
   out.set_track(source.track);
   out.set_part(source.part);
+  out.set_boxes_only(source.boxes_only);
 }
 
 source_key read(const wire::source& told) {
-  return {told.match(), told.sequence(), static_cast<std::uint16_t>(told.track()),
-          static_cast<std::uint16_t>(told.part())};
+  return {.match = told.match(),
+          .sequence = told.sequence(),
+          .track = static_cast<std::uint16_t>(told.track()),
+          .part = static_cast<std::uint16_t>(told.part()),
+          .boxes_only = told.boxes_only()};
 }
 
 }  // namespace

@@ -180,7 +180,7 @@ void render_cache::prepare(const source_key& key, const feed::match& match, shar
   try {
     if (base && held) {
       // Like the cost that it is weighed against, this is for one part.
-      if (!key.slate && !key.ads) {
+      if (!key.boxes_only && !key.slate && !key.ads) {
         source_bytes_[{key.match, key.track}] =
             base->size() / (key.part == 0 ? std::max(held->sealed.parts_size(), 1) : 1);
       }

@@ -27,6 +27,7 @@ struct delivery {
   bool redraws = false;                // as its source_key says
   bool slate = false;                  // likewise
   ad_window ads;                       // likewise
+  bool boxes_only = false;             // it is a composite with no video
 };
 
 class delivery_sink {

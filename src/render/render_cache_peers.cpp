@@ -135,7 +135,7 @@ bool render_cache::worth_sharing(const source_key& key) const {
   }
   const auto bytes = source_bytes_.find({key.match, key.track});
   const double render_ms = scheduler_.cost_ms(key);
-  return bytes == source_bytes_.end() || !owners_.usable(self_) ||
+  return key.boxes_only || bytes == source_bytes_.end() || !owners_.usable(self_) ||
          static_cast<double>(bytes->second) * 8 / (tune::sharing_mbit_s() * 1000) <=
              std::max(render_ms, tune::min_sharing_ms());
 }

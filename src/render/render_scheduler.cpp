@@ -61,7 +61,7 @@ void render_scheduler::for_each_live(absl::FunctionRef<void(const object_key&)> 
 }
 
 double render_scheduler::cost_ms(const source_key& source) const {
-  const auto found = costs_.find({source.match, source.track});
+  const auto found = costs_.find({source.match, source.track, source.boxes_only});
   // An estimate expires, or one that refuses every job could never be corrected.
   const bool known = found != costs_.end() && found->second.cpu_ms.size() == cost_sample_count &&
                      clock_.now_ms() - found->second.measured_ms < tune::estimate_life_ms();
@@ -222,7 +222,7 @@ void render_scheduler::measure(const batch& done, double cpu_ms) {
     return now_ms - each.second.measured_ms >= tune::estimate_life_ms();
   });
   const source_key& source = done.jobs.front().key.source;
-  cost_samples& samples = costs_[{source.match, source.track}];
+  cost_samples& samples = costs_[{source.match, source.track, source.boxes_only}];
   samples.measured_ms = now_ms;
   samples.cpu_ms.push_back(cpu_ms / static_cast<double>(done.jobs.size()));
   if (samples.cpu_ms.size() > cost_sample_count) {

@@ -70,7 +70,7 @@ class render_scheduler {
     std::deque<double> cpu_ms;
     millis measured_ms = 0;
   };
-  using track_key = std::pair<match_id, std::uint16_t>;
+  using track_key = std::tuple<match_id, std::uint16_t, bool>;  // boxes alone cost less
 
   void refuse_what_cannot_finish();
   void refuse(const rank& place, const object_key& key);

@@ -155,12 +155,6 @@ def _judge(player: Player, fault: str, begin: float, end: float) -> list[str]:
     return [verdict] if skipped or repeated or max(still_s, silent_s) > _MAX_STOP_S else []
 
 
-def _sources(rig: _NamedRig, master: str) -> str:
-    """A letter for each listed segment: C for the CDN, and e for the edge."""
-    names = listed(rig.request("GET", master.replace("master.m3u8", "live.m3u8")))
-    return "".join("C" if "/" in name else "e" for name in names)
-
-
 def _play(rig: _NamedRig, stack: ExitStack, options: argparse.Namespace) -> list[str]:
     match = rig.create_match(CATALOGUE | {"languages": ["en", "es"], "compositor": "pixels"})
     feed = "udp://127.0.0.1:9000"
@@ -193,8 +187,9 @@ def _play(rig: _NamedRig, stack: ExitStack, options: argparse.Namespace) -> list
             time.sleep(2)
         failures += [each for player in players for each in _judge(player, fault, begin, time.monotonic())]
     if options.behind == "cdn":
-        for player in players:
-            print(player.name, "has", _sources(rig, playlists[player.name]))
+        print(
+            "the CDN's log has", len((rig.folder / "cluster/cdn/pulls.log").read_text().splitlines()), "pulls"
+        )
     return failures
 
 

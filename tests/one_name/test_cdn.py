@@ -26,10 +26,10 @@ def viewer_box(answer: Response) -> Any:
 
 
 class Overflow(unittest.TestCase):
-    def start(self, carries: str, link_mbit_s: int) -> None:
+    def start(self, carries: str, link_mbit_s: int, balancer: str = "--no-balancer") -> None:
         self.rig = self.enterContext(
             PlayingRig(
-                f"--sites=1 --no-balancer --cdn={{url}} --cdn-carries={carries} --link-mbit-s={link_mbit_s}"
+                f"--sites=1 {balancer} --cdn={{url}} --cdn-carries={carries} --link-mbit-s={link_mbit_s}"
             )
         )
         self.nginx = start_nginx(self.rig, self.rig.program, self.rig.folder)
@@ -69,6 +69,22 @@ class Overflow(unittest.TestCase):
         after = until(lambda: listed(self.rig.get(stock)), lambda names: "/" not in names[-1])
         self.assertEqual(after[: len(before)], before)
         self.assertIn("receipt", viewer_box(self.segment(sessions[-1], self.newest(sessions[-1]) + 1)))
+
+    def test_under_a_shared_url_segments_are_redirected_until_the_cdn_fails_the_player(self) -> None:
+        self.start("overflow", 1, balancer="")
+        crowd = []
+        for index in range(80):
+            crowd.append(self.rig.enter(f"member-{index}")["urls"][0])
+            self.segment(crowd[-1], self.newest(crowd[0]))
+        shared = self.rig.enter("television")["playlist"].removesuffix("master.m3u8")
+        self.assertFalse(shared.startswith(self.edge.url))
+        names = listed(self.rig.get(shared + "live.m3u8"))
+        self.assertEqual([name for name in names if "/" in name], [])
+        redirect = self.rig.get(shared + names[-1])
+        self.assertEqual(redirect.status, 307)
+        self.assertIn(b'"plain":true', self.rig.get(redirect.headers["Location"]).body)
+        # The edge has no other sign of a failure.
+        self.assertEqual(self.rig.get(shared + names[-1]).status, 200)
 
     def check_revocation_during_a_held_reload(self) -> None:
         joined = self.rig.enter("pirate")

@@ -68,6 +68,16 @@ TEST(compositor, a_composite_is_one_box_with_the_proof_and_then_the_base) {
   }
 }
 
+TEST(compositor, a_box_alone_is_the_composite_without_its_base_on_both_sides_of_hmacs_block) {
+  for (const std::size_t size : {1, 63, 64, 65, 100'000}) {
+    const std::string base(size, 'v');
+    const compositor renderer(final_match(), short_match(), share(base));
+    for (const combination choice : {combination{}, combination{1, 2, 1}}) {
+      EXPECT_EQ(renderer.box(choice) + base, renderer.composite(choice)) << size;
+    }
+  }
+}
+
 TEST(compositor, both_boxes_span_the_segment_on_the_media_timeline_under_ids_of_their_own) {
   std::string viewer;
   append_viewer_box(viewer, short_match(), "{}");

@@ -5,6 +5,7 @@
 #include "edge/access.h"
 #include "edge/load/load_controller.h"
 #include "edge/routes/player_quirks.h"
+#include "model/tracks.h"
 
 namespace touchline::edge {
 namespace {
@@ -115,6 +116,18 @@ video_source cdn_overflow::choose(viewer_slot& viewer, cdn_use use, const feed::
     shed(viewer, use, load_.time_to_carry_ms(viewers_.watching_here()));
   }
   return state.source;
+}
+
+bool cdn_overflow::carries(viewer_slot& viewer, cdn_use use, const feed::match& match, track_segment wanted) {
+  const bool sound = model::is_separate_audio(match.newest_seal(), wanted.track);
+  // A stock player that asks again for what it was redirected for has not got it there.
+  const bool came_back = use == cdn_use::by_url && viewer.cdn.redirected(sound) == wanted;
+  if (!sound) {
+    choose(viewer, came_back ? cdn_use::failed : use, match);
+  } else if (came_back || (use == cdn_use::by_url && !working_)) {
+    return false;
+  }
+  return use != cdn_use::cannot && viewer.cdn.source == video_source::cdn;
 }
 
 bool cdn_overflow::shed(viewer_slot& viewer, cdn_use use, millis carry_ms) {

@@ -4,6 +4,8 @@
 // - One who has it from the edge keeps it, unless the link could not carry it in time.
 // - If the CDN fails, its viewers come back only as far as they fit, so nobody else is hurt.
 // - What a playlist has named for a segment, it names for as long as the viewer has its slot.
+// - Under a shared URL the next playlist may come from any edge, so none names the CDN. Segments are
+//   redirected.
 #pragma once
 
 #include "edge/cdn/cdn_urls.h"
@@ -22,8 +24,8 @@ class cdn_overflow {
   [[nodiscard]] bool configured() const { return configured_; }
   /// Of a request for a whole segment or a playlist.
   [[nodiscard]] cdn_use use_by(const edge_context& edge, const session_request& request) const;
-  /// For the viewer's next segment of video.
-  video_source choose(viewer_slot& viewer, cdn_use use, const feed::match& match);
+  /// Decides whether the answer to a request for that segment points to the CDN.
+  bool carries(viewer_slot& viewer, cdn_use use, const feed::match& match, track_segment wanted);
   /// Sends the viewer to the CDN, and says so, if its video would take `carry_ms` to leave, which is too
   /// long.
   bool shed(viewer_slot& viewer, cdn_use use, millis carry_ms);
@@ -46,6 +48,8 @@ class cdn_overflow {
   void set_working(bool working);
 
  private:
+  /// For the viewer's next segment of video.
+  video_source choose(viewer_slot& viewer, cdn_use use, const feed::match& match);
   void move(viewer_slot& viewer, video_source to);
   void move_if_it_fits(viewer_slot& viewer, video_source to);
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "model/types.h"
@@ -31,13 +32,25 @@ struct listed_run {
 };
 using listed_runs = std::vector<listed_run>;
 
+struct track_segment {
+  segment_number number = 0;
+  track_id track = 0;
+
+  bool operator==(const track_segment&) const = default;
+};
+
 struct cdn_state {
+  /// The last request that got a redirect to the CDN.
+  std::optional<track_segment>& redirected(bool sound) { return sound ? sound_redirected : video_redirected; }
+
   video_source source = video_source::edge;
   bool decided = false;
   millis stays_until_ms = 0;  // at the CDN
   /// Of a stock player. The edge is the source before the first run.
   listed_runs listed;
   segment_number listed_until = 0;
+  std::optional<track_segment> video_redirected;
+  std::optional<track_segment> sound_redirected;
 };
 
 }  // namespace touchline::edge

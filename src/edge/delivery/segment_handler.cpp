@@ -64,10 +64,8 @@ void segment_handler::get(const session_request& request, std::uint64_t number) 
   query->cdn = viewer->parts || query->part != 0 || is_rewound(request.match, number)
                    ? cdn_use::cannot
                    : edge_.cdn.use_by(edge_, request);
-  if (!model::is_separate_audio(request.match.newest_seal(), request.track)) {
-    edge_.cdn.choose(*viewer, query->cdn, request.match);
-  }
-  query->by_cdn = query->cdn != cdn_use::cannot && viewer->cdn.source == video_source::cdn;
+  query->by_cdn = edge_.cdn.carries(*viewer, query->cdn, request.match,
+                                    {static_cast<segment_number>(number), request.track});
   if (query->stream && !query->by_cdn && comes_in_parts(request.match, number)) {
     query->part = 1;
   } else {
@@ -221,6 +219,8 @@ void segment_handler::await_object(id which) {
                            (load_.plain_only() && !request.is_audio() && !request.repeats_bands_of(own));
   const auto variant = wants_plain ? std::nullopt : own;
   request.variant = variant.value_or(combination{});
+  request.boxes_only = request.by_cdn && variant && !request.is_audio() &&
+                       (!request.seal() || edge_.cdn.can_point_to(request.seal()->sealed));
   if (wants_plain || (!variant && request.segment_exists())) {
     cache_.get_plain(request.key(), which);
     return;

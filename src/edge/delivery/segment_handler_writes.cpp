@@ -14,6 +14,7 @@ void segment_handler::deliver(const render::object_key& key, render::delivery re
                       (first->has_wait ? first->pressed(edge_.clock.now_ms()) : ready.waiters.size() == 1);
   ready.redraws = key.source.redraws;
   ready.slate = key.source.slate;
+  ready.boxes_only = key.source.boxes_only && ready.variant;
   ready.ads = key.source.ads;
   queue_.add(key.variant, std::move(ready), prompt);
 }

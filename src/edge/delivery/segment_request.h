@@ -43,7 +43,8 @@ struct segment_request {
   country_code country;
   std::shared_ptr<segment_stream> stream;  // null unless its part is one of a streamed response
   cdn_use cdn = cdn_use::cannot;
-  bool by_cdn = false;  // the answer says where its video is, in place of holding it
+  bool by_cdn = false;      // the answer says where its video is, in place of holding it
+  bool boxes_only = false;  // so it has asked for a composite with no video
 
   [[nodiscard]] bool segment_exists() const { return match->has_come(number, part); }
   [[nodiscard]] std::shared_ptr<const feed::held_seal> seal() const {
@@ -51,7 +52,8 @@ struct segment_request {
   }
   [[nodiscard]] bool is_audio() const { return model::is_separate_audio(match->newest_seal(), track); }
   [[nodiscard]] render::object_key key() const {
-    return {{match->info.id(), number, track, part, redraws, slate, decrypts_every_slice && has_bands(), ads},
+    return {{match->info.id(), number, track, part, redraws, slate, decrypts_every_slice && has_bands(), ads,
+             boxes_only},
             variant};
   }
   [[nodiscard]] bool has_bands() const { return !is_audio() && match->info.choices().pixels(); }

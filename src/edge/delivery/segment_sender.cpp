@@ -140,7 +140,8 @@ bool segment_sender::send(const segment_request& request, const render::delivery
     return true;
   }
   if ((!plain && (!chosen || request.variant_for(chosen->choice) != ready.variant)) ||
-      lacks_bands(request, ready)) {
+      lacks_bands(request, ready) ||
+      (ready.boxes_only && !(request.by_cdn && edge_.cdn.can_point_to(seal->sealed)))) {
     return false;
   }
   if (admit_draw(edge_, *request.viewer, seal->sealed, request.track, request.part, request.reply)) {
@@ -207,11 +208,12 @@ void segment_sender::send_video(const segment_request& request, const render::de
 
 bool segment_sender::point_to_cdn(http::response& response, const segment_request& request,
                                   const render::delivery& ready, const feed::held_seal& seal) {
-  if (!request.by_cdn || ready.slate || !edge_.cdn.can_point_to(seal.sealed)) {
+  if (!ready.boxes_only && (!request.by_cdn || ready.slate || !edge_.cdn.can_point_to(seal.sealed))) {
     return false;
   }
   const std::string& url = edge_.cdn.url_of(seal.sealed, request.track);
   if (request.cdn == cdn_use::by_url) {
+    request.viewer->cdn.redirected(request.is_audio()) = {request.number, request.track};
     response = {.status = 307};
     responses_.add_header(response, "Location", url);
     return true;

@@ -151,18 +151,19 @@ void playlist_handler::live(const session_request& request, manifest::list_conte
         is_out_of_reach);
     return;
   }
-  const bool move_on =
-      !edge_.urls.shared_url_of(request.http).empty() && should_move_on(edge_, request.session);
+  const bool shared = !edge_.urls.shared_url_of(request.http).empty();
+  const bool move_on = shared && should_move_on(edge_, request.session);
   hold_until(edge_, match, *wanted, part, request.reply,
              [this, &match, listed, move_on, reply = request.reply, session = request.session,
-              country = request.country, use = edge_.cdn.use_by(edge_, request)] {
+              country = request.country, shared, use = edge_.cdn.use_by(edge_, request)] {
                // The viewer's rights may have ended while the request was held.
                const bool allowed =
                    use != cdn_use::cannot && !is_revoked(edge_, session) &&
                    may_fetch_elsewhere(edge_,
                                        {.http = {}, .session = session, .match = match, .country = country});
                form now = listed;
-               if (listed.content.is_media() && !listed.start) {
+               // Under a shared URL, the next edge could not know what this one had listed.
+               if (listed.content.is_media() && !listed.start && (!shared || use != cdn_use::by_url)) {
                  now.sources = sources_for(session.session, allowed ? use : cdn_use::cannot, match);
                }
                send(reply, match, now, move_on);
