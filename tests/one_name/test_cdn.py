@@ -78,13 +78,18 @@ class Overflow(unittest.TestCase):
             self.segment(crowd[-1], self.newest(crowd[0]))
         shared = self.rig.enter("television")["playlist"].removesuffix("master.m3u8")
         self.assertFalse(shared.startswith(self.edge.url))
-        names = listed(self.rig.get(shared + "live.m3u8"))
-        self.assertEqual([name for name in names if "/" in name], [])
-        redirect = self.rig.get(shared + names[-1])
-        self.assertEqual(redirect.status, 307)
-        self.assertIn(b'"plain":true', self.rig.get(redirect.headers["Location"]).body)
-        # The edge has no other sign of a failure.
-        self.assertEqual(self.rig.get(shared + names[-1]).status, 200)
+
+        def ask_twice() -> tuple[int, int]:
+            names = listed(self.rig.get(shared + "live.m3u8"))
+            self.assertEqual([name for name in names if "/" in name], [])
+            coming = f"{shared}{int(Path(names[-1]).stem) + 1}.m4s"
+            first = self.rig.get(coming)
+            if first.status == 307:
+                self.assertIn(b'"plain":true', self.rig.get(first.headers["Location"]).body)
+            return first.status, self.rig.get(coming).status
+
+        # The link has no room to spare until the crowd's joins are some seconds old.
+        until(ask_twice, lambda statuses: statuses == (307, 200))
 
     def check_revocation_during_a_held_reload(self) -> None:
         joined = self.rig.enter("pirate")
