@@ -126,7 +126,7 @@ void send_window::sending(connection& to, std::uint64_t serial, std::size_t byte
   idle_from_ms_ = now_ms + model_.allowed_ms(trip_ms_);
   const std::size_t ahead_bytes = in_flight();
   stats_.bytes += bytes;
-  sent_ += bytes;
+  stats_.segment_bytes = sent_ += bytes;
   const auto before = wants_probe(ahead_bytes, now_ms) ? to.progress(serial) : std::nullopt;
   if (!before) {
     return;

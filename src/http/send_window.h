@@ -28,7 +28,8 @@
 namespace touchline::http {
 
 struct link_stats {
-  std::uint64_t bytes = 0;  // of all responses, since the start
+  std::uint64_t bytes = 0;          // of all responses, since the start
+  std::uint64_t segment_bytes = 0;  // of those
   /// Since the start: the time for which responses have waited for the window, and what left meanwhile.
   millis waited_ms = 0;
   std::uint64_t bytes_while_waiting = 0;

@@ -70,8 +70,8 @@ bool segment_handler::sheds(const segment_request& request) {
   }
   return edge_.cdn.shed(*request.viewer, request.cdn,
                         request.age_ms(edge_.clock.now_ms()) + load_.queue_ms() +
-                            load_.time_to_carry_ms(std::min<std::size_t>(held_.size() - early_.count(),
-                                                                         edge_.viewers.watching_here())));
+                            load_.time_for_segments_ms(std::min<std::size_t>(held_.size() - early_.count(),
+                                                                             edge_.viewers.watching_here())));
 }
 
 bool segment_handler::write(const delivery_queue::item& next) {

@@ -145,6 +145,10 @@ millis link_budget::time_to_carry_ms(std::size_t viewers) const {
   return std::lround(static_cast<double>(viewers) * each_ms);
 }
 
+millis link_budget::time_for_segments_ms(std::size_t viewers) const {
+  return std::lround(static_cast<double>(time_to_carry_ms(viewers)) * estimate_.segment_share());
+}
+
 std::uint32_t link_budget::limit() const {
   return std::min(reserved_limit(share_), corrected() ? corrected_limit() : no_limit);
 }

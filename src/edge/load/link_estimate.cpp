@@ -67,6 +67,8 @@ link_use link_estimate::end_period(std::uint32_t viewers) {
   bytes_while_waiting_ = kept * (bytes_while_waiting_ +
                                  static_cast<double>(now.bytes_while_waiting - before.bytes_while_waiting));
   bytes_ = (bytes_ + bytes) / 2;
+  const auto segment_bytes = static_cast<double>(now.segment_bytes - before.segment_bytes);
+  segment_share_ = segment_bytes > 0 ? segment_bytes / bytes : 1;
   const double served = periods_sent_ - periods_before_;
   periods_before_ = periods_sent_ /= 2;
 

@@ -34,6 +34,8 @@ class link_estimate {
   [[nodiscard]] double ms_per_viewer() const;
   /// The highest of those lately. It halves with each period in which nothing waits.
   [[nodiscard]] double worst_ms_per_viewer() const { return std::max(ms_per_viewer(), worst_ms_per_viewer_); }
+  /// Of the last period's bytes. The rest were playlists and answers that point to the CDN.
+  [[nodiscard]] double segment_share() const { return segment_share_; }
   /// How long a burst takes to cross the network, if even the fastest viewers have slowed. Else 0. Large
   /// segments can fill a link while none waits, since TCP then holds them in their sockets.
   [[nodiscard]] millis shared_download_ms() const { return std::ranges::max(shared_downloads_ms_); }
@@ -55,6 +57,7 @@ class link_estimate {
   double bytes_ = 0;
   double waited_ms_ = 0;
   double bytes_while_waiting_ = 0;
+  double segment_share_ = 1;
   double drain_factor_ = 1;
   double worst_ms_per_viewer_ = 0;
   millis download_if_shared_ms_ = 0;

@@ -67,6 +67,10 @@ class load_controller {
   }
   /// As link_budget::estimated_room().
   [[nodiscard]] std::int64_t link_room() const { return network_.estimated_room(); }
+  /// For their segments alone, without their part of the edge's other answers.
+  [[nodiscard]] millis time_for_segments_ms(std::size_t viewers) const {
+    return network_.time_for_segments_ms(viewers);
+  }
   /// For a whole period it has had more viewers than it can keep within the promise.
   [[nodiscard]] bool overfull() const { return was_overfull_ && more_than_fit(); }
   /// A new connection waits for no more than the burst ahead of it.
