@@ -47,14 +47,18 @@ TEST(stated_link, a_crowd_twice_too_large_that_comes_in_five_seconds_makes_nobod
   EXPECT_EQ(late_if_twice_what_fits_comes_in(5000), 0);
 }
 
-TEST(stated_link, known_issue_one_that_comes_in_three_seconds_makes_some_video_late) {
-  const std::uint64_t late = late_if_twice_what_fits_comes_in(3000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "");
+TEST(stated_link, nor_does_one_that_comes_in_three_seconds) {
+  EXPECT_EQ(late_if_twice_what_fits_comes_in(3000), 0);
 }
 
 /// Its handshakes alone then take nearly half of the link.
-TEST(stated_link, known_issue_one_that_comes_within_one_period_makes_some_video_late) {
-  const std::uint64_t late = late_if_twice_what_fits_comes_in(1500);
+TEST(stated_link, nor_does_one_that_comes_within_one_period) {
+  EXPECT_EQ(late_if_twice_what_fits_comes_in(1500), 0);
+}
+
+/// Its handshakes alone then need more than the whole link, and nothing paces them.
+TEST(stated_link, known_issue_one_that_comes_in_half_a_second_makes_some_video_late) {
+  const std::uint64_t late = late_if_twice_what_fits_comes_in(500);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "");
 }
 

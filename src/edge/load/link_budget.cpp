@@ -22,6 +22,9 @@ constexpr double min_witnesses = 20;
 /// In a period, of a machine whose window has not been cut, while others find their links full.
 constexpr std::uint32_t min_unmeasured_growth = 80;
 constexpr millis doubt_ms = 30'000;
+constexpr millis review_ms = segment_period_ms / 4;
+/// What a new connection is sent outside the send window, which is mostly its certificates.
+constexpr double handshake_bytes = 3000;
 util::tunable<double> unseen_video_mbit_s(
     {"unseen_video_mbit_s", 6.2, "Mbit/s", 0, 1000,
      "What a viewer reserves of the link until its match's first segment."});
@@ -55,7 +58,7 @@ link_budget::link_budget(util::scheduler& clock, const cluster::map_view& view, 
       reviewer_(clock),
       share_(share) {
   read_rates();
-  reviewer_.every(segment_period_ms / 4, [this] { review(); });
+  reviewer_.every(review_ms, [this] { review(); });
 }
 
 void link_budget::read_rates() {
@@ -92,9 +95,12 @@ void link_budget::segment_sent(millis duration_ms) {
 
 void link_budget::review() {
   estimate_.review_downloads();
+  const std::uint64_t before = std::exchange(accepted_, link_.connections_accepted());
   if (stated_mbit_s_ == 0) {
     return;
   }
+  handshakes_fill_ =
+      static_cast<double>(accepted_ - before) * handshake_bytes / (stated_mbit_s_ * 125 * review_ms);
   const double viewers = viewers_.watching_here();
   const double speed = estimate_.bytes_per_ms();
   const double leaving_ms = speed > 0 ? viewers * estimate_.bytes_per_viewer() / speed : 0;
@@ -239,7 +245,11 @@ bool link_budget::joins_must_wait() const {
   if (!corrected()) {
     // A newcomer takes the newest segment as well as the next, so one period fills half of the share at most.
     const std::uint32_t newcomers = viewers_.watching_here() - std::min(served_, viewers_.watching_here());
-    return static_cast<double>(2 * time_to_carry_ms(newcomers)) > share_ * segment_period_ms;
+    // Those first segments must also fit beside the burst and the handshakes of all who call, refused or not.
+    const std::uint64_t joined = viewers_.joins() - joins_;
+    const auto needed_ms = static_cast<double>(time_to_carry_ms(viewers_.watching_here() + joined));
+    return static_cast<double>(2 * time_to_carry_ms(newcomers)) > share_ * segment_period_ms ||
+           (joined > 0 && needed_ms > (tune::max_link_fill() - handshakes_fill_) * segment_period_ms);
   }
   return fill(estimate_.shared_download_ms()) > well_over ||
          time_to_carry_ms(viewers_.arriving()) > on_time_ms ||

@@ -78,6 +78,8 @@ class link_budget {
   absl::flat_hash_set<match_id> unstarted_;
   millis doubted_until_ms_ = 0;
   millis segment_ms_ = segment_period_ms;
+  std::uint64_t accepted_ = 0;  // connections, at the last review
+  double handshakes_fill_ = 0;  // of the stated rate, since the review before
   std::int64_t others_room_ = 0;
   std::uint32_t others_on_full_links_ = 0;
 
