@@ -14,7 +14,7 @@ import tempfile
 import time
 from pathlib import Path
 
-VIEWERS = 3000
+VIEWERS = 1500  # the one nginx must send them 9 Gbit/s of HD
 ROUNDS = 3
 ROWS = (("", 4096), ('cdn = "video"', 4096), ('cdn = "video"', 1_500_000))
 SCENARIO = """name = "cdn-cost"
@@ -45,7 +45,7 @@ def measure(program: str, folder: Path, scenario: str) -> str:
     (folder / "scenario.toml").write_text(scenario)
     command = (
         f"taskset -c {rest} {program} rehearse {folder}/scenario.toml --report {folder}/report.json "
-        f"--server-cpus {own} --origin-cpus {rest} --worker-cpus {rest} --workers 4"
+        f"--server-cpus {own} --origin-cpus {rest} --worker-cpus {rest} --workers 8"
     )
     with subprocess.Popen(command.split(), stdout=subprocess.PIPE, text=True) as rehearsal:
         assert rehearsal.stdout
@@ -58,6 +58,7 @@ def measure(program: str, folder: Path, scenario: str) -> str:
     report = json.loads((folder / "report.json").read_text())
     return (
         f"{busy_s / 4 / VIEWERS * 1e6:.0f} us a viewer a segment, {report['peak_viewers']} viewers, "
+        f"{(report['cdn'] or {}).get('answers', 0)} of {report['answers']} answers by CDN, "
         f"{report['plain_answers']} plain, {sum(report['violations'].values())} violations"
     )
 

@@ -9,7 +9,7 @@
 | Question | Chosen | Not chosen, and why |
 |---|---|---|
 | How does the module learn where? | The usual held request, answered with the viewer's box and a header. | A redirect means a move to the module, and would lose the box, the confirmed receipts and the failover. |
-| How does a stock player? | URLs in its playlist, remembered as a few runs for each slot. Viewers with the same runs share the text. | A redirect for every segment costs the edge a request and the viewer a round trip. It is used only for segments that were listed before the link shrank. |
+| How does a stock player? | URLs in its playlist, remembered as a few runs for each slot. Viewers with the same runs share the text. | A redirect for every segment costs the edge a request and the viewer a round trip. It is used for segments that were listed before the link shrank, and [under a shared URL](#redirects-under-a-shared-url). |
 | Is a URL the viewer's own? | No. One signature serves everyone. | A token for each viewer would make each playlist personal, and a CDN could still not check a session. |
 | Which signature? | MD5 by default, since Debian's nginx checks nothing else. HMAC-SHA256 for bunny.net, which has deprecated MD5. | Varnish 7.1 has no digest without a module from elsewhere. |
 | How does nginx take two secrets? | A `key` parameter chooses one. | A second `location`, reached by `error_page`, refused every old URL: nginx keeps `$secure_link` for the whole request. |
@@ -28,8 +28,15 @@ Each row is one rehearsal, with one nginx process as the CDN. The last two ran o
 | `cdn-fails` | 0, and 266 stranded | 0 | 893 | 177 for 109 | Of about 90 at the CDN, most came back in the lowest rendition. |
 | `all-by-cdn` | 0 of 96,693 | 0 | All | 60 for 36 | Every answer had its own overlay, and the bill was exact through a killed site. |
 
-In `full-network-cdn` only about 600 of 9,000 viewers kept their overlays at the peak, where 1,300 had them earlier. An answer that points to the CDN is about a fifth of a 4 KB stand-in, so those answers
-themselves took most of the 61% of the link that joins may fill. With real video they are a thousandth.
+In `full-network-cdn` few viewers kept their overlays. An answer that points to the CDN is about a fifth of a 4 KB stand-in, and we first blamed that alone. With real video it is a thousandth.
+But those answers were also counted twice when an edge judged whether its queue would be late: once in the time that had passed, and once in each remaining viewer's bytes. One run of each on idle cores, with seed 9201:
+
+| Pointing answers are counted | Overlays before any overflow | With 9,000 viewers | With a site isolated | Late | Longest wait |
+|---|---|---|---|---|---|
+| Twice | 2,480 | 1,070 | 470 | 0 | 1,580 ms |
+| Once | 2,480 | 1,800 | 1,400 | 0 | 1,947 ms |
+
+The overlays are bought with the margin against lateness. In each run two joins took over 1 s, which the report counts as refusals. Both began while the site was isolated, and in the second run no edge logged a refusal.
 
 In `squeeze-cdn` the late segments came 30 s after the link had recovered. The budget forgot the link by the clock, half of the audience came back in two periods, and the burst overran the queue.
 Viewers now come back by a tenth a period.
@@ -37,6 +44,15 @@ Viewers now come back by a tenth a period.
 With room only below the reserve, about 14 of 90 came back from a failed CDN, and 1,099 segments were stranded while half of the link was idle. Lending them half of the reserve left 266.
 
 GStreamer, VLC, mpv and ffplay each played over 35 s from the CDN and came back to the edge, with no frame skipped (`python3 -m one_name --behind cdn`).
+
+## Redirects under a shared URL
+
+Which segments were listed at the CDN was known only to one edge, so the next edge behind a balancer could list other URIs. Under a shared URL no playlist names the CDN now, and each segment gets 307.
+The choice is then made when the segment is fetched, and not up to 18 s earlier. A player that asks again for a redirected segment is taken to have been failed by the CDN.
+
+GStreamer with both demuxers, VLC, mpv and ffplay played 45 s that way. None lost a segment, or stood still for over 0.22 s. The host was compiling, and all five dropped runs of up to four frames, so the strict check failed there.
+
+A lower rendition is still listed by each edge alone, and so can still change a URI. It needs its own initialisation segment, so a redirect cannot stand in. Never listing it would make video late instead.
 
 ## What all video by CDN costs an edge
 
@@ -74,4 +90,4 @@ So it is not shipped. It could keep both promises for the module, which asks the
 ## What remains
 
 - The link's budget divides all bytes sent by the viewers whose video is sent, so boxes and the CDN's pulls are charged to those. The sum is right. But with very few of them each looks dear, and the budget then grows only in steps of 10 s.
-- A stock player cannot ask the edge for a segment that was listed at a CDN that then failed.
+- At one edge's own URL, a stock player cannot ask the edge for a segment that was listed at a CDN that then failed.

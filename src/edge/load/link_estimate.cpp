@@ -87,7 +87,8 @@ link_use link_estimate::end_period(std::uint32_t viewers) {
     worst_ms_per_viewer_ = std::max(each_ms, worst_ms_per_viewer_);
     // No share varies by more than this, so a burst that was slower still met something that has passed.
     if (speed > 0) {
-      worst_ms_per_viewer_ = std::min(worst_ms_per_viewer_, max_share_ratio * each_ms);
+      worst_ms_per_viewer_ =
+          std::min(worst_ms_per_viewer_, max_share_ratio * leaving_ms * drain_factor_ / served);
     }
   }
   // One fast line among slow ones that have not slowed shows that the link has room.
