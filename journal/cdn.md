@@ -56,18 +56,18 @@ A lower rendition is still listed by each edge alone, and so can still change a 
 
 ## What all video by CDN costs an edge
 
-`bench/cdn_cost.py` reads the busy time of one edge's own core, with 3,000 viewers over HTTP and 4,800 combinations at cost 1,000. The rows took turns, and the third round was cut short.
+`bench/cdn_cost.py` reads the busy time of one edge's own core, with 1,500 viewers over HTTP and 4,800 combinations at cost 1,000. The rows took turns, while the host's other cores were compiling.
 
 | Video | µs for a viewer and a segment | Viewers a core, against the first row |
 |---|---|---|
-| 4 KB from the edge | 207, 213, 171 | |
-| 4 KB from the CDN | 177, 154 | 117% and 138% |
-| 150 KB from the CDN | 247, 252 | 84% and 85% |
+| 4 KB from the edge | 303, 270, 330 | |
+| 1.5 MB from the CDN, composited whole | 893, 908, 857 | 34%, 30% and 39% |
+| 1.5 MB from the CDN, with boxes alone | 278, 265, 285 | 109%, 102% and 116% |
 
-The last column is worked out from each round's costs, and is no search for the largest audience. The goal was 80%, and it is met up to about 600 kbit/s. **It is missed for HD.**
-The edge composites the whole segment for each combination and sends only its first box, so it hashes and copies the video once a combination. At that rate 1.5 MB would cost about 1,000 µs, which is 20%. That was not run.
+The last column is worked out from each round's costs, and is no search for the largest audience. The goal was 80%.
 
-The mend is an object of boxes alone, which would hash the base once and copy nothing. Its proofs would be the same, since PBKDF2 uses only the digest of a long password.
+An edge used to hash and copy the whole segment for each combination, and send only its first box. It now makes an object of that box alone, and hashes the segment once.
+The proof is the same, since HMAC uses only the digest of a long key. Each combination still takes all of the match's rounds, and a composite that holds video is made as before.
 
 ## Bands through the CDN
 

@@ -30,10 +30,18 @@ Each row is 72 simulated crowds of twice what the link carries: eight seeds, thr
 The simulated handshake has 1.5 KB. With the first seed, counting 2 KB left 2 late, and slowing the pace by the handshakes' bytes as well left 45.
 A crowd that comes in half a second needs more than the link for its handshakes alone. Only a listener that paces them could keep that from those who watch.
 
-## One slow burst was remembered for too long
+## An unstated link's estimate fades at the wrong speeds
 
-With no stated rate, one slow burst on a busy host set an edge's limit to 345 viewers of HD. The next bursts took a third as long, but the worst cost faded by only a tenth a period.
-It is now at most 1.5 times what the speed that was last measured gives. The seeded cases of shared links still pass. Its gain on real processes has not been measured.
+This is open. The worst cost that an edge has measured fades by a tenth a period, or by half when the period gave no speed.
+
+- **Too slowly.** One slow burst on a busy host set an edge's limit to 345 viewers of HD, although the next bursts took a third as long.
+- **Too quickly.** In `stock-spill`, one full edge's limit went from 124 to 281 in 4 s, and it then admitted 32 more. Its send window had probably forgotten the link.
+
+For the first, we capped the worst cost at 1.5 times the last burst's. With that, unstated `stock-spill` admitted 5,892 and had 32,173 late of 342,982, nearly all after the kill.
+A second run, with far more work on the host's other cores, admitted 5,639 and had 183,031 late. The goal is under 1%.
+The cap was removed, since it can only admit more. Neither run was repeated without it, so it is not known to be the cause. The next thing to try is to hold the estimate for three periods that give no speed.
+
+With stated links, one run before these changes admitted 4,579 with none late.
 
 ## What a stated rate already mends
 

@@ -13,7 +13,6 @@ namespace {
 /// limit.
 constexpr double min_waited_ms = on_time_ms;
 constexpr double max_drain_factor = 1.5;
-constexpr double max_share_ratio = 1.5;
 
 }  // namespace
 
@@ -85,11 +84,6 @@ link_use link_estimate::end_period(std::uint32_t viewers) {
     // That nobody more fits is all there is to remember of a squeeze or a stall, however bad it was.
     const double each_ms = std::min(took_ms / served, period_ms / std::max(viewers, 1U));
     worst_ms_per_viewer_ = std::max(each_ms, worst_ms_per_viewer_);
-    // No share varies by more than this, so a burst that was slower still met something that has passed.
-    if (speed > 0) {
-      worst_ms_per_viewer_ =
-          std::min(worst_ms_per_viewer_, max_share_ratio * leaving_ms * drain_factor_ / served);
-    }
   }
   // One fast line among slow ones that have not slowed shows that the link has room.
   return {std::lround(leaving_ms * drain_factor_),
