@@ -26,4 +26,15 @@ inline class_times& thread_times_by_class() {
   return spent;
 }
 
+/// Whether the call that the loop is making is to be timed as `handshakes`, whatever its class.
+inline bool& call_serves_a_caller() {
+  thread_local bool serves = false;
+  return serves;
+}
+
+/// A join, or the end of a handshake, is read among viewers' requests. But it is no part of what they cost.
+inline void charge_to_callers() {
+  call_serves_a_caller() = true;
+}
+
 }  // namespace touchline::io

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "io/alpn.h"
+#include "io/processor_time.h"
 #include "io/send_room.h"
 
 namespace touchline::io {
@@ -135,6 +136,7 @@ std::size_t stream::tls_layer::read(std::span<char> buffer) {
 /// True once the handshake is over.
 bool stream::tls_layer::shake_hands() {
   owner_->status_.tls_unread = false;
+  charge_to_callers();
   if (lend_for_hello()) {
     return false;
   }

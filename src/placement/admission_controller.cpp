@@ -88,9 +88,8 @@ load admission_controller::own_places() const {
   }
   const std::uint32_t roomy = std::min<std::uint32_t>(
       under(std::min(roomy_below(bound), bounds_.takes_up_to())), optional_moves_.available(clock_.now_ms()));
-  // Guests are in the reserve, so they do not keep a joiner from the place of one who has left.
   const std::uint32_t for_joins =
-      slots > 0 ? slots : under(std::min(most + machine_.guests(), limit_with_reserve()));
+      slots > 0 ? slots : under(std::min(machine_.limit_beside_guests(), bounds_.capacity()));
   return {.viewers = viewers,
           .bound = bound,
           .machines = 1,

@@ -54,8 +54,9 @@ class viewer_host {
   [[nodiscard]] virtual std::uint32_t limit() const = 0;
   /// The same with the room that it keeps for lost sites.
   [[nodiscard]] virtual std::uint32_t limit_with_reserve() const { return limit(); }
-  /// Its viewers whose own machines are lost or out of service. They take that room.
-  [[nodiscard]] virtual std::uint32_t guests() const { return 0; }
+  /// Viewers whose own machines are lost take that room, so they keep no joiner from the place of one who has
+  /// left. This is where such joins stop.
+  [[nodiscard]] virtual std::uint32_t limit_beside_guests() const { return limit(); }
   [[nodiscard]] virtual bool on_time() const { return true; }
   /// It is at its limit, and the network sets that.
   [[nodiscard]] virtual bool network_is_full() const { return false; }

@@ -57,7 +57,9 @@ class delivery_core final : placement::viewer_host {
   }
   [[nodiscard]] std::uint32_t limit() const override { return load_.limit(); }
   [[nodiscard]] std::uint32_t limit_with_reserve() const override { return load_.limit_with_reserve(); }
-  [[nodiscard]] std::uint32_t guests() const override;
+  [[nodiscard]] std::uint32_t limit_beside_guests() const override { return load_.limit_beside(guests()); }
+  /// Its viewers whose own machines are lost or out of service.
+  [[nodiscard]] std::uint32_t guests() const;
   [[nodiscard]] bool on_time() const override { return load_.delay_ms() <= on_time_ms; }
   [[nodiscard]] bool network_is_full() const override {
     return load_.state() == load_state::full && load_.short_of() == shortage::network;

@@ -93,7 +93,9 @@ placement::pressure load_controller::end_period(double compositing_ms) {
 std::uint32_t load_controller::processor_limit() const {
   // Slow writes alone keep nobody out, until they cost an overlay.
   const bool losing_overlays = plain_helps() && (clock_.now_ms() < sending_plain_until_ms_ || plain_only());
-  return losing_overlays ? viewers_.watching() : processor_.limit(share_, stock_share_);
+  // It is no fewer than it has, since nobody is turned out.
+  return losing_overlays ? viewers_.watching()
+                         : std::max(processor_.limit(share_, stock_share_), processor_.served());
 }
 
 std::uint32_t load_controller::link_limit() const {
@@ -107,8 +109,13 @@ std::uint32_t load_controller::limit() const {
 
 std::uint32_t load_controller::limit_with_reserve() const {
   const std::uint32_t elsewhere = viewers_.count() - viewers_.count_here();
-  return std::min(with_half_the_slack(viewers_for_loop(processor_.viewer_ms(), 0, 1), tune::max_loop_fill()),
+  return std::min(with_half_the_slack(processor_.limit(1, 0), tune::max_loop_fill()),
                   admits_without_video_ ? no_limit : network_.limit_with_reserve() + elsewhere);
+}
+
+std::uint32_t load_controller::limit_beside(std::uint32_t guests) const {
+  return std::min({limit() + guests, processor_.limit(share_, stock_share_) + guests, processor_.limit(1, 0),
+                   limit_with_reserve()});
 }
 
 room load_controller::room() const {

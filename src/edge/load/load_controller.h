@@ -56,6 +56,8 @@ class load_controller {
   [[nodiscard]] std::uint32_t limit() const;
   /// The same with the room that is kept for lost sites.
   [[nodiscard]] std::uint32_t limit_with_reserve() const;
+  /// Where joins stop if that many of its viewers are in that room. The slack is never for joins.
+  [[nodiscard]] std::uint32_t limit_beside(std::uint32_t guests) const;
   [[nodiscard]] edge::room room() const;
   /// The link carries the video of all who have a place here, reservations included.
   [[nodiscard]] bool video_fits() const { return viewers_.count_here() <= network_.limit(); }

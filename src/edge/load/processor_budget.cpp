@@ -18,8 +18,8 @@ constexpr auto callers_work = {priority::handshakes, priority::upkeep};
 constexpr std::uint32_t min_viewers = 100;
 /// With fewer in a period, the work of their class is not their doing.
 constexpr double min_callers = 10;
-/// The clock counts whole milliseconds.
-constexpr double stretch_prior_ms = 2;
+/// Of what viewers have cost, from one period to the next. A dear burst is paid for from the slack.
+constexpr double kept_a_period = 0.75;
 
 }  // namespace
 
@@ -41,18 +41,12 @@ io::class_time processor_budget::reading::of(std::initializer_list<priority> lev
   return sum;
 }
 
-double processor_budget::reading::with_peers_ms(const io::class_time& kind) const {
-  const double timed_ms = of(viewers_work).processor_ms + of(callers_work).processor_ms;
-  return timed_ms > 0 ? processor_ms * kind.processor_ms / timed_ms : 0;
-}
-
 processor_budget::reading processor_budget::read() const {
   return {link_.processor_ms(), link_.times_by_class(), static_cast<double>(link_.connections_accepted())};
 }
 
 void processor_budget::wrote(std::uint32_t responses, millis elapsed_ms, double processor_ms) {
   period_.responses += responses;
-  period_.elapsed_ms += static_cast<double>(elapsed_ms);
   period_.processor_ms += processor_ms;
   writes_.record(responses, elapsed_ms, viewers_.watching());
 }
@@ -68,38 +62,56 @@ void processor_budget::end_period(double compositing_ms) {
   const reading spent = period_began_.since(began);
   if (spent.connections >= min_callers) {
     // Their class also closes connections and serves those who are behind, so a rise is believed by steps.
-    const double timed_ms = spent.of({priority::handshakes}).elapsed_ms / spent.connections;
-    handshake_ms_ = handshake_ms_ > 0 ? std::min(timed_ms, 1.5 * handshake_ms_) : timed_ms;
+    // It is the cost in a crowd that matters, so a period counts by its callers, and not by its age.
+    const double timed_ms = spent.of({priority::handshakes}).elapsed_ms;
+    const double most_ms = handshake_ms() > 0 ? 1.5 * handshake_ms() * spent.connections : timed_ms;
+    handshakes_.add(std::min(timed_ms, most_ms), spent.connections,
+                    segment_period_ms / std::max<double>(handshakes_.ms, segment_period_ms));
   }
   // Those who have just joined, or are catching up, take more than a period's video.
   const double most_viewers = std::max(std::exchange(served_, viewers_.watching()), viewers_.watching());
   const double viewers = std::max({most_viewers, seen.video_ms / segment_period_ms, 1.0});
   if (seen.responses == 0) {
     writes_.fade();
-    viewers_ms_.add(0, 0);
+    viewers_alone_.add(0, viewers, kept_a_period);
+    viewers_with_peers_.add(0, viewers, kept_a_period);
     return;
   }
   write_ms_ = seen.processor_ms / seen.responses;
-  const double viewers_ms = spent.with_peers_ms(spent.of(viewers_work));
+  const io::class_time own = spent.of(viewers_work);
+  const double timed_ms = own.processor_ms + spent.of(callers_work).processor_ms;
+  const double with_peers = timed_ms > 0 ? spent.processor_ms / timed_ms : 1;
   writing_ms_ = spent.of({priority::writes}).processor_ms / viewers;
-  const double besides_ms = ((viewers_ms + compositing_ms) / viewers) - writing_ms_;
+  const double besides_ms = (((own.processor_ms * with_peers) + compositing_ms) / viewers) - writing_ms_;
   besides_writing_ms_ = seen.some_plain ? std::max(besides_writing_ms_, besides_ms) : besides_ms;
+  if (viewers < min_viewers) {
+    viewers_alone_ = viewers_with_peers_ = {};
+    return;
+  }
+  viewers_alone_.add(own.elapsed_ms + seen.writers_ms, viewers, kept_a_period);
+  viewers_with_peers_.add((own.elapsed_ms * with_peers) + seen.writers_ms, viewers, kept_a_period);
+}
 
-  // One interruption of a short burst says nothing, so it must be seen twice.
-  const double seen_stretch =
-      std::max((seen.elapsed_ms + stretch_prior_ms) / (seen.processor_ms + stretch_prior_ms), 1.0);
-  const double stretch = std::min(std::exchange(stretch_, seen_stretch), seen_stretch);
-  viewers_ms_.add(viewers >= min_viewers ? (viewers_ms * stretch) + seen.writers_ms : 0, viewers);
+/// Writes show a change within a burst.
+double processor_budget::at_least_a_write(const cost& of_viewers) const {
+  constexpr std::size_t many = 1000;
+  return std::max(static_cast<double>(time_to_write_ms(many)) / many, of_viewers.each_ms());
 }
 
 double processor_budget::viewer_ms() const {
-  // Writes show a change within a burst.
-  constexpr std::size_t many = 1000;
-  return std::max(static_cast<double>(time_to_write_ms(many)) / many, viewers_ms_.each());
+  return at_least_a_write(viewers_with_peers_);
 }
 
 std::uint32_t processor_budget::limit(double share, double stock_share) const {
-  return std::max(viewers_for_loop(viewer_ms(), stock_share * handshake_ms_, share), served_);
+  const double arrival_ms = stock_share * handshake_ms();
+  const std::uint32_t at_this_cost = viewers_for_loop(viewer_ms(), arrival_ms, share);
+  if (at_this_cost <= served_ || at_this_cost == no_limit) {
+    return at_this_cost;
+  }
+  // Much of the peers' work is the same for any audience. So it takes from the time that is left, but it is
+  // not expected of those who have yet to come.
+  const double left = 1 - (static_cast<double>(served_) / at_this_cost);
+  return whole_viewers(served_ + (left * viewers_for_loop(at_least_a_write(viewers_alone_), arrival_ms, share)));
 }
 
 }  // namespace touchline::edge

@@ -4,15 +4,15 @@
 //   callers   handshakes, joins, and whatever else runs in spare time
 //   peers     other nodes' messages. Both of the above bring them, and pay for them in proportion.
 //
-// Times are processor time, stretched as much as writes are, so they rise when a neighbour takes the
-// processor. The time for which the loop is awake would not do: one that is often kept from its core sleeps
-// through most of that, until it is almost full.
+// Times are those for which the work held the loop, so they rise when a neighbour takes the processor. The
+// time for which the loop is awake would not do: one that is often kept from its core sleeps through most of
+// that, until it is almost full.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "edge/delivery/viewer_table.h"
-#include "edge/load/recent_cost.h"
 #include "edge/load/viewer_link.h"
 #include "edge/load/write_cost.h"
 
@@ -30,12 +30,13 @@ class processor_budget {
   void end_period(double compositing_ms);
 
   /// The viewers for whom there is time, if they may fill that share of the edge and the displaced get the
-  /// rest. It is no fewer than it has, since nobody is turned out. A stock player has no standby, so each
-  /// that is displaced brings a handshake too.
+  /// rest. A stock player has no standby, so each that is displaced brings a handshake too.
   [[nodiscard]] std::uint32_t limit(double share, double stock_share) const;
+  /// Who were watching when the last period ended.
+  [[nodiscard]] std::uint32_t served() const { return served_; }
   /// Of a period, for all that one viewer needs. 0 until that has been timed.
   [[nodiscard]] double viewer_ms() const;
-  [[nodiscard]] double handshake_ms() const { return handshake_ms_; }
+  [[nodiscard]] double handshake_ms() const { return handshakes_.each_ms(); }
   [[nodiscard]] millis time_to_write_ms(std::size_t responses) const {
     return writes_.time_for_ms(responses);
   }
@@ -49,7 +50,6 @@ class processor_budget {
  private:
   struct period {
     double responses = 0;
-    double elapsed_ms = 0;
     double processor_ms = 0;
     double writers_ms = 0;
     double video_ms = 0;
@@ -64,10 +64,20 @@ class processor_budget {
 
     [[nodiscard]] reading since(const reading& before) const;
     [[nodiscard]] io::class_time of(std::initializer_list<util::priority> levels) const;
-    /// Its own processor time, and its part of the peers'.
-    [[nodiscard]] double with_peers_ms(const io::class_time& kind) const;
   };
 
+  /// A mean that gives less weight to the past.
+  struct cost {
+    double ms = 0;
+    double count = 0;
+
+    void add(double more_ms, double more, double kept) {
+      *this = {(ms * kept) + more_ms, (count * kept) + more};
+    }
+    [[nodiscard]] double each_ms() const { return ms / std::max(count, 1.0); }
+  };
+
+  [[nodiscard]] double at_least_a_write(const cost& of_viewers) const;
   [[nodiscard]] reading read() const;
 
   const viewer_link& link_;
@@ -78,13 +88,13 @@ class processor_budget {
   // As of the last.
   reading period_began_;
   std::uint32_t served_ = 0;
-  double handshake_ms_ = 0;
   double write_ms_ = 0;
-  double stretch_ = 1;
   // These two are for one viewer and period.
   double writing_ms_ = 0;
   double besides_writing_ms_ = 0;  // with its overlay
-  recent_cost viewers_ms_;
+  cost viewers_alone_;
+  cost viewers_with_peers_;
+  cost handshakes_;
 };
 
 }  // namespace touchline::edge

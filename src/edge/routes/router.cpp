@@ -7,6 +7,7 @@
 #include "edge/rewind/timeline_route.h"
 #include "edge/routes/key_routes.h"
 #include "edge/routes/match_lookup.h"
+#include "io/processor_time.h"
 #include "overlay/descriptors.h"
 #include "util/bytes.h"
 
@@ -114,6 +115,7 @@ void router::handle(const http::request& request, http::response_handle reply) {
 }
 
 void router::join(const http::request& request, std::string_view match, http::response_handle reply) {
+  io::charge_to_callers();
   if (reply.drop_if_abandoned()) {
     return;
   }
