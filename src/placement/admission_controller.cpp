@@ -76,7 +76,10 @@ load admission_controller::own_places() const {
       !machine_.takes_viewers()) {
     return {.viewers = viewers};
   }
-  const auto under = [viewers](std::uint32_t most) { return most - std::min(most, viewers); };
+  const auto under = [&](std::uint32_t most) {
+    most = std::min(most, bounds_.capacity());
+    return most - std::min(most, viewers);
+  };
   const std::uint32_t most = limit();
   const std::uint32_t slots = under(most);
   const std::uint32_t bound = std::min(bounds_.bound(), most);
@@ -88,12 +91,11 @@ load admission_controller::own_places() const {
   }
   const std::uint32_t roomy = std::min<std::uint32_t>(
       under(std::min(roomy_below(bound), bounds_.takes_up_to())), optional_moves_.available(clock_.now_ms()));
-  const std::uint32_t for_joins =
-      slots > 0 ? slots : under(std::min(machine_.limit_beside_guests(), bounds_.capacity()));
+  const std::uint32_t for_joins = slots > 0 ? slots : under(machine_.limit_beside_guests());
   return {.viewers = viewers,
           .bound = bound,
           .machines = 1,
-          .room = {roomy, under(bound), slots, for_joins, under(limit_with_reserve())},
+          .room = {roomy, under(bound), slots, for_joins, under(machine_.limit_with_reserve())},
           .link_room = machine_.link_room()};
 }
 

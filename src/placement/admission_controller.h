@@ -46,8 +46,8 @@ class admission_controller {
   /// Where joins stop.
   [[nodiscard]] std::uint32_t limit() const { return std::min(bounds_.capacity(), machine_.limit()); }
   /// Beyond it, displaced viewers are sent on to any machine that has some of its reserve left.
-  [[nodiscard]] std::uint32_t limit_with_reserve() const {
-    return std::clamp(machine_.limit_with_reserve(), limit(), bounds_.capacity());
+  [[nodiscard]] std::uint32_t limit_with_slack() const {
+    return std::min(machine_.limit_with_slack(), bounds_.capacity());
   }
   /// Beyond it, viewers go elsewhere if anywhere is better.
   [[nodiscard]] std::uint32_t bound() const { return std::min(bounds_.bound(), limit()); }

@@ -57,6 +57,8 @@ class viewer_host {
   /// Viewers whose own machines are lost take that room, so they keep no joiner from the place of one who has
   /// left. This is where such joins stop.
   [[nodiscard]] virtual std::uint32_t limit_beside_guests() const { return limit(); }
+  /// Beyond it, displaced viewers are sent on to any machine that has some of its reserve left.
+  [[nodiscard]] virtual std::uint32_t limit_with_slack() const { return limit_with_reserve(); }
   [[nodiscard]] virtual bool on_time() const { return true; }
   /// It is at its limit, and the network sets that.
   [[nodiscard]] virtual bool network_is_full() const { return false; }

@@ -58,8 +58,8 @@ void rebalancer::displaced_arrived(const session_id& session) {
   if (machine_.viewer_count() >= admission_.bound() && !wave_.pending()) {
     wave_.once(wave_ms, [this] {
       // Or every slot would be looked through for nothing.
-      if (loads_.may_have_room(need::slot) || (machine_.viewer_count() > admission_.limit_with_reserve() &&
-                                               loads_.may_have_room(need::reserve))) {
+      if (loads_.may_have_room(need::slot) ||
+          (machine_.viewer_count() > admission_.limit_with_slack() && loads_.may_have_room(need::reserve))) {
         relocate_displaced();
       }
     });
@@ -166,23 +166,23 @@ void rebalancer::relocate_displaced() {
   std::vector<viewer_slot> displaced =
       slots_where([](const viewer_slot& viewer) { return viewer.displaced; });
   has_displaced_ = !displaced.empty() || !searching_.empty();
-  std::size_t over_reserve = staying_over(admission_.limit_with_reserve());
+  std::size_t over_reserve = staying_over(admission_.limit_with_slack());
   std::size_t over_limit = staying_over(admission_.limit());
   std::size_t over_bound = staying_over(admission_.bound());
   std::ranges::sort(displaced, std::greater{}, &viewer_slot::since_ms);
   const plan relief = relief_plan(loads_.of_own_site());
   bool hopeful = true;
   for (const viewer_slot& viewer : displaced) {
-    if (hopeful && over_bound > 0 && viewer.movable) {
+    if (hopeful && over_bound + over_reserve > 0 && viewer.movable) {
       plan passes = over_limit > 0 ? plan{{need::on_time}, {need::slot}, last_resort} : relief;
       if (over_reserve > 0) {
         passes.push_back({need::reserve});
       }
       hopeful = start(viewer, reason::displaced, std::move(passes));
       over_reserve -= hopeful && over_reserve > 0 ? 1 : 0;
-      over_bound -= hopeful ? 1 : 0;
+      over_bound -= hopeful && over_bound > 0 ? 1 : 0;
       over_limit -= hopeful && over_limit > 0 ? 1 : 0;
-    } else if (over_limit == 0 && searching_.empty() &&
+    } else if (over_limit + over_reserve == 0 && searching_.empty() &&
                clock_.now_ms() - viewer.since_ms >= settle_after_ms) {
       machine_.settle(viewer.session.session);
     }

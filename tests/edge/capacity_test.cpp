@@ -52,6 +52,33 @@ TEST_P(loop_capacity, a_lost_sites_viewers_keep_out_no_joiner_who_fitted_before)
   EXPECT_EQ(crowd.admitted, 1130) << seen;
 }
 
+TEST_P(loop_capacity, a_lost_site_does_not_let_in_the_crowd_that_did_not_fit_before) {
+  simulated_crowd crowd({.sites = 3, .seed = GetParam(), .all_shards = true});
+  crowd.servers.set_costs({.write_us = 4000, .render_ms = 0.01});
+  crowd.join(1200, 16'000);
+  crowd.run_s(24);
+  ASSERT_GT(crowd.admitted, 550);
+  crowd.servers.silence(2);
+  const auto seen = crowd.run_s(24);
+  EXPECT_LE(crowd.admitted, 700) << seen;  // 70% of two loops
+  EXPECT_EQ(seen.late, 0) << seen;
+}
+
+TEST_P(loop_capacity, work_that_is_the_same_for_any_audience_does_not_keep_a_crowd_from_a_quiet_edge) {
+  simulated_network net({.sites = 3, .machines = 1, .capacity = 40'000, .seed = GetParam()});
+  net.set_costs({.render_ms = 0.01});
+  net.start_match(1);
+  std::deque<util::timer> chores;
+  for (simulated_edge& each : net.edges) {
+    chores.emplace_back(each.host).every(20, [&each] { each.spend(1000); });
+  }
+  net.join(1, 400, 2000);
+  net.run_s(12);
+  net.join(1, 15'000, 2000);
+  const auto seen = net.run_s(8);
+  EXPECT_EQ(seen.joins_refused + seen.late, 0);
+}
+
 TEST_P(loop_capacity, a_crowd_that_comes_slowly_is_admitted) {
   const auto seen = play(rush_costs, 5, 700, 48);
   EXPECT_EQ(seen.plain + seen.joins_failed + seen.late, 0) << seen;

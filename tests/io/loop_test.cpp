@@ -6,6 +6,7 @@
 #include <csignal>
 #include <thread>
 
+#include "io/processor_time.h"
 #include "support/io_harness.h"
 
 namespace touchline::io {
@@ -39,6 +40,29 @@ TEST(Loop, ATaskThatKeepsReschedulingItselfStarvesNothing) {
   events.after(5, [&] { events.post([&] { posted_ran = true; }); });
   EXPECT_TRUE(run_until(events, [&] { return posted_ran; }));
   EXPECT_GT(spins, 1);
+}
+
+TEST(Loop, TimesACallThatServesACallerAsAHandshake) {
+  io::loop loop;
+  const auto elapsed_ms = [before = io::thread_times_by_class()](util::priority level) {
+    return io::thread_times_by_class()[index_of(level)].elapsed_ms - before[index_of(level)].elapsed_ms;
+  };
+  const auto read = [&loop](bool for_a_caller) {
+    loop.after(0, util::priority::reads, [&loop, for_a_caller] {
+      std::this_thread::sleep_for(std::chrono::milliseconds(20));
+      if (for_a_caller) {
+        io::charge_to_callers();
+      }
+      loop.stop();
+    });
+    loop.run();
+  };
+  read(true);
+  const double callers_ms = elapsed_ms(util::priority::handshakes);
+  EXPECT_GT(callers_ms, 0);
+  read(false);
+  EXPECT_EQ(elapsed_ms(util::priority::handshakes), callers_ms);
+  EXPECT_GE(elapsed_ms(util::priority::reads), 20);
 }
 
 TEST(Loop, TakesTasksFromManyThreads) {

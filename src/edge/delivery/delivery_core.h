@@ -57,6 +57,7 @@ class delivery_core final : placement::viewer_host {
   }
   [[nodiscard]] std::uint32_t limit() const override { return load_.limit(); }
   [[nodiscard]] std::uint32_t limit_with_reserve() const override { return load_.limit_with_reserve(); }
+  [[nodiscard]] std::uint32_t limit_with_slack() const override { return load_.limit_with_slack(); }
   [[nodiscard]] std::uint32_t limit_beside_guests() const override { return load_.limit_beside(guests()); }
   /// Its viewers whose own machines are lost or out of service.
   [[nodiscard]] std::uint32_t guests() const;

@@ -19,10 +19,10 @@ std::uint32_t viewers_for_loop(double viewer_ms, double arrival_ms, double share
     return no_limit;
   }
   // Those who are displaced arrive only once, so that may take most of the slack.
-  return whole_viewers(segment_period_ms * share *
-                       std::min(tune::max_loop_fill() / viewer_ms,
-                                std::max(tune::max_loop_fill(), tune::saturated_above()) /
-                                    (viewer_ms + ((1 - share) * arrival_ms))));
+  return whole_viewers(
+      segment_period_ms * share *
+      std::min(tune::max_loop_fill() / viewer_ms, std::max(tune::max_loop_fill(), tune::saturated_above()) /
+                                                      (viewer_ms + ((1 - share) * arrival_ms))));
 }
 
 double reservable_bytes(double link_mbit_s, double share) {

@@ -48,9 +48,7 @@ void load_controller::burst_began() {
 void load_controller::wrote(std::uint32_t responses, millis elapsed_ms, double processor_ms) {
   write_ms_ += elapsed_ms;
   processor_.wrote(responses, elapsed_ms, processor_ms);
-  // A lost site's viewers come in one wave that can still be served, and each who is turned away loses
-  // seconds.
-  if (plain_only() || (short_of_processor() && !accepts_promptly())) {
+  if (plain_only()) {
     limit_backlog();
   }
 }
@@ -68,7 +66,6 @@ void load_controller::segment_sent(millis duration_ms, std::optional<millis> wai
   network_.segment_sent(duration_ms);
   if (wait_ms) {
     ++waits_.at(static_cast<std::size_t>(std::min(*wait_ms, promised_ms) / bucket_ms));
-    sending_plain_until_ms_ = plain ? clock_.now_ms() + lasts_ms : sending_plain_until_ms_;
   }
 }
 
@@ -91,11 +88,8 @@ placement::pressure load_controller::end_period(double compositing_ms) {
 }
 
 std::uint32_t load_controller::processor_limit() const {
-  // Slow writes alone keep nobody out, until they cost an overlay.
-  const bool losing_overlays = plain_helps() && (clock_.now_ms() < sending_plain_until_ms_ || plain_only());
   // It is no fewer than it has, since nobody is turned out.
-  return losing_overlays ? viewers_.watching()
-                         : std::max(processor_.limit(share_, stock_share_), processor_.served());
+  return std::max(processor_.limit(share_, stock_share_), processor_.served());
 }
 
 std::uint32_t load_controller::link_limit() const {
@@ -108,14 +102,17 @@ std::uint32_t load_controller::limit() const {
 }
 
 std::uint32_t load_controller::limit_with_reserve() const {
+  return std::min(processor_.limit(1, 0), limit_with_slack());
+}
+
+std::uint32_t load_controller::limit_with_slack() const {
   const std::uint32_t elsewhere = viewers_.count() - viewers_.count_here();
   return std::min(with_half_the_slack(processor_.limit(1, 0), tune::max_loop_fill()),
                   admits_without_video_ ? no_limit : network_.limit_with_reserve() + elsewhere);
 }
 
 std::uint32_t load_controller::limit_beside(std::uint32_t guests) const {
-  return std::min({limit() + guests, processor_.limit(share_, stock_share_) + guests, processor_.limit(1, 0),
-                   limit_with_reserve()});
+  return std::min(std::min(limit(), processor_.limit(share_, stock_share_)) + guests, limit_with_reserve());
 }
 
 room load_controller::room() const {
@@ -130,8 +127,7 @@ bool load_controller::more_than_fit() const {
 }
 
 millis load_controller::join_patience_ms() const {
-  const millis writing_ms = plain_helps() ? 0 : time_to_write_ms(viewers_.watching());
-  return tune::join_wait_ms() + std::min(writing_ms, segment_period_ms);
+  return tune::join_wait_ms() + std::min(time_to_write_ms(viewers_.watching()), segment_period_ms);
 }
 
 bool load_controller::accepts_promptly() const {

@@ -56,7 +56,9 @@ class load_controller {
   [[nodiscard]] std::uint32_t limit() const;
   /// The same with the room that is kept for lost sites.
   [[nodiscard]] std::uint32_t limit_with_reserve() const;
-  /// Where joins stop if that many of its viewers are in that room. The slack is never for joins.
+  /// The same with half of the loop's slack. Displaced viewers may stay in that, but none is sent to it.
+  [[nodiscard]] std::uint32_t limit_with_slack() const;
+  /// Where joins stop if that many of its viewers are in the room for lost sites.
   [[nodiscard]] std::uint32_t limit_beside(std::uint32_t guests) const;
   [[nodiscard]] edge::room room() const;
   /// The link carries the video of all who have a place here, reservations included.
@@ -147,7 +149,6 @@ class load_controller {
 
   millis burst_began_ms_ = 0;
   double burst_began_processor_ms_ = 0;
-  millis sending_plain_until_ms_ = 0;
   millis backlog_limited_ms_ = 0;
 
   prometheus::Gauge& state_gauge_ = util::gauge("touchline_load_state", "0 on time, 1 slow, 2 full.");

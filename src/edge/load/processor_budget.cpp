@@ -68,9 +68,9 @@ void processor_budget::end_period(double compositing_ms) {
     handshakes_.add(std::min(timed_ms, most_ms), spent.connections,
                     segment_period_ms / std::max<double>(handshakes_.ms, segment_period_ms));
   }
-  // Those who have just joined, or are catching up, take more than a period's video.
-  const double most_viewers = std::max(std::exchange(served_, viewers_.watching()), viewers_.watching());
-  const double viewers = std::max({most_viewers, seen.video_ms / segment_period_ms, 1.0});
+  // Those who have just come count by the video that they took, which may be none or several segments.
+  const double throughout = std::min(std::exchange(served_, viewers_.watching()), viewers_.watching());
+  const double viewers = std::max({throughout, seen.video_ms / segment_period_ms, 1.0});
   if (seen.responses == 0) {
     writes_.fade();
     viewers_alone_.add(0, viewers, kept_a_period);
@@ -111,7 +111,8 @@ std::uint32_t processor_budget::limit(double share, double stock_share) const {
   // Much of the peers' work is the same for any audience. So it takes from the time that is left, but it is
   // not expected of those who have yet to come.
   const double left = 1 - (static_cast<double>(served_) / at_this_cost);
-  return whole_viewers(served_ + (left * viewers_for_loop(at_least_a_write(viewers_alone_), arrival_ms, share)));
+  return whole_viewers(served_ +
+                       (left * viewers_for_loop(at_least_a_write(viewers_alone_), arrival_ms, share)));
 }
 
 }  // namespace touchline::edge
