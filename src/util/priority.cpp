@@ -11,18 +11,6 @@ constexpr std::array<std::int64_t, priority_count> min_share_percent{20, 10, 20,
 /// Bounds what a freeze, or one very long task, can add to a class's account or take from it.
 constexpr std::int64_t max_owed_us = 5 * priority_arbiter::slice_us;
 
-/// A lost site's viewers dial in one wave, and give up in less time than a burst of HD video takes. So
-/// handshakes get more at first. A backlog that outlasts a wave is a crowd, which must not take the video
-/// from those who have it.
-constexpr std::int64_t wave_us = 2'000'000;
-constexpr std::int64_t wave_share_percent = 30;
-
-/// What a class has earned by having work for that long.
-std::int64_t share_of(std::size_t level, std::int64_t span_us) {
-  const std::int64_t in_wave_us = level == index_of(priority::handshakes) ? std::min(span_us, wave_us) : 0;
-  return ((in_wave_us * wave_share_percent) + ((span_us - in_wave_us) * min_share_percent[level])) / 100;
-}
-
 }  // namespace
 
 std::optional<priority> priority_arbiter::overdue(priority_set ready) const {
@@ -56,8 +44,10 @@ void priority_arbiter::charge(priority ran, std::int64_t elapsed_us, priority_se
     each.backlogged_us += elapsed_us;
     if (each.backlogged_us >= max_starvation_us) {
       // Of the whole wait, since a share of one short turn would round to nothing.
-      const std::int64_t earned_us =
-          share_of(level, each.backlogged_us) - share_of(level, each.backlogged_us - elapsed_us);
+      const auto share_of = [level](std::int64_t span_us) {
+        return span_us * min_share_percent[level] / 100;
+      };
+      const std::int64_t earned_us = share_of(each.backlogged_us) - share_of(each.backlogged_us - elapsed_us);
       const std::int64_t used_us = level == index_of(ran) ? elapsed_us : 0;
       each.owed_us = std::clamp(each.owed_us + earned_us - used_us, -max_owed_us, max_owed_us);
     }

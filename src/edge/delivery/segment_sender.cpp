@@ -130,6 +130,8 @@ bool segment_sender::send(const segment_request& request, const render::delivery
     response.chain = ready.body;
     response.traffic = http::traffic_class::sound;
     response.viewer = viewer.lease + 1;  // 0 is nobody in particular
+    response.read_next_promptly = response.read_next_promptly || !request.has_wait;
+    load_.sound_sent();
     point_to_cdn(response, request, ready, *seal);
     respond(request, *seal, response, now_ms);
     return true;

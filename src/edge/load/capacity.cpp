@@ -15,14 +15,14 @@ constexpr double overhead_bytes = 2000;
 
 std::uint32_t viewers_for_loop(double viewer_ms, double arrival_ms, double share) {
   TOUCHLINE_ASSERT(share > 0 && share <= 1);
-  if (viewer_ms <= 0) {
-    return no_limit;
-  }
-  // Those who are displaced arrive only once, so that may take most of the slack.
-  return whole_viewers(
-      segment_period_ms * share *
-      std::min(tune::max_loop_fill() / viewer_ms, std::max(tune::max_loop_fill(), tune::saturated_above()) /
-                                                      (viewer_ms + ((1 - share) * arrival_ms))));
+  const auto filling = [share](double each_ms) {
+    return whole_viewers(tune::max_loop_fill() * segment_period_ms * share / each_ms);
+  };
+  // Those who are displaced arrive only once, so that may take some of the slack.
+  return viewer_ms > 0 ? std::min(filling(viewer_ms),
+                                  with_half_the_slack(filling(viewer_ms + ((1 - share) * arrival_ms)),
+                                                      tune::max_loop_fill()))
+                       : no_limit;
 }
 
 double reservable_bytes(double link_mbit_s, double share) {

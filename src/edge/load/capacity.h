@@ -13,6 +13,11 @@ constexpr std::uint32_t no_limit = std::numeric_limits<std::int32_t>::max();
 /// is displaced takes `arrival_ms` more.
 std::uint32_t viewers_for_loop(double viewer_ms, double arrival_ms, double share);
 
+/// For the mean viewer. A stock player has no standby, and no player has one for its separate sound.
+constexpr double handshakes_if_displaced(double stock_share, double sound_share) {
+  return stock_share + sound_share;
+}
+
 /// What viewers may reserve of a link, in bytes a segment period.
 double reservable_bytes(double link_mbit_s, double share);
 

@@ -73,8 +73,10 @@ placement::pressure load_controller::end_period(double compositing_ms) {
   measured_ms_ = slowest_percent_ms();
   waits_ = {};
   reserve_.update();
-  stock_share_ = stock_share_of(viewers_);
-  share_ = reserve_.share(view_.self(), stock_share_);
+  const double stock_share = stock_share_of(viewers_);
+  const double sound_share = std::min(std::exchange(sounds_, 0) / std::max(viewers_.watching(), 1U), 1.0);
+  handshakes_each_ = handshakes_if_displaced(stock_share, sound_share);
+  share_ = reserve_.share(view_.self(), stock_share);
   network_.end_period(share_);
   processor_.end_period(compositing_ms);
   if (saturated()) {
@@ -89,7 +91,7 @@ placement::pressure load_controller::end_period(double compositing_ms) {
 
 std::uint32_t load_controller::processor_limit() const {
   // It is no fewer than it has, since nobody is turned out.
-  return std::max(processor_.limit(share_, stock_share_), processor_.served());
+  return std::max(processor_.limit(share_, handshakes_each_), processor_.served());
 }
 
 std::uint32_t load_controller::link_limit() const {
@@ -112,7 +114,8 @@ std::uint32_t load_controller::limit_with_slack() const {
 }
 
 std::uint32_t load_controller::limit_beside(std::uint32_t guests) const {
-  return std::min(std::min(limit(), processor_.limit(share_, stock_share_)) + guests, limit_with_reserve());
+  return std::min(std::min(limit(), processor_.limit(share_, handshakes_each_)) + guests,
+                  limit_with_reserve());
 }
 
 room load_controller::room() const {

@@ -46,6 +46,8 @@ class load_controller {
   /// A viewer has been sent the last of a segment's video. One who was waiting for it at the live edge has a
   /// `wait_ms`.
   void segment_sent(millis duration_ms, std::optional<millis> wait_ms, bool plain);
+  /// A viewer has been sent sound that is apart from its video.
+  void sound_sent() { ++sounds_; }
   /// A viewer who is behind has had no video by the end of its `wait`.
   void left_behind() { ++waits_.back(); }
   /// Once a segment period, in which other threads composited for that long.
@@ -140,10 +142,11 @@ class load_controller {
 
   // Of the period under way.
   millis write_ms_ = 0;
+  double sounds_ = 0;
   std::array<std::uint32_t, (promised_ms / bucket_ms) + 1> waits_{};
   // As of the last.
   millis measured_ms_ = 0;
-  double stock_share_ = 0;  // of its viewers
+  double handshakes_each_ = 0;  // that its viewers would need if they were displaced
   bool was_overfull_ = false;
   load_state reported_ = load_state::on_time;
 

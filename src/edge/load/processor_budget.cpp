@@ -102,8 +102,8 @@ double processor_budget::viewer_ms() const {
   return at_least_a_write(viewers_with_peers_);
 }
 
-std::uint32_t processor_budget::limit(double share, double stock_share) const {
-  const double arrival_ms = stock_share * handshake_ms();
+std::uint32_t processor_budget::limit(double share, double handshakes_each) const {
+  const double arrival_ms = handshakes_each * handshake_ms();
   const std::uint32_t at_this_cost = viewers_for_loop(viewer_ms(), arrival_ms, share);
   if (at_this_cost <= served_ || at_this_cost == no_limit) {
     return at_this_cost;

@@ -30,8 +30,8 @@ class processor_budget {
   void end_period(double compositing_ms);
 
   /// The viewers for whom there is time, if they may fill that share of the edge and the displaced get the
-  /// rest. A stock player has no standby, so each that is displaced brings a handshake too.
-  [[nodiscard]] std::uint32_t limit(double share, double stock_share) const;
+  /// rest. Each who is displaced brings that many handshakes too.
+  [[nodiscard]] std::uint32_t limit(double share, double handshakes_each) const;
   /// Who were watching when the last period ended.
   [[nodiscard]] std::uint32_t served() const { return served_; }
   /// Of a period, for all that one viewer needs. 0 until that has been timed.
