@@ -19,15 +19,17 @@ constexpr const char* examples = R"(Examples:
   touchline plan --viewers 200000 --sites 10 --ladder 1080:6000 --link-mbit-s 25000
   touchline plan --viewers 1200000 --sites 40 --ladder 1080:6000,720:3000,360:800 --mix 5,3,2 --link-mbit-s 25000
 
-The processor's costs are those of one Zen 5 core. For your own hosts, read touchline_viewer_cost_seconds and
-touchline_handshake_cost_seconds from a busy edge. docs/overload.md has the arithmetic.)";
+The processor's costs are those of one EPYC core that sends across a network. For your own hosts, read
+touchline_viewer_cost_seconds and touchline_handshake_cost_seconds from a busy edge.
+docs/overload.md has the arithmetic.)";
 
-/// What a viewer takes of the event loop in a segment period, over HTTPS.
-constexpr double usual_viewer_ms = 0.04;
-constexpr double usual_ms_a_megabyte = 0.5;
+/// What a viewer takes of the event loop in a segment period, over HTTPS. They give the highest cost that was
+/// timed across a network (journal/hd-and-dense-edges-over-a-network.md). Loopback costs about half as much.
+constexpr double usual_viewer_ms = 0.1;
+constexpr double usual_ms_a_megabyte = 1;
 
 struct plan_options {
-  edge::sizing_inputs inputs{.stock_share = 1, .handshake_ms = 0.4};
+  edge::sizing_inputs inputs{.stock_share = 1, .handshake_ms = 0.7};
   std::uint32_t sites = 0;
   std::uint32_t machines = 0;
   std::vector<std::string> ladder;
@@ -38,7 +40,6 @@ struct plan_options {
 
 double media_bits_per_s(const plan_options& options) {
   std::vector<double> rates;
-  rates.reserve(options.ladder.size());
   rates.reserve(options.ladder.size());
   for (const std::string& rung : options.ladder) {
     rates.push_back(rehearsal::plan_rungs({rung}).front().kbit_s);
@@ -63,6 +64,7 @@ edge::sizing_inputs inputs_of(const plan_options& options) {
     inputs.sites.back().set_y(place.y);
   }
   inputs.media_bits_per_s = media_bits_per_s(options);
+  inputs.sound_share = options.sound_kbit_s > 0 ? 1 : 0;
   if (inputs.viewer_ms == 0) {
     inputs.viewer_ms =
         usual_viewer_ms + (usual_ms_a_megabyte * edge::bytes_a_period(inputs.media_bits_per_s) / 1e6);

@@ -66,6 +66,7 @@ void load_controller::segment_sent(millis duration_ms, std::optional<millis> wai
   network_.segment_sent(duration_ms);
   if (wait_ms) {
     ++waits_.at(static_cast<std::size_t>(std::min(*wait_ms, promised_ms) / bucket_ms));
+    sending_plain_until_ms_ = plain ? clock_.now_ms() + lasts_ms : sending_plain_until_ms_;
   }
 }
 
@@ -90,6 +91,10 @@ placement::pressure load_controller::end_period(double compositing_ms) {
 }
 
 std::uint32_t load_controller::processor_limit() const {
+  // Plain segments make viewers look cheaper than they are.
+  if (plain_helps() && (clock_.now_ms() < sending_plain_until_ms_ || plain_only())) {
+    return viewers_.watching();
+  }
   // It is no fewer than it has, since nobody is turned out.
   return std::max(processor_.limit(share_, handshakes_each_), processor_.served());
 }

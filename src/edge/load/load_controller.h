@@ -152,6 +152,7 @@ class load_controller {
 
   millis burst_began_ms_ = 0;
   double burst_began_processor_ms_ = 0;
+  millis sending_plain_until_ms_ = 0;
   millis backlog_limited_ms_ = 0;
 
   prometheus::Gauge& state_gauge_ = util::gauge("touchline_load_state", "0 on time, 1 slow, 2 full.");

@@ -14,6 +14,7 @@ struct sizing_inputs {
   std::vector<cluster::site_entry> sites;
   double media_bits_per_s = 0;  // of a viewer's picture and sound, on average
   double stock_share = 0;       // of viewers
+  double sound_share = 0;       // of viewers, whose sound is apart from their video
   double link_mbit_s = 0;       // of one edge
   double viewer_ms = 0;
   double handshake_ms = 0;
