@@ -42,7 +42,6 @@ std::optional<counted_events> events_of(const model::advertising& all, std::size
   counted_events events{
       .creative = static_cast<creative_id>((counter - first_counter) / tracking_events.size()),
       .first = (counter - first_counter) % tracking_events.size()};
-  const std::size_t segments = segments_of(all, events.creative);
   events.end = events.first + 1;
   while (events.end < tracking_events.size() &&
          segment_with(all, events.creative, events.end) == segment_with(all, events.creative, events.first)) {
