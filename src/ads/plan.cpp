@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "ads/ad_urls.h"
 #include "ads/breaks.h"
 #include "ads/pod.h"
 #include "model/territories.h"
@@ -18,6 +19,7 @@ using overlay::excerpt;
 using util::json;
 
 constexpr std::uint32_t max_weight = 1'000'000;
+constexpr std::uint32_t max_requests_per_s = 1'000'000;
 /// Each seal of a break repeats the plan.
 constexpr std::size_t max_plan_bytes = std::size_t{32} << 10;
 
@@ -28,7 +30,7 @@ std::string read_list(const json& object, const char* key, std::string_view allo
     return "";
   }
   if (!object[key].is_array() || object[key].empty()) {
-    return fmt::format("`{}` is a list with at least one entry. Leave it out to allow all.", key);
+    return fmt::format("`{}` is a list with at least one entry, or is left out.", key);
   }
   for (const json& each : object[key]) {
     if (!each.is_string() || !add(each.get_ref<const std::string&>())) {
@@ -79,6 +81,30 @@ std::string add_to_plan(model::catalogue& choices, const json& entry) {
   return "";
 }
 
+std::string read_server(const json& asked, model::ad_server& server) {
+  if (auto error = overlay::check_keys(asked, "`vast`", {"url", "requests_per_s", "hosts"}); !error.empty()) {
+    return error;
+  }
+  std::uint32_t rate = 0;
+  std::string error = overlay::first_error(
+      {overlay::read_text(asked, "url", overlay::link_rule, *server.mutable_url()),
+       overlay::read_count(asked, "requests_per_s", "requests", max_requests_per_s, rate),
+       read_list(asked, "hosts", R"(a host such as "ads.example.com" or "*.example.com")",
+                 [&server](const std::string& text) {
+                   const std::string wildcard = text.starts_with("*.") ? "*." : "";
+                   server.add_hosts(wildcard + host_of("https://" + text.substr(wildcard.size())));
+                   return text != wildcard && absl::EqualsIgnoreCase(*server.hosts().rbegin(), text);
+                 })});
+  if (error.empty() && (host_of(server.url()).empty() || rate == 0)) {
+    return "`vast` needs a `url`, with no password in it, and the `requests_per_s` that the server can take.";
+  }
+  server.set_requests_per_s(rate);
+  if (!may_fetch(server, server.url())) {
+    server.add_hosts(host_of(server.url()));
+  }
+  return error;
+}
+
 double seconds(const model::advertising& all, std::uint32_t slots) {
   return std::round(slots * all.slot_s() * 1000) / 1000;
 }
@@ -90,13 +116,22 @@ std::string put_plan(model::catalogue& choices, std::string_view body) {
     return fmt::format("A plan is at most {} KiB.", max_plan_bytes >> 10);
   }
   const json plan = util::parse_json(body).value_or(nullptr);
-  if (!plan.is_object() || !plan.contains("ads") || !plan["ads"].is_array()) {
+  const json listed = plan.is_object() ? plan.value("ads", json::array()) : json();
+  if (!listed.is_array()) {
     return R"(Send a plan such as {"ads": [{"creative": "boots", "weight": 2}]}.)";
   }
-  std::string error = overlay::check_keys(plan, "the plan", {"ads"});
-  choices.mutable_advertising()->clear_plan();
-  choices.mutable_advertising()->set_planned(true);
-  for (const json& entry : plan["ads"]) {
+  std::string error = overlay::check_keys(plan, "the plan", {"ads", "vast"});
+  model::advertising& all = *choices.mutable_advertising();
+  all.clear_plan();
+  all.set_planned(true);
+  if (all.has_server()) {
+    all.mutable_server()
+        ->Clear();  // it stays present, so that edges go on reading the decisions that it made
+  }
+  if (error.empty() && plan.contains("vast")) {
+    error = read_server(plan["vast"], *all.mutable_server());
+  }
+  for (const json& entry : listed) {
     error = error.empty() ? add_to_plan(choices, entry) : error;
   }
   return error;
@@ -135,6 +170,11 @@ json advertising_json(const model::catalogue& choices) {
   json shown{{"creatives", json::array()},
              {"ads", all.planned() ? json::array() : json()},
              {"latest_break", break_json(all)}};
+  if (const model::ad_server& server = all.server(); !server.url().empty()) {
+    shown["vast"] = {{"url", server.url()},
+                     {"requests_per_s", server.requests_per_s()},
+                     {"hosts", std::vector<std::string>(server.hosts().begin(), server.hosts().end())}};
+  }
   for (const model::creative& one : all.creatives()) {
     if (!is_withdrawn(one)) {
       shown["creatives"].push_back(creative_json(all, one));

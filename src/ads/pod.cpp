@@ -85,6 +85,19 @@ pod planned_pod(const model::advertising& all, const model::ad_break& pause, con
   }
 }
 
+pod fitting_pod(const model::advertising& all, const model::ad_break& pause, const pod& chosen) {
+  pod kept;
+  std::uint32_t left = pause.slots();
+  for (const creative_id creative : chosen) {
+    if (creative < all.creatives_size() && !is_withdrawn(all.creatives(creative)) &&
+        all.creatives(creative).slots() <= left && std::ranges::count(kept, creative) == 0) {
+      kept.push_back(creative);
+      left -= all.creatives(creative).slots();
+    }
+  }
+  return kept;
+}
+
 ad_window window_of(const model::advertising& all, const model::ad_break& pause, const pod& ads,
                     segment_number segment) {
   TOUCHLINE_ASSERT(segment >= pause.first_segment());

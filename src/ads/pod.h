@@ -33,6 +33,9 @@ std::optional<creative_id> find_creative(const model::advertising& all, std::str
 /// every edge agrees.
 pod planned_pod(const model::advertising& all, const model::ad_break& pause, const session_claims& session);
 
+/// Takes an ad server's choices in order, each at most once, and passes over any that no longer fits.
+pod fitting_pod(const model::advertising& all, const model::ad_break& pause, const pod& chosen);
+
 /// Empty once the pod has played. The segment is in the break.
 ad_window window_of(const model::advertising& all, const model::ad_break& pause, const pod& ads,
                     segment_number segment);

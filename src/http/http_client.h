@@ -62,6 +62,7 @@ struct http_client_options {
   /// Connections that share one resume each other's TLS sessions, as one browser's do. If null, each
   /// http_connection or http_client has its own.
   std::shared_ptr<io::tls_session_cache> tls_sessions;
+  std::size_t max_response_bytes = std::size_t{256} << 20;
 };
 
 /// One request at a time. It connects when it needs to. The callback never runs before send() returns, and

@@ -14,7 +14,6 @@ namespace {
 
 constexpr millis first_redial_ms = 130;
 constexpr millis last_redial_ms = 2 * first_redial_ms;
-constexpr std::size_t max_response_bytes = std::size_t{256} << 20;
 constexpr std::string_view scheme_end = "://";
 
 std::string_view authority_of(std::string_view origin) {
@@ -200,10 +199,10 @@ class http_connection::state final : public io::watcher {
 
   void read_response(std::string_view input) {
     http_message response;
-    read_outcome outcome = reader_.read(input, {max_response_bytes, no_body_}, response);
+    read_outcome outcome = reader_.read(input, {options_.max_response_bytes, no_body_}, response);
     while (outcome == read_outcome::complete && response.status < 200) {
       response = {};
-      outcome = reader_.read(input, {max_response_bytes, no_body_}, response);
+      outcome = reader_.read(input, {options_.max_response_bytes, no_body_}, response);
     }
     if (outcome == read_outcome::incomplete && stream_.ended_by_peer()) {
       outcome = reader_.read_end(response);

@@ -47,6 +47,12 @@ ip_address ip_address::of_peer(int socket) {
                                    : from_struct(reinterpret_cast<const sockaddr_in6&>(peer).sin6_addr);
 }
 
+std::string ip_address::text() const {
+  std::array<char, INET6_ADDRSTRLEN> written{};
+  return inet_ntop(is_v4() ? AF_INET : AF_INET6, &bytes.at(is_v4() ? bytes.size() - 4 : 0), written.data(),
+                   written.size());
+}
+
 bool ip_address::is_v4() const {
   return std::ranges::equal(std::span(bytes).first(v4_prefix.size()), v4_prefix);
 }

@@ -21,6 +21,7 @@ struct ip_address {
   static ip_address of_peer(int socket);
 
   [[nodiscard]] bool is_v4() const;
+  [[nodiscard]] std::string text() const;
   bool operator==(const ip_address&) const = default;
 };
 

@@ -10,6 +10,7 @@
 #include "origin/encoder/status.h"
 #include "origin/etcd/etcd_store.h"
 #include "origin/ingest/publishing.h"
+#include "origin/ingest/requests/ad_requests.h"
 #include "origin/ingest/requests/requests.h"
 #include "origin/ingest/routes/routes.h"
 #include "origin/keys/key_supplier.h"
@@ -93,6 +94,8 @@ class node {
             {.listen = context.settings.listen,
              .max_connections = max_connections,
              .max_body_bytes = max_body_bytes,
+             .max_buffered_bytes = 2 * max_creative_bytes,
+             .hold_timeout_ms = max_encoding_ms,
              .certificate_file = context.settings.certificate_file,
              .key_file = context.settings.key_file,
              .certificate_use = {context.settings.public_host, context.settings.ca_file},

@@ -1,5 +1,6 @@
 #include "sessions/edge_sessions.h"
 
+#include "sessions/client/ad_exchange.h"
 #include "sessions/client/delegated_calls.h"
 #include "sessions/client/delivery_writer.h"
 #include "sessions/client/lease_table.h"
@@ -133,6 +134,9 @@ class edge_sessions_impl final : public edge_sessions {
   }
   void admit(const admission_request& request, std::function<void(const admission_result&)> done) override {
     admit_member(delegated_, client_, request, std::move(done));
+  }
+  void exchange_ads(const session_claims& session, const ad_decision& known, ads_callback done) override {
+    exchange_ad_decision(quorum_, session, known, std::move(done));
   }
   void depart(const session_claims& session) override { announce_departure(quorum_, session); }
   [[nodiscard]] std::optional<bool> is_final(match_id match) const override {

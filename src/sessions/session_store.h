@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "model/ad_decision.h"
 #include "model/impression.h"
 #include "model/stretches.h"
 #include "model/types.h"
@@ -68,6 +69,8 @@ struct receipts_result {
   std::vector<impression> confirmed;  // all that were given, less those from after the session's end
 };
 using receipts_callback = std::function<void(const receipts_result&)>;
+
+using ads_callback = std::function<void(std::optional<ad_decision>)>;
 
 struct end_result {
   /// The session has no impression from this segment on, and can get none, even at a replica that is silent.
@@ -177,6 +180,8 @@ class session_store {
                    std::function<void(std::optional<end_result>)> done) = 0;
   /// Counts a new session against its member's limit, and ends others of theirs if need be.
   virtual void admit(const admission_request& request, std::function<void(const admission_result&)> done) = 0;
+  /// Stores `known`, unless it is none, and gives the decision that stands. Nothing without a majority.
+  virtual void exchange_ads(const session_claims& session, const ad_decision& known, ads_callback done) = 0;
   /// The viewer has left. The session can resume, but it is the first to be ended to make room.
   virtual void depart(const session_claims& session) = 0;
 

@@ -1,8 +1,10 @@
 """What viewers get through an ad break, frame by frame, and what is counted."""
+import http.server
 import itertools
 import os
 import re
 import signal
+import threading
 import unittest
 from contextlib import ExitStack
 from pathlib import Path
@@ -21,7 +23,7 @@ class Viewer:
     def __init__(self, match, member, query=""):
         self.rig, self.query = match.rig, query
         joined = self.rig.join(match.path, self.rig.cluster.edges[0], member)
-        self.urls, self.session = joined["urls"], joined["session"]
+        self.urls, self.session, self.next = joined["urls"], joined["session"], joined["next_segment"]
         self.video = self.ask("GET", "/init.mp4")
 
     def ask(self, method, path, body=None):
@@ -36,6 +38,29 @@ class Viewer:
     def acknowledge(self):
         receipts = [each.decode() for each in re.findall(rb'"receipt":"([^"]+)"', self.video)]
         self.ask("POST", "/acks", {"receipts": receipts})
+
+
+class AdServer(http.server.BaseHTTPRequestHandler):
+    """It never gives one session the same order twice running, and fails each beacon once."""
+
+    def do_GET(self):
+        kind, _, session = self.path.partition("?")
+        self.server.heard.append(self.path)
+        self.send_response(200 if kind == "/vast" or self.server.heard.count(self.path) > 1 else 503)
+        self.end_headers()
+        if kind == "/vast":
+            order = sorted(AD_FRAMES, reverse=self.server.heard.count(self.path) % 2)
+            beacon = f"http://127.0.0.1:{self.server.server_port}/complete"
+            ads = "".join(
+                f'<Ad id="{name}" sequence="{place}"><InLine><Creatives><Creative><Linear><TrackingEvents>'
+                f'<Tracking event="complete">{beacon}/{name}?{session}</Tracking>'
+                "</TrackingEvents></Linear></Creative></Creatives></InLine></Ad>"
+                for place, name in enumerate(["unknown", *order], 1)
+            )
+            self.wfile.write(f"<VAST>{ads}</VAST>".encode())
+
+    def log_message(self, format, *args):
+        pass
 
 
 class Breaks(unittest.TestCase):
@@ -92,3 +117,25 @@ class Breaks(unittest.TestCase):
         viewer.acknowledge()
         counts = until(lambda: match.ask("GET", "/impressions").json().get("ads"))["boots"]
         self.assertEqual((counts["start"], counts["complete"]), (1, 0))
+
+    def test_an_ad_servers_choice_outlives_the_edge_that_asked_and_its_beacons_are_retried(self):
+        match = self.start({})
+        server = self.enterContext(http.server.ThreadingHTTPServer(("127.0.0.1", 0), AdServer))
+        server.heard = []
+        threading.Thread(target=server.serve_forever).start()
+        self.addCleanup(server.shutdown)
+        vast = {"url": f"http://127.0.0.1:{server.server_port}/vast?[SESSION]", "requests_per_s": 30}
+        self.assertEqual(match.ask("PUT", "/ads", {"vast": vast}).status, 200)
+        viewer = Viewer(match, "ann")
+        for number in range(viewer.next, viewer.next + 3):
+            viewer.ask("GET", f"/{number}.m4s")
+        first = match.ask("POST", "/breaks", {"duration_s": 8}).json()["first_segment"]
+        viewer.watch(first)
+        os.kill(
+            next(e.pid for e in match.rig.cluster.edges if viewer.urls[0].startswith(e.url)), signal.SIGKILL
+        )
+        for number in range(first + 1, first + 4):
+            viewer.watch(number)
+        self.assertEqual(frames_in(viewer.video), [*AD_FRAMES["cola"], *AD_FRAMES["boots"]])
+        self.assertEqual(server.heard.count(f"/vast?{viewer.session}"), 1)
+        until(lambda: server.heard.count(f"/complete/boots?{viewer.session}") == 2)

@@ -27,12 +27,17 @@ std::function<void()> delivery_counter::callback_for(const segment_request& requ
   auto expected = sessions_.expect_delivery(claims.match, claims.session);
   if (request.part == 0 || request.stream) {
     return [this, match = claims.match, session = claims.session, shown, expected = std::move(expected)] {
-      sessions_.note_delivery(match, session, shown);
+      count(match, session, shown);
     };
   }
   const segment_key key{claims.session, shown.segment};
   return [this, key, run_id = note_sent(key, request, shown), part = request.part,
           expected = std::move(expected)] { note_arrived(key, run_id, part); };
+}
+
+void delivery_counter::count(match_id match, const session_id& session, const impression& shown) {
+  sessions_.note_delivery(match, session, shown);
+  on_delivery_(session, shown);
 }
 
 std::uint64_t delivery_counter::note_sent(const segment_key& key, const segment_request& request,
@@ -94,7 +99,7 @@ bool delivery_counter::count_if_whole(const segment_key& key, segment_in_parts& 
   seen.expected.reset();
   for (std::span<const run> runs = seen.runs; !runs.empty(); runs = runs.subspan(1)) {
     if (std::cmp_equal(shown_from(runs).count(), closed->sealed.parts_size())) {
-      sessions_.note_delivery(seen.match->info.id(), key.first, runs.front().shown);
+      count(seen.match->info.id(), key.first, runs.front().shown);
       return true;
     }
   }

@@ -19,8 +19,10 @@ namespace touchline::edge {
 
 class delivery_counter {
  public:
-  delivery_counter(util::scheduler& clock, sessions::session_store& sessions)
-      : clock_(clock), sessions_(sessions), sweep_(clock) {}
+  using listener = std::function<void(const session_id&, const impression&)>;
+
+  delivery_counter(util::scheduler& clock, sessions::session_store& sessions, listener on_delivery)
+      : clock_(clock), sessions_(sessions), on_delivery_(std::move(on_delivery)), sweep_(clock) {}
 
   /// For the `on_delivered` of a response that shows a sponsor, and is about to be sent. Empty if it cannot
   /// count. Of a stream, only the last piece has one.
@@ -46,6 +48,7 @@ class delivery_counter {
     millis updated_ms = 0;
   };
 
+  void count(match_id match, const session_id& session, const impression& shown);
   /// Returns the id of its run.
   std::uint64_t note_sent(const segment_key& key, const segment_request& request, impression shown);
   void note_arrived(const segment_key& key, std::uint64_t run_id, std::uint16_t part);
@@ -57,6 +60,7 @@ class delivery_counter {
 
   util::scheduler& clock_;
   sessions::session_store& sessions_;
+  listener on_delivery_;
   absl::flat_hash_map<segment_key, segment_in_parts> incomplete_;
   std::uint64_t runs_begun_ = 0;
   util::timer sweep_;

@@ -21,7 +21,7 @@ segment_handler::segment_handler(const edge_context& edge, const render::render_
       held_(edge.clock, [this](id which) { on_deadline(which); }),
       draining_(edge.clock, [this](id which) { check_reader(which); }),
       cache_(rendering, *this),
-      sender_(edge, load, stats),
+      sender_(edge, load, stats, std::bind_front(&ad_decisions::note_delivery, &decisions_)),
       queue_(edge.clock, link, load, *this),
       started_ms_(edge.clock.now_ms()),
       waiting_sweep_(edge.clock) {
@@ -60,6 +60,7 @@ void segment_handler::get(const session_request& request, std::uint64_t number) 
     return;
   }
   acknowledge(request, viewer);
+  decisions_.note(request);
   // Parts are not cached, nor is old video.
   query->cdn = viewer->parts || query->part != 0 || is_rewound(request.match, number)
                    ? cdn_use::cannot
@@ -157,7 +158,7 @@ void segment_handler::advance(id which) {
     refuse_ended(request.reply);
     edge_.viewers.release(viewer);
     finish(which);
-  } else if (request.segment_exists() && !edge_.sessions.leased(viewer.lease, edge_.clock.now_ms())) {
+  } else if (request.segment_exists() && !is_known(viewer)) {
     await_lease(which);
   } else {
     await_object(which);
@@ -188,14 +189,23 @@ void segment_handler::await_lease(id which) {
 
 void segment_handler::ask_for_lease(id which) {
   const segment_request& request = *held_.find(which);
-  edge_.sessions.refresh(request.viewer->lease, [this, which](bool /*renewed*/) {
+  const auto go_on = [this, which] {
     const segment_request* still = held_.find(which);
     if (still != nullptr && still->now == step::await_lease && lease_settled(*still)) {
       still->viewer->lease_wanted_ms = 0;
       held_.set_deadline(which, still->wait_ends_ms);
       advance(which);
     }
-  });
+  };
+  if (const session_id& session = request.viewer->place.session.session; decisions_.is_reading(session)) {
+    decisions_.after_reading(session, go_on);
+  }
+  edge_.sessions.refresh(request.viewer->lease, [go_on](bool /*renewed*/) { go_on(); });
+}
+
+bool segment_handler::is_known(const viewer_slot& viewer) const {
+  return edge_.sessions.leased(viewer.lease, edge_.clock.now_ms()) &&
+         !decisions_.is_reading(viewer.place.session.session);
 }
 
 bool segment_handler::goes_without_lease(const viewer_slot& viewer) const {
@@ -204,8 +214,7 @@ bool segment_handler::goes_without_lease(const viewer_slot& viewer) const {
 
 bool segment_handler::lease_settled(const segment_request& request) const {
   const viewer_slot& viewer = *request.viewer;
-  return edge_.sessions.leased(viewer.lease, edge_.clock.now_ms()) || edge_.sessions.ended(viewer.lease) ||
-         goes_without_lease(viewer);
+  return is_known(viewer) || edge_.sessions.ended(viewer.lease) || goes_without_lease(viewer);
 }
 
 void segment_handler::await_object(id which) {

@@ -8,6 +8,7 @@
 // A streamed response goes through those steps once for each part: see segment_stream.h.
 #pragma once
 
+#include "edge/ad_decisions.h"
 #include "edge/delivery/delivery_queue.h"
 #include "edge/delivery/early_requests.h"
 #include "edge/delivery/segment_admission.h"
@@ -29,6 +30,7 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
 
   [[nodiscard]] const render::render_cache& cache() const { return cache_; }
   render::render_cache& cache() { return cache_; }
+  ad_decisions& decisions() { return decisions_; }
 
  private:
   static constexpr std::uint16_t max_requests_a_session = 32;
@@ -43,6 +45,8 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   void advance(id which);
   void await_lease(id which);
   void ask_for_lease(id which);
+  /// It has a lease, and any ads that were chosen for it have been read.
+  [[nodiscard]] bool is_known(const viewer_slot& viewer) const;
   /// No machine is expected to get a lease for it, so it is served here without preferences.
   [[nodiscard]] bool goes_without_lease(const viewer_slot& viewer) const;
   [[nodiscard]] bool lease_settled(const segment_request& request) const;
@@ -80,6 +84,7 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
 
   // segment_handler_ads.cpp
   [[nodiscard]] ad_window ads_for(const segment_request& request) const;
+  [[nodiscard]] bool has_right_ads(const segment_request& request, const render::delivery& ready) const;
 
   // segment_handler_streams.cpp: from one part of a streamed response to the next.
   void pass_absent_part(id which);
@@ -94,6 +99,7 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   util::wait_list<segment_request> draining_;  // streams whose last piece the socket has yet to take
   early_requests early_;
   render::render_cache cache_;
+  ad_decisions decisions_{edge_};
   segment_sender sender_;
   delivery_queue queue_;
   millis started_ms_;

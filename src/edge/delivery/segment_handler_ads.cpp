@@ -9,7 +9,8 @@ ad_window segment_handler::ads_for(const segment_request& request) const {
   const feed::match& match = *request.match;
   const model::advertising& all = match.info.choices().advertising();
   const session_claims& session = request.viewer->place.session;
-  if (!all.has_latest_break() || request.slate || request.by_cdn || request.ads_failed) {
+  if (!all.has_latest_break() || request.slate || request.by_cdn || request.ads_failed ||
+      session.sponsors.allows_none()) {
     return {};
   }
   // Until the segment is sealed, the catalogue and the newest seal are the best guess.
@@ -21,8 +22,14 @@ ad_window segment_handler::ads_for(const segment_request& request) const {
     return {};
   }
   render::source_key key = request.key().source;
-  key.ads = ads::window_of(all, pause, ads::planned_pod(all, pause, session), request.number);
+  key.ads = ads::window_of(all, pause, decisions_.pod_of(session, all, pause), request.number);
   return cache_.creatives().can_show(key, all, sealed) ? key.ads : ad_window{};
+}
+
+bool segment_handler::has_right_ads(const segment_request& request, const render::delivery& ready) const {
+  const viewer_slot& viewer = *request.viewer;
+  return ready.ads == ads_for(request) &&
+         (viewer.quorum_lost || !decisions_.is_reading(viewer.place.session.session));
 }
 
 }  // namespace touchline::edge

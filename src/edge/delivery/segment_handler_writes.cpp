@@ -99,7 +99,7 @@ void segment_handler::send(id which, const render::delivery& ready) {
     finish(which);
   } else if (request.stream && request.lacks_part()) {
     pass_absent_part(which);
-  } else if (ready.ads == ads_for(request) && sender_.send(request, ready)) {
+  } else if (has_right_ads(request, ready) && sender_.send(request, ready)) {
     finish(which);
   } else {
     request.redraws |= lacks_bands(request, ready);

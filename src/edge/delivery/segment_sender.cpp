@@ -103,8 +103,13 @@ bool lacks_bands(const segment_request& request, const render::delivery& ready) 
   return request.may_repeat_bands() && !ready.redraws && !request.repeats_bands_of(ready.variant);
 }
 
-segment_sender::segment_sender(const edge_context& edge, load_controller& load, delivery_stats& stats)
-    : edge_(edge), load_(load), stats_(stats), responses_(edge), deliveries_(edge.clock, edge.sessions) {}
+segment_sender::segment_sender(const edge_context& edge, load_controller& load, delivery_stats& stats,
+                               delivery_counter::listener on_delivery)
+    : edge_(edge),
+      load_(load),
+      stats_(stats),
+      responses_(edge),
+      deliveries_(edge.clock, edge.sessions, std::move(on_delivery)) {}
 
 bool segment_sender::send(const segment_request& request, const render::delivery& ready) {
   const viewer_slot& viewer = *request.viewer;

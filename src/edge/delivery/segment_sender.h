@@ -19,7 +19,8 @@ bool lacks_bands(const segment_request& request, const render::delivery& ready);
 
 class segment_sender {
  public:
-  segment_sender(const edge_context& edge, load_controller& load, delivery_stats& stats);
+  segment_sender(const edge_context& edge, load_controller& load, delivery_stats& stats,
+                 delivery_counter::listener on_delivery);
 
   /// False if it gave no answer, because the lease has lapsed or names another variant, or it lacks_bands().
   bool send(const segment_request& request, const render::delivery& ready);

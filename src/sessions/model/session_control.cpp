@@ -70,6 +70,9 @@ session_control merged(session_control a, const session_control& b) {
     a.billed = b.billed;
   }
   a.viewer = merged(a.viewer, b.viewer);
+  if (outranks(b.ads, a.ads)) {
+    a.ads = b.ads;
+  }
   return a;
 }
 
@@ -95,6 +98,11 @@ std::string encode(const session_control& control) {
   if (!control.viewer.empty()) {
     *message.mutable_viewer() = to_wire(control.viewer);
   }
+  if (control.ads.break_number != 0) {
+    message.mutable_ads()->set_break_number(control.ads.break_number);
+    message.mutable_ads()->set_decided_ms(control.ads.decided_ms);
+    message.mutable_ads()->set_ads(control.ads.ads);
+  }
   return message.SerializeAsString();
 }
 
@@ -109,6 +117,9 @@ bool decode(std::string_view bytes, session_control& out) {
     merge_attempt(out.attempts, {each.sender(), each.number(), each.request_id(), each.version()});
   }
   out.viewer = from_wire(message.viewer());
+  if (const wire::ad_decision& ads = message.ads(); ads.break_number() != 0) {
+    out.ads = {ads.break_number(), ads.decided_ms(), ads.ads()};
+  }
   out.billed.bill = message.billed().bill();
   return decode_runs(message.delivered(), out.delivered) &&
          decode_runs(message.billed().runs(), out.billed.runs);

@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "model/ad_decision.h"
 #include "model/types.h"
 #include "sessions/model/audience.h"
 #include "sessions/model/run.h"
@@ -51,11 +52,12 @@ struct session_control {
   std::vector<run> delivered;
   billed_runs billed;
   viewer_profile viewer;
+  ad_decision ads;
 
   [[nodiscard]] bool ended() const { return ended_from != never_ended; }
   [[nodiscard]] bool empty() const {
     return !ended() && reserved_version == 0 && attempts.empty() && delivered.empty() && billed.bill == 0 &&
-           viewer.empty();
+           ads.break_number == 0 && viewer.empty();
   }
   /// Another request has used this attempt's number or a higher one.
   [[nodiscard]] bool supersedes(const last_attempt& attempt) const;

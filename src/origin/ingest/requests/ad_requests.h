@@ -9,6 +9,7 @@ namespace touchline::origin {
 
 /// Of an uploaded file.
 constexpr std::size_t max_creative_bytes = std::size_t{256} << 20;
+constexpr millis max_encoding_ms = 900'000;
 
 /// It is answered once the ad has been encoded for the match's tracks, and stored.
 submission put_creative(const publish_queue& at, std::string match, std::string name, shared_bytes file);

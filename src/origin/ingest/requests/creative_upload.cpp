@@ -18,7 +18,6 @@ namespace {
 
 /// Of a match's creatives together, since every edge keeps them in memory.
 constexpr std::uint64_t max_encoded_bytes = std::uint64_t{1} << 30;
-constexpr millis timeout_ms = 900'000;
 
 struct encoded_upload {
   publish_result failure;
@@ -164,7 +163,7 @@ class creative_upload final : public operation {
 submission put_creative(const publish_queue& at, std::string match, std::string name, shared_bytes file) {
   const std::size_t bytes = file->size();
   return {std::make_shared<creative_upload>(at.context(), std::move(match), std::move(name), std::move(file)),
-          lane::creatives, bytes, timeout_ms};
+          lane::creatives, bytes, max_encoding_ms};
 }
 
 }  // namespace touchline::origin

@@ -363,6 +363,11 @@ void publishing_routes::attach(http::http_server& server, const admin::required_
   server.on_head([this, &keys](const http::request& request, const http::response_handle& reply) {
     return admin::refuse_doubtful_token(request, reply, keys) ? nullptr : check_head(request, reply);
   });
+  server.limit_bodies([](const http::request& request) {
+    const route* wanted = route_of(request, admin::split_path(request.path));
+    return wanted != nullptr && wanted->read == read_creative ? std::optional(max_creative_bytes)
+                                                              : std::nullopt;
+  });
   server.on_refusal([](const http::request& request, int status, std::string_view detail) {
     if (const route* wanted = route_of(request, admin::split_path(request.path))) {
       record_answer(*wanted, request.path, status, detail);

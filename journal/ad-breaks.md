@@ -1,0 +1,50 @@
+# Personal ad breaks with no discontinuity
+
+## The problem
+
+Half time had no ads. Stitchers usually give each viewer a playlist of their own, with a discontinuity round each ad. Players' issue trackers are full of
+what follows: sound out of step, clear ads in encrypted streams, and renditions whose discontinuities differ. Here playlists are shared, and a match has one timeline.
+
+## Where the ad goes in
+
+An edge reads all media through one function, which retimes it and then encrypts it. An ad replaces the samples between those two steps, so bands, keys, parts and
+streaming needed no change. The result is the plain segment of another source, and viewers at the same point of the same ad share it.
+
+## Making an ad decode under the match's init
+
+| Option | Verdict |
+|---|---|
+| Encode with `ingest`'s options, and compare the parameter sets | It works only for our own encoder. Not built. |
+| Parameter sets inside the ad's samples | An `avc1` track may not change them, and the return to the match would need its encoder to repeat its own. The encrypter and the splicer read slice headers by the init too. Not built. |
+| **Encode with the same coding tools, and write each slice's header again** | Chosen. Only entropy coding, the 8x8 transform, constrained intra prediction and the chroma offset affect a slice's data, and x264 can be told all four. |
+
+A test decodes two ads inside x264's High profile with B-frames, its Baseline profile at 29.97 frames a second, and its Main profile with other ids, and checks every frame.
+
+## Lengths
+
+If ads began only at segments, four of 15 s would need 64 s, and a 60 s break would sell three. So an ad has a key frame every *slot* of about a second, and two can share a segment.
+
+I first meant to place a segment in the break by its timestamps. But requests arrive before their segment, and an open segment has no length yet. So every segment takes the same number of slots,
+and its ads follow from its number. The price is that a segment of another length cuts or repeats some of an ad.
+
+Sound is taken by time, to the nearest AAC frame. The error is the same throughout an ad, so nothing is skipped between segments. The test predicts each sample of a tone from the two before it.
+
+## Counting
+
+[The plan](ledger-records.md) was five bits for each ad in the session's control record, with a new kind of receipt. That would have touched players, rounds, totals, bills and deliveries.
+A segment earns a session one receipt anyway, and an ad's segment shows no sponsor. So its receipt names a counter in the sponsor's place, and none of those changed.
+Counts are kept in arrays by index, and counters start at 1,000, so a shard's report grows by about 1 KB once a match has had a break.
+
+**A wrong guess.** I placed quartiles by the ad's whole segments. A test over every length and offset found one counted before it was reached: 8 slots of 11 passed for three quarters. They now go by slots.
+
+## An ad server's decision
+
+| Option | Verdict |
+|---|---|
+| Ask at the break | 400,000 requests a second for the final, with video waiting for them. Not built. |
+| Carry the decision in lease rounds | Every round of every match would grow. Not built. |
+| Reserve it, as a change of preferences is | Two round trips, to settle a race that needs two edges serving one session. Not built. |
+| **Merge it into the session's record, where the earliest wins** | Chosen. An edge reads it once, when a viewer comes, beside the lease. |
+
+A break uses a decision only if it is dated before the break's start, so every edge makes the same choice between it and the house ads. Two cases can still change an ad at a failover.
+The replicas may take over 300 ms to answer, and video does not wait longer. Or the first edge may have failed to store its decision at all. No count is wrong then, since each segment still counts once.

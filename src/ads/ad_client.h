@@ -1,0 +1,76 @@
+// An edge's requests to third parties: it asks ad servers, and sends beacons. It fetches only from the hosts
+// that the operator has allowed, also when it is redirected.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+
+#include "ads/ad_urls.h"
+#include "ads/vast.h"
+#include "io/loop.h"
+#include "util/scheduler.h"
+
+namespace touchline::ads {
+
+struct web_answer {
+  int status = 0;  // 0 if none came in time
+  std::string body;
+  std::string location;
+};
+using web_callback = std::function<void(const web_answer&)>;
+/// One GET. `headers` are whole lines. The callback never runs before it returns.
+using web_getter = std::function<void(const std::string& url, const std::string& headers, web_callback)>;
+
+/// Over pooled connections, trusting the system's authorities.
+web_getter getter_on(io::loop& loop);
+
+/// On whose behalf a request is made.
+struct ad_viewer {
+  model::ad_server server;
+  macro_values macros;
+  std::string headers;
+};
+
+class ad_client {
+ public:
+  using viewer_ref = std::shared_ptr<const ad_viewer>;
+  using ads_callback = std::function<void(std::vector<vast_ad>)>;
+
+  ad_client(util::scheduler& clock, web_getter get)
+      : clock_(clock), get_(std::move(get)), retry_timer_(clock) {}
+
+  /// Gives the ads behind any wrappers, each with its wrappers' beacons too. A failure gives none.
+  void ask(const viewer_ref& viewer, ads_callback done);
+  /// It is tried again after a failure, so it may arrive twice.
+  void send_beacon(const viewer_ref& viewer, std::string_view url);
+
+ private:
+  struct inquiry {
+    viewer_ref viewer;
+    int fetches = 0;
+  };
+  struct pending_beacon {
+    viewer_ref viewer;
+    std::string url;
+    int attempts = 0;
+    millis due_ms = 0;
+  };
+  using fetch_callback = std::function<void(const std::string& final_url, const web_answer&)>;
+
+  /// Follows redirects. `done` may run before this returns.
+  void fetch(const viewer_ref& viewer, const std::string& url, int redirects, fetch_callback done);
+  void read(const std::shared_ptr<inquiry>& asked, const vast_ad& wrapper, int depth, ads_callback done);
+  void unwrap(const std::shared_ptr<inquiry>& asked, std::vector<vast_ad> ads, int depth, ads_callback done);
+  void send_beacons();
+  void on_beacon_answer(pending_beacon sent, int status);
+
+  util::scheduler& clock_;
+  web_getter get_;
+  std::deque<pending_beacon> beacons_;
+  std::deque<pending_beacon> retries_;
+  int beacons_in_flight_ = 0;
+  util::timer retry_timer_;
+};
+
+}  // namespace touchline::ads
