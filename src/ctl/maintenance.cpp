@@ -9,6 +9,7 @@
 
 #include "cluster/map_json.h"
 #include "ctl/operator_client.h"
+#include "ctl/progress.h"
 #include "ctl/rotation_checks.h"
 #include "io/port_probe.h"
 
@@ -52,7 +53,8 @@ maintenance::maintenance(cluster_file file, maintenance_limits limits)
 std::string maintenance::poll_until_clear(millis limit_ms, const std::function<std::string()>& blocker) {
   const auto deadline = std::chrono::steady_clock::now() + std::chrono::milliseconds(limit_ms);
   std::string found = blocker();
-  while (!found.empty() && std::chrono::steady_clock::now() < deadline) {
+  for (progress shown; !found.empty() && std::chrono::steady_clock::now() < deadline;) {
+    shown.report("Waiting: " + found);
     std::this_thread::sleep_for(poll_period);
     found = blocker();
   }
@@ -239,7 +241,8 @@ std::uint64_t maintenance::await_drained(const name_list& machines, silent_machi
   await_handover(machines, silent);
   std::uint64_t viewers = 0;
   poll_until_clear(limits_.for_viewers_ms, [&] {
-    return drain_blocker(machines, silent, viewers).empty() && viewers == 0 ? "" : "viewers may remain";
+    const std::string blocker = drain_blocker(machines, silent, viewers);
+    return blocker.empty() && viewers > 0 ? fmt::format("{} viewers have yet to move", viewers) : blocker;
   });
   await([&] { return drain_blocker(machines, silent, viewers); });
   return viewers;

@@ -11,7 +11,6 @@
 namespace touchline::ctl {
 namespace {
 
-constexpr millis answer_timeout_ms = 6000;
 constexpr millis prompt_answer_ms = 250;
 constexpr std::size_t max_edges_tried = 3;
 
@@ -58,10 +57,15 @@ std::vector<std::string> nodes_to_try(const cluster_file& cluster, std::string_v
 /// too.
 class cluster_call {
  public:
-  cluster_call(const cluster_file& cluster, http::client_request request, std::optional<millis> hedge_ms)
-      : cluster_(cluster), request_(request), hedge_ms_(hedge_ms) {
+  cluster_call(const cluster_file& cluster, http::client_request request, std::optional<millis> hedge_ms,
+               const call_options& how = {})
+      : cluster_(cluster),
+        request_(request),
+        hedge_ms_(hedge_ms),
+        authorization_(fmt::format("Authorization: Bearer {}\r\n",
+                                   how.as_publisher ? cluster.publisher_token : cluster.operator_token)) {
     request_.headers = authorization_;
-    request_.timeout_ms = answer_timeout_ms;
+    request_.timeout_ms = how.timeout_ms;
   }
 
   util::json run() {
@@ -88,6 +92,16 @@ class cluster_call {
     client_.send(node.url, request_,
                  [this, &node, sent_ms = loop_.now_ms()](const http::client_response& got) {
                    silent().note(node.url, got.status == 0 && loop_.now_ms() - sent_ms > 1000);
+                   if (got.status == 307 &&
+                       redirected_to_.empty()) {  // the same write, with the version that it follows
+                     const std::string_view location = got.header("Location");
+                     request_.target = redirected_to_ =
+                         fmt::format("{}?{}", request_.target.substr(0, request_.target.find('?')),
+                                     location.substr(location.find('?') + 1));
+                     --asked_;
+                     ask_next();
+                     return;
+                   }
                    take(node.name, got.status, got.status == 0 ? got.error : got.body);
                  });
     if (hedge_ms_) {
@@ -115,7 +129,8 @@ class cluster_call {
   const cluster_file& cluster_;
   http::client_request request_;
   std::optional<millis> hedge_ms_;
-  std::string authorization_ = fmt::format("Authorization: Bearer {}\r\n", cluster_.operator_token);
+  std::string authorization_;
+  std::string redirected_to_;
   std::vector<std::string> names_ = nodes_to_try(cluster_, request_.verb);
   std::size_t asked_ = 0;
   std::size_t failed_ = 0;
@@ -144,8 +159,8 @@ cluster_file origins_of(cluster_file file) {
 }
 
 util::json request_cluster(const cluster_file& cluster, std::string_view verb, const std::string& target,
-                           std::string_view body) {
-  return cluster_call(cluster, {.verb = verb, .target = target, .body = body}, std::nullopt).run();
+                           std::string_view body, const call_options& how) {
+  return cluster_call(cluster, {.verb = verb, .target = target, .body = body}, std::nullopt, how).run();
 }
 
 util::json read_promptly(const cluster_file& cluster, const std::string& target) {

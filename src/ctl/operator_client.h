@@ -26,10 +26,15 @@ struct refusal : std::runtime_error {
   int status;
 };
 
+struct call_options {
+  bool as_publisher = false;
+  millis timeout_ms = 6000;  // at each node
+};
+
 /// Tries the origins and then, for a GET, an edge in each of a few sites. Throws with the server's own words
 /// if the request is refused, or with what each node did if none could answer.
 util::json request_cluster(const cluster_file& cluster, std::string_view verb, const std::string& target,
-                           std::string_view body = {});
+                           std::string_view body = {}, const call_options& how = {});
 /// The same for a GET that nodes answer at once: it asks the next node too whenever the last is slow.
 util::json read_promptly(const cluster_file& cluster, const std::string& target);
 

@@ -25,6 +25,14 @@ struct host_options {
     app.add_option("--data-dir", data_dir, "Replaces the settings' data_dir");
   }
 
+  [[nodiscard]] std::string host_or_own_name() const {
+    std::array<char, HOST_NAME_MAX + 1> own_name{};
+    gethostname(own_name.data(), own_name.size() - 1);
+    return host.empty() ? own_name.data() : host;
+  }
+  /// Where a host that joined by itself keeps its settings and keys.
+  [[nodiscard]] std::filesystem::path enrolment_folder() const { return data_dir / "enrolment"; }
+
   /// Throws if there are none. Without --host, a cluster that is all on loopback is all on this host.
   [[nodiscard]] std::vector<ctl::node_record> nodes() const {
     std::vector<ctl::node_record> found =
@@ -32,9 +40,7 @@ struct host_options {
     if (host.empty() && std::ranges::all_of(found, cluster::is_loopback, &ctl::node_record::host)) {
       return found;
     }
-    std::array<char, HOST_NAME_MAX + 1> own_name{};
-    gethostname(own_name.data(), own_name.size() - 1);
-    const std::string wanted = host.empty() ? own_name.data() : host;
+    const std::string wanted = host_or_own_name();
     const std::string example = found.front().host;
     if (std::erase_if(found, [&](const auto& node) { return node.host != wanted; }); found.empty()) {
       throw std::runtime_error(

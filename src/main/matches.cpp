@@ -1,10 +1,12 @@
-// `touchline matches` and `touchline delete`.
+// `touchline matches`, `create`, `end` and `delete`.
 #include <fmt/format.h>
 
 #include "ctl/operator_client.h"
 #include "ctl/table.h"
 #include "main/cluster_option.h"
 #include "main/command.h"
+#include "main/match_options.h"
+#include "util/files.h"
 
 namespace touchline::cli {
 namespace {
@@ -61,6 +63,37 @@ action declare_delete(CLI::App& app) {
   return [options] { return remove(*options); };
 }
 
+action declare_create(CLI::App& app) {
+  auto match = std::make_shared<match_options>();
+  auto catalogue = std::make_shared<std::filesystem::path>();
+  match->declare(app);
+  app.add_option("--catalogue,catalogue", *catalogue,
+                 "A JSON file with its languages, stats layers and sponsors")
+      ->required()
+      ->check(CLI::ExistingFile);
+  app.footer(R"(Example:
+  echo '{"languages": ["en"], "stats": ["score"], "sponsors": ["zest"]}' > derby.json
+  touchline create derby derby.json --cluster /tmp/touchline)");
+  return [match, catalogue] {
+    match->change("PUT", "", util::read_file(*catalogue));
+    fmt::print("{} is ready for its encoder.\n", match->name);
+    return 0;
+  };
+}
+
+action declare_end(CLI::App& app) {
+  auto match = std::make_shared<match_options>();
+  match->declare(app);
+  app.footer("It cannot be undone.\n\nExample:\n  touchline end derby --cluster /tmp/touchline");
+  return [match] {
+    match->change("POST", "/end", "", {.as_publisher = true});
+    fmt::print("{} has ended. Its totals become final in about an hour.\n", match->name);
+    return 0;
+  };
+}
+
+const command create_command("create", "Create a match from its catalogue", declare_create);
+const command end_command("end", "End a match", declare_end);
 const command list_command("matches", "List the matches, with their states", declare_list);
 const command delete_command("delete", "Delete a match, with its sessions and impressions", declare_delete);
 

@@ -1,16 +1,14 @@
 // `touchline rights`.
 #include <fmt/ranges.h>
 
-#include "ctl/operator_client.h"
-#include "main/cluster_option.h"
 #include "main/command.h"
+#include "main/match_options.h"
 
 namespace touchline::cli {
 namespace {
 
 struct rights_options {
-  std::filesystem::path cluster;
-  std::string match;
+  match_options match;
   std::vector<std::string> allowed;
   std::vector<std::string> denied;
   bool everywhere = false;
@@ -26,26 +24,21 @@ std::string in_words(const util::json& rule) {
 }
 
 int run(const rights_options& options) {
-  const ctl::cluster_file origins = ctl::origins_of(ctl::read_cluster_file(options.cluster));
-  const std::string path = fmt::format("/v1/matches/{}/rights", options.match);
   util::json rule;
   if (options.allowed.empty() && options.denied.empty() && !options.everywhere) {
-    rule = ctl::request_cluster(origins, "GET", path);
+    rule = options.match.read("/rights");
   } else {
     const bool allows = !options.allowed.empty();
     rule[allows ? "allow" : "deny"] = allows ? options.allowed : options.denied;
-    rule = ctl::request_cluster(origins, "PUT",
-                                fmt::format("{}?after={}", path, ctl::match_version(origins, options.match)),
-                                util::dump(rule));
+    rule = options.match.change("PUT", "/rights", util::dump(rule));
   }
-  fmt::print("{} may be watched {}.\n", options.match, in_words(rule));
+  fmt::print("{} may be watched {}.\n", options.match.name, in_words(rule));
   return 0;
 }
 
 action declare(CLI::App& app) {
   auto options = std::make_shared<rights_options>();
-  add_cluster_option(app, options->cluster);
-  app.add_option("--match,match", options->match, "The match")->required()->check(check_match_name);
+  options->match.declare(app);
   CLI::Option* allow =
       app.add_option("--allow", options->allowed, "Only these countries may watch, as in GB,IE")
           ->delimiter(',')

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "ctl/child_process.h"
+#include "ctl/enrolment_client.h"
 #include "ctl/stop_request.h"
 #include "main/command.h"
 #include "main/host_options.h"
@@ -22,6 +23,7 @@ struct start_options {
   std::filesystem::path log_dir;
   bool no_restart = false;
   bool as_service = false;
+  ctl::join_order join;
 };
 
 std::vector<ctl::node_record> nodes_to_run(const start_options& options) {
@@ -78,6 +80,16 @@ void check_data_dir(const host_options& here, const std::vector<ctl::node_record
             {{"data_dir", file.data_dir}, {"used", here.data_dir.string()}});
 }
 
+/// A host that has joined before may have edges that were removed, so it runs only its newest.
+start_options after_joining(start_options options) {
+  options.join.host = options.here.host_or_own_name();
+  const ctl::enrolled_edge edge = ctl::join_cluster(options.here.enrolment_folder(), options.join);
+  options.here.settings = options.here.enrolment_folder() / cluster::settings_file_name;
+  options.here.host = edge.host;
+  options.only = {edge.name};
+  return options;
+}
+
 int run(const start_options& options) {
   const ctl::stop_request stop;
   const std::vector<ctl::node_record> nodes = nodes_to_run(options);
@@ -119,13 +131,23 @@ action declare(CLI::App& app) {
   app.add_flag("--as-service", options->as_service,
                "Refuse a first start if the settings name another data_dir")
       ->needs("--data-dir");
+  app.add_option("--join", options->join.url, "Get the settings and keys from 'touchline enrol' at this URL")
+      ->envname("TOUCHLINE_JOIN")
+      ->needs("--data-dir");
+  app.add_option("--token", options->join.token, "For --join, from 'touchline token join'")
+      ->envname("TOUCHLINE_JOIN_TOKEN")
+      ->needs("--join");
+  app.add_option("--public-url", options->join.public_url,
+                 "For --join: where viewers reach the edge, if not at --host")
+      ->envname("TOUCHLINE_PUBLIC_URL")
+      ->needs("--join");
   app.footer(
       R"(It stays in the foreground, restarts a node that ends, and stops them all on SIGINT or SIGTERM.
 
 Examples:
   touchline start
   touchline start --settings live/touchline.toml --host a1 --data-dir /srv/touchline --log-dir logs)");
-  return [options] { return run(*options); };
+  return [options] { return run(options->join.url.empty() ? *options : after_joining(*options)); };
 }
 
 const command start("start", "Run this host's nodes of a cluster", declare);

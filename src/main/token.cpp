@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include "ctl/cluster_file.h"
+#include "ctl/enrolment_token.h"
 #include "main/cluster_option.h"
 #include "main/command.h"
 #include "util/bytes.h"
@@ -12,13 +13,24 @@ struct token_options {
   std::filesystem::path cluster;
   std::string kind = "member";
   std::string subject = "guest-" + util::to_hex(util::random_bytes(8));
-  millis minutes = 360;
+  std::optional<millis> minutes;
+  std::string site;
 };
 
 std::string token_for(const token_options& options) {
   const ctl::cluster_file cluster = ctl::read_cluster_file(options.cluster);
   if (options.kind == "member") {
-    return ctl::mint_member_token(cluster.member_secret, options.subject, options.minutes * 60000);
+    return ctl::mint_member_token(cluster.member_secret, options.subject,
+                                  options.minutes.value_or(360) * 60000);
+  }
+  if (options.kind == "join") {
+    if (options.site.empty() ||
+        std::ranges::count(cluster.nodes, options.site, &ctl::node_record::site) == 0) {
+      throw std::runtime_error("give --site one of the cluster's sites, for the hosts to join");
+    }
+    return ctl::enrolment_token::to_join(cluster.operator_token, options.site,
+                                         options.minutes.value_or(30) * 60000)
+        .text();
   }
   if (options.kind == "monitor") {
     return cluster.monitor_token;
@@ -30,9 +42,10 @@ action declare(CLI::App& app) {
   auto options = std::make_shared<token_options>();
   add_cluster_option(app, options->cluster);
   app.add_option("kind", options->kind, "Whose token (member)")
-      ->check(CLI::IsMember({"member", "monitor", "operator", "publisher"}));
+      ->check(CLI::IsMember({"member", "monitor", "operator", "publisher", "join"}));
+  app.add_option("--site", options->site, "The site that a join token lets hosts join");
   app.add_option("--subject", options->subject, "The member's id (a new one)");
-  app.add_option("--minutes", options->minutes, "How long a member's token lasts (360)")
+  app.add_option("--minutes", options->minutes, "How long a member's token lasts (360), or a join token (30)")
       ->check(CLI::Range(1, 525600));
   app.footer(R"(Examples:
   touchline token --cluster /tmp/touchline --subject alice
@@ -43,9 +56,9 @@ action declare(CLI::App& app) {
   };
 }
 
-const command token("token",
-                    "Print a token: a new member's, the monitor's, the operator's or the publisher's",
-                    declare);
+const command token(
+    "token", "Print a token: a new member's, the monitor's, the operator's, the publisher's or a new host's",
+    declare);
 
 }  // namespace
 }  // namespace touchline::cli

@@ -1,6 +1,8 @@
 #include "util/bytes.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <fmt/format.h>
 #include <openssl/sha.h>
 #include <sodium.h>
 #define XXH_INLINE_ALL
@@ -45,6 +47,15 @@ std::optional<std::string> from_base64url(std::string_view text) {
     return std::nullopt;
   }
   return bytes;
+}
+
+std::string percent_encoded(std::string_view text) {
+  std::string encoded;
+  for (const unsigned char each : text) {
+    const bool unreserved = absl::ascii_isalnum(each) || each == '-' || each == '_' || each == '.';
+    encoded += unreserved ? std::string(1, static_cast<char>(each)) : fmt::format("%{:02X}", each);
+  }
+  return encoded;
 }
 
 std::string random_bytes(std::size_t count) {

@@ -13,6 +13,8 @@ std::optional<std::string> from_hex(std::string_view text);
 /// Without padding.
 std::string to_base64url(std::string_view bytes);
 std::optional<std::string> from_base64url(std::string_view text);
+/// For one part of a URL.
+std::string percent_encoded(std::string_view text);
 
 /// From the operating system's generator: fit for keys.
 std::string random_bytes(std::size_t count);

@@ -5,6 +5,7 @@
 #include "main/command.h"
 #include "main/destination.h"
 #include "main/tool_summaries.h"
+#include "util/bytes.h"
 
 namespace touchline::cli {
 namespace {
@@ -21,20 +22,11 @@ struct encoder_options {
   bool with_token = false;
 };
 
-std::string percent_encoded(std::string_view text) {
-  std::string encoded;
-  for (const unsigned char each : text) {
-    encoded += absl::ascii_isalnum(each) || each == '-' || each == '_' ? fmt::format("{:c}", each)
-                                                                       : fmt::format("%{:02X}", each);
-  }
-  return encoded;
-}
-
 int run(const encoder_options& options) {
   const destination to = options.to.resolved();
   std::string url = to.origins.front() + to.new_encoder(options.name);
   if (options.with_token) {
-    url.insert(url.find("//") + 2, fmt::format("publisher:{}@", percent_encoded(to.publisher().token)));
+    url.insert(url.find("//") + 2, fmt::format("publisher:{}@", util::percent_encoded(to.publisher().token)));
   }
   fmt::print("{}\n", url);
   return 0;

@@ -87,12 +87,12 @@ void add_removed_nodes(const settings_file& file, const std::vector<std::string>
   util::write_file(file.resolve(removed_nodes_file), lines);
 }
 
-std::vector<std::string> write_host_keys(const settings_file& file) {
+std::vector<std::string> write_host_keys(const settings_file& file, std::string_view only_host) {
   const fs::path keys_dir = file.resolve(file.keys_dir);
   const secrets_file secrets = read_operators_secrets(keys_dir);
   std::vector<std::string> left_out;
   for (const auto& [host, needs] : needs_by_host(file, keys_dir)) {
-    if (!needs.in_use) {
+    if (!needs.in_use || (!only_host.empty() && host != only_host)) {
       left_out.push_back(host);
       continue;
     }

@@ -1,0 +1,38 @@
+// Runs in the operator's folder, and does for each host that asks what `init --add`, `add` and `remove` do.
+//
+// Invariant: a token to join gets only the keys of an edge that was made for its holder. A host that already
+// runs any other node is refused.
+#pragma once
+
+#include <filesystem>
+#include <mutex>
+
+#include "ctl/enrolment_token.h"
+#include "http/http_server.h"
+#include "io/loop.h"
+
+namespace touchline::ctl {
+
+class enrolment_server {
+ public:
+  enrolment_server(io::loop& loop, const std::string& listen, std::filesystem::path cluster_json);
+
+ private:
+  struct answer {
+    int status = 200;
+    std::string body;  // from 400, the cause and the mend
+  };
+
+  void handle(const http::request& request, const http::response_handle& reply);
+  // These block, and run on several threads at once.
+  answer respond(const std::string& path, const std::string& claims, const std::string& sealed);
+  answer join(const enrolment_token& token, const util::json& asked);
+  answer leave(const std::string& edge);
+
+  std::filesystem::path cluster_json_;
+  std::mutex changing_;  // the folder, and the cluster's roster
+  http::http_server server_;
+  io::workers workers_;
+};
+
+}  // namespace touchline::ctl

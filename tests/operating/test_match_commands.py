@@ -1,0 +1,24 @@
+import json
+
+from encoder.rig import CATALOGUE
+
+from .support import OnACluster
+
+
+class MatchCommands(OnACluster):
+    def test_a_match_is_created_sold_and_ended_twice_under_one_name(self):
+        catalogue = self.rig.folder / "derby.json"
+        catalogue.write_text(json.dumps(CATALOGUE), encoding="utf-8-sig")
+        for _ in range(2):
+            self.command("create", "derby", catalogue)
+            self.command("create", "derby", catalogue)
+            self.command("sponsors", "derby", "Zest & Co/é", "--text", "Drink it", "--colour", "red")
+            self.command("sponsors", "derby", "aurora", "--withdraw")
+            listed = json.loads(self.command("sponsors", "derby", "Zest & Co/é", "--colour", "blue"))
+            self.assertEqual(listed["allowed"], ["kestrel", "Zest & Co/é"])
+            self.assertEqual(
+                [listed["sponsors"]["Zest & Co/é"][key] for key in ("text", "colour")], ["Drink it", "blue"]
+            )
+            self.command("end", "derby")
+            self.assertIn("has ended", self.command("sponsors", "derby", "late", status=2))
+            self.command("delete", "derby", "--force")
