@@ -95,17 +95,17 @@ groups:
           summary: "{{ $labels.node }} runs but lacks the feed. Check its links to its site and the origins."
 
       - alert: TouchlineVideoStalled
-        expr: max(touchline_matches{state="stalled"}) > 0
+        expr: max by (match) (touchline_match_state{state="stalled"})
         labels: { severity: critical }
         annotations:
-          summary: "A live match has had no segment for 10 s. Check its encoder, or end the match."
+          summary: "{{ $labels.match }} has had no segment for 10 s. Check its encoder, or end the match."
 
       - alert: TouchlineMatchWithoutVideo
-        expr: max(touchline_matches{state="waiting"}) > 0
+        expr: max by (match) (touchline_match_state{state="waiting"})
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: "A match is open and has had no segment yet. If its encoder runs, read the origins' logs."
+          summary: "{{ $labels.match }} is open and has had no segment yet. If its encoder runs, read the origins' logs."
 
       - alert: TouchlineEventFeedSilent
         expr: min by (match) (touchline_silent_event_feeds unless on (node) touchline_origin_current == 0) > 0
@@ -114,16 +114,17 @@ groups:
           summary: "An event feed of {{ $labels.match }} has stopped in play, so the score may be wrong. `touchline status` names it."
 
       - alert: TouchlineEncoderLagging
-        expr: max(touchline_matches{state="lagging"}) > 0
+        expr: max by (match) (touchline_match_state{state="lagging"})
         for: 30s
         labels: { severity: warning }
         annotations:
-          summary: "An encoder's segments arrive over 1 s later than they did. 'touchline status' names the match."
+          summary: "The segments of {{ $labels.match }} arrive over 1 s later than they did. Check its encoder."
 
       - alert: TouchlineDiscontinuities
         expr: sum by (cause) (increase(touchline_discontinuities_total[5m])) > 0
         labels: { severity: warning }
         annotations:
+          matches: "{{ range query `max by (match) (delta(touchline_match_source_discontinuities[5m])) > 0` }}{{ .Labels.match }} {{ end }}"
           summary: "The video has a discontinuity ({{ $labels.cause }}). Check the encoder and its link."
 
       # The median, so that one slow burst does not fire it and one quick burst does not clear it.
@@ -132,6 +133,7 @@ groups:
         for: 10s
         labels: { severity: critical }
         annotations:
+          matches: "{{ range query `max by (match) (touchline_match_slow_ratio) > 0` }}{{ .Labels.match }} {{ end }}"
           summary: "Viewers at {{ $labels.site }} wait {{ $value | humanizeDuration }}. 'touchline status' says what is short."
 
       - alert: TouchlineVideoLate
@@ -139,6 +141,7 @@ groups:
         for: 10s
         labels: { severity: critical }
         annotations:
+          matches: "{{ range query `max by (match) (touchline_match_slow_ratio) > 0` }}{{ .Labels.match }} {{ end }}"
           summary: "Viewers at {{ $labels.site }} wait over 2 s, and fall behind. 'touchline status' says what is short."
 
       - alert: TouchlinePlainOverlays
@@ -146,6 +149,7 @@ groups:
         for: 1m
         labels: { severity: warning }
         annotations:
+          matches: "{{ range query `max by (match) (max_over_time(touchline_match_plain_ratio[1m])) > 0` }}{{ .Labels.match }} {{ end }}"
           summary: "{{ $labels.site }} sends plain segments, which earn no impression. It needs more cores."
 
       - alert: TouchlineJoinsRefused
@@ -171,13 +175,15 @@ groups:
         for: 20s
         labels: { severity: warning }
         annotations:
+          matches: "{{ range query `max by (match) (touchline_match_totals_stale) > 0` }}{{ .Labels.match }} {{ end }}"
           summary: "Impression totals are over 20 s old. A shard may lack most of its replicas: see 'touchline status'."
 
       - alert: TouchlineImpressionsLost
         expr: max(touchline_impressions_lost) > 0 or (max(touchline_impressions_lost) and max(touchline_ledger_losses) > 0)
         labels: { severity: critical }
         annotations:
-          summary: "Most copies of a shard are gone, and with them {{ $value }} impressions or more. 'touchline status' names the match."
+          matches: "{{ range query `max by (match) (touchline_match_lost_impressions) > 0` }}{{ .Labels.match }} {{ end }}"
+          summary: "Most copies of a shard are gone, and with them {{ $value }} impressions or more."
 
       - alert: TouchlineDiskFailing
         expr: >

@@ -37,6 +37,10 @@
  * @property {number} segments
  * @property {boolean} ended
  * @property {"waiting" | "live" | "lagging" | "stalled" | "ended"} state
+ * @property {number} [viewers]
+ * @property {number} [plain_share]
+ * @property {number} [slow_share]
+ * @property {number} [stalls_per_s]
  * @property {number} [newest_age_ms]
  * @property {number} [lag_ms]
  * @property {number} [discontinuities]

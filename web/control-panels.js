@@ -163,8 +163,18 @@ export function drawOrigins(origins) {
  */
 export function drawMatches(matches) {
   const ended = matches.filter((match) => match.ended).slice(-MAX_ENDED_MATCHES);
-  const lines = [...matches.filter((match) => !match.ended), ...ended.reverse()].map((match) => {
+  const running = matches
+    .filter((match) => !match.ended)
+    .sort(
+      (a, b) =>
+        Number(a.state === "live") - Number(b.state === "live") || (b.viewers ?? 0) - (a.viewers ?? 0),
+    );
+  const lines = [...running, ...ended.reverse()].map((match) => {
     const facts = [`${count(match.segments)} segments`];
+    if (match.viewers) facts.unshift(`${count(match.viewers)} viewers`);
+    if (match.plain_share) facts.push(`${(100 * match.plain_share).toFixed(1)}% plain`);
+    if (match.slow_share) facts.push(`${(100 * match.slow_share).toFixed(1)}% slow`);
+    if (match.stalls_per_s) facts.push(`${match.stalls_per_s.toFixed(1)} stalls a second`);
     if (match.newest_age_ms !== undefined) facts.push(`newest ${seconds(match.newest_age_ms)} ago`);
     if (match.lag_ms !== undefined) facts.push(`encoder lag ${seconds(match.lag_ms)}`);
     if (match.discontinuities) facts.push(`discontinuities: ${count(match.discontinuities)}`);

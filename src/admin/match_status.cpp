@@ -33,6 +33,15 @@ std::vector<std::string> empty_tracks(const model::seal& sealed) {
 
 }  // namespace
 
+void audience_summary::add(const match_audience& at_edge, millis window_ms) {
+  viewers += at_edge.viewers();
+  segments += at_edge.segments();
+  plain += at_edge.plain();
+  slow += at_edge.slow();
+  stalls_per_s +=
+      window_ms == 0 ? 0 : static_cast<double>(at_edge.stalls()) * 1000 / static_cast<double>(window_ms);
+}
+
 match_state match_figures::state(millis now_ms) const {
   if (ended) {
     return match_state::ended;
@@ -69,6 +78,12 @@ util::json match_figures::to_json(millis now_ms) const {
                    {"segments", segments},
                    {"ended", ended},
                    {"state", match_state_names.at(static_cast<std::size_t>(state(now_ms)))}};
+  if (!ended || audience.viewers > 0) {
+    shown.update({{"viewers", audience.viewers},
+                  {"plain_share", audience.share_of(audience.plain)},
+                  {"slow_share", audience.share_of(audience.slow)},
+                  {"stalls_per_s", audience.stalls_per_s}});
+  }
   if (newest && !ended) {
     shown["newest_age_ms"] = std::max<millis>(now_ms - newest->sealed_ms(), 0);
     shown["discontinuities"] = model::discontinuities(*newest);

@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "admin/status.pb.h"
 #include "model/match.pb.h"
 #include "model/types.h"
 #include "util/json.h"
@@ -25,6 +26,20 @@ struct event_feed {
   millis last_heard_ms = 0;
 };
 
+/// A match's viewers at all edges, and how their last few seconds have gone.
+struct audience_summary {
+  std::uint64_t viewers = 0;
+  std::uint64_t segments = 0;
+  std::uint64_t plain = 0;
+  std::uint64_t slow = 0;
+  double stalls_per_s = 0;
+
+  void add(const match_audience& at_edge, millis window_ms);
+  [[nodiscard]] double share_of(std::uint64_t count) const {
+    return segments == 0 ? 0 : static_cast<double>(count) / static_cast<double>(segments);
+  }
+};
+
 struct match_figures {
   match_id id = 0;
   std::string name;
@@ -39,6 +54,7 @@ struct match_figures {
   bool totals_final = false;
   bool counts_deliveries = false;
   std::vector<event_feed> event_feeds;
+  audience_summary audience;
 
   /// `now_ms` is cluster time.
   [[nodiscard]] match_state state(millis now_ms) const;

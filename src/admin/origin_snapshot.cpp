@@ -202,7 +202,7 @@ millis origin_status::shown_time_ms() const {
 json origin_status::snapshot() const {
   machine_summary machines;
   json sites = json::array();
-  const std::vector<match_figures> figures = facts_.matches();
+  const std::vector<match_figures> figures = matches_with_audiences();
   const network_facts known = survey(figures);
   for (site_id id = 0; id < static_cast<site_id>(view_.map().sites_size()); ++id) {
     if (!view_.machines_of(id).empty()) {

@@ -125,6 +125,22 @@ void origin_status::renew_keys_by_edges() {
   }
 }
 
+std::vector<match_figures> origin_status::matches_with_audiences() const {
+  std::map<match_id, audience_summary> audiences;
+  for (node_id id = 0; view_.knows(id); ++id) {
+    if (const status_report* report = recent_report(id)) {
+      for (const auto& [match, at_edge] : report->matches()) {
+        audiences[match].add(at_edge, report->window_ms());
+      }
+    }
+  }
+  std::vector<match_figures> matches = facts_.matches();
+  for (match_figures& each : matches) {
+    each.audience = audiences[each.id];
+  }
+  return matches;
+}
+
 void origin_status::tick() {
   if (const std::uint32_t newest = newest_keys_generation();
       std::exchange(keys_generation_seen_, newest) != newest) {
@@ -156,7 +172,7 @@ void origin_status::tick() {
       describe_etcd(), [](const json& member) { return member.at("state") == "down"; })));
 
   std::array<int, match_state_names.size()> counts{};
-  const std::vector<match_figures> matches = facts_.matches();
+  const std::vector<match_figures> matches = matches_with_audiences();
   for (const match_figures& match : matches) {
     ++counts.at(static_cast<std::size_t>(match.state(shown_time_ms())));
     known_since_ms_.try_emplace(match.id, clock_.running_ms());
@@ -166,7 +182,13 @@ void origin_status::tick() {
           .Set(static_cast<double>(match.silent_feeds(shown_time_ms()).size()));
     }
   }
-  stale_totals_.Set(static_cast<double>(stale_totals(matches).size()));
+  const std::vector<std::string> stale = stale_totals(matches);
+  stale_totals_.Set(static_cast<double>(stale.size()));
+  for (const match_figures& match : matches) {
+    match_gauges_.set(match, shown_time_ms(), std::ranges::count(stale, match.name) > 0,
+                      std::ranges::count(view_.map().losses(), match.id, &cluster::loss::match) > 0);
+  }
+  match_gauges_.remove_others();
   for (std::size_t state = 0; state < counts.size(); ++state) {
     matches_by_state_.at(state)->Set(counts.at(state));
   }

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "admin/machine_summary.h"
+#include "admin/match_gauges.h"
 #include "admin/match_status.h"
 #include "admin/required_keys.h"
 #include "admin/status.h"
@@ -101,6 +102,7 @@ class origin_status {
   void list_cuts(util::json& problems) const;
   void renew_keys_by_edges();
   void tick();
+  [[nodiscard]] std::vector<match_figures> matches_with_audiences() const;
   void answer_held();
   [[nodiscard]] bool isolated() const;
   /// It cannot read etcd, but some origin can, so its map and matches may be old.
@@ -152,6 +154,7 @@ class origin_status {
                                               "Edges that this origin hears only through the others.");
   prometheus::Gauge& short_shards_ =
       util::gauge("touchline_short_shards", "Shards that are short of replicas.");
+  match_gauges match_gauges_;
   prometheus::Gauge& stale_totals_ =
       util::gauge("touchline_matches_with_stale_totals", "Matches whose totals are over 20 s old.");
   util::timer ticks_{clock_};

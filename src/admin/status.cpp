@@ -46,6 +46,19 @@ std::string problem_of(const edge_figures& figures) {
   return figures.painter_problem;
 }
 
+/// Since the first reading that has the match. The newest has.
+match_audience audience_in(const std::deque<reading>& window, std::uint32_t match) {
+  const auto first = std::ranges::find_if(
+      window, [match](const reading& each) { return each.figures.matches.contains(match); });
+  const match_audience& before = first->figures.matches.at(match);
+  match_audience since = window.back().figures.matches.at(match);
+  since.set_segments(since.segments() - before.segments());
+  since.set_plain(since.plain() - before.plain());
+  since.set_slow(since.slow() - before.slow());
+  since.set_stalls(since.stalls() - before.stalls());
+  return since;
+}
+
 /// The oldest reading comes first.
 status_report summarise(const std::deque<reading>& window) {
   const reading& before = window.front();
@@ -85,6 +98,9 @@ status_report summarise(const std::deque<reading>& window) {
   report.set_plain(now.figures.plain_sent - before.figures.plain_sent);
   report.set_joins(now.figures.joins - before.figures.joins);
   report.set_refused(now.figures.joins_refused - before.figures.joins_refused);
+  for (const auto& [match, counted] : now.figures.matches) {
+    (*report.mutable_matches())[match] = audience_in(window, match);
+  }
   for (std::size_t i = 0; i < now.waits.buckets.size(); ++i) {
     report.add_waits(static_cast<std::uint32_t>(now.waits.buckets[i] - before.waits.buckets[i]));
   }

@@ -49,6 +49,7 @@ struct edge_figures {
   millis current_for_ms = 0;            // without a break
   std::optional<viewer_census> census;  // without it, each place counts as a viewer
   std::vector<shared_session> shared;
+  std::map<std::uint32_t, match_audience> matches;  // those that have viewers here
 };
 
 class edge_status {

@@ -1,6 +1,7 @@
 #include "edge/node.h"
 #include "manifest/targets.h"
 
+#include <absl/strings/str_split.h>
 #include <sys/resource.h>
 
 #include "admin/status.h"
@@ -10,6 +11,7 @@
 #include "edge/delivery/delivery_core.h"
 #include "edge/delivery/logo_queue.h"
 #include "edge/delivery/viewer_census.h"
+#include "edge/monitoring/access_log.h"
 #include "edge/routes/backup_routes.h"
 #include "edge/routes/match_lookup.h"
 #include "edge/routes/router.h"
@@ -17,6 +19,7 @@
 #include "io/network_card.h"
 #include "io/processor_time.h"
 #include "io/socket.h"
+#include "model/session_text.h"
 #include "render/match_compositor.h"
 #include "render/thread_executor.h"
 #include "sessions/edge_metrics.h"
@@ -66,12 +69,16 @@ class node final : viewer_link {
   explicit node(const cluster::node_context& context)
       : rates_(rates_of(context.settings)),
         server_(context.loop, server_options(context.settings, context.time),
-                [this](const http::request& request, http::response_handle reply) {
+                [this, &secrets = context.settings.secrets](const http::request& request,
+                                                            http::response_handle reply) {
+                  access_log_.sample(request, reply);
                   if (refuse_what_keys_decide(request, reply)) {
                     return;
                   }
                   if (shared_route_ && request.path.starts_with(shared_route_prefix)) {
                     shared_route_->get(request, reply);
+                  } else if (request.path == "/v1/playback") {
+                    serve_playback(request, reply, secrets);
                   } else if (!backups_.handle(request, reply)) {
                     router_.handle(request, reply);
                   }
@@ -88,6 +95,7 @@ class node final : viewer_link {
               return match != nullptr ? manifest::usual_segment_ms(*match) : segment_period_ms;
             })),
         signer_(context.settings.secrets.session_keys),
+        access_log_(context.loop, signer_, context.settings.access_log_one_in),
         status_(context.loop, *feed_, context.settings.secrets, [this] { return figures(); }),
         compositing_threads_(context.loop, context.settings.threads, "composite"),
         compositor_(context.loop, *feed_, render::thread_executor(compositing_threads_)),
@@ -166,6 +174,23 @@ class node final : viewer_link {
     cdn_probe_.emplace(context.loop, edge_, settings.cdn.url, settings.ca_file);
   }
 
+  void serve_playback(const http::request& request, const http::response_handle& reply,
+                      const cluster::keys& secrets) const {
+    if (!admin::authorise(request, reply, secrets.operator_token, "operator")) {
+      return;
+    }
+    util::json known = util::json::object();
+    const std::vector<std::string> asked = absl::StrSplit(request.parameter("sessions").value_or(""), ',');
+    for (const std::string& text : asked) {
+      if (util::json account =
+              core_.stats().playback().describe(parse_session(text).value_or(session_id{}), edge_);
+          !account.is_null()) {
+        known[text] = std::move(account);
+      }
+    }
+    reply.json(200, util::dump(known), http::no_store);
+  }
+
   /// Viewers whose URLs this node can still read keep their video.
   bool refuse_what_keys_decide(const http::request& request, const http::response_handle& reply) {
     if (status_.missed_a_rotation()) {
@@ -242,7 +267,8 @@ class node final : viewer_link {
             .cluster_ms = edge_.time.now_ms(),
             .current_for_ms = feed_->current_for_ms(),
             .census = take_census(edge_.viewers, *feed_, edge_.clock.now_ms()),
-            .shared = edge_.screens.report()};
+            .shared = edge_.screens.report(),
+            .matches = core_.stats().playback().by_match(edge_.viewers)};
   }
 
   millis feed_lag_ms_ = 0;
@@ -251,6 +277,7 @@ class node final : viewer_link {
   std::unique_ptr<feed::edge_feed> feed_;
   std::unique_ptr<sessions::edge_sessions> session_store_;
   auth::credentials signer_;
+  access_log access_log_;
   admin::edge_status status_;
   io::workers compositing_threads_;
   render::match_compositor compositor_;

@@ -1,6 +1,7 @@
 // A request and a response, as a server's handlers see them.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -18,6 +19,10 @@ namespace touchline::http {
 
 /// HEAD arrives as `get`, with `head_only` set.
 enum class method : std::uint8_t { get, put, post, del, other };
+
+constexpr std::string_view name_of(method verb) {
+  return std::array{"GET", "PUT", "POST", "DELETE", "OTHER"}.at(static_cast<std::size_t>(verb));
+}
 
 /// Its views are valid during the handler's call only.
 struct request {

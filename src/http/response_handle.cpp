@@ -51,6 +51,12 @@ bool response_handle::client_seen_to_go() const {
   return !open() || responder_->client_seen_to_go();
 }
 
+void response_handle::observe(const response_observer& observer) const {
+  if (open()) {
+    responder_->observe(observer);
+  }
+}
+
 void response_handle::hold_as_standby() const {
   if (open()) {
     responder_->hold_as_standby();

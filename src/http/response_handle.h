@@ -8,6 +8,8 @@
 
 namespace touchline::http {
 
+using response_observer = std::function<void(const response&)>;
+
 /// What stands behind a response_handle: an exchange of the server, or a simulated client. Each function is
 /// that of the handle, and is called only while serves() is true of the handle's serial number.
 class responder {
@@ -26,6 +28,7 @@ class responder {
   virtual void hold_as_standby() {}
   virtual void hold_as_long_poll() {}
   virtual void prefetch() const {}
+  virtual void observe(const response_observer& /*observer*/) {}
   virtual void respond(const response& whole) = 0;
   virtual void abort() = 0;
 };
@@ -75,6 +78,8 @@ class response_handle {
   /// Others like it will follow, and none is in a hurry to be read: see read_gatherer.h.
   void hold_as_long_poll() const;
 
+  /// The observer sees the response as it is given, if it ever is.
+  void observe(const response_observer& observer) const;
   /// A status of 400 or more gets `no-store`, unless the headers have a Cache-Control.
   void respond(const response& whole) const;
   void json(int status, std::string_view body, std::string_view headers = {}) const;

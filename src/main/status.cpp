@@ -100,12 +100,27 @@ void print_origin(const json& origin) {
   }
 }
 
+void print_audience(const json& match) {
+  if (const int viewers = match.value("viewers", 0); viewers > 0) {
+    fmt::print(", {} viewers", viewers);
+  }
+  for (const char* trouble : {"plain", "slow"}) {
+    if (const double share = match.value(fmt::format("{}_share", trouble), 0.0); share > 0) {
+      fmt::print(", {:.3g}% {}", 100 * share, trouble);
+    }
+  }
+  if (const double stalls = match.value("stalls_per_s", 0.0); stalls > 0) {
+    fmt::print(", {:.1f} stalls a second", stalls);
+  }
+}
+
 void print_match(const json& match) {
   const std::string state = match.at("state");
   fmt::print("match {}: {} segments, {}", match.at("name").dump(), match.value("segments", 0), state);
   if (state == "stalled") {
     fmt::print(" for {} s", match.value("newest_age_ms", millis{0}) / 1000);
   }
+  print_audience(match);
   if (match.contains("lag_ms")) {
     fmt::print(", encoder lag {} ms", match.value("lag_ms", millis{0}));
   }

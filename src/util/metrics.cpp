@@ -8,6 +8,7 @@
 #include <ctime>
 #include <fstream>
 
+#include "util/gauge_family.h"
 #include "util/metrics_subset.h"
 
 namespace touchline::util {
@@ -33,6 +34,21 @@ prometheus::Histogram& latency_histogram(const std::string& name, const std::str
   const prometheus::Histogram::BucketBoundaries seconds{0.001, 0.005, 0.01, 0.025, 0.05, 0.1,
                                                         0.2,   0.3,   0.5,  1,     2,    5};
   return prometheus::BuildHistogram().Name(name).Help(help).Register(registry()).Add(with, seconds);
+}
+
+gauge_family::gauge_family(const std::string& name, const std::string& help)
+    : family_(prometheus::BuildGauge().Name(name).Help(help).Register(registry())) {}
+
+void gauge_family::set(const labels& with, double value) {
+  family_.Add(with).Set(value);
+  earlier_.erase(with);
+  current_.insert(with);
+}
+
+void gauge_family::remove_others() {
+  for (const labels& gone : std::exchange(earlier_, std::exchange(current_, {}))) {
+    family_.Remove(&family_.Add(gone));
+  }
 }
 
 std::string metrics_text() {

@@ -89,7 +89,8 @@ TEST_P(Stitching, TwoAdsPlayFrameForFrameAtTheMatchsLoudness) {
                               stitched(4, 3, std::span(ads).last(1)) + match.segments[5];
 
   const std::string levels = made_by_ffmpeg(
-      "-vsync passthrough -vf scale=2:2:flags=area,format=yuv420p,extractplanes=y,crop=1:1 -f rawvideo", watched);
+      "-vsync passthrough -vf extractplanes=y,scale=1:1:flags=area:in_range=pc:out_range=pc -f rawvideo",
+      watched);
   const int per_slot = static_cast<int>(first.media.clips.front().frames_per_slot());
   ASSERT_EQ(levels.size(), 12 * per_slot);
   for (int frame = 0; frame < 12 * per_slot; ++frame) {

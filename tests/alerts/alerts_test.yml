@@ -91,9 +91,9 @@ tests:
       - { series: 'touchline_origin_current{node="origin0", role="origin"}', values: 1x60 }
       - { series: 'touchline_origin_current{node="origin1", role="origin"}', values: 1x60 }
       - { series: 'touchline_origin_current{node="origin2", role="origin"}', values: 1x60 }
-      - { series: 'touchline_matches{node="origin0", role="origin", state="waiting"}', values: 1x17 0x30 }
-      - { series: 'touchline_matches{node="origin0", role="origin", state="lagging"}', values: 0x17 1x5 0x24 }
-      - { series: 'touchline_matches{node="origin0", role="origin", state="stalled"}', values: 0x23 1x24 }
+      - { series: 'touchline_match_state{node="origin0", match="final", state="waiting"}', values: 1x17 stale }
+      - { series: 'touchline_match_state{node="origin0", match="final", state="lagging"}', values: _x18 1x5 stale }
+      - { series: 'touchline_match_state{node="origin0", match="final", state="stalled"}', values: _x24 1x24 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 1m
@@ -110,6 +110,12 @@ tests:
         eval_time: 4m
         exp_samples:
           - { labels: '{alertname="TouchlineVideoStalled"}', value: 1 }
+    alert_rule_test:
+      - alertname: TouchlineVideoStalled
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: { match: final, severity: critical }
+            exp_annotations: { summary: "final has had no segment for 10 s. Check its encoder, or end the match." }
 
   - name: a silent event feed, and an origin that has not heard of it
     interval: 10s
@@ -133,6 +139,16 @@ tests:
       - { series: 'touchline_origin_current{node="origin1", role="origin"}', values: 1x60 }
       - { series: 'touchline_origin_current{node="origin2", role="origin"}', values: 1x60 }
       - { series: 'touchline_discontinuities_total{node="origin0", role="origin", cause="encoder_restarted"}', values: 0x5 1x50 }
+      - { series: 'touchline_match_source_discontinuities{node="origin0", match="final"}', values: 0x5 1x50 }
+      - { series: 'touchline_match_source_discontinuities{node="origin0", match="derby"}', values: 3x56 }
+    alert_rule_test:
+      - alertname: TouchlineDiscontinuities
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { cause: encoder_restarted, severity: warning }
+            exp_annotations:
+              matches: "final "
+              summary: "The video has a discontinuity (encoder_restarted). Check the encoder and its link."
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 30s

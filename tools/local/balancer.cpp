@@ -41,11 +41,6 @@ std::string lines_of(http::http_fields fields) {
   return lines;
 }
 
-std::string_view name_of(http::method verb) {
-  constexpr auto names = std::to_array<std::string_view>({"GET", "PUT", "POST", "DELETE", "OPTIONS"});
-  return names.at(static_cast<std::size_t>(verb));
-}
-
 http::http_server_options server_options(const cluster::settings_file& file) {
   const io::endpoint own = http::endpoint_of(file.shared_url);
   const cluster::certificate_paths certificate = cluster::certificate_of(

@@ -146,6 +146,7 @@ node_settings settings_for(const settings_file& file, const std::string& node_na
   }
   settings.edges_on_host = std::max<std::uint32_t>(edges_beside(node, file.nodes), 1);
   settings.burst_mbit_s = or_else(node.burst_mbit_s, file.burst_mbit_s);
+  settings.access_log_one_in = file.access_log_one_in;
   settings.emulate_distance = file.emulate_distance;
   return settings;
 }

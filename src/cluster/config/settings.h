@@ -116,7 +116,8 @@ struct node_settings {
   double site_link_mbit_s = 0;  // that its site's edges share; likewise
   std::uint32_t edges_on_host = 1;
   std::uint32_t burst_mbit_s = 0;  // 0: only the send window paces
-  bool emulate_distance = false;   // delay messages between sites by half their round trip
+  std::uint32_t access_log_one_in = 0;
+  bool emulate_distance = false;  // delay messages between sites by half their round trip
 };
 
 /// Those that this process may run on.

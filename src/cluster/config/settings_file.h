@@ -65,6 +65,7 @@ struct settings_file {
   bool pin_edges = false;
   double link_mbit_s = 0;
   std::uint32_t burst_mbit_s = 0;
+  std::uint32_t access_log_one_in = 1000;
   std::string shared_url;
   bool https = false;
   std::string certificate_file;

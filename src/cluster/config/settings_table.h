@@ -36,6 +36,8 @@ constexpr auto top_settings = std::to_array<setting<settings_file>>({
      "What one edge's link carries to viewers. With 0, the edge reads its card and estimates the rest."},
     {"burst_mbit_s", &settings_file::burst_mbit_s, "Mbit/s",
      "Caps the pace of an edge's responses. With 0 the edge finds the pace by itself."},
+    {"access_log_one_in", &settings_file::access_log_one_in, "requests",
+     "An edge logs one request in so many. With 0 it logs none."},
     {"shared_url", &settings_file::shared_url, "URL",
      "Leads to any ready edge: a load balancer, an anycast address or a name with several addresses."},
     {"https", &settings_file::https, "",

@@ -22,11 +22,13 @@ delivery_stats::delivery_stats(util::scheduler& clock, std::function<void(millis
       late_(util::counter("touchline_segments_late_total",
                           "Held requests answered over 300 ms after the base came.")),
       wait_(util::latency_histogram("touchline_segment_wait_seconds",
-                                    "From the base reaching the site to the answer of a held request.")) {
+                                    "From the base reaching the site to the answer of a held request.")),
+      playback_(clock) {
   log_timer_.every(segment_period_ms, [this] { log_period(); });
 }
 
-void delivery_stats::sent(bool plain, std::optional<millis> wait_ms) {
+void delivery_stats::sent(const segment_request& request, bool plain, std::optional<millis> wait_ms) {
+  playback_.sent(request, plain, wait_ms);
   (plain ? plain_ : own_).Increment();
   ++running_.sent;
   running_.plain += plain ? 1 : 0;

@@ -5,6 +5,7 @@
 #include <functional>
 #include <optional>
 
+#include "edge/monitoring/playback_monitor.h"
 #include "util/metrics.h"
 #include "util/scheduler.h"
 
@@ -16,7 +17,10 @@ class delivery_stats {
   delivery_stats(util::scheduler& clock, std::function<void(millis)> on_wait);
 
   /// There is no wait for a viewer who asked after the segment had come.
-  void sent(bool plain, std::optional<millis> wait_ms);
+  void sent(const segment_request& request, bool plain, std::optional<millis> wait_ms);
+
+  playback_monitor& playback() { return playback_; }
+  [[nodiscard]] const playback_monitor& playback() const { return playback_; }
 
   [[nodiscard]] std::uint64_t segments_sent() const { return std::llround(own_.Value() + plain_.Value()); }
   [[nodiscard]] std::uint64_t plain_sent() const { return std::llround(plain_.Value()); }
@@ -38,6 +42,7 @@ class delivery_stats {
   prometheus::Counter& plain_;
   prometheus::Counter& late_;
   prometheus::Histogram& wait_;
+  playback_monitor playback_;
 };
 
 }  // namespace touchline::edge

@@ -17,6 +17,7 @@ segment_handler::segment_handler(const edge_context& edge, const render::render_
                                  viewer_link& link, load_controller& load, delivery_stats& stats)
     : edge_(edge),
       load_(load),
+      playback_(stats.playback()),
       admission_(edge, load),
       held_(edge.clock, [this](id which) { on_deadline(which); }),
       draining_(edge.clock, [this](id which) { check_reader(which); }),
@@ -61,6 +62,9 @@ void segment_handler::get(const session_request& request, std::uint64_t number) 
   }
   acknowledge(request, viewer);
   decisions_.note(request);
+  if (!model::is_separate_audio(request.match.newest_seal(), request.track)) {
+    playback_.requested(request, *viewer);
+  }
   // Parts are not cached, nor is old video.
   query->cdn = viewer->parts || query->part != 0 || is_rewound(request.match, number)
                    ? cdn_use::cannot

@@ -94,6 +94,7 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
 
   edge_context edge_;
   load_controller& load_;
+  playback_monitor& playback_;
   segment_admission admission_;
   util::wait_list<segment_request> held_;
   util::wait_list<segment_request> draining_;  // streams whose last piece the socket has yet to take

@@ -206,7 +206,7 @@ void segment_sender::send_video(const segment_request& request, const render::de
   respond(request, seal, response, now_ms);
   if (pointed) {
     edge_.cdn.note_pointed();
-    stats_.sent(!ready.variant, request.early ? std::optional(wait_ms) : std::nullopt);
+    stats_.sent(request, !ready.variant, request.early ? std::optional(wait_ms) : std::nullopt);
   } else if (completes) {
     count_segment(request, seal, !ready.variant && !ready.ads, now_ms);
   }
@@ -292,7 +292,7 @@ void segment_sender::count_segment(const segment_request& request, const feed::h
   load_.segment_sent(seal.sealed.duration_ms(),
                      live && !request.rewound ? std::optional(wait_ms) : std::nullopt, plain);
   slates_.Increment(request.slate ? 1 : 0);
-  stats_.sent(plain && !request.slate, request.early ? std::optional(wait_ms) : std::nullopt);
+  stats_.sent(request, plain && !request.slate, request.early ? std::optional(wait_ms) : std::nullopt);
 }
 
 void segment_sender::send_nothing_yet(const http::response_handle& reply, const viewer_slot& viewer,

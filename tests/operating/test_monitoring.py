@@ -1,0 +1,74 @@
+"""One viewer's trouble, as a support desk, the status and real Prometheus see it."""
+import json
+import os
+import signal
+from pathlib import Path
+from urllib.parse import quote, urlsplit
+
+from encoder.rig import until
+from takeover.processes import start
+
+from .support import PROGRAM, OnACluster
+
+DASHBOARD = Path(__file__).parents[2] / "packaging/grafana.json"
+
+
+class Monitoring(OnACluster):
+    def start_prometheus(self, log):
+        nodes = json.loads((self.rig.folder / "cluster/cluster.json").read_text())["nodes"]
+        targets = [
+            {"targets": [urlsplit(each["url"]).netloc], "labels": {"node": each["name"], "role": each["role"], "site": each.get("site") or ""}}
+            for each in nodes if each["role"] != "etcd"
+        ]
+        job = {"job_name": "touchline", "scrape_interval": "1s", "static_configs": targets,
+               "authorization": {"credentials": self.command("token", "monitor").strip()}}
+        settings = self.rig.folder / "prometheus.yml"
+        settings.write_text(json.dumps({"scrape_configs": [job]}))
+        address = f"127.0.0.1:{self.rig.port + 98}"
+        options = f"--config.file={settings} --storage.tsdb.path={self.rig.folder}/series --web.listen-address={address}"
+        start(self.rig, ["prometheus", *options.split()], stderr=log)
+        return f"http://{address}/api/v1/query?query="
+
+    def test_a_stall_and_a_failover_show_everywhere_and_no_log_has_the_url(self):
+        rig, log = self.rig, self.enterContext((self.rig.folder / "others.log").open("wb"))
+        prometheus = self.start_prometheus(log)
+        start(rig, [str(PROGRAM), "feed", "--match", "final"], env=self.environment, stdout=log, stderr=log)
+        joined = rig.join("/v1/matches/final", rig.cluster.edges[0], "alice")
+        first, second = joined["urls"][:2]
+        numbers = iter(range(joined["next_segment"], 10_000))
+
+        def watch(url, said):
+            self.assertEqual(rig.request("GET", f"{url}/{next(numbers)}.m4s?CMCD={quote(said)}").status, 200)
+
+        watch(first, 'br=3200,cid="a,bs,b",msd=840')
+        for _ in range(2000):
+            rig.request("GET", f"{first}/result?ack=secret")
+        lost = next(edge for edge in rig.cluster.edges if first.startswith(edge.url))
+        os.kill(lost.pid, signal.SIGKILL)
+
+        def stall_again():
+            watch(second, "br=800,bs,msd=840")
+            return rig.request_anywhere("GET", "/v1/status", None, rig.cluster.operator_token).json()["matches"][0]
+
+        until(stall_again, lambda match: match["viewers"] == 1 and match["stalls_per_s"] > 0)
+        find = ("POST", "/v1/matches/final/members/find", {"sub": "alice"}, rig.cluster.operator_token)
+        until(lambda: rig.request_anywhere(*find).json()["sessions"])
+        found = json.loads(self.command("viewer", "alice", "--format", "json"))
+        self.assertEqual(found["silent_edges"], [lost.name])
+        (account,) = found["sessions"][0]["edges"]
+        self.assertEqual((account["start_ms"], account["kbit_s"], account["stalls"]), (840, 800, account["segments"]))
+        self.assertEqual([each["event"] for each in account["events"]][:2], ["failed_over", "stall"])
+        self.assertIn("the player stalled", self.command("viewer", "alice"))
+        self.command("viewer", "bob", status=1)
+
+        text = (rig.folder / f"cluster/logs/{lost.name}.log").read_text()
+        self.assertIn('"path":"/v1/s/*/result","status":"200"', text)
+        self.assertNotIn(first.rsplit("/", 1)[1], text)
+        self.assertNotIn("secret", text)
+
+        for panel in json.loads(DASHBOARD.read_text())["panels"]:
+            for target in panel.get("targets", []):
+                url = prometheus + quote(target["expr"].replace("$__rate_interval", "1m"))
+                answer = until(lambda: rig.request("GET", url), lambda got: b'"metric"' in got.body)
+                if (label := target["legendFormat"]).startswith("{{"):
+                    self.assertIn(label.strip("{}"), answer.json()["data"]["result"][0]["metric"], panel["title"])
