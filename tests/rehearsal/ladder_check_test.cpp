@@ -300,13 +300,12 @@ TEST_F(LadderCheck, PassesLiveFiguresAndABannerAndCatchesARadarThatIsAhead) {
         .value_or(violation{})
         .detail;
   };
-  match.add(own_time_ms - 2000, R"("type":"goal","team":"away")");
   track_to(0);
   track_to(1);
   for (std::uint16_t stats = 0; stats < 7; ++stats) {
     const answer live = rendered(match, combination{0, stats, 0});
     const json descriptor = json::parse(live.descriptor);
-    ASSERT_TRUE(descriptor.contains("banner") && !descriptor.contains("tracking"));
+    ASSERT_FALSE(descriptor.contains("tracking"));
     EXPECT_EQ(verdict(live, live), "") << stats;
   }
   constexpr combination radar{0, 2, 0};
@@ -314,6 +313,10 @@ TEST_F(LadderCheck, PassesLiveFiguresAndABannerAndCatchesARadarThatIsAhead) {
   ASSERT_EQ(json::parse(before.descriptor)["stats"], "radar");
   track_to(9);
   EXPECT_THAT(verdict(before, rendered(match, radar)), StartsWith("its stats band is not a drawing"));
+  match.add(own_time_ms - 50, R"("type":"goal","team":"away")");
+  const answer announced = rendered(match, radar);
+  ASSERT_TRUE(json::parse(announced.descriptor).contains("banner"));
+  EXPECT_EQ(verdict(announced, announced), "");
 }
 
 TEST_F(LadderCheck, CatchesAnInitThatDiffersBetweenViewers) {

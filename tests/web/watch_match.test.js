@@ -34,7 +34,7 @@ test("the watch page in an eventful match", async (t) => {
     assert.equal(await count(page, ".layer .red.card"), 1);
     assert.equal(await count(page, "#events .yellow"), 0);
     assert.equal(await page.textContent("#events li"), "Missed");
-    assert.equal(await page.textContent('#events li.away:has-text("Own goal")'), "Own goala4");
+    assert.equal(await page.textContent('#events li.away:has-text("Own goal")'), "Own goal");
     await match.publish(5);
     await page.waitForSelector('.banner:has-text("Missed")'); // once the first three have had their turn
   });

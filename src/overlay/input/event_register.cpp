@@ -69,7 +69,7 @@ event_source* source_named(source_list& sources, const std::string& name) {
 
 std::string summary_of(const json& event) {
   const std::string type = event.at("type");
-  if (type == "tracking") {
+  if (type == "tracking" || !(is_known_type(type) || event.contains("source") || event.contains("amends"))) {
     return {};
   }
   nlohmann::json kept;

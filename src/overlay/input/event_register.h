@@ -22,7 +22,7 @@ using source_list = google::protobuf::RepeatedPtrField<event_source>;
 event_source* source_named(source_list& sources, const std::string& name);
 
 /// What is kept of an event for the whole match: only the members that mean something here. Empty for a
-/// tracking frame.
+/// tracking frame, and for an event that has no source and changes no overlay.
 std::string summary_of(const util::json& event);
 
 class event_register {
