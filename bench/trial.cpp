@@ -130,7 +130,10 @@ trial run_trial(const workload& load, const contender& server, std::size_t viewe
   }
   std::cout << fmt::format("{} ({}), {} viewers: {}{} {}\n", server.row(), server.tuning, viewers,
                            figures_in(result.report),
-                           load.hd ? fmt::format(", {:.0f} us a MB", result.use.us_a_mb()) : "", result.fault)
+                           load.hd ? fmt::format(", {:.0f} us a MB, {:.0f} MiB", result.use.us_a_mb(),
+                                                 result.use.rss_bytes / (1 << 20))
+                                   : "",
+                           result.fault)
             << std::flush;
   return result;
 }

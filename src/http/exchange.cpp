@@ -111,6 +111,12 @@ void exchange::check_delivery() {
   }
 }
 
+void exchange::check_expiry() {
+  if (may_expire() && now_ms() >= deliveries_.expiry_ms()) {
+    enforce_expiry();
+  }
+}
+
 bool exchange::expires_soon(millis now_ms) const {
   return deliveries_.expiry_ms() < now_ms + expiry_notice_ms;
 }

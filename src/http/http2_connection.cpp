@@ -77,6 +77,10 @@ void http2_connection::on_ready(std::uint32_t events) {
 
 void http2_connection::take_turn(std::uint32_t events, bool handles_requests) {
   settle_after([&] {
+    std::ranges::for_each(streams(), &http2_stream::check_expiry);
+    if (resetting_) {
+      return;
+    }
     stream_.notice(events);
     read_frames();
     if (handles_requests) {
@@ -247,11 +251,7 @@ void http2_connection::give_back_resumed(bool written) {
     count_refusal(refusal::unanswered);
     resetting_ = true;
   }
-  if (resetting_) {
-    settle();
-  } else {
-    take_turn(written ? missed : missed | EPOLLOUT, false);
-  }
+  take_turn(written ? missed : missed | EPOLLOUT, false);
 }
 
 void http2_connection::reset() {

@@ -214,6 +214,12 @@ void http2_stream::check_delivery() {
   }
 }
 
+void http2_stream::check_expiry() {
+  if (handled() && !cancelled_) {
+    exchange_.front().check_expiry();
+  }
+}
+
 void http2_stream::sweep(millis now_ms, millis running_ms) {
   waiting_since_ms_ = std::min(waiting_since_ms_, running_ms);  // time that was earned cannot be saved up
   const millis waited_ms = running_ms - waiting_since_ms_;

@@ -63,6 +63,7 @@ class http2_stream final : public transport {
   /// Answers a standby that is still held.
   void dismiss();
   void check_delivery();
+  void check_expiry();
   void sweep(millis now_ms, millis running_ms);
   /// Tells the exchange what has become of the stream. True if it has been given back, and the stream can go.
   bool settle();
