@@ -1,7 +1,5 @@
 #include "http/http2_connection.h"
 
-#include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <sys/epoll.h>
 
 #include <algorithm>
@@ -15,10 +13,6 @@ using util::priority;
 
 constexpr int requests_per_turn = 8;
 constexpr std::size_t read_bytes = std::size_t{16} << 10;
-/// What has been framed can be neither passed nor withdrawn, so that is kept to one round here and two in the
-/// kernel. Smaller rounds cost more system calls.
-constexpr std::size_t round_bytes = std::size_t{128} << 10;
-constexpr int max_unsent_kernel_bytes = 2 * round_bytes;
 /// Of one connection's requests that wait, and likewise of its responses that had to be copied.
 constexpr std::size_t max_held_bytes = std::size_t{256} << 10;
 
@@ -38,7 +32,6 @@ http2_connection& http2_connection::unused_of(server_context& server) {
 void http2_connection::take_over(accepted_connection& from, const arrival_tracker& handshake,
                                  std::string_view input) {
   stream_.take_over(from.stream_);
-  io::set_option(stream_.fd(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, max_unsent_kernel_bytes);
   session_ = std::make_unique<http2_session>(server_, *this, stream_);
   peer_ = from.peer_;
   input_after_ms_ = from.input_after_ms_;
@@ -210,15 +203,26 @@ void http2_connection::cap_pace(std::optional<double> bytes_per_ms) {
   }
 }
 
-bool http2_connection::has_unframed() const {
-  return std::ranges::any_of(streams(), [](const http2_stream& each) { return !each.unframed().empty(); });
+std::size_t http2_connection::unframed_bytes() const {
+  std::size_t total = 0;
+  for (const http2_stream& each : streams()) {
+    total += each.unframed().size();
+  }
+  return total;
+}
+
+/// What has been framed can be neither passed nor withdrawn, so a round is only what the socket will take.
+std::size_t http2_connection::round_bytes() {
+  constexpr std::size_t most = io::send_room::largest_batch_bytes;
+  return unframed_bytes() <= io::send_room::unasked_bytes ? most : stream_.batch_of(most);
 }
 
 bool http2_connection::write_frames() {
   for (bool more = true; more && stream_.queued_bytes() == 0 && !stream_.write_closed();) {
-    const std::size_t body_bytes = session_->frame(round_bytes);
+    const std::size_t body_bytes = session_->frame(round_bytes());
     more = session_->has_more();
-    if (!more && has_unframed()) {  // the client's flow control holds it up, which says nothing of the link
+    if (!more &&
+        unframed_bytes() > 0) {  // the client's flow control holds it up, which says nothing of the link
       forgotten_writes_ = writes_;
     }
     if (body_bytes > 0 && can_lend()) {
@@ -315,7 +319,7 @@ bool http2_connection::account_for_buffers() {
   }
   // Streams themselves count only here, or a server whose buffers are full could hold no long poll.
   const std::size_t held_bytes = request_bytes - (streams().size() * sizeof(http2_stream)) + copied_bytes;
-  return account_for(held_bytes, stream_.queued_bytes() > 0 || has_unframed()) &&
+  return account_for(held_bytes, stream_.queued_bytes() > 0 || unframed_bytes() > 0) &&
          request_bytes <= max_held_bytes;
 }
 

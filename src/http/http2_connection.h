@@ -70,7 +70,8 @@ class http2_connection final : public accepted_connection {
   bool write_frames();
   [[nodiscard]] bool can_lend() const;
   void lend();
-  [[nodiscard]] bool has_unframed() const;
+  [[nodiscard]] std::size_t unframed_bytes() const;
+  [[nodiscard]] std::size_t round_bytes();
   [[nodiscard]] bool is_only_use(const http2_stream& which) const;
   [[nodiscard]] bool unwritten(std::uint64_t serial) const override { return serial > offered_writes_; }
   [[nodiscard]] std::uint64_t wire_bytes() const override { return newest_start_; }

@@ -11,9 +11,12 @@
 #include <array>
 #include <cstdint>
 
-namespace touchline::io {
+#include "io/tls_records.h"
 
-std::size_t send_room(int fd) {
+namespace touchline::io {
+namespace {
+
+std::size_t ask_kernel(int fd) {
   std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
   socklen_t size = sizeof memory;
   getsockopt(fd, SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
@@ -26,6 +29,20 @@ std::size_t send_room(int fd) {
     room = std::min(room, std::int64_t{most_unsent} - unsent);
   }
   return static_cast<std::size_t>(std::max<std::int64_t>(room, 0));
+}
+
+}  // namespace
+
+std::size_t send_room::batch_of(int fd, std::size_t bytes) {
+  if (bytes <= unasked_bytes) {
+    return bytes;
+  }
+  bytes = std::min(bytes, largest_batch_bytes);
+  if (known_bytes_ < bytes && !std::exchange(just_asked_, true)) {
+    known_bytes_ = ask_kernel(fd);
+  }
+  return std::min(
+      bytes, std::max<std::size_t>(known_bytes_ / max_record_content_bytes, 1) * max_record_content_bytes);
 }
 
 }  // namespace touchline::io

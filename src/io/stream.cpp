@@ -141,9 +141,11 @@ std::size_t stream::transmit_front() {
 std::size_t stream::note_sent(ssize_t sent) {
   if (sent >= 0) {
     status_.sent_bytes += static_cast<std::size_t>(sent);
+    status_.room.note_sent(static_cast<std::size_t>(sent));
     return static_cast<std::size_t>(sent);
   }
   status_.writable = false;
+  status_.room = {};
   if (errno != EAGAIN) {
     status_.write_closed = true;
     note_error();

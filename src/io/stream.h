@@ -14,6 +14,7 @@
 #include <string_view>
 
 #include "io/poller.h"
+#include "io/send_room.h"
 #include "io/tls.h"
 #include "io/write_queue.h"
 
@@ -57,6 +58,8 @@ class stream {
   /// The same, but nothing leaves or is encrypted yet.
   void hold(const write_piece& piece);
   void flush();
+  /// How many of so many bytes are worth preparing for the socket now.
+  [[nodiscard]] std::size_t batch_of(std::size_t bytes) { return status_.room.batch_of(fd(), bytes); }
   /// Tells the peer that nothing more follows. Call it once the queue is empty.
   void finish_writing();
   /// Ends both directions and drops what is queued. The peer gets a reset at close().
@@ -114,6 +117,7 @@ class stream {
 
   struct status {
     std::uint64_t sent_bytes = 0;
+    send_room room;
     int error = 0;  // errno
     bool connected = false;
     bool readable = false;

@@ -18,15 +18,6 @@ namespace {
 constexpr std::size_t eager_flush_bytes = std::size_t{128} << 10;
 constexpr std::size_t max_read_bytes = std::size_t{256} << 10;
 constexpr std::size_t max_sealed_pieces = 64;
-/// For a socket that has room for it. More would not stay in the processor's cache until the kernel copies
-/// it.
-constexpr std::size_t largest_batch_bytes = std::size_t{256} << 10;
-
-/// Whole records that the socket will take, and at least one: only a refusal makes the kernel report room.
-std::size_t batch_bytes_for(int fd) {
-  const std::size_t records = std::min(send_room(fd), largest_batch_bytes) / max_record_content_bytes;
-  return std::max<std::size_t>(records, 1) * max_record_content_bytes;
-}
 
 std::string_view describe(record_reader::ending why) {
   const int number = static_cast<int>(why.alert);
@@ -304,9 +295,8 @@ std::size_t stream::tls_layer::seal(std::span<const iovec> pieces, bool more_fol
     offered += piece.iov_len;
   }
   const bool can_send = owner_->wire_.empty() && owner_->status_.writable && !owner_->status_.write_closed;
-  const bool is_large = can_send && offered > batch_bytes;
-  const std::size_t taken = std::min(offered, is_large ? batch_bytes_for(owner_->fd()) : batch_bytes);
-  thread_local std::vector<char> room(record_writer::max_sealed_bytes(largest_batch_bytes));
+  const std::size_t taken = can_send ? owner_->batch_of(offered) : std::min(offered, batch_bytes);
+  thread_local std::vector<char> room(record_writer::max_sealed_bytes(send_room::largest_batch_bytes));
   std::string_view sealed = records_->writer.seal(pieces, taken, room.data());
   forget_outdated_secrets();
   if (!sealed.empty() && can_send) {

@@ -14,9 +14,8 @@ namespace touchline::io {
 
 class stream::tls_layer {
  public:
-  /// This many bytes are encrypted without asking whether the socket has room for them. So it is also the
-  /// most that a slow reader holds in memory.
-  static constexpr std::size_t batch_bytes = std::size_t{64} << 10;
+  /// The most that a slow reader holds in memory.
+  static constexpr std::size_t batch_bytes = send_room::unasked_bytes;
   static constexpr std::size_t max_batch_ciphertext_bytes = batch_bytes + 1024;
 
   tls_layer(stream& owner, tls_session session);

@@ -1,5 +1,5 @@
-// Both ends of a connection do things to its streams in a seeded order. Whatever arrives whole is what was sent,
-// whatever nobody broke off arrives, and every source ends once.
+// Both ends of a connection do things to its streams in a seeded order. Whatever arrives whole is what was
+// sent, whatever nobody broke off arrives, and every source ends once.
 #include <random>
 
 #include "http/http2_client.h"
@@ -29,7 +29,9 @@ struct http2_shuffle : http2_fixture, ::testing::WithParamInterface<unsigned> {
   void go_on(call& with, bool to_end) {
     if (with.reply.open()) {
       with.source = to_end ? nullptr : std::make_shared<manual_source>();
-      with.reply.respond({.tail = next_bytes(with), .source = with.source, .on_delivered = [] {},
+      with.reply.respond({.tail = next_bytes(with),
+                          .source = with.source,
+                          .on_delivered = [] {},
                           .traffic = static_cast<traffic_class>(random() % 3)});
     } else if (with.source && with.source->writer.open() && std::exchange(with.source->asked, false)) {
       const std::array chain{next_bytes(with)};
