@@ -298,7 +298,8 @@ void render_cache::render_here(const object_key& key, const source& from, object
     route_soon();
   } else if (from.prepared && (!wanted.job || scheduler_.cancel(*wanted.job))) {
     const deadline due{wanted.due.at_ms - tune::transfer_ms(), wanted.due.kind};
-    wanted.job = scheduler_.submit({key, from.prepared}, due, wanted.viewers + wanted.peer_viewers);
+    wanted.job = scheduler_.submit({key, from.prepared, spliced(key.source)}, due,
+                                   wanted.viewers + wanted.peer_viewers);
   }
 }
 

@@ -157,13 +157,16 @@ void render_cache::review() {
     if (!from.arrived() || !std::exchange(from.open, false)) {
       continue;
     }
+    const bool has_bands = spliced(key);
     for (auto& [variant, wanted] : from.objects) {
       from.open = from.open || wanted.awaited();
       owed.insert(wanted.peers.begin(), wanted.peers.end());
       if (wanted.waiters.empty()) {
         continue;
       }
-      if (plain_by_ms >= wanted.due.at_ms) {
+      // Plain video takes as long to send, so a long burst is no reason to give up bands that are on time.
+      const bool patient = clock_.running_ms() - wanted.requested_ms < on_time_ms && has_bands;
+      if ((patient ? clock_.now_ms() : plain_by_ms) >= wanted.due.at_ms) {
         overdue.push_back({key, variant});
       } else if (renderer_is_down(wanted)) {
         fail_over({key, variant}, from, wanted);

@@ -26,6 +26,7 @@ class render_scheduler {
   struct job {
     object_key key;
     std::shared_ptr<const prepared_source> source;
+    bool spliced = false;  // see compositor::splices()
   };
   /// A job's place in the queue. The lowest goes first.
   struct rank {
@@ -75,8 +76,11 @@ class render_scheduler {
   void refuse_what_cannot_finish();
   void refuse(const rank& place, const object_key& key);
   /// A write serves a viewer far sooner than a composite does, so it goes first where they take turns.
+  /// Not so with bands, which are few and serve many composites.
   [[nodiscard]] bool yields_to_writes() const {
-    return (threads_ == 1 && !has_spare_core_) || too_many_threads();
+    const bool draws_bands =
+        !queue_.empty() && queue_.begin()->first.kind == urgency::live && queue_.begin()->second.spliced;
+    return (threads_ == 1 && !has_spare_core_ && !draws_bands) || too_many_threads();
   }
   /// Together they get under half a core, as under a quota. Each would only take a share from the loop.
   [[nodiscard]] bool too_many_threads() const {

@@ -47,6 +47,7 @@ class fake_machine final : public cluster::gossip, public delivery_sink {
   testing::fake_feed feed;
   testing::fake_compositor compositor;
   std::map<waiter, answered> answers;
+  millis time_to_write_ms = 0;
   millis batch_ms = 1;  // how long the thread takes over a batch, on the simulated clock
 
   void tell_site(cluster::topic, std::string) override {}
@@ -62,7 +63,7 @@ class fake_machine final : public cluster::gossip, public delivery_sink {
           who, answered{key.source.sequence, key.variant, ready.body, !ready.variant, host_.now_ms()});
     }
   }
-  [[nodiscard]] millis plain_lead_ms(double /*slowdown*/) const override { return 0; }
+  [[nodiscard]] millis plain_lead_ms(double /*slowdown*/) const override { return time_to_write_ms; }
   [[nodiscard]] bool overloaded() const override { return false; }
 
  private:

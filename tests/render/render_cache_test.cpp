@@ -39,6 +39,25 @@ TEST(render_cache, a_combination_is_made_once_for_the_whole_site) {
   }
 }
 
+TEST(render_cache, bands_are_not_given_up_because_the_burst_is_long) {
+  fake_site site(1, dear);
+  fake_machine& machine = site.machines[0];
+  machine.compositor.has_bands = true;
+  machine.time_to_write_ms = tune::render_deadline_ms();
+  machine.batch_ms = 5;
+  ask_for_many(machine, 0, 20);
+  site.world.run_for(1000);
+  const millis arrived_ms = site.publish();
+  site.world.run_for(1000);
+  expect_all_own(machine, 20, arrived_ms + on_time_ms);
+
+  machine.batch_ms = 5000;
+  const waiter stuck = machine.ask(1, nth(0));
+  site.publish();
+  site.world.run_for(on_time_ms + (2 * tune::review_every_ms()));
+  EXPECT_TRUE(machine.answers.at(stuck).plain);
+}
+
 TEST(render_cache, a_stock_player_three_behind_is_served_from_the_owners_copy) {
   fake_site site(3);
   site.machines[0].ask(0, nth(7));

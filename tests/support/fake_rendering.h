@@ -141,7 +141,10 @@ class fake_compositor final : public render::compositor {
     };
   }
 
+  [[nodiscard]] bool splices(const model::match_info& /*match*/) const override { return has_bands; }
+
   double cost_ms = 0.005;
+  bool has_bands = false;
   bool later_parts_only_join = false;  // as with bands
   std::set<combination> failing;
   std::uint64_t rendered = 0;
