@@ -22,8 +22,7 @@ None of that holds for a segment that is sent as its parts are made, or for HTTP
 - **An exchange outlives its turn,** until its bytes are acknowledged. The kernel is asked when the next request is read, which is outside the burst and finds the socket in the cache.
   That is one more `ioctl` a segment, in place of two look-ups of the lease by the sweep. Taking the next request itself for proof is free, but wrong for a client that pipelines.
 
-A transport for HTTP/2 would open an exchange for each stream, call `written()` as a piece's last frame is written, and answer `reset()` with `RST_STREAM` while
-the piece is still in its own queue. Once the kernel has the piece, only the whole connection can withdraw it.
+[HTTP/2](http2.md) has since become the second transport.
 
 `Date` is formatted by the sweep, once a second, and costs a response 37 bytes. It is cluster time, since an edge's own clock may be wrong by any amount.
 

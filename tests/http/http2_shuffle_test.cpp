@@ -58,7 +58,7 @@ struct http2_shuffle : http2_fixture, ::testing::WithParamInterface<unsigned> {
       one.may_fail = one.source_ended_it = true;
       one.source->writer.abort();
     } else {
-      client.reads_until([left = random() % 40]() mutable { return left == 0 || --left == 0; });
+      client.reads_until([looks = 0U, most = random() % 40]() mutable { return ++looks >= most; });
     }
   }
 

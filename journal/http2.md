@@ -1,0 +1,59 @@
+# HTTP/2 is a second transport under the same exchange
+
+**The problem.** Apple's rules for low-latency HLS require HTTP/2. Without it a browser also opens a connection each for video, sound and playlists, and each costs the edge a handshake.
+But everything that keeps a promise here had been built on one response for each socket: expiry, `delivered`, the send window's probes, the date of a request, and knowing that a client has given up.
+
+## The design
+
+| Class | Owns |
+|---|---|
+| `accepted_connection` | What both protocols have: the socket, the standby list, the share of the buffers, and the dealings with the send window and the write threads |
+| `http2_connection` | When frames are read and written, and when requests are handled. It takes the socket from the `server_connection` that made the handshake. |
+| `http2_session` | nghttp2, and the client's allowance of frames |
+| `http2_stream` | One request, and the piece of its response that has not been framed. It is the [exchange's](exchanges.md) transport. |
+
+Only edges offer it, and only by ALPN. An origin's uploads rely on a connection's order, and encoders gain nothing by it.
+
+- **No handler runs inside nghttp2.** Its callbacks only take note, and streams are removed in one place. A request that is reset in the read that brought it never reaches a handler.
+- **Bodies are not copied.** nghttp2 writes a frame's nine bytes, and the cipher gathers those with a slice of the shared buffer.
+- **The server sets the order:** short answers, sound, video by the age of its request, and then long answers such as logos. Between viewers, the delivery queue's order is unchanged.
+- **Expiry resets the stream while the piece's end is still unframed.** After that the kernel would go on repeating it, so the connection is reset. That is the usual case for a 4 KB segment or a part.
+  The viewer's sound and playlists then fail too, on a line that has already held video up for seconds. A shut flow-control window does not waive expiry, as a shut TCP window does, since a lost `WINDOW_UPDATE` looks the same.
+- **A cancelled stream is not delivered.** The client's host goes on acknowledging bytes that its program drops.
+- **A client gives up with a frame, and not with a FIN.** A preference change must not outlive its client, so `client_gone()` reads the socket out of turn. A connection with such a write is therefore never lent to a write thread.
+- **A request is dated by the kernel only if its frames were all that a read found.** Otherwise a later ping would make a write that lay in a frozen edge look new.
+- **Reading goes on in a burst** for a connection that has something to send, or its body would wait for an unread `WINDOW_UPDATE`. Requests that it finds still wait among the reads, so an unread stream buys no priority.
+- **The send window forgets a connection's probes** when flow control stops it or a stream is withdrawn. It would otherwise take bytes that never left for bytes that the link had lost.
+- **One allowance bounds every flood.** A client may send 1,000 frames a second, and 16 more for each frame of a response. Envoy has a limit for each kind of frame; one count needs no new rule for the next kind.
+- **`Connection: close` becomes GOAWAY.** An edge sends it to move a player under a shared URL, and the header itself is a protocol error in HTTP/2.
+
+## How much to frame at a time
+
+What has been framed can be neither passed by sound nor withdrawn. The first version (ffd3d12a) therefore framed 128 KB at a time, and let the kernel hold only 256 KB unsent, against 1 MB in HTTP/1.1.
+That was a wrong guess. The kernel already sizes a socket's buffer by its congestion window, so the limit bound only fast lines, where it cost more wake-ups and gained a few milliseconds.
+Now a round is what the socket has room for, up to 256 KB.
+
+`bench/scale/http2_cost.py` plays 300 viewers of 1080p with h2load, on loopback, with the protocols in turn. Figures are the edge's µs a MB.
+
+| Version | Host | HTTP/1.1 | HTTP/2 |
+|---|---|---|---|
+| Fixed rounds | EPYC with AVX-512, other cores busy | 439, 457 | 643, 556 |
+| Fixed rounds | An idle EPYC without it | 846, 659 | 908, 811 |
+| Rounds by the socket's room | The first host | 521, 590 | 542, 441 |
+
+With 2,000 clients that each ask once a second, a connection took 14 KB of the edge's memory in HTTP/1.1, and 27 KB in HTTP/2.
+
+## A browser keeps its dead connection
+
+In HTTP/1.1 a cancelled request closes its connection. In HTTP/2 the browser goes on using the one that it has to a frozen site. That costs nothing here, since the module and hls.js both turn to another edge's URL, which has its own connection.
+The standby keeps that one open.
+
+| Chromium, one run each | Killed site | Frozen site |
+|---|---|---|
+| The module: how far the picture fell behind | 0 ms | 0 ms |
+| The module: the latest segment, after publishing | | 244 ms, and 527 ms with the first fallback frozen too |
+| hls.js with the guide's settings | 0 ms | 0 ms |
+| The same in five parts, two runs | 3,098 and 798 ms | 904 and 2,601 ms |
+| The same with HTTP/2 turned off | 3,131 ms | 2,801 ms |
+
+curl, h2load and GStreamer's libsoup were tried too. No Apple player was. A player that has only a shared URL with several addresses keeps a frozen edge's connection, but none played through a silent site that way in HTTP/1.1 either.
