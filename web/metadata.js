@@ -107,8 +107,7 @@ function firstBoxOf(bytes) {
   if (box.length < size || new TextDecoder().decode(box.subarray(4, 8)) !== "emsg") return { size };
   // The tag follows the scheme and the value, which each end with a zero.
   const tag = box.subarray(box.indexOf(0, box.indexOf(0, EMSG_FIXED_BYTES) + 1) + 1);
-  const viewer = textFrames(tag).find(([description]) => description === VIEWER_FRAME)?.[1];
-  return { size, viewer: viewer && JSON.parse(viewer) };
+  return { size, viewer: readTag(tag).viewer };
 }
 
 /**
@@ -169,4 +168,15 @@ export function readMetadata(tags) {
     (wanted) => frames.find(([description]) => description === wanted)?.[1],
   );
   return viewer && overlay ? { viewer: JSON.parse(viewer), overlay: JSON.parse(overlay) } : null;
+}
+
+/**
+ * For a player that gives a segment's boxes one by one, as DASH players do.
+ * @param {Uint8Array} tag
+ * @returns {Partial<Metadata>}
+ */
+export function readTag(tag) {
+  const frames = new Map(textFrames(tag));
+  const [viewer, overlay] = [frames.get(VIEWER_FRAME), frames.get("touchline.overlay")];
+  return { viewer: viewer && JSON.parse(viewer), overlay: overlay && JSON.parse(overlay) };
 }

@@ -93,7 +93,9 @@ void shared_text::send(std::span<shared_text* const> pieces, const response_hand
       fmt::format("{}Vary: Accept-Encoding\r\n{}", head.headers, gzip ? "Content-Encoding: gzip\r\n" : "");
   const std::string compressed = gzip ? gzip_of(pieces) : "";
   std::vector<shared_bytes> plain;
-  if (!gzip) {
+  if (!gzip && pieces.size() == 1) {
+    head.tail = pieces.front()->plain_;
+  } else if (!gzip) {
     std::ranges::transform(pieces, std::back_inserter(plain), &shared_text::plain_);
   }
   head.headers = headers;

@@ -39,7 +39,8 @@ struct route {
 
 /// No two in a group may have the same.
 std::string name_of(const model::track& track, std::set<std::string>& taken) {
-  std::string label = track.language().empty() ? "Commentary" : track.language();
+  const char* const unnamed = model::is_audio(track) ? "Commentary" : "Subtitles";
+  std::string label = track.language().empty() ? unnamed : track.language();
   if (const std::string_view role = media::label_of(track.role()); !role.empty()) {
     label = track.language().empty() ? std::string(role) : fmt::format("{} ({})", label, role);
   }
@@ -73,6 +74,27 @@ void append_commentaries(std::string& text, const sound_set& set, const std::str
         autoselect ? "YES" : "NO", quoted_attribute("CHARACTERISTICS", characteristics),
         quoted_attribute("CHANNELS", track.channels() == 0 ? "" : std::to_string(track.channels())),
         quoted_attribute("URI", id ? at.url_of(*id, !is_default) : ""));
+  }
+}
+
+std::string subtitles_group(const presentation& offered, const route& at) {
+  return offered.subtitles.empty() ? "" : fmt::format("subtitles-{}", at.index + 1);
+}
+
+void append_subtitles(std::string& text, const presentation& offered, const route& at) {
+  std::set<std::string> names;
+  std::set<std::tuple<std::string, std::string, bool>> automatic;
+  for (const auto& [index, track, is_default] : offered.subtitles) {
+    const std::string characteristics = characteristics_of(track);
+    const bool forced = track.role() == model::forced_role;
+    const bool autoselect = automatic.emplace(track.language(), characteristics, forced).second;
+    text += fmt::format(
+        "#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID=\"{}\",NAME=\"{}\",LANGUAGE=\"{}\",DEFAULT={},AUTOSELECT={}{}{}"
+        ",URI=\"{}\"\n",
+        subtitles_group(offered, at), name_of(track, names), language_of(track), is_default ? "YES" : "NO",
+        autoselect ? "YES" : "NO", forced ? ",FORCED=YES" : "",
+        quoted_attribute("CHARACTERISTICS", characteristics),
+        at.url_of(fmt::format("subtitles/{}/live.m3u8", index)));
   }
 }
 
@@ -137,10 +159,11 @@ const char* range_of(const model::track& track, const presentation& among) {
 void append_variants(std::string& text, const presentation& offered, const sound_set& sound,
                      const std::string& group, const route& at) {
   for (const rendition& each : offered.renditions) {
-    text += fmt::format("#EXT-X-STREAM-INF:{}{}{}{}\n{}\n", attributes_of(each, sound),
+    text += fmt::format("#EXT-X-STREAM-INF:{}{}{}{}{}\n{}\n", attributes_of(each, sound),
                         range_of(each.track, offered),
                         quoted_attribute("CLOSED-CAPTIONS", offered.caption_channels == 0 ? "" : "captions"),
-                        quoted_attribute("AUDIO", group), at.url_of(each.id));
+                        quoted_attribute("AUDIO", group),
+                        quoted_attribute("SUBTITLES", subtitles_group(offered, at)), at.url_of(each.id));
   }
 }
 
@@ -170,6 +193,7 @@ std::string master_playlist(const presentation& offered, const playlist_urls& ur
   }
   append_captions(text, offered.caption_channels);
   for (route at{urls}; at.index < urls.sessions.size(); ++at.index) {
+    append_subtitles(text, offered, at);
     if (offered.sounds.empty()) {
       append_variants(text, offered, {}, "", at);
     }

@@ -1,17 +1,13 @@
 // A media playlist. A player that does not know the tags of low-latency HLS plays the whole segments.
-#include <absl/time/time.h>
 #include <fmt/format.h>
 
+#include "manifest/dates.h"
 #include "manifest/hls.h"
 #include "manifest/long_list.h"
 #include "util/bytes.h"
 
 namespace touchline::manifest {
 namespace {
-
-std::string date_text(millis date_ms) {
-  return absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromUnixMillis(date_ms), absl::UTCTimeZone());
-}
 
 class playlist_writer {
  public:
@@ -100,6 +96,8 @@ class playlist_writer {
     switch (list_.content.of) {
       case list_content::type::key_frames:
         return fmt::format("iframes/{}.mp4", segment.number);
+      case list_content::type::subtitles:
+        return fmt::format("{}.vtt", segment.number);
       default:
         return fmt::format("{}.m4s{}", segment.number, rendition_parameter(segment.served, '?'));
     }

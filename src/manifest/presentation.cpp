@@ -20,24 +20,29 @@ constexpr std::size_t metadata_bytes = std::size_t{3} << 10;
 /// A manifest must have a figure even before there is a segment to measure.
 constexpr std::uint64_t unmeasured_bits_per_s = 1'000'000;
 
-/// A player is told only once, perhaps while the match is still a card that takes no bits.
-bit_rates rates_of(const model::track& track) {
-  const std::uint64_t peak = std::max(track.peak_bits_per_s(), track.stated_peak_bits_per_s());
-  return {peak, track.stated_mean_bits_per_s() == 0 ? peak : std::min(peak, track.stated_mean_bits_per_s())};
+std::uint64_t bit_of(std::size_t index) {
+  return index < 64 ? std::uint64_t{1} << index : 0;
 }
 
-model::track sole_track_of(const feed::match& match) {
-  model::track track;
-  const shared_bytes served = served_init(match.info.choices(), match.newest_init);
+bool is_offered(const model::seal& sealed, track_id id, const viewer_wishes& viewer) {
+  return viewer.only ? (viewer.only->tracks & bit_of(id)) != 0 : !sealed.tracks(id).absent();
+}
+
+model::track sole_track_of(const feed::match& match, const model::seal& sealed) {
+  model::track track = sealed.sole_track();
+  const bool had_another_init =
+      !track.codecs().empty() && sealed.init_hash() != match.newest_seal().init_hash();
+  const shared_bytes served =
+      had_another_init ? nullptr : served_init(match.info.choices(), match.newest_init);
   if (const auto init = served ? media::read_init(*served) : std::nullopt) {
     track = media::track_details(*served);
-    track.MergeFrom(match.newest_seal().sole_track());
+    track.MergeFrom(sealed.sole_track());
     track.set_kind(init->kind);
     track.set_codecs(init->codecs);
     track.set_width(init->width);
     track.set_height(init->height);
   }
-  track.set_peak_bits_per_s(match.newest_seal().peak_bits_per_s());
+  track.set_peak_bits_per_s(sealed.peak_bits_per_s());
   return track;
 }
 
@@ -57,10 +62,10 @@ bool has_own_sound(const model::track& track) {
   return model::is_audio(track) || track.codecs().find(',') != std::string::npos;
 }
 
-std::vector<commentary> commentaries_in(const model::seal& sealed) {
+std::vector<commentary> commentaries_in(const model::seal& sealed, const viewer_wishes& viewer) {
   std::vector<commentary> found;
   for (track_id id = 0; model::has_track(sealed, id); ++id) {
-    if (model::is_separate_audio(sealed, id) && !sealed.tracks(id).absent()) {
+    if (model::is_separate_audio(sealed, id) && is_offered(sealed, id, viewer)) {
       found.push_back({id, sealed.tracks(id)});
     }
   }
@@ -113,9 +118,9 @@ sound_set set_of(const std::vector<commentary>& commentaries, const std::string&
   return set;
 }
 
-std::vector<sound_set> sounds_of(const model::seal& sealed, std::string_view language) {
-  std::vector<commentary> commentaries = commentaries_in(sealed);
-  sort_by_fitness(commentaries, language);
+std::vector<sound_set> sounds_of(const model::seal& sealed, const viewer_wishes& viewer) {
+  std::vector<commentary> commentaries = commentaries_in(sealed, viewer);
+  sort_by_fitness(commentaries, viewer.language);
   std::vector<std::string> families;
   for (const commentary& each : commentaries) {
     if (std::string family = model::codec_family(each.track);
@@ -137,18 +142,41 @@ std::vector<sound_set> sounds_of(const model::seal& sealed, std::string_view lan
   return sets;
 }
 
+std::vector<subtitle_choice> subtitles_of(const model::seal& sealed, const viewer_wishes& viewer) {
+  std::vector<subtitle_choice> found;
+  for (std::size_t index = 0; const model::subtitles& each : sealed.subtitles()) {
+    if (viewer.only ? (viewer.only->subtitles & bit_of(index)) != 0 : !each.track().absent()) {
+      found.push_back({index, each.track()});
+    }
+    ++index;
+  }
+  const auto unfitness = [&viewer](const subtitle_choice& each) {
+    return std::tuple(each.track.role() == model::forced_role,
+                      -likeness(each.track.language(), viewer.language), !each.track.preferred(),
+                      each.track.role());
+  };
+  std::ranges::stable_sort(found, {}, unfitness);
+  if (!found.empty()) {
+    const model::track& best = found.front().track;
+    found.front().is_default = best.role() != model::forced_role &&
+                               (best.preferred() || likeness(best.language(), viewer.language) > 0);
+  }
+  return found;
+}
+
 }  // namespace
 
 presentation present(const feed::match& match, const viewer_wishes& viewer) {
-  const model::seal& newest = match.newest_seal();
-  presentation offered{.sounds = sounds_of(newest, viewer.language),
+  const model::seal& newest = viewer.as_of != nullptr ? *viewer.as_of : match.newest_seal();
+  presentation offered{.sounds = sounds_of(newest, viewer),
+                       .subtitles = subtitles_of(newest, viewer),
                        .caption_channels = newest.caption_channels()};
   if (newest.tracks().empty()) {
-    offered.renditions.push_back(with_overlay(match, 0, sole_track_of(match)));
+    offered.renditions.push_back(with_overlay(match, 0, sole_track_of(match, newest)));
   }
   for (track_id id = 0; std::cmp_less(id, newest.tracks_size()); ++id) {
     const model::track& track = newest.tracks(id);
-    if ((id == 0 || model::is_video(track)) && !track.absent() &&
+    if ((id == 0 || model::is_video(track)) && is_offered(newest, id, viewer) &&
         !(viewer.withdrawn && viewer.withdrawn(id))) {
       offered.renditions.push_back(with_overlay(match, id, track));
     }
@@ -159,8 +187,29 @@ presentation present(const feed::match& match, const viewer_wishes& viewer) {
   return offered;
 }
 
-bool has_choice_of_sound(const feed::match& match) {
-  return commentaries_in(match.newest_seal()).size() > 1;
+bit_rates rates_of(const model::track& track) {
+  const std::uint64_t peak = std::max(track.peak_bits_per_s(), track.stated_peak_bits_per_s());
+  return {peak, track.stated_mean_bits_per_s() == 0 ? peak : std::min(peak, track.stated_mean_bits_per_s())};
+}
+
+track_selection selection_of(const presentation& offered) {
+  track_selection all;
+  for (const rendition& each : offered.renditions) {
+    all.tracks |= bit_of(each.id);
+  }
+  for (const sound_set& set : offered.sounds) {
+    for (const commentary& each : set.commentaries) {
+      all.tracks |= each.id ? bit_of(*each.id) : 0;
+    }
+  }
+  for (const subtitle_choice& each : offered.subtitles) {
+    all.subtitles |= bit_of(each.index);
+  }
+  return all;
+}
+
+bool depends_on_language(const feed::match& match) {
+  return commentaries_in(match.newest_seal(), {}).size() > 1 || !match.newest_seal().subtitles().empty();
 }
 
 std::string_view language_of(const model::track& track) {

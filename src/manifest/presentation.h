@@ -35,24 +35,48 @@ struct sound_set {
   bit_rates rates;                       // of the heaviest
 };
 
+struct subtitle_choice {
+  std::size_t index = 0;  // in the seals' subtitles
+  model::track track;
+  bool is_default = false;
+};
+
 struct presentation {
   std::vector<rendition> renditions;
-  std::vector<sound_set> sounds;  // any of AAC is first, since every device has that
+  std::vector<sound_set> sounds;           // any of AAC is first, since every device has that
+  std::vector<subtitle_choice> subtitles;  // any default is first
   std::uint32_t caption_channels = 0;
   std::optional<model::content_key> drm_key;  // the newest, if keys come from a key service
 };
 
+/// A bit for each track, and for each track of subtitles.
+struct track_selection {
+  std::uint64_t tracks = 0;
+  std::uint64_t subtitles = 0;
+
+  auto operator<=>(const track_selection&) const = default;
+};
+
 struct viewer_wishes {
-  /// The nearest commentary to it is the default, or else the encoder's own choice.
+  /// The nearest commentary and subtitles to it are the default, or else the encoder's own choice.
   std::string_view language;
   /// Renditions to leave out.
   std::function<bool(track_id)> withdrawn;
+  /// Those to offer, whether or not the live encoder makes them.
+  std::optional<track_selection> only;
+  /// Unless it is the newest.
+  const model::seal* as_of = nullptr;
 };
 
 presentation present(const feed::match& match, const viewer_wishes& viewer = {});
 
-/// Whether viewers' languages can make a difference to it.
-bool has_choice_of_sound(const feed::match& match);
+track_selection selection_of(const presentation& offered);
+
+/// Of its own media. A player is told only once, perhaps while the match is still a card that takes no bits.
+bit_rates rates_of(const model::track& track);
+
+/// Whether viewers' languages can make a difference to the presentation.
+bool depends_on_language(const feed::match& match);
 
 /// `und` if it is not known.
 std::string_view language_of(const model::track& track);

@@ -4,6 +4,7 @@
 #include <map>
 #include <ranges>
 
+#include "manifest/periods.h"
 #include "manifest/targets.h"
 #include "model/key_schedule.h"
 #include "model/timeline.h"
@@ -104,6 +105,25 @@ std::optional<coming_key> key_after(const feed::match& match) {
       match.open_parts() == 0 && model::rotates_after(keys, latest.duration_ms())};
 }
 
+/// They are the same for every track of subtitles. None is listed while its cues may still change.
+void turn_to_subtitles(segment_list& list) {
+  if (!list.ended && !list.segments.empty() &&
+      std::ranges::any_of(list.segments.back().sealed->subtitles(), &model::subtitles::provisional)) {
+    list.segments.pop_back();
+  }
+  for (listed_segment& each : list.segments) {
+    const auto start_ms = static_cast<std::uint64_t>(media_start_ms(*each.sealed));
+    each = {.sealed = each.sealed,
+            .number = each.number,
+            .discontinuities = each.discontinuities,
+            .date_ms = each.date_ms,
+            .duration_ms = each.duration_ms,
+            .media = {1000, start_ms, media_end_ms(*each.sealed) - start_ms}};
+  }
+  list.init_came_late = false;
+  list.next_key.reset();
+}
+
 }  // namespace
 
 segment_list list_segments(const feed::match& match, const listing_options& options) {
@@ -144,6 +164,9 @@ segment_list derived_list(segment_list list, list_content content) {
   std::erase_if(list.segments, [](const listed_segment& each) { return each.open; });
   std::ranges::for_each(list.segments, [](listed_segment& each) { each.parts.clear(); });
   list.edge.reset();
+  if (content.of == list_content::type::subtitles) {
+    turn_to_subtitles(list);
+  }
   return list;
 }
 

@@ -71,7 +71,7 @@ struct coming_key {
 
 /// What a list's entries are.
 struct list_content {
-  enum class type : std::uint8_t { media, key_frames };
+  enum class type : std::uint8_t { media, key_frames, subtitles };
 
   type of = type::media;
 

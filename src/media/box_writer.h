@@ -15,6 +15,12 @@ inline void append_number(std::string& out, std::uint64_t value, std::size_t wid
   }
 }
 
+inline void append_words(std::string& out, std::initializer_list<std::uint64_t> words) {
+  for (const std::uint64_t word : words) {
+    append_number(out, word, 4);
+  }
+}
+
 inline void set_number(std::string& out, std::size_t at, std::uint64_t value, std::size_t width_bytes) {
   for (; width_bytes-- > 0; value >>= 8) {
     out.at(at + width_bytes) = static_cast<char>(value);

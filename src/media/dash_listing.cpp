@@ -43,16 +43,23 @@ std::string inherited(const xmlNode* representation, const char* name) {
 std::string content_type(const xmlNode* representation) {
   const std::string stated = inherited(representation, "contentType");
   const std::string mime_type = inherited(representation, "mimeType");
+  const std::string codecs = inherited(representation, "codecs");
+  if (codecs == "wvtt" || codecs.starts_with("stpp") || mime_type == "application/ttml+xml") {
+    return "text";
+  }
   return stated.empty() ? mime_type.substr(0, mime_type.find('/')) : stated;
 }
 
 void add_roles(model::track& track, xmlNode* representation) {
+  const bool is_text = track.kind() == model::subtitle_track;
   for (const auto& [scheme, value] : descriptors(representation, {"Role", "Accessibility"})) {
     if (scheme == "urn:mpeg:dash:role:2011") {
-      add_role(track, role_named(value));
+      add_role(track, is_text && value == "subtitle" ? model::main_role : role_named(value));
       track.set_preferred(track.preferred() || role_named(value) == model::main_role);
     } else if (scheme == "urn:tva:metadata:cs:AudioPurposeCS:2007" && (value == "1" || value == "2")) {
-      add_role(track, value == "1" ? model::description_role : model::intelligibility_role);
+      const model::track_role for_hard_of_hearing =
+          is_text ? model::caption_role : model::intelligibility_role;
+      add_role(track, value == "1" ? model::description_role : for_hard_of_hearing);
     }
   }
   if (model::is_video(track) && track.preferred()) {
@@ -61,9 +68,8 @@ void add_roles(model::track& track, xmlNode* representation) {
 }
 
 const char* cause_to_leave_out(xmlNode* representation) {
-  const std::string type = content_type(representation);
-  if (type == "image" || type == "text") {
-    return type == "image" ? "thumbnails" : "subtitles";
+  if (content_type(representation) == "image") {
+    return "thumbnails";
   }
   for (const descriptor& each : descriptors(representation, {"EssentialProperty"})) {
     if (std::ranges::count(understood_schemes, each.scheme) == 0) {
@@ -79,11 +85,12 @@ track_listing read_listing(xmlNode* representation) {
   track_listing listed{.left_out_as = cause_to_leave_out(representation)};
   model::track& track = listed.track;
   track.set_kind(content_type(representation) == "video" ? model::video_track : model::audio_track);
+  track.set_kind(content_type(representation) == "text" ? model::subtitle_track : track.kind());
   track.set_language(canonical_language(inherited(representation, "lang")));
   track.set_stated_peak_bits_per_s(
       std::min<std::uint64_t>(xml::number_attribute(representation, "bandwidth", 0), UINT32_MAX));
   add_roles(track, representation);
-  if (model::is_audio(track)) {
+  if (!model::is_video(track)) {
     track.set_name(quotable(xml::content(xml::last_child(representation->parent, "Label"))));
   }
   for (const auto& [scheme, value] :

@@ -122,7 +122,8 @@ std::optional<std::vector<dash_representation>> read_manifest(std::string_view t
   for (xmlNode* set : children(last_child(root, "Period"), "AdaptationSet")) {
     for (xmlNode* representation : children(set, "Representation")) {
       if (found.size() < max_representations) {
-        found.push_back({read_listing(representation), files_of(representation, set)});
+        found.push_back(
+            {read_listing(representation), files_of(representation, set), attribute(representation, "id")});
         found.back().files.ended = attribute(root, "type") != "dynamic";
       }
     }
@@ -131,7 +132,7 @@ std::optional<std::vector<dash_representation>> read_manifest(std::string_view t
   std::ranges::transform(found, std::back_inserter(all),
                          [](dash_representation& each) { return &each.listed; });
   leave_out_other_pictures(all);
-  for (auto& [listed, files] : found) {
+  for (auto& [listed, files, id] : found) {
     if (!listed.left_out_as.empty()) {
       files.left_out.insert(listed.left_out_as);
     }

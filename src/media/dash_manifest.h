@@ -10,6 +10,7 @@ namespace touchline::media {
 struct dash_representation {
   track_listing listed;
   hls_playlist files;  // only the newest few segments; or the first, if the timeline has none
+  std::string id;
 };
 
 /// Those of the last period, in order. Nothing if the text is not a manifest.

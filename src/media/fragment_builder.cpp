@@ -11,12 +11,6 @@ constexpr std::uint64_t sync_sample = 0x2000000;
 constexpr std::uint64_t dependent_sample = 0x1010000;
 constexpr std::size_t box_header_bytes = 8;
 
-void append_words(std::string& out, std::initializer_list<std::uint64_t> words) {
-  for (const std::uint64_t word : words) {
-    append_number(out, word, 4);
-  }
-}
-
 /// Returns where its data offset is, which it leaves as 0.
 std::size_t append_trun(std::string& out, const sample_run& run) {
   const std::uint64_t count = run.samples.size();
@@ -26,7 +20,8 @@ std::size_t append_trun(std::string& out, const sample_run& run) {
   const std::size_t offset_at = out.size() - 4;
   for (std::uint64_t index = 0; index < count; ++index) {
     const std::string_view sample = run.samples[index];
-    append_words(out, {(run.duration * (index + 1) / count) - (run.duration * index / count), sample.size(),
+    const std::uint64_t share = (run.duration * (index + 1) / count) - (run.duration * index / count);
+    append_words(out, {run.durations.empty() ? share : run.durations[index], sample.size(),
                        !run.is_h264 || h264::is_idr(sample) ? sync_sample : dependent_sample});
     append_number(out, run.composition_offset, width_if(flags & has_composition_offsets));
   }

@@ -17,6 +17,7 @@ struct sample_run {
   std::int64_t composition_offset = 0;
   bool is_h264 = false;  // otherwise every sample can be decoded alone
   std::vector<std::string_view> samples;
+  std::vector<std::uint64_t> durations;  // of each, in place of `duration`
 };
 
 std::string build_fragment(std::uint32_t sequence, std::span<const sample_run> runs);

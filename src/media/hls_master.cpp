@@ -33,7 +33,7 @@ struct variant {
 /// ffmpeg's and Shaka Packager's own names say less than the language does.
 bool is_automatic(std::string_view name) {
   const std::string_view stem = name.substr(0, name.find_last_not_of("0123456789") + 1);
-  return stem == "audio_" || stem == "stream_";
+  return stem == "audio_" || stem == "stream_" || stem == "subtitle_";
 }
 
 alternative read_alternative(std::string_view tag) {
@@ -43,14 +43,13 @@ alternative read_alternative(std::string_view tag) {
     track.set_kind(model::video_track);
   } else if (type == "SUBTITLES" || type == "CLOSED-CAPTIONS") {
     track.set_kind(model::subtitle_track);
-    read.rendition.listed.left_out_as =
-        attribute_of(tag, "FORCED") == "YES" ? "forced subtitles" : "subtitles";
+    track.set_role(attribute_of(tag, "FORCED") == "YES" ? model::forced_role : model::main_role);
   } else if (attribute_of(tag, "AUTOSELECT") == "NO") {
     track.set_role(model::alternate_role);
   }
   track.set_language(canonical_language(attribute_of(tag, "LANGUAGE")));
   track.set_preferred(attribute_of(tag, "DEFAULT") == "YES");
-  if (const std::string name = attribute_of(tag, "NAME"); model::is_audio(track) && !is_automatic(name)) {
+  if (const std::string name = attribute_of(tag, "NAME"); !model::is_video(track) && !is_automatic(name)) {
     track.set_name(quotable(name));
   }
   const std::vector<std::string> characteristics = absl::StrSplit(attribute_of(tag, "CHARACTERISTICS"), ',');
@@ -123,6 +122,11 @@ void describe_variant(track_listing& listed, std::string_view tag,
 }
 
 }  // namespace
+
+model::track read_subtitle_attributes(std::string_view attributes) {
+  return read_alternative(std::string("#EXT-X-MEDIA:TYPE=SUBTITLES,").append(attributes))
+      .rendition.listed.track;
+}
 
 std::vector<hls_rendition> read_renditions(const std::vector<std::string_view>& lines) {
   std::vector<hls_rendition> found;

@@ -28,9 +28,9 @@ constexpr auto roles = std::to_array<role_names>(
      {model::supplementary_role, "supplementary", "public.auxiliary-content", "supplementary"},
      {model::unknown_role, "", "public.auxiliary-content", "other"},
      {model::commentary_role, "commentary", "public.auxiliary-content", "commentary"},
-     {model::caption_role, "caption"},
+     {model::caption_role, "caption", "public.accessibility.describes-music-and-sound", "SDH"},
      {model::caption_role, "subtitle"},
-     {model::caption_role, "forced-subtitle"},
+     {model::forced_role, "forced-subtitle", "", "forced"},
      {model::sign_role, "sign"},
      {model::intelligibility_role, "enhanced-audio-intelligibility",
       "public.accessibility.enhances-speech-intelligibility", "clear speech"},
@@ -46,6 +46,7 @@ const char* phrase_for_picture(model::track_role role) {
     case model::sign_role:
       return "video with sign language";
     case model::caption_role:
+    case model::forced_role:
       return "video with burnt-in captions";
     default:
       return "other camera angles or versions of the picture";
@@ -82,6 +83,15 @@ std::optional<model::track_role> role_of_characteristic(std::string_view tag) {
 
 std::string_view characteristic_of(model::track_role role) {
   return names_of(role)->in_hls;
+}
+
+std::string_view dash_role_of(const model::track& track) {
+  if (track.kind() == model::subtitle_track && track.role() != model::caption_role &&
+      track.role() != model::forced_role) {
+    return "subtitle";
+  }
+  const std::string_view name = names_of(track.role())->in_dash;
+  return name.empty() ? "supplementary" : name;
 }
 
 std::string_view label_of(model::track_role role) {

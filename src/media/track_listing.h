@@ -23,6 +23,7 @@ void leave_out_other_pictures(const std::vector<track_listing*>& listed);
 
 /// A value of urn:mpeg:dash:role:2011.
 model::track_role role_named(std::string_view value);
+std::string_view dash_role_of(const model::track& track);
 /// An HLS media characteristic. Nothing if it stands for no role.
 std::optional<model::track_role> role_of_characteristic(std::string_view tag);
 /// Empty if HLS has none for it.

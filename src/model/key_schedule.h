@@ -8,6 +8,9 @@
 
 namespace touchline::model {
 
+/// As many as Chromium asks for at once.
+constexpr std::size_t max_keys_in_licence = 128;
+
 /// Whether the segment that follows one of this length has the next key.
 inline bool rotates_after(const key_schedule& keys, std::uint32_t duration_ms) {
   return keys.has_next() && keys.played_ms() + duration_ms >= keys.due_ms();

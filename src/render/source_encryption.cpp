@@ -2,6 +2,7 @@
 
 #include "feed/blobs/base_reader.h"
 #include "media/cenc/encryption.h"
+#include "media/cenc/key_groups.h"
 #include "model/tracks.h"
 #include "util/log.h"
 #include "util/metrics.h"
@@ -10,12 +11,15 @@ namespace touchline::render {
 namespace {
 
 shared_bytes encrypt(const feed::follower& feed, const model::seal& sealed, const std::string& init,
-                     const std::string& clear) {
+                     const std::string& clear, key_naming naming) {
   static prometheus::Counter& failures =
       util::counter("touchline_encryption_failures_total",
                     "Segments and parts that this machine could not encrypt, and so did not send.");
   try {
-    return share(media::cenc::encrypt_segment(init, clear, cipher_key_of(feed, sealed)));
+    std::string encrypted = media::cenc::encrypt_segment(init, clear, cipher_key_of(feed, sealed));
+    return share(naming == key_naming::none ? std::move(encrypted)
+                                            : media::cenc::name_key(encrypted, sealed.keys().current(),
+                                                                    naming == key_naming::with_systems));
   } catch (const std::runtime_error& cause) {
     failures.Increment();
     log::error("a segment could not be encrypted", {{"segment", sealed.number()}, {"cause", cause.what()}});
@@ -35,15 +39,15 @@ media::cenc::cipher_key cipher_key_of(const feed::follower& feed, const model::s
 
 std::function<void(shared_bytes)> encrypting(feed::follower& feed,
                                              std::shared_ptr<const feed::held_seal> held, track_id track,
-                                             std::function<void(shared_bytes)> done) {
-  return [&feed, held = std::move(held), track, done = std::move(done)](const shared_bytes& clear) {
+                                             key_naming naming, std::function<void(shared_bytes)> done) {
+  return [&feed, held = std::move(held), track, naming, done = std::move(done)](const shared_bytes& clear) {
     if (!clear) {
       done(nullptr);
       return;
     }
     feed::read_joined(feed, {model::init_hash(held->sealed, track)},
-                      [&feed, held, clear, done](const shared_bytes& init) {
-                        done(init ? encrypt(feed, held->sealed, *init, *clear) : nullptr);
+                      [&feed, held, clear, naming, done](const shared_bytes& init) {
+                        done(init ? encrypt(feed, held->sealed, *init, *clear, naming) : nullptr);
                       });
   };
 }

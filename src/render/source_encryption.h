@@ -10,12 +10,15 @@
 
 namespace touchline::render {
 
+/// Whether the bytes name their key, as media/cenc/key_groups.h has it.
+enum class key_naming : std::uint8_t { none, by_id, with_systems };
+
 /// Throws if the seal has no key, or this node cannot unwrap it.
 media::cenc::cipher_key cipher_key_of(const feed::follower& feed, const model::seal& sealed);
 
 /// Takes a clear source of that track, or null, and gives `done` the encrypted one, or null.
 std::function<void(shared_bytes)> encrypting(feed::follower& feed,
                                              std::shared_ptr<const feed::held_seal> held, track_id track,
-                                             std::function<void(shared_bytes)> done);
+                                             key_naming naming, std::function<void(shared_bytes)> done);
 
 }  // namespace touchline::render

@@ -97,7 +97,10 @@ void read_source(feed::follower& feed, const feed::match& match, const source_ke
   }
   // The steps run in the reverse order, so this one sees whatever any other has made.
   if (match.info.choices().has_protection()) {
-    done = encrypting(feed, held, key.track, std::move(done));
+    const key_naming naming = key.part <= 1 ? key_naming::with_systems : key_naming::by_id;
+    done = encrypting(feed, held, key.track,
+                      match.info.choices().protection().rotate_s() == 0 ? key_naming::none : naming,
+                      std::move(done));
   }
   if (key.slate) {
     done = slating(feed, model::init_hash(held->sealed, key.track), std::move(done));

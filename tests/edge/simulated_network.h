@@ -73,7 +73,7 @@ class simulated_connection final : public http::responder {
     at_->spend_later(whole.on_delivered ? at_->costs.overlay_us : 0);
     last = {whole.status,
             std::string(whole.headers),
-            std::string(whole.body),
+            std::string(whole.body) + (whole.tail ? *whole.tail : ""),
             whole.chain.empty() ? "" : *whole.chain[0],
             now_ms() + one_way_ms,
             sent_ms + one_way_ms,

@@ -37,7 +37,7 @@ class Master(Case):
                 "-metadata:s:a language=eng -f dash -seg_duration 2"
             )
         )
-        files["init-stream4.m4s"] = files["init-stream4.m4s"].replace(b"soun", b"subt")
+        files["init-stream4.m4s"] = files["init-stream4.m4s"].replace(b"soun", b"meta")
         for name in sorted(files, key=lambda name: (name.startswith("chunk"), name.rsplit("-")[-1])):
             path, token = f"{self.match}/hls/{name}", self.rig.cluster.publisher_token
             self.assertIn(self.rig.request_anywhere("PUT", path, files[name], token).status, (200, 201), name)
@@ -48,5 +48,5 @@ class Master(Case):
             [("YES", None), ("NO", "public.accessibility.describes-video")],
         )
         command = [str(PROGRAM), "status", f"--cluster={self.rig.folder / 'cluster'}"]
-        said = b"LEFT OUT: video with sign language, subtitles"
+        said = b"LEFT OUT: video with sign language, tracks that are neither video nor sound"
         until(lambda: said in subprocess.run(command, capture_output=True).stdout)

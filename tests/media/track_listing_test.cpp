@@ -75,8 +75,8 @@ high
 #EXT-X-STREAM-INF:BANDWIDTH=5,VIDEO="low"
 low
 )");
-  EXPECT_THAT(carried_in(master), ElementsAre("high", "sound", "low"));
-  EXPECT_THAT(master.left_out, ElementsAre("I-frame playlists", "forced subtitles",
+  EXPECT_THAT(carried_in(master), ElementsAre("high", "forced", "sound", "low"));
+  EXPECT_THAT(master.left_out, ElementsAre("I-frame playlists",
                                            "other camera angles or versions of the picture", "thumbnails"));
   EXPECT_EQ(read_playlist("#EXTM3U\r\n#EXT-X-I-FRAMES-ONLY\r\n").left_out_as, "I-frame playlists");
 }
@@ -121,7 +121,7 @@ TEST(track_listing, dash_says_why_a_track_is_left_out) {
   EXPECT_THAT(why("audio", essential("urn:example")),
               ElementsAre("tracks with an unknown EssentialProperty"));
   EXPECT_THAT(why("image", essential("http://dashif.org/thumbnail_tile")), ElementsAre("thumbnails"));
-  EXPECT_THAT(why("text", role("forced-subtitle")), ElementsAre("subtitles"));
+  EXPECT_THAT(why("text", role("forced-subtitle")), ElementsAre());
   EXPECT_THAT(why("video", role("sign")), ElementsAre("video with sign language"));
   EXPECT_THAT(why("video", role("alternate")), another_angle);
   EXPECT_THAT(why("video", R"(<Viewpoint schemeIdUri="urn:example" value="goal"/>)"), another_angle);

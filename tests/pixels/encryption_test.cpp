@@ -5,6 +5,7 @@
 
 #include "media/box_writer.h"
 #include "media/cenc/drm_systems.h"
+#include "media/cenc/key_groups.h"
 #include "media/fmp4.h"
 #include "media/key_frame.h"
 #include "media/multiplex.h"
@@ -71,6 +72,21 @@ TEST(encrypted_key_frame, is_the_first_frame_of_its_segment) {
             media::find_box(media::key_frame_of(video.segments[0]), {"mdat"}));
   const std::string whole = checksums(video.init + video.segments[0], "-an");
   EXPECT_EQ(checksums(protect(video.init) + frame, "-an"), whole.substr(0, whole.find('\n') + 1));
+}
+
+TEST(named_key, leaves_every_offset_right) {
+  const auto video =
+      encode_hls(fmt::format("{} -f lavfi -i anoisesrc=d=2 -c:v libx264", moving_picture(10, 2, "160x96")));
+  model::content_key key;
+  key.set_id("the id of a key.");
+  key.set_iv(secret().iv);
+  *key.add_signals() = cenc::signal_of(cenc::clear_key, key.id());
+  const std::string encrypted = cenc::encrypt_segment(video.init, video.segments[0], secret());
+  const std::string named = cenc::name_key(encrypted, key, true);
+  EXPECT_THAT(std::string(media::find_box(named, {"moof", "traf", "sgpd"})), HasSubstr(key.id()));
+  EXPECT_THAT(std::string(media::find_box(named, {"moof", "pssh"})), HasSubstr(key.id()));
+  EXPECT_EQ(maps_in(named), maps_in(encrypted));
+  EXPECT_EQ(checksums(protect(video.init) + named, ""), checksums(video.init + video.segments[0], ""));
 }
 
 class encryption : public ::testing::TestWithParam<const char*> {};

@@ -154,6 +154,10 @@ void add_alternatives(const std::vector<std::string>& tags, const variant& best,
       }
     } else if (type == "AUDIO") {
       elsewhere.insert(language);
+    } else if (type == "SUBTITLES" && group == attribute_of(best.tag, "SUBTITLES") && !uri.empty()) {
+      chosen.subtitle_tags.push_back(tag);
+    } else if (type == "SUBTITLES" && attribute_of(best.tag, "SUBTITLES").empty()) {
+      chosen.left_out.insert("subtitles of other variants");
     } else if (type == "VIDEO" && group == video_group && !uri.empty()) {
       chosen.left_out.insert(further_video);
     }

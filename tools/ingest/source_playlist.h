@@ -57,6 +57,7 @@ struct chosen_variant {
   std::string uri;
   std::vector<sound_rendition> sounds;
   std::vector<std::string> sound_only_uris;  // other variants, for a picture that turns out to have no sound
+  std::vector<std::string> subtitle_tags;
   std::set<std::string> left_out;
 };
 

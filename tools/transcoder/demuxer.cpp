@@ -171,7 +171,8 @@ std::vector<const AVStream*> demuxer::find_sounds() {
       stream->discard = container_.is("dash") && stream->index != picture ? AVDISCARD_ALL : stream->discard;
     } else if (is_sound(*stream)) {
       sounds.push_back(stream);
-    } else if (stream->codecpar->codec_type != AVMEDIA_TYPE_VIDEO) {
+    } else if (stream->codecpar->codec_type != AVMEDIA_TYPE_VIDEO &&
+               (picture < 0 || !subtitles_.open(*stream))) {
       left_out_.add(omission_of(*stream));
     }
   }
@@ -330,6 +331,10 @@ std::optional<source_packet> demuxer::read() {
       continue;
     }
     const AVStream& stream = *container_->streams[data->stream_index];
+    if (!is_picture(stream) && !is_sound(stream) && tracks_[picture_track].stream >= 0 &&
+        !is_of_another_programme(stream) && subtitles_.add(stream, *data)) {
+      continue;
+    }
     const track* owner = track_of(stream);
     if (owner == nullptr) {
       if ((stream.disposition & AV_DISPOSITION_ATTACHED_PIC) == 0 && !replaced_.contains(stream.index)) {
@@ -340,7 +345,10 @@ std::optional<source_packet> demuxer::read() {
     if (is_picture(stream)) {
       prepare_picture(*data);
     }
-    return source_packet{static_cast<std::size_t>(owner - tracks_.data()), std::move(data), owner->format};
+    return source_packet{.track = static_cast<std::size_t>(owner - tracks_.data()),
+                         .data = std::move(data),
+                         .format = owner->format,
+                         .subtitles = is_picture(stream) ? subtitles_.take() : std::vector<subtitle_batch>()};
   }
 }
 

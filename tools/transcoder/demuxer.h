@@ -11,6 +11,7 @@
 #include "transcoder/omissions.h"
 #include "transcoder/packet_source.h"
 #include "transcoder/read_settings.h"
+#include "transcoder/subtitle_streams.h"
 
 namespace touchline::ingest {
 
@@ -57,6 +58,7 @@ class demuxer final : public packet_source {
 
   omissions& left_out_;
   container container_;
+  subtitle_streams subtitles_{left_out_};
   std::vector<track> tracks_;
   source_contents contents_;
   int first_streams_ = 0;

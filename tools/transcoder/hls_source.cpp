@@ -9,6 +9,7 @@ extern "C" {
 #include <algorithm>
 #include <utility>
 
+#include "media/hls_attributes.h"
 #include "media/hls_playlist.h"
 
 namespace touchline::ingest {
@@ -52,6 +53,7 @@ hls_source::hls_source(connection& line, const read_settings& settings, const wa
     left_out.add_all(variant->left_out);
     open_variant(*variant, playlist.url);
     assign_tracks(wanted);
+    open_subtitles(*variant, playlist.url);
   } else {
     open_picture({settings.location}, playlist, wanted);
     std::ranges::generate(lanes_.front().tracks, [track = picture_track]() mutable { return ++track; });
@@ -114,6 +116,31 @@ void hls_source::open_variant(const chosen_variant& variant, const std::string& 
     }
   }
   std::ranges::move(with_picture, std::back_inserter(contents_.languages));
+}
+
+void hls_source::open_subtitles(const chosen_variant& variant, const std::string& master_url) {
+  std::set<std::string> taken;
+  for (const std::string& tag : variant.subtitle_tags) {
+    if (subtitles_.size() == media::max_subtitle_tracks) {
+      left_out_.add("subtitles beyond 16 tracks");
+      return;
+    }
+    const auto find = [name = media::attribute_of(tag, "NAME")](const chosen_variant& now) {
+      const auto same = std::ranges::find(
+          now.subtitle_tags, name, [](const std::string& each) { return media::attribute_of(each, "NAME"); });
+      return same == now.subtitle_tags.end() ? "" : media::attribute_of(*same, "URI");
+    };
+    const std::string url = resolve_uri(master_url, media::attribute_of(tag, "URI"));
+    try {
+      subtitles_.emplace_back(
+          subtitle_attributes(media::read_subtitle_attributes(tag.substr(tag.find(':') + 1)), taken),
+          std::make_unique<hls_fetcher>(playlist_address{url, find}, client_.get(url), client_, settings_,
+                                        left_out_),
+          left_out_);
+    } catch (const std::runtime_error&) {
+      left_out_.add(unreadable_subtitles);
+    }
+  }
 }
 
 void hls_source::assign_tracks(const wanted_commentaries& wanted) {
@@ -187,6 +214,11 @@ std::optional<source_packet> hls_source::read() {
       return std::nullopt;
     }
     source_packet packet = *std::exchange(first->next, std::nullopt);
+    if (packet.track == picture_track) {
+      picture_us_ += packet.data->duration;
+      std::ranges::for_each(subtitles_,
+                            [&](hls_subtitles& each) { each.read(picture_us_, packet.subtitles); });
+    }
     if (const auto track =
             packet.track == picture_track ? picture_track : first->tracks.at(packet.track - 1)) {
       packet.track = *track;

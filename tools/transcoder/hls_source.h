@@ -6,6 +6,7 @@
 
 #include "transcoder/connection.h"
 #include "transcoder/hls_rendition.h"
+#include "transcoder/hls_subtitles.h"
 
 namespace touchline::ingest {
 
@@ -41,6 +42,7 @@ class hls_source final : public packet_source {
                     const wanted_commentaries& wanted);
   void open_sound(playlist_address address, const std::string& language);
   void open_variant(const chosen_variant& variant, const std::string& master_url);
+  void open_subtitles(const chosen_variant& variant, const std::string& master_url);
   void assign_tracks(const wanted_commentaries& wanted);
   void advance_picture();
   void advance_sound(lane& sound);
@@ -52,6 +54,8 @@ class hls_source final : public packet_source {
   file_client client_;
   source_contents contents_;
   std::deque<lane> lanes_;  // the picture's first
+  std::deque<hls_subtitles> subtitles_;
+  std::int64_t picture_us_ = 0;  // how much has been read
 };
 
 }  // namespace touchline::ingest

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "ingest/source.h"
+#include "ingest/subtitle_queue.h"
 #include "transcoder/av.h"
 #include "transcoder/orientation.h"
 
@@ -27,6 +28,8 @@ struct source_packet {
   std::shared_ptr<const stream_format> format;
   /// Of a source that is polled: a monotonic time before which it could not have been fetched.
   std::optional<std::int64_t> offered_us;
+  /// Of a picture: those that have been read since the last one. They have its timestamps.
+  std::vector<subtitle_batch> subtitles;
 };
 
 /// What it held when it was opened.

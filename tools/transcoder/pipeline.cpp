@@ -97,6 +97,9 @@ void pipeline::run() {
 
 void pipeline::add(const timed_packet& next) {
   position_us_ = next.position_us;
+  for (const subtitle_batch& batch : next.packet.subtitles) {
+    subtitles_.add(batch, (next.time_us - next.shift_us) / 1000, next.shift_us / 1000);
+  }
   if (next.packet.track == picture_track &&
       (shifts_us_.empty() || shifts_us_.rbegin()->second != next.shift_us)) {
     shifts_us_[shifts_us_.empty() ? std::numeric_limits<std::int64_t>::min() : next.time_us] = next.shift_us;
@@ -273,6 +276,13 @@ void pipeline::encode_sound(bool ending) {
 }
 
 void pipeline::publish(hls_file file, const segment_plan* starts) {
+  if (starts != nullptr && is_top_rung(file.name)) {
+    for (hls_file& cues :
+         subtitles_.take({start_us_ / 1000, (start_us_ + plan_.time_us(starts->end_frame())) / 1000})) {
+      cues.with_next = file.with_next;
+      on_file_(std::move(cues));
+    }
+  }
   if (starts != nullptr) {
     const millis received_ms = reader_.arrival_ms(start_us_ + plan_.time_us(starts->first_frame));
     file.captured_ms = received_ms - job_.delay_ms.value_or(source_.live ? default_live_delay_ms : 0);

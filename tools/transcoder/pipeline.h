@@ -55,6 +55,7 @@ class pipeline {
   std::vector<commentary> commentaries_;
   caption_queue captions_;
   picture_digester digester_;
+  subtitle_queue subtitles_;
   ladder plan_;                                   // from the first picture on
   std::optional<orientation> coded_orientation_;  // which holds until the next key frame
   std::optional<picture_filter> filter_;

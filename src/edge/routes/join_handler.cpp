@@ -226,13 +226,14 @@ void join_handler::welcome(const pending_join& join, const feed::match& match) {
   joined_.Increment();
   const std::vector<node_id> route = edge_.placement.route(join.claims, join.machine);
   const auto urls = edge_.urls.on(join.claims, route);
+  const std::string entry = edge_.urls.entry(join.claims, join.machine);
   join.reply.json(
       201,
-      fmt::format(R"({{"session":"{}","next_segment":{},"urls":{},"sites":{},"playlist":{},"preferences":{},)"
-                  R"("standby_after_ms":{}{}{}}})",
+      fmt::format(R"({{"session":"{}","next_segment":{},"urls":{},"sites":{},"playlist":{},"manifest":{},)"
+                  R"("preferences":{},"standby_after_ms":{}{}{}}})",
                   session_text(join.claims.session), model::is_replay(match.info) ? 0 : newest(match),
                   util::dump(urls), util::dump(edge_.urls.sites_of(route)),
-                  util::dump(edge_.urls.entry(join.claims, join.machine) + "/master.m3u8"),
+                  util::dump(entry + "/master.m3u8"), util::dump(entry + "/manifest.mpd"),
                   preferences_json(match, {0, join.claims.first_choice}), join.standby_after_ms,
                   edge_.cdn.configured() ? R"(,"cdn":true)" : "",
                   model::is_replay(match.info) ? R"(,"replay":true)" : ""),

@@ -10,8 +10,6 @@
 namespace touchline::edge {
 namespace {
 
-constexpr std::size_t max_keys_in_licence = 16;
-
 const model::content_key* find_or_refuse(const edge_context& edge, const session_request& request,
                                          const std::string& id) {
   const model::content_key* key = find_key(request.match, id);
@@ -62,7 +60,8 @@ const model::content_key* key_in(const model::seal& sealed, std::string_view id)
 
 std::vector<std::string> key_ids_in(std::string_view body) {
   const util::json asked = util::parse_json(body).value_or(nullptr);
-  if (!asked.contains("kids") || !asked["kids"].is_array() || asked["kids"].size() > max_keys_in_licence) {
+  if (!asked.contains("kids") || !asked["kids"].is_array() ||
+      asked["kids"].size() > model::max_keys_in_licence) {
     return {};
   }
   std::vector<std::string> ids;
@@ -108,7 +107,7 @@ void serve_licence(const edge_context& edge, const session_request& request) {
   const std::vector<std::string> ids = key_ids_in(request.http.body);
   if (ids.empty()) {
     request.reply.problem(
-        400, R"(Send a Clear Key licence request: {"kids": [...]}, with 1 to 16 ids in base64url.)");
+        400, R"(Send a Clear Key licence request: {"kids": [...]}, with 1 to 128 ids in base64url.)");
     return;
   }
   util::json keys = util::json::array();

@@ -25,7 +25,8 @@ class lingering_players {
     if (!edge_.view.leaving()) {
       return;
     }
-    const bool plays = resource.ends_with(".m3u8") || resource.ends_with(".m4s");
+    const bool plays =
+        resource.ends_with(".m3u8") || resource.ends_with(".mpd") || resource.ends_with(".m4s");
     if (request.http.verb == http::method::del) {
       heard_ms_.erase(request.session.session);
     } else if (plays && !request.http.parameter("wait") && !request.http.parameter("movable")) {

@@ -15,12 +15,17 @@ struct native_player {
   player_quirks quirks;
 };
 
-constexpr player_quirks mpv{.keeps_init = true, .takes_one_url = true, .survives_reset = never};
+constexpr player_quirks mpv{
+    .keeps_init = true, .counts_segments = true, .takes_one_url = true, .survives_reset = never};
 constexpr player_quirks of_a_device{.survives_reset = before_first_byte};
 
 constexpr auto native_players = std::to_array<native_player>({
     {"Lavf/",
-     {.keeps_init = true, .reads_default_from_init = true, .takes_one_url = true, .survives_reset = never}},
+     {.keeps_init = true,
+      .reads_default_from_init = true,
+      .counts_segments = true,
+      .takes_one_url = true,
+      .survives_reset = never}},
     {"libmpv", mpv},
     {"mpv ", mpv},
     {"VLC/", {.takes_one_url = true, .survives_reset = never}},

@@ -18,6 +18,8 @@ struct player_quirks {
   bool keeps_init = false;
   /// It takes every commentary whose init is enabled for a default, whatever the master says.
   bool reads_default_from_init = false;
+  /// In live DASH, it takes a segment's place in the timeline for its number.
+  bool counts_segments = false;
   /// It never fails over. It takes every variant for a rung, and would use other sites with nothing wrong. No
   /// form of playlist stops that and still lets video.js fail over.
   bool takes_one_url = false;

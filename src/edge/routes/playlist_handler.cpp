@@ -14,6 +14,7 @@
 #include "edge/routes/stock_players.h"
 #include "edge/served_init.h"
 #include "manifest/hls.h"
+#include "manifest/subtitles.h"
 #include "manifest/targets.h"
 #include "media/track_details.h"
 #include "model/key_schedule.h"
@@ -153,7 +154,9 @@ void playlist_handler::live(const session_request& request, manifest::list_conte
   }
   const bool shared = !edge_.urls.shared_url_of(request.http).empty();
   const bool move_on = shared && should_move_on(edge_, request.session);
-  hold_until(edge_, match, *wanted, part, request.reply,
+  const bool of_subtitles = content.of == manifest::list_content::type::subtitles;
+  hold_until(edge_, match, of_subtitles ? manifest::seal_completing_subtitles(match, *wanted) : *wanted,
+             content.is_media() ? part : std::nullopt, request.reply,
              [this, &match, listed, move_on, reply = request.reply, session = request.session,
               country = request.country, shared, use = edge_.cdn.use_by(edge_, request)] {
                // The viewer's rights may have ended while the request was held.

@@ -8,6 +8,8 @@
 #include "edge/routes/key_routes.h"
 #include "edge/routes/match_lookup.h"
 #include "io/processor_time.h"
+#include "edge/routes/subtitle_routes.h"
+#include "media/subtitles/cues.h"
 #include "overlay/descriptors.h"
 #include "util/bytes.h"
 
@@ -16,6 +18,7 @@ namespace {
 
 constexpr std::string_view session_prefix = "/v1/s/";
 constexpr std::string_view track_prefix = "tracks/";
+constexpr std::string_view subtitles_prefix = "subtitles/";
 constexpr std::string_view key_prefix = "keys/";
 constexpr std::string_view segment_suffix = ".m4s";
 constexpr std::string_view challenge = "WWW-Authenticate: Bearer\r\n";
@@ -89,7 +92,7 @@ std::string named(const std::optional<std::string>& hex) {
 void refuse_unknown_resource(const http::response_handle& reply) {
   reply.problem(404,
                 "A session has GET {n}.m4s, master.m3u8, live.m3u8, iframes.m3u8, init.mp4, keys/{id}, "
-                "standby, timeline and result, GET and PUT preferences, POST acks and licence, and DELETE on "
+                "manifest.mpd, standby, timeline and result, GET and PUT preferences, POST acks and licence, and DELETE on "
                 "its own URL.");
 }
 
@@ -187,6 +190,8 @@ void router::segment(session_request request, std::string_view name) {
   const auto number = admin::parse_number(name);
   if (!number) {
     request.reply.problem(400, "A segment's name is its number, such as 17.m4s.");
+  } else if (dash_.answered_segment(request, *number)) {
+    return;
   } else if (const auto served = rendition_for(request, *number, edge_.renditions)) {
     // One whom the CDN has failed reserves only what it gets.
     edge_.renditions.requested(request.match,
@@ -220,6 +225,24 @@ void router::of_track(session_request request, std::string_view rest) {
   }
 }
 
+void router::of_subtitles(const session_request& request, std::string_view rest) {
+  const std::string_view index = rest.substr(0, rest.find('/'));
+  const std::uint64_t track = admin::parse_number(index).value_or(media::max_subtitle_tracks);
+  const std::string_view name = track < media::max_subtitle_tracks ? rest.substr(index.size()) : "";
+  if (name == "/live.m3u8") {
+    playlist(request, {manifest::list_content::type::subtitles});
+  } else if (name == "/init.mp4") {
+    serve_subtitle_init(request);
+  } else if (const auto text = number_between("/", name, ".vtt")) {
+    serve_subtitles(edge_, request, track, *text, subtitle_format::text);
+  } else if (const auto boxed = number_between("/", name, ".mp4")) {
+    serve_subtitles(edge_, request, track, *boxed, subtitle_format::fmp4);
+  } else {
+    request.reply.problem(404,
+                          "The match has no such subtitles. Use the URLs in master.m3u8 or manifest.mpd.");
+  }
+}
+
 void router::dispatch(const session_request& request, std::string_view resource) {
   using enum http::method;
   const http::method verb = request.http.verb;
@@ -243,6 +266,8 @@ void router::dispatch(const session_request& request, std::string_view resource)
 void router::dispatch_get(const session_request& request, std::string_view resource) {
   if (request.track == 0 && resource.starts_with(track_prefix)) {
     of_track(request, resource.substr(track_prefix.size()));
+  } else if (request.track == 0 && resource.starts_with(subtitles_prefix)) {
+    of_subtitles(request, resource.substr(subtitles_prefix.size()));
   } else if (resource.ends_with(segment_suffix)) {
     segment(request, resource.substr(0, resource.size() - segment_suffix.size()));
   } else if (resource == "live.m3u8") {
@@ -255,6 +280,10 @@ void router::dispatch_get(const session_request& request, std::string_view resou
     });
   } else if (resource == "master.m3u8") {
     to_.playlists.master(request);
+  } else if (resource == "manifest.mpd") {
+    throttle_.reload(request, std::bind_front(&dash_handler::manifest, &dash_));
+  } else if (resource == "clock") {
+    dash_.clock(request);
   } else if (resource == "init.mp4") {
     with_names(edge_, request, {named(request.http.parameter("v")), named(request.http.parameter("key"))},
                std::bind_front(&playlist_handler::init, &to_.playlists));

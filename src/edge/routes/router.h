@@ -5,6 +5,7 @@
 #include "auth/sign_in.h"
 #include "edge/delivery/segment_handler.h"
 #include "edge/delivery/standby_handler.h"
+#include "edge/routes/dash_handler.h"
 #include "edge/routes/join_handler.h"
 #include "edge/routes/key_frame_handler.h"
 #include "edge/routes/lingering_players.h"
@@ -42,6 +43,7 @@ class router {
   void segment(session_request request, std::string_view name);
   void playlist(const session_request& request, manifest::list_content content);
   void of_track(session_request request, std::string_view rest);
+  void of_subtitles(const session_request& request, std::string_view rest);
   void dispatch(const session_request& request, std::string_view resource);
   void dispatch_get(const session_request& request, std::string_view resource);
 
@@ -51,6 +53,7 @@ class router {
   session_gate gate_;
   request_throttle throttle_{edge_, to_.segments};
   key_frame_handler key_frames_{edge_, to_.segments.cache()};
+  dash_handler dash_{edge_};
   lingering_players lingering_{edge_};
 };
 

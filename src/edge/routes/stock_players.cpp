@@ -41,7 +41,7 @@ bool has_come(const feed::match& match, std::uint64_t segment, std::optional<std
 
 void hold_until(const edge_context& edge, const feed::match& match, std::uint64_t segment,
                 std::optional<std::uint64_t> part, const http::response_handle& reply,
-                std::function<void()> answer) {
+                std::function<void()> answer, std::optional<millis> hold_ms) {
   if (!has_come(match, segment, part) && edge.feed_waiters.size() >= max_blocked) {
     reply.problem(503, "Too many playlist requests are waiting here. Ask the next URL.");
     return;
@@ -50,7 +50,7 @@ void hold_until(const edge_context& edge, const feed::match& match, std::uint64_
       [&edge, &match, segment, part, reply] {
         return has_come(match, segment, part) || edge.outage.cut_off() || !reply.open();
       },
-      default_hold_ms(match),
+      hold_ms.value_or(default_hold_ms(match)),
       [&edge, &match, segment, part, reply, answer = std::move(answer)] {
         if (has_come(match, segment, part)) {
           answer();
@@ -68,7 +68,7 @@ void find_choice(const edge_context& edge, const session_claims& session, const 
   const combination known =
       viewer != nullptr ? edge.sessions.last_known(viewer->lease).choice : session.first_choice;
   if ((viewer != nullptr && edge.sessions.leased(viewer->lease, edge.clock.now_ms())) ||
-      !manifest::has_choice_of_sound(match)) {
+      !manifest::depends_on_language(match)) {
     done(known);
     return;
   }

@@ -14,7 +14,7 @@ bool has_come(const feed::match& match, std::uint64_t segment, std::optional<std
 /// Runs `answer` once that is so. Otherwise it answers 503.
 void hold_until(const edge_context& edge, const feed::match& match, std::uint64_t segment,
                 std::optional<std::uint64_t> part, const http::response_handle& reply,
-                std::function<void()> answer);
+                std::function<void()> answer, std::optional<millis> hold_ms = {});
 
 /// Gives the viewer's present choice, or the last that is known here if its replicas do not answer.
 void find_choice(const edge_context& edge, const session_claims& session, const feed::match& match,

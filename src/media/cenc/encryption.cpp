@@ -55,12 +55,7 @@ void append_scheme(std::string& out, std::string_view format, content kind, cons
   append_box(out, "schi", [&] {
     append_box(out, "tenc", [&] {
       append_number(out, version_1, 4);
-      append_number(out, kind == content::picture ? 0x10 | skipped_video_blocks : 0, 2);
-      append_number(out, 1, 1);  // samples are protected
-      append_number(out, 0, 1);  // and have no IVs of their own
-      out += key.id();
-      append_number(out, key.iv().size(), 1);
-      out += key.iv();
+      out += key_description(key, kind == content::picture);
     });
   });
 }
@@ -166,6 +161,17 @@ std::string decrypt_segment(std::string_view segment, const cipher_key& secret) 
                            }
                            return std::nullopt;
                          });
+}
+
+std::string key_description(const model::content_key& key, bool is_picture) {
+  std::string out;
+  append_number(out, is_picture ? 0x10 | skipped_video_blocks : 0, 2);
+  append_number(out, 1, 1);  // samples are protected
+  append_number(out, 0, 1);  // and have no IVs of their own
+  out += key.id();
+  append_number(out, key.iv().size(), 1);
+  out += key.iv();
+  return out;
 }
 
 std::string protect_init(std::string_view init, const model::content_key& key) {

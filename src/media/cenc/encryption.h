@@ -40,6 +40,9 @@ std::string encrypt_segment(std::string_view init, std::string_view segment, con
 /// The reverse, by the segment's own tables, which it loses.
 std::string decrypt_segment(std::string_view segment, const cipher_key& secret);
 
+/// The fields that a `tenc` box shares with an entry of a `seig` group.
+std::string key_description(const model::content_key& key, bool is_picture);
+
 /// The initialisation segment for what is encrypted under that key, with each of its systems' `pssh` boxes.
 std::string protect_init(std::string_view init, const model::content_key& key);
 

@@ -7,6 +7,8 @@
 #include <filesystem>
 
 #include "origin/encoder/ladder.h"
+#include "origin/encoder/subtitle_sources.h"
+#include "util/bytes.h"
 
 namespace touchline::origin::encoder {
 namespace {
@@ -37,8 +39,13 @@ bool edit_playlist(encoder_state& state, std::string_view path, millis now_ms, c
   encoder_playlist* playlist = find_in(*state.mutable_playlists(),
                                        [path](const encoder_playlist& each) { return each.path() == path; });
   if (playlist == nullptr) {
-    keep_best(*state.mutable_playlists(), max_playlists - 1,
-              [&](const encoder_playlist& each) { return is_in_use(state, each.init_path(), now_ms); });
+    keep_best(*state.mutable_playlists(), max_playlists - 1, [&](const encoder_playlist& each) {
+      const auto is_its_source = [&](const subtitle_source& source) {
+        return source.path() == each.path() && is_live(state, source);
+      };
+      return is_in_use(state, each.init_path(), now_ms) ||
+             std::ranges::any_of(state.subtitles().sources(), is_its_source);
+    });
     playlist = state.add_playlists();
   }
   const std::string before = playlist->SerializeAsString();
@@ -153,22 +160,28 @@ bool add_playlist(encoder_state& state, std::string_view path, const media::hls_
   for (std::size_t index = 0; index < playlist.renditions.size(); ++index) {
     const auto& [uri, listed] = playlist.renditions[index];
     changed |= add_rendition(state, path, resolve(path, uri), index, listed, arrived_ms);
+    if (listed.track.kind() == model::subtitle_track) {
+      add_subtitle_track(state, resolve(path, uri), arrived_ms);
+    }
   }
   const auto& uris = playlist.segment_uris;
   if (uris.empty()) {
     return changed;
   }
   const std::string init_path = resolve(path, playlist.init_uri);
-  changed |= edit_playlist(state, path, arrived_ms, [&](encoder_playlist& known) {
-    known.set_init_path(init_path);
-    known.set_content_left_out_as(playlist.left_out_as);
-    known.mutable_key_tags()->Assign(playlist.key_tags.begin(), playlist.key_tags.end());
-  });
   std::vector<std::string> paths;
   for (const std::string& uri :
        uris | std::views::drop(uris.size() - std::min(uris.size(), max_examined_segments))) {
     paths.push_back(resolve(path, uri));
   }
+  if (lists_subtitles(state, path, init_path, paths)) {
+    return add_subtitle_playlist(state, path, init_path, paths, arrived_ms) || changed;
+  }
+  changed |= edit_playlist(state, path, arrived_ms, [&](encoder_playlist& known) {
+    known.set_init_path(init_path);
+    known.set_content_left_out_as(playlist.left_out_as);
+    known.mutable_key_tags()->Assign(playlist.key_tags.begin(), playlist.key_tags.end());
+  });
   const bool shared = shares_folder(state, paths.back());
   changed |= shared && forget_listings_before(state, paths, init_path);
   for (std::size_t index = 0; index < paths.size(); ++index) {
@@ -187,7 +200,10 @@ bool add_manifest(encoder_state& state, std::string_view path,
                   const std::vector<media::dash_representation>& manifest, millis arrived_ms) {
   bool changed = false;
   for (std::size_t index = 0; index < manifest.size(); ++index) {
-    const std::string part = fmt::format("{}#{}", path, index);
+    // Shaka Packager lists each track once it has a segment, so their places change.
+    const std::string part = manifest[index].listed.track.kind() == model::subtitle_track
+                                 ? fmt::format("{}#id={}", path, util::to_hex(manifest[index].id))
+                                 : fmt::format("{}#{}", path, index);
     changed |= add_rendition(state, path, part, index, manifest[index].listed, arrived_ms);
     changed |= add_playlist(state, part, manifest[index].files, arrived_ms);
     // A restarted encoder may list fewer tracks, and what it said of this one before is then void.

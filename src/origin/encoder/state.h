@@ -15,6 +15,8 @@
 //   playout     which segment is sealed next, and when
 //   tracks      what each track plays in that seal
 //   parts       when a segment is sealed before all of it has come
+//   subtitle_sources, subtitles
+//               which track a file of subtitles is of, and which cues go into each seal
 //
 // This header has what they share.
 #pragma once

@@ -9,6 +9,7 @@
 
 #include "admin/numbers.h"
 #include "media/language.h"
+#include "media/subtitles/files.h"
 #include "origin/encoder/staging.h"
 #include "origin/ingest/requests/requests.h"
 #include "origin/ingest/uploads/encoder_requests.h"
@@ -114,6 +115,13 @@ std::variant<file_label, publish_result> read_label(const http::request& request
   for (const absl::string_view name : absl::StrSplit(languages, ',')) {
     label.init.languages.push_back(media::canonical_language(std::string(absl::StripAsciiWhitespace(name))));
   }
+  if (const std::string_view stated = request.header("Touchline-Subtitles"); !stated.empty()) {
+    label.segment.subtitles = media::read_subtitle_attributes(stated);
+    if (stated.find('=') == std::string_view::npos) {
+      return publish_result{
+          400, R"(Touchline-Subtitles has the attributes of EXT-X-MEDIA, such as LANGUAGE="en".)"};
+    }
+  }
   label.segment_refusal = read_segment_headers(request, label);
   return label;
 }
@@ -122,7 +130,13 @@ parsed_request read_file(const publish_queue& at, const file_label& label, std::
                          const arrived_parts& arrived) {
   const container kind = media::identify(body);
   if (kind == container::fmp4_init) {
-    return upload_init(at, label.match, label.init, std::string(body));
+    const std::optional<media::init_info> init = media::read_init(body);
+    return init && init->kind == model::subtitle_track
+               ? upload_subtitle_init(at, label.match, label.init.path, *init)
+               : upload_init(at, label.match, label.init, std::string(body));
+  }
+  if (media::is_subtitle_file(body)) {
+    return upload_subtitles(at, label.match, label.segment, std::string(body));
   }
   if (kind == container::fmp4_segment) {
     return label.segment_refusal ? parsed_request(*label.segment_refusal)
@@ -223,7 +237,7 @@ std::optional<publish_result> refuse_container(container kind) {
     case container::matroska:
       return not_fmp4("WebM or Matroska");
     case container::webvtt:
-      return publish_result{422, "This is WebVTT, and a match takes no subtitle files. Give ffmpeg -sn."};
+      return publish_result{422, "This is WebVTT, and not video. Upload subtitles under hls/."};
     case container::gzip:
       return publish_result{422, "This is gzip. Send it uncompressed, or with Content-Encoding: gzip."};
     default:

@@ -275,7 +275,7 @@ void note_ends(timeline_track& track, track_id id, const retimings& moved, const
 }
 
 /// Makes what playlists say of a track true of it once it is retimed.
-void restate_times(model::seal& sealed, track_id id) {
+void restate_times(model::seal& sealed, track_id id, const std::optional<media::segment_timing>& timing) {
   const auto first = [&sealed](track_id of) {
     const retimings& streams = model::retimings(sealed, of);
     return streams.empty() ? model::retiming() : streams[0];
@@ -288,6 +288,8 @@ void restate_times(model::seal& sealed, track_id id) {
       static_cast<std::int32_t>(plus(media.offset_ms(), rescale(later, media.timescale(), 1000))));
   media.set_duration_ms(
       static_cast<std::uint32_t>(media.duration_ms() + rescale(lead, media.timescale(), 1000)));
+  media.set_duration_ticks(timing ? plus(timing->duration, lead)
+                                  : rescale(media.duration_ms(), 1000, media.timescale()));
   if (lead != 0 && !sealed.parts().empty() && media.id_in_multiplex() != 0 && !is_borrowed(sealed, id) &&
       !model::is_gap(sealed, id, 1)) {
     (*sealed.mutable_parts(0)->mutable_durations_us())[media.id_in_multiplex()] +=
@@ -322,7 +324,8 @@ match_timeline put_on_timeline(model::seal& sealed, const video_head& head, cons
   for (track_id id = 0; model::has_track(sealed, id) && id < timeline.size(); ++id) {
     note_ends(timeline[id], id, model::retimings(sealed, id), place);
     if (id != 0 && !model::is_gap(sealed, id)) {
-      restate_times(sealed, id);
+      const timeline_stream* first = find_stream(timeline, id, 0);
+      restate_times(sealed, id, first == nullptr ? std::nullopt : timing_of(place, id, *first));
     }
   }
   if (!sealed.tracks().empty()) {

@@ -8,11 +8,14 @@
 #include "ads/breaks.h"
 #include "ads/pod.h"
 #include "feed/follower.h"
+#include "manifest/periods.h"
 #include "manifest/targets.h"
 #include "media/track_details.h"
 #include "model/replay.h"
+#include "model/timeline.h"
 #include "model/tracks.h"
 #include "origin/encoder/listings.h"
+#include "origin/encoder/subtitles.h"
 #include "origin/ingest/seals/showing.h"
 #include "origin/keys/encoder_key_tags.h"
 #include "origin/metadata/fingerprints.h"
@@ -40,6 +43,17 @@ millis date_offset_ms(const video_head& head, const model::seal& sealed) {
     return previous.date_offset_ms();  // its publisher states its times
   }
   return previous.time_ms() + previous.date_offset_ms() + previous.duration_ms() - sealed.time_ms();
+}
+
+model::period period_of(const model::seal& sealed, const previous_segment& previous) {
+  if (!previous.has_period()) {
+    return manifest::first_period(sealed);
+  }
+  return model::discontinuities(sealed) ==
+                 previous.source_discontinuities() - previous.bridged_discontinuities()
+             ? previous.period()
+             : manifest::period_after(previous.period(), static_cast<millis>(previous.media_end_ms()),
+                                      sealed);
 }
 
 /// Of a numbered segment, nothing is known of those before it, so it is not called independent.
@@ -72,6 +86,7 @@ model::seal make_seal(const video_head& head, const seal_facts& facts, const eve
   sealed.set_duration_ms(
       static_cast<std::uint32_t>(place.timing ? place.timing->duration_ms : segment_period_ms));
   sealed.set_timescale(place.timing ? head.init().timescale() : 1000);
+  sealed.set_duration_ticks(place.timing ? place.timing->duration : sealed.duration_ms());
   sealed.set_media_time(place.timing ? place.timing->presentation_time
                                      : static_cast<std::uint64_t>(place.time_ms));
   sealed.set_peak_bits_per_s(std::max(head.previous().peak_bits_per_s(),
@@ -116,6 +131,8 @@ previous_segment as_previous(const video_head& head, const model::seal& sealed,
   previous_segment previous;
   previous.set_time_ms(sealed.time_ms());
   previous.set_date_offset_ms(sealed.date_offset_ms());
+  *previous.mutable_period() = sealed.period();
+  previous.set_media_end_ms(manifest::media_end_ms(sealed));
   previous.set_part_target_ms(sealed.part_target_ms());
   previous.set_caption_channels(sealed.caption_channels());
   previous.set_feed_seq(sealed.feed_seq());
@@ -207,6 +224,7 @@ transaction seal_next(const match_metadata& match, video_head head, const seal_f
   model::seal& sealed = *stored.mutable_sealed() = make_seal(head, facts, applied);
   match_timeline timeline = put_on_timeline(sealed, head, facts.segment.place, facts.formats);
   sealed.set_date_offset_ms(date_offset_ms(head, sealed));
+  *sealed.mutable_period() = period_of(sealed, head.previous());
   if (!head.has_open()) {  // the first part fixes what a segment shows
     sealed.set_figures(overlay::timed_figures(applied.figures, sealed.time_ms(), head.previous().banners(),
                                               head.previous().feed_seq()));
@@ -215,6 +233,10 @@ transaction seal_next(const match_metadata& match, video_head head, const seal_f
     }
   }
   fix_showing(match, facts, head, sealed);
+  if (!facts.segment.opens && head.encoders().has_subtitles()) {
+    const bool carries_on = sealed.source_discontinuities() == head.previous().source_discontinuities();
+    encoder::add_subtitles(*head.mutable_encoders(), sealed, carries_on ? head.previous().duration_ms() : 0);
+  }
 
   transaction work;
   head.set_snapshot(applied.snapshot);

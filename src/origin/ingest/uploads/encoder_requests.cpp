@@ -50,10 +50,8 @@ class init_upload final : public encoder_request {
                std::ranges::all_of(members_, [this](const member& each) { return secure(each.init); })) {
       const encoder_init init = describe(head.info().choices());
       encoder::add_init(*head.mutable_encoders(), init);
-      if (init.kind() == model::subtitle_track) {
-        encoder::add_left_out(*head.mutable_encoders(), {"subtitles"});
-      } else if (init.kind() == model::data_track ||
-                 (!members_.empty() && init.members_size() < init.track_ids_size())) {
+      if (init.kind() == model::data_track ||
+          (!members_.empty() && init.members_size() < init.track_ids_size())) {
         encoder::add_left_out(*head.mutable_encoders(), {"tracks that are neither video nor sound"});
       }
       if (next_number(head) == 0 && encoder::can_lead(head.encoders(), init)) {

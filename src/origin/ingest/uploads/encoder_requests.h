@@ -4,9 +4,11 @@
 
 #include <optional>
 #include <string>
+#include <variant>
 #include <vector>
 
 #include "media/dash_manifest.h"
+#include "media/fmp4.h"
 #include "origin/ingest/queue/publish_queue.h"
 #include "origin/ingest/seals/arrived_parts.h"
 
@@ -25,21 +27,27 @@ submission upload_init(const publish_queue& at, std::string name, init_label lab
 
 struct segment_label {
   std::string path;
-  std::optional<millis> delay_ms;       // how long the picture takes from the camera to an origin
-  std::optional<millis> captured_ms;    // when the first frame was filmed
-  std::string init_name;                // of the init beside it, if the encoder says
-  std::set<std::string> left_out;       // what the encoder's source has and its output lacks
-  std::optional<millis> received_ms;    // when the first frame reached the encoder
-  bool in_order = false;                // see encoder::is_in_order()
-  std::uint32_t target_duration_s = 0;  // for viewers' playlists; 0 if the encoder does not say
-  std::string source_frame;             // names its first frame in the source (origin/encoder/twins.h)
-  bool whole_playlists = false;         // playlists are not to list its parts
+  std::optional<millis> delay_ms;         // how long the picture takes from the camera to an origin
+  std::optional<millis> captured_ms;      // when the first frame was filmed
+  std::string init_name;                  // of the init beside it, if the encoder says
+  std::set<std::string> left_out;         // what the encoder's source has and its output lacks
+  std::optional<millis> received_ms;      // when the first frame reached the encoder
+  bool in_order = false;                  // see encoder::is_in_order()
+  std::uint32_t target_duration_s = 0;    // for viewers' playlists; 0 if the encoder does not say
+  std::string source_frame;               // names its first frame in the source (origin/encoder/twins.h)
+  bool whole_playlists = false;           // playlists are not to list its parts
+  std::optional<model::track> subtitles;  // if it says that it is of those
 };
 submission upload_segment(const publish_queue& at, std::string name, const segment_label& label,
                           std::string bytes, arrived_parts arrived = {});
 /// Seals the newest of the parts, if it can be before the segment is whole (origin/encoder/parts.h).
 submission upload_part(const publish_queue& at, std::string name, const segment_label& label,
                        arrived_parts arrived);
+
+submission upload_subtitle_init(const publish_queue& at, std::string name, const std::string& path,
+                                const media::init_info& init);
+std::variant<submission, publish_result> upload_subtitles(const publish_queue& at, std::string name,
+                                                          const segment_label& label, std::string bytes);
 
 submission upload_playlist(const publish_queue& at, std::string name, const std::string& path,
                            media::hls_playlist playlist);

@@ -1,0 +1,64 @@
+// What DASH players ask for besides segments: the manifest, and the match's clock.
+//
+// A player is offered its tracks once, as by a master playlist. The manifest's Location names them and the
+// viewer's language, so that no reload, at any edge, adds to a period or takes from it.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+
+#include "edge/edge_context.h"
+#include "edge/routes/player_quirks.h"
+#include "http/shared_text.h"
+#include "manifest/dash.h"
+
+namespace touchline::edge {
+
+class dash_handler {
+ public:
+  explicit dash_handler(const edge_context& edge);
+
+  void manifest(const session_request& request);
+  void clock(const session_request& request) const;
+  /// Is told of each request for a segment. A player that counts them sees no end in its manifest, and passes
+  /// over any error, so this answers 204 for one after the last.
+  bool answered_segment(const session_request& request, std::uint64_t number);
+
+ private:
+  /// What the periods depend on, besides the match.
+  struct form {
+    std::optional<manifest::track_selection> tracks;  // that an earlier manifest offered
+    std::uint64_t language = 0;
+    bool keeps_init = false;
+    bool marks_alternatives = false;
+    bool counts_segments = false;
+
+    auto operator<=>(const form&) const = default;
+  };
+  struct shared_body {
+    manifest::dash_body facts;
+    std::vector<http::shared_text> pieces;
+  };
+  struct bodies {
+    std::pair<segment_number, bool> as_of;  // the next segment, and whether the match has ended
+    std::map<form, std::optional<shared_body>> by_form;
+  };
+  /// A player that counts segments reloads before it asks for each, and loses count if that is not listed.
+  struct counting_player {
+    std::uint64_t next = 0;
+    millis heard_ms = 0;
+  };
+
+  void hold_for_next(const session_request& request, std::function<void()> answer);
+  [[nodiscard]] std::optional<shared_body> write(const feed::match& match, const form& wanted) const;
+  void send(const session_request& request, const form& wanted);
+  [[nodiscard]] millis waited_ms(const feed::match& match) const;
+
+  edge_context edge_;
+  absl::flat_hash_map<match_id, bodies> bodies_;
+  absl::flat_hash_map<session_id, counting_player> counting_;
+  util::timer sweep_;
+};
+
+}  // namespace touchline::edge

@@ -1,0 +1,51 @@
+#include "edge/routes/subtitle_routes.h"
+
+#include "edge/access.h"
+#include "edge/delivery/availability.h"
+#include "edge/routes/stock_players.h"
+#include "manifest/periods.h"
+#include "manifest/subtitles.h"
+#include "media/subtitles/files.h"
+#include "media/subtitles/webvtt.h"
+
+namespace touchline::edge {
+
+void serve_subtitles(const edge_context& edge, const session_request& request, std::size_t track,
+                     std::uint64_t number, subtitle_format format) {
+  const auto refused = [&edge, &match = request.match, reply = request.reply,
+                        number](availability acceptable) {
+    const availability state = availability_of(match, number, edge.feed.current());
+    if (state != availability::present && state != acceptable) {
+      refuse(reply, state, match);
+    }
+    return state != availability::present && state != acceptable;
+  };
+  if (refused(availability::coming)) {
+    return;
+  }
+  hold_until(edge, request.match, manifest::seal_completing_subtitles(request.match, number), std::nullopt,
+             request.reply, [=, &match = request.match, reply = request.reply, country = request.country] {
+               if (refused(availability::present)) {
+                 return;
+               }
+               const model::seal& sealed = match.find(number)->sealed;
+               const std::vector<model::cue> cues = is_blacked_out(match, country)
+                                                        ? std::vector<model::cue>()
+                                                        : manifest::cues_of(match, sealed, track);
+               const bool is_text = format == subtitle_format::text;
+               reply.respond({.content_type = is_text ? "text/vtt; charset=utf-8" : "application/mp4",
+                              .headers = http::no_store,
+                              .body = is_text ? media::write_webvtt(cues)
+                                              : media::webvtt_fragment(cues,
+                                                                       {manifest::media_start_ms(sealed),
+                                                                        manifest::media_end_ms(sealed)},
+                                                                       sealed.number() + 1)});
+             });
+}
+
+void serve_subtitle_init(const session_request& request) {
+  static const shared_bytes init = share(media::webvtt_init());
+  request.reply.respond({.content_type = "application/mp4", .headers = http::no_store, .tail = init});
+}
+
+}  // namespace touchline::edge

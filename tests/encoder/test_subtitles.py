@@ -1,0 +1,50 @@
+"""Subtitles from ffmpeg's HLS muxer, and from each kind of source that `touchline ingest` reads them in."""
+import re
+import subprocess
+
+from .rig import until
+from .test_ingest import Case
+
+SUBRIP = "1\n00:00:00,500 --> 00:00:01,500\n<i>Olé</i>\n\n2\n00:00:02,500 --> 00:00:03,500\nTwo\nlines\n"
+CUES = [("00:00:00.500", "00:00:01.500", "<i>Olé</i>"), ("00:00:02.500", "00:00:03.500", "Two\nlines")]
+HLS = (
+    "-b:v 200k -c:s webvtt -f hls -hls_time 2 -hls_segment_type fmp4 -master_pl_name master.m3u8 "
+    "-var_stream_map v:0,s:0,sgroup:s,language:spa"
+)
+
+
+class Subtitles(Case):
+    def setUp(self) -> None:
+        super().setUp()
+        (self.folder / "cues.srt").write_text(SUBRIP, encoding="utf-8")
+        self.inputs = (
+            f"-f lavfi -i testsrc=s=320x180:r=10:d=4 -i {self.folder}/cues.srt -map 0 -map 1 "
+            "-c:v libx264 -preset ultrafast -pix_fmt yuv420p -g 20 -metadata:s:1 language=spa"
+        )
+
+    def expect_cues(self, expected: list[tuple[str, str, str]]) -> None:
+        self.assertRegex(self.get(f"{self.session}/master.m3u8").decode(), 'TYPE=SUBTITLES,.*LANGUAGE="es"')
+        text = b"".join(self.get(f"{self.session}/subtitles/0/{number}.vtt") for number in (0, 1)).decode()
+        self.assertEqual(re.findall(r"(\S+) --> (\S+)\n(.*?)\n\n", text, re.S), expected)
+
+    def test_straight_from_ffmpeg(self) -> None:
+        token = self.rig.cluster.publisher_token
+        command = [*f"ffmpeg -v error -re {self.inputs} {HLS} -method PUT -headers".split()]
+        url = f"{self.rig.proxy_url}{self.match}/hls/stream_%v.m3u8"
+        subprocess.run([*command, f"Authorization: Bearer {token}\r\n", url], check=True)
+        until(lambda: self.published() == 2)
+        self.rig.request_anywhere("POST", f"{self.match}/end", b"", token)
+        self.expect_cues(CUES)
+
+    def test_ingest_reads_an_hls_source(self) -> None:
+        master = self.make("stream_%v.m3u8", f"{self.inputs} {HLS}").replace("stream_%v", "master")
+        self.expect_exit(self.ingest(master, "--end"), 0)
+        self.expect_cues(CUES)
+
+    def test_ingest_reads_mp4_timed_text(self) -> None:
+        self.expect_exit(self.ingest(self.make("text.mp4", f"{self.inputs} -c:s mov_text"), "--end"), 0)
+        self.expect_cues(CUES)
+
+    def test_ingest_reads_ttml_in_mp4(self) -> None:
+        self.expect_exit(self.ingest(self.make("ttml.mp4", f"{self.inputs} -c:s ttml"), "--end"), 0)
+        self.expect_cues([(start, end, re.sub("<.*?>", "", text)) for start, end, text in CUES])

@@ -1,0 +1,29 @@
+#include "transcoder/hls_subtitles.h"
+
+#include "media/subtitles/files.h"
+#include "media/unsupported.h"
+
+namespace touchline::ingest {
+
+void hls_subtitles::read(std::int64_t picture_us, std::vector<subtitle_batch>& into) {
+  if (!std::exchange(announced_, true)) {
+    into.push_back({attributes_});
+  }
+  while (fetcher_->is_recording() ? read_us_ <= picture_us && !fetcher_->is_over() : fetcher_->has_more()) {
+    const std::optional<fetched_segment> segment = fetcher_->take();
+    if (!segment) {
+      continue;
+    }
+    read_us_ += segment->duration_us - segment->skip_us;
+    try {
+      media::cue_list list = media::read_subtitle_file(
+          segment->bytes, media::read_init(segment->init).value_or(media::init_info{}));
+      left_out_.add_all(list.left_out);
+      into.push_back({attributes_, std::move(list.cues)});
+    } catch (const media::unsupported&) {
+      left_out_.add(unreadable_subtitles);
+    }
+  }
+}
+
+}  // namespace touchline::ingest
