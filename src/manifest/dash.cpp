@@ -77,7 +77,7 @@ class period_writer {
     while (!rest.empty()) {
       const segments run = alike(rest, rest.front());
       rest = rest.subspan(run.size());
-      if (rest.empty() || !options_.counts_segments) {
+      if (rest.empty() || !options_.counts_until) {
         write_period(run, zero_ms);
       }
     }
@@ -109,8 +109,11 @@ class period_writer {
   const segment_list& list_of(track_id track) {
     const auto [entry, is_new] = lists_.try_emplace(track);
     if (is_new) {
-      listing_options wanted = options_.listing;
-      wanted.track = track;
+      listing_options wanted{.track = track};
+      if (options_.lists_all) {
+        wanted.exactly = std::ranges::count_if(
+            match_.seals, [track](const auto& held) { return model::has_track(held->sealed, track); });
+      }
       entry->second = list_segments(match_, wanted);
       std::erase_if(entry->second.segments, [this](const listed_segment& each) {
         return each.open || each.sealed->period().epoch_ms() != match_.newest_seal().period().epoch_ms();
@@ -226,9 +229,9 @@ class period_writer {
   void write_template(segments listed, std::uint32_t timescale, const std::string& init,
                       const std::string& media) {
     print("<SegmentTemplate{}{}", attribute("initialization", init), attribute("media", media));
-    if (options_.counts_segments) {
+    if (options_.counts_until) {
       print(" timescale=\"1\" startNumber=\"0\">\n<SegmentTimeline><S t=\"0\" d=\"{}\" r=\"{}\"/>",
-            counted_segment_s, period_.back().number);
+            counted_segment_s, *options_.counts_until);
     } else {
       print(" timescale=\"{}\" presentationTimeOffset=\"{}\" startNumber=\"{}\">\n<SegmentTimeline>",
             timescale, media::rescale(media_start_ms_, 1000, timescale),
@@ -305,8 +308,10 @@ std::string dash_head(const dash_body& body, const dash_session& session) {
     text += fmt::format(
         "type=\"dynamic\" minimumUpdatePeriod=\"{}\" timeShiftBufferDepth=\"{}\" "
         "suggestedPresentationDelay=\"{}\">\n",
-        duration_text(body.segment_ms), duration_text(depth_ms + (session.rewound ? listed_ms : 0)),
-        duration_text(std::max(session.rewound ? listed_ms : 0, segments_behind * body.segment_ms)));
+        duration_text(body.segment_ms), duration_text(depth_ms + (session.behind != 0 ? listed_ms : 0)),
+        duration_text(
+            std::max((session.behind * body.segment_ms) + std::min(session.waited_ms, body.segment_ms),
+                     segments_behind * body.segment_ms)));
   }
   for (const std::string& url : session.urls) {
     text += fmt::format("<BaseURL>{}/</BaseURL>\n", escape(url));

@@ -16,13 +16,15 @@ namespace touchline::manifest {
 
 struct dash_options {
   viewer_wishes viewer;
-  listing_options listing;  // for any track
+  /// Every seal that the match holds, and not only the newest.
+  bool lists_all = false;
   /// An edge may send a lower rendition's segments, which need no init of their own.
   bool takes_stand_ins = false;
   /// Commentaries other than the default are asked for with `alternative=1`.
   bool marks_alternatives = false;
-  /// The timeline only counts segments, from 0, for a player that takes a place in it for a number.
-  bool counts_segments = false;
+  /// The timeline only counts segments, from 0 to this one, for a player that takes a place in it for a
+  /// number.
+  std::optional<segment_number> counts_until;
   /// If the match has ended, the first listed segment is at time 0. Not for a player that saw it live.
   bool starts_at_zero = false;
 };
@@ -45,9 +47,9 @@ std::optional<dash_body> dash_periods(const feed::match& match, const dash_optio
 struct dash_session {
   /// As in playlist_urls.
   std::vector<std::string> urls;
-  std::string query;     // with which to reload
-  millis waited_ms = 0;  // since the newest segment came
-  bool rewound = false;  // it is to play from the first listed segment
+  std::string query;          // with which to reload
+  millis waited_ms = 0;       // since the newest segment came
+  segment_number behind = 0;  // how many segments from the newest it is to play, if it has rewound
 };
 
 std::string dash_head(const dash_body& body, const dash_session& session);

@@ -55,13 +55,14 @@ const model::seal* find_seal(const feed::match& match, absl::FunctionRef<bool(co
 }
 
 void with_old_segment(const edge_context& edge, const session_request& request, segment_number number,
-                      request_handler then) {
+                      request_handler then, bool with_video) {
   const auto kept = std::make_shared<const kept_request>(request);
-  const auto with_seal = [&feed = edge.feed, kept, number, then = std::move(then)](archive::outcome result) {
+  const auto with_seal = [&feed = edge.feed, kept, number, with_video,
+                          then = std::move(then)](archive::outcome result) {
     const session_request asked = kept->get();
     if (result == archive::absent) {
       refuse(asked.reply, availability::lost, asked.match);
-    } else if (availability_of(asked.match, number, true) == availability::present) {
+    } else if (with_video && availability_of(asked.match, number, true) == availability::present) {
       read_bases(feed, kept, number, model::base_hashes(asked.match.find(number)->sealed, asked.track), then);
     } else {
       then(asked);

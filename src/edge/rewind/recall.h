@@ -17,14 +17,14 @@ const model::seal* find_seal(const feed::match& match, absl::FunctionRef<bool(co
 /// For a segment that is_rewound(). `then` runs once its seal and its video are here, or else the request is
 /// refused.
 void with_old_segment(const edge_context& edge, const session_request& request, segment_number number,
-                      request_handler then);
+                      request_handler then, bool with_video = true);
 
 /// For any number. It costs a live viewer nothing.
 template <class Handler>
 void with_segment(const edge_context& edge, const session_request& request, std::uint64_t number,
-                  Handler then) {
+                  Handler then, bool with_video = true) {
   if (is_rewound(request.match, number)) {
-    with_old_segment(edge, request, static_cast<segment_number>(number), std::move(then));
+    with_old_segment(edge, request, static_cast<segment_number>(number), std::move(then), with_video);
   } else {
     then(request);
   }

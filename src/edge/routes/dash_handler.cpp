@@ -4,6 +4,8 @@
 
 #include "admin/numbers.h"
 #include "edge/balancing.h"
+#include "edge/delivery/availability.h"
+#include "edge/rewind/long_playlists.h"
 #include "edge/routes/kept_request.h"
 #include "edge/routes/stock_players.h"
 #include "media/key_frame.h"
@@ -13,7 +15,9 @@ namespace touchline::edge {
 namespace {
 
 constexpr millis longest_hold_ms = feed::retention_ms;
-constexpr std::size_t max_forms = 1024;
+constexpr std::size_t max_body_bytes = std::size_t{8} << 20;
+/// A player that counts segments starts this many before the last that is listed.
+constexpr segment_number counted_lead = 2;
 
 /// Whether any rendition's segments can be played with another's init.
 bool renditions_share_inits(const feed::follower& feed, const model::seal& sealed) {
@@ -24,11 +28,16 @@ bool renditions_share_inits(const feed::follower& feed, const model::seal& seale
   return base && std::ranges::all_of(sealed.tracks(), keeps_time) && media::repeats_parameter_sets(*base);
 }
 
+std::optional<std::uint64_t> number_in(const session_request& request, std::string_view name) {
+  return admin::parse_number(request.http.parameter(name).value_or(""));
+}
+
 }  // namespace
 
-dash_handler::dash_handler(const edge_context& edge) : edge_(edge), sweep_(edge.clock) {
+dash_handler::dash_handler(const edge_context& edge, long_timelines& timelines)
+    : edge_(edge), timelines_(timelines), bodies_(edge.clock, max_body_bytes), sweep_(edge.clock) {
   sweep_.every(longest_hold_ms, [this] {
-    bodies_.clear();
+    bodies_.drop_unused_for(segment_period_ms);
     absl::erase_if(counting_, [now_ms = edge_.clock.now_ms()](const auto& each) {
       return now_ms - each.second.heard_ms > 2 * longest_hold_ms;
     });
@@ -55,93 +64,140 @@ void dash_handler::manifest(const session_request& request) {
     refuse_not_current(request.reply);
     return;
   }
-  const auto number = [&request](std::string_view name) {
-    return admin::parse_number(request.http.parameter(name).value_or(""));
-  };
   const player_quirks player = quirks_of(request.http);
-  const bool is_live = request.match.info.ended_ms() == 0 || counting_.contains(request.session.session);
-  form wanted{.language = number("language").value_or(0),
+  form wanted{.language = number_in(request, "language").value_or(0),
               .keeps_init = player.keeps_init,
-              .marks_alternatives = player.reads_default_from_init,
-              .counts_segments = player.counts_segments && is_live};
-  if (const auto tracks = number("tracks")) {
-    wanted.tracks = {*tracks, number("subtitles").value_or(0)};
+              .marks_alternatives = player.reads_default_from_init};
+  if (const auto tracks = number_in(request, "tracks")) {
+    wanted.tracks = {*tracks, number_in(request, "subtitles").value_or(0)};
   }
-  auto answer = [this, wanted, kept = std::make_shared<kept_request>(request)]() mutable {
+  if (!read_start(request, wanted.start)) {
+    return;
+  }
+  auto with_choice = [this, wanted, kept = std::make_shared<kept_request>(request)]() mutable {
     if (const session_request asked = kept->get(); wanted.tracks) {
-      send(asked, wanted);
+      answer(kept, wanted);
     } else {
       find_choice(edge_, asked.session, asked.match, [this, wanted, kept](combination choice) mutable {
         wanted.language = choice.language;
-        send(kept->get(), wanted);
+        answer(kept, wanted);
       });
     }
   };
-  if (wanted.counts_segments) {
-    hold_for_next(request, std::move(answer));
+  if (player.counts_segments &&
+      (request.match.info.ended_ms() == 0 || counting_.contains(request.session.session))) {
+    hold_for_next(request, std::move(with_choice));
   } else {
-    hold_until(edge_, request.match, 0, std::nullopt, request.reply, std::move(answer));
+    hold_until(edge_, request.match, 0, std::nullopt, request.reply, std::move(with_choice));
   }
 }
 
 void dash_handler::hold_for_next(const session_request& request, std::function<void()> answer) {
   // One that is new here may have had the newest segment from another edge.
-  counting_player& player =
-      counting_.try_emplace(request.session.session, counting_player{request.match.next()}).first->second;
+  counting_player& player = counting_[request.session.session];
   player.heard_ms = edge_.clock.now_ms();
-  hold_until(edge_, request.match, std::min<std::uint64_t>(player.next, request.match.next()), std::nullopt,
+  hold_until(edge_, request.match,
+             std::min<std::uint64_t>(player.next.value_or(UINT64_MAX), request.match.next()), std::nullopt,
              request.reply, std::move(answer), longest_hold_ms);
 }
 
-std::optional<dash_handler::shared_body> dash_handler::write(const feed::match& match,
-                                                             const form& wanted) const {
-  // FFmpeg ignores a Location, stops if a reload has other tracks, and cannot read subtitles in MP4.
-  const auto only = wanted.keeps_init ? manifest::track_selection{UINT64_MAX, 0} : wanted.tracks;
-  std::optional<manifest::dash_body> body = manifest::dash_periods(
-      match,
-      {.viewer = {.language = language_tag(match, wanted.language), .only = only},
-       .takes_stand_ins = !wanted.keeps_init && renditions_share_inits(edge_.feed, match.newest_seal()),
-       .marks_alternatives = wanted.marks_alternatives,
-       .counts_segments = wanted.counts_segments,
-       .starts_at_zero = !wanted.tracks});
-  if (!body) {
-    return std::nullopt;
-  }
-  const std::vector<std::string> pieces = std::move(body->pieces);
-  return shared_body{*std::move(body), std::vector<http::shared_text>(pieces.begin(), pieces.end())};
-}
-
-void dash_handler::send(const session_request& request, const form& wanted) {
+void dash_handler::answer(const std::shared_ptr<kept_request>& kept, form wanted) {
+  const session_request request = kept->get();
   const feed::match& match = request.match;
-  bodies& known = bodies_[match.info.id()];
-  if (const std::pair as_of(match.next(), match.info.ended_ms() != 0);
-      known.as_of != as_of || known.by_form.size() >= max_forms) {
-    known = {as_of};
-  }
-  std::optional<shared_body>& body = known.by_form[wanted];
-  if (!body) {
-    body = write(match, wanted);
-  }
-  const player_quirks player = quirks_of(request.http);
-  const std::string_view shared_url = edge_.urls.shared_url_of(request.http);
-  std::vector<std::string> urls = urls_for(edge_, request.session, player, shared_url);
-  if (!body || urls.empty()) {
+  if (!match.newest_seal().has_period()) {
     request.reply.problem(
         404,
         "DASH needs a segment that an origin of release 0.6.0 or later has sealed, and this "
         "match's newest is not one. Use master.m3u8.");
     return;
   }
-  const manifest::dash_session session{
-      .urls = std::move(urls),
-      .query = fmt::format("tracks={}&subtitles={}&language={}", body->facts.offered.tracks,
-                           body->facts.offered.subtitles, wanted.language),
+  wanted.start = start_of(match, wanted.start);
+  if (const auto counting = counting_.find(request.session.session);
+      counting != counting_.end() && quirks_of(request.http).counts_segments) {
+    const segment_number start = std::exchange(wanted.start, std::nullopt).value_or(newest(match));
+    wanted.counts_until = std::min<std::uint64_t>(
+        std::max<std::uint64_t>(start + counted_lead, counting->second.next.value_or(0)), newest(match));
+  }
+  with_body(match, wanted, [this, kept, wanted](shared_body* body) {
+    if (const session_request asked = kept->get(); body != nullptr) {
+      send(asked, wanted, *body);
+    } else {
+      refuse(asked.reply, availability::archived, asked.match);
+    }
+  });
+}
+
+void dash_handler::with_body(const feed::match& match, const form& wanted, body_callback done) {
+  const key now{match.info.id(), match.next(), match.info.ended_ms() != 0, wanted};
+  if (const auto* kept = bodies_.find(now)) {
+    done(kept->get());
+    return;
+  }
+  std::vector<body_callback>& waiting = awaited_[now];
+  waiting.push_back(std::move(done));
+  if (waiting.size() > 1) {
+    return;
+  }
+  const auto write = [this, now, wanted](const feed::match* listed) {
+    std::shared_ptr<shared_body> body;
+    if (auto facts = listed != nullptr ? manifest::dash_periods(*listed, options_for(*listed, wanted))
+                                       : std::nullopt) {
+      body = std::make_shared<shared_body>();
+      std::size_t bytes = 0;
+      for (std::string& piece : std::exchange(facts->pieces, {})) {
+        bytes += piece.size();
+        body->pieces.emplace_back(std::move(piece));
+      }
+      body->facts = *std::move(facts);
+      bodies_.put(now, body, bytes);
+    }
+    const auto answered = awaited_.extract(now);
+    for (const body_callback& each : answered.mapped()) {
+      each(body.get());
+    }
+  };
+  if (wanted.start) {
+    timelines_.read(match, 0, *wanted.start, UINT32_MAX, write);
+  } else {
+    write(&match);
+  }
+}
+
+manifest::dash_options dash_handler::options_for(const feed::match& match, const form& wanted) const {
+  // FFmpeg ignores a Location, stops if a reload has other tracks, and cannot read subtitles in MP4.
+  const auto only = wanted.keeps_init ? manifest::track_selection{UINT64_MAX, 0} : wanted.tracks;
+  return {.viewer = {.language = language_tag(match, wanted.language), .only = only},
+          .lists_all = wanted.start.has_value(),
+          .takes_stand_ins = !wanted.keeps_init && renditions_share_inits(edge_.feed, match.newest_seal()),
+          .marks_alternatives = wanted.marks_alternatives,
+          .counts_until = wanted.counts_until,
+          .starts_at_zero = !wanted.tracks};
+}
+
+void dash_handler::send(const session_request& request, const form& wanted, shared_body& body) const {
+  const feed::match& match = request.match;
+  const player_quirks player = quirks_of(request.http);
+  const std::string_view shared_url = edge_.urls.shared_url_of(request.http);
+  manifest::dash_session session{
+      .urls = urls_for(edge_, request.session, player, shared_url),
+      .query = fmt::format("tracks={}&subtitles={}&language={}", body.facts.offered.tracks,
+                           body.facts.offered.subtitles, wanted.language),
       .waited_ms = waited_ms(match)};
-  http::shared_text head(manifest::dash_head(body->facts, session));
+  if (session.urls.empty()) {
+    refuse_not_current(request.reply);
+    return;
+  }
+  if (wanted.start) {
+    const millis listed =
+        (body.facts.end_ms - body.facts.start_ms + (body.facts.segment_ms / 2)) / body.facts.segment_ms;
+    session.behind = std::min<std::uint64_t>(number_in(request, "behind").value_or(listed), listed);
+    session.query += fmt::format("&start={}&behind={}", *wanted.start, session.behind);
+  }
+  http::shared_text head(manifest::dash_head(body.facts, session));
   http::shared_text licence(manifest::dash_licence(session));
   http::shared_text tail(manifest::dash_tail(match.newest_seal(), session));
   std::vector<http::shared_text*> pieces;
-  for (http::shared_text& piece : body->pieces) {
+  for (http::shared_text& piece : body.pieces) {
     pieces.insert(pieces.end(), {pieces.empty() ? &head : &licence, &piece});
   }
   pieces.push_back(&tail);

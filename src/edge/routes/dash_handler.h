@@ -9,6 +9,8 @@
 #include <map>
 
 #include "edge/edge_context.h"
+#include "edge/rewind/long_timelines.h"
+#include "edge/routes/kept_request.h"
 #include "edge/routes/player_quirks.h"
 #include "http/shared_text.h"
 #include "manifest/dash.h"
@@ -17,7 +19,7 @@ namespace touchline::edge {
 
 class dash_handler {
  public:
-  explicit dash_handler(const edge_context& edge);
+  dash_handler(const edge_context& edge, long_timelines& timelines);
 
   void manifest(const session_request& request);
   void clock(const session_request& request) const;
@@ -32,7 +34,8 @@ class dash_handler {
     std::uint64_t language = 0;
     bool keeps_init = false;
     bool marks_alternatives = false;
-    bool counts_segments = false;
+    std::optional<segment_number> counts_until;
+    std::optional<segment_number> start;
 
     auto operator<=>(const form&) const = default;
   };
@@ -40,23 +43,27 @@ class dash_handler {
     manifest::dash_body facts;
     std::vector<http::shared_text> pieces;
   };
-  struct bodies {
-    std::pair<segment_number, bool> as_of;  // the next segment, and whether the match has ended
-    std::map<form, std::optional<shared_body>> by_form;
-  };
+  /// With the match's next segment, and whether it has ended.
+  using key = std::tuple<match_id, segment_number, bool, form>;
+  /// Gets null if the archive could not be read.
+  using body_callback = std::function<void(shared_body*)>;
   /// A player that counts segments reloads before it asks for each, and loses count if that is not listed.
   struct counting_player {
-    std::uint64_t next = 0;
+    std::optional<std::uint64_t> next;
     millis heard_ms = 0;
   };
 
   void hold_for_next(const session_request& request, std::function<void()> answer);
-  [[nodiscard]] std::optional<shared_body> write(const feed::match& match, const form& wanted) const;
-  void send(const session_request& request, const form& wanted);
+  void answer(const std::shared_ptr<kept_request>& kept, form wanted);
+  void with_body(const feed::match& match, const form& wanted, body_callback done);
+  [[nodiscard]] manifest::dash_options options_for(const feed::match& match, const form& wanted) const;
+  void send(const session_request& request, const form& wanted, shared_body& body) const;
   [[nodiscard]] millis waited_ms(const feed::match& match) const;
 
   edge_context edge_;
-  absl::flat_hash_map<match_id, bodies> bodies_;
+  long_timelines& timelines_;
+  util::lru_cache<key, std::shared_ptr<shared_body>> bodies_;
+  std::map<key, std::vector<body_callback>> awaited_;
   absl::flat_hash_map<session_id, counting_player> counting_;
   util::timer sweep_;
 };

@@ -7,8 +7,8 @@
 #include "edge/rewind/timeline_route.h"
 #include "edge/routes/key_routes.h"
 #include "edge/routes/match_lookup.h"
-#include "io/processor_time.h"
 #include "edge/routes/subtitle_routes.h"
+#include "io/processor_time.h"
 #include "media/subtitles/cues.h"
 #include "overlay/descriptors.h"
 #include "util/bytes.h"
@@ -92,7 +92,8 @@ std::string named(const std::optional<std::string>& hex) {
 void refuse_unknown_resource(const http::response_handle& reply) {
   reply.problem(404,
                 "A session has GET {n}.m4s, master.m3u8, live.m3u8, iframes.m3u8, init.mp4, keys/{id}, "
-                "manifest.mpd, standby, timeline and result, GET and PUT preferences, POST acks and licence, and DELETE on "
+                "manifest.mpd, standby, timeline and result, GET and PUT preferences, POST acks and licence, "
+                "and DELETE on "
                 "its own URL.");
 }
 

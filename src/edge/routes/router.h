@@ -53,7 +53,7 @@ class router {
   session_gate gate_;
   request_throttle throttle_{edge_, to_.segments};
   key_frame_handler key_frames_{edge_, to_.segments.cache()};
-  dash_handler dash_{edge_};
+  dash_handler dash_{edge_, to_.playlists.timelines()};
   lingering_players lingering_{edge_};
 };
 

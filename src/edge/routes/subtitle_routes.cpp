@@ -2,6 +2,7 @@
 
 #include "edge/access.h"
 #include "edge/delivery/availability.h"
+#include "edge/rewind/recall.h"
 #include "edge/routes/stock_players.h"
 #include "manifest/periods.h"
 #include "manifest/subtitles.h"
@@ -9,9 +10,10 @@
 #include "media/subtitles/webvtt.h"
 
 namespace touchline::edge {
+namespace {
 
-void serve_subtitles(const edge_context& edge, const session_request& request, std::size_t track,
-                     std::uint64_t number, subtitle_format format) {
+void send_cues(const edge_context& edge, const session_request& request, std::size_t track,
+               std::uint64_t number, subtitle_format format) {
   const auto refused = [&edge, &match = request.match, reply = request.reply,
                         number](availability acceptable) {
     const availability state = availability_of(match, number, edge.feed.current());
@@ -41,6 +43,18 @@ void serve_subtitles(const edge_context& edge, const session_request& request, s
                                                                         manifest::media_end_ms(sealed)},
                                                                        sealed.number() + 1)});
              });
+}
+
+}  // namespace
+
+void serve_subtitles(const edge_context& edge, const session_request& request, std::size_t track,
+                     std::uint64_t number, subtitle_format format) {
+  const auto with_next_seal = [=, &edge](const session_request& again) {
+    with_segment(
+        edge, again, number + 1,
+        [=, &edge](const session_request& now) { send_cues(edge, now, track, number, format); }, false);
+  };
+  with_segment(edge, request, number, with_next_seal, false);
 }
 
 void serve_subtitle_init(const session_request& request) {
