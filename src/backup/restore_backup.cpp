@@ -10,6 +10,7 @@
 #include "cluster/data_folder.h"
 #include "cluster/map_check.h"
 #include "cluster/saved_revocations.h"
+#include "ctl/progress.h"
 #include "io/port_probe.h"
 #include "origin/archive/disk_shelf.h"
 #include "origin/controller/origin_edits.h"
@@ -143,14 +144,16 @@ void copy_ledger(const fs::path& from, const fs::path& to) {
 }
 
 void write_data(const backup_folder& from, const store_contents& store, const cluster::data_owner& owner,
-                const cluster::node_settings& node, const fs::path& to) {
+                const cluster::node_settings& node, const fs::path& to, ctl::progress& shown) {
   if (node.role == cluster::process_role::origin) {
     origin::write_keys(to / origin::keys_to_load, store.keys);
-    for (const std::string& hash : store.blobs) {
+    for (std::size_t done = 0; const std::string& hash : store.blobs) {
+      shown.report(fmt::format("Restoring {}: file {} of {}", node.name, ++done, store.blobs.size()));
       copy_durably(from.blobs() / hash,
                    to / (fs::path(hash).has_parent_path() ? origin::archive_folder : "blobs-1") / hash);
     }
   } else if (fs::exists(from.edge(node.name))) {
+    shown.report("Restoring the sessions and impressions of " + node.name);
     copy_ledger(from.edge(node.name), to / "ledger.db");
     store::sqlite_file ledger(to / "ledger.db");
     ledger.set_owner(owner.label());
@@ -177,6 +180,7 @@ bool restore_backup(const fs::path& folder, const std::vector<cluster::node_sett
                     std::uint32_t attempt, missing_blobs policy,
                     std::optional<cluster::revocation_backup> operators_list) {
   const backup_folder from{folder};
+  ctl::progress shown;
   cluster::data_owner owner = from.verify();
   owner.store = util::stable_hash(owner.store, attempt);
   std::vector<const cluster::node_settings*> unwritten;
@@ -207,7 +211,7 @@ bool restore_backup(const fs::path& folder, const std::vector<cluster::node_sett
   const store_contents store = read_store(from, nodes.front().roster, policy);
   for (const cluster::node_settings* node : unwritten) {
     cluster::add_set_aside(node->data_dir, owner,
-                           [&](const fs::path& to) { write_data(from, store, owner, *node, to); });
+                           [&](const fs::path& to) { write_data(from, store, owner, *node, to, shown); });
   }
   for (const cluster::node_settings& node : nodes) {
     switch_over(node, owner);

@@ -15,6 +15,7 @@
 #include "backup/revocation_copy.h"
 #include "backup/store_contents.h"
 #include "ctl/operator_client.h"
+#include "ctl/progress.h"
 #include "origin/etcd/store_locator.h"
 #include "origin/metadata/record_keys.h"
 #include "util/bytes.h"
@@ -141,6 +142,7 @@ class copier {
       http::fetched answer = call(origins_[index].url, "GET", target);
       if (answer.status == 200) {
         preferred_ = index;
+        ctl::progress progress_;
         return answer;
       }
       failures.body += fmt::format("\n  {}: {}", origins_[index].name, cause_of(answer));
@@ -153,6 +155,7 @@ class copier {
   void read(const char* folder, key_gap gap, store_dump& found) {
     const std::string before = gap.before.empty() ? "" : "&before=" + gap.before;
     for (bool last = false; !last;) {
+      progress_.report("Reading the matches' records");
       const http::fetched answer = ask_origins(fmt::format(
           "/v1/backup/keys/{}?revision={}&after={}{}", folder, found.as_of.value_or(0), gap.after, before));
       if (answer.status != 200) {
@@ -225,6 +228,7 @@ class copier {
             std::async(std::launch::async, [this, &node, &store] { return copy_edge(node, store); });
       }
       for (auto& [name, copy] : copies) {
+        progress_.report("Copying the sessions and impressions at " + name);
         if (std::string failure = copy.get(); !failure.empty()) {
           failures[name] = std::move(failure);
         }
@@ -274,8 +278,10 @@ class copier {
   /// Why each that could not be copied failed, by hash.
   std::map<std::string, std::string> copy_blobs(const std::vector<std::string>& hashes) {
     std::vector<std::string> causes(hashes.size());
-    in_parallel(hashes.size(), max_blobs_at_once,
-                [&](std::size_t index) { causes[index] = copy_blob(hashes[index]); });
+    in_parallel(hashes.size(), max_blobs_at_once, [&](std::size_t index) {
+      progress_.report(fmt::format("Copying video and events: file {} of {}", index + 1, hashes.size()));
+      causes[index] = copy_blob(hashes[index]);
+    });
     std::map<std::string, std::string> failures;
     for (std::size_t index = 0; index < hashes.size(); ++index) {
       if (!causes[index].empty()) {

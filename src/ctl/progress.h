@@ -4,14 +4,17 @@
 #include <fmt/core.h>
 
 #include <chrono>
+#include <mutex>
 #include <string>
 
 namespace touchline::ctl {
 
-/// It prints a line a second at most, and none twice running, so a quick step prints nothing.
+/// It prints a line a second at most, and none twice running, so a quick step prints nothing. Any thread may
+/// call it.
 class progress {
  public:
   void report(const std::string& line) {
+    const std::scoped_lock lock(mutex_);
     const auto now = std::chrono::steady_clock::now();
     if (line != printed_ && now - since_ >= std::chrono::seconds(1)) {
       fmt::print(stderr, "{}\n", line);
@@ -21,6 +24,7 @@ class progress {
   }
 
  private:
+  std::mutex mutex_;
   std::string printed_;
   std::chrono::steady_clock::time_point since_ = std::chrono::steady_clock::now();
 };

@@ -60,15 +60,6 @@ sponsor_edit check_size(const model::catalogue& choices, int status) {
   return {status};
 }
 
-std::string path_escaped(std::string_view text) {
-  std::string escaped;
-  for (const unsigned char each : text) {
-    const bool plain = absl::ascii_isalnum(each) || each == '-' || each == '_' || each == '.';
-    escaped += plain ? std::string(1, static_cast<char>(each)) : fmt::format("%{:02X}", each);
-  }
-  return escaped;
-}
-
 }  // namespace
 
 std::optional<combination> shown_combination(const model::catalogue& choices, const model::seal& sealed,
@@ -107,8 +98,9 @@ bool is_withdrawn(const model::catalogue& choices, std::uint32_t index) {
 }
 
 json details_json(std::string_view match, const model::sponsor& record) {
-  const std::string logo = fmt::format("/v1/matches/{}/sponsors/{}/logo?v={}", match,
-                                       path_escaped(record.name()), util::to_hex(record.logo_hash()));
+  const std::string logo =
+      fmt::format("/v1/matches/{}/sponsors/{}/logo?v={}", match, util::percent_encoded(record.name()),
+                  util::to_hex(record.logo_hash()));
   return texts_json({{"text", record.text()},
                      {"colour", record.colour()},
                      {"click", record.click()},

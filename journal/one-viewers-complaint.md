@@ -1,0 +1,24 @@
+# Looking into one viewer's complaint
+
+## The problem
+
+A model that played a support desk could find nothing about a member: no sessions, no log line, and no figure from the player. No alert named its match.
+
+## Where a viewer's history is kept
+
+| Option | Verdict |
+|---|---|
+| In the session's replicated record | It would survive a lost edge. But trouble comes in bursts, and five flushed copies of each event would arrive just when edges are short of time. Not built. |
+| In full access logs | 600,000 lines a second for the final, and a search system to read them. Only a sample is logged. |
+| **In the memory of each edge that served the viewer** | Chosen. It is about 250 bytes a session, and the command asks every edge. |
+
+The price is that a crashed edge takes its part of the story with it. The next edge still says where the viewer came from.
+
+## Metrics by match
+
+A label on edges' metrics would make half a million series of each, for 500 matches on 1,000 edges. So edges put the figures in their status reports, and only origins have the label.
+Alerts about a site list its matches with a query in their annotation.
+
+## Credentials in the access log
+
+Removing the part after `/v1/s/` would miss a token in a mistyped path. Every long part is hidden instead, and the query is left out, since it holds receipts.
