@@ -48,3 +48,9 @@ Counts are kept in arrays by index, and counters start at 1,000, so a shard's re
 
 A break uses a decision only if it is dated before the break's start, so every edge makes the same choice between it and the house ads. Two cases can still change an ad at a failover.
 The replicas may take over 300 ms to answer, and video does not wait longer. Or the first edge may have failed to store its decision at all. No count is wrong then, since each segment still counts once.
+
+## What a second model found
+
+- An ad with no sound was accepted and never shown, because a clip with no samples got no page. A broadcast file with a stream for each channel lost its right one. Both are fixed.
+- In parts, an edge that has just restarted lacks the creatives, and answers a later part with the match, after another edge sent the ad's first parts. The rest of that segment is garbled.
+  It could refuse instead. But it cannot know what the other edge sent, and if no edge had the creative, the refusals would make live video wait for an ad. So this stays open.

@@ -34,6 +34,16 @@ bool fits_without_any_site(const machine_summary& network, const json& sites) {
              });
 }
 
+void list_silent_feeds(const std::vector<match_figures>& figures, millis now_ms, json& problems) {
+  for (const match_figures& match : figures) {
+    for (const event_feed& feed : match.silent_feeds(now_ms)) {
+      problems.push_back(fmt::format("the event feed {}of {} has been silent for {} s; check its supplier",
+                                     feed.source.empty() ? "" : util::dump(feed.source) + ' ', match.name,
+                                     (now_ms - feed.last_heard_ms) / 1000));
+    }
+  }
+}
+
 }  // namespace
 
 void origin_status::list_cuts(json& problems) const {
@@ -240,13 +250,7 @@ json origin_status::snapshot() const {
     problems.push_back(fmt::format("{} machines lack the feed", machines.without_feed()));
   }
   list_cuts(problems);
-  for (const match_figures& match : figures) {
-    for (const event_feed& feed : match.silent_feeds(shown_time_ms())) {
-      problems.push_back(fmt::format("the event feed {}of {} has been silent for {} s; check its supplier",
-                                     feed.source.empty() ? "" : util::dump(feed.source) + ' ', match.name,
-                                     (shown_time_ms() - feed.last_heard_ms) / 1000));
-    }
-  }
+  list_silent_feeds(figures, shown_time_ms(), problems);
   if (const std::vector<std::string> stale = stale_totals(figures); !stale.empty()) {
     const std::string whose =
         stale.size() == 1 ? stale[0] : fmt::format("{} matches, such as {},", stale.size(), stale.back());

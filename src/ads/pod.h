@@ -7,6 +7,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <optional>
+
 #include "model/ad_window.h"
 #include "model/match.pb.h"
 #include "model/types.h"

@@ -146,7 +146,7 @@ class creative_encoder {
  private:
   /// What makes the ad as loud as the match. Nothing if it is silent.
   [[nodiscard]] std::optional<double> gain() const {
-    const auto own = facts_.has_sound ? ffmpeg_.loudness(input_) : std::nullopt;
+    const auto own = facts_.sound.empty() ? std::nullopt : ffmpeg_.loudness(input_, facts_.sound);
     const auto wanted = own && !match_.recent_sound.empty()
                             ? ffmpeg_.loudness(ffmpeg_.keep("match", match_.recent_sound))
                             : std::nullopt;
@@ -200,14 +200,14 @@ class creative_encoder {
       return made;
     }
     const std::string filter = fmt::format(
-        "aresample=async=1:first_pts=0,aformat=channel_layouts=stereo,volume={}dB,alimiter=limit=0.89:level="
+        "{},aresample=async=1:first_pts=0,volume={}dB,alimiter=limit=0.89:level="
         "0:latency=1,"
         "afade=in:d=0.03,afade=out:st={}:d=0.03",
-        *gain_db, (made_.media.slots * made_.slot_s) - 0.06);
+        facts_.sound, *gain_db, (made_.media.slots * made_.slot_s) - 0.06);
     const std::string file = ffmpeg_.encode(
-        input_, {"-map", "0:a:0", "-af", filter, "-t", std::to_string(made_.media.slots * made_.slot_s),
-                 "-c:a", "aac", "-ar", std::to_string(made.sample_rate()), "-ac",
-                 std::to_string(stream.format.aac_channels)});
+        input_, {"-filter_complex", filter, "-vn", "-sn", "-t",
+                 std::to_string(made_.media.slots * made_.slot_s), "-c:a", "aac", "-ar",
+                 std::to_string(made.sample_rate()), "-ac", std::to_string(stream.format.aac_channels)});
     const std::vector<std::string_view> frames = media::samples_of(file, encoded_track_id);
     for (const std::string_view frame : frames | std::views::drop(1)) {  // the first only primes the decoder
       made.add_samples(frame.data(), frame.size());

@@ -40,7 +40,7 @@ std::string segment_of(const model::seal& sealed, track_id track, const blob_tab
 }  // namespace
 
 specimen_order::specimen_order(const model::catalogue& choices, std::vector<model::seal> recent)
-    : choices_(choices) {
+    : takes_bands_(choices.pixels()) {
   const auto rank = [&recent](const model::seal& sealed) {
     const auto& tracks = sealed.tracks();
     return std::tuple(model::discontinuities(sealed),
@@ -81,7 +81,7 @@ std::set<std::string> specimen_order::blobs() const {
 
 match_specimen specimen_order::assemble(const blob_table& read) const {
   media::require(!usual_.init_hash().empty(), "the match's video is not fragmented MP4");
-  match_specimen match{.takes_bands = choices_.pixels()};
+  match_specimen match{.takes_bands = takes_bands_};
   for (const track_id track : tracks_) {
     const std::string& hash = model::init_hash(usual_, track);
     const model::track& listed = usual_.tracks().empty() ? usual_.sole_track() : usual_.tracks(track);

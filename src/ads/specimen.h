@@ -28,7 +28,7 @@ class specimen_order {
   [[nodiscard]] match_specimen assemble(const blob_table& read) const;
 
  private:
-  model::catalogue choices_;
+  bool takes_bands_;
   model::seal usual_;
   std::vector<track_id> tracks_;
   track_id sound_track_ = 0;        // the first commentary, or else the picture's file

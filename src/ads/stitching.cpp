@@ -110,12 +110,13 @@ std::vector<std::string> pages_of(const clip& whole) {
   for (const std::string& sample : whole.samples()) {
     page.add_samples(sample);
     bytes += sample.size();
-    if (bytes >= page_bytes || &sample == &*whole.samples().rbegin()) {
+    if (bytes >= page_bytes) {
       pages.push_back(page.SerializeAsString());
       page.clear_samples();
       bytes = 0;
     }
   }
+  pages.push_back(page.SerializeAsString());
   return pages;
 }
 

@@ -142,7 +142,6 @@ class copier {
       http::fetched answer = call(origins_[index].url, "GET", target);
       if (answer.status == 200) {
         preferred_ = index;
-        ctl::progress progress_;
         return answer;
       }
       failures.body += fmt::format("\n  {}: {}", origins_[index].name, cause_of(answer));
@@ -346,6 +345,7 @@ class copier {
   cluster::page_map revocation_pages_;
   std::vector<ctl::node_record> origins_;
   std::atomic<std::size_t> preferred_ = 0;
+  mutable ctl::progress progress_;
   std::string authorization_;
   http::http_client_options client_;
   backup_folder to_;

@@ -26,8 +26,7 @@ fs::path owner_file(const cluster::settings_file& file, const cluster::node_sect
   return fs::path(file.resolve("enrolled")) / (edge.name + "@" + edge.host);
 }
 
-/// Appends an edge to the settings, unless this host's newest is the asker's already. It is then the file's
-/// only node on the host.
+/// Appends an edge to the settings, unless this host's newest is the asker's already.
 cluster::settings_file settings_with_edge(const fs::path& path, const std::string& site,
                                           const util::json& asked, const name_list& removed) {
   const std::string host = asked.at("host");
@@ -126,7 +125,7 @@ enrolment_server::answer enrolment_server::join(const enrolment_token& token, co
   util::json given{{"edge", edge.name},
                    {"token", enrolment_token::to_leave(known.operator_token, edge.name).text()},
                    {"settings", util::read_file(known.settings_file)}};
-  for (const fs::path each : fs::directory_iterator(cluster::host_keys_folder(file) / edge.host / "keys")) {
+  for (const fs::path& each : fs::directory_iterator(cluster::host_keys_folder(file) / edge.host / "keys")) {
     given["keys"][each.filename().string()] = util::to_hex(util::read_file(each));
   }
   log::info("edge joined", {{"name", edge.name}, {"host", edge.host}});

@@ -25,7 +25,9 @@ _MAX_SOUND_OFFSET_S = 0.4
 
 
 def _judge(player: Player) -> list[str]:
-    ads = sorted(AD_FRAMES.values(), key=lambda ad: min((at for at, n in player.frames if n in ad), default=0))
+    ads = sorted(
+        AD_FRAMES.values(), key=lambda ad: min((at for at, n in player.frames if n in ad), default=0)
+    )
     in_break = [at for at, number in player.frames if any(number in ad for ad in ads)]
     heard = [at for at, language in player.sounds if language == AD_LANGUAGE]
     if not in_break or not heard:
@@ -65,9 +67,13 @@ def _play(rig: PlainRig, stack: ExitStack, options: argparse.Namespace) -> list[
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     parser.add_argument("program", type=lambda path: Path(path).resolve())
-    parser.add_argument("--catalogue", default='{"compositor": "pixels"}', help="more of the match's catalogue")
+    parser.add_argument(
+        "--catalogue", default='{"compositor": "pixels"}', help="more of the match's catalogue"
+    )
     parser.add_argument("--ingest", default="", help="more options for the encoder")
     options = parser.parse_args()
     with PlainRig(options.program, None) as rig, ExitStack() as stack:

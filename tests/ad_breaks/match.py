@@ -28,7 +28,7 @@ class Match:
             stack, [str(program), *options.split(), f"--cluster={rig.folder}/cluster"], stdout=log, stderr=log
         )
         broadcast(stack, 240, [feed])
-        until(lambda: rig.join(self.path, rig.cluster.edges[-1], "early")["next_segment"] >= 3)
+        until(lambda: bool(rig.join(self.path, rig.cluster.edges[-1], "early")["next_segment"] >= 3))
 
     def ask(self, method: str, path: str, body: Any = None) -> Response:
         url, token = self.rig.cluster.origins[0].url + self.path + path, self.rig.cluster.operator_token

@@ -8,6 +8,7 @@ import threading
 import unittest
 from contextlib import ExitStack
 from pathlib import Path
+from typing import Any
 
 from encoder.rig import until
 from takeover.players import frames_in
@@ -20,22 +21,22 @@ EVENTS = ("start", "first_quartile", "midpoint", "third_quartile", "complete")
 
 
 class Viewer:
-    def __init__(self, match, member, query=""):
+    def __init__(self, match: Match, member: str, query: str = "") -> None:
         self.rig, self.query = match.rig, query
         joined = self.rig.join(match.path, self.rig.cluster.edges[0], member)
         self.urls, self.session, self.next = joined["urls"], joined["session"], joined["next_segment"]
         self.video = self.ask("GET", "/init.mp4")
 
-    def ask(self, method, path, body=None):
+    def ask(self, method: str, path: str, body: Any = None) -> bytes:
         urls = itertools.cycle(self.urls)
         return until(
             lambda: self.rig.request(method, next(urls) + path, body), lambda got: got.status == 200
         ).body
 
-    def watch(self, number):
+    def watch(self, number: int) -> None:
         self.video += self.ask("GET", f"/{number}.m4s{self.query}")
 
-    def acknowledge(self):
+    def acknowledge(self) -> None:
         receipts = [each.decode() for each in re.findall(rb'"receipt":"([^"]+)"', self.video)]
         self.ask("POST", "/acks", {"receipts": receipts})
 
@@ -43,14 +44,16 @@ class Viewer:
 class AdServer(http.server.BaseHTTPRequestHandler):
     """It never gives one session the same order twice running, and fails each beacon once."""
 
-    def do_GET(self):
+    heard: list[str] = []
+
+    def do_GET(self) -> None:
         kind, _, session = self.path.partition("?")
-        self.server.heard.append(self.path)
-        self.send_response(200 if kind == "/vast" or self.server.heard.count(self.path) > 1 else 503)
+        self.heard.append(self.path)
+        self.send_response(200 if kind == "/vast" or self.heard.count(self.path) > 1 else 503)
         self.end_headers()
         if kind == "/vast":
-            order = sorted(AD_FRAMES, reverse=self.server.heard.count(self.path) % 2)
-            beacon = f"http://127.0.0.1:{self.server.server_port}/complete"
+            order = sorted(AD_FRAMES, reverse=self.heard.count(self.path) % 2 == 1)
+            beacon = f"http://{self.headers['Host']}/complete"
             ads = "".join(
                 f'<Ad id="{name}" sequence="{place}"><InLine><Creatives><Creative><Linear><TrackingEvents>'
                 f'<Tracking event="complete">{beacon}/{name}?{session}</Tracking>'
@@ -59,19 +62,19 @@ class AdServer(http.server.BaseHTTPRequestHandler):
             )
             self.wfile.write(f"<VAST>{ads}</VAST>".encode())
 
-    def log_message(self, format, *args):
+    def log_message(self, format: str, *args: Any) -> None:
         pass
 
 
 class Breaks(unittest.TestCase):
-    def start(self, catalogue, ingest=""):
+    def start(self, catalogue: Any, ingest: str = "") -> Match:
         rig = self.enterContext(PlainRig(PROGRAM, None))
         match = Match(PROGRAM, rig, self.enterContext(ExitStack()), catalogue, ingest)
         self.assertEqual(match.ask("POST", "/breaks", {"duration_s": 10}).status, 409)
         match.upload_ads()
         return match
 
-    def test_viewers_keep_their_ads_through_a_lost_site_and_each_event_counts_once(self):
+    def test_viewers_keep_their_ads_through_a_lost_site_and_each_event_counts_once(self) -> None:
         match = self.start({"compositor": "pixels"}, "--parts 5 --whole-playlists")
         viewers = [Viewer(match, f"member-{n}", "?stream=1" if n % 2 else "") for n in range(16)]
         first = match.ask("POST", "/breaks", {"duration_s": 10}).json()["first_segment"]
@@ -82,7 +85,7 @@ class Breaks(unittest.TestCase):
                 os.kill(match.rig.cluster.edges[0].pid, signal.SIGKILL)
         orders = set()
         for viewer in viewers:
-            frames = frames_in(viewer.video)
+            frames = [number or 0 for number in frames_in(viewer.video)]
             order = sorted(AD_FRAMES.values(), key=lambda ad: frames.index(ad.start))
             own = range(frames[0], frames[0] + 300)
             self.assertEqual(frames, [*own[:50], *order[0], *order[1], *own[250:]])
@@ -92,11 +95,11 @@ class Breaks(unittest.TestCase):
         self.assertEqual(len(orders), 2)
         ads = {name: dict.fromkeys(EVENTS, 16) for name in AD_FRAMES}
         until(
-            lambda: match.ask("GET", "/impressions").json(),
+            lambda: dict(match.ask("GET", "/impressions").json()),
             lambda got: (got.get("ads"), got.get("total")) == (ads, 32),
         )
 
-    def test_an_early_return_cuts_back_at_the_next_segment_and_completes_no_ad(self):
+    def test_an_early_return_cuts_back_at_the_next_segment_and_completes_no_ad(self) -> None:
         match = self.start({})
         self.assertEqual(match.ask("PUT", "/creatives/junk", b"junk").status, 422)
         self.assertEqual(match.ask("PUT", "/ads", {"ads": [{"creative": "boots"}]}).status, 200)
@@ -111,17 +114,16 @@ class Breaks(unittest.TestCase):
         self.assertLess(shown, 3)
         viewer.watch(first + 1)
         viewer.watch(first + 2)
-        frames = frames_in(viewer.video)
+        frames = [number or 0 for number in frames_in(viewer.video)]
         own = range(frames[0], frames[0] + 200)
         self.assertEqual(frames, [*own[:50], *AD_FRAMES["boots"][: 50 * shown], *own[50 + 50 * shown :]])
         viewer.acknowledge()
-        counts = until(lambda: match.ask("GET", "/impressions").json().get("ads"))["boots"]
+        counts = until(lambda: dict(match.ask("GET", "/impressions").json().get("ads", {})))["boots"]
         self.assertEqual((counts["start"], counts["complete"]), (1, 0))
 
-    def test_an_ad_servers_choice_outlives_the_edge_that_asked_and_its_beacons_are_retried(self):
+    def test_an_ad_servers_choice_outlives_the_edge_that_asked_and_its_beacons_are_retried(self) -> None:
         match = self.start({})
         server = self.enterContext(http.server.ThreadingHTTPServer(("127.0.0.1", 0), AdServer))
-        server.heard = []
         threading.Thread(target=server.serve_forever).start()
         self.addCleanup(server.shutdown)
         vast = {"url": f"http://127.0.0.1:{server.server_port}/vast?[SESSION]", "requests_per_s": 30}
@@ -137,5 +139,5 @@ class Breaks(unittest.TestCase):
         for number in range(first + 1, first + 4):
             viewer.watch(number)
         self.assertEqual(frames_in(viewer.video), [*AD_FRAMES["cola"], *AD_FRAMES["boots"]])
-        self.assertEqual(server.heard.count(f"/vast?{viewer.session}"), 1)
-        until(lambda: server.heard.count(f"/complete/boots?{viewer.session}") == 2)
+        self.assertEqual(AdServer.heard.count(f"/vast?{viewer.session}"), 1)
+        until(lambda: AdServer.heard.count(f"/complete/boots?{viewer.session}") == 2)

@@ -147,7 +147,22 @@ TEST(Creatives, AreRefusedWithTheCause) {
   EXPECT_THAT([&] { prepared(whole, match_with("25", 2, "-preset ultrafast -c:a ac3")); }, is_refused("AAC"));
   EXPECT_THAT([&] { prepared(whole, match_with("25", 2, "-preset superfast -x264-params cqm=jvt")); },
               is_refused("matrices"));
-  EXPECT_EQ(prepared(whole, match).media.slots, 8);
+}
+
+TEST(Creatives, SilentOnesAndThoseWithAStreamForEachChannelPlay) {
+  const testing::hls_output match = match_with("25", 2, "-preset ultrafast -ac 2");
+  const auto right_channel_sounds = [&match](const std::string& arguments) {
+    const std::array ads{
+        through_pages(prepared(made_by_ffmpeg("-f lavfi -i color=s=64x36:d=2 " + arguments), match).media)};
+    EXPECT_EQ(ads.front()->slots, 2);
+    const std::string heard =
+        made_by_ffmpeg("-af 'pan=mono|c0=c1' -f s8",
+                       match.init + stitch(match.segments[0], {match.init, "init", 0, true, 1, 0, ads}));
+    return std::ranges::any_of(heard, [](char sample) { return static_cast<signed char>(sample) > 4; });
+  };
+  EXPECT_FALSE(right_channel_sounds("-f mp4"));
+  EXPECT_TRUE(right_channel_sounds(
+      "-f lavfi -i aevalsrc=0:d=6 -f lavfi -i sine=d=6 -map 0 -map 1 -map 2 -c:a pcm_s16le -f matroska"));
 }
 
 }  // namespace

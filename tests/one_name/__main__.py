@@ -33,7 +33,6 @@ from takeover.source import broadcast
 
 from .haproxy import start_haproxy
 from .nginx import start_nginx
-from .rig import listed
 
 _MAX_STOP_S = 2
 _FAULT_S = 12  # longer than any player's buffer

@@ -2,6 +2,7 @@
 import base64
 import json
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 from encoder.rig import until
 from takeover.processes import start
@@ -10,7 +11,7 @@ from .support import PROGRAM, OnACluster
 
 
 class Enrolment(OnACluster):
-    def setUp(self):
+    def setUp(self) -> None:
         super().setUp()
         self.address = f"127.0.0.1:{self.rig.port + 98}"
         self.log = self.enterContext((self.rig.folder / "hosts.log").open("wb"))
@@ -18,18 +19,19 @@ class Enrolment(OnACluster):
         until(lambda: self.rig.request("GET", f"http://{self.address}/").status == 403)
         self.token = self.command("token", "join", "--site", "s1").strip()
 
-    def run_on(self, *words):
+    def run_on(self, *words: str) -> Any:
         return start(self.rig, [str(PROGRAM), *words], env=self.environment, stderr=self.log)
 
-    def joining(self, folder, host, token):
-        return f"start --join http://{self.address} --token {token} --host {host} --data-dir {self.rig.folder / folder}".split()
+    def joining(self, folder: str, host: str, token: str) -> list[str]:
+        options = f"--token {token} --host {host} --data-dir {self.rig.folder / folder}"
+        return f"start --join http://{self.address} {options}".split()
 
-    def edges(self, state):
+    def edges(self, state: str) -> list[str]:
         cluster = self.rig.cluster
         nodes = self.rig.request_anywhere("GET", "/v1/cluster", None, cluster.operator_token).json()["nodes"]
         return [node["url"] for node in nodes if node["role"] == "edge" and node["state"] == state]
 
-    def test_hosts_join_at_once_and_leave_at_once(self):
+    def test_hosts_join_at_once_and_leave_at_once(self) -> None:
         hosts = ["127.0.0.2", "127.0.0.3", "127.0.0.4"]
         for host in hosts:
             self.run_on(*self.joining(host, host, self.token))

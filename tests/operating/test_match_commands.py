@@ -6,7 +6,7 @@ from .support import OnACluster
 
 
 class MatchCommands(OnACluster):
-    def test_a_match_is_created_sold_and_ended_twice_under_one_name(self):
+    def test_a_match_is_created_sold_and_ended_twice_under_one_name(self) -> None:
         catalogue = self.rig.folder / "derby.json"
         catalogue.write_text(json.dumps(CATALOGUE), encoding="utf-8-sig")
         for _ in range(2):

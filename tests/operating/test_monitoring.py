@@ -4,6 +4,7 @@ import os
 import signal
 from pathlib import Path
 from urllib.parse import quote, urlsplit
+from typing import Any
 
 from encoder.rig import until
 from takeover.processes import start
@@ -14,7 +15,7 @@ DASHBOARD = Path(__file__).parents[2] / "packaging/grafana.json"
 
 
 class Monitoring(OnACluster):
-    def start_prometheus(self, log):
+    def start_prometheus(self, log: Any) -> str:
         nodes = json.loads((self.rig.folder / "cluster/cluster.json").read_text())["nodes"]
         targets = [
             {
@@ -33,11 +34,11 @@ class Monitoring(OnACluster):
         settings = self.rig.folder / "prometheus.yml"
         settings.write_text(json.dumps({"scrape_configs": [job]}))
         address = f"127.0.0.1:{self.rig.port + 98}"
-        options = f"--config.file={settings} --storage.tsdb.path={self.rig.folder}/series --web.listen-address={address}"
-        start(self.rig, ["prometheus", *options.split()], stderr=log)
+        options = f"--config.file={settings} --storage.tsdb.path={self.rig.folder}/series"
+        start(self.rig, ["prometheus", *options.split(), f"--web.listen-address={address}"], stderr=log)
         return f"http://{address}/api/v1/query?query="
 
-    def test_a_stall_and_a_failover_show_everywhere_and_no_log_has_the_url(self):
+    def test_a_stall_and_a_failover_show_everywhere_and_no_log_has_the_url(self) -> None:
         rig, log = self.rig, self.enterContext((self.rig.folder / "others.log").open("wb"))
         prometheus = self.start_prometheus(log)
         start(rig, [str(PROGRAM), "feed", "--match", "final"], env=self.environment, stdout=log, stderr=log)
@@ -45,7 +46,7 @@ class Monitoring(OnACluster):
         first, second = joined["urls"][:2]
         numbers = iter(range(joined["next_segment"], 10_000))
 
-        def watch(url, said):
+        def watch(url: str, said: str) -> None:
             self.assertEqual(rig.request("GET", f"{url}/{next(numbers)}.m4s?CMCD={quote(said)}").status, 200)
 
         watch(first, 'br=3200,cid="a,bs,b",msd=840')
@@ -54,7 +55,7 @@ class Monitoring(OnACluster):
         lost = next(edge for edge in rig.cluster.edges if first.startswith(edge.url))
         os.kill(lost.pid, signal.SIGKILL)
 
-        def stall_again():
+        def stall_again() -> Any:
             watch(second, "br=800,bs,msd=840")
             return rig.request_anywhere("GET", "/v1/status", None, rig.cluster.operator_token).json()[
                 "matches"
@@ -62,7 +63,7 @@ class Monitoring(OnACluster):
 
         until(stall_again, lambda match: match["viewers"] == 1 and match["stalls_per_s"] > 0)
         find = ("POST", "/v1/matches/final/members/find", {"sub": "alice"}, rig.cluster.operator_token)
-        until(lambda: rig.request_anywhere(*find).json()["sessions"])
+        until(lambda: bool(rig.request_anywhere(*find).json()["sessions"]))
         found = json.loads(self.command("viewer", "alice", "--format", "json"))
         self.assertEqual(found["silent_edges"], [lost.name])
         (account,) = found["sessions"][0]["edges"]

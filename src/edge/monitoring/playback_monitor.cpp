@@ -1,6 +1,7 @@
 #include "edge/monitoring/playback_monitor.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "model/tunables.h"
 
@@ -134,16 +135,16 @@ util::json playback_monitor::describe(const session_id& session, const edge_cont
   const history& of = found->second;
   const millis to_unix_ms = edge.time.now_ms().value_or(clock_.wall_ms()) - clock_.now_ms();
   util::json events = util::json::array();
-  for (auto each = of.events.rbegin(); each != of.events.rend(); ++each) {
-    const auto& [name, value] = words.at(static_cast<std::size_t>(each->kind));
-    if (each->times == 0) {
+  for (const event& each : of.events | std::views::reverse) {
+    const auto& [name, value] = words.at(static_cast<std::size_t>(each.kind));
+    if (each.times == 0) {
       continue;
     }
-    events.push_back({{"time", each->at_ms + to_unix_ms}, {"event", name}, {"times", each->times}});
+    events.push_back({{"time", each.at_ms + to_unix_ms}, {"event", name}, {"times", each.times}});
     if (value != nullptr) {
-      events.back()[value] = each->kind == event_kind::failed_over && edge.view.knows(each->value)
-                                 ? util::json(edge.view.node(each->value).name())
-                                 : util::json(each->value);
+      events.back()[value] = each.kind == event_kind::failed_over && edge.view.knows(each.value)
+                                 ? util::json(edge.view.node(each.value).name())
+                                 : util::json(each.value);
     }
   }
   return {{"from", of.first_ms + to_unix_ms},

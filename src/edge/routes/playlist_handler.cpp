@@ -184,8 +184,8 @@ void playlist_handler::init(const session_request& request) {
   if (!find_key_of_init(edge_, request, key)) {
     return;
   }
-  const auto answer = [reply = request.reply,
-                       alternative = request.http.parameter("alternative") == "1"](shared_bytes bytes) {
+  const auto answer = [reply = request.reply, alternative = request.http.parameter("alternative") ==
+                                                            "1"](const shared_bytes& bytes) {
     if (bytes) {
       reply.respond({.content_type = "video/mp4",
                      .headers = http::no_store,
