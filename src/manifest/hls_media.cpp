@@ -56,7 +56,8 @@ class playlist_writer {
       // Left to itself a player starts three target durations behind. FFmpeg refuses a master with this tag.
       print("\n#EXT-X-START:TIME-OFFSET=-{}", start_behind_s);
     }
-    text_ += list_.is_long ? "\n#EXT-X-START:TIME-OFFSET=0" : "";
+    // Shaka takes an offset of 0 for none.
+    text_ += list_.is_long ? "\n#EXT-X-START:TIME-OFFSET=0.001" : "";
     const listed_segment first = list_.segments.empty() ? listed_segment{} : list_.segments.front();
     print("\n#EXT-X-MEDIA-SEQUENCE:{}\n#EXT-X-DISCONTINUITY-SEQUENCE:{}\n",
           list_.skipped ? list_.skipped->first : first.number,

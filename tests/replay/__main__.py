@@ -33,9 +33,10 @@ def _print_memory(rig: PlainRig, when: str) -> None:
     def mib(pid: int) -> float:
         return int(Path(f"/proc/{pid}/status").read_text().split("RssAnon:")[1].split()[0]) / 1024
 
-    print(
-        f"{when}: origin {mib(rig.cluster.origins[0].pid):.1f} MiB, edge {mib(rig.cluster.edges[0].pid):.1f} MiB"
-    )
+    origin, edge = rig.cluster.origins[0], rig.cluster.edges[0]
+    metrics = rig.request("GET", f"{edge.url}/metrics", token=rig.cluster.operator_token).body.decode()
+    cached = sum(map(float, re.findall(r"^touchline_\w*cache_bytes (\S+)", metrics, re.MULTILINE))) / 2**20
+    print(f"{when}: origin {mib(origin.pid):.1f} MiB, edge {mib(edge.pid):.1f} with caches of {cached:.1f}")
 
 
 def _publish(rig: PlainRig, match: str, video: Path, segments: int) -> None:

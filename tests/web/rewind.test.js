@@ -31,7 +31,8 @@ async function openStockPlayer(t, cluster, name, playlist) {
   const [segments, reloads] = [new Set(), []];
   page.on("response", (answer) => {
     const number = answer.url().match(/(\d+)\.m4s/)?.[1];
-    if (answer.ok() && number) segments.add(Number(number));
+    // Shaka first looks into a few segments from the middle.
+    if (answer.ok() && number && (segments.size > 0 || Number(number) < 50)) segments.add(Number(number));
     if (answer.ok() && answer.url().includes("live.m3u8")) reloads.push(answer.url());
   });
   await page.setContent("<video autoplay muted></video>");
@@ -78,7 +79,7 @@ test("a match that can be rewound", async (t) => {
     const lost = cluster.edges[1];
     const url = `${lost.url}${new URL(playlist).pathname}?start=3`;
     const players = await Promise.all(
-      ["hls.js", "Shaka"].map((name) => openStockPlayer(t, cluster, name, url)),
+      ["hls.js", "Shaka", "video.js"].map((name) => openStockPlayer(t, cluster, name, url)),
     );
     await page.locator("#position").fill("30");
     await showsSegment(page, 30, 31);
@@ -114,6 +115,17 @@ test("a match that can be rewound", async (t) => {
     await late.getByText("Watch the replay").click();
     await showsSegment(late, 0, 1);
     await late.waitForFunction(() => Number(document.getElementById("impressions").textContent) > 0);
+
+    await late.locator("#position").fill("100");
+    await showsSegment(late, 100, 101);
+    const closed = new URL((await late.waitForRequest(/m4s/)).url()).pathname.split("/")[3];
+    const headers = { "Access-Control-Allow-Origin": "*", "Content-Type": "application/problem+json" };
+    const body = JSON.stringify({ status: 410, detail: "This session's bill has closed.", rejoin: true });
+    const reloaded = late.waitForEvent("load");
+    await late.route(`**/${closed}/**`, (route) => route.fulfill({ status: 410, headers, body }));
+    await reloaded;
+    await showsSegment(late, 100, 110);
+
     const files = ["init.mp4", ...video.lengths.map((_, number) => `${number}.m4s`)];
     const original = `concat:${files.map((name) => join(cluster.dir, "cup", name)).join("|")}`;
     assert.deepEqual(await frameHashes((await cluster.join("cup")).playlist), await frameHashes(original));
