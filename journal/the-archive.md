@@ -49,3 +49,26 @@ No line of the ledger changed. Bills are opened ahead of time, since opening one
 
 Carrying a session over to the next bill was weighed. Every edge would have to read its preferences, its end and its runs from the closed partition, and its old receipts would have to be refused in the new one.
 A session closes with its bill instead, and the player joins again. A stock player that is still watching an hour after the whistle therefore needs its app's help.
+
+## What was measured
+
+Each figure is from one run, on a host whose load average was over 100. So the waits are upper bounds, and say nothing of what rewinding adds to live viewers' p99. That needs an idle host.
+
+| Run | Result |
+|---|---|
+| `scenarios/rewind.toml`: 3,000 viewers of 50 KB segments. A fifth go back over six minutes, and then a site is killed and an origin wiped. | First picture: p99 125 ms, worst 361. None of 649,144 segments was late or plain, and all 645,497 impressions were counted. |
+| 300 viewers of a 720p ladder, encrypted, in parts and with overlays in the picture, for 110 s. A fifth go back within the live store, and a site is killed. | First picture: worst 486 ms. None was late, and the totals were exact. |
+| `tests/replay`: three hours of one track | The whole playlist is 129 KB, or 14.7 KB in gzip. A delta update is 343 bytes in gzip, and the live playlist 426. |
+| The same, on loopback | From the master to the first segment took 34 and 57 ms in two runs, at a site that had none of the 169 pages. |
+| `tests/replay --weed --encrypted --segments 900`, with SeaweedFS 4.18 | Every segment, init and key came back, and deleting the match emptied the bucket. |
+
+A player that takes no delta updates reloads 14.7 KB every 2 s at the end of three hours. That is 59 kbit/s: 1% of 6 Mbit/s for each playlist, but over 2% of anything under 3 Mbit/s. With deltas it is 1.4 kbit/s.
+
+**Memory.** From the first hour to the third, an edge grew by 0.7 MiB beyond its cache of live video. Listing all three hours took 7 MiB more, and serving every segment brought it to 78 MiB. Those caches have budgets, of 128 MiB for
+bytes, 64 MiB for playlists' seals and about 32 MiB for recalled ones, and empty within five minutes of their last use. An origin grew by 3.4 MiB in the same two hours, which is about the size of the superseded indexes that it had cached. It now drops them.
+
+## Wrong guesses
+
+- I wrote `EXT-X-START:TIME-OFFSET=0`. hls.js started there, but Shaka takes 0 for no offset, and went to the live edge. The offset is now a millisecond.
+- The player module drops listed segments that are behind the picture. After a seek there is no picture yet, so it kept only one, and hls.js waited for ever for a second. It now counts from where the viewer has gone.
+- I first found goals among the incidents that each seal lists. A feed can delete a goal with no retraction, so the marks now come from the tracker's whole state.

@@ -2,6 +2,7 @@
 
 #include "model/replay.h"
 #include "sessions/model/receipt_window.h"
+#include "util/json.h"
 
 namespace touchline::edge {
 namespace {

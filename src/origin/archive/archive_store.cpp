@@ -8,6 +8,8 @@ namespace touchline::origin {
 namespace {
 
 constexpr std::size_t max_index_bytes = std::size_t{2} << 20;
+/// Each page brings a new index, and nobody asks for the last one again.
+constexpr millis index_idle_ms = 10'000;
 
 struct checked_read {
   shared_bytes bytes;
@@ -82,6 +84,7 @@ void archive_store::read_index(const video_head& head, const std::function<void(
         done(nullptr);
         return;
       }
+      indexes_.drop_unused_for(index_idle_ms);
       indexes_.put(hash, index, bytes->size());
       done(index);
     });
