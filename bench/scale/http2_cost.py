@@ -17,7 +17,7 @@ from video_match import LiveMatch, live_match, make_clip, take_core
 from video_throughput import bytes_sent
 
 SEGMENTS_TO_CONNECT = 2
-PROTOCOLS = {"http/1.1": ["--h1"], "h2": []}
+PROTOCOLS: dict[str, list[str]] = {"http/1.1": ["--h1"], "h2": []}
 
 
 def measure(match: LiveMatch, sessions: list[str], protocol: str, segments: int) -> dict[str, float]:

@@ -16,6 +16,7 @@ namespace fs = std::filesystem;
 
 constexpr millis timeout_ms = 900'000;
 constexpr std::size_t key_bytes = 32;
+constexpr const char* left_mark = "left";
 constexpr const char* record_name = "enrolled.json";
 
 std::string post(const std::string& url, std::string_view path, const enrolment_token& token,
@@ -72,8 +73,9 @@ void fetch_files(const fs::path& folder, const join_order& order) {
 }  // namespace
 
 enrolled_edge join_cluster(const fs::path& folder, const join_order& order) {
-  if (!fs::exists(folder / record_name)) {
+  if (!fs::exists(folder / record_name) || fs::exists(folder / left_mark)) {
     fetch_files(folder, order);
+    fs::remove(folder / left_mark);
   }
   const util::json record = util::json::parse(util::read_file(folder / record_name));
   return {record.at("edge"), record.at("host")};
@@ -88,6 +90,7 @@ std::string leave_cluster(const fs::path& folder) {
   const util::json record = util::json::parse(util::read_file(folder / record_name));
   post(record.at("url"), "/leave", enrolment_token::parse(record.at("token").get<std::string>()),
        util::json::object());
+  util::write_file(folder / left_mark, "");
   return record.at("edge");
 }
 

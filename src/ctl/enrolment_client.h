@@ -19,7 +19,7 @@ struct enrolled_edge {
   std::string host;
 };
 
-/// The folder then has the settings and this host's keys. If it has them already, nobody is asked.
+/// The folder then has the settings and this host's keys. If its edge has not left, nobody is asked.
 enrolled_edge join_cluster(const std::filesystem::path& folder, const join_order& order);
 
 /// Returns the edge's name, once it has been drained and removed.

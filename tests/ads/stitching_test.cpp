@@ -26,17 +26,18 @@ std::string made_by_ffmpeg(const std::string& arguments, std::string_view input 
   return util::read_file(folder.path() / "out");
 }
 
-/// It brightens steadily from that level, and has a quiet tone of 1 kHz. Its size and rates are not the
-/// match's.
-std::string ad_file(int first_level, double seconds) {
+/// Ten bars show each frame's number in binary, from that one on, and it has a quiet tone of 1 kHz. Its size
+/// and rates are not the match's.
+std::string ad_file(int first_number, double seconds) {
   return made_by_ffmpeg(
-      fmt::format("-f lavfi -i 'color=s=480x270:r=60,geq={}+20*T:128:128,noise=c0s=8:c0f=t' -f lavfi -i "
+      fmt::format("-f lavfi -i 'color=s=10x2:r=60,geq=16+200*not(not(bitand(N+{}\\,2^X))):128:128,"
+                  "scale=480:270:flags=neighbor,setsar=1,noise=c0s=8:c0f=t' -f lavfi -i "
                   "sine=1000:r=44100,volume=0.2 -t {} "
                   "-preset ultrafast -f mov",
-                  first_level, seconds));
+                  first_number, seconds));
 }
 
-/// Its picture's level is 230, and its tone 500 Hz.
+/// Its picture is bright, and so reads as number 1023, and its tone 500 Hz.
 testing::hls_output match_with(std::string_view rate, double segment_s, std::string_view options) {
   return testing::encode_hls_every(
       segment_s, fmt::format("-f lavfi -i 'color=s=320x180:r={},geq=230:128:128,noise=c0s=8:c0f=t' -f lavfi "
@@ -75,7 +76,7 @@ TEST_P(Stitching, TwoAdsPlayFrameForFrameAtTheMatchsLoudness) {
   const auto& [rate, segment_s, options] = GetParam();
   const testing::hls_output match = match_with(rate, segment_s, options);
   const prepared_creative first = prepared(ad_file(40, 3), match);
-  const std::array ads{through_pages(first.media), through_pages(prepared(ad_file(120, 4), match).media)};
+  const std::array ads{through_pages(first.media), through_pages(prepared(ad_file(400, 4), match).media)};
   ASSERT_EQ(first.slots_per_segment, 2);
   const media::init_info init = media::read_init(match.init).value();
   const auto stitched = [&](int number, std::uint32_t slot,
@@ -88,18 +89,21 @@ TEST_P(Stitching, TwoAdsPlayFrameForFrameAtTheMatchsLoudness) {
                               stitched(2, 2, ads) + stitched(3, 1, std::span(ads).last(1)) +
                               stitched(4, 3, std::span(ads).last(1)) + match.segments[5];
 
-  const std::string levels = made_by_ffmpeg(
-      "-vsync passthrough -vf extractplanes=y,scale=1:1:flags=area:in_range=pc:out_range=pc -f rawvideo",
-      watched);
+  const std::string levels =
+      made_by_ffmpeg("-vsync passthrough -vf scale=10:1:flags=area,format=gray -f rawvideo", watched);
   const int per_slot = static_cast<int>(first.media.clips.front().frames_per_slot());
-  ASSERT_EQ(levels.size(), 12 * per_slot);
+  ASSERT_EQ(levels.size(), 10 * 12 * per_slot);
   for (int frame = 0; frame < 12 * per_slot; ++frame) {
     const int slot = frame / per_slot;
     const double at = static_cast<double>(frame) / per_slot;
-    const double in_ad = slot < 5 ? 40 + (20 * (at - 2)) : 120 + (20 * (at - 5));
-    const double in_break = slot < 9 ? in_ad : 16;
-    ASSERT_NEAR(static_cast<unsigned char>(levels[frame]), slot < 2 || slot >= 10 ? 230 : in_break, 2.5)
-        << frame;
+    const double in_ad =
+        slot < 5 ? 40 + (60 * first.slot_s * (at - 2)) : 400 + (60 * first.slot_s * (at - 5));
+    const double in_break = slot < 9 ? in_ad : 0;
+    int number = 0;
+    for (std::size_t bit = 0; bit < 10; ++bit) {
+      number |= (static_cast<unsigned char>(levels[(10UL * frame) + bit]) >> 7) << bit;
+    }
+    ASSERT_NEAR(number, slot < 2 || slot >= 10 ? 1023 : in_break, 1.1) << frame;
   }
 
   // A pure tone follows from its last two samples, so a frame that is skipped or repeated shows as a jump.

@@ -52,3 +52,6 @@ class Enrolment(OnACluster):
             list(pool.map(lambda host: self.command("leave", "--data-dir", self.rig.folder / host), hosts))
         self.assertEqual((len(self.edges("active")), len(self.edges("removed"))), (3, 3))
         self.command("leave", "--data-dir", self.rig.folder / hosts[0])
+
+        self.run_on(*self.joining(hosts[0], hosts[0], self.token))
+        until(lambda: len(self.edges("active")) == 4)

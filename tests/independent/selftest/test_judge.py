@@ -73,7 +73,7 @@ class Planted(Planting):
         self.serves_aside(12_500, 5, served(5, overlay={"title": "Score"}))
         self.finds("bytes.descriptors_differ")
         for upgraded, rules in (
-            (12_400, []),
+            (12_400, list[str]()),
             (0, ["bytes.descriptors_differ"]),
             (12_600, ["bytes.descriptors_differ"]),
         ):
