@@ -21,7 +21,7 @@
  * @property {string} [on_name]
  *
  * @typedef {Partial<Record<'home' | 'away', {name?: string, short?: string, colour?: string, crest?: string}>>} Teams
- * @typedef {{text?: string, colour?: string, click?: string, logo?: string}} SponsorDetails `logo` is a path on any edge.
+ * @typedef {{text?: string, colour?: string, click?: string, logo?: string, package?: boolean}} SponsorDetails `logo` is a path on any edge.
  *
  * @typedef {object} Overlay
  * @property {string} match
@@ -48,7 +48,7 @@
  * @property {string} [shootout_text]
  * @property {string} [language]
  * @property {string} [stats]
- * @property {string} [sponsor]
+ * @property {string | null} [sponsor]
  * @property {SponsorDetails} [sponsor_details]
  * @property {string} [title] The stats layer's name, in the viewer's language.
  * @property {unknown} [layer] Its shape depends on `stats`.

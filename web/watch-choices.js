@@ -31,7 +31,7 @@ function layerName(stats, { players = {} }) {
 export const chosen = () => ({
   language: picker("language").value,
   stats: picker("stats").value,
-  sponsor: picker("sponsor").value,
+  sponsor: picker("sponsor").value || null,
 });
 
 /**
@@ -65,7 +65,9 @@ export function fillPickers(match, choices) {
   const options = {
     language: match.languages.map((tag) => new Option(languageName(tag), tag)),
     stats: match.stats.map((stats) => new Option(layerName(stats, match), stats)),
-    sponsor: match.sponsors.map((id) => new Option(match.sponsorDetails[id]?.text ?? capitalised(id), id)),
+    sponsor: match.sponsors.map(
+      (id) => new Option(match.sponsorDetails[id]?.text ?? capitalised(id || "no sponsor"), id),
+    ),
   };
   for (const key of KEYS) {
     update(key, options[key]);

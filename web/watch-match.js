@@ -8,7 +8,7 @@ import { notify } from "./watch-dom.js";
  * @property {string[]} languages
  * @property {string[]} stats
  * @property {Record<string, import('./metadata.js').SponsorDetails>} sponsorDetails
- * @property {string[]} sponsors Those that the member may be shown.
+ * @property {string[]} sponsors Those that the member may choose. The empty name stands for none.
  * @property {import('./metadata.js').Teams} [teams]
  * @property {number} [rewind_s]
  * @property {Record<string, string>} [players] Names, by id.
@@ -71,10 +71,11 @@ async function read({ match, token }, suffix, edge) {
 export async function readMatch(link, edge = "") {
   const [catalogue, details] = await Promise.all([read(link, "", edge), read(link, "/sponsors", edge)]);
   const ended = catalogue.headers.get("Touchline-State") === "ended";
-  const { sponsors, allowed = Object.keys(sponsors) } = jsonOf(details);
+  const { sponsors, allowed = Object.keys(sponsors), none_allowed } = jsonOf(details);
+  const allWithdrawn = Object.keys(sponsors).length === 0 && jsonOf(catalogue).sponsors?.length > 0;
   return {
     ...jsonOf(catalogue),
-    sponsors: allowed,
+    sponsors: none_allowed && !allWithdrawn ? [""] : allowed,
     sponsorDetails: sponsors,
     ...(ended ? jsonOf(await read(link, "/result", edge)) : { ended }),
   };

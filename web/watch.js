@@ -192,7 +192,8 @@ class Viewing {
     const first = wasPlain === undefined;
     this.#sponsored = overlay.sponsor ? metadata : null;
     this.#showChoices();
-    if ((changed && !first) || document.activeElement === byId("sponsor")) this.#refreshMatch();
+    if ((changed && !first && !this.#hasPackage()) || document.activeElement === byId("sponsor"))
+      this.#refreshMatch();
   }
 
   /** @param {import('./session.js').Preferences} shown Another tab or device may have chosen them. */
@@ -208,10 +209,16 @@ class Viewing {
     this.#choices = { language, stats, sponsor };
   }
 
+  /** Its sponsors take turns, while the viewer's choice stays the same. */
+  #hasPackage() {
+    return this.#match.sponsorDetails[this.#choices.sponsor ?? ""]?.package === true;
+  }
+
   /** Once the viewer's choice of sponsor has reached the picture, the picker shows whichever is in it. */
   #showChoices() {
     const playing = this.#sponsored;
-    const reached = playing?.viewer.preferences?.sponsor === this.#choices.sponsor;
+    const { sponsor } = this.#choices;
+    const reached = playing?.viewer.preferences?.sponsor === sponsor && !this.#hasPackage();
     const match = playing && reached ? withSponsorsOf(this.#match, playing) : this.#match;
     fillPickers(match, { ...this.#choices, ...(reached && { sponsor: playing?.overlay.sponsor }) });
     const none = match.sponsors.length === 0;

@@ -64,8 +64,9 @@ bool is_description(const path_parts& path) {
 std::string describe(const model::match_info& match, std::string_view aspect,
                      const auth::allow_list& allowed) {
   if (aspect == "sponsors") {
-    return overlay::sponsors_json(match,
-                                  [&](std::string_view sponsor) { return auth::allows(allowed, sponsor); });
+    return overlay::sponsors_json(
+        match, [&](std::string_view sponsor) { return auth::allows(allowed, sponsor); },
+        allowed && allowed->empty());
   }
   return aspect == "result" ? overlay::result_json(match) : overlay::catalogue_json(match.choices());
 }

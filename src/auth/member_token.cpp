@@ -289,6 +289,17 @@ bool allows(const allow_list& list, std::string_view name) {
   return !list || std::ranges::find(*list, name) != list->end();
 }
 
+sponsor_filter filter_of(const allow_list& sponsors) {
+  sponsor_filter filter;
+  for (const std::string& name : sponsors.value_or(std::vector<std::string>())) {
+    filter.add(name);
+  }
+  if (sponsors && sponsors->empty()) {
+    filter.allow_none();
+  }
+  return filter;
+}
+
 std::variant<member, token_fault> read_member_token(std::string_view token, const token_rules& rules) {
   if (token.empty()) {
     return fault("There is no member token. Send it as 'Authorization: Bearer TOKEN'.");

@@ -20,6 +20,8 @@ namespace touchline::auth {
 using allow_list = std::optional<std::vector<std::string>>;
 
 bool allows(const allow_list& list, std::string_view name);
+/// A list of sponsors, as a session's URL carries it.
+sponsor_filter filter_of(const allow_list& sponsors);
 
 struct member {
   member_id id = 0;

@@ -68,7 +68,8 @@ class node {
                     {.edges_retime = [this] { return status_.edges_retime(); },
                      .check_feature = [this](cluster::feature wanted) { return status_.check(wanted); },
                      .content_keys = &content_keys_,
-                     .ad_encoder = onto(ad_encoder_)}),
+                     .ad_encoder = onto(ad_encoder_),
+                     .delivery = [this](match_id match) { return delivery_of(match); }}),
         archive_(context.loop, context.peers, publishing_,
                  {context.settings.data_dir,
                   open_bucket(context.settings.archive, context.settings.owner.cluster_id),
@@ -115,6 +116,11 @@ class node {
         !backups_.handle(request, reply) && !handle_restart_lease(secrets_, etcd_, request, reply)) {
       operator_routes_.handle(request, reply);
     }
+  }
+
+  [[nodiscard]] packages::delivery_so_far delivery_of(match_id match) const {
+    sessions::totals counted = ledger_->impressions().totals_of(match).value_or(sessions::totals{});
+    return {std::move(counted.by_sponsor), counted.complete_as_of_ms, loads_.viewers()};
   }
 
   [[nodiscard]] std::string problem() const {

@@ -1,7 +1,8 @@
-// An accepted catalogue, theme or list of players survives its JSON form, and an accepted choice is inside
+// An accepted catalogue, package, theme or list of players survives its JSON form, and an accepted choice is inside
 // the catalogue.
 #include "harness.h"
 #include "overlay/input/catalogue.h"
+#include "overlay/input/packages.h"
 #include "overlay/input/looks.h"
 
 void fuzz_one(std::string_view input) {
@@ -15,7 +16,8 @@ void fuzz_one(std::string_view input) {
     std::ranges::for_each(*without_short_names.mutable_players(),
                           &touchline::model::player::clear_short_name);
     require(overlay::same_catalogue(again.choices, without_short_names));
-    const std::string first = "{" + overlay::choice_members(parsed.choices, {}) + "}";
+    const std::uint16_t sponsor = parsed.choices.sponsors().empty() ? touchline::no_sponsor : 0;
+    const std::string first = "{" + overlay::choice_members(parsed.choices, {.sponsor = sponsor}) + "}";
     require(overlay::parse_choice(parsed.choices, first).status == 200);
   }
   touchline::model::looks looks;
@@ -32,5 +34,14 @@ void fuzz_one(std::string_view input) {
           overlay::players_body(copy) == overlay::players_body(looks));
   const overlay::parsed_choice chosen = overlay::parse_choice(usual, input);
   require(chosen.error.empty() == (chosen.status == 200));
-  require(chosen.choice.language < 2 && chosen.choice.stats == 0 && chosen.choice.sponsor == 0);
+  require(chosen.choice.language < 2 && chosen.choice.stats == 0 &&
+          (chosen.choice.sponsor == 0 || chosen.choice.sponsor == touchline::no_sponsor));
+
+  touchline::model::package package;
+  touchline::model::package again;
+  if (bool unknown = false; overlay::read_package(usual, input, package, unknown).empty()) {
+    overlay::read_package(usual, touchline::util::dump(overlay::package_json(usual, package)), again,
+                          unknown);
+    require(again.SerializeAsString() == package.SerializeAsString());
+  }
 }

@@ -33,7 +33,7 @@ TEST(catalogue, a_refusal_names_what_is_wrong) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"[]", "JSON object"},
       {usual_but("languages", json::array()), "1 to 1000"},
-      {usual_but("sponsors", std::vector<std::string>(1001, "a")), "1 to 1000"},
+      {usual_but("sponsors", std::vector<std::string>(1001, "a")), "0 to 1000"},
       {usual_but("languages", {"en", "en_GB"}), "en_GB"},
       {usual_but("languages", {"en", "EN"}), "twice"},
       {usual_but("stats", {"heatmap"}), "heatmap"},

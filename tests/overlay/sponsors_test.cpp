@@ -19,9 +19,13 @@ class sponsors : public ::testing::Test {
 
   /// -1 for plain.
   [[nodiscard]] int shown(const model::seal& sealed, std::uint16_t chosen, int forbidden = -1) const {
+    session_claims session;
+    for (int index = 0; index < choices.sponsors_size(); ++index) {
+      session.sponsors.add(index == forbidden ? "another" : choices.sponsors(index));
+    }
+    packages::last_turn turn;
     const auto choice =
-        shown_combination(choices, sealed, {.sponsor = chosen},
-                          [forbidden](std::uint16_t sponsor) { return sponsor != forbidden; });
+        shown_combination(choices, sealed, sealed.number(), {.sponsor = chosen}, session, {}, turn);
     return choice ? choice->sponsor : -1;
   }
 

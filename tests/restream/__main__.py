@@ -49,9 +49,9 @@ def _play(rig: PlainRig, stack: ExitStack, options: argparse.Namespace) -> list[
 
     feed = f"udp://127.0.0.1:{rig.port + 97}"
     log = stack.enter_context((rig.folder / "ffmpeg.log").open("wb"))
-    ingest = f"ingest --match {name} --input {feed} --rungs 480,360 {options.ingest}"
+    ingest = f"ingest --match {name} --input {feed} --rungs 720,360 {options.ingest}"
     start(stack, [str(options.program), *ingest.split(), *cluster], stdout=log, stderr=log)
-    broadcast(stack, 480, [feed])
+    broadcast(stack, 720, [feed])
     until(lambda: int(rig.join(match, edges[0], "early")["next_segment"]), lambda newest: newest >= 3)
     for other in range(_OTHERS):
         rig.request(

@@ -217,7 +217,10 @@ util::json read_match(const watch_options& options, std::string_view suffix,
 /// What was not chosen is the first of the catalogue that the token allows.
 void fill_choices(watch_options& options, const http::http_client_options& http) {
   util::json catalogue = read_match(options, "", http);
-  catalogue["sponsors"] = read_match(options, "/sponsors", http).value("allowed", catalogue.at("sponsors"));
+  const util::json sponsors = read_match(options, "/sponsors", http);
+  catalogue["sponsors"] = sponsors.value("none_allowed", false)
+                              ? util::json::array({""})
+                              : sponsors.value("allowed", catalogue.at("sponsors"));
   for (const auto& [choice, list] : {std::pair{&options.language, "languages"},
                                      {&options.stats, "stats"},
                                      {&options.sponsor, "sponsors"}}) {

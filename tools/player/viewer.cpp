@@ -317,8 +317,8 @@ void viewer::take_segment(const http::client_response& response, bool from_cdn) 
   got.from_cdn = from_cdn;
   listed_urls_.erase(got.number);
   got.track = takes_any_rendition_ ? to_number(response.header("Touchline-Track")) : std::nullopt;
-  if (got.box && got.box->preferences && !got.box->receipt.empty()) {
-    session_.keep_receipt(got.number, got.box->receipt, got.box->preferences->names.sponsor);
+  if (got.parts && got.box && got.box->preferences && !got.box->receipt.empty()) {
+    session_.keep_receipt(got.number, got.box->receipt, sponsor_in(got.parts->descriptor));
   }
   if (kind_ == player_kind::live) {
     history_.age_ms = to_number(response.header("Touchline-Age"));

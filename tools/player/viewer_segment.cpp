@@ -130,6 +130,13 @@ std::optional<segment_stream> split_stream(std::string_view bytes) {
   }
 }
 
+std::string_view sponsor_in(std::string_view descriptor) {
+  constexpr std::string_view key = R"("sponsor":")";
+  const std::size_t found = descriptor.find(key);
+  const std::string_view rest = found == std::string_view::npos ? "" : descriptor.substr(found + key.size());
+  return rest.substr(0, rest.find('"'));
+}
+
 std::optional<viewer_box> read_viewer_box(std::string_view json) {
   static thread_local simdjson::dom::parser parser;
   simdjson::dom::element root;
@@ -152,7 +159,8 @@ std::optional<viewer_box> read_viewer_box(std::string_view json) {
   }
   auto& [version, names] = box.preferences.emplace(versioned_choice{});
   if (!has(chosen, "version", version) || !has(chosen, "language", names.language) ||
-      !has(chosen, "stats", names.stats) || !has(chosen, "sponsor", names.sponsor)) {
+      !has(chosen, "stats", names.stats) ||
+      !(has(chosen, "sponsor", names.sponsor) || chosen["sponsor"].is_null())) {
     return std::nullopt;
   }
   return box;

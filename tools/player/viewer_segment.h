@@ -32,7 +32,7 @@ std::optional<segment_stream> split_stream(std::string_view bytes);
 struct choice_names {
   std::string_view language;
   std::string_view stats;
-  std::string_view sponsor;
+  std::string_view sponsor;  // empty for none
 };
 
 struct versioned_choice {
@@ -48,6 +48,9 @@ struct viewer_box {
   std::optional<std::uint64_t> bytes;           // in a stream: of the part that follows
   std::optional<std::int64_t> arrived_ms;       // in its last box: when the last part reached the site
 };
+
+/// The sponsor that a descriptor names, with any JSON escapes left in. Empty if it names none.
+std::string_view sponsor_in(std::string_view descriptor);
 
 /// The views last until this thread's next call.
 std::optional<viewer_box> read_viewer_box(std::string_view json);

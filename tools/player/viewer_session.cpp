@@ -18,7 +18,9 @@ constexpr std::string_view json_header = "Content-Type: application/json\r\n";
 }  // namespace
 
 util::json choice_body(const choice_names& names) {
-  return {{"language", names.language}, {"stats", names.stats}, {"sponsor", names.sponsor}};
+  return {{"language", names.language},
+          {"stats", names.stats},
+          {"sponsor", names.sponsor.empty() ? util::json() : util::json(names.sponsor)}};
 }
 
 bool viewer_session::open(const std::vector<std::string>& urls, const std::vector<std::string>& sites) {

@@ -75,6 +75,28 @@ void mark_parts(std::string& bytes, std::uint32_t parts) {
   }
 }
 
+/// Two sponsors by weight, one with a cap of two turns, and one with the goal if there is any.
+void make_package(model::catalogue& choices, int index, const match_settings& settings) {
+  model::sponsor& record = *choices.add_sponsor_records();
+  record.set_index(index);
+  record.set_name(fmt::format("package-{}", index + 1));
+  choices.set_sponsors(index, record.name());
+  record.mutable_package()->set_rotate_s(settings.rotate_s);
+  const auto add = [&](const char* name, std::uint32_t weight) {
+    model::package_entry* entry = record.mutable_package()->add_entries();
+    entry->set_sponsor(choices.sponsors_size());
+    entry->set_weight(weight);
+    choices.add_sponsors(fmt::format("{}-{}", name, index + 1));
+    return entry;
+  };
+  add("heavy", 2);
+  add("light", 1);
+  add("capped", 3)->set_cap_s(2 * settings.rotate_s);
+  if (settings.package_goal != 0) {
+    add("steered", 1)->set_goal(settings.package_goal);
+  }
+}
+
 }  // namespace
 
 void require_room_for_parts(const match_settings& settings) {
@@ -89,6 +111,9 @@ model::catalogue generate_catalogue(const match_settings& settings) {
   fill(*choices.mutable_languages(), settings.languages, languages, "en-x-");
   fill(*choices.mutable_stats(), settings.stats, layers, "player:h");
   fill(*choices.mutable_sponsors(), settings.sponsors, sponsors, "sponsor-");
+  for (int index = 0; std::cmp_less(index, settings.packages); ++index) {
+    make_package(choices, index, settings);
+  }
   choices.set_cost(settings.cost);
   choices.set_rewind_s(settings.rewind_s);
   if (settings.encrypted) {

@@ -24,7 +24,11 @@ struct match_settings {
   std::size_t languages = 20;
   std::size_t stats = 12;
   std::size_t sponsors = 20;
-  double tracking_hz = 10;  // 0: no tracking
+  /// The first so many of those are packages. Their own sponsors come after all that a viewer chooses from.
+  std::size_t packages = 0;
+  std::uint32_t rotate_s = 30;
+  std::uint32_t package_goal = 0;  // of one sponsor in each
+  double tracking_hz = 10;         // 0: no tracking
   double incidents_per_minute = 2;
   double late_incident_share = 0.1;
   double retracted_goal_share = 0.1;

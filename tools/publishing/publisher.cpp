@@ -7,6 +7,7 @@
 
 #include "media/parts.h"
 #include "overlay/input/catalogue.h"
+#include "overlay/input/packages.h"
 #include "util/json.h"
 #include "util/log.h"
 
@@ -136,10 +137,27 @@ class publisher::state {
       find_our_place();
       return;
     }
+    model::catalogue created = options_.choices;
+    for (model::sponsor& package : *created.mutable_sponsor_records()) {
+      package.set_withdrawn(true);
+    }
     ask(
-        video_line_, request("PUT", "", overlay::catalogue_json(options_.choices)),
-        [this](int status, const std::string&) { status == 201 ? begin(0, 1) : find_our_place(); },
+        video_line_, request("PUT", "", overlay::catalogue_json(created)),
+        [this](int status, const std::string&) { status == 201 ? put_packages(0) : find_our_place(); },
         options_.any_catalogue ? 409 : 0);
+  }
+
+  /// Those are the only records that a catalogue has here.
+  void put_packages(int next) {
+    if (next == options_.choices.sponsor_records_size()) {
+      begin(0, 1);
+      return;
+    }
+    const model::sponsor& record = options_.choices.sponsor_records(next);
+    origin_request put = request("PUT", "/packages/" + record.name(),
+                                 util::dump(overlay::package_json(options_.choices, record.package())));
+    put.token = options_.operator_token;
+    ask(video_line_, std::move(put), [this, next](int, const std::string&) { put_packages(next + 1); });
   }
 
   void probe(origin_request impossible, std::function<void(std::uint64_t expected)> then) {

@@ -44,11 +44,9 @@ std::optional<combination> segment_request::variant_for(combination chosen) cons
   }
   const model::catalogue& choices = match->info.choices();
   const auto held = segment_exists() ? seal() : match->find(newest(*match));
-  const sponsor_filter& filter = viewer->place.session.sponsors;
   const model::seal& sealed = held ? held->sealed : model::seal::default_instance();
-  auto shown = overlay::shown_combination(choices, sealed, chosen, [&](std::uint16_t sponsor) {
-    return sponsor < choices.sponsors_size() && filter.allows(choices.sponsors(sponsor));
-  });
+  auto shown = overlay::shown_combination(choices, sealed, number, chosen, viewer->place.session, country,
+                                          viewer->turn);
   if (shown) {
     shown->mark = pixels::mark_variant(sealed.mark_key(), viewer->place.session.session, number);
   }

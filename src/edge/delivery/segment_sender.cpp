@@ -164,7 +164,8 @@ void segment_sender::send_video(const segment_request& request, const render::de
   viewer.quorum_lost = !chosen;
   viewer.lease_wanted_ms = 0;
   std::optional<impression> shown;
-  if (chosen && ready.variant && request.number >= viewer.place.session.first_receipt) {
+  if (chosen && ready.variant && ready.variant->sponsor != no_sponsor &&
+      request.number >= viewer.place.session.first_receipt) {
     shown = {request.number, ready.variant->sponsor, chosen->version};
   }
   if (ready.ads && request.number >= viewer.place.session.first_receipt) {

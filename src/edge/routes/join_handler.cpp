@@ -7,6 +7,7 @@
 #include "edge/delivery/availability.h"
 #include "edge/delivery/response_builder.h"
 #include "edge/routes/match_lookup.h"
+#include "edge/routes/sponsor_gate.h"
 #include "manifest/targets.h"
 #include "model/replay.h"
 #include "model/session_text.h"
@@ -25,25 +26,12 @@ prometheus::Counter& join_counter(const char* outcome) {
                        {{"outcome", outcome}});
 }
 
-void refuse_sponsor(const http::response_handle& reply) {
-  reply.problem(403, "The member token does not allow that sponsor. Choose one that its 'sponsors' lists.");
-}
-
 segment_number first_receipt_of(const feed::match& match) {
   return model::has_archive(match.info) ? 0
                                         : newest(match) - std::min(newest(match), max_receipts_before_join);
 }
 
 }  // namespace
-
-bool authorise_sponsor(const sponsor_filter& sponsors, const feed::match& match, combination choice,
-                       const http::response_handle& reply) {
-  const bool allowed = sponsors.allows(match.info.choices().sponsors(choice.sponsor));
-  if (!allowed) {
-    refuse_sponsor(reply);
-  }
-  return allowed;
-}
 
 void refuse_ended(const http::response_handle& reply) {
   reply.problem(403,
@@ -102,20 +90,16 @@ void join_handler::join_with(const feed::match& match, const auth::member& membe
     reply.problem(parsed.status, parsed.error);
     return;
   }
-  if (!auth::allows(member.sponsors, match.info.choices().sponsors(parsed.choice.sponsor))) {
-    refuse_sponsor(reply);
-    return;
-  }
   pending_join join{{.match = match.info.id(),
                      .first_choice = parsed.choice,
                      .member = member.id,
                      .country = member.country},
                     reply,
                     member.screens.value_or(max_sessions_)};
-  for (const std::string& name : member.sponsors.value_or(std::vector<std::string>())) {
-    join.claims.sponsors.add(name);
+  join.claims.sponsors = auth::filter_of(member.sponsors);
+  if (authorise_sponsor(edge_, join.claims.sponsors, match, parsed.choice, reply)) {
+    place(join);
   }
-  place(join);
 }
 
 void join_handler::refer_elsewhere(const http::response_handle& reply, std::string_view cause,

@@ -16,10 +16,6 @@ namespace touchline::edge {
 /// A stock player starts three segments behind the newest. Anything much older was never on this screen.
 constexpr segment_number max_receipts_before_join = 5;
 
-/// Answers 403 and returns false unless the filter allows the sponsor of the choice.
-bool authorise_sponsor(const sponsor_filter& sponsors, const feed::match& match, combination choice,
-                       const http::response_handle& reply);
-
 void refuse_ended(const http::response_handle& reply);
 
 class join_handler {

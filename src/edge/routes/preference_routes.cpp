@@ -5,8 +5,8 @@
 #include <limits>
 
 #include "edge/delivery/response_builder.h"
-#include "edge/routes/join_handler.h"
 #include "edge/routes/match_lookup.h"
+#include "edge/routes/sponsor_gate.h"
 #include "overlay/input/catalogue.h"
 #include "util/bytes.h"
 #include "util/json.h"
@@ -58,7 +58,7 @@ void put_choice(const edge_context& edge, const session_request& request,
     request.reply.problem(parsed.status, parsed.error);
     return;
   }
-  if (!authorise_sponsor(request.session.sponsors, request.match, parsed.choice, request.reply)) {
+  if (!authorise_sponsor(edge, request.session.sponsors, request.match, parsed.choice, request.reply)) {
     return;
   }
   sessions::change_request change{.choice = parsed.choice,

@@ -43,6 +43,7 @@ struct list_rule {
   bool (*allows)(const std::string&);
   const char* allowed;
   bool ignores_case;
+  std::size_t least_entries = 1;
 };
 
 constexpr list_rule language_rule{"languages", "language", is_language, R"(a BCP 47 tag, such as "es-MX")",
@@ -50,12 +51,14 @@ constexpr list_rule language_rule{"languages", "language", is_language, R"(a BCP
 constexpr list_rule stats_rule{"stats", "stats", is_stats,
                                "none, score, possession, distance, speed, radar, player:ID or figure:NAME",
                                false};
-constexpr list_rule sponsor_rule{"sponsors", "sponsor", is_name, name_rule.allowed, false};
+constexpr list_rule sponsor_rule{"sponsors", "sponsor", is_name, name_rule.allowed, false, 0};
 
 std::string read_list(const json& object, const list_rule& rule, name_list& out) {
   const auto list = object.find(rule.list_key);
-  if (list == object.end() || !list->is_array() || list->empty() || list->size() > max_catalogue_entries) {
-    return fmt::format(R"("{}" must be a list of 1 to {} entries)", rule.list_key, max_catalogue_entries);
+  if (list == object.end() || !list->is_array() || list->size() < rule.least_entries ||
+      list->size() > max_catalogue_entries) {
+    return fmt::format(R"("{}" must be a list of {} to {} entries)", rule.list_key, rule.least_entries,
+                       max_catalogue_entries);
   }
   absl::flat_hash_set<std::string> seen;
   for (const json& entry : *list) {
@@ -212,7 +215,9 @@ parsed_choice parse_choice(const model::catalogue& choices, std::string_view bod
   parsed_choice result;
   result.choice.language = read_choice(*object, language_rule, choices.languages(), result);
   result.choice.stats = read_choice(*object, stats_rule, choices.stats(), result);
-  result.choice.sponsor = read_choice(*object, sponsor_rule, choices.sponsors(), result);
+  result.choice.sponsor = object->value("sponsor", json("")).is_null()
+                              ? no_sponsor
+                              : read_choice(*object, sponsor_rule, choices.sponsors(), result);
   if (result.status == 200 && is_withdrawn(choices, result.choice.sponsor)) {
     read_choice(*object, sponsor_rule, open_sponsors(choices), result);
     result.withdrawn = result.status != 200;
@@ -222,13 +227,13 @@ parsed_choice parse_choice(const model::catalogue& choices, std::string_view bod
 
 bool in_catalogue(const model::catalogue& choices, combination choice) {
   return choice.language < choices.languages_size() && choice.stats < choices.stats_size() &&
-         choice.sponsor < choices.sponsors_size();
+         (choice.sponsor < choices.sponsors_size() || choice.sponsor == no_sponsor);
 }
 
 std::string choice_members(const model::catalogue& choices, combination choice) {
   return fmt::format(R"("language":{},"stats":{},"sponsor":{})",
                      util::dump(choices.languages(choice.language)), util::dump(choices.stats(choice.stats)),
-                     util::dump(choices.sponsors(choice.sponsor)));
+                     choice.sponsor == no_sponsor ? "null" : util::dump(choices.sponsors(choice.sponsor)));
 }
 
 }  // namespace touchline::overlay

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "rehearsal/checker/package_checks.h"
 #include "util/json.h"
 
 namespace touchline::rehearsal {
@@ -150,6 +151,12 @@ void impression_audit::check_last() {
                                  acknowledged, confirmed, last.total,
                                  readings_.empty() ? ", and no node gave totals" : ""));
     return;
+  }
+  for (const model::sponsor& record : names_.catalogue().sponsor_records()) {
+    if (const std::string fault = judge_package_totals(names_.catalogue(), record.package(), last.sponsors);
+        !fault.empty()) {
+      report_violation(fault);
+    }
   }
   for (int index = 0; index < names_.catalogue().sponsors_size(); ++index) {
     const std::string& sponsor = names_.catalogue().sponsors(index);

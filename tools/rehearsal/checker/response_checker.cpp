@@ -253,9 +253,18 @@ std::optional<violation> response_checker::check_overlay(cached_overlay& overlay
   if (verdict.wrong) {
     return verdict.wrong;
   }
-  if (verdict.choice && (!named || named->choice != *verdict.choice)) {
+  if (verdict.choice && (!named || named->choice.language != verdict.choice->language ||
+                         named->choice.stats != verdict.choice->stats)) {
     return violation{topic::preferences, fmt::format("its overlay is {}, which its viewer box does not name",
                                                      names_.describe(*verdict.choice))};
+  }
+  if (verdict.choice && named) {
+    const std::string fault = response.who->turns.take(names_.catalogue(), response.number,
+                                                       named->choice.sponsor, verdict.choice->sponsor);
+    if (!fault.empty()) {
+      return violation{topic::preferences,
+                       fmt::format("its overlay is {}, {}", names_.describe(*verdict.choice), fault)};
+    }
   }
   const std::string violation_reason =
       named ? response.who->preferences.violation_reason(*named, std::max(response.sent_ms, published_ms))

@@ -12,6 +12,7 @@
 
 #include "model/types.h"
 #include "rehearsal/checker/overlay_cache.h"
+#include "rehearsal/checker/package_checks.h"
 #include "rehearsal/scenario/audience.h"
 
 namespace touchline::rehearsal {
@@ -64,6 +65,7 @@ struct viewer_record {
   bool catching_up = false;     // since then
   bool unsettled = false;       // it has had a reason of its own to move
   bool hurt = false;
+  package_turns turns;
 };
 
 /// Parts of a streamed segment that show other choices than the parts after them.

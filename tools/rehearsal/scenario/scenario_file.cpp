@@ -181,10 +181,11 @@ std::vector<ingest::rung> read_ladder(const toml::node& node) {
 
 void read_match(const toml::node& node, scenario& settings) {
   publishing::match_settings& match = settings.match;
-  const section table(node, "[match]",
-                      {"segment_bytes", "cost", "parts", "languages", "stats", "sponsors", "tracking_hz",
-                       "incidents_per_minute", "late_incident_share", "retracted_goal_share", "feed_lead_ms",
-                       "other_matches", "ladder", "commentaries", "pixels", "encrypted"});
+  const section table(
+      node, "[match]",
+      {"segment_bytes", "cost", "parts", "languages", "stats", "sponsors", "packages", "rotate_s",
+       "package_goal", "tracking_hz", "incidents_per_minute", "late_incident_share", "retracted_goal_share",
+       "feed_lead_ms", "other_matches", "ladder", "commentaries", "pixels", "encrypted"});
   table.range("segment_bytes", match.min_segment_bytes, match.max_segment_bytes, 1, 8 << 20);
   table.optional("cost", match.cost, 1, 1e8);
   table.optional("parts", match.parts, 1,
@@ -193,6 +194,9 @@ void read_match(const toml::node& node, scenario& settings) {
   table.optional("languages", match.languages, 1, 1000);
   table.optional("stats", match.stats, 1, 1000);
   table.optional("sponsors", match.sponsors, 1, 1000);
+  table.optional("packages", match.packages, 0, std::min(static_cast<double>(match.sponsors), 16.0));
+  table.optional("rotate_s", match.rotate_s, 2, 3600);
+  table.optional("package_goal", match.package_goal, 1, 1'000'000'000);
   table.optional("tracking_hz", match.tracking_hz, 0, 1000);
   table.optional("incidents_per_minute", match.incidents_per_minute, 0, 6000);
   table.optional("late_incident_share", match.late_incident_share, 0, 1);

@@ -1,5 +1,6 @@
 #include "origin/ingest/requests/mark_requests.h"
 
+#include "origin/ingest/requests/head_reading.h"
 #include "origin/ingest/seals/marking.h"
 #include "origin/ingest/seals/seal_draft.h"
 #include "overlay/input/labels.h"
@@ -48,22 +49,16 @@ class mark_change final : public operation {
   std::string error_;
 };
 
-class marks_reading final : public operation {
- public:
-  using operation::operation;
-
- private:
-  void step(const match_metadata& match) override {
-    util::json marks = util::json::array();
-    for (const mark_window& each : match.video().marks()) {
-      marks.push_back({{"key", util::to_hex(each.key())},
-                       {"first", each.first()},
-                       {"segments", each.end() - each.first()},
-                       {"left_ms", each.left_ms()}});
-    }
-    answer_if_fresh({200, util::dump({{"marks", marks}})});
+util::json marks_json(const video_head& head) {
+  util::json marks = util::json::array();
+  for (const mark_window& each : head.marks()) {
+    marks.push_back({{"key", util::to_hex(each.key())},
+                     {"first", each.first()},
+                     {"segments", each.end() - each.first()},
+                     {"left_ms", each.left_ms()}});
   }
-};
+  return {{"marks", marks}};
+}
 
 }  // namespace
 
@@ -72,7 +67,7 @@ submission change_mark(const publish_queue& at, std::string match, std::string_v
 }
 
 submission read_marks(const publish_queue& at, std::string match) {
-  return {std::make_shared<marks_reading>(at.context(), std::move(match)), lane::lookup};
+  return read_head(at, std::move(match), marks_json);
 }
 
 }  // namespace touchline::origin

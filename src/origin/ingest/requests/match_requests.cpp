@@ -51,6 +51,9 @@ class creation final : public operation {
     if (context().view.map().shards_size() == 0) {
       return;  // members' records are placed by that count for ever
     }
+    if (choices_.sponsors().empty() && !may_use(cluster::feature::sponsorship)) {
+      return;
+    }
     if (choices_.has_protection() && (!may_use(cluster::feature::protection) || !has_first_key())) {
       return;
     }

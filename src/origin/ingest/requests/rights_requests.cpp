@@ -2,6 +2,7 @@
 
 #include "model/replay.h"
 #include "model/territories.h"
+#include "origin/ingest/requests/head_reading.h"
 #include "origin/ingest/seals/seal_draft.h"
 
 namespace touchline::origin {
@@ -43,16 +44,6 @@ class rights_change final : public operation {
   model::territories rule_;
 };
 
-class rights_reading final : public operation {
- public:
-  using operation::operation;
-
- private:
-  void step(const match_metadata& match) override {
-    answer_if_fresh(described(match.video().info().choices().rights()));
-  }
-};
-
 }  // namespace
 
 submission change_rights(const publish_queue& at, std::string match, model::territories rule) {
@@ -60,7 +51,8 @@ submission change_rights(const publish_queue& at, std::string match, model::terr
 }
 
 submission read_rights(const publish_queue& at, std::string match) {
-  return {std::make_shared<rights_reading>(at.context(), std::move(match)), lane::lookup};
+  return read_head(at, std::move(match),
+                   [](const video_head& head) { return model::to_json(head.info().choices().rights()); });
 }
 
 }  // namespace touchline::origin

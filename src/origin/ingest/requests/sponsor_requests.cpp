@@ -38,6 +38,8 @@ class sponsor_change final : public operation {
     const overlay::sponsor_edit result = edit_(choices);
     const bool changes = choices.SerializeAsString() != match.video().info().choices().SerializeAsString();
     const std::string edited = subject::sponsor(sponsor_);
+    const model::sponsor* record = overlay::find_record(choices, sponsor_);
+    is_package_ = record != nullptr && record->has_package();
     if (has_signed(head, edited)) {
       answer(done(attempted_status_));
     } else if (!result.error.empty()) {
@@ -45,7 +47,8 @@ class sponsor_change final : public operation {
     } else if (head.info().ended_ms() != 0) {
       answer(changes ? publish_result{409, "The match has ended, so its sponsors can no longer change."}
                      : done(result.status));
-    } else if (!refuse_if_late(match, edited) &&
+    } else if ((!is_package_ || !head.rotations().empty() || may_use(cluster::feature::sponsorship)) &&
+               !refuse_if_late(match, edited) &&
                take_order(head, subjects_, changes ? std::nullopt : std::optional(done(result.status))) &&
                (!changes || (can_be_drawn(choices) && (!logo_ || secure(*logo_))))) {
       attempted_status_ = result.status;
@@ -59,7 +62,7 @@ class sponsor_change final : public operation {
   /// draw.
   bool can_be_drawn(const model::catalogue& choices) {
     const model::sponsor* record = overlay::find_record(choices, sponsor_);
-    if (record == nullptr || record->withdrawn() || !(choices.pixels() || logo_)) {
+    if (record == nullptr || record->withdrawn() || is_package_ || !(choices.pixels() || logo_)) {
       return true;
     }
     if (record->SerializeAsString() == drawn_) {
@@ -95,10 +98,13 @@ class sponsor_change final : public operation {
   }
 
   [[nodiscard]] publish_result done(int status) const {
-    return {status, status == 204 ? "" : util::dump({{"match", match_name()}, {"sponsor", sponsor_}})};
+    return {status, status == 204 ? ""
+                                  : util::dump({{"match", match_name()},
+                                                {is_package_ ? "package" : "sponsor", sponsor_}})};
   }
 
   std::string sponsor_;
+  bool is_package_ = false;
   std::vector<std::string> subjects_;  // what it replaces
   catalogue_edit edit_;
   std::optional<blob> logo_;
@@ -121,6 +127,18 @@ submission change_sponsor(const publish_queue& at, std::string match, std::strin
                    : overlay::withdraw_sponsor(choices, sponsor);
   };
   return {std::make_shared<sponsor_change>(at.context(), std::move(match), std::move(sponsor),
+                                           std::move(subjects), std::move(edit)),
+          lane::edits};
+}
+
+submission change_package(const publish_queue& at, std::string match, std::string package,
+                          std::optional<std::string> terms) {
+  std::vector subjects{subject::sponsor(package)};
+  catalogue_edit edit = [package, terms = std::move(terms)](model::catalogue& choices) {
+    return terms ? overlay::put_package(choices, package, *terms)
+                 : overlay::withdraw_package(choices, package);
+  };
+  return {std::make_shared<sponsor_change>(at.context(), std::move(match), std::move(package),
                                            std::move(subjects), std::move(edit)),
           lane::edits};
 }

@@ -17,4 +17,8 @@ submission change_sponsor(const publish_queue& at, std::string match, std::strin
 submission change_logo(const publish_queue& at, std::string match, std::string sponsor,
                        std::optional<std::string> image);
 
+/// Without `terms`, it withdraws the package.
+submission change_package(const publish_queue& at, std::string match, std::string package,
+                          std::optional<std::string> terms);
+
 }  // namespace touchline::origin

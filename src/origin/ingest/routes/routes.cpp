@@ -16,6 +16,7 @@
 #include "origin/ingest/requests/match_admin_requests.h"
 #include "origin/ingest/requests/requests.h"
 #include "origin/ingest/requests/rights_requests.h"
+#include "origin/ingest/requests/sales_readings.h"
 #include "origin/ingest/requests/sponsor_requests.h"
 #include "origin/ingest/routes/encoder_routes.h"
 #include "origin/ingest/routes/segment_upload.h"
@@ -169,6 +170,16 @@ parsed_request read_mark(const publish_queue& at, const http::request& request, 
                                      : change_mark(at, match_of(path), request.body);
 }
 
+parsed_request read_package(const publish_queue& at, const http::request& request, const path_parts& path) {
+  return change_package(
+      at, match_of(path), http::percent_decoded(path[4]),
+      request.verb == method::put ? std::optional<std::string>(request.body) : std::nullopt);
+}
+
+parsed_request read_sales(const publish_queue& at, const http::request& /*request*/, const path_parts& path) {
+  return path[3] == "packages" ? read_packages(at, match_of(path)) : read_periods(at, match_of(path));
+}
+
 parsed_request read_listing(const publish_queue& at, const http::request& /*request*/,
                             const path_parts& /*path*/) {
   return list_matches(at);
@@ -221,6 +232,10 @@ constexpr auto routes = std::to_array<route>({
     {"rights", role::operator_or_monitor, read_territories, method::get, "rights"},
     {"mark", role::operator_only, read_mark, method::put, "mark"},
     {"mark", role::operator_only, read_mark, method::get, "mark"},
+    {"package", role::operator_only, read_package, method::put, "packages/*"},
+    {"package", role::operator_only, read_package, method::del, "packages/*"},
+    {"package", role::operator_or_monitor, read_sales, method::get, "packages"},
+    {"periods", role::operator_or_monitor, read_sales, method::get, "periods"},
     {"sponsor", role::operator_only, read_sponsor, method::put, "sponsors/*"},
     {"sponsor", role::operator_only, read_sponsor, method::del, "sponsors/*"},
     {"sponsor", role::operator_only, read_sponsor, method::put, "sponsors/*/logo"},

@@ -133,7 +133,9 @@ void sealing::seal(const match_metadata& match, video_head head, const segment_f
       answer({500, "This release cannot read the match's stored state. Run the release that wrote it."});
       return;
     }
-    transaction work = seal_next(match, head, {segment, cluster_time_ms(), signature(), formats}, applied);
+    transaction work = seal_next(
+        match, head,
+        {segment, cluster_time_ms(), signature(), formats, context().services.delivery(match.id())}, applied);
     if (no_new_events) {
       work.conditions.push_back(*no_new_events);
     }

@@ -1,0 +1,28 @@
+// A request that only describes something in a match's head.
+#pragma once
+
+#include "origin/ingest/queue/publish_queue.h"
+#include "util/json.h"
+
+namespace touchline::origin {
+
+class head_reading final : public operation {
+ public:
+  using description = util::json (*)(const video_head&);
+
+  head_reading(const publishing_context& context, std::string match, description describe)
+      : operation(context, std::move(match)), describe_(describe) {}
+
+ private:
+  void step(const match_metadata& match) override {
+    answer_if_fresh({200, util::dump(describe_(match.video()))});
+  }
+
+  description describe_;
+};
+
+inline submission read_head(const publish_queue& at, std::string match, head_reading::description describe) {
+  return {std::make_shared<head_reading>(at.context(), std::move(match), describe), lane::lookup};
+}
+
+}  // namespace touchline::origin

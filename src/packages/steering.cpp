@@ -1,0 +1,223 @@
+#include "packages/steering.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "packages/pacing.h"
+#include "packages/rotation.h"
+#include "util/bytes.h"
+
+namespace touchline::packages {
+namespace {
+
+/// Every seal carries the rotation.
+constexpr std::size_t max_rotation_bytes = 8 << 10;
+/// A goal is approached over more than a turn, and over more than the totals' delay, so that a wrong yield
+/// shows before it has cost much.
+constexpr double least_turns_to_goal = 1.5;
+constexpr double least_ms_to_goal = 24'000;
+/// A smaller change of a share is not worth a stage.
+constexpr double least_change = 0.1;
+
+bool is_moment(const model::package_entry& entry) {
+  return !entry.after().empty();
+}
+
+bool is_alike(const model::rotation_stage& a, const model::rotation_stage& b) {
+  const auto near = [](double one, double other) { return std::abs(one - other) <= least_change * other; };
+  return near(a.segment_ms(), b.segment_ms()) && std::ranges::equal(a.odds(), b.odds(), near);
+}
+
+class planner {
+ public:
+  planner(steered_rotation& state, const model::package& terms, const sealing_segment& segment)
+      : state_(state), rotation_(*state.mutable_rotation()), terms_(terms), segment_(segment) {}
+
+  void run() {
+    const std::uint64_t terms_hash = util::stable_hash(terms_.SerializeAsString());
+    const bool edited = !rotation_.stages().empty() && state_.terms() != terms_hash;
+    state_.set_terms(terms_hash);
+    if (rotation_.stages().empty()) {
+      note_offers({});
+      append(ordinary_turns(), segment_.number);
+    }
+    const model::rotation_stage current = *rotation_.stages().rbegin();
+    if (current.first_segment() == segment_.number) {
+      drop_oldest_stages();
+    }
+    note_offers(current);
+
+    const segment_number next = segment_.number + 1;
+    const bool turn_ends = (next - current.first_segment()) % current.turn_segments() == 0;
+    const std::string moment = moment_of(current);
+    if (const model::package_entry* starting = moment_to_start(turn_ends ? "" : moment)) {
+      append(turn_for(*starting), next);
+    } else if (edited || (turn_ends && !moment.empty()) || would_pass_a_goal(current)) {
+      append(ordinary_turns(), next);
+    } else if (turn_ends) {
+      if (model::rotation_stage planned = ordinary_turns(); !is_alike(planned, current)) {
+        append(std::move(planned), next);
+      }
+    }
+  }
+
+ private:
+  /// Its index in the rotation, which keeps what it says of who may be shown the sponsor. An entry there
+  /// never changes, since earlier stages refer to it.
+  int index_of(model::package_entry entry) {
+    entry.clear_weight();
+    entry.clear_duration_s();
+    entry.set_goal(entry.goal() == 0 ? 0 : 1);
+    const auto found = std::ranges::find(rotation_.entries(), entry.SerializeAsString(),
+                                         &model::package_entry::SerializeAsString);
+    const auto index = static_cast<int>(found - rotation_.entries().begin());
+    if (index == rotation_.entries_size()) {
+      rotation_.mutable_entries()->Add(std::move(entry));
+    }
+    return index;
+  }
+
+  void set_odds(model::rotation_stage& stage, const model::package_entry& entry, double odds) {
+    const int index = index_of(entry);
+    stage.mutable_odds()->Resize(std::max(stage.odds_size(), index + 1), 0);
+    stage.set_odds(index, static_cast<std::uint32_t>(std::ceil(odds)));
+  }
+
+  /// For a viewer who can be shown every sponsor.
+  double share_in(const model::rotation_stage& stage, const model::package_entry& entry) {
+    double shares = 0;
+    for (int index = 0; index < stage.odds_size(); ++index) {
+      shares += takes_share(rotation_.entries(index)) ? stage.odds(index) : 0;
+    }
+    return odds_of(stage, index_of(entry)) / std::max<double>(shares, whole_share);
+  }
+
+  double share_to_finish_in(const model::package_entry& entry, double segments) {
+    return share_to_finish((*state_.mutable_goals())[entry.sponsor()], entry.goal(), segments,
+                           segment_.delivery.viewers);
+  }
+
+  void note_offers(const model::rotation_stage& stage) {
+    auto before = std::exchange(*state_.mutable_goals(), {});
+    for (const model::package_entry& entry : terms_.entries()) {
+      if (entry.goal() != 0) {
+        pacing& kept = (*state_.mutable_goals())[entry.sponsor()] = std::move(before[entry.sponsor()]);
+        note_segment(kept, entry.sponsor(), share_in(stage, entry), segment_.now_ms, segment_.delivery);
+      }
+    }
+  }
+
+  /// As when the audience has surged since the turn was planned.
+  bool would_pass_a_goal(const model::rotation_stage& stage) {
+    return std::ranges::any_of(terms_.entries(), [&](const model::package_entry& entry) {
+      return entry.goal() != 0 &&
+             share_in(stage, entry) >
+                 share_to_finish_in(entry, std::max(least_ms_to_goal / 4 / stage.segment_ms(), 1.0));
+    });
+  }
+
+  [[nodiscard]] model::rotation_stage turns_of(std::uint32_t seconds) const {
+    model::rotation_stage stage;
+    stage.set_segment_ms(segment_.segment_ms);
+    stage.set_turn_segments(std::max<millis>(seconds * millis{1000} / segment_.segment_ms, 1));
+    return stage;
+  }
+
+  model::rotation_stage ordinary_turns() {
+    model::rotation_stage stage = turns_of(terms_.rotate_s());
+    const auto ms_left = static_cast<double>((terms_.goals_by_s() * millis{1000}) - segment_.played_ms);
+    const double least_ms =
+        std::max(least_turns_to_goal * stage.turn_segments() * stage.segment_ms(), least_ms_to_goal);
+    // The last approach takes about three times that, and must be over in time.
+    const double segments = std::max(ms_left - (3 * least_ms), least_ms) / stage.segment_ms();
+    for (const model::package_entry& entry : terms_.entries()) {
+      if (entry.goal() != 0) {
+        const double share = share_to_finish_in(entry, segments);
+        set_odds(stage, entry, (share < 1 ? share : entry.weight()) * whole_share);
+      } else if (!is_moment(entry)) {
+        set_odds(stage, entry, entry.weight());
+      }
+    }
+    return stage;
+  }
+
+  /// The type of event, or nothing for ordinary turns.
+  [[nodiscard]] std::string moment_of(const model::rotation_stage& stage) const {
+    for (int index = 0; index < stage.odds_size(); ++index) {
+      if (stage.odds(index) != 0 && is_moment(rotation_.entries(index))) {
+        return rotation_.entries(index).after();
+      }
+    }
+    return {};
+  }
+
+  /// A moment never cuts short one that is listed before it.
+  [[nodiscard]] const model::package_entry* moment_to_start(const std::string& running) const {
+    for (const model::package_entry& entry : terms_.entries()) {
+      if (std::ranges::count(segment_.news, entry.after()) > 0) {
+        return &entry;
+      }
+      if (is_moment(entry) && entry.after() == running) {
+        break;
+      }
+    }
+    return nullptr;
+  }
+
+  model::rotation_stage turn_for(const model::package_entry& moment) {
+    model::rotation_stage stage = turns_of(moment.duration_s());
+    for (const model::package_entry& entry : terms_.entries()) {
+      if (entry.after() == moment.after()) {
+        set_odds(stage, entry, static_cast<double>(entry.weight()) * whole_share);
+      } else if (!takes_share(entry)) {
+        set_odds(stage, entry, entry.weight());
+      }
+    }
+    return stage;
+  }
+
+  void append(model::rotation_stage stage, segment_number first) {
+    stage.set_first_segment(first);
+    if (!rotation_.stages().empty()) {
+      const model::rotation_stage& last = *rotation_.stages().rbegin();
+      stage.set_first_turn(last.first_turn() + ((first - 1 - last.first_segment()) / last.turn_segments()) +
+                           1);
+    }
+    rotation_.mutable_stages()->Add(std::move(stage));
+  }
+
+  void drop_oldest_stages() {
+    while (rotation_.stages_size() > 1 && rotation_.ByteSizeLong() > max_rotation_bytes) {
+      rotation_.mutable_stages()->DeleteSubrange(0, 1);
+      for (int index = rotation_.entries_size() - 1; index >= 0; --index) {
+        drop_if_unused(index);
+      }
+    }
+  }
+
+  void drop_if_unused(int entry) {
+    if (std::ranges::any_of(rotation_.stages(),
+                            [entry](const auto& stage) { return odds_of(stage, entry) != 0; })) {
+      return;
+    }
+    rotation_.mutable_entries()->DeleteSubrange(entry, 1);
+    for (model::rotation_stage& stage : *rotation_.mutable_stages()) {
+      if (entry < stage.odds_size()) {
+        stage.mutable_odds()->erase(stage.odds().begin() + entry);
+      }
+    }
+  }
+
+  steered_rotation& state_;
+  model::rotation& rotation_;
+  const model::package& terms_;
+  const sealing_segment& segment_;
+};
+
+}  // namespace
+
+void steer(steered_rotation& state, const model::package& terms, const sealing_segment& segment) {
+  planner(state, terms, segment).run();
+}
+
+}  // namespace touchline::packages

@@ -1,0 +1,257 @@
+// Packages from the operator's JSON to the totals, with the origins' planning and the edges' draws.
+#include "packages/steering.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "overlay/input/catalogue.h"
+#include "overlay/input/packages.h"
+#include "overlay/input/sponsors.h"
+#include "packages/rotation.h"
+
+namespace touchline::packages {
+namespace {
+
+using ::testing::HasSubstr;
+
+enum : std::uint8_t { zest, bet, house, package };
+constexpr country_code britain{{'G', 'B'}};
+
+model::catalogue three_sponsors() {
+  return overlay::parse_catalogue(
+             R"({"languages":["en"],"stats":["none"],"sponsors":["zest","bet","house"]})")
+      .choices;
+}
+
+struct viewer {
+  session_claims session;
+  country_code country;
+  last_turn turn;
+  std::vector<std::uint16_t> seen;
+
+  [[nodiscard]] auto segments_of(std::uint16_t sponsor) const { return std::ranges::count(seen, sponsor); }
+};
+
+class sold_match {
+ public:
+  explicit sold_match(std::string_view terms, std::uint64_t seed = 1) : random_(seed) {
+    state.mutable_rotation()->set_package(package);
+    put(terms);
+  }
+
+  void put(std::string_view terms) { ASSERT_EQ(overlay::put_package(choices_, "all", terms).error, ""); }
+
+  viewer& join(int count = 1, country_code country = {}) {
+    for (; count > 0; --count) {
+      viewers.push_back({{.session = {.random = random_()}, .first_receipt = next()}, country});
+    }
+    return viewers.back();
+  }
+
+  void play(int segments, const std::vector<std::string>& news = {}) {
+    for (; segments > 0; --segments) {
+      seal(news);
+    }
+  }
+
+  [[nodiscard]] double total(std::uint16_t sponsor) const {
+    return static_cast<double>(totals_.back().at(sponsor));
+  }
+
+  steered_rotation state;
+  std::vector<viewer> viewers;
+  std::uint64_t other_viewers = 0;    // of the cluster
+  segment_number receipts_after = 2;  // segments
+  bool totals_silent = false;
+
+ private:
+  [[nodiscard]] segment_number next() const { return totals_.size() - 1; }
+
+  void seal(const std::vector<std::string>& news) {
+    const segment_number number = next();
+    const millis now_ms = number * segment_period_ms;
+    if (!totals_silent) {
+      read_ = {totals_[number - std::min(number, receipts_after + 1)], now_ms - segment_period_ms};
+    }
+    read_.viewers = viewers.size() + other_viewers;
+    const model::rotation before = state.rotation();
+    steer(state, *overlay::find_package(choices_, package),
+          {number, segment_period_ms, now_ms, now_ms, news, read_});
+    std::vector<std::uint64_t> sums = totals_.back();
+    for (viewer& each : viewers) {
+      const auto shown =
+          sponsor_shown(state.rotation(), choices_, each.session, each.country, number, each.turn);
+      each.seen.push_back(shown);
+      if (shown != no_sponsor) {
+        ++sums.at(shown);
+      }
+    }
+    totals_.push_back(sums);
+    if (number > 0 && !viewers.empty() && state.rotation().stages(0).first_turn() == 0) {
+      const viewer& moved = viewers[number % viewers.size()];
+      last_turn unknown;
+      ASSERT_EQ(sponsor_shown(before, choices_, moved.session, moved.country, number, unknown),
+                moved.seen.back())
+          << "another edge, with only the seal before";
+    }
+  }
+
+  model::catalogue choices_ = three_sponsors();
+  std::mt19937_64 random_;
+  std::vector<std::vector<std::uint64_t>> totals_{{0, 0, 0}};  // before each segment
+  delivery_so_far read_;
+};
+
+TEST(packages, turns_are_whole_and_follow_the_weights_for_each_viewer) {
+  sold_match match(R"({"rotate_s":30,"sponsors":[{"sponsor":"zest","weight":2},{"sponsor":"house"}]})");
+  match.join(100);
+  match.play(900);
+  EXPECT_EQ(match.state.rotation().stages_size(), 1);
+  for (const viewer& each : match.viewers) {
+    EXPECT_NEAR(each.segments_of(zest), 600, 30);
+    for (std::size_t number = 0; number < each.seen.size(); ++number) {
+      ASSERT_EQ(each.seen[number], each.seen[number / 15 * 15]);
+    }
+  }
+}
+
+TEST(packages, keep_to_the_token_and_to_countries) {
+  sold_match match(R"({"rotate_s":2,"sponsors":[{"sponsor":"zest"},{"sponsor":"bet","countries":["gb"]}]})");
+  match.join(1, britain);
+  match.join();
+  match.join(1, britain).session.sponsors.add("zest");
+  match.join().session.sponsors.add("bet");
+  match.join(1, britain).session.sponsors.add("all");
+  match.play(100);
+  EXPECT_NEAR(match.viewers[0].segments_of(bet), 50, 2);
+  EXPECT_EQ(match.viewers[1].segments_of(zest), 100);
+  EXPECT_EQ(match.viewers[2].segments_of(zest), 100);
+  EXPECT_EQ(match.viewers[3].segments_of(no_sponsor), 100);
+  EXPECT_NEAR(match.viewers[4].segments_of(bet), 50, 2);
+}
+
+TEST(packages, a_cap_counts_from_each_join_through_steering_moments_and_edits) {
+  sold_match match(R"({"rotate_s":10,"sponsors":[{"sponsor":"house"}]})");
+  match.join(20);
+  match.play(50);
+  for (int round = 0; round < 40; ++round) {
+    match.put(util::dump({{"rotate_s", 6 + (round % 5)},
+                          {"goals_by_s", 3000},
+                          {"sponsors",
+                           {{{"sponsor", "zest"}, {"cap_s", 60}, {"weight", 1 + (round % 3)}},
+                            {{"sponsor", "bet"}, {"goal", 20'000}},
+                            {{"sponsor", "house"}}}},
+                          {"moments", {{{"sponsor", "zest"}, {"after", "goal"}}}}}));
+    match.play(7);
+    match.join(3);
+    match.play(1, {round % 9 == 0 ? "goal" : "card"});
+    match.play(11);
+  }
+  match.play(200);
+  for (const viewer& each : match.viewers) {
+    EXPECT_THAT(each.segments_of(zest), ::testing::AllOf(::testing::Le(30), ::testing::Gt(25)));
+  }
+}
+
+TEST(packages, a_cap_holds_when_the_oldest_stages_have_been_dropped) {
+  sold_match match(R"({"sponsors":[{"sponsor":"house"}]})");
+  for (int round = 0; round < 1500; ++round) {
+    match.put(util::dump(
+        {{"rotate_s", 2},
+         {"sponsors",
+          {{{"sponsor", "zest"}, {"cap_s", 20}}, {{"sponsor", "house"}, {"weight", 1 + (round % 2)}}}}}));
+    if (round % 100 == 0) {
+      match.join();
+    }
+    match.play(1);
+  }
+  EXPECT_LT(match.state.rotation().ByteSizeLong(), 8300);
+  for (const viewer& each : match.viewers) {
+    EXPECT_EQ(each.segments_of(zest), 10);
+  }
+}
+
+TEST(packages, a_moment_follows_its_event_and_a_later_one_does_not_cut_it_short) {
+  sold_match match(R"({"sponsors":[{"sponsor":"house"}],"moments":[
+      {"sponsor":"zest","after":"goal","duration_s":6,"countries":["GB"]},{"sponsor":"bet","after":"card","duration_s":2}]})");
+  match.join(1, britain);
+  match.join();
+  for (const char* news :
+       {"substitution", "goal", "card", "retract", "retract", "card", "retract", "retract"}) {
+    match.play(1, {news});
+  }
+  EXPECT_THAT(match.viewers[0].seen,
+              ::testing::ElementsAre(house, house, zest, zest, zest, house, bet, house));
+  EXPECT_EQ(match.viewers[1].segments_of(zest), 0);
+}
+
+TEST(packages, end_within_two_percent_of_their_goals) {
+  double worst = 0;
+  for (std::uint64_t seed = 0; seed < 1000; ++seed) {
+    std::mt19937_64 random(seed);
+    const std::array goals{3000 + (random() % 60'000), 1500 + (random() % 8000)};
+    util::json terms{{"rotate_s", std::array{2, 10, 30, 60}.at(random() % 4)},
+                     {"sponsors",
+                      {{{"sponsor", "zest"}, {"goal", goals[0]}, {"weight", 1 + (random() % 3)}},
+                       {{"sponsor", "bet"}, {"goal", goals[1]}, {"countries", {"GB"}}},
+                       {{"sponsor", "house"}}}}};
+    if (seed % 2 == 0) {
+      terms["goals_by_s"] = 1200;
+    }
+    sold_match match(util::dump(terms), seed);
+    match.receipts_after = random() % 5;
+    match.other_viewers = random() % 2 * 10'000;
+    const std::uint64_t outage = random() % 50;
+    for (std::uint64_t step = 0; step < 60; ++step) {
+      match.join(step == 5 ? 300 : 3);
+      match.join(step == 5 ? 80 : 1, britain);
+      match.totals_silent = step == outage;
+      match.play(10);
+    }
+    for (const std::uint16_t sponsor : {zest, bet}) {
+      const double error = (match.total(sponsor) / static_cast<double>(goals.at(sponsor))) - 1;
+      EXPECT_NEAR(error, 0, 0.02) << "seed " << seed << ", sponsor " << sponsor << ", outage " << outage
+                                  << ", others " << match.other_viewers << ": " << terms;
+      worst = std::max(worst, std::abs(error));
+    }
+  }
+  RecordProperty("worst", std::to_string(worst));
+}
+
+TEST(packages, a_goal_with_a_time_is_spread_over_it) {
+  sold_match match(
+      R"({"goals_by_s":5400,"sponsors":[{"sponsor":"zest","goal":100000},{"sponsor":"house"}]})");
+  match.join(300);
+  match.play(1350);
+  EXPECT_NEAR(match.total(zest), 50'000, 5000);
+}
+
+TEST(packages, are_refused_with_the_cause) {
+  for (const auto& [terms, cause] : std::initializer_list<std::pair<const char*, const char*>>{
+           {R"({"sponsors":[]})", "needs"},
+           {R"({"sponsors":["zest"]})", "entries such as"},
+           {R"({"sponsors":[{"sponsor":"zets"}]})", "zets"},
+           {R"({"sponsors":[{"sponsor":"zest"},{"sponsor":"zest"}]})", "twice"},
+           {R"({"sponsors":[{"sponsor":"zest","weight":0.5}]})", "whole number"},
+           {R"({"sponsors":[{"sponsor":"zest","cap":60}]})", "cap_s"},
+           {R"({"sponsors":[{"sponsor":"zest","cap_s":1}]})", "no room"},
+           {R"({"sponsors":[{"sponsor":"zest","countries":["UK"]}]})", "United Kingdom"},
+           {R"({"moments":[{"sponsor":"zest","after":"corner"}]})", "corner"}}) {
+    model::catalogue choices = three_sponsors();
+    EXPECT_THAT(overlay::put_package(choices, "all", terms).error, HasSubstr(cause));
+  }
+}
+
+TEST(packages, share_no_name_with_a_sponsor) {
+  model::catalogue choices = three_sponsors();
+  const char* terms = R"({"sponsors":[{"sponsor":"zest"}]})";
+  EXPECT_EQ(overlay::put_package(choices, "bet", terms).status, 409);
+  EXPECT_EQ(overlay::put_package(choices, "all", terms).status, 201);
+  EXPECT_EQ(overlay::put_package(choices, "outer", R"({"sponsors":[{"sponsor":"all"}]})").status, 422);
+  EXPECT_EQ(overlay::withdraw_package(choices, "all").status, 204);
+  EXPECT_EQ(overlay::put_sponsor(choices, "all", "").status, 409);
+}
+
+}  // namespace
+}  // namespace touchline::packages
