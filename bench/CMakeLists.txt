@@ -15,3 +15,6 @@ add_dependencies(touchline_bench touchline touchline_bench_backend touchline_ben
 add_executable(touchline_pixel_bench pixels/main.cpp)
 target_include_directories(touchline_pixel_bench PRIVATE ${CMAKE_SOURCE_DIR}/tests)
 target_link_libraries(touchline_pixel_bench PRIVATE touchline_all GTest::gtest)
+
+add_executable(touchline_fill_ledger fill_ledger.cpp)
+target_link_libraries(touchline_fill_ledger PRIVATE touchline_sessions)

@@ -318,6 +318,17 @@ cluster::feature_refusal origin_status::check(cluster::feature wanted) const {
                   lacking.size() == 1 ? " has" : fmt::format(" and {} more have", lacking.size() - 1))};
 }
 
+std::uint64_t origin_status::viewers_of(match_id match) const {
+  std::uint64_t sum = 0;
+  for (node_id id = 0; view_.knows(id); ++id) {
+    if (const status_report* report = recent_report(id);
+        report != nullptr && report->census().by_match().contains(match)) {
+      sum += report->census().by_match().at(match);
+    }
+  }
+  return sum;
+}
+
 std::string origin_status::own_problem() const {
   if (std::string problem = facts_.problem(); !problem.empty()) {
     return problem;

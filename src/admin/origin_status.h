@@ -74,6 +74,8 @@ class origin_status {
     required_.hear(origin, said, required_keys::source::store);
     required_.renew(said, time_.now_ms());
   }
+  /// At the edges that have reported lately.
+  [[nodiscard]] std::uint64_t viewers_of(match_id match) const;
 
  private:
   static constexpr millis silent_after_ms = 3 * status_period_ms;

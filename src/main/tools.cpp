@@ -36,6 +36,7 @@ const command preview("preview", preview_summary, declare);
 const command statsbomb("statsbomb", statsbomb_summary, declare);
 const command watch("watch", watch_summary, declare);
 const command trace("trace", trace_summary, declare);
+const command report("report", report_summary, declare);
 const command plan("plan", plan_summary, declare);
 const command rehearse("rehearse", rehearse_summary, declare);
 const command rehearse_worker("rehearse-worker", rehearse_worker_summary, declare);

@@ -11,7 +11,7 @@ namespace touchline::packages {
 struct delivery_so_far {
   std::vector<std::uint64_t> by_sponsor;  // impressions
   millis as_of_ms = 0;                    // of those, in cluster time
-  std::uint64_t viewers = 0;              // of the whole cluster
+  std::uint64_t viewers = 0;              // of the match, whatever they have chosen
 };
 
 }  // namespace touchline::packages

@@ -22,14 +22,6 @@ load_aggregator::load_aggregator(util::scheduler& clock, const cluster::map_view
   announcer_.every(announce_period_ms, [this] { announce(); });
 }
 
-std::uint64_t load_aggregator::viewers() const {
-  std::uint64_t sum = 0;
-  for (const auto& [site, latest] : reports_) {
-    sum += latest.message.viewers;
-  }
-  return sum;
-}
-
 void load_aggregator::announce() {
   std::erase_if(reports_, [this](const auto& entry) {
     return clock_.now_ms() - entry.second.heard_ms > report_life_ms;

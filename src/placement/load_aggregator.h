@@ -16,9 +16,6 @@ class load_aggregator {
   /// Starts at once. The arguments must outlive it.
   load_aggregator(util::scheduler& clock, const cluster::map_view& map, cluster::broadcaster& board);
 
-  /// At the sites that have reported lately.
-  [[nodiscard]] std::uint64_t viewers() const;
-
  private:
   struct report {
     load message;

@@ -100,6 +100,11 @@ TEST_F(Packages, take_turns_at_every_edge_within_tokens_countries_and_caps_and_a
   EXPECT_THAT(seen[1], ElementsAre("null", "null", "null", "null", "zest", "zest", "null"));
   EXPECT_EQ(seen[2], seen[1]);
   EXPECT_EQ(settled_total(cluster, "origin0", "final"), 8);
+  EXPECT_THAT(
+      run_program({"report", "final", "--sponsor", "zest", "--format", "csv", "--cluster", cluster.dir()})
+          .output,
+      AllOf(HasSubstr("zest,total,,,,6,12,2,3.0,"), HasSubstr(",pre_match,,,3,6,2,"),
+            HasSubstr(",second_half,,,3,6,2,"), HasSubstr(",GB,,4,8,1,"), HasSubstr(",es,6,12,2,")));
 
   ASSERT_EQ(edit("DELETE", "packages/all"), 204);
   publish();

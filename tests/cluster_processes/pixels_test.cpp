@@ -96,6 +96,12 @@ TEST(pixels, a_segment_delivered_without_a_receipt_counts_once_in_a_figure_of_it
   EXPECT_TRUE(eventually([&] { return totals_are(2, 1); }));
   EXPECT_THAT(run_program({"impressions", "--cluster", cluster.dir()}).output,
               HasSubstr("1 delivered without"));
+  EXPECT_EQ(run_program({"report", "final", "--sponsor", "aurora", "--cluster", cluster.dir(), "--out",
+                         cluster.dir()})
+                .status,
+            0);
+  EXPECT_THAT(util::read_file(cluster.dir() / "final-aurora.csv"), HasSubstr("total,,,,2,4,1,2.0,1,2,1,"));
+  EXPECT_THAT(util::read_file(cluster.dir() / "final-aurora.html"), HasSubstr("data:image/jpeg;base64,/9j/"));
 }
 
 TEST(pixels, an_edge_that_cannot_draw_says_so_sends_plain_video_and_passes_its_viewers_on) {

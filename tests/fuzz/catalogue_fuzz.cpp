@@ -1,9 +1,9 @@
-// An accepted catalogue, package, theme or list of players survives its JSON form, and an accepted choice is inside
-// the catalogue.
+// An accepted catalogue, package, theme or list of players survives its JSON form, and an accepted choice is
+// inside the catalogue.
 #include "harness.h"
 #include "overlay/input/catalogue.h"
-#include "overlay/input/packages.h"
 #include "overlay/input/looks.h"
+#include "overlay/input/packages.h"
 
 void fuzz_one(std::string_view input) {
   namespace overlay = touchline::overlay;

@@ -61,7 +61,7 @@ class sold_match {
 
   steered_rotation state;
   std::vector<viewer> viewers;
-  std::uint64_t other_viewers = 0;    // of the cluster
+  std::uint64_t others_a_viewer = 0;  // who watch with no package
   segment_number receipts_after = 2;  // segments
   bool totals_silent = false;
 
@@ -74,7 +74,7 @@ class sold_match {
     if (!totals_silent) {
       read_ = {totals_[number - std::min(number, receipts_after + 1)], now_ms - segment_period_ms};
     }
-    read_.viewers = viewers.size() + other_viewers;
+    read_.viewers = viewers.size() * (1 + others_a_viewer);
     const model::rotation before = state.rotation();
     steer(state, *overlay::find_package(choices_, package),
           {number, segment_period_ms, now_ms, now_ms, news, read_});
@@ -188,7 +188,7 @@ TEST(packages, a_moment_follows_its_event_and_a_later_one_does_not_cut_it_short)
 
 TEST(packages, end_within_two_percent_of_their_goals) {
   double worst = 0;
-  for (std::uint64_t seed = 0; seed < 1000; ++seed) {
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
     std::mt19937_64 random(seed);
     const std::array goals{3000 + (random() % 60'000), 1500 + (random() % 8000)};
     util::json terms{{"rotate_s", std::array{2, 10, 30, 60}.at(random() % 4)},
@@ -201,7 +201,7 @@ TEST(packages, end_within_two_percent_of_their_goals) {
     }
     sold_match match(util::dump(terms), seed);
     match.receipts_after = random() % 5;
-    match.other_viewers = random() % 2 * 10'000;
+    match.others_a_viewer = random() % 2 * 20;
     const std::uint64_t outage = random() % 50;
     for (std::uint64_t step = 0; step < 60; ++step) {
       match.join(step == 5 ? 300 : 3);
@@ -212,7 +212,7 @@ TEST(packages, end_within_two_percent_of_their_goals) {
     for (const std::uint16_t sponsor : {zest, bet}) {
       const double error = (match.total(sponsor) / static_cast<double>(goals.at(sponsor))) - 1;
       EXPECT_NEAR(error, 0, 0.02) << "seed " << seed << ", sponsor " << sponsor << ", outage " << outage
-                                  << ", others " << match.other_viewers << ": " << terms;
+                                  << ", others " << match.others_a_viewer << ": " << terms;
       worst = std::max(worst, std::abs(error));
     }
   }

@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
+#include "charts/plot.h"
 #include "rehearsal/coordinator/message_cipher.h"
 #include "rehearsal/load/clock_offset.h"
-#include "rehearsal/report/plot.h"
 #include "rehearsal/report/report.h"
 
 namespace touchline::rehearsal {
@@ -76,7 +76,8 @@ TEST(Meters, AddUpOneMetricsSamples) {
 }
 
 TEST(Plot, KeepsNamesAsText) {
-  const std::string html = draw({"<b>", {{"<script>", {0, 1}, {1, std::nullopt}}}}, {{"<i>", 0, 1}}, 10);
+  const std::string html =
+      charts::draw({"<b>", {{"<script>", {0, 1}, {1, std::nullopt}}}}, {{"<i>", 0, 1}}, 10);
   EXPECT_EQ(html.find("<script>"), std::string::npos);
   EXPECT_EQ(html.find("<i>"), std::string::npos);
   EXPECT_NE(html.find("&lt;script&gt;"), std::string::npos);

@@ -41,11 +41,14 @@ admin::viewer_census take_census(const viewer_table& viewers, const feed::follow
   std::uint32_t unnamed = 0;
   std::vector<named_viewer> present;
   std::vector<named_viewer> quiet;
+  absl::flat_hash_map<match_id, std::uint32_t> by_match;
   for (const viewer_slot& each : viewers.slots()) {
     if (!each.taken || !each.visit.counts(now_ms)) {
       continue;
     }
     const std::uint64_t name = each.place.session.session.random;
+    by_match[each.place.session.match] +=
+        each.visit.is_quiet(now_ms) && has_missed_a_segment(each, feed, now_ms) ? 0 : 1;
     if (each.visit.is_quiet(now_ms)) {
       quiet.push_back({name, !has_missed_a_segment(each, feed, now_ms)});
     } else if (each.visit.may_be_shared(now_ms)) {
@@ -58,6 +61,7 @@ admin::viewer_census take_census(const viewer_table& viewers, const feed::follow
     quiet.push_back({each.session.random, false});
   }
   admin::viewer_census census;
+  census.mutable_by_match()->insert(by_match.begin(), by_match.end());
   unnamed += list(std::move(present), *census.mutable_present());
   census.set_unnamed(unnamed + list(std::move(quiet), *census.mutable_quiet()));
   return census;

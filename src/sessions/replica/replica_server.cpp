@@ -5,6 +5,7 @@
 
 #include "sessions/edge_metrics.h"
 #include "sessions/model/emptied_mark.h"
+#include "sessions/model/idle_time.h"
 #include "sessions/model/record_codec.h"
 #include "sessions/replica/diff_page.h"
 
@@ -35,6 +36,14 @@ void answer_query(const partition& contents, const wire::batch& batch, const std
     answer.set_as_of_ms(date());
     answer.set_digest(contents.summary().digest());
   }
+}
+
+/// A round may carry only the draws of sessions that have left.
+bool is_from_present_viewers(const wire::batch& batch) {
+  const bool nobody_fetches = !batch.idle().empty() && std::ranges::none_of(batch.idle(), [](char each) {
+    return unpack_idle(each).has_value();
+  });
+  return batch.query() == wire::reservation || (batch.query() == wire::record_updates && !nobody_fetches);
 }
 
 }  // namespace
@@ -198,7 +207,7 @@ void replica_server::merge(node_id from, const wire::request& request, bool coun
                           .receipts_closed = batch.from_viewers() && receipts_closed_(batch.match())})) {
     return;
   }
-  if (batch.query() == wire::record_updates || batch.query() == wire::reservation) {
+  if (is_from_present_viewers(batch)) {
     partitions_.keep_open(name);
   }
   if (!counts) {

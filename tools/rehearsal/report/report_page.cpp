@@ -1,14 +1,18 @@
 // The report as one page: the verdict, the main figures, plots over time, and then everything in words.
 #include <fmt/format.h>
 
+#include "charts/plot.h"
 #include "embedded/report_style.h"
 #include "rehearsal/checker/latency_checker.h"
-#include "rehearsal/report/plot.h"
 #include "rehearsal/report/report_text.h"
 
 namespace touchline::rehearsal {
 namespace {
 
+using charts::escape_html;
+using charts::plot;
+using charts::plot_band;
+using charts::plot_line;
 using util::json;
 
 plot_line each_second(std::string name, const json& values, double scale = 1) {

@@ -1,4 +1,4 @@
-// A line chart over a rehearsal's seconds, as HTML that needs no script.
+// A line chart over time, as HTML that needs no script.
 #pragma once
 
 #include <optional>
@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-namespace touchline::rehearsal {
+namespace touchline::charts {
 
 /// Makes any text safe between tags and in quoted attributes.
 std::string escape_html(std::string_view text);
@@ -34,4 +34,4 @@ struct plot {
 
 std::string draw(const plot& chart, const std::vector<plot_band>& bands, double duration_s);
 
-}  // namespace touchline::rehearsal
+}  // namespace touchline::charts

@@ -1,4 +1,4 @@
-#include "rehearsal/report/plot.h"
+#include "charts/plot.h"
 
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <cmath>
 
-namespace touchline::rehearsal {
+namespace touchline::charts {
 namespace {
 
 constexpr double width = 640;
@@ -66,10 +66,11 @@ class frame {
           R"(<path class="grid" d="M{0} {1:.1f}H{2}"/><text x="{3}" y="{1:.1f}" dy="4" text-anchor="end">{4}</text>)",
           left, y(tick * step_), right, left - 6, short_number(tick * step_));
     }
-    const double step_s = tick_step(duration_s_, 8);
+    const double unit_s = duration_s_ < 1000 ? 1 : 60;
+    const double step_s = unit_s * tick_step(duration_s_ / unit_s, 8);
     for (int tick = 0; tick * step_s <= duration_s_; ++tick) {
-      svg += fmt::format(R"(<text x="{:.1f}" y="{}" text-anchor="middle">{:g} s</text>)", x(tick * step_s),
-                         height - 5, tick * step_s);
+      svg += fmt::format(R"(<text x="{:.1f}" y="{}" text-anchor="middle">{:g} {}</text>)", x(tick * step_s),
+                         height - 5, tick * step_s / unit_s, unit_s == 1 ? "s" : "min");
     }
     return svg;
   }
@@ -130,4 +131,4 @@ std::string draw(const plot& chart, const std::vector<plot_band>& bands, double 
       escape_html(chart.title), width, height, svg, legend);
 }
 
-}  // namespace touchline::rehearsal
+}  // namespace touchline::charts

@@ -1,0 +1,86 @@
+#!/usr/bin/env python3
+"""Times `touchline report` on a match of 105 minutes, before and after its bill is final.
+
+The cluster is real, with three edges. The sessions are invented, and are put into the edges' ledgers while
+they are stopped. A million take about 30 GB of memory.
+
+    bench/report_speed.py build/release OUT_FOLDER [SESSIONS]
+"""
+import json
+import os
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+SHARDS = 12
+ROUNDS = 3
+PORT = 23_100
+
+
+class Cluster:
+    def __init__(self, build: Path, folder: Path) -> None:
+        self.program = build / "touchline"
+        self.folder = folder
+
+    def command(self, *words: str) -> str:
+        done = subprocess.run(
+            [self.program, *words, "--cluster", self.folder], capture_output=True, text=True
+        )
+        return done.stdout if done.returncode == 0 else ""
+
+    @contextmanager
+    def running(self) -> Iterator[None]:
+        (self.folder / "cluster.json").unlink(missing_ok=True)
+        options = f"up --sites 3 --machines 1 --no-feed --no-balancer --steppable-clocks --port {PORT} --dir"
+        with subprocess.Popen([self.program, *options.split(), self.folder], stdout=subprocess.DEVNULL) as up:
+            try:
+                while not (self.folder / "cluster.json").exists() and up.poll() is None:
+                    time.sleep(0.2)
+                yield
+            finally:
+                up.terminate()
+
+    def await_totals(self, wanted: Callable[[Any], bool]) -> float:
+        began = time.monotonic()
+        while not wanted(json.loads(self.command("impressions", "final", "--format", "json") or "{}")):
+            if time.monotonic() - began > 900:
+                sys.exit("the totals did not come")
+            time.sleep(1)
+        return time.monotonic() - began
+
+    def time_reports(self, out: str) -> None:
+        for _ in range(ROUNDS):
+            began = time.monotonic()
+            lines = self.command(
+                "report", "final", "--sponsor", "aurora", "--format", "csv", "--out", out
+            ).splitlines()
+            print(f"{time.monotonic() - began:5.1f} s  {lines[1] if lines else 'failed'}", flush=True)
+
+
+def main() -> None:
+    build, out, sessions = Path(sys.argv[1]).resolve(), sys.argv[2], [*sys.argv, "1000000"][3]
+    os.environ["TOUCHLINE_TUNABLES"] = "clock_step_hold_ms=0"
+    with tempfile.TemporaryDirectory() as scratch:
+        cluster = Cluster(build, Path(scratch))
+        with cluster.running():
+            cluster.command("feed", "--match", "final", "--duration", "6300", "--speed", "300")
+        for ledger in cluster.folder.rglob("ledger.db"):
+            subprocess.run([build / "touchline_fill_ledger", ledger, str(SHARDS), sessions], check=True)
+        with cluster.running():
+            cluster.await_totals(lambda totals: bool(totals.get("total")))
+            cluster.time_reports(out)
+            for clock in (cluster.folder / "clocks").iterdir():
+                clock.write_text("+3700\n")
+            print(
+                f"the bill took {cluster.await_totals(lambda totals: bool(totals.get('final'))):.0f} s",
+                flush=True,
+            )
+            cluster.time_reports(out)
+
+
+main()

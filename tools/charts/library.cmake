@@ -1,0 +1,1 @@
+touchline_embed(touchline_charts report_style tools/charts/report_page.css)

@@ -1,1 +1,0 @@
-touchline_embed(touchline_rehearsal report_style tools/rehearsal/report/report_page.css)

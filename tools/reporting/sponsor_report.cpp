@@ -1,0 +1,123 @@
+#include "reporting/sponsor_report.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "ctl/operator_client.h"
+#include "manifest/presentation.h"
+
+namespace touchline::reporting {
+namespace {
+
+using util::json;
+
+std::vector<span> spans_in(const json& answer) {
+  std::vector<span> spans;
+  for (const json& each : answer.at("periods")) {
+    const char* unnamed = answer.at("periods").size() == 1 ? "whole_match" : "pre_match";
+    spans.push_back({each.at("period").is_null() ? unnamed : each.at("period").get<std::string>(),
+                     each.at("first"), each.at("segments"), each.at("duration_ms").get<double>() / 1000});
+  }
+  return spans;
+}
+
+std::vector<stretch> stretches_in(const json& survey, const std::string& sponsor, const span& last) {
+  std::vector<stretch> stretches;
+  for (const json& each : survey.at("stretches")) {
+    const double segments = std::min<double>(each.at("last").get<double>() + 1, last.first + last.segments) -
+                            each.at("first").get<double>();
+    if (segments > 0 && !each.at("from_ms").is_null()) {
+      stretches.push_back(
+          {each.at("from_ms").get<double>() / 1000, each.at("sponsors").value(sponsor, 0.0) / segments});
+    }
+  }
+  return stretches;
+}
+
+/// One that has been withdrawn is no longer listed.
+void require_sponsor(const json& listed, const std::string& match, const std::string& sponsor) {
+  if (!listed.contains(sponsor)) {
+    throw std::runtime_error(fmt::format("{} has no sponsor {}. Check the name", match, util::dump(sponsor)));
+  }
+  if (listed[sponsor].contains("package")) {
+    throw std::runtime_error(
+        fmt::format("{} is a package. Ask for one of its sponsors", util::dump(sponsor)));
+  }
+}
+
+double rounded_ratio(double amount, std::uint64_t members) {
+  return members == 0 ? 0 : std::round(amount * 100 / static_cast<double>(members)) / 100;
+}
+
+}  // namespace
+
+sponsor_report read_report(const ctl::cluster_file& origins, const std::string& match,
+                           const std::string& sponsor) {
+  const std::string path = "/v1/matches/" + match;
+  const auto get = [&](const std::string& rest) { return ctl::request_cluster(origins, "GET", path + rest); };
+  const json totals = get("/impressions");
+  const json delivered = totals.value("delivered", json());
+  const auto billed = totals.at("sponsors").value(sponsor, std::uint64_t{0});
+  const auto billed_delivered =
+      delivered.is_null() ? 0 : delivered.at("sponsors").value(sponsor, std::uint64_t{0});
+  if (billed + billed_delivered == 0) {
+    require_sponsor(get("/sponsors").at("sponsors"), match, sponsor);
+  }
+  sponsor_report report{.match = match,
+                        .sponsor = sponsor,
+                        .audience = audience_tally(spans_in(get("/periods"))),
+                        .complete_as_of_ms = totals.at("complete_as_of"),
+                        .is_final = totals.at("final"),
+                        .counts_deliveries = get("").value("compositor", "") == "pixels"};
+  const std::vector<span>& spans = report.audience.spans();
+  if (spans.empty()) {
+    return report;
+  }
+  std::string target = fmt::format("{}/impressions?by=viewer&sponsor={}&cuts=", path, (sponsor));
+  for (const span& each : std::span(spans).subspan(1)) {
+    target += fmt::format("{},", each.first);
+  }
+  ctl::for_each_page(origins, target, [&](const json& page) {
+    for (const json& session : page.at("sessions")) {
+      report.audience.add(session);
+    }
+  });
+  report.audience.close();
+  report.stretches = stretches_in(get("/impressions?by=stretch"), sponsor, spans.back());
+
+  const row total = report.audience.rows_by({}).front();
+  if (total.acknowledged.segments < billed || (report.is_final && total.acknowledged.segments > billed)) {
+    throw std::runtime_error(
+        fmt::format("the sessions have {} of the sponsor's impressions, but the totals have {}. Try again",
+                    total.acknowledged.segments, billed));
+  }
+  report.deliveries_incomplete =
+      report.counts_deliveries && (delivered.is_null() || delivered.value("incomplete", false) ||
+                                   (report.is_final && total.delivered.segments != billed_delivered));
+  return report;
+}
+
+ctl::table report_table(const sponsor_report& report, const std::vector<std::vector<dimension>>& divisions) {
+  ctl::table table{{"by", "period", "country", "language", "impressions", "seconds", "members", "frequency",
+                    "delivered", "delivered_seconds", "delivered_members"}};
+  for (const std::vector<dimension>& division : divisions) {
+    std::string name = division.empty() ? "total" : "";
+    for (const dimension each : division) {
+      name += fmt::format("{}{}", name.empty() ? "" : "+", dimension_names.at(each));
+    }
+    for (const auto& [labels, acknowledged, delivered] : report.audience.rows_by(division)) {
+      const auto if_counted = [&](std::uint64_t figure) {
+        return report.counts_deliveries ? json(figure) : json();
+      };
+      table.rows.push_back({name, labels[period], labels[country], labels[language], acknowledged.segments,
+                            std::llround(acknowledged.seconds), acknowledged.members,
+                            rounded_ratio(static_cast<double>(acknowledged.segments), acknowledged.members),
+                            if_counted(delivered.segments), if_counted(std::llround(delivered.seconds)),
+                            if_counted(delivered.members)});
+    }
+  }
+  return table;
+}
+
+}  // namespace touchline::reporting
