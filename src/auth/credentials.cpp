@@ -19,10 +19,12 @@ using boost::endian::big_uint64_t;
 using mac = std::array<unsigned char, crypto_shorthash_siphashx24_BYTES>;
 
 constexpr std::uint8_t receipt_format = 1;
-/// A token is `token_fields`, then from format 2 `member_fields`, in format 3 `country_fields`, any
-/// `sponsor_field`s, and the MAC. Releases up to 0.5.0 refuse format 3, so only a country calls for it.
+/// A token is `token_fields`, then from format 2 `member_fields`, from format 3 `country_fields`, from format
+/// 4 a `joined_field`, any `sponsor_field`s, and the MAC. Releases up to 0.5.0 refuse format 3 and later, so
+/// a token has the lowest format that holds it.
 constexpr std::uint8_t token_format = 2;
 constexpr std::uint8_t format_with_country = 3;
+constexpr std::uint8_t format_with_joined = 4;
 
 /// Each kind of credential has its own half of a key, so one can never pass for the other.
 enum class key_half : std::uint8_t { token = 0, receipt = crypto_shorthash_siphashx24_KEYBYTES };
@@ -55,6 +57,7 @@ struct country_fields {
   std::uint8_t spare = 0;
 };
 
+using joined_field = big_uint48_t;
 using sponsor_field = big_uint48_t;
 
 struct receipt_fields {
@@ -132,12 +135,17 @@ std::string decode(std::string_view text) {
 }  // namespace
 
 std::string credentials::token_for(const session_claims& session) const {
-  std::string bytes(bytes_of(token_fields{
-      session.country.known() ? format_with_country : token_format, session_fields(session.session),
-      session.match, static_cast<std::uint16_t>(session.nearest_site), session.first_choice.packed()}));
+  const std::uint8_t format = std::max(session.country.known() ? format_with_country : token_format,
+                                       session.joined != 0 ? format_with_joined : token_format);
+  std::string bytes(bytes_of(token_fields{format, session_fields(session.session), session.match,
+                                          static_cast<std::uint16_t>(session.nearest_site),
+                                          session.first_choice.packed()}));
   bytes += bytes_of(member_fields{session.first_receipt, session.member});
-  if (session.country.known()) {
+  if (format >= format_with_country) {
     bytes += bytes_of(country_fields{session.country});
+  }
+  if (format >= format_with_joined) {
+    bytes += bytes_of(joined_field(session.joined));
   }
   for (const std::uint64_t hash : session.sponsors.name_hashes) {
     bytes += bytes_of(sponsor_field(hash));
@@ -157,7 +165,7 @@ std::optional<session_claims> credentials::read_token(std::string_view token) co
     return std::nullopt;
   }
   const auto fields = take<token_fields>(body);
-  if (fields.format > format_with_country) {
+  if (fields.format > format_with_joined) {
     return std::nullopt;
   }
   const auto of_member = take<member_fields>(body);
@@ -167,8 +175,11 @@ std::optional<session_claims> credentials::read_token(std::string_view token) co
                         .first_choice = combination::unpack(fields.first_choice),
                         .first_receipt = of_member.first_receipt,
                         .member = of_member.member};
-  if (fields.format == format_with_country) {
+  if (fields.format >= format_with_country) {
     claims.country = take<country_fields>(body).country;
+  }
+  if (fields.format >= format_with_joined) {
+    claims.joined = static_cast<segment_number>(take<joined_field>(body));
   }
   while (!body.empty()) {
     claims.sponsors.name_hashes.push_back(take<sponsor_field>(body));

@@ -69,7 +69,8 @@ struct session_claims {
   segment_number first_receipt = 0;  // earlier segments have no receipt
   member_id member = 0;
   sponsor_filter sponsors;
-  country_code country;  // if the member's token claimed one
+  country_code country;       // if the member's token claimed one
+  segment_number joined = 0;  // the newest segment then, if the session can rewind and earn from before that
 };
 
 }  // namespace touchline

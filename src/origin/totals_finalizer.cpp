@@ -9,7 +9,17 @@ namespace {
 
 constexpr millis check_period_ms = 200;
 /// Times the bill's number, so that a bill of any size is finished in the end.
-constexpr millis time_for_bill_ms = 15'000;
+constexpr millis least_time_for_bill_ms = 15'000;
+constexpr std::uint64_t runs_billed_a_ms = 1000;
+
+/// Each turn of a package is a run that the bill must copy.
+millis time_for_bill_ms(const video_head& head, const sessions::totals& counted) {
+  std::uint64_t runs = 0;
+  for (const packages::steered_rotation& each : head.rotations()) {
+    runs = std::max(runs, sessions::total_of(counted.by_sponsor) / each.rotation().stages(0).turn_segments());
+  }
+  return least_time_for_bill_ms + static_cast<millis>(runs / runs_billed_a_ms);
+}
 
 /// Answers 200 if this request has taken the number.
 class bill_claim final : public operation {
@@ -111,7 +121,8 @@ void totals_finalizer::advance(const video_head& head, const sessions::totals& c
     storing_ = true;
     requests_.submit({std::make_shared<finalization>(requests_.context(), head.info(), *last.written)},
                      [this](const publish_result& /*result*/) { storing_ = false; });
-  } else if (last.written || clock_.now_ms() - last.seen_ms >= last.number * time_for_bill_ms) {
+  } else if (last.written ||
+             clock_.now_ms() - last.seen_ms >= last.number * time_for_bill_ms(head, counted)) {
     begin_bill(head.info(), last.number + 1);
   }
 }

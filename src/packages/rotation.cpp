@@ -104,15 +104,14 @@ std::uint16_t sponsor_shown(const model::rotation& rotation, const model::catalo
       known.package == rotation.package() && known.country == country) {
     return known.sponsor;
   }
+  const segment_number joined = std::max(session.joined, session.first_receipt);
   // The oldest stages are dropped in the end. What a session had in those is not known.
-  const bool since_join =
-      (stages[0].first_turn() == 0 || stages[0].first_segment() <= session.first_receipt) &&
-      first + (later - 1)->turn_segments() > session.first_receipt;
+  const bool since_join = (stages[0].first_turn() == 0 || stages[0].first_segment() <= joined) &&
+                          first + (later - 1)->turn_segments() > joined;
   session_turns turns(rotation, choices, session, country, since_join);
   if (since_join && std::ranges::any_of(rotation.entries(), &model::package_entry::cap_s)) {
     for (auto stage = stages.begin(); stage != later; ++stage) {
-      turns.schedule(*stage, session.first_receipt,
-                     stage + 1 == later ? first : (stage + 1)->first_segment());
+      turns.schedule(*stage, joined, stage + 1 == later ? first : (stage + 1)->first_segment());
     }
   }
   known = {first, stages[0].first_segment(), static_cast<std::uint16_t>(rotation.package()), country,

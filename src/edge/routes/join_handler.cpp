@@ -181,6 +181,8 @@ void join_handler::conclude(pending_join join, const sessions::admission_result&
   const feed::match* match = edge_.feed.find(join.claims.match);
   if (result.status == sessions::admission_status::admitted && match != nullptr && join.reply.open()) {
     join.claims.first_receipt = result.first_receipt;
+    join.claims.joined =
+        model::has_archive(match->info) && !model::is_replay(match->info) ? newest(*match) : 0;
     welcome(join, *match);
     return;
   }

@@ -77,7 +77,8 @@ session_control merged(session_control a, const session_control& b) {
 }
 
 std::string encode(const session_control& control) {
-  wire::session_control message;
+  google::protobuf::Arena arena;
+  wire::session_control& message = *google::protobuf::Arena::CreateMessage<wire::session_control>(&arena);
   if (control.ended()) {
     message.set_ended_from(control.ended_from);
   }
@@ -107,7 +108,8 @@ std::string encode(const session_control& control) {
 }
 
 bool decode(std::string_view bytes, session_control& out) {
-  wire::session_control message;
+  google::protobuf::Arena arena;
+  wire::session_control& message = *google::protobuf::Arena::CreateMessage<wire::session_control>(&arena);
   if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     return false;
   }

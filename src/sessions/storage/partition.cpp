@@ -86,12 +86,35 @@ control_ref admitted_part(const control_ref& given, const record& held, bool rec
   return control_ref(std::move(admitted));
 }
 
-void add_to_stretches(const run& counted, wire::answer& out) {
+/// Runs come in order, so most are in the same stretch as the one before.
+class sparse_stretches {
+ public:
+  std::vector<std::uint64_t>& at(std::uint32_t stretch) {
+    if (last_ == counts_.end() || last_->first != stretch) {
+      last_ = counts_.try_emplace(stretch).first;
+    }
+    return last_->second;
+  }
+
+  void write_to(wire::answer& out) const {
+    for (const auto& [stretch, by_sponsor] : counts_) {
+      (*out.mutable_stretches())[stretch].mutable_by_sponsor()->Assign(by_sponsor.begin(), by_sponsor.end());
+    }
+  }
+
+ private:
+  std::map<std::uint32_t, std::vector<std::uint64_t>> counts_;
+  decltype(counts_)::iterator last_ = counts_.end();
+};
+
+void add_to_stretches(const run& counted, sparse_stretches& out) {
   for (std::uint64_t first = counted.first; first <= counted.last;) {
     const auto stretch = static_cast<std::uint32_t>(first / stretch_segments);
     const std::uint64_t end = std::min((stretch + 1ULL) * stretch_segments, counted.last + 1ULL);
-    auto& counts = *(*out.mutable_stretches())[stretch].mutable_by_sponsor();
-    counts.Resize(std::max(counts.size(), counted.sponsor + 1), 0);
+    std::vector<std::uint64_t>& counts = out.at(stretch);
+    if (counted.sponsor >= counts.size()) {
+      counts.resize(counted.sponsor + 1);
+    }
     counts[counted.sponsor] += end - first;
     first = end;
   }
@@ -355,16 +378,19 @@ void partition::list_audience(const wire::batch& asked, wire::answer& out) const
 }
 
 void partition::count_stretches(std::uint32_t bill, wire::answer& out) const {
+  sparse_stretches counted;
   for (const auto& bucket : buckets_) {
     for (const auto& [key, held] : bucket) {
       for (const run& each : held.runs_in(bill)) {
-        add_to_stretches(each, out);
+        add_to_stretches(each, counted);
       }
     }
   }
+  counted.write_to(out);
 }
 
 void partition::count_deliveries(wire::answer& out) const {
+  sparse_stretches counted;
   out.set_deliveries_unstored(std::ranges::any_of(marks_, [](const auto& each) {
     const auto* mark = std::get_if<delivery_mark>(&each.second);
     return mark != nullptr && mark->unstored;
@@ -372,10 +398,11 @@ void partition::count_deliveries(wire::answer& out) const {
   for (const auto& bucket : buckets_) {
     for (const auto& [key, held] : bucket) {
       for (const run& each : runs_without(held.control->delivered, held.runs)) {
-        add_to_stretches(each, out);
+        add_to_stretches(each, counted);
       }
     }
   }
+  counted.write_to(out);
 }
 
 bucket_digests digests_in(const google::protobuf::RepeatedField<std::uint64_t>& buckets) {
