@@ -88,6 +88,16 @@ TEST(credentials, a_token_carries_a_country_beside_its_sponsors) {
   EXPECT_FALSE(signer.read_token(signer.token_for(session)).value().country.known());
 }
 
+TEST(credentials, a_token_carries_the_place_of_its_join_with_no_country) {
+  session_claims late = session;
+  late.joined = 2700;
+  late.sponsors.add("zest");
+  const session_claims read = signer.read_token(signer.token_for(late)).value();
+  EXPECT_EQ(read.joined, late.joined);
+  EXPECT_EQ(read.sponsors, late.sponsors);
+  EXPECT_FALSE(read.country.known());
+}
+
 TEST(credentials, another_clusters_are_refused) {
   const std::vector<std::string> other_keys{std::string(32, 'k')};
   const credentials other(other_keys);

@@ -154,6 +154,14 @@ TEST(packages, a_cap_counts_from_each_join_through_steering_moments_and_edits) {
   }
 }
 
+TEST(packages, a_late_joiner_who_could_rewind_has_the_whole_cap) {
+  sold_match match(R"({"rotate_s":2,"sponsors":[{"sponsor":"zest","cap_s":20}]})");
+  match.play(50);
+  match.join().session = {.joined = 50};
+  match.play(50);
+  EXPECT_EQ(match.viewers[0].segments_of(zest), 10);
+}
+
 TEST(packages, a_cap_holds_when_the_oldest_stages_have_been_dropped) {
   sold_match match(R"({"sponsors":[{"sponsor":"house"}]})");
   for (int round = 0; round < 1500; ++round) {

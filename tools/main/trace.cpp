@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <regex>
+#include <set>
 
 #include "ctl/operator_client.h"
 #include "main/cluster_option.h"
@@ -40,14 +41,22 @@ struct search {
   std::map<std::string, suspect> suspects;  // by session: those that would be named if nobody else were tried
 };
 
-std::vector<std::string> matches_to_search(const ctl::cluster_file& origins, const trace_options& options) {
-  if (!options.match.empty()) {
-    return {options.match};
-  }
+/// A replay bill, such as final~1, has sessions of its own and the marks of its match.
+std::string marked_match_of(const std::string& name) {
+  return name.substr(0, name.find('~'));
+}
+
+std::set<std::string> matches_to_search(const ctl::cluster_file& origins, const trace_options& options) {
   const json listed = ctl::request_cluster(origins, "GET", "/v1/matches");
-  std::vector<std::string> names;
+  std::set<std::string> names;
+  if (!options.match.empty()) {
+    names.insert(options.match);
+  }
   for (const json& each : listed.at("matches")) {
-    names.push_back(each.at("match"));
+    if (const std::string name = each.at("match");
+        options.match.empty() || marked_match_of(name) == options.match) {
+      names.insert(name);
+    }
   }
   return names;
 }
@@ -78,7 +87,7 @@ void try_session(const std::string& match, const json& session, const tracing::e
 
 void search_match(const ctl::cluster_file& origins, const std::string& match, const tracing::readings& read,
                   search& found) {
-  const std::vector<tracing::evidence> marks = evidence_for(origins, match, read);
+  const std::vector<tracing::evidence> marks = evidence_for(origins, marked_match_of(match), read);
   if (marks.empty()) {
     return;
   }
