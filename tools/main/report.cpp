@@ -5,8 +5,8 @@
 #include "main/cluster_option.h"
 #include "main/command.h"
 #include "main/tool_summaries.h"
-#include "manifest/presentation.h"
 #include "reporting/sponsor_page.h"
+#include "util/bytes.h"
 #include "util/files.h"
 
 namespace touchline::cli {
@@ -81,7 +81,7 @@ int run(const report_options& options) {
                                            : table.to_text() + "\n" + reporting::standing_of(report) + "\n");
   if (!options.out.empty()) {
     fs::create_directories(options.out);
-    const std::string stem = options.out / (options.match + "-" + (options.sponsor));
+    const std::string stem = options.out / (options.match + "-" + util::percent_encoded(options.sponsor));
     util::write_file(stem + ".csv", csv_of(table, report));
     util::write_file(stem + ".html", reporting::sponsor_page(report, find_proof(cluster, options, stem)));
     fmt::print(stderr, "Wrote {0}.csv and {0}.html.\n", stem);

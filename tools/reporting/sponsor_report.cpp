@@ -5,7 +5,7 @@
 #include <cmath>
 
 #include "ctl/operator_client.h"
-#include "manifest/presentation.h"
+#include "util/bytes.h"
 
 namespace touchline::reporting {
 namespace {
@@ -74,7 +74,8 @@ sponsor_report read_report(const ctl::cluster_file& origins, const std::string& 
   if (spans.empty()) {
     return report;
   }
-  std::string target = fmt::format("{}/impressions?by=viewer&sponsor={}&cuts=", path, (sponsor));
+  std::string target =
+      fmt::format("{}/impressions?by=viewer&sponsor={}&cuts=", path, util::percent_encoded(sponsor));
   for (const span& each : std::span(spans).subspan(1)) {
     target += fmt::format("{},", each.first);
   }
