@@ -122,7 +122,7 @@ class node final : viewer_link {
                .cdn_secret = [&secrets = context.settings.secrets] { return secrets.cdn_secret; },
                .all_nodes_have = [this](cluster::feature wanted) { return status_.all_nodes_have(wanted); }}),
         playlists_(edge_),
-        joins_(edge_, context.settings.sign_in.max_sessions),
+        joins_(edge_, context.settings.sign_in.max_sessions, &playlists_.timelines()),
         sessions_(edge_),
         backups_(context, *feed_, *session_store_),
         sign_in_(context),

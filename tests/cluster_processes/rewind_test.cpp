@@ -109,6 +109,10 @@ TEST_F(rewinding, a_playlist_is_long_only_for_those_who_ask_and_is_then_updated_
               AllOf(HasSubstr("MEDIA-SEQUENCE:60\n"), HasSubstr("SKIPPED-SEGMENTS=353\n"),
                     HasSubstr("\n413.m4s"), Not(HasSubstr("\n412.m4s"))));
   EXPECT_THAT(get("s0-m0", "live.m3u8?start=0").body, HasSubstr("MEDIA-SEQUENCE:49\n"));
+
+  cluster.end_match("cup");
+  ASSERT_TRUE(eventually([&] { return join().contains("replay"); }));
+  EXPECT_EQ(join().at("next_segment"), 19);
 }
 
 TEST_F(rewinding, a_replay_outlives_its_bill_and_a_restore_until_it_is_deleted) {

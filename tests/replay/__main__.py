@@ -1,7 +1,7 @@
 """A match of three hours, published as fast as the origins take it, and then watched again.
 
 It prints how memory grows and what the playlists weigh. It then kills an origin and a site, and fails unless
-every segment, init and key in the replay's playlist can still be had, and deleting the match empties the archive.
+every segment, init and key in the replay's playlist can still be had, and deletion empties the archive.
 
     cd tests && python3 -m replay ../build/release/touchline [--weed PATH] [--encrypted]
 """
@@ -23,8 +23,9 @@ from takeover.rig import PlainRig
 
 
 def _encode(folder: Path, segments: int) -> None:
-    options = f"""-v error -f lavfi -i testsrc=size=64x36:rate=2 -t {2 * segments} -c:v libx264 -preset ultrafast
-        -pix_fmt yuv420p -g 4 -f hls -hls_time 2 -hls_segment_type fmp4 -hls_segment_filename %d.m4s own.m3u8"""
+    options = f"""-v error -f lavfi -i testsrc=size=64x36:rate=2 -t {2 * segments} -c:v libx264
+        -preset ultrafast -pix_fmt yuv420p -g 4 -f hls -hls_time 2 -hls_segment_type fmp4
+        -hls_segment_filename %d.m4s own.m3u8"""
     folder.mkdir()
     subprocess.run(["ffmpeg", *options.split()], cwd=folder, check=True)
 

@@ -6,6 +6,7 @@
 #include "edge/cdn/cdn_overflow.h"
 #include "edge/delivery/availability.h"
 #include "edge/delivery/response_builder.h"
+#include "edge/rewind/long_timelines.h"
 #include "edge/routes/match_lookup.h"
 #include "edge/routes/sponsor_gate.h"
 #include "manifest/targets.h"
@@ -39,9 +40,10 @@ void refuse_ended(const http::response_handle& reply) {
                 "has revoked it. Join again to watch here.");
 }
 
-join_handler::join_handler(const edge_context& edge, std::uint32_t max_sessions)
+join_handler::join_handler(const edge_context& edge, std::uint32_t max_sessions, long_timelines* timelines)
     : edge_(edge),
       max_sessions_(max_sessions),
+      timelines_(timelines),
       unanswered_(edge.clock, [this](util::wait_id which) { review(which); }),
       joined_(join_counter("joined")),
       refused_(join_counter("refused")),
@@ -183,7 +185,13 @@ void join_handler::conclude(pending_join join, const sessions::admission_result&
     join.claims.first_receipt = result.first_receipt;
     join.claims.joined =
         model::has_archive(match->info) && !model::is_replay(match->info) ? newest(*match) : 0;
-    welcome(join, *match);
+    if (model::is_replay(match->info) && !match->seals.empty()) {
+      timelines_->read(*match, 0, 0, 0, [this, join, match](const feed::match* oldest) {
+        welcome(join, *match, oldest != nullptr ? newest(*oldest) : match->newest_seal().first_archived());
+      });
+    } else {
+      welcome(join, *match, newest(*match));
+    }
     return;
   }
   edge_.placement.leave(join.claims.session);
@@ -208,7 +216,7 @@ void join_handler::refuse_too_many(const pending_join& join) {
                      "Retry-After: 1\r\n");
 }
 
-void join_handler::welcome(const pending_join& join, const feed::match& match) {
+void join_handler::welcome(const pending_join& join, const feed::match& match, segment_number start) {
   joined_.Increment();
   const std::vector<node_id> route = edge_.placement.route(join.claims, join.machine);
   const auto urls = edge_.urls.on(join.claims, route);
@@ -217,11 +225,10 @@ void join_handler::welcome(const pending_join& join, const feed::match& match) {
       201,
       fmt::format(R"({{"session":"{}","next_segment":{},"urls":{},"sites":{},"playlist":{},"manifest":{},)"
                   R"("preferences":{},"standby_after_ms":{}{}{}}})",
-                  session_text(join.claims.session), model::is_replay(match.info) ? 0 : newest(match),
-                  util::dump(urls), util::dump(edge_.urls.sites_of(route)),
-                  util::dump(entry + "/master.m3u8"), util::dump(entry + "/manifest.mpd"),
-                  preferences_json(match, {0, join.claims.first_choice}), join.standby_after_ms,
-                  edge_.cdn.configured() ? R"(,"cdn":true)" : "",
+                  session_text(join.claims.session), start, util::dump(urls),
+                  util::dump(edge_.urls.sites_of(route)), util::dump(entry + "/master.m3u8"),
+                  util::dump(entry + "/manifest.mpd"), preferences_json(match, {0, join.claims.first_choice}),
+                  join.standby_after_ms, edge_.cdn.configured() ? R"(,"cdn":true)" : "",
                   model::is_replay(match.info) ? R"(,"replay":true)" : ""),
       http::no_store);
 }

@@ -13,6 +13,8 @@
 
 namespace touchline::edge {
 
+class long_timelines;
+
 /// A stock player starts three segments behind the newest. Anything much older was never on this screen.
 constexpr segment_number max_receipts_before_join = 5;
 
@@ -20,7 +22,8 @@ void refuse_ended(const http::response_handle& reply);
 
 class join_handler {
  public:
-  join_handler(const edge_context& edge, std::uint32_t max_sessions);
+  /// `timelines` may be null where no match has an archive.
+  join_handler(const edge_context& edge, std::uint32_t max_sessions, long_timelines* timelines = nullptr);
 
   void join(const feed::match& match, const auth::member& member, std::string_view body,
             http::response_handle reply);
@@ -53,12 +56,13 @@ class join_handler {
   void place(const pending_join& join);
   void admit(const pending_join& join);
   void conclude(pending_join join, const sessions::admission_result& result);
-  void welcome(const pending_join& join, const feed::match& match);
+  void welcome(const pending_join& join, const feed::match& match, segment_number start);
   void count_out(member_id member);
   void refuse_too_many(const pending_join& join);
 
   edge_context edge_;
   std::uint32_t max_sessions_;
+  long_timelines* timelines_;
   /// Joins that hold a slot, or are looking for one, and have not been counted yet.
   absl::flat_hash_map<member_id, std::uint32_t> in_flight_;
   /// Joins that depend on other machines, which cannot answer if this site has been cut off.

@@ -50,6 +50,11 @@ class deletion final : public operation {
   void step(const match_metadata& match) override {
     if (match.video().info().ended_ms() == 0) {
       answer_if_fresh({409, "The match has not ended. End it first."});
+    } else if (!force_ && !match.video().has_final_totals() && match.video().info().replay_of() != 0) {
+      answer_if_fresh(
+          {409,
+           "This replay bill is not final, which it is 31 days after it opened. Wait, or lose its "
+           "totals with --force (?force=true in the API)."});
     } else if (!force_ && !match.video().has_final_totals()) {
       answer_if_fresh({409,
                        "The match's totals are not final, which they are 61 minutes after its end. Wait, or "
