@@ -87,6 +87,7 @@ async function read(hls, session, path, signal) {
   const [, digits = 0, name] = path.match(/^(?:tracks\/(\d+)\/)?(.*)/) ?? [];
   const track = Number(digits);
   if (name.startsWith("master.m3u8")) return session.master(signal);
+  if (name.startsWith("subtitles/")) return session.subtitles(name, signal);
   if (name.startsWith("live.m3u8")) {
     if (!track) await afterBacklog(hls, session, signal);
     const playlist = await (track ? session.nextPlaylistOf(track, signal) : session.nextPlaylist(signal));
@@ -276,7 +277,10 @@ export function play({ Hls, video, session, onSegment, onError, maxHeight = Infi
   const followPreferences = () => {
     // Until the first picture there is no playhead to load from, and the master may be of either language.
     const wanted = started ? buffered.preferences?.language : undefined;
-    if (wanted && wanted !== language) changeCommentary(hls, buffered, wanted);
+    if (wanted && wanted !== language) {
+      changeCommentary(hls, buffered, wanted);
+      if (hls.subtitleTrack >= 0) hls.setSubtitleOption({ lang: wanted.split("-")[0], forced: false });
+    }
     language = wanted;
     if (started) buffered.replaceStale();
   };

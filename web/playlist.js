@@ -148,6 +148,10 @@ export class MediaPlaylist {
   }
 }
 
+/** @param {string} text The picture's playlist. */
+export const asSubtitles = (text) =>
+  text.replace(/^#EXT-X-(MAP|KEY|GAP).*\n/gm, "").replace(/\.m4s.*/g, ".vtt");
+
 /**
  * The session's URLs, as an edge's master playlist has them.
  * @param {string} text

@@ -7,7 +7,7 @@ import { Cdn } from "./cdn.js";
 import { HedgedReader } from "./hedging.js";
 import { Licences } from "./licences.js";
 import { readStream, versionShownBy } from "./metadata.js";
-import { MediaPlaylist, ladderOf, reaches, topRenditionOf, urlsIn } from "./playlist.js";
+import { MediaPlaylist, asSubtitles, ladderOf, reaches, topRenditionOf, urlsIn } from "./playlist.js";
 import { Refusal, Routes, attempt, concatenate, jsonOf, problemOf, sleep, textOf } from "./routes.js";
 import { SEGMENT_MS, Timeouts } from "./timeouts.js";
 
@@ -256,6 +256,25 @@ export class Session {
     }
     await this.#readPlaylist(track, video.newest, signal);
     return String(playlist);
+  }
+
+  /**
+   * A file of subtitles, or their playlist, which follows the picture's. Neither ever moves the viewer to another edge.
+   * @param {string} path Such as `subtitles/0/17.vtt`.
+   * @param {AbortSignal} signal
+   */
+  async subtitles(path, signal) {
+    if (path.endsWith(".vtt")) {
+      const question = { path: `/${path}`, waitMs: 1000 * this.segmentS, init: {} }; // it may wait for the next segment
+      const answer = await this.#routes.ask(() => question, this.#until(signal));
+      return (answer.status === 200 ? answer.body : new TextEncoder().encode("WEBVTT\n")).buffer;
+    }
+    const least = Number(path.match(/_HLS_msn=(\d+)/)?.[1] ?? 0);
+    while (this.#playlistOf(0).newest < least && !this.#playlistOf(0).ended) {
+      await new Promise((resolve) => this.events.addEventListener("playlist", resolve, { once: true }));
+      signal.throwIfAborted();
+    }
+    return asSubtitles(String(this.#playlistOf(0)));
   }
 
   /**

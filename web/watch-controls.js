@@ -50,6 +50,11 @@ export class Controls {
     this.#video = video;
     this.#hls = hls;
     connectButtons(video);
+    byId("subtitles").addEventListener("click", () => {
+      const lang = session.preferences?.language.split("-")[0];
+      if (hls.subtitleTrack >= 0) hls.subtitleTrack = -1;
+      else if (!hls.setSubtitleOption({ lang, forced: false })) hls.subtitleTrack = 0;
+    });
     byId("live").addEventListener("click", () => {
       if (this.seekBar?.behindS) this.seekBar.goTo();
       else video.currentTime = hls.liveSyncPosition ?? video.currentTime;
@@ -76,6 +81,8 @@ export class Controls {
     notify(notice);
     byId("pause").textContent = video.paused ? "Play" : "Pause";
     byId("sound").textContent = video.muted ? "Sound on" : "Mute";
+    byId("subtitles").hidden = this.#hls.subtitleTracks.length === 0;
+    byId("subtitles").textContent = this.#hls.subtitleTrack >= 0 ? "Subtitles off" : "Subtitles on";
     this.#showLive(notice !== "");
     if (video.ended && !this.seekBar) this.stop();
   }

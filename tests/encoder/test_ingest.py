@@ -163,7 +163,7 @@ class Inputs(Case):
             "-metadata:s:a:0 language=spa -metadata:s:a:1 language=und",
         )
         self.expect_exit(self.ingest(source, "--end"), 0, "has no language")
-        self.assertEqual(list(self.tracks()[1]), ["es"])
+        self.assertEqual(list(self.tracks()[1]), ["es", "und"])
 
     def test_rtmp_from_the_caller_with_the_stream_key(self) -> None:
         port = reserve_ports()

@@ -403,7 +403,7 @@ class Pictures(SourceCase):
             watched.write_bytes(self.media())
             self.assertIn(b"WHAT A GOAL!", ffmpeg(f"-f lavfi -i movie={watched}[out+subcc] -map s -f srt"))
             master = self.get(self.session + "/master.m3u8").decode()
-            self.assertEqual(re.findall(r'INSTREAM-ID="(.*)"', master), ["CC1"])
+            self.assertEqual(re.findall(r'INSTREAM-ID="(.*?)"', master), ["CC1"])
             self.assertIn('CLOSED-CAPTIONS="captions"', master)
 
     def test_what_is_left_out_is_logged_and_in_the_status(self) -> None:

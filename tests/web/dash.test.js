@@ -60,9 +60,10 @@ test("DASH and subtitles", async (t) => {
 
   await t.test("dash.js, Shaka, hls.js and ffmpeg play to the end", async (t) => {
     const start = async (name, match) => startPlayer(t, cluster, name, await join(match, 3));
-    const [clear, locked, hls] = await Promise.all([
+    const [clear, locked, ...hls] = await Promise.all([
       ...["cup", "locked"].map((match) => Promise.all([start("dash.js", match), start("Shaka", match)])),
       start("hls.js", "cup"),
+      start("the module", "cup"),
     ]);
     const spare = await join("cup", 3);
     const lost = new URL(clear[0].joined.urls[0]).origin;
@@ -89,8 +90,10 @@ test("DASH and subtitles", async (t) => {
       assertConsecutive(shown.map(({ segment }) => segment));
       assertCuesInTime(player, cues, clear.includes(player) ? [0, restartS] : [0]);
     }
-    await hls.until(() => document.querySelector("video").ended);
-    assert.equal((await hls.log()).cues.at(-1).value, "¡Gol! 10.5");
+    for (const player of hls) {
+      await player.until(() => document.querySelector("video").ended);
+      assert.equal((await player.log()).cues.at(-1)?.value, "¡Gol! 10.5", player.name);
+    }
 
     const times = [...(await recorded).matchAll(/^0, +(\d+),.*?, +(\d+),/gm)].map(
       ([, at, length]) => at / length,

@@ -25,6 +25,11 @@ const PLAYERS = {
   },
   Shaka: SHAKA,
   "Shaka with HLS": { ...SHAKA, code: SHAKA.code.replace("joined.manifest", "joined.playlist") },
+  "the module": {
+    script: "hls.js/dist/hls.min.js",
+    code: `const { Session, play } = await import("/ui/player.js");
+      play({ Hls, video, session: new Session(joined), onError: ({ message }) => log.errors.push(message) });`,
+  },
   "hls.js": {
     script: "hls.js/dist/hls.min.js",
     code: `(${(video, joined, log) => {
