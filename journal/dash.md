@@ -50,3 +50,18 @@ stream, as ffmpeg does. So the template has `rendition=any` if key frames carry 
 ## Sound in the picture's files
 
 dash.js refused these with "No streams to play". It asks Media Capabilities, which takes only one codec, but only if the Representation has a `frameRate`. So those have none.
+
+## The end
+
+The stated duration was at first the picture's. In 3 of about 20 plays, dash.js then stopped half a second short, and the video never ended. Its sound ran 5 to 16 ms past that duration. If its timer
+fires then, it seeks to the end, less its own half a second, and pauses. The duration now allows for a frame of sound.
+
+## Cost
+
+The periods are written and compressed once for each segment. A session's head, licence URL and tail are separate runs of deflate blocks in the same gzip member. These are an edge's processor times for
+one reload, from two runs of `wrk` for 3 s over HTTP on a busy machine. The match had two renditions, two commentaries and two tracks of subtitles.
+
+| Reload | Plain | In gzip |
+|---|---|---|
+| One HLS media playlist, of which such a viewer reloads three | 2,420 bytes; 9 and 12 µs | 430 bytes; 10 and 11 µs |
+| The DASH manifest | 5,740 bytes; 21 and 20 µs | 1,550 bytes; 45 and 43 µs |

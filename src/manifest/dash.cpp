@@ -27,6 +27,8 @@ using media::xml::escape;
 constexpr int counted_segment_s = 15;
 /// One more than in HLS, since a player learns of a segment only when it next reloads.
 constexpr millis segments_behind = 4;
+/// Sound can outlast the picture by a frame. dash.js pauses for good if it plays past the stated end.
+constexpr millis sound_overhang_ms = 50;
 /// After those of the tracks.
 constexpr std::size_t first_subtitles_id = 100;
 
@@ -298,7 +300,8 @@ std::string dash_head(const dash_body& body, const dash_session& session) {
       date_text(body.epoch_ms), date_text(body.epoch_ms + body.end_ms + (body.ended ? 1 : 0)),
       duration_text(body.segment_ms));
   if (body.ended) {
-    text += fmt::format("type=\"static\" mediaPresentationDuration=\"{}\">\n", duration_text(body.end_ms));
+    text += fmt::format("type=\"static\" mediaPresentationDuration=\"{}\">\n",
+                        duration_text(body.end_ms + sound_overhang_ms));
   } else {
     const millis listed_ms = body.end_ms - body.start_ms + body.segment_ms;
     const millis usual_depth_ms = std::min(millis{usual_listed_segments} * body.segment_ms, max_listed_ms);

@@ -45,6 +45,11 @@ class Subtitles(Case):
         self.expect_exit(self.ingest(self.make("text.mp4", f"{self.inputs} -c:s mov_text"), "--end"), 0)
         self.expect_cues(CUES)
 
+    def test_signs_in_subrip_stay_text(self) -> None:
+        (self.folder / "cues.srt").write_text(SUBRIP.replace("Two\nlines", "A & B < C"), encoding="utf-8")
+        self.expect_exit(self.ingest(self.make("signs.mkv", f"{self.inputs} -c:s copy"), "--end"), 0)
+        self.expect_cues([CUES[0], (*CUES[1][:2], "A &amp; B &lt; C")])
+
     def test_ingest_reads_ttml_in_mp4(self) -> None:
         self.expect_exit(self.ingest(self.make("ttml.mp4", f"{self.inputs} -c:s ttml"), "--end"), 0)
         self.expect_cues([(start, end, re.sub("<.*?>", "", text)) for start, end, text in CUES])

@@ -43,6 +43,8 @@ class Balancers(unittest.TestCase):
 
     def test_the_balancer_of_up(self) -> None:
         rig = self.enterContext(PlayingRig("--sites=5"))
+        master = rig.request("GET", rig.enter("browser")["playlist"], headers={"Accept-Encoding": "gzip"})
+        self.assertEqual((master.headers["Content-Encoding"], master.body[:2]), ("gzip", b"\x1f\x8b"))
         self.survive_each_loss(rig, self.settled_player(rig))
 
     def test_haproxy(self) -> None:

@@ -165,7 +165,7 @@ TEST_F(Subtitles, playlists_tell_apart_tracks_whose_names_differ_by_a_number) {
       return upload_subtitle_init(at, "final", main + "s.mp4", {.timescale = 1000});
     });
     put_playlist(main + "master.m3u8",
-                 "#EXT-X-MEDIA:TYPE=SUBTITLES,LANGUAGE=\"spa\",FORCED=YES,URI=\"2.m3u8\"");
+                 R"(#EXT-X-MEDIA:TYPE=SUBTITLES,LANGUAGE="spa",FORCED=YES,URI="2.m3u8")");
     put_video(main, number);
   }
   rig.world.run_for(500);

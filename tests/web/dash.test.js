@@ -110,10 +110,11 @@ test("DASH and subtitles", async (t) => {
       assert.ok(receipts.length >= 6);
       earned += receipts.length;
     }
+    const byModule = async () => (await hls[1].log()).shown.length;
     const edge = cluster.edges.find((each) => !each.lost);
     await eventually(
       "an exact bill",
-      async () => (await cluster.impressions(edge, "cup/impressions"))?.total === earned,
+      async () => (await cluster.impressions(edge, "cup/impressions"))?.total === earned + (await byModule()),
     );
   });
 });

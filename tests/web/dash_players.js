@@ -28,7 +28,9 @@ const PLAYERS = {
   "the module": {
     script: "hls.js/dist/hls.min.js",
     code: `const { Session, play } = await import("/ui/player.js");
-      play({ Hls, video, session: new Session(joined), onError: ({ message }) => log.errors.push(message) });`,
+      const session = new Session(joined);
+      session.onConfirmed = (segment) => log.shown.push({ segment });
+      play({ Hls, video, session, onError: ({ message }) => log.errors.push(message) });`,
   },
   "hls.js": {
     script: "hls.js/dist/hls.min.js",

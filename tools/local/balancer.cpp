@@ -28,15 +28,18 @@ constexpr std::size_t max_sessions_remembered = 100'000;
 /// Each side of the balancer writes these for itself.
 bool is_passed_on(std::string_view name) {
   constexpr auto own = std::to_array<std::string_view>(
-      {"Host", "Connection", "Content-Length", "Content-Encoding", "Transfer-Encoding", "Expect", "Date",
+      {"Host", "Connection", "Content-Length", "Transfer-Encoding", "Expect", "Date",
        "Access-Control-Allow-Origin", "Access-Control-Expose-Headers", "Touchline-Move"});
   return std::ranges::none_of(own, std::bind_front(http::same_ignoring_case, name));
 }
 
-std::string lines_of(http::http_fields fields) {
+/// The server undoes a request's Content-Encoding, but an answer is passed on as it came.
+std::string lines_of(http::http_fields fields, std::string_view except = {}) {
   std::string lines;
   for (const auto& [name, value] : fields) {
-    lines += is_passed_on(name) ? fmt::format("{}: {}\r\n", name, value) : "";
+    lines += is_passed_on(name) && !http::same_ignoring_case(name, except)
+                 ? fmt::format("{}: {}\r\n", name, value)
+                 : "";
   }
   return lines;
 }
@@ -115,7 +118,7 @@ class balancer::proxy {
          .target = fmt::format("{}{}{}", request.path, request.query.empty() ? "" : "?", request.query),
          .source = fmt::to_string(fmt::join(std::span(request.peer.bytes).last(4), ".")),
          .host = std::string(request.header("Host")),
-         .headers = lines_of(request.fields),
+         .headers = lines_of(request.fields, "Content-Encoding"),
          .body = std::string(request.body),
          .session = std::string(path.size() >= 3 && path[1] == "s" ? path[2] : "")});
     if (!forward(added)) {

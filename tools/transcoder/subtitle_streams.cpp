@@ -1,5 +1,7 @@
 #include "transcoder/subtitle_streams.h"
 
+#include <absl/strings/str_replace.h>
+
 #include <array>
 
 #include "media/language.h"
@@ -66,7 +68,15 @@ std::string to_webvtt(AVPacket& packet, AVCodecContext& decoder, AVCodecContext&
   }
   avsubtitle_free(&decoded);
   media::require(size >= 0, "a cue cannot be converted");
-  return {text.begin(), text.begin() + size};
+  // The encoder writes these tags, and escapes nothing.
+  const std::string escaped =
+      absl::StrReplaceAll(std::string(text.begin(), text.begin() + size), {{"&", "&amp;"}, {"<", "&lt;"}});
+  return absl::StrReplaceAll(escaped, {{"&lt;i>", "<i>"},
+                                       {"&lt;/i>", "</i>"},
+                                       {"&lt;b>", "<b>"},
+                                       {"&lt;/b>", "</b>"},
+                                       {"&lt;u>", "<u>"},
+                                       {"&lt;/u>", "</u>"}});
 }
 
 std::string_view view_of(const std::uint8_t* bytes, std::size_t size) {

@@ -34,11 +34,11 @@ void append_group(std::string& out, std::string_view senc, const model::content_
   });
 }
 
-/// `out` starts with the `moof` box, as the original does at `moof_start`.
-void copy_traf(std::string& out, std::string_view traf, const char* moof_start,
+/// `out` starts with the copy of `moof`.
+void copy_traf(std::string& out, std::string_view traf, const box& moof,
                std::vector<std::size_t>& run_offsets) {
   while (const auto child = take_box(traf)) {
-    const std::size_t moved = out.size() - static_cast<std::size_t>(child->whole.data() - moof_start);
+    const std::size_t moved = out.size() - static_cast<std::size_t>(child->whole.data() - moof.whole.data());
     out += child->whole;
     const std::size_t field = out.size() - child->content.size() + offset_at;
     if (child->type == "trun") {
@@ -59,7 +59,7 @@ std::string with_key(const box& moof, const model::content_key& key, bool with_s
         continue;
       }
       append_box(out, "traf", [&] {
-        copy_traf(out, child->content, moof.whole.data(), run_offsets);
+        copy_traf(out, child->content, moof, run_offsets);
         if (const std::string_view senc = find_box(child->content, {"senc"}); !senc.empty()) {
           append_group(out, senc, key);
         }

@@ -10,6 +10,7 @@
 #include <array>
 #include <cmath>
 #include <map>
+#include <optional>
 
 #include "media/unsupported.h"
 #include "media/xml.h"
