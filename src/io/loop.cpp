@@ -237,9 +237,9 @@ void loop::state::run_slice(priority level) {
   const double began_cpu_ms = thread_cpu_ms();
   const std::int64_t began_us = charged_until_us;
   std::int64_t now_us = began_us;
-  std::int64_t callers_us = 0;
+  std::array<std::int64_t, util::priority_count> charged_us{};
   for (int calls = 0; calls < max_calls_per_slice && !is_paused(level) && now_us < end_us; ++calls) {
-    call_serves_a_caller() = false;
+    charged_class() = level;
     const auto task = timers.take_due(level, now_ms, max_added);
     if (task) {
       task();
@@ -248,19 +248,18 @@ void loop::state::run_slice(priority level) {
       break;
     }
     const std::int64_t called_us = std::exchange(now_us, monotonic_us());
-    callers_us += call_serves_a_caller() ? now_us - called_us : 0;
+    charged_us[index_of(charged_class())] += now_us - called_us;
   }
   const double processor_ms = thread_cpu_ms() - began_cpu_ms;
   charge(level);
   const auto elapsed_us = static_cast<double>(std::max<std::int64_t>(charged_until_us - began_us, 1));
-  const auto add = [&](priority to, double part) {
-    class_time& spent = thread_times_by_class()[index_of(to)];
+  charged_us[index_of(level)] += charged_until_us - now_us;
+  for (std::size_t index = 0; index < util::priority_count; ++index) {
+    const double part = static_cast<double>(charged_us[index]) / elapsed_us;
+    class_time& spent = thread_times_by_class()[index];
     spent.processor_ms += part * processor_ms;
     spent.elapsed_ms += part * std::min<double>(elapsed_us / 1000, util::running_clock::max_turn_ms);
-  };
-  const double callers_part = static_cast<double>(callers_us) / elapsed_us;
-  add(level, 1 - callers_part);
-  add(priority::handshakes, callers_part);
+  }
 }
 
 int loop::state::run_turn() {

@@ -26,15 +26,11 @@ inline class_times& thread_times_by_class() {
   return spent;
 }
 
-/// Whether the call that the loop is making is to be timed as `handshakes`, whatever its class.
-inline bool& call_serves_a_caller() {
-  thread_local bool serves = false;
-  return serves;
-}
-
-/// A join, or the end of a handshake, is read among viewers' requests. But it is no part of what they cost.
-inline void charge_to_callers() {
-  call_serves_a_caller() = true;
+/// The class to which the loop charges the call that it is making. The call may change it: a join, or the end
+/// of a handshake, is read among viewers' requests, but is no part of what viewers cost.
+inline util::priority& charged_class() {
+  thread_local util::priority level = util::priority::peers;
+  return level;
 }
 
 }  // namespace touchline::io

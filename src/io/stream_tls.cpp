@@ -127,7 +127,7 @@ std::size_t stream::tls_layer::read(std::span<char> buffer) {
 /// True once the handshake is over.
 bool stream::tls_layer::shake_hands() {
   owner_->status_.tls_unread = false;
-  charge_to_callers();
+  charged_class() = util::priority::handshakes;
   if (lend_for_hello()) {
     return false;
   }

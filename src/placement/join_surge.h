@@ -18,6 +18,8 @@ class join_surge {
   /// Joins that come together are no surge until their standbys would take this long.
   static constexpr millis allowance_ms = 1000;
   static constexpr millis max_standby_delay_ms = 60'000;
+  /// While the loop is short of time, even that tenth would turn joiners away.
+  static constexpr millis pressed_delay_ms = max_standby_delay_ms / 4;
 
   explicit join_surge(const util::scheduler& clock) : clock_(clock) {}
 
@@ -30,7 +32,8 @@ class join_surge {
     }
     booked_until_ms_ = std::clamp(booked_until_ms_ + standby_spacing_ms, now_ms - allowance_ms,
                                   now_ms + max_standby_delay_ms);
-    return std::max<millis>(booked_until_ms_ - now_ms, 0);
+    return std::clamp<millis>(booked_until_ms_ - now_ms + (presses() ? pressed_delay_ms : 0), 0,
+                              max_standby_delay_ms);
   }
 
   /// Joins surge, and the loop has been busy for most of the time since they began to.

@@ -107,11 +107,11 @@ TEST_F(looping_sessions, an_edge_without_them_has_room_for_joiners) {
   EXPECT_EQ(joiners_admitted(), 200);
 }
 
-TEST_F(looping_sessions, known_issue_the_spare_time_that_they_take_keeps_joiners_out) {
+TEST_F(looping_sessions, the_spare_time_that_they_take_keeps_no_joiner_out) {
   loop_over(playlists);
   const std::size_t admitted = joiners_admitted();
   ASSERT_EQ(net.seen.late, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(admitted, 200), "");
+  EXPECT_EQ(admitted, 200);
 }
 
 TEST_F(looping_sessions, known_issue_enough_of_them_fill_the_loop_within_their_allowances) {

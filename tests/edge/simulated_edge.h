@@ -326,14 +326,12 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
       from.unread.pop_front();
       io::class_time& running = times_by_class_.at(index_of(host.running_class()));
       const io::class_time before = running;
-      io::call_serves_a_caller() = false;
+      io::charged_class() = host.running_class();
       handle();
-      if (io::call_serves_a_caller()) {
-        const io::class_time after = std::exchange(running, before);
-        io::class_time& callers = times_by_class_.at(index_of(util::priority::handshakes));
-        callers.processor_ms += after.processor_ms - before.processor_ms;
-        callers.elapsed_ms += after.elapsed_ms - before.elapsed_ms;
-      }
+      const io::class_time after = std::exchange(running, before);
+      io::class_time& charged = times_by_class_.at(index_of(io::charged_class()));
+      charged.processor_ms += after.processor_ms - before.processor_ms;
+      charged.elapsed_ms += after.elapsed_ms - before.elapsed_ms;
     }
     read_soon();
   }

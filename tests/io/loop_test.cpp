@@ -51,7 +51,7 @@ TEST(Loop, TimesACallThatServesACallerAsAHandshake) {
     loop.after(0, util::priority::reads, [&loop, for_a_caller] {
       std::this_thread::sleep_for(std::chrono::milliseconds(20));
       if (for_a_caller) {
-        io::charge_to_callers();
+        io::charged_class() = util::priority::handshakes;
       }
       loop.stop();
     });

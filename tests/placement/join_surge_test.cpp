@@ -38,6 +38,10 @@ TEST_F(JoinSurge, ASurgesStandbysComeAtASteadyRateAndWithinAMinute) {
   EXPECT_EQ(join(1, 1), 0);
 }
 
+TEST_F(JoinSurge, ABusyLoopsStandbysWaitFromTheStartOfTheSurge) {
+  EXPECT_GE(join(600, 3, 2), 15'000);
+}
+
 TEST_F(JoinSurge, ViewersAreKeptHereOnlyWhileTheLoopIsBusyToo) {
   join(1000, 3, 1);
   EXPECT_FALSE(surge.presses());

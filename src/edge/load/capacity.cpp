@@ -15,14 +15,12 @@ constexpr double overhead_bytes = 2000;
 
 std::uint32_t viewers_for_loop(double viewer_ms, double arrival_ms, double share) {
   TOUCHLINE_ASSERT(share > 0 && share <= 1);
-  const auto filling = [share](double each_ms) {
-    return whole_viewers(tune::max_loop_fill() * segment_period_ms * share / each_ms);
-  };
-  // Those who are displaced arrive only once, so that may take some of the slack.
-  return viewer_ms > 0 ? std::min(filling(viewer_ms),
-                                  with_half_the_slack(filling(viewer_ms + ((1 - share) * arrival_ms)),
-                                                      tune::max_loop_fill()))
-                       : no_limit;
+  if (viewer_ms <= 0) {
+    return no_limit;
+  }
+  // Those who are displaced arrive only once, so that may take the slack.
+  const double arriving = std::max(tune::max_loop_fill(), 1.0) / (viewer_ms + ((1 - share) * arrival_ms));
+  return whole_viewers(segment_period_ms * share * std::min(tune::max_loop_fill() / viewer_ms, arriving));
 }
 
 double reservable_bytes(double link_mbit_s, double share) {

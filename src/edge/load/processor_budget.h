@@ -1,7 +1,7 @@
 // How many viewers the event loop can serve, from what each kind of its work is timed to cost.
 //
 //   viewers   reading requests, writing responses, and handing out composites
-//   callers   handshakes, joins, and whatever else runs in spare time
+//   callers   handshakes with their first requests, joins, and whatever else runs in spare time
 //   peers     other nodes' messages. Both of the above bring them, and pay for them in proportion.
 //
 // Times are those for which the work held the loop, so they rise when a neighbour takes the processor. The

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "io/processor_time.h"
+
 namespace touchline::edge {
 namespace {
 
@@ -51,6 +53,7 @@ void request_throttle::segment(const session_request& request, std::uint64_t num
 }
 
 void request_throttle::defer(const session_request& request, handler answer) {
+  io::charged_class() = util::priority::upkeep;  // it is read only as often as spare time answers it
   waiting_.emplace_back(request, std::move(answer));
   if (!turn_.pending()) {
     turn_.once(0, [this] { answer_some(); });
