@@ -18,8 +18,9 @@ std::uint32_t viewers_for_loop(double viewer_ms, double arrival_ms, double share
   if (viewer_ms <= 0) {
     return no_limit;
   }
-  // Those who are displaced arrive only once, so that may take the slack.
-  const double arriving = std::max(tune::max_loop_fill(), 1.0) / (viewer_ms + ((1 - share) * arrival_ms));
+  // Those who are displaced arrive only once, so that may take most of the slack.
+  const double arriving =
+      std::max(tune::max_loop_fill(), tune::saturated_above()) / (viewer_ms + ((1 - share) * arrival_ms));
   return whole_viewers(segment_period_ms * share * std::min(tune::max_loop_fill() / viewer_ms, arriving));
 }
 
