@@ -34,7 +34,7 @@ void delivery_queue::defer_reading() {
     deferring_since_ms_.reset();
   }
   link_.defer_reading(waiting_for_link_ ? 0 : defer_left_ms(),
-                      load_.delay_ms() > answer_within_ms ? http::deferred::patient : http::deferred::all);
+                      load_.writes_for_long() ? http::deferred::patient : http::deferred::all);
 }
 
 void delivery_queue::add(combination requested, render::delivery ready, bool prompt) {

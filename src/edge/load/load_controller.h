@@ -111,6 +111,11 @@ class load_controller {
   [[nodiscard]] millis plain_lead_ms(std::size_t responses, double slowdown) const;
   /// Writing alone takes so long that the loop can afford nothing optional.
   [[nodiscard]] bool short_of_processor() const;
+  /// Writing a burst takes longer than a new connection can wait. Most of a large segment is written after
+  /// its turn in the queue, so only the delay shows that.
+  [[nodiscard]] bool writes_for_long() const {
+    return short_of_processor() || (!processor_.plain_saves_time() && delay_ms() > answer_within_ms);
+  }
   /// It is short of processor, and plain segments would save much of it.
   [[nodiscard]] bool plain_helps() const { return short_of_processor() && processor_.plain_saves_time(); }
   /// It has no time even for the overlays that most viewers share.
