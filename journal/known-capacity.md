@@ -123,11 +123,10 @@ Delay was the only promise broken. Its violations equal the late segments, excep
 
 The VM was idle, but its host was not. Its vCPUs waited for the host's for 721, 323 and 1,246 s in the old build's runs of about 270 s, and for 748, 269 and 391 s in the new build's runs of about 425 s.
 The worst new runs of `rush` and `stock-spill` are also those whose generators lagged most, which suggests the host but does not prove it.
-**The generator's lag does not explain `hd-dense`:** it was 2 to 3 ms, and the new build was late where the old one, which admitted about half as many or fewer, was not. No logs were kept, so the cause is not known.
+**The generator's lag does not explain `hd-dense`:** it was 2 to 3 ms, and the new build was late where the old one, which admitted about half as many or fewer, was not. No logs were kept. The causes were found later, [for `hd-dense`](bugs/refused-crowd-took-the-room-for-a-lost-site.md) and [for `rush`](bugs/joins-made-viewers-look-dear.md).
 
 ## Still open
 
-- On a host without AVX-512, `hd-dense` breaks the promise on delay in three runs of three, and `rush` in two.
 - With a stated link that is 92% full after a loss, a viewer whose own line is slow can be late, since its turn may come 1.8 s into the burst. `own-lines.toml` had 107 late segments of 683, by at most 0.7 s. The queue should start slow lines first.
 - Other people's downloads make the send window give way, whether or not the rate is stated. Bursts then really are slow, so joins stop.
 - Three tunables went, where half were meant to. Turning others into constants would have hidden them and removed nothing.
