@@ -72,4 +72,5 @@ bytes, 64 MiB for playlists' seals and about 32 MiB for recalled ones, and empty
 - I wrote `EXT-X-START:TIME-OFFSET=0`. hls.js started there, but Shaka takes 0 for no offset, and went to the live edge. The offset is now a millisecond.
 - The player module drops listed segments that are behind the picture. After a seek there is no picture yet, so it kept only one, and hls.js waited for ever for a second. It now counts from where the viewer has gone.
 - A replay's join always said to start at segment 0. A checking model found that a match which is longer than its `rewind_s` then answers 410. The join now looks up the first segment.
+- I left replay bills out of the list of open matches, so that rotating `session_key` would not wait a month. `touchline revoke` searches the same list, and so missed their sessions, as the same model found. Now only the rotation leaves them out.
 - I first found goals among the incidents that each seal lists. A feed can delete a goal with no retraction, so the marks now come from the tracker's whole state.

@@ -145,7 +145,8 @@ class rotation {
       note_open_matches(open);
     }
     for (const std::string& match : open) {
-      if (std::ranges::count(state_.at("open_matches"), json(match)) > 0) {
+      const bool is_replay_bill = match.find('~') != std::string::npos;  // it stays open for a month
+      if (!is_replay_bill && std::ranges::count(state_.at("open_matches"), json(match)) > 0) {
         throw std::runtime_error(
             fmt::format("viewers of '{}' may need the old key; finish an hour after it ends, or "
                         "give --force to make them join again",

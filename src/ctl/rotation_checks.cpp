@@ -176,7 +176,7 @@ std::vector<std::string> open_matches(const cluster_file& cluster) {
   const util::json listing = request_cluster(origins_of(cluster), "GET", "/v1/matches");
   std::vector<std::string> names;
   for (const util::json& match : listing.at("matches")) {
-    if (!match.value("final", false) && match.at("state") != "replay") {
+    if (!match.value("final", false)) {
       names.push_back(match.at("match"));
     }
   }

@@ -33,7 +33,7 @@ void note_removed_nodes(const cluster_file& cluster);
 std::vector<std::string> lacking_archive(const cluster_file& cluster,
                                          const std::vector<std::string>& origins);
 
-/// The matches whose sessions still work, apart from replay bills, of which one is always open.
+/// The matches whose sessions still work, replay bills included.
 std::vector<std::string> open_matches(const cluster_file& cluster);
 
 }  // namespace touchline::ctl

@@ -130,6 +130,11 @@ TEST_F(rewinding, a_replay_outlives_its_bill_and_a_restore_until_it_is_deleted) 
   watch("s1-m0", 1);
   EXPECT_EQ(bill()["total"], 1);
 
+  const std::string revoked = join().at("session");
+  watch("s0-m0", 5);
+  ASSERT_EQ(run_program({"revoke", "--session", revoked, "--cluster", cluster.dir()}).status, 0);
+  EXPECT_TRUE(eventually([&] { return get("s1-m0", "6.m4s").status == 403; }));
+
   const std::string backup = cluster.dir() / "backup";
   ASSERT_EQ(run_program({"backup", "--cluster", cluster.dir(), backup}).status, 0);
   const std::vector nodes(cluster.file().nodes);
@@ -143,7 +148,7 @@ TEST_F(rewinding, a_replay_outlives_its_bill_and_a_restore_until_it_is_deleted) 
               AllOf(HasSubstr("MEDIA-SEQUENCE:0\n"), EndsWith("\n419.m4s\n#EXT-X-ENDLIST\n")));
   watch("s2-m0", 2);
   EXPECT_TRUE(eventually(
-      [&] { return cluster.operate("origin0", "/v1/matches/cup~1/impressions").json()["total"] == 3; }));
+      [&] { return cluster.operate("origin0", "/v1/matches/cup~1/impressions").json()["total"] == 4; }));
 
   ASSERT_EQ(
       cluster.overwrite("PUT", "/v1/matches/cup/rights", cluster.file().operator_token, R"({"allow":["GB"]})")

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "ads/pod.h"
 #include "model/replay.h"
 #include "sessions/model/member_layout.h"
 #include "sessions/model/receipt_window.h"
@@ -64,6 +65,10 @@ class bill_opening final : public operation {
     info.set_name(unused_name(info.name()));
     info.set_replay_of(watched.id());
     info.set_ended_ms(cluster_time_ms() + replay_bill_ms);
+    for (int index = 0; index < info.choices().advertising().creatives_size(); ++index) {
+      // Their video is deleted when the match retires.
+      ads::withdraw(*info.mutable_choices()->mutable_advertising()->mutable_creatives(index));
+    }
     const auto layout = sessions::member_layout::for_new_match(context().view.map().shards_size());
     info.set_shard_count(layout.shard_count);
     info.set_member_shards(layout.member_shards);
