@@ -1,14 +1,14 @@
 // Adds invented sessions to a stopped edge's ledger, for report_speed.py. The same arguments give the same
 // sessions. Each took turns of 30 s among three sponsors, and one member in six has two sessions.
+#include <iostream>
 #include <random>
 
 #include "sessions/model/record_codec.h"
 #include "sessions/storage/disk_keys.h"
 #include "store/sqlite_file.h"
 
+namespace touchline {
 namespace {
-
-using namespace touchline;
 
 sessions::record invent(std::uint64_t index, std::mt19937_64& random) {
   constexpr segment_number turn = 15;
@@ -28,10 +28,7 @@ sessions::record invent(std::uint64_t index, std::mt19937_64& random) {
   return made;
 }
 
-}  // namespace
-
-int main(int count, char** arguments) try {
-  const std::vector<std::string> words(arguments, arguments + count);
+void fill(const std::vector<std::string>& words) {
   store::sqlite_file ledger(words.at(1));
   const auto shards = static_cast<shard_id>(std::stoul(words.at(2)));
   const std::uint64_t session_count = std::stoull(words.at(3));
@@ -48,8 +45,14 @@ int main(int count, char** arguments) try {
         sessions::disk_keys::make(sessions::disk_keys::log, log_serial + shard, shard, match_id{1}),
         std::move(records)}});
   }
+}
+
+}  // namespace
+}  // namespace touchline
+
+int main(int count, char** arguments) try {
+  touchline::fill({arguments, arguments + count});
 } catch (const std::exception& failure) {
-  std::fprintf(stderr, "%s\nUsage: touchline_fill_ledger LEDGER.db SHARDS SESSIONS\n",
-               failure.what());  // NOLINT(cert-err33-c)
+  std::cerr << failure.what() << "\nUsage: touchline_fill_ledger LEDGER.db SHARDS SESSIONS\n";
   return 1;
 }

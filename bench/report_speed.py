@@ -31,6 +31,7 @@ class Cluster:
         done = subprocess.run(
             [self.program, *words, "--cluster", self.folder], capture_output=True, text=True
         )
+        print(done.stderr if words[0] == "report" and done.returncode else "", end="", file=sys.stderr)
         return done.stdout if done.returncode == 0 else ""
 
     @contextmanager

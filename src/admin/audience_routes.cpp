@@ -113,6 +113,7 @@ void read_audience(sessions::accounts& accounts, const model::match_info& match,
                            shown = json{{"match", match.name()},
                                         {"final", counted.is_final},
                                         {"next", page->next ? json(*page->next) : json()}};
+                           (*shown)["stretches"] = page->stretches;
                            (*shown)["sessions"] = sessions_json(match.choices(), page->sessions);
                          }
                          done(std::move(shown));

@@ -38,7 +38,7 @@ struct edge_context {
   rendition_cap& renditions;
   screen_limit& screens;
   cdn_overflow& cdn;
-  cluster::feature_survey all_nodes_have;
+  const cluster::feature_survey& all_nodes_have;
 };
 
 /// A request under a session's URL whose token has been checked.

@@ -47,6 +47,28 @@ test("the watch page's choices", async (t) => {
   });
 
   await t.test(
+    "keeps a package while its sponsors take turns, and lets an ad-free member watch",
+    async (t) => {
+      const match = await createMatch(cluster, "sold", video, { languages: ["en", "es"] });
+      await match.sponsor("PUT", "../packages/all", JSON.stringify({ sponsors: [{ sponsor: "kestrel" }] }));
+      await match.publish(2);
+      const adFree = match.link.replace(cluster.token, tokenWith({ sponsors: [] }));
+      for (const [link, sponsor] of [
+        [`${match.link}&sponsor=all`, "all"],
+        [adFree, null],
+      ]) {
+        const page = await openPage(t, link);
+        await page.waitForFunction(() => document.querySelector("video").currentTime > 0);
+        await (sponsor ? says(page, "sponsor-slot", "kestrel") : says(page, "sponsor", "No sponsor"));
+        await page.selectOption("#language", "es");
+        await says(page, "change", "Saved");
+        const stored = await (await fetch(`${(await saved(page)).session.urls[0]}/preferences`)).json();
+        assert.deepEqual([stored.language, stored.sponsor], ["es", sponsor]);
+      }
+    },
+  );
+
+  await t.test(
     "says that it is saving until the last pick is saved, and sends that after a reload",
     async (t) => {
       const { page, stored } = await watching(t, "unsaved");

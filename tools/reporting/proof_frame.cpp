@@ -38,7 +38,8 @@ std::string first_frame(const std::string& file, const std::string& key = {}) {
   std::vector<std::string> words{"ffmpeg",    "-nostdin", "-y",   "-v", "quiet", "-i",    "file:" + file,
                                  "-frames:v", "1",        "-q:v", "3",  "-f",    "mjpeg", picture.path()};
   if (!key.empty()) {
-    words.insert(words.begin() + 1, {"-decryption_key", util::to_hex(key)});
+    // If ffmpeg can seek, it reads the tables of every part before it decrypts the first, and then fails.
+    words.insert(words.begin() + 1, {"-seekable", "0", "-decryption_key", util::to_hex(key)});
   }
   if (ctl::child_process({.argv = words}).wait() != 0) {
     throw std::runtime_error("ffmpeg cannot read it as a picture");

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "ctl/operator_client.h"
+#include "model/stretches.h"
 #include "util/bytes.h"
 
 namespace touchline::reporting {
@@ -22,14 +23,15 @@ std::vector<span> spans_in(const json& answer) {
   return spans;
 }
 
-std::vector<stretch> stretches_in(const json& survey, const std::string& sponsor, const span& last) {
+std::vector<stretch> timed(const std::vector<double>& by_stretch, const std::vector<span>& spans) {
+  const segment_number end = spans.back().first + spans.back().segments;
   std::vector<stretch> stretches;
-  for (const json& each : survey.at("stretches")) {
-    const double segments = std::min<double>(each.at("last").get<double>() + 1, last.first + last.segments) -
-                            each.at("first").get<double>();
-    if (segments > 0 && !each.at("from_ms").is_null()) {
-      stretches.push_back(
-          {each.at("from_ms").get<double>() / 1000, each.at("sponsors").value(sponsor, 0.0) / segments});
+  for (segment_number first = 0; first < end; first += stretch_segments) {
+    const double impressions = stretches.size() < by_stretch.size() ? by_stretch[stretches.size()] : 0;
+    stretch& added = stretches.emplace_back(0, impressions / std::min(stretch_segments, end - first));
+    for (const span& each : spans) {
+      added.from_s +=
+          each.seconds * std::min(first - std::min(first, each.first), each.segments) / each.segments;
     }
   }
   return stretches;
@@ -79,13 +81,17 @@ sponsor_report read_report(const ctl::cluster_file& origins, const std::string& 
   for (const span& each : std::span(spans).subspan(1)) {
     target += fmt::format("{},", each.first);
   }
+  std::vector<double> by_stretch;
   ctl::for_each_page(origins, target, [&](const json& page) {
+    const std::vector<double> of_page = page.at("stretches");
+    by_stretch.resize(std::max(by_stretch.size(), of_page.size()));
+    std::ranges::transform(of_page, by_stretch, by_stretch.begin(), std::plus{});
     for (const json& session : page.at("sessions")) {
       report.audience.add(session);
     }
   });
   report.audience.close();
-  report.stretches = stretches_in(get("/impressions?by=stretch"), sponsor, spans.back());
+  report.stretches = timed(by_stretch, spans);
 
   const row total = report.audience.rows_by({}).front();
   if (total.acknowledged.segments < billed || (report.is_final && total.acknowledged.segments > billed)) {

@@ -90,6 +90,7 @@ class delivery_core final : placement::viewer_host {
   util::scheduler& clock_;
   const feed::outage_monitor& outage_;
   std::function<bool()> takes_viewers_;
+  cluster::feature_survey all_nodes_have_;
   const render::painter_check* painter_;
   cluster::peer_health health_;
   session_urls urls_;

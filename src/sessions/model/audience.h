@@ -50,7 +50,8 @@ struct audience_entry {
 
 struct audience_page {
   std::vector<audience_entry> sessions;
-  std::optional<std::uint64_t> next;  // the next page's cursor
+  std::vector<std::uint64_t> stretches;  // their impressions of the query's sponsor, by stretch
+  std::optional<std::uint64_t> next;     // the next page's cursor
 };
 
 /// Nothing means that a shard did not answer.

@@ -368,12 +368,20 @@ void partition::list_runs(std::uint32_t bill, std::size_t first_bucket, wire::an
 }
 
 void partition::list_audience(const wire::batch& asked, wire::answer& out) const {
+  sparse_stretches counted;
   std::size_t bucket = asked.first_bucket();
   for (; bucket < bucket_count && out.audience_size() < audience_page_sessions; ++bucket) {
     for (const auto& [key, held] : buckets_[bucket]) {
       add_to_audience(asked, key, held, out);
+      for (const run& each :
+           asked.audience().has_sponsor() ? held.runs_in(asked.bill()) : std::span<const run>()) {
+        if (each.sponsor == asked.audience().sponsor()) {
+          add_to_stretches({each.first, each.last}, counted);
+        }
+      }
     }
   }
+  counted.write_to(out);
   out.set_end_bucket(static_cast<std::uint32_t>(bucket));
 }
 

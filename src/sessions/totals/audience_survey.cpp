@@ -17,8 +17,21 @@ auto sums(const auto& impressions, const auto& delivered) {
                    std::reduce(delivered.begin(), delivered.end(), std::uint64_t{0}));
 }
 
+/// Sums cannot be cut short, so they come from an answer that ends where the page does.
+void add_stretches(const shard_answers& part, audience_page& page) {
+  const auto whole = std::ranges::min_element(part.answers, {}, &wire::answer::end_bucket);
+  for (const auto& [stretch, counts] :
+       (whole == part.answers.end() ? wire::answer::default_instance() : *whole).stretches()) {
+    if (std::cmp_less(stretch, max_timed_stretches) && !counts.by_sponsor().empty()) {
+      page.stretches.resize(std::max<std::size_t>(page.stretches.size(), stretch + 1));
+      page.stretches[stretch] += counts.by_sponsor(0);
+    }
+  }
+}
+
 /// Replicas that hold a bill agree on its counts. Without one, the replica that has most is the nearest.
 void add_sessions(const shard_answers& part, audience_page& page) {
+  add_stretches(part, page);
   absl::btree_map<session_id, audience_entry> entries;
   for (const wire::answer& answer : part.answers) {
     for (const wire::audience_entry& given : answer.audience()) {
