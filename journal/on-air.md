@@ -16,6 +16,8 @@ The 48 black lines between the play and the bands cannot go: [x264's vectors rea
 The black lines above and the margin below now frame a strip of cards. A label and its figures stand side by side where they were stacked, so languages still share their figures.
 A 1080p key frame has 27 slices, where it had 28, and two are encrypted as before.
 
+`make bench-pixels` gave 26 to 41 ms a segment on one machine in three runs on a busy host, against the 54 ms recorded for release 0.3.0. The two were not run in turn.
+
 **What it costs.** A banner takes the stats layer's place for its turn. The period's name and the last event show only in breaks, or with no layer. The radar is 40 lines high at 720p,
 where it was 70. A sponsor's text of over about 60 letters is smaller than it was.
 

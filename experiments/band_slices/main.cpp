@@ -10,6 +10,7 @@
 #include "pixels/band_cache.h"
 #include "pixels/band_content.h"
 #include "pixels/real_video.h"
+#include "pixels/trial_drawing.h"
 
 namespace {
 

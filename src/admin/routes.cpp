@@ -71,6 +71,11 @@ std::string describe(const model::match_info& match, std::string_view aspect,
   return aspect == "result" ? overlay::result_json(match) : overlay::catalogue_json(match.choices());
 }
 
+bool is_image(const path_parts& path) {
+  return path.size() == 6 &&
+         ((path[3] == "sponsors" && path[5] == "logo") || (path[3] == "teams" && path[5] == "crest"));
+}
+
 }  // namespace
 
 path_parts split_path(std::string_view path) {
@@ -168,9 +173,7 @@ void routes::handle(const http::request& request, http::response_handle reply) {
     reply.respond({.status = 307, .headers = "Location: /ui/control.html\r\n"});
   } else if (of_match && is_description(path)) {
     catalogue(request, path, reply);
-  } else if (of_match && path.size() == 6 &&
-             ((path[3] == "sponsors" && path[5] == "logo") || (path[3] == "teams" && path[5] == "crest")) &&
-             node_.read_blob) {
+  } else if (of_match && is_image(path) && node_.read_blob) {
     logo(request, path, reply);
   } else if (of_match && path.size() == 5 && path[3] == "sessions") {
     find_session(request, path, reply);

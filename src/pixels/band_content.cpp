@@ -11,8 +11,6 @@
 namespace touchline::pixels {
 namespace {
 
-using namespace items;
-
 /// The last goal or card of this period that stands.
 const json* latest_event(const json& descriptor) {
   const json& events = descriptor.at("events");
@@ -44,13 +42,13 @@ json kick_mark(bool scored) {
 /// What the two middle bands show in place of a stats layer.
 struct notice {
   std::string label;
-  list details;
+  item_list details;
   bool accented = false;
   bool reads_as_text = true;  // otherwise home is on the left in any language
 };
 
 notice event_notice(const json& descriptor, const json& event, bool accented) {
-  list items{space()};
+  item_list items{space()};
   if (event.at("type") == "card") {
     items.push_back(card_icon(card_colour(event)));
   } else if (event.at("type") == "goal" || event.value("scored", false)) {
@@ -58,7 +56,7 @@ notice event_notice(const json& descriptor, const json& event, bool accented) {
   } else if (event.contains("scored")) {
     items.push_back(kick_mark(false));
   }
-  list names;
+  item_list names;
   for (const auto& [key, arrow, colour] :
        {std::tuple{"player", "", ""}, {"on", "▲", green}, {"off", "▼", red}}) {
     if (json name = player_name(event, key, word_size); !name.at("text").get<std::string>().empty()) {
@@ -84,7 +82,7 @@ notice shootout_notice(const json& descriptor) {
   constexpr std::size_t room_for = 5;
   const json& kicks = descriptor.at("shootout_kicks");
   const std::size_t rounds = std::max({kicks.at("home").size(), kicks.at("away").size(), room_for});
-  list items{team_mark(descriptor, "home")};
+  item_list items{team_mark(descriptor, "home")};
   const auto add_kicks = [&](const json& taken) {
     for (std::size_t round = rounds - room_for; round < rounds; ++round) {
       items.push_back(round < taken.size() ? kick_mark(taken[round]) : shape(grey, 14, 3, 1));
@@ -100,9 +98,9 @@ notice shootout_notice(const json& descriptor) {
 notice teams_notice(const json& descriptor, std::string label, bool accented) {
   const std::string home = team_member(descriptor, "home", "name");
   const std::string away = team_member(descriptor, "away", "name");
-  const list names{space(), wrapped(home, 18, false), with(text("–", 18, false), {{"width", 10}}),
-                   wrapped(away, 18, false), space()};
-  return {std::move(label), home.empty() || away.empty() ? list() : names, accented, false};
+  const item_list names{space(), wrapped(home, 18, false), with(text("–", 18, false), {{"width", 10}}),
+                        wrapped(away, 18, false), space()};
+  return {std::move(label), home.empty() || away.empty() ? item_list() : names, accented, false};
 }
 
 std::optional<notice> notice_of(const json& descriptor) {
@@ -146,7 +144,7 @@ json middle_band(band_slot slot, const json& descriptor, const number_style& sty
 }
 
 /// The clock and its added time, or the name of the break.
-list time_items(const json& descriptor) {
+item_list time_items(const json& descriptor) {
   if (!descriptor.contains("clock_s") || descriptor.at("plain") == true || descriptor.contains("shootout")) {
     return {};
   }
@@ -155,7 +153,7 @@ list time_items(const json& descriptor) {
   }
   const auto clock_s = descriptor.at("clock_s").get<std::int64_t>();
   const std::string clock = fmt::format("{:02}:{:02}", clock_s / 60, clock_s % 60);
-  list items{with(text(clock, word_size, false), {{"width", 12 * clock.size()}})};
+  item_list items{with(text(clock, word_size, false), {{"width", 12 * clock.size()}})};
   if (descriptor.contains("added_minutes")) {
     items.push_back(with(text("+" + descriptor.at("added_minutes").dump(), 16),
                          {{"box", theme_colour(descriptor, "accent")}}));
@@ -173,9 +171,12 @@ json score_band(const json& descriptor) {
   };
   const auto name = [&](const char* side) {
     const std::string short_name = team_member(descriptor, side, "short");
-    return short_name.empty() ? wrapped(team_member(descriptor, side, "name"), 18) : wrapped(short_name, 21);
+    // A crest leaves no room for a full name.
+    return short_name.empty() && badge(side).at("kind") != "logo"
+               ? wrapped(team_member(descriptor, side, "name"), 18)
+               : wrapped(short_name, 21);
   };
-  list items = time_items(descriptor);
+  item_list items = time_items(descriptor);
   items.insert(items.end(), {space(), badge("home"), name("home"),
                              with(text(pair_text(descriptor.at("score")), 24), {{"box", "#ffffff"}})});
   if (descriptor.contains("shootout")) {
@@ -191,7 +192,7 @@ json sponsor_band(const json& descriptor) {
     return black();
   }
   const json details = descriptor.value("sponsor_details", json::object());
-  list items{space()};
+  item_list items{space()};
   if (details.contains("logo")) {
     items.push_back(logo(details.at("logo"), details.contains("text") ? 90 : 270));
   }

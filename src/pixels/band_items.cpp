@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <map>
 
-namespace touchline::pixels::items {
+namespace touchline::pixels {
 namespace {
 
 std::string member_at(const json& descriptor, const std::string& path, const std::string& otherwise = "") {
@@ -55,7 +55,7 @@ std::string theme_colour(const json& descriptor, const std::string& key) {
   return member_at(descriptor, "/theme/" + key, usual.at(key));
 }
 
-json row(const json& descriptor, const std::string& background, list items, bool right_to_left) {
+json row(const json& descriptor, const std::string& background, item_list items, bool right_to_left) {
   return {{"background", theme_colour(descriptor, background)},
           {"ink", background == "panel" ? member_at(descriptor, "/theme/text") : ""},
           {"font", member_at(descriptor, "/theme/font")},
@@ -63,7 +63,7 @@ json row(const json& descriptor, const std::string& background, list items, bool
           {"items", std::move(items)}};
 }
 
-json worded_row(const json& descriptor, const std::string& background, list items, bool right_to_left) {
+json worded_row(const json& descriptor, const std::string& background, item_list items, bool right_to_left) {
   return with(row(descriptor, background, std::move(items), right_to_left),
               {{"language", descriptor.value("language", "en")}});
 }
@@ -101,4 +101,4 @@ json player_name(const json& object, const std::string& id_key, double size, boo
               {{"short", object.value(prefix + "short", "")}, {"wrap", true}});
 }
 
-}  // namespace touchline::pixels::items
+}  // namespace touchline::pixels

@@ -6,10 +6,10 @@
 
 #include "util/json.h"
 
-namespace touchline::pixels::items {
+namespace touchline::pixels {
 
 using util::json;
-using list = std::vector<json>;
+using item_list = std::vector<json>;
 
 constexpr const char* gold = "#ffd23f";
 constexpr const char* red = "#f0383f";
@@ -31,10 +31,10 @@ json logo(const std::string& path, double width);
 /// `panel`, `label` or `accent`.
 std::string theme_colour(const json& descriptor, const std::string& key);
 /// `background` is one of those.
-json row(const json& descriptor, const std::string& background, list items, bool right_to_left = false);
+json row(const json& descriptor, const std::string& background, item_list items, bool right_to_left = false);
 /// The same for words. The language picks the right forms of the characters that Chinese, Japanese and Korean
 /// share.
-json worded_row(const json& descriptor, const std::string& background, list items,
+json worded_row(const json& descriptor, const std::string& background, item_list items,
                 bool right_to_left = false);
 json black();
 
@@ -48,4 +48,4 @@ json team_dot(const json& descriptor, const std::string& side);
 /// The player's name or shirt number. Any other id means nothing to a viewer, and gives empty text.
 json player_name(const json& object, const std::string& id_key, double size, bool bold = false);
 
-}  // namespace touchline::pixels::items
+}  // namespace touchline::pixels

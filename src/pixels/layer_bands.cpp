@@ -11,8 +11,6 @@
 namespace touchline::pixels {
 namespace {
 
-using namespace items;
-
 std::string decimal(const json& number, double divisor, int places, const number_style& style) {
   return number.is_number()
              ? absl::StrReplaceAll(fmt::format("{:.{}f}", number.get<double>() / divisor, places),
@@ -60,7 +58,7 @@ void add_tally(std::vector<json>& items, const json& goals, const std::function<
 
 json goals_and_cards(const json& descriptor) {
   const json& layer = descriptor.at("layer");
-  list items{space()};
+  item_list items{space()};
   for (const std::string side : {"home", "away"}) {
     items.push_back(team_mark(descriptor, side));
     add_tally(items, layer.at(side),
@@ -73,7 +71,7 @@ json goals_and_cards(const json& descriptor) {
 json fastest_players(const json& descriptor, const number_style& style) {
   constexpr std::size_t room_for = 2;
   const json& leaders = descriptor.at("layer").at("leaders");
-  list items{space()};
+  item_list items{space()};
   for (std::size_t place = 0; place < std::min(leaders.size(), room_for); ++place) {
     const json& leader = leaders[place];
     items.insert(items.end(), {team_dot(descriptor, leader.at("team")), player_name(leader, "id", 17),
@@ -84,7 +82,7 @@ json fastest_players(const json& descriptor, const number_style& style) {
 
 json player_figures(const json& descriptor, const number_style& style) {
   const json& layer = descriptor.at("layer");
-  list items{space()};
+  item_list items{space()};
   if (descriptor.value("tracking", "") != "none") {
     items = {distance_text(layer.at("metres"), 2, style, word_size), space(),
              speed_text(descriptor.contains("tracking") ? json() : layer.at("kmh"), style, word_size),
@@ -123,7 +121,7 @@ bool lacks_tracking(const json& descriptor) {
 json layer_label(const json& descriptor, const number_style& style) {
   const json& layer = descriptor.at("layer");
   const std::string title = descriptor.value("title", "");
-  list items{
+  item_list items{
       space(),
       wrapped(descriptor.at("stats") == "speed" ? fmt::format("{} ({})", title, style.kmh) : title, 18),
       space()};

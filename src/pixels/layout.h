@@ -31,8 +31,8 @@ struct area {
 
 enum class band_slot : std::uint8_t { score, label, figures, sponsor, margin };
 /// In the order in which they are spliced.
-constexpr std::array band_slots{band_slot::score, band_slot::label, band_slot::figures, band_slot::sponsor,
-                                band_slot::margin};
+inline constexpr std::array band_slots{band_slot::score, band_slot::label, band_slot::figures,
+                                       band_slot::sponsor, band_slot::margin};
 
 /// The part of a band that is not black, in pixels from the band's top left corner.
 struct card {

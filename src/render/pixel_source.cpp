@@ -61,6 +61,11 @@ class pixel_source final : public prepared_source {
  private:
   using encoded_band = std::shared_ptr<const pixels::encoded_band>;
 
+  auto& entry_in(auto& map, const auto& key) const {
+    const std::scoped_lock lock(mutex_);
+    return map[key];
+  }
+
   [[nodiscard]] buffer_chain assemble(const std::string& descriptor,
                                       std::optional<combination> variant) const {
     std::optional<util::json> parsed;
@@ -78,12 +83,6 @@ class pixel_source final : public prepared_source {
     buffer_chain chain{share(overlay::overlay_box(sealed_, descriptor, part_))};
     chain.insert(chain.end(), std::make_move_iterator(video.begin()), std::make_move_iterator(video.end()));
     return chain;
-  }
-
-  template <class Map>
-  typename Map::mapped_type& entry_in(Map& map, const typename Map::key_type& key) const {
-    const std::scoped_lock lock(mutex_);
-    return map[key];
   }
 
   [[nodiscard]] encoded_band encode(band_slot slot, std::optional<combination> choices,
