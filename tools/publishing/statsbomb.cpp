@@ -33,7 +33,8 @@ std::string text_at(const json& event, const char* path) {
 }
 
 timed_event timed(const json& event) {
-  const std::size_t period = event.at("period");
+  const std::size_t period =
+      event.at("period").is_number_unsigned() ? event.at("period").get<std::size_t>() : 0;
   absl::Time time;
   if (period < 1 || period > period_names.size() ||
       !absl::ParseTime("%H:%M:%E*S", event.at("timestamp").get<std::string>(), &time, nullptr)) {
