@@ -19,6 +19,9 @@ Three hours of tracking at 25 Hz are 270,000 frames, which is too many ids to ke
 
 Added time, VAR checks and figures are fields of their own in the match's state, and not new kinds of incident. An older edge ignores an unknown field, but would announce an unknown kind as a correction.
 
+**A wrong first design.** A retraction acted once, as it came. A model that checked the result then found five amendments that were confirmed and lost, such as a change of side while a goal was disallowed.
+Retractions are now applied again after every amendment. A figure keeps its last value but one, and an amended period gives back the goals that were taken for kicks. Added time that is deleted still leaves none, and not the one before it.
+
 ## A silent feed
 
 One time-out cannot suit both tracking and a feed of goals. Each source is judged by its own average gap, and only while a period runs. The factor of 30 is a guess that allows two minutes for an injury in a feed of passes.

@@ -53,6 +53,30 @@ TEST_F(corrections, an_event_can_become_a_goal_or_cease_to_be_one) {
   EXPECT_FALSE(shown.contains("banner"));
 }
 
+TEST_F(corrections, a_goal_is_disallowed_while_any_retraction_names_it_and_can_be_amended_meanwhile) {
+  const auto score = [this](std::initializer_list<std::string_view> events) {
+    return after(events)["score"].dump();
+  };
+  const std::string none = R"({"home":0,"away":0})";
+  after({R"("type":"goal","team":"home")", R"("type":"retract","ref":1)", R"("type":"retract","ref":1)"});
+  EXPECT_EQ(score({R"("type":"deleted","amends":2)"}), none);
+  EXPECT_EQ(score({R"("type":"deleted","amends":1)", R"("type":"goal","team":"home","amends":1)"}), none);
+  EXPECT_EQ(score({R"("type":"goal","team":"away","amends":1)"}), none);
+  EXPECT_EQ(score({R"("type":"deleted","amends":3)"}), R"({"home":0,"away":1})");
+}
+
+TEST_F(corrections, a_shootout_or_a_figure_that_was_a_mistake_leaves_nothing_behind) {
+  after({R"("type":"period","period":"shootout")",
+         R"("type":"figures","figures":{"xg":{"home":0.5,"away":0}})"});
+  after({R"("type":"goal","team":"home")", R"("type":"figures","figures":{"xg":{"home":50,"away":0}})"});
+  const json shown =
+      after({R"("type":"period","period":"extra_first","amends":1)", R"("type":"deleted","amends":4)"});
+  EXPECT_EQ(shown["score"]["home"], 1);
+  EXPECT_EQ(shown["banner"]["text"], "Goal!");
+  EXPECT_FALSE(shown.contains("shootout"));
+  EXPECT_EQ(shown["layer"]["home"], 0.5);
+}
+
 TEST_F(corrections, added_time_lasts_for_its_period_and_an_old_period_stays_over) {
   after({R"("type":"period","period":"first_half")", R"("type":"added_time","minutes":3)"});
   EXPECT_EQ(after({R"("type":"period","period":"first_half","amends":1)"})["added_minutes"], 3);

@@ -1,6 +1,7 @@
 #include "overlay/match/incidents.h"
 
 #include <algorithm>
+#include <numeric>
 #include <vector>
 
 #include "overlay/match/match_clock.h"
@@ -79,9 +80,6 @@ void cancel(match_state& state, incident& retraction) {
     retraction.set_ref(target->seq());
     retraction.set_cancels(target->type());
     retraction.set_team(target->team());
-    if (state.has_var()) {
-      state.mutable_var()->set_running(false);
-    }
   }
 }
 
@@ -90,7 +88,27 @@ void take_for_kick(const match_state& state, incident& action) {
   if (action.type() == incident::goal && is_of_shootout(state, action.time_ms())) {
     action.set_type(incident::shootout_kick);
     action.set_scored(true);
+    action.set_in_shootout(true);
     action.clear_own_goal();
+  }
+}
+
+std::uint64_t first_seq(const incident& action) {
+  return std::accumulate(action.revisions().begin(), action.revisions().end(), action.seq(),
+                         std::ranges::min);
+}
+
+/// It has nothing to cancel, for now.
+bool is_idle_retraction(const incident& action) {
+  return action.type() == incident::retract && !action.has_cancels() && action.ref() < action.seq();
+}
+
+/// An incident is retracted for as long as any retraction names it, whichever of them is amended.
+void apply_idle_retractions(match_state& state) {
+  for (incident& each : *state.mutable_incidents()) {
+    if (is_idle_retraction(each)) {
+      cancel(state, each);
+    }
   }
 }
 
@@ -100,6 +118,12 @@ void erase_incident(match_state& state, incident& target) {
     set_retracted(state, *cancelled, false);
   }
   set_retracted(state, target, true);
+  for (incident& each : *state.mutable_incidents()) {
+    if (each.has_cancels() && each.ref() == target.seq()) {
+      each.clear_cancels();
+      each.set_ref(first_seq(target));
+    }
+  }
   incident_list& list = list_for(state, target.type());
   list.erase(std::ranges::find(list, target.seq(), &incident::seq));
 }
@@ -111,6 +135,9 @@ void record(match_state& state, incident action) {
   note_sides(state, action);
   if (action.type() == incident::retract) {
     cancel(state, action);
+    if (action.has_cancels() && state.has_var()) {
+      state.mutable_var()->set_running(false);
+    }
   } else {
     count(state, action, 1);
   }
@@ -135,23 +162,46 @@ void amend(match_state& state, std::uint64_t seq, std::optional<incident> action
   }
   if (target != nullptr) {
     const bool same_type = action && action->type() == target->type();
-    if (same_type &&
-        (target->retracted() || (target->has_cancels() && find_incident(state, action->ref()) ==
-                                                              find_incident(state, target->ref())))) {
+    if (same_type && target->has_cancels() &&
+        find_incident(state, action->ref()) == find_incident(state, target->ref())) {
       target->add_revisions(state.feed_seq());
       return;
     }
     if (action) {
       action->mutable_revisions()->MergeFrom(target->revisions());
-      action->set_seq(same_type ? target->seq() : action->seq());
-      action->set_in_shootout(same_type ? target->in_shootout() : action->in_shootout());
+    }
+    if (same_type) {
+      action->set_seq(target->seq());
+      action->set_in_shootout(target->in_shootout());
     }
     noted.set_of_incident(target->seq());
     erase_incident(state, *target);
   }
   if (action) {
+    const std::uint64_t first = first_seq(*action);
+    const auto precedes_it = [&](const incident& each) {
+      return is_idle_retraction(each) && each.ref() == first && each.seq() < action->seq();
+    };
+    action->set_seq(std::ranges::any_of(state.incidents(), precedes_it) ? first : action->seq());
     record(state, *std::move(action));
   }
+  apply_idle_retractions(state);
+}
+
+void recount_kicks_as_goals(match_state& state) {
+  for (incident goal : std::vector(state.kicks().begin(), state.kicks().end())) {
+    if (goal.in_shootout() && !is_of_shootout(state, goal.time_ms())) {
+      erase_incident(state, *std::ranges::find(*state.mutable_kicks(), goal.seq(), &incident::seq));
+      goal.set_type(incident::goal);
+      goal.clear_retracted();
+      goal.set_own_goal(is_own_goal(state, goal));
+      amendment& noted = *state.add_amendments();
+      noted.set_seq(state.feed_seq());
+      noted.set_of_incident(goal.seq());
+      record(state, std::move(goal));
+    }
+  }
+  apply_idle_retractions(state);
 }
 
 void recount_goals_as_kicks(match_state& state) {

@@ -15,5 +15,7 @@ void record(match_state& state, incident action);
 void amend(match_state& state, std::uint64_t seq, std::optional<incident> action);
 /// The start of the shoot-out can join the feed behind its first kicks.
 void recount_goals_as_kicks(match_state& state);
+/// Undoes that once the period has been amended. A kick that was sent as a goal has `in_shootout`.
+void recount_kicks_as_goals(match_state& state);
 
 }  // namespace touchline::overlay

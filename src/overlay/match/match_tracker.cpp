@@ -125,6 +125,9 @@ void match_tracker::apply(const event& next) {
     apply_frame(state_, next.time_ms, *content.frame);
   } else if (content.period) {
     apply_period(state_, *content.period, next.time_ms, first_seq);
+    if (content.amends == state_.period().seq()) {
+      recount_kicks_as_goals(state_);
+    }
     if (state_.period().name() == period_state::shootout) {
       recount_goals_as_kicks(state_);
     }

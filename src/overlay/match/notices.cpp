@@ -1,6 +1,7 @@
 #include "overlay/match/notices.h"
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "overlay/input/events.h"
@@ -8,17 +9,20 @@
 namespace touchline::overlay {
 namespace {
 
-void supply(match_state& state, supplied_figure figure, std::uint64_t seq) {
-  figure.set_seq(seq);
-  auto& all = *state.mutable_supplied();
-  auto place = std::ranges::find(all, figure.name(), &supplied_figure::name);
-  if (place == all.end() && std::cmp_equal(all.size(), max_supplied_figures)) {
-    place = std::ranges::min_element(all, {}, &supplied_figure::seq);
-  }
-  if (place == all.end()) {
-    all.Add(std::move(figure));
-  } else if (seq >= place->seq()) {
-    *place = std::move(figure);
+/// The newest come first. Each name keeps its last value but one too, in case the last is deleted.
+void supply(match_state& state, const std::vector<supplied_figure>& figures, std::uint64_t seq) {
+  constexpr int kept_a_name = 2;
+  std::vector<supplied_figure> all = figures;
+  std::ranges::for_each(all, [seq](supplied_figure& each) { each.set_seq(seq); });
+  std::ranges::remove_copy(state.supplied(), std::back_inserter(all), seq, &supplied_figure::seq);
+  std::ranges::stable_sort(all, std::greater{}, &supplied_figure::seq);
+  state.clear_supplied();
+  std::map<std::string, int> kept;
+  for (supplied_figure& each : all) {
+    if ((kept.size() < max_supplied_figures || kept.contains(each.name())) &&
+        ++kept[each.name()] <= kept_a_name) {
+      *state.add_supplied() = std::move(each);
+    }
   }
 }
 
@@ -34,8 +38,8 @@ void apply_notices(match_state& state, const event_content& content, millis time
     state.mutable_var()->set_began_ms(time_ms);
     state.mutable_var()->set_seq(seq);
   }
-  for (const supplied_figure& figure : content.figures) {
-    supply(state, figure, seq);
+  if (!content.figures.empty() || content.amends != 0) {
+    supply(state, content.figures, seq);
   }
 }
 
