@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "ads/breaks.h"
 #include "ads/tracking.h"
 #include "model/session_text.h"
 #include "util/log.h"
@@ -99,7 +100,8 @@ void ad_decisions::exchange(const session_id& session) {
                                   if (!stored) {
                                     edge_.clock.after(second_look_ms, [this, session] { exchange(session); });
                                   } else if (viewer* still = find(session)) {
-                                    adopt(*still, *std::move(stored));
+                                    adopt(*still, *stored);
+                                    still->stored = still->decision == *stored;
                                     end_reading(session);
                                   }
                                 });
@@ -112,6 +114,7 @@ void ad_decisions::adopt(viewer& of, ad_decision decision) {
     return;
   }
   of.decision = std::move(decision);
+  of.stored = false;
   of.tracked.clear();
   of.chosen.clear();
   for (const ads::decided_ads::ad& ad : listed.ads()) {
@@ -223,6 +226,24 @@ ads::pod ad_decisions::pod_of(const session_claims& session, const model::advert
   const bool decided = found != viewers_.end() && applies(found->second.decision, pause);
   const ads::pod chosen = decided ? ads::fitting_pod(all, pause, found->second.chosen) : ads::pod();
   return chosen.empty() ? ads::planned_pod(all, pause, session) : chosen;
+}
+
+bool ad_decisions::knows_pod(const session_claims& session, const feed::match& match,
+                             const model::ad_break& pause) const {
+  const model::advertising& all = match.info.choices().advertising();
+  const auto found = viewers_.find(session.session);
+  if (found == viewers_.end()) {
+    return !all.has_server();
+  }
+  const viewer& known = found->second;
+  // Creatives are withdrawn only between breaks, so after this one nobody can tell whether it was before.
+  const bool running =
+      all.latest_break().number() == pause.number() && ads::covers(all.latest_break(), match.next());
+  const auto is_gone = [&all](creative_id each) {
+    return each >= all.creatives_size() || ads::is_withdrawn(all.creatives(each));
+  };
+  return known.stored && known.decision.break_number <= pause.number() &&
+         (running || std::ranges::none_of(known.chosen, is_gone));
 }
 
 void ad_decisions::note_delivery(const session_id& session, const impression& delivered) {

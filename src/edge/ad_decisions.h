@@ -39,6 +39,9 @@ class ad_decisions {
 
   [[nodiscard]] ads::pod pod_of(const session_claims& session, const model::advertising& all,
                                 const model::ad_break& pause) const;
+  /// Whether that is sure to be the pod that the session had when the break was live.
+  [[nodiscard]] bool knows_pod(const session_claims& session, const feed::match& match,
+                               const model::ad_break& pause) const;
   /// Sends the beacons of a segment that has reached the player, if it has any.
   void note_delivery(const session_id& session, const impression& delivered);
 
@@ -51,6 +54,7 @@ class ad_decisions {
     std::set<std::uint16_t> tracked;  // its counters whose beacons have gone
     std::uint32_t asked_about = 0;    // the latest break, whatever the answer
     bool reading = true;
+    bool stored = false;  // the replicas have answered with this decision
     std::vector<std::function<void()>> waiting;
   };
   struct queue {

@@ -121,6 +121,11 @@ class Breaks(unittest.TestCase):
         counts = until(lambda: dict(match.ask("GET", "/impressions").json().get("ads", {})))["boots"]
         self.assertEqual((counts["start"], counts["complete"]), (1, 0))
 
+        # The match in the place of a withdrawn ad has no receipt, which would replace the ad's.
+        self.assertEqual(match.ask("DELETE", "/creatives/boots").status, 204)
+        again = until(lambda: viewer.ask("GET", f"/{first}.m4s"), lambda body: b'"ads":' not in body)
+        self.assertNotIn(b'"receipt"', again)
+
     def test_an_ad_servers_choice_outlives_the_edge_that_asked_and_its_beacons_are_retried(self) -> None:
         match = self.start({})
         server = self.enterContext(http.server.ThreadingHTTPServer(("127.0.0.1", 0), AdServer))

@@ -84,6 +84,7 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
 
   // segment_handler_ads.cpp
   [[nodiscard]] ad_window ads_for(const segment_request& request) const;
+  [[nodiscard]] bool may_earn(const segment_request& request, const render::delivery& ready) const;
   [[nodiscard]] bool has_right_ads(const segment_request& request, const render::delivery& ready) const;
 
   // segment_handler_streams.cpp: from one part of a streamed response to the next.

@@ -26,6 +26,20 @@ ad_window segment_handler::ads_for(const segment_request& request) const {
   return cache_.creatives().can_show(key, all, sealed) ? key.ads : ad_window{};
 }
 
+// The ledger keeps one receipt for a segment, and a different one could replace it. So in a break a segment
+// earns what the viewer's pod says, or nothing.
+bool segment_handler::may_earn(const segment_request& request, const render::delivery& ready) const {
+  const model::advertising& all = request.match->info.choices().advertising();
+  const session_claims& session = request.viewer->place.session;
+  const auto held = all.has_latest_break() ? request.seal() : nullptr;
+  if (!held || !ads::covers(held->sealed.ad_break(), request.number) || session.sponsors.allows_none()) {
+    return true;
+  }
+  const model::ad_break& pause = held->sealed.ad_break();
+  return decisions_.knows_pod(session, *request.match, pause) &&
+         ready.ads == ads::window_of(all, pause, decisions_.pod_of(session, all, pause), request.number);
+}
+
 bool segment_handler::has_right_ads(const segment_request& request, const render::delivery& ready) const {
   const viewer_slot& viewer = *request.viewer;
   return ready.ads == ads_for(request) &&

@@ -94,6 +94,7 @@ bool segment_handler::write(const delivery_queue::item& next) {
 void segment_handler::send(id which, const render::delivery& ready) {
   segment_request& request = *held_.find(which);
   request.ads_failed |= ready.ads && ready.body.empty();
+  request.may_earn = may_earn(request, ready);
   if (is_revoked(edge_, request.viewer->place.session)) {
     refuse_ended(request.reply);  // it was revoked while the request was held
     finish(which);

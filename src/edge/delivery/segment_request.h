@@ -40,6 +40,7 @@ struct segment_request {
   std::uint8_t hops = 0;    // times that machines have redirected it, for want of a lease or of room
   ad_window ads;            // as in render::source_key
   bool ads_failed = false;  // so it gets the match
+  bool may_earn = true;     // a receipt
   country_code country;
   std::shared_ptr<segment_stream> stream;  // null unless its part is one of a streamed response
   cdn_use cdn = cdn_use::cannot;

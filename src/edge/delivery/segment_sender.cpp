@@ -173,6 +173,9 @@ void segment_sender::send_video(const segment_request& request, const render::de
       shown = {request.number, *counter, chosen ? chosen->version : 0};
     }
   }
+  if (!request.may_earn) {
+    shown.reset();
+  }
   if (ready.slate) {
     viewer.last_slate = request.number;
   }
