@@ -36,6 +36,21 @@ The four changes were measured together.
 
 **Standbys** were a quarter of a rush's handshakes, even at 200 a second. An edge whose loop is busy with a surge now puts them off by 15 s more.
 With 7,000 joining in 6.7 s, that alone took refusals from 7,231 to 441. Its cost is that those viewers are slower to leave a silent site for 15 s more.
+A site that was killed 5 s after a rush of 7,000 an edge left nobody late, and its viewers waited at most 1.5 s.
+
+## A lost site at 12,000 viewers an edge
+
+Now that they are admitted, **12,000 viewers an edge do not survive the loss of one site of three in time,** at least with a limit of 20,000 files.
+Each case is one run, with two cores for each edge and only six for the viewers. The viewers' own loops lagged by up to 0.3 and 1 s, which adds to both counts.
+
+| The site is killed | Late | Why |
+|---|---|---|
+| 7 s after the surge | 1,352, by up to 1.3 s | Most viewers have no standby yet, so they need handshakes. Admission counts none for Touchline's own players. |
+| 75 s after it | 8,670 | Each edge was out of files. |
+
+An edge with 19,600 connections has room for 7,600 standbys beside 12,000 viewers, and for 1,600 beside 18,000. Before the kill that cost only about 200 handshakes a second at each edge,
+as players whose standbys had been closed asked again. After it, players opened 4,000 to 12,000 connections a second to the end of the run. By reading, each new standby closed another.
+So an edge needs two files for each viewer that it would have *after* a loss. The packaged service allows a million, and no limit above 20,000 was tried.
 
 ## The rules beside the arithmetic
 
