@@ -11,7 +11,9 @@ import os
 import subprocess
 import sys
 import tempfile
+import threading
 import time
+import urllib.request
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -46,6 +48,19 @@ class Cluster:
             finally:
                 up.terminate()
 
+    def play_match(self) -> None:
+        """It has a package, since the origins then allow its bill more time."""
+        nodes = json.loads((self.folder / "cluster.json").read_text())["nodes"]
+        package = urllib.request.Request(
+            next(node["url"] for node in nodes if node["role"] == "origin")
+            + "/v1/matches/final/packages/all",
+            json.dumps({"sponsors": [{"sponsor": "aurora"}]}).encode(),
+            {"Authorization": "Bearer " + self.command("token", "operator").strip()},
+            method="PUT",
+        )
+        threading.Timer(5, urllib.request.urlopen, [package]).start()
+        self.command("feed", "--match", "final", "--duration", "6300", "--speed", "300")
+
     def await_totals(self, wanted: Callable[[Any], bool]) -> float:
         began = time.monotonic()
         while not wanted(json.loads(self.command("impressions", "final", "--format", "json") or "{}")):
@@ -69,7 +84,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as scratch:
         cluster = Cluster(build, Path(scratch))
         with cluster.running():
-            cluster.command("feed", "--match", "final", "--duration", "6300", "--speed", "300")
+            cluster.play_match()
         for ledger in cluster.folder.rglob("ledger.db"):
             subprocess.run([build / "touchline_fill_ledger", ledger, str(SHARDS), sessions], check=True)
         with cluster.running():

@@ -37,7 +37,7 @@ Bytes from a peer or a disk are checked by the reader and refused, so none of th
 
 ## How the next features will be stored
 
-None of this is built. It is decided now so that all of it fits one change, to format 3.
+This is the plan as it was made, so that all of it would fit one change, to format 3.
 
 | Feature | Storage | New format |
 |---|---|---|
