@@ -3,9 +3,13 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
+#include <deque>
 #include <system_error>
+
+#include "util/file_batch.h"
 
 namespace touchline::util {
 namespace {
@@ -19,9 +23,13 @@ class open_file {
   ~open_file() { ::close(fd_); }
 
   std::size_t read(char* into, std::size_t most) const { return checked(::read(fd_, into, most)); }
-  [[nodiscard]] std::size_t write(std::string_view bytes) const {
-    return checked(::write(fd_, bytes.data(), bytes.size()));
+  void write(std::string_view bytes) const {
+    while (!bytes.empty()) {
+      bytes.remove_prefix(checked(::write(fd_, bytes.data(), bytes.size())));
+    }
   }
+  /// Only a hint, which waits for nothing. flush() reports any failure.
+  void begin_flush() const { ::sync_file_range(fd_, 0, 0, SYNC_FILE_RANGE_WRITE); }
   void flush() const { static_cast<void>(checked(::fsync(fd_))); }
 
  private:
@@ -49,14 +57,22 @@ std::string read_file(const std::filesystem::path& path) {
 }
 
 void write_file(const std::filesystem::path& path, std::string_view bytes) {
-  const std::filesystem::path draft = path.string() + ".draft";
-  const open_file file(draft, O_WRONLY | O_CREAT | O_TRUNC);
-  while (!bytes.empty()) {
-    bytes.remove_prefix(file.write(bytes));
+  write_files({{path, bytes}});
+}
+
+void write_files(const std::vector<file_content>& files) {
+  const auto draft_of = [](const file_content& file) { return file.path.string() + ".draft"; };
+  std::deque<open_file> drafts;
+  for (const file_content& file : files) {
+    drafts.emplace_back(draft_of(file), O_WRONLY | O_CREAT | O_TRUNC).write(file.bytes);
+    drafts.back().begin_flush();
   }
-  file.flush();
-  std::filesystem::rename(draft, path);
-  flush_folder(std::filesystem::absolute(path).parent_path());
+  // Flushing the last first commits the others' places in the file system's journal too.
+  std::for_each(drafts.rbegin(), drafts.rend(), [](const open_file& draft) { draft.flush(); });
+  for (const file_content& file : files) {
+    std::filesystem::rename(draft_of(file), file.path);
+  }
+  flush_folder(std::filesystem::absolute(files.at(0).path).parent_path());
 }
 
 void flush_folder(const std::filesystem::path& folder) {

@@ -16,8 +16,10 @@
 namespace touchline::feed {
 namespace {
 
-/// Changes that come close together share one extra heartbeat.
+/// Changes that come close together share one extra heartbeat. It names every running match, so the more of
+/// them there are, the longer it waits.
 constexpr millis extra_beat_delay_ms = 5;
+constexpr millis running_matches_a_ms = 4;
 constexpr millis upkeep_period_ms = 1000;
 
 wire::head head_of(const match_head& head) {
@@ -252,6 +254,7 @@ class feed_publisher::state final : public update_source {
   void beat() {
     subscribers_.prune();
     wire::packet packet = beat_packet();
+    running_matches_ = packet.down().held().running_size();
     *packet.mutable_down()->mutable_broadcasts() = broadcasts_.take();
     const std::optional<millis> vouched = vouch(packet);
     const std::vector<node_id> relays = subscribers_.regular_subscribers();
@@ -263,7 +266,7 @@ class feed_publisher::state final : public update_source {
 
   void beat_soon() {
     if (!extra_beat_.pending()) {
-      extra_beat_.once(extra_beat_delay_ms, [this] { beat(); });
+      extra_beat_.once(std::max(extra_beat_delay_ms, running_matches_ / running_matches_a_ms), [this] { beat(); });
     }
   }
 
@@ -276,6 +279,7 @@ class feed_publisher::state final : public update_source {
 
   static constexpr segment_number max_pushed_at_once = 16;
 
+  int running_matches_ = 0;  // in the last heartbeat
   util::scheduler& clock_;
   rpc::transport& peers_;
   cluster::map_view& view_;

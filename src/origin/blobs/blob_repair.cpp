@@ -7,6 +7,8 @@ namespace touchline::origin {
 namespace {
 
 constexpr millis sweep_period_ms = 1000;
+/// A sweep takes about a microsecond for each, so this keeps sweeps to a hundredth of the loop.
+constexpr millis blobs_swept_a_ms = 10;
 constexpr millis first_sweep_retry_ms = 10;
 constexpr std::size_t max_in_flight = 4;
 
@@ -24,6 +26,7 @@ void blob_repair::sweep() {
     next_step_.once(swept_once_ ? sweep_period_ms : first_sweep_retry_ms, [this] { sweep(); });
     return;
   }
+  pause_ms_ = std::max(sweep_period_ms, std::ssize(*wanted) / blobs_swept_a_ms);
   local_store_.prune(*wanted);
   for (const std::string& hash : *wanted) {
     if (!local_store_.on_disk(hash)) {
@@ -37,7 +40,7 @@ void blob_repair::sweep() {
 void blob_repair::fetch_more() {
   if (to_fetch_.empty() && in_flight_ == 0) {
     swept_once_ = true;
-    next_step_.once(sweep_period_ms, [this] { sweep(); });
+    next_step_.once(pause_ms_, [this] { sweep(); });
   }
   while (!to_fetch_.empty() && in_flight_ < max_in_flight) {
     const std::string hash = std::move(to_fetch_.back());

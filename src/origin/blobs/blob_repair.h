@@ -33,6 +33,7 @@ class blob_repair {
   local_blob_store& local_store_;
   replicated_blob_store& store_;
   needed_blobs_query wanted_;
+  millis pause_ms_ = 0;  // after the present sweep
   std::vector<std::string> to_fetch_;
   std::size_t in_flight_ = 0;
   bool swept_once_ = false;

@@ -3,6 +3,7 @@
 #include <system_error>
 
 #include "util/bytes.h"
+#include "util/file_batch.h"
 #include "util/files.h"
 #include "util/log.h"
 
@@ -14,24 +15,28 @@ namespace fs = std::filesystem;
 constexpr std::size_t max_cache_bytes = std::size_t{64} << 20;
 constexpr std::size_t max_cache_entries = 2048;
 constexpr std::size_t max_writing_bytes = std::size_t{128} << 20;
+/// None of the files that are flushed together is safe before the last, so there must not be too many.
+constexpr std::size_t max_flush_files = 256;
+constexpr std::size_t max_flush_bytes = std::size_t{8} << 20;
 /// Longer than any request may take from its flush to its seal.
 constexpr millis unsealed_grace_ms = 60'000;
 constexpr millis trial_period_ms = 5000;
 
-std::string flush_file(const fs::path& path, std::string_view bytes) {
+std::string flush_files(const std::vector<util::file_content>& files) {
   try {
-    fs::create_directories(path.parent_path());
-    util::write_file(path, bytes);
+    fs::create_directories(files.front().path.parent_path());
+    util::write_files(files);
     return {};
   } catch (const std::system_error& failure) {
-    std::error_code ignored;
-    fs::remove(path.string() + ".draft", ignored);
+    for (std::error_code ignored; const util::file_content& file : files) {
+      fs::remove(file.path.string() + ".draft", ignored);
+    }
     return failure.code().message();
   }
 }
 
 std::string try_disk(const fs::path& path, std::string_view bytes) {
-  std::string error = flush_file(path, bytes);
+  std::string error = flush_files({{path, bytes}});
   std::error_code ignored;
   fs::remove(path, ignored);
   return error;
@@ -83,10 +88,30 @@ void local_blob_store::write(const blob& item, write_callback done) {
   waiters.push_back(std::move(done));
   if (waiters.size() == 1) {
     writing_bytes_ += item.bytes->size();
-    compute(
-        writer_, [path = path_of(item.hash), bytes = item.bytes] { return flush_file(path, *bytes); },
-        [this, item](const std::string& error) { on_written(item, error); });
+    unflushed_.push_back(item);
+    flush_next();
   }
+}
+
+void local_blob_store::flush_next() {
+  if (unflushed_.empty() || std::exchange(flushing_, true)) {
+    return;
+  }
+  std::vector<blob> items;
+  std::vector<util::file_content> files;
+  for (std::size_t bytes = 0; !unflushed_.empty() && files.size() < max_flush_files && bytes < max_flush_bytes;
+       unflushed_.pop_front()) {
+    const blob& item = items.emplace_back(unflushed_.front());
+    files.push_back({path_of(item.hash), *item.bytes});
+    bytes += item.bytes->size();
+  }
+  compute(
+      writer_, [files = std::move(files), owners = items] { return flush_files(files); },
+      [this, items](const std::string& error) {
+        flushing_ = false;
+        flush_next();
+        std::ranges::for_each(items, [&](const blob& item) { on_written(item, error); });
+      });
 }
 
 void local_blob_store::on_written(const blob& item, const std::string& error) {

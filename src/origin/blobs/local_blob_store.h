@@ -52,6 +52,8 @@ class local_blob_store {
 
   [[nodiscard]] std::filesystem::path path_of(const std::string& hash) const;
   void list_files();
+  /// Those that came during one flush share the next.
+  void flush_next();
   void on_written(const blob& item, const std::string& error);
   void note_outcome(const shared_bytes& bytes, const std::string& error);
 
@@ -62,6 +64,8 @@ class local_blob_store {
   std::map<std::string, file> files_;
   std::map<std::string, std::vector<write_callback>> writing_;
   std::size_t writing_bytes_ = 0;
+  std::deque<blob> unflushed_;  // those of `writing_` that the writer has yet to get
+  bool flushing_ = false;
   std::map<std::string, shared_bytes> cache_;
   std::deque<std::string> cache_order_;  // oldest first
   std::size_t cache_bytes_ = 0;

@@ -21,6 +21,9 @@ constexpr std::size_t max_member_operations = 32;
 /// A larger group would hold up seals in etcd's log.
 constexpr std::size_t max_group_bytes = std::size_t{256} << 10;
 constexpr millis max_wait_ms = 2000;
+/// A group of several shows that more are coming, so the next waits a millisecond for each, up to this. Longer
+/// would save more, but etcd keeps its last 10,000 writes in memory, whatever their size.
+constexpr millis max_gathering_ms = 8;
 
 std::size_t bytes_of(const transaction& work) {
   std::size_t bytes = 0;
@@ -49,7 +52,7 @@ bool writes_video(match_id match, const transaction& work) {
 }
 
 group_commit::group_commit(util::scheduler& clock, sender send)
-    : clock_(clock), send_(std::move(send)), expiry_(clock) {}
+    : clock_(clock), send_(std::move(send)), expiry_(clock), gathering_(clock) {}
 
 void group_commit::run(match_id match, transaction work, etcd::callback done, millis round_trip_ms) {
   if (!may_share(match, work)) {
@@ -88,7 +91,7 @@ void group_commit::send_due() {
   const int for_distance =
       std::min(static_cast<int>(round_trip_ms_ / distance_a_group_ms), max_open_for_distance);
   const auto may_send = [&](urgency kind, int max_open) {
-    return !waiting_[kind].empty() && open_ < max_open + for_distance;
+    return !waiting_[kind].empty() && open_ < max_open + for_distance && !gathering_.pending();
   };
   while (may_send(video, max_open_for_video) || may_send(events, max_open_for_events)) {
     transaction together;
@@ -98,6 +101,9 @@ void group_commit::send_due() {
       waiters.push_back(std::move(each.done));
     }
     ++open_;
+    if (waiters.size() > 1) {
+      gathering_.once(std::min(std::ssize(waiters), max_gathering_ms), [this] { send_due(); });
+    }
     send_(waiters.size() == 1 ? std::move(together.group.front()) : std::move(together),
           [this, waiters](outcome result) {
             --open_;

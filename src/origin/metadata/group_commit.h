@@ -46,6 +46,7 @@ class group_commit {
   int open_ = 0;
   millis round_trip_ms_ = 0;
   util::timer expiry_;
+  util::timer gathering_;
 };
 
 }  // namespace touchline::origin
