@@ -28,6 +28,9 @@ class body_sink {
   virtual void on_end() = 0;
   /// The client has gone, or has been refused for breaking a limit, before the end.
   virtual void on_abort() = 0;
+
+  /// Sends 102 to a client that asked with `Prefer: processing`. The server sets it.
+  std::function<void()> report_progress = [] {};
 };
 
 struct http_server_options {

@@ -147,6 +147,13 @@ void server_connection::screen_body(const http_message& head) {
   }
   sink_ = std::move(sink);
   is_uploader_ = true;
+  if (sink_ && bodiless.header("Prefer") == "processing") {
+    sink_->report_progress = [this, reply = current().handle()] {
+      if (reply.open() && phase_ == phase::receiving) {
+        stream_.write({std::string_view("HTTP/1.1 102 Processing\r\n\r\n")});
+      }
+    };
+  }
   if (phase_ == phase::receiving && wants_continue) {
     stream_.write({std::string_view("HTTP/1.1 100 Continue\r\n\r\n")});
   }

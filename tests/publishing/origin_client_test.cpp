@@ -51,6 +51,26 @@ TEST_F(SlowUpload, GoesToASecondOriginOnlyOnceItHasStopped) {
   EXPECT_TRUE(run(1500, false));
 }
 
+TEST_F(SlowUpload, InPartsGoesToASecondOriginOnlyOnceTheFirstStopsReportingThem) {
+  origin_client client(loop, urls, {}, [] { return credentials{"publisher"}; });
+  client.send({.verb = "PUT", .target = "/", .body = "a", .unfinished = true}, [](int, const std::string&) {});
+  EXPECT_FALSE(run(100, true));
+  constexpr std::string_view report = "HTTP/1.1 102 Processing\r\n\r\n";
+  ASSERT_GT(send(calls[0].get(), report.data(), report.size(), 0), 0);
+  EXPECT_FALSE(run(1000, true)) << "the source has stalled";
+  client.append(std::string(std::size_t{4} << 20, 'v'), false);
+  EXPECT_FALSE(run(1000, true)) << "the part is still on its way";
+  EXPECT_TRUE(run(1000, false));
+}
+
+TEST_F(SlowUpload, InPartsLeavesAnOriginWhoseKernelStillTakesThem) {
+  origin_client client(loop, urls, {}, [] { return credentials{"publisher"}; });
+  client.send({.verb = "PUT", .target = "/", .body = "a", .unfinished = true}, [](int, const std::string&) {});
+  util::timer parts(loop);
+  parts.every(200, [&client] { client.append("b", false); });
+  EXPECT_TRUE(run(1000, false));
+}
+
 /// An origin hangs up on a body that has stopped coming, as these then do.
 TEST_F(SlowUpload, TheOriginsAreBlamedOnlyOnceTheBodysOwnStallIsOver) {
   origin_client client(loop, urls, {}, [] { return credentials{"publisher"}; });

@@ -13,6 +13,7 @@ constexpr millis silence_ms = 500;
 constexpr millis max_patience_ms = 3000;
 /// Between attempts, once every origin has failed.
 constexpr millis pause_ms = 150;
+constexpr millis max_pause_ms = 600;
 /// An attempt is given up after this much silence.
 constexpr millis max_silence_ms = 10'000;
 constexpr millis max_attempt_ms = 600'000;
@@ -67,7 +68,7 @@ void origin_client::send(origin_request request, callback done) {
   for (route& each : routes_) {
     each.failed = false;
   }
-  progress_timer_.every(progress_period_ms, [this] { watch_progress(); });
+  progress_timer_.every(request_.can_wait && slow_answer_ms_ > progress_period_ms ? silence_ms / 2 : progress_period_ms, [this] { watch_progress(); });
   ask_next();
 }
 
@@ -117,15 +118,37 @@ void origin_client::ask(std::size_t index) {
     to.connection = std::make_unique<http::http_connection>(loop_, to.origin, http_);
   }
   const std::string headers =
-      fmt::format("Authorization: Bearer {}\r\n{}", request_.token.empty() ? current.token : request_.token,
-                  request_.headers);
-  to.acknowledged_bytes = to.connection->acknowledged_bytes();
+      fmt::format("Authorization: Bearer {}\r\n{}{}", request_.token.empty() ? current.token : request_.token,
+                  request_.headers, request_.unfinished ? "Prefer: processing\r\n" : "");
+  to.owed_through_bytes.reset();
+  to.reported_ms = 0;
+  to.bytes_before_body = to.acknowledged_bytes = to.connection->acknowledged_bytes();
   to.progress_ms = loop_.now_ms();
   to.connection->send({request_.verb, request_.target, headers, chunked_ ? std::string_view() : request_.body,
                        max_attempt_ms, chunked_},
                       [this, index](const http::client_response& response) { on_response(index, response); });
   if (chunked_) {
     to.connection->send_chunk(request_.body, !request_.unfinished);
+    expect_report(to);
+  }
+}
+
+void origin_client::expect_report(route& from) {
+  note_progress(from);
+  if (!from.owed_through_bytes && !request_.body.empty()) {
+    from.owed_through_bytes = from.bytes_before_body + request_.body.size();
+    from.owed_since_ms = loop_.now_ms();
+  }
+}
+
+void origin_client::note_progress(route& to) {
+  if (const std::uint64_t bytes = to.connection->acknowledged_bytes(); bytes != to.acknowledged_bytes) {
+    to.progress_ms = *moved_ms_ = loop_.now_ms();
+    to.owed_since_ms = to.acknowledged_bytes < to.owed_through_bytes ? to.progress_ms : to.owed_since_ms;
+    to.acknowledged_bytes = bytes;
+  }
+  if (const millis input_ms = to.connection->last_input_ms(); std::exchange(to.reported_ms, input_ms) != input_ms) {
+    to.owed_through_bytes.reset();
   }
 }
 
@@ -134,7 +157,10 @@ void origin_client::append(std::string_view bytes, bool last) {
   request_.unfinished = !last;
   appended_ms_ = loop_.now_ms();
   for (route& each : routes_) {
-    each.connection->send_chunk(bytes, last);
+    if (each.asking) {
+      each.connection->send_chunk(bytes, last);
+      expect_report(each);
+    }
   }
 }
 
@@ -146,23 +172,18 @@ void origin_client::watch_progress() {
     if (!each.asking) {
       continue;
     }
-    if (const std::uint64_t bytes = each.connection->acknowledged_bytes();
-        std::exchange(each.acknowledged_bytes, bytes) != bytes) {
-      each.progress_ms = *moved_ms_ = now_ms;
-    }
+    note_progress(each);
     if (now_ms - each.progress_ms > max_silence_ms) {
       each.connection->abort();
       on_response(index, {.error = "timed out"});
       return;
     }
-    latest_ms = std::max({latest_ms, each.progress_ms, *moved_ms_});
+    const millis reporting_ms = each.owed_through_bytes ? each.owed_since_ms : now_ms;
+    latest_ms = std::max(latest_ms, request_.unfinished ? reporting_ms : std::min(reporting_ms, std::max(each.progress_ms, *moved_ms_)));
   }
   const millis patience_ms =
       request_.can_wait ? std::clamp(3 * slow_answer_ms_, silence_ms, max_patience_ms) : silence_ms;
-  const bool needs_another = request_.unfinished ? now_ms - began_ms_ >= silence_ms &&
-                                                       std::ranges::count(routes_, true, &route::asking) < 2
-                                                 : now_ms - latest_ms >= patience_ms;
-  if (needs_another && !retry_timer_.pending()) {
+  if (now_ms - latest_ms >= patience_ms && !retry_timer_.pending()) {
     ask_next();
   }
 }
@@ -201,7 +222,8 @@ void origin_client::on_response(std::size_t index, const http::client_response& 
     log::warn("no origin is taking the feed; still trying",
               {{"status", response.status}, {"cause", last_failure_}});
   }
-  retry_timer_.once(failures_ < routes_.size() ? 0 : pause_ms, [this] { ask_next(); });
+  const auto rounds = static_cast<millis>(failures_ / routes_.size());
+  retry_timer_.once(std::min(rounds * pause_ms, request_.can_wait ? max_pause_ms : pause_ms), [this] { ask_next(); });
 }
 
 void origin_client::stop_asking(std::size_t answered) {

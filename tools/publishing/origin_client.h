@@ -4,8 +4,8 @@
 // Silence counts from the last byte that was acknowledged, since a copy would only slow an upload that is
 // moving.
 //
-// An origin says nothing until a body ends, and if it had frozen, a segment in parts would close short before
-// that. So an unfinished body goes to a second origin too after 500 ms.
+// A frozen origin's kernel still acknowledges bytes. So while a body is unfinished, the origin is asked to send
+// 102 for each part, and silence counts from when it had all of a part that it has not yet reported.
 //
 // One origin may be misconfigured or behind, so a refusal stands only once a second origin refuses too, or
 // none of the others answers.
@@ -39,7 +39,7 @@ struct origin_request {
   int expected_refusal = 0;  // a status that stands without a second origin's word
   bool unfinished = false;   // append() gives the rest of the body
   std::string token;         // if empty, the publisher's
-  /// It is copied no sooner than answers have lately come, since copies would only slow busy origins further.
+  /// It is copied no sooner than answers have lately come, and repeated ever more slowly, so that it does not slow busy origins further.
   bool can_wait = false;
 };
 
@@ -83,6 +83,11 @@ class origin_client {
     bool failed = false;  // it has refused the present request, or could not be reached
     std::uint64_t acknowledged_bytes = 0;
     millis progress_ms = 0;  // when it was asked, or that last changed
+    std::uint64_t bytes_before_body = 0;
+    /// Of the oldest part that it has not reported: where that ends, and when it last moved.
+    std::optional<std::uint64_t> owed_through_bytes;
+    millis owed_since_ms = 0;
+    millis reported_ms = 0;
   };
 
   struct refusal {
@@ -94,6 +99,8 @@ class origin_client {
   void set_origins(const std::vector<std::string>& origins);
   void ask_next();
   void ask(std::size_t index);
+  void expect_report(route& from);
+  void note_progress(route& to);
   void watch_progress();
   void on_response(std::size_t index, const http::client_response& response);
   void stop_asking(std::size_t answered);

@@ -141,9 +141,11 @@ class publisher::state {
     for (model::sponsor& package : *created.mutable_sponsor_records()) {
       package.set_withdrawn(true);
     }
+    origin_request creation = request("PUT", "", overlay::catalogue_json(created));
+    creation.can_wait = true;
     ask(
-        video_line_, request("PUT", "", overlay::catalogue_json(created)),
-        [this](int status, const std::string&) { status == 201 ? put_packages(0) : find_our_place(); },
+        video_line_, std::move(creation),
+        [this](int status, const std::string&) { status == 201 ? begin(0, 1) : find_our_place(); },
         options_.any_catalogue ? 409 : 0);
   }
 

@@ -69,6 +69,7 @@ class part_sink final : public http::body_sink, public std::enable_shared_from_t
   void on_sealed(const publish_result& result) {
     sealing_ = false;
     if (result.status < 300) {
+      report_progress();
       queue_.context().clock.after(0, [self = shared_from_this()] { self->seal_next_part(); });
     } else if (respond_) {
       live_.clear();

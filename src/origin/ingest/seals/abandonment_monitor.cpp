@@ -68,6 +68,10 @@ void abandonment_monitor::check(const video_head& head, progress& seen) {
     seen.writing = true;
     requests_.submit(std::move(job), [&seen](const publish_result&) { seen.writing = false; });
   };
+  // A repeated upload may have got no further than the first.
+  const auto is_being_uploaded = [&](const model::part& part) {
+    return requests_.uploads().has({head.info().name(), part.hash()});
+  };
   const millis silence_ms = allowed_silence_ms(head.open());
   const millis last_ms = seen.part_ms + std::max(allowed_stall_ms(head), silence_ms);
   const millis due_ms = std::min(seen.part_or_renewal_ms + silence_ms, last_ms);
@@ -75,7 +79,7 @@ void abandonment_monitor::check(const video_head& head, progress& seen) {
   if (now_ms >= due_ms + cluster::origin_timings(context.view.map()).sealing_ms) {
     write(close_abandoned(requests_, head.info(), open));
   } else if (due_ms < last_ms && due_ms - now_ms <= tune::abandoned_after_ms() / 3 &&
-             requests_.uploads().has({head.info().name(), head.open().parts().rbegin()->hash()})) {
+             std::ranges::any_of(head.open().parts(), is_being_uploaded)) {
     write(renew_open(requests_, head.info(), open));
   }
 }
