@@ -21,7 +21,7 @@ from independent.faults import launch
 
 _PERIOD_S = 2
 _OUTAGE_S = 10
-_MAX_CATCH_UP_S = 40
+_MAX_CATCH_UP_S = 25
 
 
 class Saturday(ExitStack):
@@ -72,6 +72,8 @@ def watch(day: Saturday, seconds: float) -> dict[str, float]:
         time.sleep(0.43)
     ticks = (time.monotonic() - began) * os.sysconf("SC_CLK_TCK")
     cores = {kind: round(used / ticks, 2) for kind, used in (day.processor_ticks() - before).items()}
+    if not seen:
+        raise SystemExit(f"The origins did not list their matches. Cores: {cores}")
     late_s = max(max(ages) - min(ages) - _PERIOD_S for ages in seen.values())
     print(f"{len(seen)} matches fell at most {max(late_s, 0):.1f} s behind. Cores: {cores}", flush=True)
     return {match: min(ages) for match, ages in seen.items()}
@@ -90,21 +92,27 @@ def lose_the_origins(day: Saturday, on_time_s: dict[str, float]) -> None:
         behind = sum(ages_s.get(match, 1e18) - age_s > _PERIOD_S + 0.5 for match, age_s in on_time_s.items())
         print(f"{waited_s:.1f}:{behind if ages_s else 'down'}", end=" ", flush=True)
         if not behind:
-            print(f"\nEvery match had caught up {time.monotonic() - began:.1f} s after the origins were started.")
+            print(
+                f"\nEvery match had caught up {time.monotonic() - began:.1f} s after the origins were started."
+            )
             return
         time.sleep(0.5)
     print("\nThey did not catch up.")
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     parser.add_argument("program", type=lambda path: Path(path).resolve())
     parser.add_argument("matches", type=int)
     parser.add_argument("--feed-cores", default="", help="for the feeds, which otherwise share the cluster's")
     parser.add_argument("--seconds", type=float, default=15, help="for which to watch before the outage")
     parser.add_argument("--folder", type=Path, help="a new folder in which to keep the logs")
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory() as scratch, Saturday(options.program, options.folder or Path(scratch)) as day:
+    with tempfile.TemporaryDirectory() as scratch, Saturday(
+        options.program, options.folder or Path(scratch)
+    ) as day:
         for node in day.cluster.nodes:
             day.start(node.name, node.argv)
         time.sleep(4)

@@ -49,8 +49,20 @@ So parts cost the servers 13% more, origins included. In the second row the load
 
 `scenarios/parts.toml`, with two rungs, pixels and 120 viewers (seed 991), has nine faults in mid-segment. It had 2,016 changes of choices, no violation and exact totals. The slowest displaced viewer waited 163 ms.
 
+## One copy on the uplink
+
+`ingest` at first sent each segment in parts to two origins, since a frozen one would otherwise close it short. That doubled the uplink that a venue needs.
+
+| How to tell that an origin is silent | Why not, or why |
+|---|---|
+| TCP's acknowledgements | A frozen process's kernel goes on sending them. |
+| A health check on a second connection | An origin that is cut off from the others stays healthy for a second, and the segment closes after 1.7 s. |
+| Asking another origin what has been sealed | A twin that stands by has nothing sealed. |
+| **102 after each part** | Chosen. It is sent only once etcd has answered. An older origin, or a proxy that drops it, gets two copies as before. |
+
+The 500 ms count from when the origin's kernel had the whole part, so a thin uplink brings no copy. The copy starts from the first byte, so its first part is now enough to keep the segment open.
+
 ## Why parts are not `ingest`'s default
 
-They win at the edge, and with `--whole-playlists` stock players see no difference. But `ingest` sends each segment in parts to two origins, since a frozen one would otherwise close it short. That doubles
-the uplink that a venue needs, and one that was sized for whole segments would lose video after an upgrade. The whole ladder must also fit in 8 MiB a segment. Parts can become the default
-once a second copy is sent only when the first origin falls silent.
+They win at the edge, and with `--whole-playlists` stock players see no difference. But they cost the servers 13% more, which stock players gain nothing from, and a whole ladder must fit in 8 MiB a segment.
+A default would have to fall back on whole segments for a larger ladder, and edges would have to admit as many viewers in parts as whole. The second has not been shown.

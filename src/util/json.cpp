@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -10,7 +11,6 @@ namespace {
 
 /// So few are searched sooner than they are hashed.
 constexpr std::size_t max_keys_searched = 8;
-constexpr std::size_t usual_members = 4;
 
 /// Builds a value in time that is linear in its text. The library's own builder searches an object's keys for
 /// each new one, and with a callback scans an array after each of its objects.
@@ -31,63 +31,65 @@ class builder final : public json::json_sax_t {
   }
 
   bool key(string_t& name) override {
-    levels_.back().keys.reserve(usual_members);
-    levels_.back().keys.push_back(std::move(name));
+    keys_.push_back(std::move(name));
     return true;
   }
 
-  bool end_array() override { return add(close().values); }
+  bool end_array() override {
+    const std::span<json> values = innermost();
+    return close(
+        json::array_t(std::make_move_iterator(values.begin()), std::make_move_iterator(values.end())));
+  }
 
   /// A repeated key keeps its first place and its last value.
   bool end_object() override {
-    level read = close();
+    const std::span<json> values = innermost();
+    const std::span<std::string> keys = std::span(keys_).last(values.size());
     json::object_t object;
-    object.reserve(read.keys.size());
-    if (read.keys.size() <= max_keys_searched) {
-      for (std::size_t at = 0; at < read.keys.size(); ++at) {
-        object[read.keys[at]] = std::move(read.values[at]);
+    object.reserve(keys.size());
+    absl::flat_hash_map<std::string, json*> places;
+    for (std::size_t at = 0; at < keys.size(); ++at) {
+      if (keys.size() <= max_keys_searched) {
+        object[keys[at]] = std::move(values[at]);
+        continue;
       }
-      return add(std::move(object));
-    }
-    absl::flat_hash_map<std::string, json*> values;
-    for (std::size_t at = 0; at < read.keys.size(); ++at) {
-      json*& value = values[read.keys[at]];
-      if (value == nullptr) {
-        value = &object.emplace_back(std::move(read.keys[at]), nullptr).second;
+      json*& place = places[keys[at]];
+      if (place == nullptr) {
+        place = &object.emplace_back(std::move(keys[at]), nullptr).second;
       }
-      *value = std::move(read.values[at]);
+      *place = std::move(values[at]);
     }
-    return add(std::move(object));
+    keys_.resize(keys_.size() - keys.size());
+    return close(std::move(object));
   }
 
-  json result() && { return std::move(levels_.front().values.front()); }
+  json result() && { return std::move(values_.front()); }
 
  private:
-  struct level {
-    std::vector<std::string> keys;
-    json::array_t values;
-  };
-
-  [[nodiscard]] bool within_limit() const { return levels_.size() - 1 <= max_json_depth; }
+  [[nodiscard]] bool within_limit() const { return starts_.size() <= max_json_depth; }
+  std::span<json> innermost() { return std::span(values_).subspan(starts_.back()); }
 
   bool add(json value) {
-    levels_.back().values.push_back(std::move(value));
+    values_.push_back(std::move(value));
     return within_limit();
   }
 
   bool open() {
     const bool allowed = within_limit();
-    levels_.emplace_back().values.reserve(usual_members);
+    starts_.push_back(values_.size());
     return allowed;
   }
 
-  level close() {
-    level innermost = std::move(levels_.back());
-    levels_.pop_back();
-    return innermost;
+  bool close(json whole) {
+    values_.resize(starts_.back());
+    starts_.pop_back();
+    return add(std::move(whole));
   }
 
-  std::vector<level> levels_{1};  // the first holds the result
+  // The members of every array and object that is open, outermost first.
+  std::vector<std::string> keys_;
+  std::vector<json> values_;
+  std::vector<std::size_t> starts_;  // of each in `values_`
 };
 
 }  // namespace

@@ -53,7 +53,8 @@ TEST_F(SlowUpload, GoesToASecondOriginOnlyOnceItHasStopped) {
 
 TEST_F(SlowUpload, InPartsGoesToASecondOriginOnlyOnceTheFirstStopsReportingThem) {
   origin_client client(loop, urls, {}, [] { return credentials{"publisher"}; });
-  client.send({.verb = "PUT", .target = "/", .body = "a", .unfinished = true}, [](int, const std::string&) {});
+  client.send({.verb = "PUT", .target = "/", .body = "a", .unfinished = true},
+              [](int, const std::string&) {});
   EXPECT_FALSE(run(100, true));
   constexpr std::string_view report = "HTTP/1.1 102 Processing\r\n\r\n";
   ASSERT_GT(send(calls[0].get(), report.data(), report.size(), 0), 0);
@@ -65,7 +66,8 @@ TEST_F(SlowUpload, InPartsGoesToASecondOriginOnlyOnceTheFirstStopsReportingThem)
 
 TEST_F(SlowUpload, InPartsLeavesAnOriginWhoseKernelStillTakesThem) {
   origin_client client(loop, urls, {}, [] { return credentials{"publisher"}; });
-  client.send({.verb = "PUT", .target = "/", .body = "a", .unfinished = true}, [](int, const std::string&) {});
+  client.send({.verb = "PUT", .target = "/", .body = "a", .unfinished = true},
+              [](int, const std::string&) {});
   util::timer parts(loop);
   parts.every(200, [&client] { client.append("b", false); });
   EXPECT_TRUE(run(1000, false));

@@ -27,10 +27,14 @@ struct ladder_options {
   std::vector<rung> rungs;             // empty: the source's size, up to 1080, and two or three below it
   std::vector<std::string> languages;  // of the audio streams in order, in place of the source's own
   double segment_s = 2;
-  bool pixels = false;           // the rungs must be able to take bands
-  int parts = 1;                 // of each segment
-  bool whole_playlists = false;  // stock players are not to be shown the parts
-  bool uncropped = false;        // bands are to hide none of the play
+  bool pixels = false;  // the rungs must be able to take bands
+  int parts = 1;        // of each segment
+  /// Stock players are not to be shown the parts. With five parts, this cut the slowest HD viewers' wait from
+  /// 554 ms to about 150 ms. It is off because parts cost the servers 13% more processor time, and limit a
+  /// whole ladder's segment to 8 MiB. Turn it on for HD video whose viewers use the player module. See
+  /// journal/streamed-segments.md.
+  bool whole_playlists = false;
+  bool uncropped = false;  // bands are to hide none of the play
 };
 
 /// For viewers' playlists: two segments, or one and 4 s if that is less. Many players start three target

@@ -68,7 +68,9 @@ void origin_client::send(origin_request request, callback done) {
   for (route& each : routes_) {
     each.failed = false;
   }
-  progress_timer_.every(request_.can_wait && slow_answer_ms_ > progress_period_ms ? silence_ms / 2 : progress_period_ms, [this] { watch_progress(); });
+  progress_timer_.every(
+      request_.can_wait && slow_answer_ms_ > progress_period_ms ? silence_ms / 2 : progress_period_ms,
+      [this] { watch_progress(); });
   ask_next();
 }
 
@@ -147,7 +149,8 @@ void origin_client::note_progress(route& to) {
     to.owed_since_ms = to.acknowledged_bytes < to.owed_through_bytes ? to.progress_ms : to.owed_since_ms;
     to.acknowledged_bytes = bytes;
   }
-  if (const millis input_ms = to.connection->last_input_ms(); std::exchange(to.reported_ms, input_ms) != input_ms) {
+  if (const millis input_ms = to.connection->last_input_ms();
+      std::exchange(to.reported_ms, input_ms) != input_ms) {
     to.owed_through_bytes.reset();
   }
 }
@@ -179,7 +182,9 @@ void origin_client::watch_progress() {
       return;
     }
     const millis reporting_ms = each.owed_through_bytes ? each.owed_since_ms : now_ms;
-    latest_ms = std::max(latest_ms, request_.unfinished ? reporting_ms : std::min(reporting_ms, std::max(each.progress_ms, *moved_ms_)));
+    latest_ms = std::max(latest_ms, request_.unfinished
+                                        ? reporting_ms
+                                        : std::min(reporting_ms, std::max(each.progress_ms, *moved_ms_)));
   }
   const millis patience_ms =
       request_.can_wait ? std::clamp(3 * slow_answer_ms_, silence_ms, max_patience_ms) : silence_ms;
@@ -223,7 +228,8 @@ void origin_client::on_response(std::size_t index, const http::client_response& 
               {{"status", response.status}, {"cause", last_failure_}});
   }
   const auto rounds = static_cast<millis>(failures_ / routes_.size());
-  retry_timer_.once(std::min(rounds * pause_ms, request_.can_wait ? max_pause_ms : pause_ms), [this] { ask_next(); });
+  retry_timer_.once(std::min(rounds * pause_ms, request_.can_wait ? max_pause_ms : pause_ms),
+                    [this] { ask_next(); });
 }
 
 void origin_client::stop_asking(std::size_t answered) {

@@ -4,8 +4,8 @@
 // Silence counts from the last byte that was acknowledged, since a copy would only slow an upload that is
 // moving.
 //
-// A frozen origin's kernel still acknowledges bytes. So while a body is unfinished, the origin is asked to send
-// 102 for each part, and silence counts from when it had all of a part that it has not yet reported.
+// A frozen origin's kernel still acknowledges bytes. So while a body is unfinished, the origin is asked to
+// send 102 for each part, and silence counts from when it had all of a part that it has not yet reported.
 //
 // One origin may be misconfigured or behind, so a refusal stands only once a second origin refuses too, or
 // none of the others answers.
@@ -39,7 +39,8 @@ struct origin_request {
   int expected_refusal = 0;  // a status that stands without a second origin's word
   bool unfinished = false;   // append() gives the rest of the body
   std::string token;         // if empty, the publisher's
-  /// It is copied no sooner than answers have lately come, and repeated ever more slowly, so that it does not slow busy origins further.
+  /// It is copied no sooner than answers have lately come, and repeated ever more slowly, so that it does not
+  /// slow busy origins further.
   bool can_wait = false;
 };
 

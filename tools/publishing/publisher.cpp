@@ -298,8 +298,9 @@ class publisher::state {
       return;
     }
     parts_.clear();
-    ask(video_line_, bytes_request(std::move(segment_->bytes)),
-        [this](int, const std::string&) { segment_stored(); });
+    origin_request put = bytes_request(std::move(segment_->bytes));
+    put.can_wait = running_match_ms() - segment_due_ms() > segment_->duration_ms;  // it is part of a backlog
+    ask(video_line_, std::move(put), [this](int, const std::string&) { segment_stored(); });
   }
 
   /// An upload under hls/ can be answered while it is only staged.

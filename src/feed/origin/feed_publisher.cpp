@@ -266,7 +266,8 @@ class feed_publisher::state final : public update_source {
 
   void beat_soon() {
     if (!extra_beat_.pending()) {
-      extra_beat_.once(std::max(extra_beat_delay_ms, running_matches_ / running_matches_a_ms), [this] { beat(); });
+      extra_beat_.once(std::max(extra_beat_delay_ms, running_matches_ / running_matches_a_ms),
+                       [this] { beat(); });
     }
   }
 

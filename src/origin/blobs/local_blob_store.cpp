@@ -99,7 +99,8 @@ void local_blob_store::flush_next() {
   }
   std::vector<blob> items;
   std::vector<util::file_content> files;
-  for (std::size_t bytes = 0; !unflushed_.empty() && files.size() < max_flush_files && bytes < max_flush_bytes;
+  for (std::size_t bytes = 0;
+       !unflushed_.empty() && files.size() < max_flush_files && bytes < max_flush_bytes;
        unflushed_.pop_front()) {
     const blob& item = items.emplace_back(unflushed_.front());
     files.push_back({path_of(item.hash), *item.bytes});

@@ -21,8 +21,8 @@ constexpr std::size_t max_member_operations = 32;
 /// A larger group would hold up seals in etcd's log.
 constexpr std::size_t max_group_bytes = std::size_t{256} << 10;
 constexpr millis max_wait_ms = 2000;
-/// A group of several shows that more are coming, so the next waits a millisecond for each, up to this. Longer
-/// would save more, but etcd keeps its last 10,000 writes in memory, whatever their size.
+/// A group of several shows that more are coming, so the next waits a millisecond for each, up to this.
+/// Longer would save more, but etcd keeps its last 10,000 writes in memory, whatever their size.
 constexpr millis max_gathering_ms = 8;
 
 std::size_t bytes_of(const transaction& work) {

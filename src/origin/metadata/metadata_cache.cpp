@@ -117,14 +117,17 @@ match_id metadata_cache::first_gap() const {
 }
 
 std::optional<std::set<std::string>> metadata_cache::needed_blobs() const {
+  const auto is_whole = [](const auto& entry) {
+    return entry.second.has_all_seals() && entry.second.has_all_batches();
+  };
+  if (!current() || !std::ranges::all_of(matches_, is_whole)) {
+    return std::nullopt;
+  }
   std::set<std::string> hashes;
   for (const auto& [id, copy] : matches_) {
-    if (!copy.has_all_seals() || !copy.has_all_batches()) {
-      return std::nullopt;
-    }
     copy.list_blobs(hashes);
   }
-  return current() ? std::optional(std::move(hashes)) : std::nullopt;
+  return hashes;
 }
 
 void metadata_cache::commit(match_id id, transaction work, etcd::callback done) {

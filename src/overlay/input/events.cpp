@@ -36,6 +36,21 @@ void normalise_numbers(json& value) {
   }
 }
 
+void sort_members(json& value) {
+  if (!value.is_structured()) {
+    return;
+  }
+  std::for_each(value.begin(), value.end(), sort_members);
+  using member = json::object_t::value_type;
+  if (auto* members = value.get_ptr<json::object_t*>();
+      members != nullptr && !std::ranges::is_sorted(*members, {}, &member::first)) {
+    std::vector<std::pair<std::string, json>> sorted(std::make_move_iterator(members->begin()),
+                                                     std::make_move_iterator(members->end()));
+    std::ranges::sort(sorted, {}, &std::pair<std::string, json>::first);
+    *members = json::object_t(std::make_move_iterator(sorted.begin()), std::make_move_iterator(sorted.end()));
+  }
+}
+
 std::optional<std::uint64_t> whole_member(const json& object, const char* key) {
   const auto found = object.find(key);
   if (found == object.end() || !found->is_number_unsigned() ||
@@ -90,7 +105,9 @@ class batch_reader {
     } else if (content.frame) {
       batch_.last_sound_frame = std::max(batch_.last_sound_frame, seq);
     }
-    batch_.events.push_back({seq, stamp.time_ms, nlohmann::json(*object).dump(), summary_of(*object),
+    auto summary = summary_of(*object);
+    sort_members(*object);
+    batch_.events.push_back({seq, stamp.time_ms, object->dump(), std::move(summary),
                              batch_.named ? object->at("source").get<std::string>() : ""});
     batch_.amends = batch_.amends || content.amends != 0;
     batch_.lines.push_back(line_number);

@@ -50,8 +50,11 @@ bool publish_queue::is_overloaded() const {
         queue.front().request->age_ms() > late_ms) {
       late_matches.insert(name.first);
     }
+    if (late_matches.size() >= min_late_matches) {
+      return true;
+    }
   }
-  return late_matches.size() >= min_late_matches;
+  return false;
 }
 
 void publish_queue::wake() {

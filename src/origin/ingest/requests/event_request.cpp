@@ -140,7 +140,10 @@ class event_post final : public event_operation {
       return true;
     }
     compute(
-        context().event_worker, [body] { return overlay::parse_with_glitches(*body); },
+        context().event_worker,
+        [body, request = weak_from_this()] {
+          return request.expired() ? overlay::event_batch{} : overlay::parse_with_glitches(*body);
+        },
         then([this](overlay::event_batch parsed) { parsed_ = std::move(parsed); }));
     return false;
   }
