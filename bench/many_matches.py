@@ -92,9 +92,7 @@ def lose_the_origins(day: Saturday, on_time_s: dict[str, float]) -> None:
         behind = sum(ages_s.get(match, 1e18) - age_s > _PERIOD_S + 0.5 for match, age_s in on_time_s.items())
         print(f"{waited_s:.1f}:{behind if ages_s else 'down'}", end=" ", flush=True)
         if not behind:
-            print(
-                f"\nEvery match had caught up {time.monotonic() - began:.1f} s after the origins were started."
-            )
+            print(f"\nAll had caught up {time.monotonic() - began:.1f} s after the origins were started.")
             return
         time.sleep(0.5)
     print("\nThey did not catch up.")

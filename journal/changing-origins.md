@@ -26,6 +26,7 @@ Only `add` adds one. An origin's own settings can add an edge, but that would ha
   happen, since two members away leave no quorum. With five, it is what a returning region does. Members now take turns by a key in etcd.
   At first they took none while etcd held no map, because only an etcd that has never been written counts as new. Then five were founded: three formed a quorum,
   the other two saw it and joined at once, and one exited. The key now counts its own writes, so a new etcd is still known.
+- **Two origins that are removed at once.** Each `remove` listed the origins that would stay, and then waited for the other's victim to be healthy. It now reads the map at each poll.
 - **The certificate names every host,** and 0.5.0 threw its authority's key away. etcd 3.4 always checks the name of the peer that it dials, and reads its
   authorities only at the start. So each new host would have cost three rounds of restarts. The operator's folder now keeps that key. It already held
   etcd's own key, so it opens nothing more. An older cluster needs one rotation.

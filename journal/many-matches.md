@@ -3,7 +3,7 @@
 ## The problem
 
 Each batch of events was one write to etcd. Four cores carried about 100 matches with tracking, and at 130 an outage of 10 s left the origins falling behind for good.
-The goal was 500 matches on those cores, and to catch up within 10 s. **It is not met.**
+The goal was 500 matches on those cores, and to catch up within 10 s. **500 keep time if the disk is fast, but only 200 catch up that soon.**
 
 ## What changed
 
@@ -20,7 +20,7 @@ The goal was 500 matches on those cores, and to catch up within 10 s. **It is no
 **The wrong guess** was that writes were all of it. With only those grouped, 300 matches published at 0.35 of real time, and 1,800 calls to etcd timed out. Once an origin was not current,
 every waiting request scanned every match's heads by itself, which kept it from becoming current.
 
-## Results
+## First results
 
 These are single runs, with three origins, three members of etcd, three edges and a `touchline feed` for each match, at 10 frames a second.
 
@@ -29,8 +29,32 @@ These are single runs, with three origins, three members of etcd, three edges an
 | 200 | Four, shared with other work | They keep time, and use 2.6 cores: 1.1 for etcd, 1.0 for origins and 0.4 for feeds. After an outage of 10 s they gain on the clock, but are still 4.5 s behind after 25 s. |
 | 500 | Four, alone | The cores fill, and not all of the matches are created. |
 
-By the first row, 500 would take about 6 cores. The pace of catching up was not explained. The first suspect is the one thread that flushes each segment as a file of its own. More threads need pruning to be
-kept in order with writes of the same file. In the full cores' profile etcd had 26%, feeds 25%, the origins' loops and edges 21%, flushing 10%, and parsing events twice 14%.
+## Closing the gap
+
+A profile of 300 matches gave etcd 41%, the origins' loops and edges 31%, parsing events 10%, flushing 9% and feeds 9%. The one thread that flushed each segment by itself had been the first suspect.
+It was only one cause. Once origins were behind, they parsed each backlog of events three times, which was 22% of a later profile.
+
+| Change | Why |
+|---|---|
+| Segments that come during one flush share the next | Each took two waits for the disk. More threads were weighed, but pruning would then need ordering against writes of the same file. |
+| After a group of several writes, the next gathers for up to 8 ms | A lone match never waits. |
+| Extra heartbeats and sweeps of the disk come less often as matches grow | Each is as long as the list of matches, and every seal brought a heartbeat. |
+| A restarted origin lists its blobs only once it has every seal | It listed some and gave up, every 10 ms. |
+| A backlog's segments are copied to other origins as reluctantly as events are, and retries slow to 600 ms | Copies made answers slow, and slow answers made copies. |
+| Events whose request has timed out are not parsed, and parsing allocates less | |
+
+The changes were not timed apart. These are single runs of `bench/many_matches.py`, side by side, each on four cores of its own that also ran the feeds. The host's other cores were busy.
+
+| Matches | Disk | Furthest behind | Cores used | Caught up after the origins' start |
+|---|---|---|---|---|
+| 200 | Shared and busy | 0.0 s | 2.8 | 8.2 s |
+| 300 | In memory | 0.2 s | 2.9 | 14.1 s |
+| 500 | In memory | 0.4 s | 3.7 | A fifth had after 25 s |
+
+Before the change to a backlog's segments, three runs in turn with release 0.5.0 fell on a host that withheld much of its processors' time, with three clusters on one disk. Of 500 matches, this release admitted 390, 129 and 134,
+and refused the rest. Those fell up to 6.1, 1.7 and 1.5 s behind, so refusals begin too late to keep every match on time. Release 0.5.0 mostly could not list its matches. Neither caught up in any run.
+
+At 500 there is no processor time left to catch up with. etcd takes 1.3 cores for 200 matches and 1.5 for 500, so fewer and larger writes should save most. Each frame is also still parsed twice.
 
 In simulation, 100 idle matches add under a tenth to the traffic between replicas beside one that is watched. Each still sends the origins a row every 8 s.
 

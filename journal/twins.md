@@ -57,6 +57,9 @@ In simulation, `TwinsInParts` stops the live encoder at each part, with the twin
 The twin took over 0.5 s after the kill on the idle cores, and 0.8 to 2.8 s after it on the busy host. hls.js, GStreamer and mpv never stood still for over 0.1 s. Nor did VLC on the idle cores, but in each busy run it
 skipped 0.5 to 0.8 s of frames that it had been sent. Its log has clock resets at the change of encoder, where fragments' sequence numbers jump, and at other times too. The cause is not known.
 
+Two real `ingest`s then sent to origins in different regions. Each region in turn was killed, frozen, cut off and wiped, and its encoder was killed or frozen with it. There were three runs on a busy host: in parts at 80 and 150 ms, and whole at 150 ms.
+Viewers got each of 12,475 frames once, with no discontinuity. The encoders' own packets were not delayed.
+
 ## What is left
 
 - Only [pictures are marked as filler](bugs/filler-beat-a-real-copy.md). A hole in one twin's sound alone is published as silence.

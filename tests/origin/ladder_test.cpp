@@ -129,6 +129,10 @@ struct ladder_encoder {
   /// The segments of its first track that have filler.
   std::set<int> filler;
 
+  [[nodiscard]] std::string segment(std::size_t track, int number) const {
+    const std::string& bytes = stream(streams[track]).segments.at(number);
+    return track == 0 && filler.contains(number) ? media::marked_as_filler(bytes) : bytes;
+  }
   [[nodiscard]] std::string file(std::size_t track, int number) const {
     const std::string name = fmt::format("live_{}{}", track, number);
     return (random_names ? util::to_hex(util::sha256(name)) : name) + ".m4s";
@@ -168,9 +172,7 @@ class Ladder : public ::testing::Test {
                .init_name = from.in_order ? playlist.init_uri : "",
                .in_order = from.in_order,
                .source_frame = from.source.empty() ? "" : fmt::format("{}{}", shows, number)},
-              track == 0 && from.filler.contains(number)
-                  ? media::marked_as_filler(stream(name).segments.at(number))
-                  : stream(name).segments.at(number));
+              from.segment(track, number));
         });
       }
       if (number < from.listed_until) {

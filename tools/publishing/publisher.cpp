@@ -145,7 +145,7 @@ class publisher::state {
     creation.can_wait = true;
     ask(
         video_line_, std::move(creation),
-        [this](int status, const std::string&) { status == 201 ? begin(0, 1) : find_our_place(); },
+        [this](int status, const std::string&) { status == 201 ? put_packages(0) : find_our_place(); },
         options_.any_catalogue ? 409 : 0);
   }
 

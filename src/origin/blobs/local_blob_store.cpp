@@ -1,5 +1,6 @@
 #include "origin/blobs/local_blob_store.h"
 
+#include <algorithm>
 #include <system_error>
 
 #include "util/bytes.h"
