@@ -28,3 +28,4 @@ On loopback the median fell by 5%, which is inside the noise. **The goal of 15% 
 nothing can be told between before and after. The changes were measured only together.
 
 An edge of four cores, where the write threads matter, was not measured, nor was memory for each viewer.
+[Later runs on an idle machine](hd-beside-other-servers.md) have both, and a much smaller gap to the lean server.

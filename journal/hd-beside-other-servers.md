@@ -1,0 +1,49 @@
+# HD beside other servers, on an idle machine
+
+**The problem.** HD seemed to cost [60% more than the lean server](send-path.md). Four cores, memory and parts against h2o had never been measured.
+
+## Where the time goes
+
+This is `perf` on the serving core for 6 s, with 300 viewers, on a host whose other cores were busy. Figures are samples.
+
+| | Product | Lean |
+|---|---|---|
+| Kernel | 1,937 | 1,505 |
+| Cipher | 726 | 366 |
+| Bands and splicing | About 390 | 0 |
+| The loop's own code and libc, with no function over 40 | 341 | 95 |
+
+Both servers run the same cipher code on as many bytes, so we take its doubling for the work of neighbouring cores, where the product's encoder and origins run. We did not prove that.
+On idle machines the gap was 17% before any change, so **the fall from 60% is not a gain.** Most of what is left is the bands, which are a fixed cost for each segment.
+Keeping a socket's room between writes saves some system calls, and gained nothing that these runs can show.
+
+## The runs
+
+Each is one trial of `touchline_bench --trials 0`, on 32 EPYC vCPUs without AVX-512. Trials of one core ran two at a time, on separate halves. Each cell gives the headline in ms, and then µs a MB.
+
+| 1080p | Just after ffd3d12a | d99511a4, three seeds |
+|---|---|---|
+| One core, 300 viewers | 423; 976 | 403; 957. 409; 900. 411; 953. All took about 129 MiB. |
+| The lean server | 405; 835 | 389; 827. 369; 735. 344; 771. |
+| h2o | 524; 1,103, with 300 | With 200: 371; 1,164. 361; 1,157. 388; 1,146. |
+| One core, many whole | 2,711 plain answers with 1,000 offered | With 1,300 offered: 133, 131 and 18 plain, in 149 to 155 MiB |
+| The lean server | 1,282; 748 with 1,000. With 2,000 it had 2,333 late. | |
+| One core, 1,000 offered in parts | 277; 990, with 763 admitted | 309; 1,096, with 880 admitted. 471; 1,105, with 5 plain. The starved run had 45 plain. |
+| The lean server, 1,500 in parts | 399; 714 | |
+| Four cores, 1,200 whole | 499; 1,028. The lean server had 479; 927. | |
+| Four cores, in parts | 1,413 admitted of 4,000, and 1,947 of 6,000, in 184 ms | 2,187 and 2,531 of 3,500. The starved run did not finish. |
+| One core, 300 on lines of 50 Mbit/s | 1,745; 3,251, with 15 plain. The lean server had 1,282; 2,632. | |
+
+| 4 KB on eight cores: the headline, and the median | |
+|---|---|
+| 32,000 whole, at 28c9a5b | 225, 279, 276; 57, 61, 60 |
+| The same at d99511a4, each just after the old | 307, 333, 325; 73, 77, 74 |
+| 44,000 in parts | 285, 271; 90, 88 |
+| nginx, 11,000 whole | 338; 203 |
+
+## What is left
+
+The worst gap of the first run was [plain overlays in a long burst](bugs/long-burst-gave-up-its-bands.md). That is mostly mended, and the cause of the rest is unknown.
+
+1. **Whole 4 KB segments are a fifth slower than in 0.5.0.** The cause is not known. It has not been bisected, so the split of the connection for HTTP/2 is not ruled out.
+2. **Admission stops four cores well short of full.** Those who were in used about half of the processor. The link's estimate is the suspect, since loopback states no rate.
