@@ -26,7 +26,7 @@ bool carries_ads(const model::track& one);
 /// Whether it was encoded for every such track of the seal.
 bool fits(const model::creative& one, const model::seal& sealed);
 /// Leaves only what its counts need.
-void withdraw(model::creative& one);
+void withdraw(model::advertising& all, int creative);
 
 /// The creative of that name that has not been withdrawn.
 std::optional<creative_id> find_creative(const model::advertising& all, std::string_view name);

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "ads/breaks.h"
 #include "ads/tracking.h"
 #include "model/session_text.h"
 #include "util/log.h"
@@ -228,22 +227,14 @@ ads::pod ad_decisions::pod_of(const session_claims& session, const model::advert
   return chosen.empty() ? ads::planned_pod(all, pause, session) : chosen;
 }
 
-bool ad_decisions::knows_pod(const session_claims& session, const feed::match& match,
+bool ad_decisions::knows_pod(const session_claims& session, const model::advertising& all,
                              const model::ad_break& pause) const {
-  const model::advertising& all = match.info.choices().advertising();
   const auto found = viewers_.find(session.session);
   if (found == viewers_.end()) {
     return !all.has_server();
   }
   const viewer& known = found->second;
-  // Creatives are withdrawn only between breaks, so after this one nobody can tell whether it was before.
-  const bool running =
-      all.latest_break().number() == pause.number() && ads::covers(all.latest_break(), match.next());
-  const auto is_gone = [&all](creative_id each) {
-    return each >= all.creatives_size() || ads::is_withdrawn(all.creatives(each));
-  };
-  return known.stored && known.decision.break_number <= pause.number() &&
-         (running || std::ranges::none_of(known.chosen, is_gone));
+  return known.stored && known.decision.break_number <= pause.number();
 }
 
 void ad_decisions::note_delivery(const session_id& session, const impression& delivered) {

@@ -40,7 +40,7 @@ class ad_decisions {
   [[nodiscard]] ads::pod pod_of(const session_claims& session, const model::advertising& all,
                                 const model::ad_break& pause) const;
   /// Whether that is sure to be the pod that the session had when the break was live.
-  [[nodiscard]] bool knows_pod(const session_claims& session, const feed::match& match,
+  [[nodiscard]] bool knows_pod(const session_claims& session, const model::advertising& all,
                                const model::ad_break& pause) const;
   /// Sends the beacons of a segment that has reached the player, if it has any.
   void note_delivery(const session_id& session, const impression& delivered);

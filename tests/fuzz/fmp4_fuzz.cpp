@@ -27,7 +27,7 @@ void fuzz_one(std::string_view input) {
     require(is_quotable(listed.track.name()) &&
             std::ranges::all_of(listed.track.characteristics(), is_quotable));
   }
-  for (const auto& [listed, files] :
+  for (const auto& [listed, files, id] :
        media::read_manifest(input).value_or(std::vector<media::dash_representation>())) {
     require(is_quotable(listed.track.name()));
   }

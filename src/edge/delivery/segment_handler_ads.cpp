@@ -36,7 +36,7 @@ bool segment_handler::may_earn(const segment_request& request, const render::del
     return true;
   }
   const model::ad_break& pause = held->sealed.ad_break();
-  return decisions_.knows_pod(session, *request.match, pause) &&
+  return decisions_.knows_pod(session, all, pause) &&
          ready.ads == ads::window_of(all, pause, decisions_.pod_of(session, all, pause), request.number);
 }
 

@@ -75,7 +75,7 @@ std::optional<publish_result> withdraw_from(video_head& head, const std::string&
         409, "A break may be showing this creative. Wait for its end, or end it with DELETE /breaks."};
   }
   if (index) {
-    ads::withdraw(*all.mutable_creatives(*index));
+    ads::withdraw(all, *index);
   }
   return std::nullopt;
 }

@@ -290,7 +290,7 @@ transaction retire(const match_metadata& match, video_head head) {
   head.set_first(first_after_retirement(head));
   head.set_dropped_events(match.stored_through());
   for (int index = 0; index < head.info().choices().advertising().creatives_size(); ++index) {
-    ads::withdraw(*head.mutable_info()->mutable_choices()->mutable_advertising()->mutable_creatives(index));
+    ads::withdraw(*head.mutable_info()->mutable_choices()->mutable_advertising(), index);
   }
   head.clear_snapshot();
   head.clear_encoders();
