@@ -48,3 +48,8 @@ With stated links, one run before these changes admitted 4,579 with none late.
 - **A large logo.** With the rate stated, eight seeds of everyone asking for 1 MB had none late, since logos leave at the stated pace.
 - **Matches out of step.** The limit is arithmetic, and does not look at downloads.
 - **Other people's downloads** are not mended. Eight of them keep the queue full, so the link does not have the stated rate left. None was late, and 493 of 900 were admitted.
+
+## Handshakes made a stated rate look wrong
+
+A crowd that came within 1.5 s got 442 places where 450 were due. Its handshakes slowed the burst, so the edge doubted the stated rate, and its estimate then recovered slowly.
+The time that handshakes take of the link now counts among what explains a burst.

@@ -16,4 +16,6 @@ I put ads in the same place, and took their receipts to be as pure. They are not
 | Keep every decision and every creative | It costs memory for the whole match, and an edge can still lack one. Not built. |
 | **Give a receipt only for what the viewer's pod schedules, and only if the edge is sure of the pod** | Chosen. |
 
+My first version gave up on a pod once its break was over and any of its creatives had been withdrawn. That cost a live viewer its last receipt. A creative now records the last break that it could be in.
+
 One case is left. A decision that reached only a minority of replicas before its edge failed can be missed by one later edge and found by another.

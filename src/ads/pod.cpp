@@ -31,10 +31,10 @@ bool fits(const model::creative& one, const model::seal& sealed) {
 }
 
 void withdraw(model::advertising& all, int creative) {
- model::creative& one = *all.mutable_creatives(creative);
- if (!is_withdrawn(one)) {
-one.set_last_break(all.latest_break().number());
-}
+  model::creative& one = *all.mutable_creatives(creative);
+  if (!is_withdrawn(one)) {
+    one.set_last_break(all.latest_break().number());
+  }
   one.clear_file_hash();
   one.clear_init_hashes();
   one.clear_page_hashes();
@@ -93,7 +93,8 @@ pod fitting_pod(const model::advertising& all, const model::ad_break& pause, con
   pod kept;
   std::uint32_t left = pause.slots();
   for (const creative_id creative : chosen) {
-    if (creative < all.creatives_size() && (!is_withdrawn(all.creatives(creative)) || all.creatives(creative).last_break() >= pause.number()) &&
+    if (creative < all.creatives_size() &&
+        (!is_withdrawn(all.creatives(creative)) || all.creatives(creative).last_break() >= pause.number()) &&
         all.creatives(creative).slots() <= left && std::ranges::count(kept, creative) == 0) {
       kept.push_back(creative);
       left -= all.creatives(creative).slots();

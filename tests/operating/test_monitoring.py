@@ -18,11 +18,19 @@ class Monitoring(OnACluster):
     def start_prometheus(self, log: Any) -> str:
         nodes = json.loads((self.rig.folder / "cluster/cluster.json").read_text())["nodes"]
         targets = [
-            {"targets": [urlsplit(each["url"]).netloc], "labels": {"node": each["name"], "role": each["role"], "site": each.get("site") or ""}}
-            for each in nodes if each["role"] != "etcd"
+            {
+                "targets": [urlsplit(each["url"]).netloc],
+                "labels": {"node": each["name"], "role": each["role"], "site": each.get("site") or ""},
+            }
+            for each in nodes
+            if each["role"] != "etcd"
         ]
-        job = {"job_name": "touchline", "scrape_interval": "1s", "static_configs": targets,
-               "authorization": {"credentials": self.command("token", "monitor").strip()}}
+        job = {
+            "job_name": "touchline",
+            "scrape_interval": "1s",
+            "static_configs": targets,
+            "authorization": {"credentials": self.command("token", "monitor").strip()},
+        }
         settings = self.rig.folder / "prometheus.yml"
         settings.write_text(json.dumps({"scrape_configs": [job]}))
         address = f"127.0.0.1:{self.rig.port + 98}"
@@ -49,7 +57,9 @@ class Monitoring(OnACluster):
 
         def stall_again() -> Any:
             watch(second, "br=800,bs,msd=840")
-            return rig.request_anywhere("GET", "/v1/status", None, rig.cluster.operator_token).json()["matches"][0]
+            return rig.request_anywhere("GET", "/v1/status", None, rig.cluster.operator_token).json()[
+                "matches"
+            ][0]
 
         until(stall_again, lambda match: match["viewers"] == 1 and match["stalls_per_s"] > 0)
         find = ("POST", "/v1/matches/final/members/find", {"sub": "alice"}, rig.cluster.operator_token)
@@ -57,7 +67,9 @@ class Monitoring(OnACluster):
         found = json.loads(self.command("viewer", "alice", "--format", "json"))
         self.assertEqual(found["silent_edges"], [lost.name])
         (account,) = found["sessions"][0]["edges"]
-        self.assertEqual((account["start_ms"], account["kbit_s"], account["stalls"]), (840, 800, account["segments"]))
+        self.assertEqual(
+            (account["start_ms"], account["kbit_s"], account["stalls"]), (840, 800, account["segments"])
+        )
         self.assertEqual([each["event"] for each in account["events"]][:2], ["failed_over", "stall"])
         self.assertIn("the player stalled", self.command("viewer", "alice"))
         self.command("viewer", "bob", status=1)
@@ -72,4 +84,6 @@ class Monitoring(OnACluster):
                 url = prometheus + quote(target["expr"].replace("$__rate_interval", "1m"))
                 answer = until(lambda: rig.request("GET", url), lambda got: b'"metric"' in got.body)
                 if (label := target["legendFormat"]).startswith("{{"):
-                    self.assertIn(label.strip("{}"), answer.json()["data"]["result"][0]["metric"], panel["title"])
+                    self.assertIn(
+                        label.strip("{}"), answer.json()["data"]["result"][0]["metric"], panel["title"]
+                    )

@@ -87,7 +87,9 @@ class Protection : public ::testing::Test {
 TEST_F(Protection, IsRefusedUntilEveryNodeHasIt) {
   rig.feature_refusal = {409, "s1-m0 is old."};
   EXPECT_EQ(create(R"({"scheme":"cbcs"})").text, "s1-m0 is old.");
-  EXPECT_EQ(rig.create(0, "clear").status, 201);
+  model::catalogue clear;
+  clear.add_sponsors("aurora");
+  EXPECT_EQ(rig.ask(0, create_match(rig.at(0), "clear", clear)).status, 201);
 
   rig.feature_refusal = {503, "s1-m0 has not reported."};
   EXPECT_EQ(create(R"({"scheme":"cbcs"})").text, "s1-m0 has not reported.");

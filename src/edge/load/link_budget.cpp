@@ -101,6 +101,7 @@ void link_budget::review() {
   }
   handshakes_fill_ =
       static_cast<double>(accepted_ - before) * handshake_bytes / (stated_mbit_s_ * 125 * review_ms);
+  handshakes_ms_ += handshakes_fill_ * review_ms;
   const double viewers = viewers_.watching_here();
   const double speed = estimate_.bytes_per_ms();
   const double leaving_ms = speed > 0 ? viewers * estimate_.bytes_per_viewer() / speed : 0;
@@ -109,7 +110,7 @@ void link_budget::review() {
   const double took_ms =
       std::max(leaving_ms, viewers < min_witnesses ? arriving_ms * share_ * 2 / 3 : arriving_ms);
   if (took_ms > tune::max_link_fill() * share_ * segment_period_ms &&
-      took_ms > unexplained * viewers * stated_ms_per_viewer()) {
+      took_ms > unexplained * ((viewers * stated_ms_per_viewer()) + handshakes_ms_)) {
     if (!corrected()) {
       log::warn("the link carries less than link_mbit_s says, so joins go by what it delivers",
                 {{"stated_mbit_s", std::lround(stated_mbit_s_)}, {"burst_ms", std::lround(took_ms)}});
@@ -123,6 +124,7 @@ void link_budget::end_period(double share) {
   read_rates();
   served_ = viewers_.watching_here();
   joins_ = viewers_.joins();
+  handshakes_ms_ /= 2;
   const double bytes = estimate_.bytes_per_viewer();
   if (const double speed = estimate_.bytes_per_ms(); !corrected() || speed > 0) {
     speed_gauge_.Set(std::round(corrected() ? speed * 8000 : stated_mbit_s_ * 1e6));

@@ -79,6 +79,7 @@ class link_budget {
   millis doubted_until_ms_ = 0;
   millis segment_ms_ = segment_period_ms;
   std::uint64_t accepted_ = 0;  // connections, at the last review
+  double handshakes_ms_ = 0;    // of the link's time; it fades as the measured speed does
   double handshakes_fill_ = 0;  // of the stated rate, since the review before
   std::int64_t others_room_ = 0;
   std::uint32_t others_on_full_links_ = 0;

@@ -67,7 +67,7 @@ class bill_opening final : public operation {
     info.set_ended_ms(cluster_time_ms() + replay_bill_ms);
     for (int index = 0; index < info.choices().advertising().creatives_size(); ++index) {
       // Their video is deleted when the match retires.
-      ads::withdraw(*info.mutable_choices()->mutable_advertising()->mutable_creatives(index));
+      ads::withdraw(*info.mutable_choices()->mutable_advertising(), index);
     }
     const auto layout = sessions::member_layout::for_new_match(context().view.map().shards_size());
     info.set_shard_count(layout.shard_count);
