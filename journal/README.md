@@ -26,6 +26,7 @@ Each bug has [an entry of its own](bugs/README.md).
 | [thin-links](thin-links.md) | A window for large segments, and the lower rendition | The window and the limit, by [send-window](send-window.md) and [load-controller](load-controller.md) |
 | [known-capacity](known-capacity.md) | Admission by arithmetic | |
 | [cdn](cdn.md) | A CDN for those who do not fit | |
+| [link-budget](link-budget.md) | What else a link's budget must count | |
 
 ## Delivery and speed
 
@@ -49,6 +50,8 @@ Each bug has [an entry of its own](bugs/README.md).
 | [streamed-segments](streamed-segments.md) | A segment is streamed as its parts are made | |
 | [send-path](send-path.md) | A socket is given what it has room for, by whichever thread is free | |
 | [cheaper-joins](cheaper-joins.md) | Joins in a surge, and handshakes in a storm | |
+| [http2](http2.md) | HTTP/2 is a second transport under the same exchange | |
+| [hd-beside-other-servers](hd-beside-other-servers.md) | HD beside other servers, on an idle machine | |
 
 ## Scale and the mesh
 
@@ -80,6 +83,9 @@ Each bug has [an entry of its own](bugs/README.md).
 | [browser-in-a-squeeze](browser-in-a-squeeze.md) | The browser module waits for a slow machine, and skips nothing | |
 | [target-duration](target-duration.md) | A target duration that cannot change | |
 | [one-name](one-name.md) | One name for native players | |
+| [module-adaptation](module-adaptation.md) | The player module adapts to its line | |
+| [dash](dash.md) | DASH from the same segments | |
+| [subtitles](subtitles.md) | Subtitles are cues in the seal | |
 
 ## Sessions and impressions
 
@@ -98,6 +104,10 @@ Each bug has [an entry of its own](bugs/README.md).
 | [deliveries-and-erasure](deliveries-and-erasure.md) | Counting stock players, and erasing a member | |
 | [one-screen](one-screen.md) | A session is one screen | |
 | [territories](territories.md) | Territories, and a slate made of the segment itself | |
+| [tracing](tracing.md) | Tracing a restream to its session | |
+| [packages](packages.md) | Packages: turns with no writes, caps, and steering toward goals | |
+| [sponsor-report](sponsor-report.md) | A sponsor's report from a million sessions | |
+| [ad-breaks](ad-breaks.md) | Personal ad breaks with no discontinuity | |
 
 ## Publishing
 
@@ -121,6 +131,8 @@ Each bug has [an entry of its own](bugs/README.md).
 | [twins](twins.md) | Two encoders of one source stand in for each other | |
 | [encryption](encryption.md) | Encrypting a match | |
 | [ten-encrypted-slices](ten-encrypted-slices.md) | Ten encrypted slices, and what encryption costs | |
+| [named-events](named-events.md) | Events with their own ids | |
+| [the-archive](the-archive.md) | The archive: how a match outlives its last five minutes | |
 
 ## Overlays
 
@@ -132,6 +144,7 @@ Each bug has [an entry of its own](bugs/README.md).
 | [sponsors-in-seals](sponsors-in-seals.md) | Changing sponsors in mid-match | |
 | [banners-and-sponsor-checks](banners-and-sponsor-checks.md) | Banners in seals, and sponsors tried at upload | |
 | [built-in-match-video](built-in-match-video.md) | Endless video for the built-in match | |
+| [on-air](on-air.md) | A picture that could go on air | |
 
 ## Operating
 
@@ -144,6 +157,8 @@ Each bug has [an entry of its own](bugs/README.md).
 | [fresh-machine](fresh-machine.md) | Building and testing on a machine that has nothing | |
 | [ci-cost](ci-cost.md) | What a CI run costs in disk space and time | |
 | [changing-origins](changing-origins.md) | Adding, moving and removing origins | |
+| [enrolment](enrolment.md) | Edges that join by themselves | |
+| [one-viewers-complaint](one-viewers-complaint.md) | Looking into one viewer's complaint | |
 
 ## Testing and measuring
 
@@ -165,3 +180,4 @@ Each bug has [an entry of its own](bugs/README.md).
 | [performance-of-the-parts](performance-of-the-parts.md) | Compositing, slow machines and the other calls in 0.2.0 | Its joins and acknowledgements, by [level-mesh](level-mesh.md) |
 | [second-release-figures](second-release-figures.md) | The second release's figures | By [docs/performance.md](../docs/performance.md) |
 | [hd-benchmark](hd-benchmark.md) | Benchmarking HD | |
+| [full-length-match](full-length-match.md) | A full-length match | |

@@ -50,3 +50,8 @@ over a seal after 200 ms. It now adds up all three. Which of the two had happene
 ## A whole run
 
 On 4585047, in a fresh clone on 32 cores with the Debian packages already installed, `.ci/run` passed in 21.5 minutes. The release tests and the sanitizer's took 4.4 minutes each.
+
+## Precompiled headers
+
+Most files include the standard library, fmt, Abseil, protobuf and the JSON library, so those are now compiled once. clang-tidy cannot read GCC's precompiled form, so `make lint` has a build folder without it.
+That also shows when a file lacks an include of its own. The gain was not timed alone.

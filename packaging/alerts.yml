@@ -185,6 +185,12 @@ groups:
           matches: "{{ range query `max by (match) (touchline_match_lost_impressions) > 0` }}{{ .Labels.match }} {{ end }}"
           summary: "Most copies of a shard are gone, and with them {{ $value }} impressions or more."
 
+      - alert: TouchlineArchiveBehind
+        expr: max(touchline_archive_waiting_segments) > 96
+        labels: { severity: warning }
+        annotations:
+          summary: "Segments are not reaching the archive, and will be lost to rewinding. Check the origins' disks or the bucket."
+
       - alert: TouchlineDiskFailing
         expr: >
           touchline_ledger_disk_behind == 1 or increase(touchline_origin_disk_failures_total[5m]) > 0

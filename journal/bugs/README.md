@@ -77,6 +77,7 @@ An entry that is not marked open may still end with a part that remains.
 | [ffmpeg-checked-no-certificate](ffmpeg-checked-no-certificate.md) | The manual's ffmpeg command checked no certificate | Partly open |
 | [ffplay-played-the-first-commentary](ffplay-played-the-first-commentary.md) | ffplay played the first commentary, whatever the viewer chose |  |
 | [filled-in-from-another-codec](filled-in-from-another-codec.md) | A missing H.264 segment was filled in with HEVC |  |
+| [filler-beat-a-real-copy](filler-beat-a-real-copy.md) | A twin's filler beat the other's real frames |  |
 | [first-sound-published-as-picture](first-sound-published-as-picture.md) | A first segment of sound was published as picture, and the sound was then lost |  |
 | [flipped-bit-in-the-schema](flipped-bit-in-the-schema.md) | One flipped bit in the first page of `ledger.db` left an edge unhealthy for good |  |
 | [floor-waited-for-its-slowest-core](floor-waited-for-its-slowest-core.md) | The benchmark's floor waited for its slowest core |  |
@@ -98,6 +99,7 @@ An entry that is not marked open may still end with a part that remains.
 | [interrupted-commands](interrupted-commands.md) | Interrupted commands could not be run again |  |
 | [join-slipped-past-an-erasure](join-slipped-past-an-erasure.md) | A join that raced its member's erasure stayed live, and was on no record |  |
 | [joins-ended-each-other](joins-ended-each-other.md) | Two joins at the member limit ended each other, and a third session too |  |
+| [joins-made-viewers-look-dear](joins-made-viewers-look-dear.md) | Joins made viewers look dear |  |
 | [joins-refused-once-on-clear-links](joins-refused-once-on-clear-links.md) | Joins were refused once with real video on clear links | Open |
 | [json-bodies-froze-an-edge](json-bodies-froze-an-edge.md) | A small JSON body held an edge's loop for half a second |  |
 | [kept-matches-delayed-totals](kept-matches-delayed-totals.md) | With a season of matches kept, totals got 503 for most of a minute after a restart |  |
@@ -112,6 +114,7 @@ An entry that is not marked open may still end with a part that remains.
 | [listing-grew-without-bound](listing-grew-without-bound.md) | A season of kept matches stopped the feed, and then the whole cluster |  |
 | [live-dash-repeated-video](live-dash-repeated-video.md) | From live DASH, `touchline ingest` repeated video and showed goals early |  |
 | [logos-held-up-video](logos-held-up-video.md) | Requests for a logo could stop all video at an edge | Partly open |
+| [long-burst-gave-up-its-bands](long-burst-gave-up-its-bands.md) | A long burst of HD gave up its overlays before they could be drawn |  |
 | [long-cut-dropped-deliveries](long-cut-dropped-deliveries.md) | An edge that was cut off for a minute dropped its deliveries |  |
 | [looping-sessions-starved-the-burst](looping-sessions-starved-the-burst.md) | Sessions that fetched old segments or playlists in a loop stopped everyone's video | Partly open |
 | [losses-that-ingest-did-not-report](losses-that-ingest-did-not-report.md) | `ingest` dropped parts of a source without a word, or with the wrong one |  |
@@ -144,7 +147,7 @@ An entry that is not marked open may still end with a part that remains.
 | [one-busy-edge-said-no-site-had-room](one-busy-edge-said-no-site-had-room.md) | One edge in trouble told joiners that no site had room |  |
 | [one-glitch-held-up-the-feed](one-glitch-held-up-the-feed.md) | One glitched tracking frame held up the whole feed |  |
 | [one-slow-burst-kept-joins-out](one-slow-burst-kept-joins-out.md) | One slow burst elsewhere made an edge with a full link say that no site had room |  |
-| [one-squeezed-site-held-back-the-others](one-squeezed-site-held-back-the-others.md) | One squeezed site holds back joins at sites that have room | Open |
+| [one-squeezed-site-held-back-the-others](one-squeezed-site-held-back-the-others.md) | One squeezed site holds back joins at sites that have room |  |
 | [operators-change-held-in-a-proxy](operators-change-held-in-a-proxy.md) | An operator's change that waited in a proxy undid a later one |  |
 | [operators-delay-overrode-capture-times](operators-delay-overrode-capture-times.md) | Stating the true delay made `touchline ingest`'s goals show before their picture |  |
 | [origin-cut-from-an-edge](origin-cut-from-an-edge.md) | `status` was green, and `drain` never ended, if the first origin could not hear an edge |  |
@@ -154,6 +157,7 @@ An entry that is not marked open may still end with a part that remains.
 | [own-lines-taken-for-a-full-link](own-lines-taken-for-a-full-link.md) | Viewers' own lines were taken for a full link, which refused joins and made others late |  |
 | [own-tracks-taken-for-a-backup](own-tracks-taken-for-a-backup.md) | An encoder's own tracks were dropped for arriving over 1.5 s after its first |  |
 | [partial-bill-dated-1970](partial-bill-dated-1970.md) | `impressions --partial` dated a bill 1970 |  |
+| [parting-draws-kept-partitions-open](parting-draws-kept-partitions-open.md) | A viewer who left at once kept a partition in memory |  |
 | [pause-in-mpeg-ts-closed-up](pause-in-mpeg-ts-closed-up.md) | A pause in a live MPEG-TS source was closed up, not filled |  |
 | [pause-outlasted-metadata](pause-outlasted-metadata.md) | After a pause of 200 segments the module counted nothing more |  |
 | [polled-input-dated-late](polled-input-dated-late.md) | From a live HLS source, `touchline ingest` showed goals up to 4.4 s before their picture |  |
@@ -171,6 +175,7 @@ An entry that is not marked open may still end with a part that remains.
 | [recovery-waited-for-an-absent-machine](recovery-waited-for-an-absent-machine.md) | Shards waited for a machine that would never come, and `remove` could not excuse it |  |
 | [redirects-for-a-lease-went-to-frozen-edges](redirects-for-a-lease-went-to-frozen-edges.md) | An edge with no lease redirected its viewers to frozen or equally slow edges |  |
 | [refilled-edge-healthy-before-its-flush](refilled-edge-healthy-before-its-flush.md) | An edge was healthy before its disk held what it had recovered |  |
+| [refused-crowd-took-the-room-for-a-lost-site](refused-crowd-took-the-room-for-a-lost-site.md) | A refused crowd took the room for a lost site |  |
 | [refused-drain-was-half-done](refused-drain-was-half-done.md) | A refused drain had drained all but its last name |  |
 | [refused-post-was-counted](refused-post-was-counted.md) | An ended session's post got 403, and part of it was billed |  |
 | [rehearsal-left-a-site-drained](rehearsal-left-a-site-drained.md) | An interrupted rehearsal left a real site drained |  |
@@ -208,6 +213,7 @@ An entry that is not marked open may still end with a part that remains.
 | [revoked-and-still-served](revoked-and-still-served.md) | Revoked viewers were served by a cut-off edge, and through requests that were already held |  |
 | [revoked-member-joins-after-a-restore](revoked-member-joins-after-a-restore.md) | A revoked member could join just as a restored cluster started |  |
 | [revoking-zeros-closed-a-shard](revoking-zeros-closed-a-shard.md) | Revoking a session id of zeros stopped a whole shard earning |  |
+| [rewatching-a-break-changed-its-counts](rewatching-a-break-changed-its-counts.md) | Watching a break again changed its counts |  |
 | [rolled-back-sole-replica](rolled-back-sole-replica.md) | An edge whose disk went back to when it was the only replica confirmed changes alone |  |
 | [rotation-to-a-two-line-token](rotation-to-a-two-line-token.md) | `rotate` took a token that no request can carry |  |
 | [rtmp-stream-key-not-checked](rtmp-stream-key-not-checked.md) | `ingest --listen` put a caller with the wrong RTMP stream key on air |  |
@@ -216,7 +222,7 @@ An entry that is not marked open may still end with a part that remains.
 | [session-read-past-the-bill](session-read-past-the-bill.md) | A node with no totals yet gave a session's live runs, though the match had a bill |  |
 | [shaka-kept-returning-to-a-lost-site](shaka-kept-returning-to-a-lost-site.md) | In low latency, Shaka dropped half of its frames for as long as its site was down | Partly open |
 | [shootout-goals-joined-the-score](shootout-goals-joined-the-score.md) | Goals in the shoot-out turned 3–3 into 7–5 |  |
-| [short-last-segment-of-a-twin](short-last-segment-of-a-twin.md) | A twin's short last segment cost the rest of that segment | Partly open |
+| [short-last-segment-of-a-twin](short-last-segment-of-a-twin.md) | A twin's short last segment cost the rest of that segment |  |
 | [short-shards](short-shards.md) | Nothing said when shards were safe again, so one site's fault lost confirmed impressions |  |
 | [short-turns-starved-handshakes](short-turns-starved-handshakes.md) | A run of very short turns starved handshakes |  |
 | [silent-name-server-kept-an-origin-out](silent-name-server-kept-an-origin-out.md) | While one of two name servers was silent, a restarted origin host did not rejoin |  |
@@ -252,6 +258,7 @@ An entry that is not marked open may still end with a part that remains.
 | [takeover-began-with-silence](takeover-began-with-silence.md) | A takeover could begin with two seconds of silence |  |
 | [takeover-gap-with-long-segments](takeover-gap-with-long-segments.md) | With 6 s segments a backup's takeover lost 5 s of video |  |
 | [test-read-the-clock-too-soon](test-read-the-clock-too-soon.md) | A test read the clock before the answer that it compared with it |  |
+| [the-balancer-of-up-dropped-content-encoding](the-balancer-of-up-dropped-content-encoding.md) | The balancer of `touchline up` dropped `Content-Encoding` |  |
 | [three-replaced-origin-machines](three-replaced-origin-machines.md) | Three replaced origin machines looked like a first start |  |
 | [tls-ends-and-old-secrets](tls-ends-and-old-secrets.md) | An end of TCP passed for the end of a TLS response, and the first secrets outlived a key update |  |
 | [token-lists-misread](token-lists-misread.md) | A token with 256 sponsors as text was refused, and three other claims were misread |  |
@@ -259,7 +266,7 @@ An entry that is not marked open may still end with a part that remains.
 | [totals-dated-by-an-old-copy](totals-dated-by-an-old-copy.md) | An origin that had just got etcd back gave totals that were dated 25 days ago |  |
 | [track-names-that-count-on](track-names-that-count-on.md) | With 11 or more tracks, viewers got another language's commentary |  |
 | [trick-play-as-a-rendition](trick-play-as-a-rendition.md) | A trick-play track was offered as a rendition |  |
-| [twins-by-a-black-frame](twins-by-a-black-frame.md) | A black frame made twins of two sources | Partly open |
+| [twins-by-a-black-frame](twins-by-a-black-frame.md) | A black frame made twins of two sources |  |
 | [two-clocks-closed-a-match](two-clocks-closed-a-match.md) | Two wrong clocks made a bill final, and later receipts were confirmed and never counted |  |
 | [two-restarts-or-restores](two-restarts-or-restores.md) | Two `restart`s stopped two origins, and two `restore`s lost files |  |
 | [unchanged-write-lost-to-an-older-one](unchanged-write-lost-to-an-older-one.md) | A confirmed write that changed nothing was undone by an older, abandoned one |  |
@@ -279,6 +286,7 @@ An entry that is not marked open may still end with a part that remains.
 | [watch-page-misstated-choices](watch-page-misstated-choices.md) | The watch page's pickers and messages disagreed with the service |  |
 | [watch-page-shut-out-tokens](watch-page-shut-out-tokens.md) | The watch page shut out members whose `sponsors` claim was `*`, or had a namespace |  |
 | [watch-saved-no-init](watch-saved-no-init.md) | `touchline watch --output` saved a file that nothing could play |  |
+| [webkit-hangs-at-kick-off](webkit-hangs-at-kick-off.md) | WebKitGTK stayed black at kick-off |  |
 | [whole-files-taken-for-cut-short](whole-files-taken-for-cut-short.md) | ingest took some whole files for cut short |  |
 | [window-cut-with-a-small-real-audience](window-cut-with-a-small-real-audience.md) | With a few dozen viewers of real video and sound, an edge took its link for full |  |
 | [wrong-id-erased-shards](wrong-id-erased-shards.md) | One start with a section missing from the settings made edges erase their shards |  |

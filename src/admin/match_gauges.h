@@ -24,6 +24,8 @@ class match_gauges {
                              "Stalls that a match's players report by CMCD."};
   util::gauge_family breaks_{"touchline_match_source_discontinuities",
                              "A match's segments so far that did not carry on from the one before."};
+  util::gauge_family silent_feeds_{"touchline_silent_event_feeds",
+                                   "Event feeds that have stopped while play goes on."};
   util::gauge_family stale_{"touchline_match_totals_stale", "1 while a match's totals are over 20 s old."};
   util::gauge_family lost_{"touchline_match_lost_impressions", "1 if a match may have lost impressions."};
 };

@@ -176,11 +176,6 @@ void origin_status::tick() {
   for (const match_figures& match : matches) {
     ++counts.at(static_cast<std::size_t>(match.state(shown_time_ms())));
     known_since_ms_.try_emplace(match.id, clock_.running_ms());
-    if (!match.event_feeds.empty()) {
-      util::gauge("touchline_silent_event_feeds", "Event feeds that have stopped while play goes on.",
-                  {{"match", match.name}})
-          .Set(static_cast<double>(match.silent_feeds(shown_time_ms()).size()));
-    }
   }
   const std::vector<std::string> stale = stale_totals(matches);
   stale_totals_.Set(static_cast<double>(stale.size()));

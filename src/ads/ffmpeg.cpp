@@ -84,10 +84,11 @@ void ffmpeg::run(std::vector<std::string> command, const fs::path& input,
 }
 
 file_facts ffmpeg::probe(const fs::path& input) const {
-  run({"ffprobe", "-v", "error", "-of", "json", "-o", folder_ / "facts", "-show_entries",
-       "stream=codec_type,channels,duration,color_transfer:stream_tags=DURATION:stream_disposition=attached_"
-       "pic:format=duration"},
-      input, {});
+  constexpr const char* entries =
+      "stream=codec_type,channels,duration,color_transfer:stream_tags=DURATION:"
+      "stream_disposition=attached_pic:format=duration";
+  run({"ffprobe", "-v", "error", "-of", "json", "-o", folder_ / "facts", "-show_entries", entries}, input,
+      {});
   util::json found = util::parse_json(util::read_file(folder_ / "facts")).value_or(nullptr);
   file_facts facts;
   std::vector<util::json> channels;

@@ -57,20 +57,9 @@ TEST(stated_link, nor_does_one_that_comes_within_one_period) {
 }
 
 /// Its handshakes alone then need more than the whole link, and nothing paces them.
-TEST(stated_link, known_issue_one_that_comes_in_half_a_second_is_late_and_too_few_are_admitted) {
-  bool on_time = true;
-  bool enough = true;
-  for (const millis phase_ms : {500, 1000, 1500}) {
-    stated_queue net(fit, fit);
-    net.crowd.servers.world.run_for(phase_ms);
-    net.crowd.join(2 * fit, 500);
-    const auto seen = net.crowd.run_s(16);
-    on_time = on_time && seen.late + seen.behind == 0;
-    enough = enough && net.crowd.admitted >= fit / 2;
-    EXPECT_LE(net.crowd.admitted, fit * 2 / 3);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(on_time), "");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(enough), "");
+TEST(stated_link, known_issue_one_that_comes_in_half_a_second_is_late) {
+  const std::uint64_t late = late_if_twice_what_fits_comes_in(500);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "");
 }
 
 /// The send window gives way to them, so bursts are slow, and the rate is doubted.

@@ -2,6 +2,7 @@
 #include "packages/steering.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -62,6 +63,7 @@ class sold_match {
   steered_rotation state;
   std::vector<viewer> viewers;
   std::uint64_t others_a_viewer = 0;  // who watch with no package
+  std::uint64_t other_viewers = 0;    // likewise
   segment_number receipts_after = 2;  // segments
   bool totals_silent = false;
 
@@ -74,7 +76,7 @@ class sold_match {
     if (!totals_silent) {
       read_ = {totals_[number - std::min(number, receipts_after + 1)], now_ms - segment_period_ms};
     }
-    read_.viewers = viewers.size() * (1 + others_a_viewer);
+    read_.viewers = (viewers.size() * (1 + others_a_viewer)) + other_viewers;
     const model::rotation before = state.rotation();
     steer(state, *overlay::find_package(choices_, package),
           {number, segment_period_ms, now_ms, now_ms, news, read_});
@@ -194,9 +196,10 @@ TEST(packages, a_moment_follows_its_event_and_a_later_one_does_not_cut_it_short)
   EXPECT_EQ(match.viewers[1].segments_of(zest), 0);
 }
 
-TEST(packages, end_within_two_percent_of_their_goals) {
+/// In about half of the runs, the match has that many other viewers.
+double worst_miss_of_a_goal(std::uint64_t others_a_viewer, std::uint64_t other_viewers) {
   double worst = 0;
-  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+  for (std::uint64_t seed = 0; seed < 1000; ++seed) {
     std::mt19937_64 random(seed);
     const std::array goals{3000 + (random() % 60'000), 1500 + (random() % 8000)};
     util::json terms{{"rotate_s", std::array{2, 10, 30, 60}.at(random() % 4)},
@@ -209,7 +212,9 @@ TEST(packages, end_within_two_percent_of_their_goals) {
     }
     sold_match match(util::dump(terms), seed);
     match.receipts_after = random() % 5;
-    match.others_a_viewer = random() % 2 * 20;
+    const std::uint64_t has_others = random() % 2;
+    match.others_a_viewer = has_others * others_a_viewer;
+    match.other_viewers = has_others * other_viewers;
     const std::uint64_t outage = random() % 50;
     for (std::uint64_t step = 0; step < 60; ++step) {
       match.join(step == 5 ? 300 : 3);
@@ -219,12 +224,21 @@ TEST(packages, end_within_two_percent_of_their_goals) {
     }
     for (const std::uint16_t sponsor : {zest, bet}) {
       const double error = (match.total(sponsor) / static_cast<double>(goals.at(sponsor))) - 1;
-      EXPECT_NEAR(error, 0, 0.02) << "seed " << seed << ", sponsor " << sponsor << ", outage " << outage
-                                  << ", others " << match.others_a_viewer << ": " << terms;
       worst = std::max(worst, std::abs(error));
     }
   }
+  return worst;
+}
+
+TEST(packages, end_within_two_percent_of_their_goals) {
+  EXPECT_LE(worst_miss_of_a_goal(20, 0), 0.02);
+}
+
+/// Origins see a package's surge at once only if the match's whole audience surges too.
+TEST(packages, known_issue_a_surge_within_a_large_steady_audience_can_miss_a_goal) {
+  const double worst = worst_miss_of_a_goal(0, 10'000);
   RecordProperty("worst", std::to_string(worst));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(worst, 0.02), "");
 }
 
 TEST(packages, a_goal_with_a_time_is_spread_over_it) {
