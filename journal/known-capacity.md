@@ -125,6 +125,38 @@ The VM was idle, but its host was not. Its vCPUs waited for the host's for 721, 
 The worst new runs of `rush` and `stock-spill` are also those whose generators lagged most, which suggests the host but does not prove it.
 **The generator's lag does not explain `hd-dense`:** it was 2 to 3 ms, and the new build was late where the old one, which admitted about half as many or fewer, was not. No logs were kept. The causes were found later, [for `hd-dense`](bugs/refused-crowd-took-the-room-for-a-lost-site.md) and [for `rush`](bugs/joins-made-viewers-look-dear.md).
 
+## Played again, after the fixes
+
+28c9a5b (old) and 5d6fd523 (new) ran on an idle VM of 32 vCPUs without AVX-512, with the cores divided as before. The last two scenarios gave the servers 14.
+Only `rush` was played in turn there. `hd-final` and `stock-spill` were not played again. **No goal holds on all three seeds yet.**
+
+| Scenario | Seed | Build | Refused | Plain | Late | Answers | Peak viewers | Headline | Lag |
+|---|---|---|---|---|---|---|---|---|---|
+| `rush` | 9201 | Old | 29,578 | 1,117,335 | 0 | 1,443,929 | 69,999 | - | 10 |
+| | | New | 0 | 6,782 | 0 | 1,603,862 | 70,000 | - | 2 |
+| | 9202 | Old | 103 | 986,599 | 0 | 1,596,747 | 70,000 | - | 14 |
+| | | New | 185 | 4,479 | 31 | 1,600,880 | 70,000 | - | 6 |
+| | 9203 | Old | 57,476 | 417,532 | 11 | 1,145,565 | 63,278 | - | 44 |
+| | | New | 0 | 8 | 0 | 1,602,863 | 70,000 | 261 | 3 |
+| `hd-dense` | 9201 | New | 6,990 | 0 | 0 | 73,141 | 2,470 | 1,580 | 2 |
+| `all-reconnect` | 9202 | New | 23,905 | 26 | **27,999** | 955,586 | 39,947 | 2,216 | 8 |
+| `big-site-lost` | 9203 | New | 53,328 | 0 | 0 | 801,862 | 29,408 | 121 | 2 |
+
+The vCPUs waited 204 s for their host during the new build's two runs on seed 9202, and 165 s during the old build's on 9203. They waited at most 34 s in the others, and only those three runs were late.
+`big-site-lost` had its displaced viewers wait at most 339 ms, but it admitted only three quarters of its 40,000.
+On a Zen 5 host, `all-reconnect` with three edges of 4,000 viewers had none late.
+
+`hd-dense` was played in turn on 12 cores of that Zen 5 host, five of them for the servers, while its other cores were busy.
+
+| Seed | Build | Refused | Plain | Late | Answers | Peak viewers |
+|---|---|---|---|---|---|---|
+| 9201 | Old | 5,755 | 24,244 | 0 | 77,535 | 2,582 |
+|  | New | 1,645 | 1 | 0 | 88,569 | 2,997 |
+| 9202 | Old | 8,243 | 16,557 | 0 | 69,827 | 2,261 |
+|  | New | 241 | 0 | 0 | 92,424 | 3,000 |
+| 9203 | Old | 2,271 | 31,162 | 0 | 80,483 | 2,873 |
+|  | New | 0 | 1 | 0 | 93,083 | 3,000 |
+
 ## Still open
 
 - With a stated link that is 92% full after a loss, a viewer whose own line is slow can be late, since its turn may come 1.8 s into the burst. `own-lines.toml` had 107 late segments of 683, by at most 0.7 s. The queue should start slow lines first.
