@@ -56,6 +56,9 @@ dash.js refused these with "No streams to play". It asks Media Capabilities, whi
 The stated duration was at first the picture's. In 3 of about 20 plays, dash.js then stopped half a second short, and the video never ended. Its sound ran 5 to 16 ms past that duration. If its timer
 fires then, it seeks to the end, less its own half a second, and pauses. The duration now allows for a frame of sound.
 
+That stopped Shaka instead, whenever it had fetched the last segment before it learnt of the end: it waits for media up to the stated duration. Shaka goes by the presentation's duration, and dash.js by the period's.
+So the first is now 50 ms short of the picture's end, and the second 50 ms past it. Strictly, the two should agree.
+
 ## Cost
 
 The periods are written and compressed once for each segment. A session's head, licence URL and tail are separate runs of deflate blocks in the same gzip member. These are an edge's processor times for

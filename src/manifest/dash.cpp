@@ -27,7 +27,8 @@ using media::xml::escape;
 constexpr int counted_segment_s = 15;
 /// One more than in HLS, since a player learns of a segment only when it next reloads.
 constexpr millis segments_behind = 4;
-/// Sound can outlast the picture by a frame. dash.js pauses for good if it plays past the stated end.
+/// Sound ends up to a frame before or after the picture. dash.js pauses for good if it plays past the last
+/// period's end, and Shaka waits for good if a track that it has fetched stops short of the presentation's.
 constexpr millis sound_overhang_ms = 50;
 /// After those of the tracks.
 constexpr std::size_t first_subtitles_id = 100;
@@ -135,8 +136,14 @@ class period_writer {
     const model::period& period = run.back().sealed->period();
     const millis start_ms = static_cast<millis>(period.start_ms()) - zero_ms;
     media_start_ms_ = static_cast<millis>(period.media_start_ms()) - std::min<millis>(start_ms, 0);
-    print("<Period id=\"{}\" start=\"{}\">\n", run.front().discontinuities,
+    print("<Period id=\"{}\" start=\"{}\"", run.front().discontinuities,
           duration_text(std::max<millis>(start_ms, 0)));
+    if (const model::seal& last = *run.back().sealed;
+        list_of(0).ended && last.number() + 1 == match_.next()) {
+      const millis end_ms = presentation_ms(period, media_end_ms(last)) - zero_ms + sound_overhang_ms;
+      text_ += attribute("duration", duration_text(end_ms - std::max<millis>(start_ms, 0)));
+    }
+    text_ += ">\n";
     viewer_wishes viewer = options_.viewer;
     viewer.as_of = run.back().sealed;
     presentation offered = present(match_, viewer);
@@ -301,7 +308,7 @@ std::string dash_head(const dash_body& body, const dash_session& session) {
       duration_text(body.segment_ms));
   if (body.ended) {
     text += fmt::format("type=\"static\" mediaPresentationDuration=\"{}\">\n",
-                        duration_text(body.end_ms + sound_overhang_ms));
+                        duration_text(std::max<millis>(body.end_ms - sound_overhang_ms, 1)));
   } else {
     const millis listed_ms = body.end_ms - body.start_ms + body.segment_ms;
     const millis usual_depth_ms = std::min(millis{usual_listed_segments} * body.segment_ms, max_listed_ms);

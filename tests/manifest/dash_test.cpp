@@ -116,8 +116,9 @@ TEST_F(dash, an_ended_match_keeps_its_times_for_those_who_saw_it_live) {
   add(40);
   match.info.set_ended_ms(1);
   match.info.set_segment_count(40);
-  EXPECT_THAT(text(), HasSubstr(R"(type="static" mediaPresentationDuration="PT80.050S")"));
-  EXPECT_THAT(text({.starts_at_zero = true}), AllOf(HasSubstr(R"(Duration="PT60.050S")"),
+  EXPECT_THAT(text(), HasSubstr(R"(type="static" mediaPresentationDuration="PT79.950S")"));
+  EXPECT_THAT(text(), HasSubstr(R"( duration="PT80.050S">)"));
+  EXPECT_THAT(text({.starts_at_zero = true}), AllOf(HasSubstr(R"( duration="PT60.050S")"),
                                                     HasSubstr(R"(Offset="10800000" startNumber="10")")));
 }
 

@@ -89,7 +89,7 @@ def _play(rig: PlainRig, stack: ExitStack, options: argparse.Namespace) -> list[
     feed = f"udp://127.0.0.1:{rig.port + 97}"
     log = stack.enter_context((rig.folder / "ingest.log").open("wb"))
     ingest = f"ingest --match {name} --input {feed} --languages en,es --rungs 240,180 {options.ingest}"
-    start(stack, [str(options.program), *ingest.split(), *cluster], stdout=log, stderr=log)
+    start(stack, [str(options.program), *ingest.split(), "--layout=fit", *cluster], stdout=log, stderr=log)
     broadcast(stack, 240, [feed])
     began = time.monotonic()
     players = [Player(stack, each, rig.folder) for each in COMMANDS]

@@ -59,7 +59,7 @@ def frames_in(video: bytes) -> list[int | None]:
 
 
 def _frame_number(row: bytes) -> int | None:
-    """Each rendition has black margins of another width."""
+    """It needs black margins, which `--layout fit` gives. Each rendition has them in another width."""
     lit = [at for at, level in enumerate(row) if level > 127]
     if not lit or lit[0] == 0:
         return None
