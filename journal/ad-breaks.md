@@ -54,3 +54,9 @@ The replicas may take over 300 ms to answer, and video does not wait longer. Or 
 - An ad with no sound was accepted and never shown, because a clip with no samples got no page. A broadcast file with a stream for each channel lost its right one. Both are fixed.
 - In parts, an edge that has just restarted lacks the creatives, and answers a later part with the match, after another edge sent the ad's first parts. The rest of that segment is garbled.
   It could refuse instead. But it cannot know what the other edge sent, and if no edge had the creative, the refusals would make live video wait for an ad. So this stays open.
+- [Watching a break again changed its counts](bugs/rewatching-a-break-changed-its-counts.md).
+
+## In real players
+
+In one run of `python3 -m ad_breaks`, hls.js, Shaka and GStreamer each showed all 200 frames of two ads in order, with none skipped on the way in or out. The ads' sound was within 0.17 s of their picture,
+measured in blocks of 0.1 s. The browsers' site was killed during the break. A break has not been timed under load.

@@ -136,7 +136,7 @@ class period_writer {
     const model::period& period = run.back().sealed->period();
     const millis start_ms = static_cast<millis>(period.start_ms()) - zero_ms;
     media_start_ms_ = static_cast<millis>(period.media_start_ms()) - std::min<millis>(start_ms, 0);
-    print("<Period id=\"{}\" start=\"{}\"", run.front().discontinuities,
+    print(R"(<Period id="{}" start="{}")", run.front().discontinuities,
           duration_text(std::max<millis>(start_ms, 0)));
     if (const model::seal& last = *run.back().sealed;
         list_of(0).ended && last.number() + 1 == match_.next()) {
