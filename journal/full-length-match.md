@@ -1,1 +1,23 @@
 # A full-length match
+
+Do memory, disk and open files level off over a whole match, and is the bill exact? `scenarios/full-length.toml` was played once, at fc58c8d3, which is before HTTP/2, the archive, packages and ads.
+It has two hours of 720p and 360p with bands, up to 600 viewers who come and go, ten edges, and a fault every four minutes. The host was also compiling, with a load of about 100 on 32 cores, so its waits mean little.
+
+All 1,883,640 acknowledged impressions were counted, and none of the 1,889,512 answers was wrong. **53 segments were late.** These are the largest figures among the nodes of each kind:
+
+| Minute | An edge's memory | Its disk | Its files | An origin's memory | Its disk | etcd's memory | Its disk |
+|---|---|---|---|---|---|---|---|
+| 10 | 171 MiB | 14 MiB | 190 | 196 MiB | 82 MiB | 148 MiB | 129 MiB |
+| 30 | 175 | 21 | 204 | 195 | 82 | 142 | 323 |
+| 60 | 180 | 22 | 145 | 180 | 82 | 195 | 508 |
+| 90 | 180 | 22 | 196 | 178 | 83 | 163 | 448 |
+| 117 | 181 | 22 | 188 | 179 | 82 | 171 | 509 |
+
+The faults restarted many of the nodes, which could hide a slow leak.
+
+## An edge held its own video back
+
+About 40 s after one edge had restarted, it had 20 viewers, and concluded that its link was full. That link was loopback. Its limit fell to 1, and with three viewers left it still kept a segment waiting for 5.7 s.
+One viewer waited 7.5 s. It recovered within 25 s.
+
+The cause is not known. My guess is that starved readers on the same host acknowledged late, and that with so few of them the send window took this for a queue.
