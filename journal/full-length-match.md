@@ -3,7 +3,7 @@
 Do memory, disk and open files level off over a whole match, and is the bill exact? `scenarios/full-length.toml` was played once, at fc58c8d3, which is before HTTP/2, the archive, packages and ads.
 It has two hours of 720p and 360p with bands, up to 600 viewers who come and go, ten edges, and a fault every four minutes. The host was also compiling, with a load of about 100 on 32 cores, so its waits mean little.
 
-All 1,883,640 acknowledged impressions were counted, and none of the 1,889,512 answers was wrong. **53 segments were late.** These are the largest figures among the nodes of each kind:
+All 1,883,640 acknowledged impressions were counted, and none of the 1,889,512 answers was wrong. **50 segments of video and 3 of commentary were late,** and 13 joins were refused. These are the largest figures among the nodes of each kind:
 
 | Minute | An edge's memory | Its disk | Its files | An origin's memory | Its disk | etcd's memory | Its disk |
 |---|---|---|---|---|---|---|---|

@@ -54,6 +54,19 @@ TEST(etcd_startup, founding_needs_every_member_present_and_unused) {
   expect_started({{"a", founding, {}, 5}, {"b", founding, {}, 7}, {"c", unused}}, "abc");
 }
 
+TEST(etcd_startup, a_founder_that_falls_behind_needs_only_one_of_the_others) {
+  const auto step = [](bool saw_all_unused, member_phase first, member_phase second) {
+    return next_step({.name = "a", .phase = founding, .founding_id = 7, .saw_all_unused = saw_all_unused},
+                     {{.name = "b", .phase = first}, {.name = "c", .phase = second}}, 0);
+  };
+  EXPECT_EQ(step(true, silent, working), startup_step::found);
+  EXPECT_EQ(step(true, stopped, running), startup_step::found);
+  EXPECT_EQ(step(true, silent, stopped), startup_step::wait) << "they may not have settled on an id";
+  // Its disk may be a copy, made at the founding, of a member that has voted since.
+  EXPECT_EQ(step(false, silent, working), startup_step::rejoin);
+  EXPECT_EQ(step(false, stopped, running), startup_step::wait);
+}
+
 TEST(etcd_startup, intact_logs_need_not_wait_for_an_absent_member) {
   expect_started({{"a", intact}, {"b", stopped}, {"c", intact}}, "ac");
 }

@@ -98,8 +98,9 @@ std::optional<bootstrap> take_step(startup_step step, const std::vector<member_r
 
 bootstrap await_safe_start(const cluster::node_settings& settings, etcd_membership& members,
                            const member_disk& disk) {
+  bool saw_all_unused = false;
   const auto own_report = [&] {
-    return member_report{settings.name, disk.phase(), disk.log().last, disk.founding_id()};
+    return member_report{settings.name, disk.phase(), disk.log().last, disk.founding_id(), saw_all_unused};
   };
   report_server reports(settings, own_report());
   const auto began = steady::now();
@@ -109,6 +110,7 @@ bootstrap await_safe_start(const cluster::node_settings& settings, etcd_membersh
     const bool is_wanted = members.follow_saved(settings);
     const std::vector<member_report> others = members.survey();
     const startup_step step = next_step(self, others, (steady::now() - began) / 1ms);
+    saw_all_unused |= self.phase == member_phase::unused && step == startup_step::agree_to_found;
     const std::optional<recovery> wanted = disk.take_recovery();  // a working etcd overrules it
     std::optional<bootstrap> start;
     std::string objection;

@@ -48,6 +48,9 @@ bool doubtful_may_start(const member_report& self, const reports& others) {
 
 startup_step next_step(const member_report& self, const reports& others, millis waited_ms) {
   const auto step_if = [](bool safe, startup_step step) { return safe ? step : startup_step::wait; };
+  if (self.phase == founding && self.saw_all_unused && count(others, {running, working}) > 0) {
+    return startup_step::found;  // none runs until all have the same id
+  }
   if (count(others, {working}) > 0) {
     return startup_step::rejoin;
   }

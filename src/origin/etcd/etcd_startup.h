@@ -7,6 +7,7 @@
 //   of five, and then only
 //   the newest ones start, so that every possible quorum holds the newest of all.
 // - An empty disk never votes, except to found etcd. That needs every member present and never used.
+//   A founder that falls behind the others still founds it, so that it needs only one of them.
 #pragma once
 
 #include <cstdint>
@@ -38,6 +39,9 @@ struct member_report {
   log_position last;  // if it waits with a log
   /// If it is founding: a random number, which makes this etcd's id differ from any earlier one's.
   std::uint64_t founding_id = 0;
+  /// Known only to the member itself: this very process saw that every member was unused. So the member has
+  /// never voted, which a disk cannot prove, since it may be a restored copy.
+  bool saw_all_unused = false;
 };
 
 enum class startup_step : std::uint8_t { wait, rejoin, start_from_log, agree_to_found, found };
