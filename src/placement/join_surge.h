@@ -2,7 +2,7 @@
 //
 // A standby can wait, so each joiner is given a time for it, and those times come at a steady rate. The
 // handshake at the owner of the viewer's combination can be saved altogether, by keeping the viewer here.
-// That costs a little in every later burst, so it is done only while the loop is short of time too.
+// That slows every later burst for good, so it gives way last: only while the loop is nearly full.
 #pragma once
 
 #include <algorithm>
@@ -32,17 +32,21 @@ class join_surge {
     }
     booked_until_ms_ = std::clamp(booked_until_ms_ + standby_spacing_ms, now_ms - allowance_ms,
                                   now_ms + max_standby_delay_ms);
-    return std::clamp<millis>(booked_until_ms_ - now_ms + (presses() ? pressed_delay_ms : 0), 0,
+    return std::clamp<millis>(booked_until_ms_ - now_ms + (busier_than(0.5) ? pressed_delay_ms : 0), 0,
                               max_standby_delay_ms);
   }
 
-  /// Joins surge, and the loop has been busy for most of the time since they began to.
-  [[nodiscard]] bool presses() const {
-    const millis now_ms = clock_.running_ms();
-    return booked_until_ms_ > now_ms && 2 * (clock_.busy_ms() - busy_before_ms_) > now_ms - began_ms_;
-  }
+  /// Keeping viewers here rests the loop, so this holds for only as many of them as it must.
+  [[nodiscard]] bool fills_loop() const { return busier_than(0.8); }
 
  private:
+  /// Joins surge, and the loop has been busy for over that share of the time since they began to.
+  [[nodiscard]] bool busier_than(double share) const {
+    const millis now_ms = clock_.running_ms();
+    return booked_until_ms_ > now_ms && static_cast<double>(clock_.busy_ms() - busy_before_ms_) >
+                                            share * static_cast<double>(now_ms - began_ms_);
+  }
+
   const util::scheduler& clock_;
   millis booked_until_ms_ = clock_.running_ms() - allowance_ms;
   millis began_ms_ = 0;

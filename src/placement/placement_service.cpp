@@ -174,7 +174,7 @@ class bounded_placement final : public placement_service {
         .joining = true,
         .connected = true,
         .key = random_(),
-        .owner = surge_.presses() ? map_.self() : machine_.owner_of(join.match, join.choice)};
+        .owner = surge_.fills_loop() ? map_.self() : machine_.owner_of(join.match, join.choice)};
     const plan passes =
         machine_.network_is_full() ? join_plan_for_full_network() : join_plan(loads_.own_site_is_late());
     search_.find(joiner, passes, {}, [this, join](std::optional<placed> found) {

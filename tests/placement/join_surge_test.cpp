@@ -28,7 +28,7 @@ struct JoinSurge : ::testing::Test {
 TEST_F(JoinSurge, SteadyJoinsAndSmallCrowdsOpenTheirStandbysAtOnce) {
   EXPECT_EQ(join(1000, 6, 5), 0);
   EXPECT_EQ(join(200, 1, 1), 0);
-  EXPECT_FALSE(surge.presses());
+  EXPECT_FALSE(surge.fills_loop());
 }
 
 TEST_F(JoinSurge, ASurgesStandbysComeAtASteadyRateAndWithinAMinute) {
@@ -42,13 +42,13 @@ TEST_F(JoinSurge, ABusyLoopsStandbysWaitFromTheStartOfTheSurge) {
   EXPECT_GE(join(600, 3, 2), 15'000);
 }
 
-TEST_F(JoinSurge, ViewersAreKeptHereOnlyWhileTheLoopIsBusyToo) {
-  join(1000, 3, 1);
-  EXPECT_FALSE(surge.presses());
-  join(2000, 3, 2);
-  EXPECT_TRUE(surge.presses());
+TEST_F(JoinSurge, ViewersAreKeptHereOnlyWhileTheLoopIsNearlyFull) {
+  join(1000, 3, 2);
+  EXPECT_FALSE(surge.fills_loop());
+  join(2000, 3, 3);
+  EXPECT_TRUE(surge.fills_loop());
   world.run_for(10'000);
-  EXPECT_FALSE(surge.presses());
+  EXPECT_FALSE(surge.fills_loop());
 }
 
 }  // namespace
