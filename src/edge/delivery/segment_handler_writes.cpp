@@ -33,6 +33,7 @@ void segment_handler::preload(std::span<const id> next) {
   }
   for (const segment_request* request : requests) {
     request->reply.prefetch();
+    playback_.prefetch(*request->viewer);
   }
   for (const segment_request* request : requests) {
     static_cast<void>(edge_.sessions.leased(request->viewer->lease, 0));

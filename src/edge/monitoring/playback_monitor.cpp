@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "model/tunables.h"
+#include "util/prefetch.h"
 
 namespace touchline::edge {
 namespace {
@@ -98,6 +99,13 @@ void playback_monitor::take_report(history& of, cmcd said) {
     note(of, event_kind::stall);
   }
   of.player.buffer_ms = said.buffer_ms;
+}
+
+void playback_monitor::prefetch(const viewer_slot& viewer) const {
+  if (viewer.lease < by_lease_.size() && by_lease_[viewer.lease] != nullptr) {
+    util::prefetch(by_lease_[viewer.lease]->session);
+    util::prefetch(by_lease_[viewer.lease]->track);
+  }
 }
 
 void playback_monitor::sent(const segment_request& request, bool plain, std::optional<millis> wait_ms) {

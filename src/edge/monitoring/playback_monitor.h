@@ -20,6 +20,8 @@ class playback_monitor {
 
   /// For each request for video.
   void requested(const session_request& request, const viewer_slot& viewer);
+  /// Asks the processor for what sent() will touch.
+  void prefetch(const viewer_slot& viewer) const;
   /// There is no wait for a viewer who asked after the segment had come.
   void sent(const segment_request& request, bool plain, std::optional<millis> wait_ms);
 
