@@ -5,6 +5,7 @@
 
 #include <memory>
 
+#include "io/tls_handover.h"
 #include "util/metrics.h"
 
 namespace touchline::io {
@@ -30,7 +31,7 @@ void shake_hands(lent_session& lent) {
   BIO_write(input, lent.input.data(), static_cast<int>(lent.input.size()));
   SSL_set_bio(lent.session.get(), input, output);
   ERR_clear_error();
-  const int result = SSL_do_handshake(lent.session.get());
+  const int result = advance_handshake(lent.session.get());
   lent.failed = result != 1 && SSL_get_error(lent.session.get(), result) != SSL_ERROR_WANT_READ;
   lent.error = ERR_peek_last_error();
   lent.input = take_contents(input);

@@ -132,7 +132,7 @@ bool stream::tls_layer::shake_hands() {
     return false;
   }
   ERR_clear_error();  // or another caller's old error would be taken for ours
-  if (const int result = SSL_do_handshake(session_.get()); result != 1) {
+  if (const int result = advance_handshake(session_.get()); result != 1) {
     if (SSL_get_error(session_.get(), result) != SSL_ERROR_WANT_READ) {
       fail();
     }

@@ -11,7 +11,7 @@
 
 #include "io/alpn.h"
 #include "io/socket.h"
-#include "io/tls_handover.h"
+#include "io/tls_kdf.h"
 #include "util/bytes.h"
 #include "util/files.h"
 #include "util/log.h"
@@ -32,12 +32,11 @@ void require(bool succeeded, const std::string& what) {
 }
 
 tls_context make_context(int oldest_version) {
-  tls_context context(SSL_CTX_new(TLS_method()));
+  tls_context context(new_context_with_own_kdf());
   require(context != nullptr, "set up TLS");
   SSL_CTX_set_min_proto_version(context.get(), oldest_version);
   SSL_CTX_set_options(context.get(), SSL_OP_NO_RENEGOTIATION | SSL_OP_IGNORE_UNEXPECTED_EOF);
   SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS);
-  keep_traffic_secrets(context.get());
   // Browsers' order. OpenSSL's own starts with AES-256 and SHA-384, which are slower.
   require(
       SSL_CTX_set_ciphersuites(

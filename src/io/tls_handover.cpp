@@ -7,6 +7,8 @@
 #include <cstring>
 #include <new>
 
+#include "io/tls_kdf.h"
+
 namespace touchline::io {
 namespace {
 
@@ -16,9 +18,9 @@ struct traffic_secret {
   traffic_secret& operator=(const traffic_secret&) = delete;
   ~traffic_secret() { explicit_bzero(bytes.data(), bytes.size()); }
 
-  [[nodiscard]] std::string_view view() const { return {reinterpret_cast<const char*>(bytes.data()), size}; }
+  [[nodiscard]] std::string_view view() const { return {bytes.data(), size}; }
 
-  std::array<unsigned char, EVP_MAX_MD_SIZE> bytes{};
+  std::array<char, EVP_MAX_MD_SIZE> bytes{};
   std::size_t size = 0;
 };
 
@@ -40,20 +42,17 @@ traffic_secrets* secrets_of(const SSL* session) {
   return static_cast<traffic_secrets*>(SSL_get_ex_data(session, secrets_index()));
 }
 
-/// The line is a label, the client's random number and a secret, in the format of SSLKEYLOGFILE.
-void note_secret(const SSL* session, const char* line) {
-  const bool is_clients = std::string_view(line).starts_with("CLIENT_TRAFFIC_SECRET_0 ");
-  if (!is_clients && !std::string_view(line).starts_with("SERVER_TRAFFIC_SECRET_0 ")) {
+void note_secret(SSL* session, std::string_view label, std::string_view value) {
+  const bool is_clients = label == "c ap traffic";
+  if (!is_clients && label != "s ap traffic") {
     return;
   }
   if (secrets_of(session) == nullptr) {
-    // NOLINTNEXTLINE(*-const-cast): OpenSSL calls from code that is changing the session
-    SSL_set_ex_data(const_cast<SSL*>(session), secrets_index(), new traffic_secrets);
+    SSL_set_ex_data(session, secrets_index(), new traffic_secrets);
   }
   if (traffic_secrets* secrets = secrets_of(session)) {
     traffic_secret& secret = is_clients ? secrets->client : secrets->server;
-    OPENSSL_hexstr2buf_ex(secret.bytes.data(), secret.bytes.size(), &secret.size, std::strrchr(line, ' ') + 1,
-                          '\0');
+    secret.size = value.copy(secret.bytes.data(), secret.bytes.size());
   }
 }
 
@@ -72,15 +71,14 @@ BIO* checked(BIO* made) {
 
 }  // namespace
 
-void keep_traffic_secrets(SSL_CTX* context) {
-  if (aes_gcm::available()) {
-    SSL_CTX_set_keylog_callback(context, note_secret);
-  }
+int advance_handshake(SSL* session) {
+  return do_handshake(session, [session](auto label, auto value) { note_secret(session, label, value); });
 }
 
 std::unique_ptr<record_layer> take_over_records(SSL* session) {
   const traffic_secrets* secrets = secrets_of(session);
-  if (secrets == nullptr || !has_plain_aes_gcm_records(session) || SSL_has_pending(session) == 1) {
+  if (secrets == nullptr || !aes_gcm::available() || !has_plain_aes_gcm_records(session) ||
+      SSL_has_pending(session) == 1) {
     return nullptr;
   }
   BIO* nowhere = checked(BIO_new(BIO_s_null()));

@@ -20,10 +20,10 @@ struct record_layer {
   record_reader reader;
 };
 
-/// Makes the context's sessions remember their traffic secrets.
-void keep_traffic_secrets(SSL_CTX* context);
+/// Like SSL_do_handshake, but the session remembers its traffic secrets.
+int advance_handshake(SSL* session);
 
-/// Call it as soon as SSL_do_handshake succeeds. Null if the records must stay with OpenSSL: on another
+/// Call it as soon as that succeeds. Null if the records must stay with OpenSSL: on another
 /// processor, for TLS 1.2 or ChaCha20, and for a peer that has asked for short records (RFC 6066, 4).
 std::unique_ptr<record_layer> take_over_records(SSL* session);
 
