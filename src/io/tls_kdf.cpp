@@ -9,12 +9,9 @@
 
 #include <algorithm>
 #include <array>
-#include <cstring>
+#include <memory>
 
 #include "util/assert.h"
-
-// The hashes' plain functions are the only ones that look nothing up.
-#pragma GCC diagnostic ignored "-Wdeprecated-declarations"
 
 namespace touchline::io {
 namespace {
@@ -28,64 +25,63 @@ std::string_view view_of(std::span<const unsigned char> bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 
-template <class Plain>
-struct wiped : Plain {  // NOLINT(*-special-member-functions): a copy is wiped too
-  ~wiped() { explicit_bzero(static_cast<Plain*>(this), sizeof(Plain)); }
+const unsigned char* octets(std::string_view bytes) {
+  return reinterpret_cast<const unsigned char*>(bytes.data());
+}
+
+/// OpenSSL's HMAC with one hash, looked up once for each thread.
+class prepared_hmac {
+ public:
+  static prepared_hmac& of_size(std::size_t bytes) {
+    thread_local prepared_hmac sha256(SN_sha256);
+    thread_local prepared_hmac sha384(SN_sha384);
+    return bytes == SHA384_DIGEST_LENGTH ? sha384 : sha256;
+  }
+
+  /// `into` gets the start of the result, and may be the key.
+  void sign(std::string_view key, std::initializer_list<std::string_view> message,
+            std::span<unsigned char> into) {
+    bool done = EVP_MAC_init(context_.get(), octets(key), key.size(), nullptr) == 1;
+    for (const std::string_view piece : message) {
+      done = done && EVP_MAC_update(context_.get(), octets(piece), piece.size()) == 1;
+    }
+    std::array<unsigned char, EVP_MAX_MD_SIZE> result{};
+    done = done && EVP_MAC_final(context_.get(), result.data(), nullptr, result.size()) == 1;
+    TOUCHLINE_ASSERT(done);
+    std::copy_n(result.begin(), into.size(), into.begin());
+    OPENSSL_cleanse(result.data(), result.size());
+  }
+
+  [[nodiscard]] std::string_view hash_of_nothing() const { return view_of(std::span(nothing_).first(size_)); }
+
+ private:
+  explicit prepared_hmac(std::string hash) {
+    OSSL_LIB_CTX* library = OSSL_LIB_CTX_get0_global_default();
+    const std::unique_ptr<EVP_MAC, decltype(&EVP_MAC_free)> hmac(
+        EVP_MAC_fetch(library, OSSL_MAC_NAME_HMAC, nullptr), EVP_MAC_free);
+    context_.reset(hmac ? EVP_MAC_CTX_new(hmac.get()) : nullptr);
+    const std::array parameters{OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, hash.data(), 0),
+                                OSSL_PARAM_construct_end()};
+    const bool ready = context_ && EVP_MAC_CTX_set_params(context_.get(), parameters.data()) == 1 &&
+                       EVP_Q_digest(library, hash.c_str(), nullptr, "", 0, nothing_.data(), &size_) == 1;
+    TOUCHLINE_ASSERT(ready);
+  }
+
+  std::unique_ptr<EVP_MAC_CTX, decltype(&EVP_MAC_CTX_free)> context_{nullptr, EVP_MAC_CTX_free};
+  std::array<unsigned char, EVP_MAX_MD_SIZE> nothing_{};
+  std::size_t size_ = 0;
 };
 
-template <class State, auto Begin, auto Add, auto Finish, std::size_t Bytes, std::size_t BlockBytes>
-struct hkdf {
-  using digest = wiped<std::array<unsigned char, Bytes>>;
-  using pieces = std::initializer_list<std::string_view>;
-
-  static digest hash(std::string_view first, pieces rest) {
-    wiped<State> state{};
-    Begin(&state);
-    Add(&state, first.data(), first.size());
-    for (const std::string_view piece : rest) {
-      Add(&state, piece.data(), piece.size());
-    }
-    digest result{};
-    Finish(result.data(), &state);
-    return result;
+/// HKDF-Extract, salted as libssl asks. Where `previous` or `input` is empty, zeros stand in.
+void extract(std::string_view previous, std::string_view input, std::span<unsigned char> into) {
+  static constexpr std::array<char, EVP_MAX_MD_SIZE> zeros{};
+  prepared_hmac& hmac = prepared_hmac::of_size(into.size());
+  std::ranges::fill(into, 0);
+  if (!previous.empty()) {
+    expand_label(previous, "derived", hmac.hash_of_nothing(), into);
   }
-
-  static digest hmac(std::string_view key, pieces message) {
-    TOUCHLINE_ASSERT(key.size() <= BlockBytes);
-    const auto padded = [key](unsigned char pad) {
-      wiped<std::array<unsigned char, BlockBytes>> block{};
-      block.fill(pad);
-      std::ranges::transform(key, block.begin(), [pad](unsigned char each) { return each ^ pad; });
-      return block;
-    };
-    return hash(view_of(padded(0x5c)), {view_of(hash(view_of(padded(0x36)), message))});
-  }
-
-  static void expand(std::string_view secret, std::string_view label, std::string_view context,
-                     std::span<unsigned char> into) {
-    const auto byte = [](std::size_t value) { return static_cast<unsigned char>(value); };
-    const std::array lengths{byte(into.size() >> 8), byte(into.size()),
-                             byte(label_prefix.size() + label.size())};
-    const digest block = hmac(secret, {view_of(lengths), label_prefix, label,
-                                       view_of(std::array{byte(context.size())}), context, "\x01"});
-    std::copy_n(block.begin(), into.size(), into.begin());
-  }
-
-  /// One step down the key schedule. The first has no `previous`, and no `input` stands for zeros.
-  static void extract(std::string_view previous, std::string_view input, std::span<unsigned char> into) {
-    digest salt{};
-    if (!previous.empty()) {
-      expand(previous, "derived", view_of(hash("", {})), salt);
-    }
-    const digest zeros{};
-    std::ranges::copy(hmac(view_of(salt), {input.empty() ? view_of(zeros) : input}), into.begin());
-  }
-};
-
-using hkdf_sha256 =
-    hkdf<SHA256_CTX, SHA256_Init, SHA256_Update, SHA256_Final, SHA256_DIGEST_LENGTH, SHA256_CBLOCK>;
-using hkdf_sha384 =
-    hkdf<SHA512_CTX, SHA384_Init, SHA384_Update, SHA384_Final, SHA384_DIGEST_LENGTH, SHA512_CBLOCK>;
+  hmac.sign(view_of(into), {input.empty() ? std::string_view(zeros.data(), into.size()) : input}, into);
+}
 
 bool is_digest_size(std::size_t bytes) {
   return bytes == SHA256_DIGEST_LENGTH || bytes == SHA384_DIGEST_LENGTH;
@@ -117,7 +113,7 @@ int derive(void* /*context*/, unsigned char* bytes, std::size_t size, const OSSL
   const std::string_view label = text(OSSL_KDF_PARAM_LABEL);
   const std::span into(bytes, size);
   if (mode == EVP_KDF_HKDF_MODE_EXTRACT_ONLY && label == "derived" && size == hash_bytes) {
-    (is_sha384 ? hkdf_sha384::extract : hkdf_sha256::extract)(text(OSSL_KDF_PARAM_SALT), key, into);
+    extract(text(OSSL_KDF_PARAM_SALT), key, into);
     return 1;
   }
   const std::string_view context = text(OSSL_KDF_PARAM_DATA);
@@ -162,8 +158,14 @@ int start_provider(const OSSL_CORE_HANDLE* /*core*/, const OSSL_DISPATCH* /*offe
 void expand_label(std::string_view secret, std::string_view label, std::string_view context,
                   std::span<unsigned char> into) {
   TOUCHLINE_ASSERT(can_expand(secret, label, context, into.size()));
-  (secret.size() == SHA384_DIGEST_LENGTH ? hkdf_sha384::expand : hkdf_sha256::expand)(secret, label, context,
-                                                                                      into);
+  const auto byte = [](std::size_t value) { return static_cast<unsigned char>(value); };
+  const std::array lengths{byte(into.size() >> 8), byte(into.size()),
+                           byte(label_prefix.size() + label.size())};
+  prepared_hmac::of_size(secret.size())
+      .sign(
+          secret,
+          {view_of(lengths), label_prefix, label, view_of(std::array{byte(context.size())}), context, "\x01"},
+          into);
 }
 
 SSL_CTX* new_context_with_own_kdf() {

@@ -2,6 +2,7 @@
 //
 // A handshake derives about twenty values. OpenSSL's own function looks its hash up by name for each, and
 // allocates a dozen times, which costs several times what the hashing does (journal/cheaper-handshakes.md).
+// This one frames the same input for an HMAC of OpenSSL's that is kept ready. The key schedule is libssl's.
 #pragma once
 
 #include <absl/functional/function_ref.h>

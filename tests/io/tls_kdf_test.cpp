@@ -1,6 +1,7 @@
 #include "io/tls_kdf.h"
 
 #include <gtest/gtest.h>
+#include <openssl/kdf.h>
 #include <openssl/ssl.h>
 
 #include <map>
@@ -13,6 +14,50 @@
 
 namespace touchline::io {
 namespace {
+
+/// Calls our provider as libssl does. Values are in hexadecimal.
+std::string derive(int mode, std::string label, std::map<std::string, std::string> values,
+                   std::size_t bytes = 32) {
+  const tls_context loads_the_provider(new_context_with_own_kdf());
+  const std::unique_ptr<EVP_KDF, decltype(&EVP_KDF_free)> ours(
+      EVP_KDF_fetch(nullptr, "TLS13-KDF", "provider=touchline"), EVP_KDF_free);
+  const std::unique_ptr<EVP_KDF_CTX, decltype(&EVP_KDF_CTX_free)> context(EVP_KDF_CTX_new(ours.get()),
+                                                                          EVP_KDF_CTX_free);
+  for (auto& [name, value] : values) {
+    value = util::from_hex(value).value();
+  }
+  values.insert({{"digest", "SHA256"}, {"prefix", "tls13 "}, {"label", std::move(label)}});
+  std::vector parameters{OSSL_PARAM_construct_int("mode", &mode)};
+  for (auto& [name, value] : values) {
+    parameters.push_back(OSSL_PARAM_construct_octet_string(name.c_str(), value.data(), value.size()));
+  }
+  parameters.push_back(OSSL_PARAM_construct_end());
+  std::string result(bytes, '\0');
+  return EVP_KDF_derive(context.get(), reinterpret_cast<unsigned char*>(result.data()), bytes,
+                        parameters.data()) == 1
+             ? util::to_hex(result)
+             : "refused";
+}
+
+TEST(TlsKdf, GivesTheValuesOfRfc8448sSimpleHandshake) {
+  constexpr int extract = EVP_KDF_HKDF_MODE_EXTRACT_ONLY;
+  constexpr int expand = EVP_KDF_HKDF_MODE_EXPAND_ONLY;
+  const std::string early = derive(extract, "derived", {});
+  EXPECT_EQ(early, "33ad0a1c607ec03b09e6cd9893680ce210adf300aa1f2660e1b22e10f170f92a");
+  const std::string handshake =
+      derive(extract, "derived",
+             {{"salt", early}, {"key", "8bd4054fb55b9d63fdfbacf9f04b9f0d35e6d63f537563efd46272900f89492d"}});
+  EXPECT_EQ(handshake, "1dc826e93606aa6fdc0aadc12f741b01046aa6b99f691ed221a9f0ca043fbeac");
+  EXPECT_EQ(derive(extract, "derived", {{"salt", handshake}}),
+            "18df06843d13a08bf2a449844c5f8a478001bc4d4c627984d5a41da8d0402919");
+  const std::string traffic = derive(
+      expand, "s hs traffic",
+      {{"key", handshake}, {"data", "860c06edc07858ee8e78f0e7428c58edd6b43f2ca3e6e95f02ed063cf0e1cad8"}});
+  EXPECT_EQ(traffic, "b67b7d690cc16c4e75e54213cb2d37b4e9c912bcded9105d42befd59d391ad38");
+  EXPECT_EQ(derive(expand, "key", {{"key", traffic}}, 16), "3fce516009c21727d0f2e4e86ee403bc");
+  EXPECT_EQ(derive(expand, "iv", {{"key", traffic}}, 12), "5d313eb2671276ee13000b30");
+  EXPECT_EQ(derive(expand, "key", {{"key", traffic}}, 33), "refused");
+}
 
 /// The client is OpenSSL's alone, so a handshake ends only if every derived value agrees with OpenSSL's.
 TEST(TlsKdf, AgreesWithOpensslInFullAndResumedHandshakesOfEachSuite) {
