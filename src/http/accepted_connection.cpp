@@ -28,6 +28,12 @@ void accepted_connection::set_standby(bool is_standby) {
   }
 }
 
+void accepted_connection::offer_session_ticket() {
+  if (!server_.owner.client_poller().first_queued_ms(util::priority::handshakes)) {
+    stream_.queue_session_ticket();
+  }
+}
+
 void accepted_connection::write_queued() {
   stream_.notice(EPOLLOUT);
 }

@@ -55,6 +55,8 @@ class accepted_connection : public io::watcher, public standby_hook, protected s
     return read_promptly_ ? util::priority::prompt_reads : util::priority::reads;
   }
   void set_standby(bool is_standby);
+  /// Nobody needs a ticket at once, so while handshakes wait it is left for a later request.
+  void offer_session_ticket();
   /// False if the server's buffers are full and this connection has just added to them.
   bool account_for(std::size_t held_bytes, bool blocked);
   [[nodiscard]] std::optional<io::tcp_progress> progress(std::uint64_t serial) const override;

@@ -157,7 +157,7 @@ void http2_connection::handle_requests() {
     next_request()->handle(peer_);
   }
   if (!lent_) {
-    stream_.queue_session_ticket();
+    offer_session_ticket();
     stream_.flush();
   }
 }

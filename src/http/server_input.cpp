@@ -191,7 +191,7 @@ void server_connection::complete_request(const http_message& message) {
     }
   });
   if (is_get_ && phase_ == phase::held) {
-    stream_.queue_session_ticket();  // now, so that the burst need not pay for it
+    offer_session_ticket();  // now, so that the burst need not pay for it
     stream_.flush();
   }
 }

@@ -29,7 +29,9 @@ void server_connection::send(exchange& from, const response& start) {
   style_.keep_alive &= phase_ != phase::receiving;  // the rest of the body stands before the next request
   sink_ = nullptr;
   phase_ = phase::responding;
-  stream_.queue_session_ticket();
+  if (!is_get_ || in_on_ready_) {  // a GET that was held has had its offer, and may be part of a burst
+    offer_session_ticket();
+  }
   from.starts_at(stream_.wire_bytes());
   head_buffer head;
   format_head(start, style_, server_.date_line, head);

@@ -118,6 +118,22 @@ TEST_F(Https, ASessionResumesAtAnyServerThatHasTheSameSecret) {
   }
 }
 
+TEST_F(Https, ATicketWaitsForOthersHandshakesAndFollowsALaterRequest) {
+  std::deque<tls_client> newcomers;
+  for (int i = 0; i < 20; ++i) {
+    newcomers.emplace_back(events, address);
+  }
+  tls_client first(events, address);
+  first.finish_handshake();
+  first.send("GET /a HTTP/1.1\r\nHost: a\r\n\r\n");
+  std::ranges::for_each(newcomers, &tls_client::send_hello);
+  ASSERT_TRUE(first.read_some());
+  EXPECT_EQ(first.ticket(), "");
+  std::ranges::for_each(newcomers, &tls_client::finish_handshake);
+  ASSERT_TRUE(first.get());
+  EXPECT_NE(first.ticket(), "");
+}
+
 TEST_F(Https, AStandbyIsServedAndGetsNoTicket) {
   tls_client standby(events, address);
   standby.finish_handshake();
