@@ -192,6 +192,8 @@ export class Routes {
   /** @param {string} url */
   markFailed(url) {
     this.#failedAt.set(url, performance.now());
+    // Or every standby would be given up for it as soon as the failure was forgotten.
+    this.#urls.sort((a, b) => Number(a === url) - Number(b === url));
   }
 
   /** @param {string} url */

@@ -8,8 +8,7 @@ import { attempt } from "./routes.js";
 /** Edges close a connection that has been idle for a minute. */
 const WAIT_MS = 45000;
 const SILENCE_MS = 5000;
-/** A lost site's viewers all want new standbys, while its stock players still wait for their handshakes. */
-const FAILOVER_SPREAD_MS = 6000;
+const FAULT_SPREAD_MS = 6000;
 
 /** Dispatches "end" when it stops watching, with an alarm or without. */
 export class Standby extends EventTarget {
@@ -61,12 +60,20 @@ export class Standby extends EventTarget {
     this.#postponedUntil = performance.now() + ms;
   }
 
+  /**
+   * A lost site's viewers all want new standbys, and so do those whose standbys it held. Its stock players
+   * need their handshakes first.
+   */
+  #postponeAfterFault() {
+    this.postpone(2000 + FAULT_SPREAD_MS * Math.random());
+  }
+
   /** The same as refresh(), between two bursts, and some seconds after a failover. */
   refreshSoon() {
     const refresh = () => {
       if (this.#watched && this.#watched !== this.#routes.current) {
         this.#watched = "";
-        this.postpone(2000 + FAILOVER_SPREAD_MS * Math.random());
+        this.#postponeAfterFault();
       }
       this.refresh();
     };
@@ -108,6 +115,7 @@ export class Standby extends EventTarget {
     if (!answer) {
       this.#state = "closed";
       this.#routes.markFailed(this.url);
+      this.#postponeAfterFault();
     } else if (answer.headers.has("Touchline-Silent")) {
       this.#state = "alarmed";
       this.#askAgainAt = 0;

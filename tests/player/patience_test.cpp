@@ -258,6 +258,19 @@ TEST_F(Patience, AViewerWhoseConnectionBreaksWaitsForTheAlarmAndOpensNoConnectio
   EXPECT_GT(world[0].now_ms() - failed_over_ms, segment_period_ms);
 }
 
+TEST_F(Patience, AStandbyThatFailsIsOpenedAtTheNextFallbackSomeSecondsLaterAndStaysThere) {
+  const int before = connections;
+  answer("b standby", {}, 0);
+  const millis failed_ms = world[0].now_ms();
+  for (const auto& [until_ms, opened] : {std::pair(1900, 0), {12'000, 1}, {40'000, 1}}) {
+    while (world[0].now_ms() < failed_ms + until_ms) {
+      answer("a 5.m4s", {});
+    }
+    EXPECT_EQ(connections - before, opened) << until_ms;
+  }
+  EXPECT_TRUE(last("c standby").done);
+}
+
 TEST_F(Patience, AViewerWhoseConnectionAloneBreaksFailsOverWithoutAnAlarm) {
   answer("a 5.m4s", {}, 0);
   world.run_for(600);

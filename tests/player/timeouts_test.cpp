@@ -108,17 +108,17 @@ TEST_F(Timeouts, AreNeverSlowToNoticeSilenceAfterAJoinOrABacklog) {
   EXPECT_LT(detection_ms(), 200);
 }
 
-TEST(Routes, TryASuspectSitesOtherUrlsLastAndForgetAFailureInTime) {
+TEST(Routes, TryASuspectSitesOtherUrlsLastForAWhileAndThoseThatFailedLastForGood) {
   routes urls;
-  for (const char* machine : {"a1", "b1", "a2", "c1", "b2"}) {
+  for (const char* machine : {"a1", "b1", "a2", "c1", "b2", "d1"}) {
     urls.add(machine, std::string(1, *machine));
   }
-  EXPECT_THAT(urls.fallbacks(0), ElementsAre("b1", "c1", "b2", "a2"));
+  EXPECT_THAT(urls.fallbacks(0), ElementsAre("b1", "c1", "b2", "d1", "a2"));
   urls.fail_over(0);
   urls.fail_over(1);
   EXPECT_EQ(urls.current(), "c1");
-  EXPECT_THAT(urls.fallbacks(2), ElementsAre("a2", "b2", "a1", "b1"));
-  EXPECT_THAT(urls.fallbacks(60'000), ElementsAre("a1", "b1", "a2", "b2"));
+  EXPECT_THAT(urls.fallbacks(2), ElementsAre("d1", "a2", "b2", "a1", "b1"));
+  EXPECT_THAT(urls.fallbacks(60'000), ElementsAre("a2", "b2", "d1", "a1", "b1"));
 }
 
 TEST(Routes, LearnTheSiteOfAMachineThatARedirectNamed) {

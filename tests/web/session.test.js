@@ -230,18 +230,24 @@ test("it says when no URL answers, and when one does again", async (t) => {
   assert.deepEqual(told, [false, true]);
 });
 
-test("over HTTPS it opens a standby connection to the first fallback that answers", async (t) => {
-  const fetched = new EventEmitter();
-  t.mock.method(globalThis, "fetch", async (url) => {
-    setImmediate(() => fetched.emit(url));
-    if (url.startsWith("https://b/")) throw new TypeError("Failed to fetch");
-    return new Response("video");
+test("a standby that fails is opened at the next fallback some seconds later, and stays there", async (t) => {
+  let now = performance.now();
+  t.mock.method(performance, "now", () => now);
+  t.mock.method(Math, "random", () => 0);
+  const { session, asked } = secureSession(t, (request) => {
+    if (request.startsWith("b ")) return Promise.reject(new TypeError("Failed to fetch"));
+    return !request.includes("standby") && new Response("video");
   });
-  const urls = ["a", "b", "c"].map((host) => `https://${host}${PATH}`);
-  const session = new Session({ session: "s", next_segment: 7, urls });
-  for (const host of ["b", "c"]) {
+  for (const [laterMs, hosts] of [
+    [0, "b"],
+    [10000, "bc"],
+    [25000, "bc"],
+  ]) {
+    now += laterMs;
     await session.segment(7, signal);
-    await once(fetched, `https://${host}${PATH}/standby?wait=45000&from=a`);
+    await new Promise((resolve) => setTimeout(resolve, 600));
+    const standbys = asked.filter((request) => request.includes("standby"));
+    assert.equal(standbys.map(([host]) => host).join(""), hosts);
   }
 });
 

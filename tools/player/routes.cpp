@@ -42,6 +42,9 @@ void routes::mark_failed(std::string_view origin, millis now_ms) {
     return each.where.origin == origin || now_ms - each.at_ms > avoid_ms;
   });
   failures_.push_back({find(origin), now_ms});
+  // Or every standby would be given up for it as soon as the failure was forgotten.
+  std::ranges::stable_partition(
+      listed_, [&](const route& each) { return each.origin != failures_.back().where.origin; });
 }
 
 std::vector<std::string> routes::fallbacks(millis now_ms) const {

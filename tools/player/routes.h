@@ -36,7 +36,7 @@ class routes {
   void mark_failed(std::string_view origin, millis now_ms);
 
   /// The other URLs, in the order to try. Those that may share a fault with the current one, or with
-  /// one that failed lately, come last.
+  /// one that failed lately, come last. One that has failed itself stays behind its equals.
   [[nodiscard]] std::vector<std::string> fallbacks(millis now_ms) const;
   /// Marks the current machine as failed, and moves to the first fallback.
   void fail_over(millis now_ms);

@@ -8,17 +8,22 @@ namespace {
 /// Edges close a connection that has been idle for a minute.
 constexpr millis wait_ms = 45'000;
 constexpr millis silence_ms = 5000;
-/// A lost site's viewers all want new standbys, while its stock players still wait for their handshakes.
-constexpr millis failover_spread_ms = 6000;
+constexpr millis fault_spread_ms = 6000;
 
 }  // namespace
+
+/// A lost site's viewers all want new standbys, and so do those whose standbys it held. Its stock players
+/// need their handshakes first.
+void standby::postpone_after_fault() {
+  postpone(segment_period_ms + static_cast<millis>(group_.below(fault_spread_ms)));
+}
 
 void standby::refresh_soon() {
   if (!timer_.pending()) {
     timer_.once(segment_period_ms / 4 + static_cast<millis>(group_.below(segment_period_ms / 2)), [this] {
       if (!watched_.empty() && watched_ != routes_.current()) {
         watched_.clear();
-        postpone(segment_period_ms + static_cast<millis>(group_.below(failover_spread_ms)));
+        postpone_after_fault();
       }
       refresh();
     });
@@ -57,6 +62,7 @@ void standby::answered(const http::client_response& response) {
   state_ = response.header("Touchline-Silent").empty() ? state::idle : state::alarmed;
   if (response.status == 0) {
     routes_.mark_failed(origin_, group_.loop().now_ms());
+    postpone_after_fault();
   } else if (state_ == state::idle) {
     refresh();
   } else if (alarmed()) {

@@ -53,6 +53,7 @@ class standby {
  private:
   enum class state : std::uint8_t { idle, held, alarmed };
 
+  void postpone_after_fault();
   void answered(const http::client_response& response);
 
   viewer_group& group_;
