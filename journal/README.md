@@ -107,6 +107,7 @@ Each bug has [an entry of its own](bugs/README.md).
 | [tracing](tracing.md) | Tracing a restream to its session | |
 | [packages](packages.md) | Packages: turns with no writes, caps, and steering toward goals | |
 | [sponsor-report](sponsor-report.md) | A sponsor's report from a million sessions | |
+| [scte-35-cues](scte-35-cues.md) | How a source's cues start and end ad breaks | |
 | [ad-breaks](ad-breaks.md) | Personal ad breaks with no discontinuity | |
 
 ## Publishing

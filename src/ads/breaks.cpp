@@ -1,5 +1,6 @@
 #include "ads/breaks.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "ads/pod.h"
@@ -11,6 +12,12 @@ namespace touchline::ads {
 std::uint32_t slots_in(const model::advertising& all, millis duration_ms) {
   TOUCHLINE_ASSERT(all.slot_s() > 0);
   return static_cast<std::uint32_t>(std::lround(static_cast<double>(duration_ms) / 1000 / all.slot_s()));
+}
+
+bool has_creative_for(const model::advertising& all, millis duration_ms) {
+  return std::ranges::any_of(all.creatives(), [&](const model::creative& each) {
+    return !is_withdrawn(each) && each.slots() <= slots_in(all, duration_ms);
+  });
 }
 
 void begin_break(model::advertising& all, const break_start& start) {

@@ -16,6 +16,8 @@ inline bool covers(const model::ad_break& pause, segment_number segment) {
 /// How many whole slots fit. The match has had a creative.
 std::uint32_t slots_in(const model::advertising& all, millis duration_ms);
 
+bool has_creative_for(const model::advertising& all, millis duration_ms);
+
 struct break_start {
   segment_number first_segment = 0;
   millis duration_ms = 0;

@@ -74,8 +74,9 @@ std::deque<segment_position> positions_in(xmlNode* pattern) {
 hls_playlist files_of(xmlNode* representation, xmlNode* adaptation_set) {
   hls_playlist files;
   for (const xmlNode* events : children(adaptation_set->parent, "EventStream")) {
-    files.left_out.insert(attribute(events, "schemeIdUri").starts_with("urn:scte:scte35") ? "SCTE-35 cues"
-                                                                                          : "DASH events");
+    files.left_out.insert(attribute(events, "schemeIdUri").starts_with("urn:scte:scte35")
+                              ? "SCTE-35 cues in a DASH manifest"
+                              : "DASH events");
   }
   xmlNode* own = last_child(representation, "SegmentTemplate");
   if (xmlNode* pattern = own != nullptr ? own : last_child(adaptation_set, "SegmentTemplate")) {

@@ -2,6 +2,8 @@
 
 #include <boost/endian/buffers.hpp>
 
+#include "media/boxes.h"
+
 namespace touchline::media {
 namespace {
 
@@ -62,6 +64,12 @@ void append_emsg(std::string& out, const emsg_timing& timing, std::initializer_l
     out += '\0';
     out += frame.value;
   }
+}
+
+void insert_before_fragments(std::string& segment, std::string_view boxes) {
+  std::string_view rest = segment;
+  const auto first = take_box(rest);
+  segment.insert(first && first->type == "styp" ? first->whole.size() : 0, boxes);
 }
 
 }  // namespace touchline::media

@@ -27,4 +27,7 @@ std::size_t emsg_size(std::initializer_list<text_frame> frames);
 /// Allocates nothing if `out` has room.
 void append_emsg(std::string& out, const emsg_timing& timing, std::initializer_list<text_frame> frames);
 
+/// After the `styp` box, if the segment starts with one.
+void insert_before_fragments(std::string& segment, std::string_view boxes);
+
 }  // namespace touchline::media

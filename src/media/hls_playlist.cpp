@@ -4,37 +4,12 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
-#include <array>
 #include <map>
 
 #include "media/hls_attributes.h"
 
 namespace touchline::media {
 namespace {
-
-struct dropped_tag {
-  std::string_view start;
-  std::string_view containing;
-  const char* meaning;
-};
-
-/// The first that fits counts.
-constexpr std::array<dropped_tag, 7> dropped_tags{{{"#EXT-X-CUE", "", "SCTE-35 cues"},
-                                                   {"#EXT-X-SCTE35", "", "SCTE-35 cues"},
-                                                   {"#EXT-OATCLS-SCTE35", "", "SCTE-35 cues"},
-                                                   {"#EXT-X-SPLICEPOINT-SCTE35", "", "SCTE-35 cues"},
-                                                   {"#EXT-X-DATERANGE", "SCTE35-", "SCTE-35 cues"},
-                                                   {"#EXT-X-DATERANGE", "", "date ranges"},
-                                                   {"#EXT-X-SESSION-DATA", "", "session data"}}};
-
-void note_dropped_tag(std::string_view line, hls_playlist& playlist) {
-  const auto* tag = std::ranges::find_if(dropped_tags, [line](const dropped_tag& each) {
-    return line.starts_with(each.start) && line.find(each.containing) != std::string_view::npos;
-  });
-  if (tag != dropped_tags.end()) {
-    playlist.left_out.insert(tag->meaning);
-  }
-}
 
 /// By KEYFORMAT.
 using keys_in_force = std::map<std::string, std::string>;
@@ -72,9 +47,9 @@ hls_playlist read_playlist(std::string_view text) {
     playlist.left_out.insert(each.listed.left_out_as);
   }
   playlist.left_out.erase("");
+  playlist.cues = read_cue_tags(lines, playlist.left_out);
   keys_in_force keys;
   for (const std::string_view line : lines) {
-    note_dropped_tag(line, playlist);
     if (line == "#EXT-X-I-FRAMES-ONLY" || line == "#EXT-X-IMAGES-ONLY") {
       playlist.left_out_as = line == "#EXT-X-IMAGES-ONLY" ? "thumbnails" : "I-frame playlists";
       playlist.left_out.insert(playlist.left_out_as);
@@ -83,6 +58,8 @@ hls_playlist read_playlist(std::string_view text) {
       playlist.segment_uris.clear();
     } else if (line.starts_with("#EXT-X-KEY:") || line.starts_with("#EXT-X-SESSION-KEY:")) {
       note_key(line, keys, playlist);
+    } else if (line.starts_with("#EXT-X-SESSION-DATA")) {
+      playlist.left_out.insert("session data");
     } else if (line.starts_with("#EXTINF:")) {
       awaits_segment = true;
     } else if (line == "#EXT-X-ENDLIST") {

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "media/hls_cues.h"
 #include "media/hls_master.h"
 
 namespace touchline::media {
@@ -15,6 +16,7 @@ struct hls_playlist {
   std::string init_uri;                   // of the last EXT-X-MAP
   std::vector<std::string> segment_uris;  // those that follow it
   bool ended = false;
+  hls_cues cues;
   std::vector<std::string> key_tags;  // the attributes of each EXT-X-KEY that is in force at its end
   bool has_unusable_key = false;      // one that viewers' playlists could not repeat
   std::set<std::string> left_out;     // what it has that viewers' playlists will not, in our own words

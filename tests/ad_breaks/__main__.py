@@ -18,7 +18,7 @@ from encoder.rig import until
 from takeover.players import COMMANDS, Player, serve_page
 from takeover.rig import PlainRig
 
-from .match import AD_FRAMES, AD_LANGUAGE, Match
+from .match import AD_FRAMES, AD_LANGUAGE, broadcast_match
 
 _MAX_UNSEEN_FRAMES = 5  # the screen is only sampled
 _MAX_SOUND_OFFSET_S = 0.4
@@ -50,7 +50,7 @@ def _judge(player: Player) -> list[str]:
 
 
 def _play(rig: PlainRig, stack: ExitStack, options: argparse.Namespace) -> list[str]:
-    match = Match(options.program, rig, stack, json.loads(options.catalogue), options.ingest)
+    match = broadcast_match(options.program, rig, stack, json.loads(options.catalogue), options.ingest)
     match.upload_ads()
     page, edges = serve_page(stack), rig.cluster.edges
     pages = {"hls.js": page, "Shaka": page.replace("takeover/page", "ad_breaks/shaka"), "GStreamer": ""}

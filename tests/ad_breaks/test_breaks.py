@@ -1,8 +1,6 @@
 """What viewers get through an ad break, frame by frame, and what is counted."""
 import http.server
-import itertools
 import os
-import re
 import signal
 import threading
 import unittest
@@ -14,31 +12,10 @@ from encoder.rig import until
 from takeover.players import frames_in
 from takeover.rig import PlainRig
 
-from .match import AD_FRAMES, Match
+from .match import AD_FRAMES, Match, Viewer, broadcast_match
 
 PROGRAM = Path(os.environ["TOUCHLINE"])
 EVENTS = ("start", "first_quartile", "midpoint", "third_quartile", "complete")
-
-
-class Viewer:
-    def __init__(self, match: Match, member: str, query: str = "") -> None:
-        self.rig, self.query = match.rig, query
-        joined = self.rig.join(match.path, self.rig.cluster.edges[0], member)
-        self.urls, self.session, self.next = joined["urls"], joined["session"], joined["next_segment"]
-        self.video = self.ask("GET", "/init.mp4")
-
-    def ask(self, method: str, path: str, body: Any = None) -> bytes:
-        urls = itertools.cycle(self.urls)
-        return until(
-            lambda: self.rig.request(method, next(urls) + path, body), lambda got: got.status == 200
-        ).body
-
-    def watch(self, number: int) -> None:
-        self.video += self.ask("GET", f"/{number}.m4s{self.query}")
-
-    def acknowledge(self) -> None:
-        receipts = [each.decode() for each in re.findall(rb'"receipt":"([^"]+)"', self.video)]
-        self.ask("POST", "/acks", {"receipts": receipts})
 
 
 class AdServer(http.server.BaseHTTPRequestHandler):
@@ -69,7 +46,7 @@ class AdServer(http.server.BaseHTTPRequestHandler):
 class Breaks(unittest.TestCase):
     def start(self, catalogue: Any, ingest: str = "") -> Match:
         rig = self.enterContext(PlainRig(PROGRAM, None))
-        match = Match(PROGRAM, rig, self.enterContext(ExitStack()), catalogue, ingest)
+        match = broadcast_match(PROGRAM, rig, self.enterContext(ExitStack()), catalogue, ingest)
         self.assertEqual(match.ask("POST", "/breaks", {"duration_s": 10}).status, 409)
         match.upload_ads()
         return match

@@ -52,18 +52,25 @@ def ts_without(stream: bytes, index: int, frames: range) -> bytes:
     )
 
 
-def ts_with_cues(stream: bytes) -> bytes:
+def mpeg_crc(section: bytes) -> bytes:
+    checksum = 0xFFFFFFFF
+    for bit in f"{int.from_bytes(section):0{8 * len(section)}b}":
+        checksum = (checksum << 1 & 0xFFFFFFFF) ^ (0x04C11DB7 if checksum >> 31 != int(bit) else 0)
+    return checksum.to_bytes(4)
+
+
+def ts_with_cues(stream: bytes, programme_descriptors: bytes = b"") -> bytes:
     """Declares the last stream, which has no descriptors, to be of SCTE-35 cues, and drops its packets."""
     packets = []
     for at in range(0, len(stream), 188):
         packet = stream[at : at + 188]
         if packet[1:3] == b"\x50\x00":
-            end = 8 + packet[7]
-            table = packet[5 : end - 9] + b"\x86" + packet[end - 8 : end - 4]
-            checksum = 0xFFFFFFFF
-            for bit in f"{int.from_bytes(table):0{8 * len(table)}b}":
-                checksum = (checksum << 1 & 0xFFFFFFFF) ^ (0x04C11DB7 if checksum >> 31 != int(bit) else 0)
-            packet = packet[:5] + table + checksum.to_bytes(4) + packet[end:]
+            table = bytearray(packet[5 : 4 + packet[7]])
+            table[-5] = 0x86
+            table[12:12] = programme_descriptors
+            for length_at in (2, 11):
+                table[length_at] += len(programme_descriptors)
+            packet = (packet[:5] + table + mpeg_crc(table)).ljust(188, b"\xff")
         packets.append(packet)
     return ts_without(b"".join(packets), 1, range(len(packets)))
 

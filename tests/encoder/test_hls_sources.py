@@ -171,12 +171,12 @@ class Recordings(HlsCase):
         self.play("master.m3u8")
         self.assertEqual(self.commentaries(), ["..##"])
 
-    def test_cues_are_reported(self) -> None:
-        self.package("cued.m3u8", "-t 2 -hls_time 1")
+    def test_a_break_that_has_no_ads_is_reported(self) -> None:
+        self.package("cued.m3u8", "-t 4 -hls_time 1")
         playlist = self.folder / "cued.m3u8"
         playlist.write_text(playlist.read_text().replace("cued0.ts", "cued0.ts\n#EXT-X-CUE-OUT:4"))
         self.play("cued.m3u8")
-        self.expect_left_out("SCTE-35 cues")
+        self.expect_left_out("SCTE-35 breaks that no creative fits")
 
     def test_a_playlist_on_the_web_cannot_name_a_local_file_and_its_secrets_are_not_logged(self) -> None:
         self.package("secret-token/a.m3u8", f"-t 1 -hls_base_url file://{self.folder}/secret-token/")

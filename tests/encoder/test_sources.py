@@ -408,8 +408,9 @@ class Pictures(SourceCase):
 
     def test_what_is_left_out_is_logged_and_in_the_status(self) -> None:
         log = self.publish(ts_with_cues(ffmpeg(f"{PICTURE} {TONE} -t 2 {H264} {TS}")))
-        self.assertIn('"what":"SCTE-35 cues"', log)
-        self.expect_left_out("SCTE-35 cues")
+        phrase = "SCTE-35 cues whose programme has no CUEI descriptor"
+        self.assertIn(f'"what":"{phrase}"', log)
+        self.expect_left_out(phrase)
 
 
 class PartTarget(SourceCase):

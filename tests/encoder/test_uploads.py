@@ -379,14 +379,14 @@ class Refusals(Case):
 
     def test_what_is_left_out_is_logged_and_in_the_status(self) -> None:
         self.upload("init.mp4", "live0.m4s")
-        for tag in (b"#EXT-X-CUE-OUT:30", b"#EXT-X-SESSION-DATA:", b"#EXT-X-CUE-IN"):
+        for tag in (b"#EXT-X-DATERANGE:ID=a", b"#EXT-X-SESSION-DATA:", b"#EXT-X-DATERANGE:ID=b"):
             self.assertEqual(self.put("/hls/live.m3u8", b"#EXTM3U\n" + tag).status, 200)
         command = [os.environ["TOUCHLINE_PROGRAM"], "status", f"--cluster={self.rig.folder / 'cluster'}"]
         until(
             lambda: subprocess.run(command, capture_output=True).stdout,
-            lambda text: b"LEFT OUT: SCTE-35 cues, session data\n" in text,
+            lambda text: b"LEFT OUT: date ranges, session data\n" in text,
         )
-        until(lambda: '"what":"SCTE-35 cues"' in self.rig.origin_logs())
+        until(lambda: '"what":"date ranges"' in self.rig.origin_logs())
 
     def test_a_wrong_url_is_logged_and_counted(self) -> None:
         metric = 'touchline_publish_requests_total{route="encoder",status="404"}'

@@ -13,6 +13,7 @@
 
 #include "ingest/source.h"
 #include "media/hls_attributes.h"
+#include "media/hls_playlist.h"
 #include "util/bytes.h"
 
 namespace touchline::ingest {
@@ -115,6 +116,19 @@ class segment_tags {
   bool has_drm_ = false;  // unless there is a key
 };
 
+/// A splice goes with the segment in which it falls. If its tag comes later, it goes with the segment there.
+void share_out(const media::hls_cues& cues, std::vector<listed_segment>& segments) {
+  const std::vector<millis>& ends_ms = cues.segment_ends_ms;
+  for (const auto& [what, tag_ms] : cues.splices) {
+    const auto index = static_cast<std::size_t>(
+        std::ranges::upper_bound(ends_ms, std::max<millis>(what.time_ms(), tag_ms)) - ends_ms.begin());
+    if (index < segments.size()) {
+      segments[index].splices.emplace_back(what).set_time_ms(what.time_ms() -
+                                                             (index == 0 ? 0 : ends_ms[index - 1]));
+    }
+  }
+}
+
 struct variant {
   std::string tag;
   std::string uri;
@@ -186,6 +200,9 @@ media_playlist read_media_playlist(std::string_view text) {
   for (listed_segment& each : playlist.segments) {
     each.number = number++;
   }
+  media::hls_playlist whole = media::read_playlist(text);
+  share_out(whole.cues, playlist.segments);
+  playlist.left_out = std::move(whole.left_out);
   return playlist;
 }
 

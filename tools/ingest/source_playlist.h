@@ -9,6 +9,8 @@
 #include <string_view>
 #include <vector>
 
+#include "media/splice.pb.h"
+
 namespace touchline::ingest {
 
 struct byte_range {
@@ -36,12 +38,14 @@ struct listed_segment {
   hls_resource media;
   std::shared_ptr<const hls_resource> init;
   bool discontinuity = false;
-  bool gap = false;  // it has no file
+  bool gap = false;                    // it has no file
+  std::vector<media::splice> splices;  // their times are from its start
 };
 
 struct media_playlist {
   std::vector<listed_segment> segments;
   bool ended = false;
+  std::set<std::string> left_out;
 };
 
 /// Throws if the segments are encrypted in a way that cannot be undone.

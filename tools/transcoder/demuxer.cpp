@@ -63,9 +63,12 @@ std::string omission_of(const AVStream& stream) {
     default:
       break;
   }
-  // Without their registration descriptor, cues are known only by their stream type.
-  if (codec == AV_CODEC_ID_SCTE_35 || stream.codecpar->codec_tag == scte35_stream_type) {
-    return "SCTE-35 cues";
+  if (cue_stream::has_cues(stream)) {
+    return "SCTE-35 cues that are not the picture's";
+  }
+  // FFmpeg gives none of their packets.
+  if (stream.codecpar->codec_tag == scte35_stream_type) {
+    return "SCTE-35 cues whose programme has no CUEI descriptor";
   }
   return codec == AV_CODEC_ID_NONE ? "timecode or unknown data"
                                    : fmt::format("data ({})", avcodec_get_name(codec));
@@ -171,7 +174,7 @@ std::vector<const AVStream*> demuxer::find_sounds() {
       stream->discard = container_.is("dash") && stream->index != picture ? AVDISCARD_ALL : stream->discard;
     } else if (is_sound(*stream)) {
       sounds.push_back(stream);
-    } else if (stream->codecpar->codec_type != AVMEDIA_TYPE_VIDEO &&
+    } else if (stream->codecpar->codec_type != AVMEDIA_TYPE_VIDEO && !cue_stream::has_cues(*stream) &&
                (picture < 0 || !subtitles_.open(*stream))) {
       left_out_.add(omission_of(*stream));
     }
@@ -332,7 +335,7 @@ std::optional<source_packet> demuxer::read() {
     }
     const AVStream& stream = *container_->streams[data->stream_index];
     if (!is_picture(stream) && !is_sound(stream) && tracks_[picture_track].stream >= 0 &&
-        !is_of_another_programme(stream) && subtitles_.add(stream, *data)) {
+        !is_of_another_programme(stream) && (cues_.add(stream, *data) || subtitles_.add(stream, *data))) {
       continue;
     }
     const track* owner = track_of(stream);
@@ -342,13 +345,15 @@ std::optional<source_packet> demuxer::read() {
       }
       continue;
     }
-    if (is_picture(stream)) {
-      prepare_picture(*data);
-    }
-    return source_packet{.track = static_cast<std::size_t>(owner - tracks_.data()),
+    source_packet packet{.track = static_cast<std::size_t>(owner - tracks_.data()),
                          .data = std::move(data),
-                         .format = owner->format,
-                         .subtitles = is_picture(stream) ? subtitles_.take() : std::vector<subtitle_batch>()};
+                         .format = owner->format};
+    if (is_picture(stream)) {
+      prepare_picture(*packet.data);
+      packet.subtitles = subtitles_.take();
+      packet.splices = cues_.take_for(*packet.data);
+    }
+    return packet;
   }
 }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "transcoder/container.h"
+#include "transcoder/cue_stream.h"
 #include "transcoder/omissions.h"
 #include "transcoder/packet_source.h"
 #include "transcoder/read_settings.h"
@@ -59,6 +60,7 @@ class demuxer final : public packet_source {
   omissions& left_out_;
   container container_;
   subtitle_streams subtitles_{left_out_};
+  cue_stream cues_{left_out_};
   std::vector<track> tracks_;
   source_contents contents_;
   int first_streams_ = 0;

@@ -12,7 +12,8 @@ extern "C" {
 #include <utility>
 
 #include "media/box_writer.h"
-#include "media/hls_playlist.h"
+#include "media/fmp4.h"
+#include "media/scte35.h"
 #include "util/bytes.h"
 #include "util/log.h"
 
@@ -36,6 +37,18 @@ void decrypt(std::string& bytes, const std::string& key, std::string iv) {
                reinterpret_cast<std::uint8_t*>(iv.data()), 1);
   const std::size_t padding = bytes.empty() ? 0 : blocks[bytes.size() - 1];
   bytes.resize(bytes.size() - std::min({padding, aes_block_bytes, bytes.size()}));
+}
+
+void add_own_splices(fetched_segment& segment, omissions& left_out) {
+  const std::string boxes = media::cue_boxes_of(segment.bytes);
+  const auto init = boxes.empty() ? std::nullopt : media::read_init(segment.init);
+  if (const auto timing = init ? media::read_segment(segment.bytes, *init) : std::nullopt; init && timing) {
+    std::set<std::string> phrases;
+    std::ranges::move(
+        media::read_cue_boxes(boxes, media::to_millis(timing->presentation_time, init->timescale), phrases),
+        std::back_inserter(segment.splices));
+    left_out.add_all(phrases);
+  }
 }
 
 }  // namespace
@@ -127,7 +140,7 @@ void hls_fetcher::ask_the_master() {
 
 void hls_fetcher::accept(const fetched_file& file) {
   const media_playlist playlist = read_media_playlist(file.bytes);
-  left_out_.add_all(media::read_playlist(file.bytes).left_out);
+  left_out_.add_all(playlist.left_out);
   std::ranges::move(follower_.update(playlist, file.asked_us), std::back_inserter(due_));
   has_ended_ = playlist.ended;
   base_url_ = file.url;
@@ -169,9 +182,16 @@ bool hls_fetcher::fetch_next() {
   last_offered_us_ = due.offered_us;
   skip_us_ = 0;
   failed_at_us_.reset();
+  splices_.insert(splices_.end(), due.listed.splices.begin(), due.listed.splices.end());
   due_.pop_front();
   if (!segment.bytes.empty()) {
+    segment.splices = std::exchange(splices_, {});
+    add_own_splices(segment, left_out_);
     give(std::move(segment));
+  } else {
+    for (media::splice& each : splices_) {
+      each.set_time_ms(each.time_ms() - (segment.duration_us / 1000));
+    }
   }
   return true;
 }

@@ -18,8 +18,9 @@ struct fetched_segment {
   std::string bytes;
   bool follows = false;  // the one before, with the same init
   std::int64_t duration_us = 0;
-  std::int64_t offered_us = 0;  // as in due_segment
-  std::int64_t skip_us = 0;     // of it, to reach the start that was asked for
+  std::int64_t offered_us = 0;         // as in due_segment
+  std::int64_t skip_us = 0;            // of it, to reach the start that was asked for
+  std::vector<media::splice> splices;  // their times are from its start
 };
 
 struct playlist_address {
@@ -78,6 +79,7 @@ class hls_fetcher {
   bool is_recording_ = false;
   bool has_ended_ = false;
   std::deque<due_segment> due_;
+  std::vector<media::splice> splices_;  // of segments that were lost, timed from the start of the next
   std::int64_t skip_us_ = 0;
   std::int64_t asked_us_ = 0;
   std::int64_t answered_us_ = 0;              // when the last poll that succeeded was made

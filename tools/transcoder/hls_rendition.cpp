@@ -79,10 +79,19 @@ bool hls_rendition::await_segment() {
   return next_.has_value();
 }
 
-void hls_rendition::begin_run() {
+void hls_rendition::take_segment() {
   segment_ = *std::exchange(next_, std::nullopt);
-  segment_.bytes.insert(0, segment_.init);
   position_ = 0;
+  if (tracks_.has_picture && !segment_.splices.empty()) {
+    splices_[segment_at_] = std::move(segment_.splices);
+  }
+}
+
+void hls_rendition::begin_run() {
+  segment_at_ = 0;
+  splices_.clear();
+  take_segment();
+  segment_.bytes.insert(0, segment_.init);
   is_mpeg_ts_ = segment_.bytes.starts_with(mpeg_ts_sync_byte);
   start_us_ = packed_start_us(segment_.bytes);
   if (!segment_.follows) {
@@ -110,8 +119,8 @@ int hls_rendition::read_bytes(std::uint8_t* out, int size) {
     if (!is_mpeg_ts_ || !await_segment() || !next_->follows) {
       return AVERROR_EOF;
     }
-    segment_ = *std::exchange(next_, std::nullopt);
-    position_ = 0;
+    segment_at_ += std::ssize(segment_.bytes);
+    take_segment();
   }
   const std::size_t count = segment_.bytes.copy(reinterpret_cast<char*>(out), size, position_);
   position_ += count;
@@ -132,6 +141,9 @@ std::int64_t hls_rendition::seek(std::int64_t offset, int whence) {
 void hls_rendition::adjust(source_packet& packet) {
   packet.offered_us = segment_.offered_us;
   av::shift(*packet.data, start_us_);
+  while (packet.track == picture_track && !splices_.empty() && splices_.begin()->first <= packet.data->pos) {
+    std::ranges::move(splices_.extract(splices_.begin()).mapped(), std::back_inserter(packet.splices));
+  }
   if (!is_mpeg_ts_) {
     packet.format = formats_.try_emplace(packet.track, packet.format).first->second;
   }

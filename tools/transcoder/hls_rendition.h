@@ -29,6 +29,7 @@ class hls_rendition {
  private:
   bool await_segment();
   void begin_run();
+  void take_segment();
   int read_bytes(std::uint8_t* out, int size);
   std::int64_t seek(std::int64_t offset, int whence);
   void adjust(source_packet& packet);
@@ -41,6 +42,9 @@ class hls_rendition {
   fetched_segment segment_;  // at the start of a run, its bytes begin with its init
   std::optional<fetched_segment> next_;
   std::size_t position_ = 0;
+  std::int64_t segment_at_ = 0;  // how many bytes of the run come before it
+  /// By such a count. The demuxer reads ahead, so they wait for their segment's first picture.
+  std::map<std::int64_t, std::vector<media::splice>> splices_;
   bool is_mpeg_ts_ = false;
   std::int64_t start_us_ = 0;  // of packed audio, whose frames have no times
   /// By track. They are kept from run to run while the segments follow, and so are the decoders.

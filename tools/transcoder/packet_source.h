@@ -7,6 +7,7 @@
 
 #include "ingest/source.h"
 #include "ingest/subtitle_queue.h"
+#include "media/splice.pb.h"
 #include "transcoder/av.h"
 #include "transcoder/orientation.h"
 
@@ -30,6 +31,8 @@ struct source_packet {
   std::optional<std::int64_t> offered_us;
   /// Of a picture: those that have been read since the last one. They have its timestamps.
   std::vector<subtitle_batch> subtitles;
+  /// Likewise, but their times are from its presentation time.
+  std::vector<media::splice> splices;
 };
 
 /// What it held when it was opened.

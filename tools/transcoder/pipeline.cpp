@@ -7,6 +7,7 @@
 #include <cstring>
 #include <stdexcept>
 
+#include "media/emsg.h"
 #include "transcoder/demuxer.h"
 #include "transcoder/picture_losses.h"
 #include "util/log.h"
@@ -100,6 +101,7 @@ void pipeline::add(const timed_packet& next) {
   for (const subtitle_batch& batch : next.packet.subtitles) {
     subtitles_.add(batch, (next.time_us - next.shift_us) / 1000, next.shift_us / 1000);
   }
+  splices_.add(next.packet.splices, std::max(next.packet.data->pts, next.time_us) / 1000);
   if (next.packet.track == picture_track &&
       (shifts_us_.empty() || shifts_us_.rbegin()->second != next.shift_us)) {
     shifts_us_[shifts_us_.empty() ? std::numeric_limits<std::int64_t>::min() : next.time_us] = next.shift_us;
@@ -277,8 +279,10 @@ void pipeline::encode_sound(bool ending) {
 
 void pipeline::publish(hls_file file, const segment_plan* starts) {
   if (starts != nullptr && is_top_rung(file.name)) {
-    for (hls_file& cues :
-         subtitles_.take({start_us_ / 1000, (start_us_ + plan_.time_us(starts->end_frame())) / 1000})) {
+    const auto ms_of = [this](std::int64_t frame) { return (start_us_ + plan_.time_us(frame)) / 1000; };
+    media::insert_before_fragments(
+        file.bytes, splices_.take_boxes({ms_of(0), ms_of(starts->first_frame), ms_of(starts->end_frame())}));
+    for (hls_file& cues : subtitles_.take({ms_of(0), ms_of(starts->end_frame())})) {
       cues.with_next = file.with_next;
       on_file_(std::move(cues));
     }

@@ -7,6 +7,7 @@
 #include <limits>
 #include <map>
 
+#include "ingest/splice_queue.h"
 #include "ingest/transcoding.h"
 #include "transcoder/caption_queue.h"
 #include "transcoder/commentary.h"
@@ -56,6 +57,7 @@ class pipeline {
   caption_queue captions_;
   picture_digester digester_;
   subtitle_queue subtitles_;
+  splice_queue splices_;
   ladder plan_;                                   // from the first picture on
   std::optional<orientation> coded_orientation_;  // which holds until the next key frame
   std::optional<picture_filter> filter_;

@@ -6,6 +6,7 @@
 
 #include <filesystem>
 
+#include "ads/cues.h"
 #include "origin/encoder/ladder.h"
 #include "origin/encoder/subtitle_sources.h"
 #include "util/bytes.h"
@@ -126,6 +127,28 @@ void add_ending(encoder_state& state, const std::string& segment_path, millis ar
   keep_last(*state.mutable_endings(), max_playlists);
 }
 
+/// Only the leader's playlist counts, and is placed by the leader's newest segment. One that does not list
+/// that is followed by one that does. Cues from long ago have been dealt with.
+bool add_cue_tags(encoder_state& state, const std::vector<std::string>& paths, const media::hls_cues& cues) {
+  const encoder_run* run = find_run(state, state.sealed_run());
+  if (run == nullptr || cues.splices.empty() || cues.segment_ends_ms.size() < paths.size()) {
+    return false;
+  }
+  const auto newest = std::ranges::find(paths, run->newest().path());
+  if (newest == paths.end()) {
+    return false;
+  }
+  const millis newest_end_ms = *(cues.segment_ends_ms.end() - (paths.end() - newest));
+  const millis sealed_start_ms = newest_end_ms - (newest_span(*run).end_ms() - run->sealed().start_ms());
+  std::vector<media::splice> splices;
+  for (const auto& [what, tag_ms] : cues.splices) {
+    if (std::max<millis>(what.time_ms(), tag_ms) > sealed_start_ms - max_stall_ms) {
+      splices.emplace_back(what).set_time_ms(what.time_ms() - sealed_start_ms);
+    }
+  }
+  return ads::add_splices(*state.mutable_cues(), splices);
+}
+
 /// Whether both start with a number, of which the second is `step` more, and go on alike. Numbers are padded
 /// with zeros only to one width.
 bool starts_with_step(std::string_view from, std::string_view to, std::int64_t step) {
@@ -182,6 +205,7 @@ bool add_playlist(encoder_state& state, std::string_view path, const media::hls_
     known.set_content_left_out_as(playlist.left_out_as);
     known.mutable_key_tags()->Assign(playlist.key_tags.begin(), playlist.key_tags.end());
   });
+  changed |= add_cue_tags(state, paths, playlist.cues);
   const bool shared = shares_folder(state, paths.back());
   changed |= shared && forget_listings_before(state, paths, init_path);
   for (std::size_t index = 0; index < paths.size(); ++index) {

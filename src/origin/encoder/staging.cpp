@@ -4,6 +4,7 @@
 #include "media/captions.h"
 #include "media/filler.h"
 #include "media/sample_kind.h"
+#include "media/scte35.h"
 #include "model/types.h"
 #include "origin/encoder/anchor.h"
 #include "origin/encoder/description.h"
@@ -245,6 +246,7 @@ staged_segment describe_segment(std::string hash, std::string_view bytes) {
   segment.set_hash(std::move(hash));
   segment.set_size(static_cast<std::uint32_t>(bytes.size()));
   segment.set_caption_channels(media::caption_channels(bytes));
+  segment.set_cue_boxes(media::cue_boxes_of(bytes));
   segment.set_has_filler(media::has_filler(bytes));
   segment.set_first_sequence(fragments.first_sequence);
   segment.set_last_sequence(fragments.last_sequence);

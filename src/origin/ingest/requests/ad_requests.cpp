@@ -107,9 +107,7 @@ submission read_ads(const publish_queue& at, std::string match) {
 submission start_break(const publish_queue& at, std::string match, millis duration_ms) {
   return change(at, std::move(match), subject::ad_break, [duration_ms](video_head& head, millis now_ms) {
     model::advertising& all = advertising_of(head);
-    if (std::all_of(all.creatives().begin(), all.creatives().end(), [&](const model::creative& each) {
-          return ads::is_withdrawn(each) || each.slots() > ads::slots_in(all, duration_ms);
-        })) {
+    if (!ads::has_creative_for(all, duration_ms)) {
       return publish_result{
           409, "The match has no creative that fits this break. Upload one with PUT /creatives/{id}."};
     }

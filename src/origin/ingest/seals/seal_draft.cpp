@@ -16,6 +16,7 @@
 #include "model/tracks.h"
 #include "origin/encoder/listings.h"
 #include "origin/encoder/subtitles.h"
+#include "origin/ingest/seals/cueing.h"
 #include "origin/ingest/seals/showing.h"
 #include "origin/keys/encoder_key_tags.h"
 #include "origin/metadata/fingerprints.h"
@@ -219,6 +220,7 @@ void expire_events(const match_metadata& match, const event_applier::result& app
 
 transaction seal_next(const match_metadata& match, video_head head, const seal_facts& facts,
                       const event_applier::result& applied) {
+  follow_cues(match, facts, head);
   stored_seal stored;
   stored.set_sealed_by(facts.signature);
   model::seal& sealed = *stored.mutable_sealed() = make_seal(head, facts, applied);

@@ -8,17 +8,6 @@
 namespace touchline::origin {
 namespace {
 
-/// The longest of the last few, since one that an encoder's takeover cut short says nothing of the next.
-millis coming_segment_ms(const match_metadata& match, const seal_facts& facts, const model::seal& sealed) {
-  constexpr segment_number recent = 4;
-  millis longest_ms = facts.segment.opens ? 0 : sealed.duration_ms();
-  for (segment_number back = 1; back <= std::min(recent, sealed.number()); ++back) {
-    const auto stored = match.seal(sealed.number() - back);
-    longest_ms = std::max<millis>(longest_ms, stored ? stored->sealed().duration_ms() : 0);
-  }
-  return longest_ms > 0 ? longest_ms : segment_period_ms;
-}
-
 void note_period(video_head& head, const overlay::match_state& figures, millis played_ms) {
   constexpr int max_periods = 32;
   const std::string& name = overlay::period_state::kind_Name(figures.period().name());
@@ -74,6 +63,18 @@ void steer_packages(video_head& head, const packages::sealing_segment& segment, 
 
 }  // namespace
 
+millis coming_segment_ms(const match_metadata& match, const seal_facts& facts) {
+  constexpr segment_number recent = 4;
+  const segment_number number = match.video().next();
+  const auto& timing = facts.segment.place.timing;
+  millis longest_ms = facts.segment.opens || !timing ? 0 : timing->duration_ms;
+  for (segment_number back = 1; back <= std::min(recent, number); ++back) {
+    const auto stored = match.seal(number - back);
+    longest_ms = std::max<millis>(longest_ms, stored ? stored->sealed().duration_ms() : 0);
+  }
+  return longest_ms > 0 ? longest_ms : segment_period_ms;
+}
+
 void fix_showing(const match_metadata& match, const seal_facts& facts, video_head& head,
                  model::seal& sealed) {
   if (head.has_open()) {
@@ -81,7 +82,7 @@ void fix_showing(const match_metadata& match, const seal_facts& facts, video_hea
     *sealed.mutable_rotations() = head.open().rotations();
     return;
   }
-  const millis segment_ms = coming_segment_ms(match, facts, sealed);
+  const millis segment_ms = coming_segment_ms(match, facts);
   sealed.set_mark_key(take_mark_key(head, segment_ms));
   overlay::match_state figures;
   figures.ParseFromString(sealed.figures());

@@ -5,6 +5,7 @@
 
 #include "media/captions.h"
 #include "media/multiplex.h"
+#include "media/scte35.h"
 #include "util/bytes.h"
 
 namespace touchline::origin {
@@ -106,7 +107,8 @@ segment_position place_published(const video_head& head, std::string_view bytes,
           .timing = timing,
           .break_cause = media_break(head, timing),
           .caption_channels = media::caption_channels(bytes),
-          .samples = {media::read_fragments(bytes).tracks}};
+          .samples = {media::read_fragments(bytes).tracks},
+          .cue_boxes = media::cue_boxes_of(bytes)};
 }
 
 segment_position place_uploaded(const video_head& head, const encoder::due_segment& due) {
@@ -114,7 +116,8 @@ segment_position place_uploaded(const video_head& head, const encoder::due_segme
                          .timing = due.timing,
                          .caption_channels = due.segment.caption_channels(),
                          .samples = samples_of(due.tracks),
-                         .stated_target_s = due.segment.target_duration_s()};
+                         .stated_target_s = due.segment.target_duration_s(),
+                         .cue_boxes = due.segment.cue_boxes()};
   if (head.next() != 0) {
     // Own times only rise. After a correction they creep, and show no new event, until the picture has caught
     // up.

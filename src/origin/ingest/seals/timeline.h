@@ -23,6 +23,7 @@ struct segment_position {
   std::uint32_t caption_channels = 0;
   std::vector<stream_samples> samples;  // by track
   std::uint32_t stated_target_s = 0;    // if its encoder asks for a target duration
+  std::string cue_boxes;                // as media::cue_boxes_of
 };
 
 /// Puts an initialisation segment in force, for the segments that follow.

@@ -1,0 +1,119 @@
+#include "ads/cues.h"
+
+#include <gmock/gmock.h>
+
+namespace touchline::ads {
+namespace {
+
+using media::splice;
+
+struct sent_cue {
+  segment_number with = 0;  // the segment that brings it
+  splice::kind type = splice::break_start;
+  millis at_ms = 0;
+  std::uint32_t for_ms = 0;
+  std::uint32_t segmentation = 0;
+};
+
+/// For each of ten segments of 2 s, the number of its break, or `!` where no ad fitted. The only ad lasts 3
+/// s.
+std::string play(const std::vector<sent_cue>& cues,
+                 const std::function<void(model::advertising&, segment_number)>& by_hand = {}) {
+  model::catalogue choices;
+  model::advertising& all = *choices.mutable_advertising();
+  all.set_slots_per_segment(2);
+  all.set_slot_s(1);
+  all.add_creatives()->set_slots(3);
+  all.mutable_creatives(0)->add_page_hashes("page");
+  cue_schedule schedule;
+  std::string shown;
+  for (segment_number number = 0; number < 10; ++number) {
+    if (by_hand) {
+      by_hand(all, number);
+    }
+    std::vector<splice> splices;
+    for (const sent_cue& cue : cues) {
+      if (cue.with == number) {
+        splice& one = splices.emplace_back();
+        one.set_type(cue.type);
+        one.set_time_ms(cue.at_ms - (millis{number} * 2000));
+        one.set_duration_ms(cue.for_ms);
+        one.set_segmentation(cue.segmentation);
+      }
+    }
+    advance(schedule, 2000);
+    add_splices(schedule, splices);
+    if (apply_cues(schedule, choices, {number, 2000}).unfilled) {
+      shown += '!';
+    } else {
+      shown += covers(all.latest_break(), number) ? std::to_string(all.latest_break().number()) : ".";
+    }
+  }
+  return shown;
+}
+
+constexpr auto start = splice::break_start;
+constexpr auto end = splice::break_end;
+
+TEST(cues, a_break_starts_at_the_nearest_boundary_and_keeps_its_length) {
+  EXPECT_EQ(play({{0, start, 4900, 6000}, {3, end, 10'900}}), "..111.....");
+  EXPECT_EQ(play({{0, start, 5100, 6000}, {3, end, 11'100}}), "...111....");
+}
+
+TEST(cues, an_early_return_is_at_the_next_boundary) {
+  EXPECT_EQ(play({{0, start, 4000}, {2, end, 8100}}), "..111.....");
+  EXPECT_EQ(play({{0, start, 4000, 60'000}, {2, end, 8001}}), "..11......");
+}
+
+TEST(cues, repeats_start_nothing_even_after_the_break_was_ended) {
+  const std::vector<sent_cue> repeats{
+      {0, start, 4000, 14'000}, {2, start, 4001, 14'000}, {5, start, 3999, 14'000}};
+  EXPECT_EQ(play(repeats), "..1111111.");
+  EXPECT_EQ(play(repeats, [](model::advertising& all,
+                             segment_number next) { return next == 4 && end_break(all, next); }),
+            "..11......");
+  EXPECT_EQ(play({repeats[0], {3, end, 8000}, repeats[2]}), "..11......");
+}
+
+TEST(cues, a_cancelled_break_does_not_start_and_one_that_runs_is_not_cancelled) {
+  EXPECT_EQ(play({{0, start, 6000, 6000}, {2, splice::cancellation, 4000}}), "..........");
+  EXPECT_EQ(play({{0, start, 6000, 6000}, {4, splice::cancellation, 8000}}), "...111....");
+}
+
+TEST(cues, ads_within_a_break_do_not_end_it) {
+  EXPECT_EQ(play({{1, start, 2000, 4000, 0x30},
+                  {1, start, 2000, 0, 0x22},
+                  {3, end, 6000, 0, 0x30},
+                  {3, start, 6000, 4000, 0x30},
+                  {6, end, 12'000, 0, 0x22}}),
+            ".11111....");
+}
+
+TEST(cues, breaks_can_follow_each_other_at_once) {
+  EXPECT_EQ(play({{0, start, 2000, 0, 0x34}, {2, start, 6500, 4000, 0x34}, {2, end, 6500, 0, 0x34}}),
+            ".11122....");
+  EXPECT_EQ(play({{0, start, 2000, 3000}, {1, start, 5000, 3000}}), ".1122.....");
+}
+
+TEST(cues, a_return_at_the_moment_of_the_start_leaves_the_stated_length) {
+  EXPECT_EQ(play({{1, start, 2000, 6000}, {1, end, 2000}, {2, end, 2000}}), ".111......");
+}
+
+TEST(cues, a_late_cue_gets_what_is_left_of_its_break) {
+  EXPECT_EQ(play({{3, start, 4000, 6000}}), "...111....");
+  EXPECT_EQ(play({{3, start, -50'000, 60'000}}), "...11.....");
+  EXPECT_EQ(play({{3, start, -52'000, 60'000}}), "...!......");
+  EXPECT_EQ(play({{3, start, -60'000, 60'000}}), "..........");
+}
+
+TEST(cues, a_break_that_was_started_by_hand_takes_the_place_of_the_cued_one) {
+  const auto by_hand = [](model::advertising& all, segment_number next) {
+    if (next == 1) {
+      begin_break(all, {next, 4000});
+    }
+  };
+  EXPECT_EQ(play({{0, start, 4000, 12'000}}, by_hand), ".11.......");
+}
+
+}  // namespace
+}  // namespace touchline::ads
