@@ -82,6 +82,7 @@ touchline_link(touchline-transcoder PRIVATE ingest PkgConfig::transcoding CURL::
 add_dependencies(touchline-tools touchline-transcoder)
 add_dependencies(touchline touchline-tools)
 
+touchline_tests(end_to_end)
 touchline_tests(cluster_processes 8 FailingOver.* later_revocations.*_starts_last)
 foreach(shard RANGE 1 8)
   set_tests_properties(cluster_processes.${shard} PROPERTIES COST 200)  # the longest, at up to 5 minutes

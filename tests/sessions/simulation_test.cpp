@@ -1,16 +1,15 @@
 // Each seed picks a network, an audience and half a minute of faults. To replay seed 17, or run 5,000 from
 // it:
 //   TOUCHLINE_FIRST_SEED=17 TOUCHLINE_SEEDS=1 sessions_tests --gtest_filter='Simulation.*'
-#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include <cstdlib>
 #include <list>
 #include <set>
 
 #include "sessions/fault_injector.h"
 #include "sessions/model/quorum.h"
+#include "support/seeds.h"
 
 namespace touchline::testing {
 namespace {
@@ -20,12 +19,6 @@ constexpr std::uint64_t usual_seeds = 60;  // each takes over ten times as long
 #else
 constexpr std::uint64_t usual_seeds = 300;
 #endif
-
-std::uint64_t setting(const char* name, std::uint64_t otherwise) {
-  const char* text = std::getenv(name);  // NOLINT(concurrency-mt-unsafe): there is one thread
-  std::uint64_t value = 0;
-  return text && absl::SimpleAtoi(text, &value) ? value : otherwise;
-}
 
 sim_options options_for(std::uint64_t seed, bool bounded) {
   constexpr std::array<std::pair<std::uint32_t, std::uint32_t>, 12> shapes{
@@ -85,9 +78,7 @@ verdict simulate(std::uint64_t seed) {
 }
 
 TEST(Simulation, NoSeedBreaksAPromise) {
-  const std::uint64_t first = setting("TOUCHLINE_FIRST_SEED", 1);
-  const std::uint64_t count = setting("TOUCHLINE_SEEDS", usual_seeds);
-  for (std::uint64_t seed = first; seed < first + count; ++seed) {
+  for (const std::uint64_t seed : seeds(usual_seeds)) {
     const verdict result = simulate(seed);
     ASSERT_TRUE(result.violations.empty()) << "seed " << seed << ": " << result.violations << "\n"
                                            << result.trace;
@@ -119,8 +110,7 @@ TEST(Invariant, EveryMatchThatExistsIsDatedAfterDeletionsAndFailedJoins) {
   constexpr match_id first_played = 10;
   constexpr match_id end_played = 30;
   constexpr match_id end_match = 40;
-  const std::uint64_t first = setting("TOUCHLINE_FIRST_SEED", 1);
-  for (std::uint64_t seed = first; seed < first + setting("TOUCHLINE_SEEDS", usual_seeds / 15); ++seed) {
+  for (const std::uint64_t seed : seeds(usual_seeds / 15)) {
     SCOPED_TRACE(seed);
     faulty_cluster cluster(seed);
     fake_world& world = cluster.world;
@@ -174,8 +164,7 @@ TEST(Invariant, AnOriginNeverNamesAHighestMatchBelowOneThatWasPlayedBeforeItStar
 
 /// No edge ever finds by its clock that the match has closed.
 TEST(Invariant, ABillHoldsEveryReceiptThatIsEverConfirmed) {
-  const std::uint64_t first = setting("TOUCHLINE_FIRST_SEED", 1);
-  for (std::uint64_t seed = first; seed < first + setting("TOUCHLINE_SEEDS", usual_seeds / 15); ++seed) {
+  for (const std::uint64_t seed : seeds(usual_seeds / 15)) {
     SCOPED_TRACE(seed);
     faulty_cluster cluster(seed);
     const session_claims viewer{.session = {0, 1, 2}, .match = 9};
@@ -240,8 +229,7 @@ std::uint32_t most_counts_of_a_segment(sim_cluster& cluster, match_id match) {
 TEST(Invariant, NoSegmentCountsMoreOftenThanAMemberMayHaveSessions) {
   constexpr match_id match = 9;
   constexpr std::uint32_t limit = 2;
-  const std::uint64_t first = setting("TOUCHLINE_FIRST_SEED", 1);
-  for (std::uint64_t seed = first; seed < first + setting("TOUCHLINE_SEEDS", usual_seeds / 15); ++seed) {
+  for (const std::uint64_t seed : seeds(usual_seeds / 15)) {
     SCOPED_TRACE(seed);
     faulty_cluster cluster(seed);
     fake_world& world = cluster.world;

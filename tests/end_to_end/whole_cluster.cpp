@@ -1,0 +1,178 @@
+#include "end_to_end/whole_cluster.h"
+
+#include <fmt/format.h>
+
+#include <cstdlib>
+
+#include "cluster/origin_timings.h"
+#include "util/bytes.h"
+
+namespace touchline::testing {
+namespace {
+
+constexpr millis between_neighbours_ms = 12;
+
+/// In memory, since origins flush each segment.
+std::filesystem::path make_folder() {
+  std::string path = "/dev/shm/touchline-test-XXXXXX";
+  if (::mkdtemp(path.data()) == nullptr) {
+    throw std::system_error(errno, std::generic_category(), path);
+  }
+  return path;
+}
+
+}  // namespace
+
+whole_cluster::whole_cluster(std::uint64_t seed, cluster_shape wanted)
+    : shape(wanted), randomness(seed), world(seed), folder_(make_folder()) {
+  world.network.jitter_ms = 3;
+  world.network.distance_ms = std::bind_front(&whole_cluster::distance_ms, this);
+  const cluster::accepted_tokens token{.digests = {util::sha256("token")}};
+  for (node_id id = 0; id < size(); ++id) {
+    machines_.emplace_back().settings = {.self = id,
+                                         .roster = roster(),
+                                         .data_dir = folder_ / std::to_string(id),
+                                         .secrets = {.publisher_token = token,
+                                                     .operator_token = token,
+                                                     .member_secrets = {std::string(member_secret)},
+                                                     .session_keys = {std::string(32, 'k')}},
+                                         .sign_in = {.accept_member_secret = true}};
+    world[id].wall_offset_ms += id < shape.origins ? 0 : world.between(-7'200'000, 7'200'000);
+    start(id);
+  }
+}
+
+whole_cluster::~whole_cluster() {
+  machines_.clear();
+  std::error_code ignored;
+  std::filesystem::remove_all(folder_, ignored);
+}
+
+node_id whole_cluster::region_of(node_id node) const {
+  return (node < shape.origins ? node : site_of(node)) % regions;
+}
+
+millis whole_cluster::distance_ms(node_id from, node_id to) const {
+  if (std::min(from, to) >= shape.origins) {
+    return std::abs(millis{site_of(from)} - millis{site_of(to)}) * between_neighbours_ms / 2;
+  }
+  return region_of(from) == region_of(to) ? 0 : shape.origin_rtt_ms / 2;
+}
+
+std::vector<node_id> whole_cluster::origins_in(node_id region) const {
+  std::vector<node_id> ids;
+  for (node_id id = region; id < shape.origins; id += regions) {
+    ids.push_back(id);
+  }
+  return ids;
+}
+
+std::vector<node_id> whole_cluster::edges_in(site_id site) const {
+  std::vector<node_id> ids(shape.machines);
+  std::iota(ids.begin(), ids.end(), shape.origins + (site * shape.machines));
+  return ids;
+}
+
+cluster::cluster_map whole_cluster::roster() const {
+  cluster::cluster_map map;
+  map.set_origin_rtt_ms(static_cast<std::uint32_t>(shape.origin_rtt_ms));
+  for (site_id site = 0; site < shape.sites; ++site) {
+    cluster::site_entry& entry = *map.add_sites();
+    entry.set_name(fmt::format("s{}", site));
+    entry.set_x(static_cast<double>(site * between_neighbours_ms));
+  }
+  for (node_id id = 0; id < size(); ++id) {
+    cluster::node_entry& node = *map.add_nodes();
+    node.set_name(fmt::format("node{}", id));
+    node.set_peer_address(fmt::format("node{}:1", id));
+    node.set_public_url(simulated_web::url_of(id));
+    if (id < shape.origins) {
+      node.set_role(cluster::origin);
+      node.set_region(fmt::format("r{}", region_of(id)));
+    } else {
+      node.set_site(site_of(id));
+    }
+  }
+  return map;
+}
+
+void whole_cluster::start(node_id id) {
+  fake_world::node& host = world[id];
+  host.revive();
+  host.monotonic_offset_ms = world.between(-900'000, 900'000);
+  machine& own = machines_[id];
+  own.view = std::make_unique<cluster::map_view>(id, own.settings.roster);
+  own.time = std::make_unique<cluster::cluster_clock>(host);
+  const cluster::node_context context{own.settings, unused_loop_, host, *own.view, *own.time};
+  if (id < shape.origins) {
+    own.etcd = std::make_unique<fake_etcd>(host, stored_);
+    own.etcd->one_way_ms += (shape.origin_rtt_ms / 2) + distance_ms(id, 0);
+    own.process = start_origin(world, context, *own.etcd);
+  } else {
+    own.process = start_edge(world, context, own.disk);
+  }
+  web.serve(id, std::bind_front(&simulated_node::handle, own.process.get()));
+}
+
+void whole_cluster::kill(node_id id) {
+  world[id].kill();
+  web.close(id);
+  machines_[id].process.reset();
+}
+
+void whole_cluster::inflict(fault kind, const std::vector<node_id>& nodes) {
+  for (const node_id id : nodes) {
+    if (kind == fault::kill || kind == fault::wipe) {
+      kill(id);
+    }
+    if (kind == fault::wipe) {
+      machines_[id].disk.stored.clear();
+      std::filesystem::remove_all(machines_[id].settings.data_dir);
+    } else if (kind == fault::freeze) {
+      world[id].pause();
+    }
+  }
+  for (node_id other = 0; kind == fault::cut && other < size(); ++other) {
+    if (std::ranges::count(nodes, other) == 0) {
+      world.cut(nodes, {other});
+    }
+  }
+  if (kind == fault::isolate) {
+    world.isolate(nodes);
+  }
+  if (nodes.front() == 0) {
+    hold_election();
+  }
+  connect_etcd();
+}
+
+/// It has no split vote.
+void whole_cluster::hold_election() {
+  const millis timeout_ms = cluster::origin_timings(roster()).election_ms;
+  electing_ = true;
+  world.at(world.now_ms() + world.between(timeout_ms, 2 * timeout_ms) + (2 * shape.origin_rtt_ms), [this] {
+    electing_ = false;
+    connect_etcd();
+  });
+}
+
+void whole_cluster::connect_etcd() {
+  for (node_id id = 0; id < shape.origins; ++id) {
+    machines_[id].etcd->reachable = !electing_ && world.connected(id, (id + 1) % regions);
+  }
+}
+
+void whole_cluster::mend() {
+  world.heal();
+  for (node_id id = 0; id < size(); ++id) {
+    machines_[id].process ? world[id].resume() : start(id);
+  }
+  connect_etcd();
+}
+
+bool whole_cluster::healthy() const {
+  return std::ranges::all_of(machines_,
+                             [](const machine& each) { return each.process && each.process->healthy(); });
+}
+
+}  // namespace touchline::testing
