@@ -1,6 +1,7 @@
 #include "placement/admission_controller.h"
 
 #include "model/tunables.h"
+#include "util/assert.h"
 #include "util/bytes.h"
 #include "util/log.h"
 #include "util/metrics.h"
@@ -59,6 +60,7 @@ std::optional<session_id> admission_controller::admit(const admission_request& v
     movers_.push_back({session.session, clock_.now_ms() + move_within_ms});
   }
   machine_.reserve({.session = session, .choice = viewer.choice, .avoids = viewer.avoids}, viewer.joining);
+  TOUCHLINE_ASSERT(machine_.viewer_count() <= bounds_.capacity());
   return session.session;
 }
 

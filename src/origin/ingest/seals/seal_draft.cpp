@@ -18,6 +18,7 @@
 #include "origin/encoder/subtitles.h"
 #include "origin/ingest/seals/cueing.h"
 #include "origin/ingest/seals/showing.h"
+#include "origin/ingest/seals/succession.h"
 #include "origin/keys/encoder_key_tags.h"
 #include "origin/metadata/fingerprints.h"
 #include "origin/metadata/stretch_times.h"
@@ -274,6 +275,7 @@ transaction close_segment(const match_metadata& match, video_head head, const se
 }
 
 transaction replace_head(const match_metadata& match, const video_head& head, transaction along_with) {
+  check_succession(match, head, along_with);
   const std::string key = key_of(record::video_head, match.id());
   along_with.conditions.push_back({key, match.video_at()});
   along_with.puts.emplace_back(key, head.SerializeAsString());
