@@ -199,6 +199,11 @@ def _parser() -> argparse.ArgumentParser:
     command.add_argument("old", type=Path, help="the program that the cluster starts with")
     command.add_argument("program", type=Path)
     command.add_argument("--origin-rtt-ms", type=int, default=80)
+    command.add_argument(
+        "--by-changelog",
+        action="store_true",
+        help="upgrade by its steps, instead of killing each node in turn",
+    )
 
     command = commands.add_parser("record", parents=[load], help="record a cluster that others break")
     command.set_defaults(command=record_only)

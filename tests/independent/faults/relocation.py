@@ -2,6 +2,7 @@
 import argparse
 import asyncio
 from pathlib import Path
+from typing import Callable
 
 from ..cluster import Cluster, Node
 from ..record import Spell, now_ms
@@ -18,13 +19,17 @@ class _Operator:
     def __init__(self, driver: Driver, options: argparse.Namespace) -> None:
         self._driver, self._cluster, self._machines = driver, driver.cluster, driver.machines
         self._program, self._rtt_ms = str(options.program.resolve()), options.origin_rtt_ms
+        self._options = options
         self._folder = str(self._cluster.path.parent)
         self._regions = [self._cluster.origins + self._cluster.etcd]
 
     async def play(self) -> None:
         for node in self._cluster.nodes:
             node.argv[0] = self._program
-        await self._restart(self._origin_machines() + [[edge] for edge in self._cluster.edges])
+        if self._options.by_changelog:
+            await self._follow_changelog()
+        else:
+            await self._restart(self._origin_machines() + [[edge] for edge in self._cluster.edges])
         for step in ("start", "switch", "finish"):
             await self._run("rotate", "etcd", step, "--cluster", self._folder)
             await self._restart(self._origin_machines())
@@ -41,19 +46,35 @@ class _Operator:
             async with self._driver.spell(f"wipe: {names(machine)}"), self._driver.broken("wipe", machine):
                 await asyncio.sleep(3)
 
+    async def _follow_changelog(self) -> None:
+        cluster = ("--cluster", self._folder)
+        await self._run("backup", *cluster, f"{self._folder}/backup", program=self._options.old)
+        # This stands in for systemd, and restarts the node whose file appears.
+        wish = f"{self._folder}/{{name}}.restart"
+        command = f"touch {wish}; while test -e {wish}; do sleep 0.1; done"
+        restart = asyncio.create_task(self._run("restart", *cluster, "--with", command))
+        while not restart.done():
+            await asyncio.sleep(0.1)
+            for node in self._cluster.nodes:
+                if (path := Path(wish.format(name=node.name))).exists():
+                    await self._restart([[node]], path.unlink)
+        await restart
+        await self._run("keys", "--dir", self._folder)
+
     def _origin_machines(self) -> list[list[Node]]:
         return [list(machine) for machine in zip(self._cluster.origins, self._cluster.etcd)]
 
-    async def _run(self, *words: str) -> None:
-        process = await asyncio.create_subprocess_exec(self._program, *words)
+    async def _run(self, *words: str, program: Path | None = None) -> None:
+        process = await asyncio.create_subprocess_exec(program or self._program, *words)
         if await process.wait() != 0:
             raise RuntimeError(f"touchline {' '.join(words)} failed")
 
-    async def _restart(self, machines: list[list[Node]]) -> None:
+    async def _restart(self, machines: list[list[Node]], stopped: Callable[[], None] = lambda: None) -> None:
         for machine in machines:
             async with self._driver.spell(f"restart: {names(machine)}"), self._driver.broken("kill", machine):
                 for edge in (node for node in machine if node in self._cluster.edges):
                     self._driver.day.stage.sink(Spell("upgraded", edge.address, now_ms(), now_ms()))
+                stopped()
 
     async def _replace(self, name: str, successor: str) -> None:
         async with self._driver.spell(f"{successor} joins"):
