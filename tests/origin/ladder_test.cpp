@@ -1,6 +1,7 @@
 // A ladder as ffmpeg writes it, uploaded to three simulated origins with parts of it late or lost.
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -128,9 +129,14 @@ struct ladder_encoder {
   int black_segments = 0;
   /// The segments of its first track that have filler.
   std::set<int> filler;
+  /// Those of its last track that lack their sound.
+  std::set<int> muted;
 
   [[nodiscard]] std::string segment(std::size_t track, int number) const {
     const std::string& bytes = stream(streams[track]).segments.at(number);
+    if (track + 1 == streams.size() && muted.contains(number)) {
+      return media::marked_as_filler(bytes, false, 1);
+    }
     return track == 0 && filler.contains(number) ? media::marked_as_filler(bytes) : bytes;
   }
   [[nodiscard]] std::string file(std::size_t track, int number) const {
@@ -150,6 +156,16 @@ class Ladder : public ::testing::Test {
   void playlist_at(millis at_ms, const std::string& path, const media::hls_playlist& playlist) {
     upload_at(at_ms, [=](const publish_queue& at) { return upload_playlist(at, "final", path, playlist); });
   }
+  static submission upload_of(const publish_queue& at, const ladder_encoder& from, std::size_t track,
+                              int number) {
+    const std::string shows = number < from.black_segments ? "black" : from.source;
+    return upload_segment(at, "final",
+                          {.path = from.folder + from.file(track, number),
+                           .init_name = from.in_order ? fmt::format("init_{}.mp4", track) : "",
+                           .in_order = from.in_order,
+                           .source_frame = from.source.empty() ? "" : fmt::format("{}{}", shows, number)},
+                          from.segment(track, number));
+  }
   void encode_track(const ladder_encoder& from, std::size_t track, millis seconds) {
     const char name = from.streams[track];
     const std::map<char, millis> periods_ms{{'D', 2200}, {'X', 6000}, {'Y', 6000}};
@@ -164,16 +180,8 @@ class Ladder : public ::testing::Test {
       playlist.ended = from.ends && (number + 2) * period_ms > seconds * 1000;
       const millis due_ms = first_ms + (number * period_ms) + (name == 'G' ? 1840 - (80 * (number % 24)) : 0);
       if (const auto late_ms = from.lateness_ms(name, number)) {
-        const std::string shows = number < from.black_segments ? "black" : from.source;
-        upload_at(due_ms + *late_ms, [=](const publish_queue& at) {
-          return upload_segment(
-              at, "final",
-              {.path = from.folder + from.file(track, number),
-               .init_name = from.in_order ? playlist.init_uri : "",
-               .in_order = from.in_order,
-               .source_frame = from.source.empty() ? "" : fmt::format("{}{}", shows, number)},
-              from.segment(track, number));
-        });
+        upload_at(due_ms + *late_ms,
+                  [=](const publish_queue& at) { return upload_of(at, from, track, number); });
       }
       if (number < from.listed_until) {
         playlist_at(due_ms + 2 + from.other_lateness_ms(), fmt::format("{}live_{}.m3u8", from.folder, track),
@@ -517,6 +525,27 @@ class Twins : public Ladder, public ::testing::WithParamInterface<unsigned> {
             .in_order = !source.empty(),
             .source = source};
   }
+  /// As `touchline ingest` does: a segment's tracks together, each until it is answered, and then the next.
+  void send_backlog(const ladder_encoder& from, int number, int end,
+                    const std::function<millis()>& pause_ms) {
+    const auto unanswered = std::make_shared<std::size_t>(from.streams.size());
+    for (std::size_t track = 0; track < from.streams.size() && number < end; ++track) {
+      persist(from, track, number, pause_ms(), [=, this] {
+        if (--*unanswered == 0) {
+          send_backlog(from, number + 1, end, pause_ms);
+        }
+      });
+    }
+  }
+  void persist(const ladder_encoder& from, std::size_t track, int number, millis pause_ms,
+               const std::function<void()>& answered) {
+    rig.world.at(rig.world.now_ms() + pause_ms, [=, this] {
+      publish_queue& at = rig.at(turn++ % 3);
+      at.submit(upload_of(at, from, track, number), [=, this](const publish_result& result) {
+        result.status < 500 ? answered() : persist(from, track, number, 150, answered);
+      });
+    });
+  }
   std::vector<std::string> play_unbroken() {
     std::vector<std::string> tracks = play();
     for (std::string& track : tracks) {
@@ -555,6 +584,24 @@ TEST_P(Twins, GiveEverySegmentOnceAsSoonAsEitherHasAllItsTracks) {
   for (int number = 4; number < segments; ++number) {
     EXPECT_LE(sealed_ms(number), soonest_ms[number] + encoder::twin_wait_ms + 300) << number;
   }
+}
+
+/// No origin has answered for 40 s, and one works off its backlog much faster than the other. Its filler
+/// keeps it from taking over until it is far ahead.
+TEST_P(Twins, LoseNothingWhenEitherRunsFarAheadWithItsBacklog) {
+  const std::string streams = GetParam() % 3 == 0 ? "L" : "HLE";
+  for (unsigned index = 0; index < 2; ++index) {
+    ladder_encoder each = twin(streams, millis{100} * index);
+    const bool is_fast = index == GetParam() % 2;
+    each.filler = is_fast ? std::set{7, 8, 9} : std::set<int>{};
+    encode(each, 12);
+    plan.emplace(is_fast ? 52'000 : 51'000, [=, this] {
+      send_backlog(each, 6, 30,
+                   [=, this] { return is_fast ? rig.world.between(0, 50) : rig.world.between(500, 900); });
+    });
+  }
+  plan.emplace(80'000, [] {});
+  EXPECT_EQ(play_unbroken(), whole(streams, 29));
 }
 
 INSTANTIATE_TEST_SUITE_P(, Twins, ::testing::Range(0U, 30U));
@@ -628,6 +675,41 @@ TEST_P(Twins, GiveFillerOnlyWhereBothHaveIt) {
   for (int number = 6; number < 24; ++number) {
     EXPECT_LE(sealed_ms(number), (2000 * (number + 1)) + behind_ms + encoder::twin_wait_ms + 300) << number;
   }
+}
+
+TEST_P(Twins, GiveTheSoundThatEitherHas) {
+  std::mt19937 random(GetParam());
+  std::array both{twin("LES", 0), twin("LES", static_cast<millis>(50 + (random() % 5000)))};
+  for (int number = 6; number < 24; number += 5) {
+    ladder_encoder& struck = both.at(random() % 2);
+    struck.muted.insert({number, number + static_cast<int>(random() % 2)});
+  }
+  encode(both[0], 48);
+  encode(both[1], 48);
+  EXPECT_EQ(play_unbroken(), whole("LES", 23));
+}
+
+TEST_F(Twins, DoNotKeepWaitingForACommentaryThatBothLackAndStillPreferAPicture) {
+  std::array both{twin("LE", 0), twin("LE", 1500)};
+  both[0].filler = {12};
+  for (ladder_encoder& each : both) {
+    std::ranges::copy(std::views::iota(6, 14), std::inserter(each.muted, each.muted.end()));
+    encode(each, 28);
+  }
+  EXPECT_EQ(play_unbroken().at(0), names('L', 0, 13));
+  for (int number = 7; number < 12; ++number) {
+    EXPECT_LE(sealed_ms(number), (2000 * (number + 1)) + 100) << number;
+  }
+}
+
+TEST_F(Twins, KnownIssueOnesPictureIsNotPutWithTheOthersSound) {
+  std::array both{twin("LE", 0), twin("LE", 100)};
+  both[0].filler = both[1].muted = {6};
+  encode(both[0], 20);
+  encode(both[1], 20);
+  const std::vector<std::string> tracks = play_unbroken();
+  EXPECT_EQ(tracks.at(0), names('L', 0, 9));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tracks.at(1), names('E', 0, 9)), "");
 }
 
 TEST_F(Twins, GiveFillerIfTheOtherHasStoppedOrLacksATrack) {

@@ -317,9 +317,9 @@ class TwinsInParts : public ::testing::TestWithParam<int> {
   static millis behind_ms() { return std::array{0, 150, -150, 900, 5000}.at(GetParam() / planned); }
   static int struck_part() { return 35 + (GetParam() % planned); }
   /// The encoder has filler for this part of the source.
-  static void fill(live_encoder& encoder, int part) {
+  static void fill(live_encoder& encoder, int part, bool in_picture = true) {
     std::string& chunk = encoder.video.chunks.at(part - (encoder.joined_source_at.value_or(0) * planned));
-    chunk = media::marked_as_filler(chunk);
+    chunk = media::marked_as_filler(chunk, in_picture, in_picture ? 0 : 1);
   }
   /// The source's parts that viewers get, in order. Each encoder must begin with a key frame.
   std::vector<int> shown() {
@@ -432,6 +432,40 @@ TEST_P(TwinsInParts, GiveNoFillerThatTheOtherHasThePictureFor) {
   }
   play_until_twin_has_sent(62);
   EXPECT_EQ(shown(), all_before(std::max(70, static_cast<int>(shown().size()))));
+}
+
+TEST_P(TwinsInParts, GiveNoSilenceThatTheOtherHasTheSoundFor) {
+  start('K', behind_ms());
+  for (int part = struck_part(); part < struck_part() + 8; ++part) {
+    fill(*live, part, false);
+  }
+  play_until_twin_has_sent(62);
+  EXPECT_EQ(shown(), all_before(std::max(70, static_cast<int>(shown().size()))));
+}
+
+TEST_P(TwinsInParts, GiveEachPartAtOnceWhileBothLackACommentary) {
+  start('K', behind_ms());
+  for (int part = struck_part(); part < 90; ++part) {
+    fill(*live, part, false);
+    fill(*twin, part, false);
+  }
+  for (int sent = 70; sent < 80; ++sent) {
+    play_until_live_has_sent(sent);
+    rig.play(100);
+    EXPECT_EQ(shown_ms(), sent * 400) << sent;
+  }
+}
+
+TEST_F(TwinsInParts, ALoneEncodersPartsDoNotWaitWhenItLosesItsSound) {
+  live = &add('A', "a/", 0);
+  for (const int part : {32, 33, 40, 41}) {
+    fill(*live, part, false);
+  }
+  for (int sent = 30; sent < 50; ++sent) {
+    play_until_live_has_sent(sent);
+    rig.play(100);
+    EXPECT_EQ(shown_ms(), sent * 400) << sent;
+  }
 }
 
 TEST_P(TwinsInParts, GiveNoFillerOfTheOneThatStandsByWhileTheLiveOneStalls) {

@@ -35,8 +35,12 @@ void sound_buffer::write(std::int64_t position, std::span<const sample> samples)
 }
 
 sound_buffer::sample sound_buffer::at(std::int64_t position) const {
+  return has(position) ? samples_[static_cast<std::size_t>(position - start_)].value_or(sample{}) : sample{};
+}
+
+bool sound_buffer::has(std::int64_t position) const {
   const std::int64_t index = position - start_;
-  return index >= 0 && index < std::ssize(samples_) ? samples_[static_cast<std::size_t>(index)] : sample{};
+  return index >= 0 && index < std::ssize(samples_) && samples_[static_cast<std::size_t>(index)];
 }
 
 }  // namespace touchline::ingest

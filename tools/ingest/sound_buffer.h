@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <span>
 
 namespace touchline::ingest {
@@ -18,6 +19,7 @@ class sound_buffer {
   /// replace whatever was at that position.
   void write(std::int64_t position, std::span<const sample> samples);
   [[nodiscard]] sample at(std::int64_t position) const;
+  [[nodiscard]] bool has(std::int64_t position) const;
   /// Just past the last that was written.
   [[nodiscard]] std::int64_t end() const { return end_; }
   [[nodiscard]] bool empty() const { return samples_.empty(); }
@@ -25,7 +27,7 @@ class sound_buffer {
  private:
   std::int64_t start_ = 0;
   std::int64_t end_ = 0;
-  std::deque<sample> samples_;  // those near the end
+  std::deque<std::optional<sample>> samples_;  // those near the end
 };
 
 }  // namespace touchline::ingest

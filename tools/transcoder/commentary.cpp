@@ -69,7 +69,9 @@ av::frame commentary::take(std::int64_t start_us, std::int64_t length_us, bool e
   frame->nb_samples = samples_a_frame;
   frame->pts = std::exchange(taken_, taken_ + samples_a_frame);
   av::check(av_frame_get_buffer(frame.get(), 0), "make a frame of sound");
+  muted_ = false;
   for (int index = 0; index < samples_a_frame; ++index) {
+    muted_ = muted_ || !buffer_.has(*due_ + index);
     const auto [left, right] = buffer_.at(*due_ + index);
     reinterpret_cast<float*>(frame->data[0])[index] = left;
     reinterpret_cast<float*>(frame->data[1])[index] = right;

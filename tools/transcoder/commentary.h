@@ -24,6 +24,8 @@ class commentary {
   /// The next frame, or null if it is not due. The output starts at `start_us` on the source's timeline, and
   /// has pictures for `length_us`. At the end nothing more is waited for.
   av::frame take(std::int64_t start_us, std::int64_t length_us, bool ending);
+  /// Whether silence stands in for any of that frame.
+  [[nodiscard]] bool was_muted() const { return muted_; }
 
  private:
   void note(bool sounding);
@@ -37,7 +39,8 @@ class commentary {
   std::int64_t taken_ = samples_a_frame;
   std::optional<std::int64_t> due_;  // the position in the buffer of the next frame
   std::int64_t extra_wait_ = 0;      // in samples, for a source that sends its sound long after its picture
-  std::int64_t missing_ = 0;         // samples in a row
+  bool muted_ = false;
+  std::int64_t missing_ = 0;  // samples in a row
 };
 
 }  // namespace touchline::ingest

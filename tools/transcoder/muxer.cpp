@@ -20,6 +20,12 @@ av::codec make_encoder(const std::string& name) {
   return av::codec(avcodec_alloc_context3(kind));
 }
 
+void mark(hls_file& file, bool has_filler, std::size_t muted_tracks) {
+  if (!file.bytes.empty() && (has_filler || muted_tracks > 0)) {
+    file.bytes = media::marked_as_filler(file.bytes, has_filler, static_cast<int>(muted_tracks));
+  }
+}
+
 }  // namespace
 
 muxer::muxer(ladder plan, const rung_frames& first, file_callback on_file)
@@ -118,6 +124,17 @@ void muxer::add(std::size_t track, AVFrame* frame) {
   }
 }
 
+std::set<std::size_t> muxer::take_muted(std::int64_t end_frame) {
+  const std::int64_t end = av_rescale_q(end_frame, encoders_.front()->time_base, {1, sample_rate});
+  std::set<std::size_t> tracks;
+  for (auto& [track, frames] : unsent_muted_) {
+    if (std::erase_if(frames, [end](std::int64_t pts) { return pts < end; }) > 0) {
+      tracks.insert(track);
+    }
+  }
+  return tracks;
+}
+
 void muxer::cut(std::int64_t end_frame, bool is_last) {
   const segment_plan& segment = unsent_.front();
   const bool starts = sent_frames_ == segment.first_frame;
@@ -128,6 +145,7 @@ void muxer::cut(std::int64_t end_frame, bool is_last) {
   }
   const bool has_filler =
       std::erase_if(unsent_filler_, [end_frame](std::int64_t frame) { return frame < end_frame; }) > 0;
+  const std::set<std::size_t> muted = take_muted(end_frame);
   std::vector<hls_file> files;
   for (std::size_t track = 0; track < writers_.size(); ++track) {
     hls_file file{.name = segment_name(plan_, track, segment.index),
@@ -138,9 +156,8 @@ void muxer::cut(std::int64_t end_frame, bool is_last) {
                                  : "",
                   .continues = !starts,
                   .unfinished = !ends};
-    if (has_filler && track < plan_.rungs.size()) {
-      file.bytes = media::marked_as_filler(file.bytes);
-    }
+    mark(file, has_filler && track < plan_.rungs.size(),
+         plan_.in_parts() ? muted.size() : muted.count(track));
     if (!file.bytes.empty() || !starts) {  // the last segment can be too short for any sound
       files.push_back(std::move(file));
     }

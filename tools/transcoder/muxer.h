@@ -4,6 +4,8 @@
 
 #include <deque>
 #include <functional>
+#include <map>
+#include <set>
 #include <vector>
 
 #include "ingest/hls_file.h"
@@ -34,6 +36,7 @@ class muxer {
   void begin_segment(const segment_plan& next);
   /// Before that frame is added. See media/filler.h.
   void mark_filler(std::int64_t frame) { unsent_filler_.push_back(frame); }
+  void mark_muted(std::size_t track, std::int64_t pts) { unsent_muted_[track].push_back(pts); }
   /// `pts` counts frames or samples from 0, and has no holes. Tracks wait for each other, so all must go on.
   void add(std::size_t track, AVFrame* frame);
   void finish();
@@ -45,6 +48,8 @@ class muxer {
   [[nodiscard]] bool is_key_frame(std::int64_t frame) const;
   /// Where the part or the whole segment that is due next ends.
   [[nodiscard]] std::int64_t next_cut() const;
+  /// The tracks that have been muted before that frame.
+  std::set<std::size_t> take_muted(std::int64_t end_frame);
   void cut(std::int64_t end_frame, bool is_last);
 
   ladder plan_;
@@ -53,6 +58,7 @@ class muxer {
   std::deque<fragment_writer> writers_;  // one for each track, or one for all
   std::deque<segment_plan> unsent_;
   std::vector<std::int64_t> unsent_filler_;
+  std::map<std::size_t, std::vector<std::int64_t>> unsent_muted_;  // by track
   std::int64_t frames_ = 0;
   std::int64_t sent_frames_ = 0;
   std::int64_t last_sent_index_ = -1;

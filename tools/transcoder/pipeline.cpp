@@ -272,6 +272,9 @@ void pipeline::encode_frame() {
 void pipeline::encode_sound(bool ending) {
   for (std::size_t index = 0; index < plan_.languages.size(); ++index) {
     while (const av::frame frame = commentaries_[index].take(start_us_, length_us(), ending)) {
+      if (source_.live && commentaries_[index].was_muted()) {
+        muxer_->mark_muted(plan_.rungs.size() + index, frame->pts);
+      }
       muxer_->add(plan_.rungs.size() + index, frame.get());
     }
   }

@@ -171,7 +171,9 @@ void join(encoder_state& state, encoder_run& run, staged_segment& segment, const
   *spans.Add() = span;
   std::ranges::sort(spans, {}, &media_span::start_ms);
   update_anchor(run, span);
-  keep_last(spans, run.standby() && !run.has_sealed() ? max_unsealed_spans : max_spans);
+  // A twin is known by those that the live encoder has brought too, however far ahead it is.
+  const auto ahead = static_cast<int>(std::ranges::count(state.staged(), run.id(), &staged_segment::run)) - 1;
+  keep_last(spans, run.standby() && !run.has_sealed() ? max_unsealed_spans + ahead : max_spans);
 }
 
 /// How many tracks have an eligible run with a place for the segment. One that stopped long before that place

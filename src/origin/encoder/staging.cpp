@@ -164,13 +164,6 @@ bool is_covered(const encoder_state& state, const encoder_run& backup, const que
                        unseen_ms + brought.end_ms() - newest_span(live).end_ms());
 }
 
-/// A twin that is far ahead leaves room for the live encoder.
-bool crowds_staging(const encoder_state& state, const encoder_run& twin, const media_span& span,
-                    millis until_ms) {
-  return !in_active_ladder(state, twin) && state.staged_size() > max_staged_segments / 2 &&
-         span.start_ms() > until_ms + media::max_hole_ms && span.start_ms() == newest_span(twin).start_ms();
-}
-
 std::optional<drop_cause> cause_to_drop(encoder_state& state, const staged_segment& segment, bool half_sent,
                                         millis now_ms) {
   encoder_run* run = find_run(state, segment.run());
@@ -183,9 +176,7 @@ std::optional<drop_cause> cause_to_drop(encoder_state& state, const staged_segme
   }
   if (const auto until_ms = shown_until_ms(state, *run)) {
     run->set_standby(!in_active_ladder(state, *run));
-    return is_spent(*run, {&segment, *span}, *until_ms) || crowds_staging(state, *run, *span, *until_ms)
-               ? std::optional(drop_cause::standby)
-               : std::nullopt;
+    return is_spent(*run, {&segment, *span}, *until_ms) ? std::optional(drop_cause::standby) : std::nullopt;
   }
   const auto cause = cause_to_drop_track(state, *run, segment, *span, now_ms);
   const encoder_run* active = find_run(state, state.active_run());
@@ -248,6 +239,7 @@ staged_segment describe_segment(std::string hash, std::string_view bytes) {
   segment.set_caption_channels(media::caption_channels(bytes));
   segment.set_cue_boxes(media::cue_boxes_of(bytes));
   segment.set_has_filler(media::has_filler(bytes));
+  segment.set_muted_tracks(media::count_muted_tracks(bytes));
   segment.set_first_sequence(fragments.first_sequence);
   segment.set_last_sequence(fragments.last_sequence);
   const std::string_view first_samples = media::find_box(bytes, {"mdat"});
@@ -279,6 +271,16 @@ bool stands_by(const encoder_state& state, const staged_segment& segment) {
   const encoder_run* active = find_run(state, state.active_run());
   return run != nullptr && active != nullptr && run->standby() && !in_active_ladder(state, *run) &&
          segment.arrived_ms() <= active->newest().arrived_ms() + due_after_ms(*active);
+}
+
+bool crowds_staging(const encoder_state& state, const staged_segment& segment) {
+  const encoder_run* run = find_run(state, segment.run());
+  if (state.staged_size() <= max_staged_segments / 2 || run == nullptr || in_active_ladder(state, *run)) {
+    return false;
+  }
+  const auto span = span_of(segment, run->init());
+  const auto until_ms = shown_until_ms(state, *run);
+  return span && until_ms && span->start_ms() > *until_ms + media::max_hole_ms;
 }
 
 std::vector<dropped_segment> settle(encoder_state& state, millis now_ms) {

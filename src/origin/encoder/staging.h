@@ -26,6 +26,10 @@ staged_segment describe_segment(std::string hash, std::string_view bytes);
 /// A backup's, which came before the live encoder was overdue. It is staged only in case that one has died.
 bool stands_by(const encoder_state& state, const staged_segment& segment);
 
+/// A twin's that is far ahead, and must wait at its origin to leave room for the live encoder. It cannot be
+/// dropped, since that twin may be live by its turn.
+bool crowds_staging(const encoder_state& state, const staged_segment& segment);
+
 /// Draws the consequences of what has been added, and of the time. Returns the segments that will not be
 /// sealed, apart from duplicates.
 std::vector<dropped_segment> settle(encoder_state& state, millis now_ms);

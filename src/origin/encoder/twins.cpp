@@ -1,5 +1,6 @@
 #include "origin/encoder/twins.h"
 
+#include <numeric>
 #include <set>
 
 #include "origin/encoder/description.h"
@@ -73,21 +74,58 @@ bool may_yet_win(const encoder_run& twin, const staged_segment& copy, const stag
   return now_ms - std::max(copy.staged_ms(), rival.staged_ms()) <= period_ms(twin);
 }
 
-bool is_better(const queued_segment& copy, const queued_segment& than) {
+/// Another encoder marks a track of sound as it would one of pictures.
+bool is_muted(const staged_segment& sound) {
+  return sound.has_filler() || sound.muted_tracks() > 0;
+}
+
+/// For how many of its encoder's runs of sound the predicate holds. One that stands by has no ladder yet.
+template <class Predicate>
+int count_sound(const encoder_state& state, const encoder_run& leader, const Predicate& holds) {
+  return static_cast<int>(std::ranges::count_if(state.runs(), [&](const encoder_run& run) {
+    return run.id() != leader.id() && encoder_of(run) == encoder_of(leader) && ran_together(leader, run) &&
+           !model::is_video(run.init()) && holds(run);
+  }));
+}
+
+/// One encoder's copy of a segment, with its sound.
+struct ladder_copy : queued_segment {
+  int muted_tracks = 0;
+};
+
+ladder_copy with_sound(const encoder_state& state, const encoder_run& leader, const queued_segment& led) {
+  const auto is_muted_beside = [&led](const queued_segment& sound) {
+    const millis middle_ms = std::midpoint(sound.span.start_ms(), sound.span.end_ms());
+    return is_muted(*sound.segment) && led.span.start_ms() <= middle_ms && middle_ms < led.span.end_ms();
+  };
+  return {led, led.segment->muted_tracks() + count_sound(state, leader, [&](const encoder_run& run) {
+                 return std::ranges::any_of(staged_in(state, run), is_muted_beside);
+               })};
+}
+
+int lately_muted_tracks(const encoder_state& state, const encoder_run& leader) {
+  return leader.newest().muted_tracks() +
+         count_sound(state, leader, [](const encoder_run& run) { return is_muted(run.newest()); });
+}
+
+bool is_better(const ladder_copy& copy, const ladder_copy& than) {
+  const auto flaws = [](const ladder_copy& each) {
+    return std::pair(each.segment->has_filler(), each.muted_tracks);
+  };
   const millis longer_ms = duration_ms(copy.span) - duration_ms(than.span);
-  return longer_ms > rounding_ms ||
-         (longer_ms >= -rounding_ms && than.segment->has_filler() && !copy.segment->has_filler());
+  return longer_ms > rounding_ms || (longer_ms >= -rounding_ms && flaws(copy) < flaws(than));
 }
 
 /// `start_ms` is where the flawed copy starts on the twin's timeline.
-bool may_bring_better(const encoder_state& state, const encoder_run& twin, const queued_segment& flawed,
+bool may_bring_better(const encoder_state& state, const encoder_run& twin, const ladder_copy& flawed,
                       millis start_ms, millis now_ms) {
   const millis ahead_ms = newest_span(twin).start_ms() - start_ms;
   if (ahead_ms < -rounding_ms || (ahead_ms <= rounding_ms && state.open_run() == twin.id())) {
     return !twin.ended();
   }
   return std::ranges::any_of(staged_in(state, twin), [&](const queued_segment& copy) {
-    return std::abs(copy.span.start_ms() - start_ms) <= rounding_ms && is_better(copy, flawed) &&
+    return std::abs(copy.span.start_ms() - start_ms) <= rounding_ms &&
+           is_better(with_sound(state, twin, copy), flawed) &&
            may_yet_win(twin, *copy.segment, *flawed.segment, now_ms);
   });
 }
@@ -147,11 +185,15 @@ bool is_spent(const encoder_run& run, const queued_segment& offered, millis unti
 
 bool awaits_better_copy(const encoder_state& state, const encoder_run& run, const queued_segment& offered,
                         millis now_ms) {
-  if (!offered.segment->has_filler() && !may_be_cut_off(run, offered.span)) {
+  const ladder_copy copy = with_sound(state, run, offered);
+  const bool lacks_picture = offered.segment->has_filler() || may_be_cut_off(run, offered.span);
+  if (!lacks_picture && copy.muted_tracks == 0) {
     return false;
   }
+  // Sound that a twin lacks too may be missing from the source, and for hours.
   return any_twin(state, run, now_ms, [&](const encoder_run& twin, millis offset) {
-    return may_bring_better(state, twin, offered, offered.span.start_ms() - offset, now_ms);
+    return (lacks_picture || lately_muted_tracks(state, twin) < copy.muted_tracks) &&
+           may_bring_better(state, twin, copy, offered.span.start_ms() - offset, now_ms);
   });
 }
 

@@ -30,9 +30,9 @@ bool leaves_no_hole(const media_span& span, millis until_ms);
 /// Whether none of a twin's segment can be used without repeating picture.
 bool is_spent(const encoder_run& run, const queued_segment& offered, millis until_ms);
 
-/// Whether this copy is flawed, and a twin may yet bring a better one. It is flawed if it has filler, or may
-/// be the short last segment of an encoder that has stopped. An unfinished one is given with its expected
-/// span.
+/// Whether this copy is flawed, and a twin may yet bring a better one. It is flawed if it or its ladder's
+/// sound has filler, or if it may be the short last segment of an encoder that has stopped. An unfinished one
+/// is given with its expected span.
 bool awaits_better_copy(const encoder_state& state, const encoder_run& run, const queued_segment& offered,
                         millis now_ms);
 /// Whether a twin may yet bring what the live run has left out after its last seal.

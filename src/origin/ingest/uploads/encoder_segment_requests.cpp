@@ -124,7 +124,8 @@ class media_upload : public encoder_request {
     auto span = run == nullptr ? std::nullopt : encoder::span_of(segment_, run->init());
     if (!span) {  // A twin that has made the same bytes so far can go on with the live one's segment.
       const encoder_run* live = encoder::find_run(state, state.open_run());
-      return segment_.has_filler() && live != nullptr && !encoder::has_stopped(*live, cluster_time_ms());
+      return live != nullptr && !encoder::has_stopped(*live, cluster_time_ms()) &&
+             (segment_.has_filler() || segment_.muted_tracks() > live->newest().muted_tracks());
     }
     span->set_end_ms(span->start_ms() + expected_ms.value_or(encoder::duration_ms(*span)));
     return encoder::awaits_better_copy(state, *run, {&segment_, *span}, cluster_time_ms());
@@ -265,6 +266,10 @@ class segment_upload final : public media_upload {
     if (const auto own = std::ranges::find(dropped, signature(), &encoder::dropped_segment::id);
         own != dropped.end()) {
       save(match, head, dropped, refusal_for(own->cause));
+    } else if (encoder::crowds_staging(
+                   head.encoders(),
+                   *std::ranges::find(head.encoders().staged(), signature(), &staged_segment::id))) {
+      step_aside();
     } else if (fits_and_is_secure(match, *head.mutable_encoders()) &&
                !seal_if_due(match, head, dropped, signature())) {
       save(match, head, dropped, outcome_of_staging(match, head.encoders()));
