@@ -27,6 +27,10 @@ std::size_t a_second(double moves) {
   return std::max<std::size_t>(1, static_cast<std::size_t>(moves));
 }
 
+std::size_t excess_of(std::size_t viewers, std::size_t bound) {
+  return viewers - std::min(viewers, bound);
+}
+
 /// Viewers of a late machine leave its site only if no machine there can take them and stay on time.
 plan relief_plan(const load& own_site) {
   return {{.wanted = need::roomy, .own_site_only = own_site.room_for(need::roomy) > 0}};
@@ -163,12 +167,16 @@ void rebalancer::evacuate() {
 }
 
 void rebalancer::relocate_displaced() {
-  std::vector<viewer_slot> displaced =
-      slots_where([](const viewer_slot& viewer) { return viewer.displaced; });
+  // In one pass, since this runs for each wave, when the loop has least time.
+  std::size_t staying = 0;
+  std::vector<viewer_slot> displaced = slots_where([&staying](const viewer_slot& viewer) {
+    ++staying;
+    return viewer.displaced;
+  });
   has_displaced_ = !displaced.empty() || !searching_.empty();
-  std::size_t over_reserve = staying_over(admission_.limit_with_slack());
-  std::size_t over_limit = staying_over(admission_.limit());
-  std::size_t over_bound = staying_over(admission_.bound());
+  std::size_t over_reserve = excess_of(staying, admission_.limit_with_slack());
+  std::size_t over_limit = excess_of(staying, admission_.limit());
+  std::size_t over_bound = excess_of(staying, admission_.bound());
   std::ranges::sort(displaced, std::greater{}, &viewer_slot::since_ms);
   const plan relief = relief_plan(loads_.of_own_site());
   bool hopeful = true;
@@ -254,7 +262,7 @@ bool rebalancer::has_dwelt(const viewer_slot& viewer) const {
 std::vector<viewer_slot> rebalancer::slots_where(const slot_filter& wanted) const {
   std::vector<viewer_slot> found;
   machine_.for_each_slot([&](const viewer_slot& viewer) {
-    if (wanted(viewer) && !searching_.contains(viewer.session.session)) {
+    if (!searching_.contains(viewer.session.session) && wanted(viewer)) {
       found.push_back(viewer);
     }
     return true;
@@ -271,7 +279,7 @@ std::size_t rebalancer::staying_over(std::uint32_t bound) const {
     staying += searching_.contains(viewer.session.session) ? 0 : 1;
     return true;
   });
-  return staying - std::min<std::size_t>(staying, bound);
+  return excess_of(staying, bound);
 }
 
 bool rebalancer::start(const viewer_slot& viewer, reason why, plan passes) {
