@@ -52,6 +52,8 @@ class simulated_crowd {
     }
   }
 
+  void drop_connections() { std::ranges::for_each(people_, &person::lose_connection); }
+
   /// What happens in that many seconds.
   counts run_s(millis seconds) {
     seen_ = {};
@@ -90,6 +92,7 @@ class simulated_crowd {
       player_.join(std::to_string(member), {language, "none", "sponsor" + std::to_string(skewed())});
     }
 
+    void lose_connection() { player_.lose_connection(); }
     /// For its next segment.
     [[nodiscard]] millis waited_ms() const {
       return joined_ms_ == 0 || next_ >= crowd_.servers.published()
