@@ -20,7 +20,11 @@ Three hours of tracking at 25 Hz are 270,000 frames, which is too many ids to ke
 Added time, VAR checks and figures are fields of their own in the match's state, and not new kinds of incident. An older edge ignores an unknown field, but would announce an unknown kind as a correction.
 
 **A wrong first design.** A retraction acted once, as it came. A model that checked the result then found five amendments that were confirmed and lost, such as a change of side while a goal was disallowed.
-Retractions are now applied again after every amendment. A figure keeps its last value but one, and an amended period gives back the goals that were taken for kicks. Added time that is deleted still leaves none, and not the one before it.
+Retractions are now applied again after every amendment. An amended period gives back the goals that were taken for kicks.
+
+**The same mistake in notices.** Added time and a VAR check were each one field that the next event overwrote, and a figure kept two values. So deleting an added time hid the one before it, deleting a verdict did not
+resume its check, and amending a check that a retraction had ended put it back on air. All three are now lists of the last eight events, and what is in force is worked out afresh for each seal.
+Keeping every one would let a supplier who repeats its figures each second add megabytes to the tracker's snapshot.
 
 ## A silent feed
 

@@ -113,8 +113,8 @@ std::string standing_members(const model::match_info& match, const model::seal& 
   if (state.period().seq() != 0) {
     members += fmt::format(R"(,"period_seq":{})", state.period().seq());
   }
-  if (state.added().minutes() > 0 && state.added().seq() > state.period().seq()) {
-    members += fmt::format(R"(,"added_minutes":{})", state.added().minutes());
+  if (!state.added().empty()) {
+    members += fmt::format(R"(,"added_minutes":{})", state.added(0).minutes());
   }
   return members + shootout_members(state);
 }
@@ -139,7 +139,7 @@ class phrased_members {
     if (!state_.banners().empty()) {
       text += R"(,"banner":)" + object(state_.banners(0), book);
     }
-    if (state_.var().running() && state_.var().seq() > state_.period().seq()) {
+    if (!state_.var().empty()) {
       text += R"(,"var_text":)" + book.at("var_check");
     }
     return text;

@@ -86,6 +86,32 @@ TEST_F(corrections, added_time_lasts_for_its_period_and_an_old_period_stays_over
   EXPECT_FALSE(shown.contains("added_minutes"));
 }
 
+TEST_F(corrections, deleting_notices_brings_back_the_one_before_them) {
+  after({R"("type":"added_time","minutes":3)", R"("type":"var")",
+         R"("type":"figures","figures":{"xg":{"home":0.5,"away":0}})"});
+  for (int mistakes = 0; mistakes < 2; ++mistakes) {
+    const json wrong = after({R"("type":"added_time","minutes":8)", R"("type":"var","state":"over")",
+                              R"("type":"figures","figures":{"xg":{"home":50,"away":0}})"});
+    EXPECT_EQ(wrong["added_minutes"], 8);
+    EXPECT_FALSE(wrong.contains("var_text"));
+  }
+  for (const int seq : {4, 5, 9, 6, 7, 8}) {
+    after({R"("type":"deleted","amends":)" + std::to_string(seq)});
+  }
+  json shown = after({});
+  EXPECT_EQ(shown["added_minutes"], 3);
+  EXPECT_TRUE(shown.contains("var_text"));
+  EXPECT_EQ(shown["layer"]["home"], 0.5);
+  shown = after({R"("type":"deleted","amends":1)", R"("type":"deleted","amends":2)"});
+  EXPECT_FALSE(shown.contains("added_minutes") || shown.contains("var_text"));
+}
+
+TEST_F(corrections, a_var_check_stays_over_for_as_long_as_its_retraction_stands) {
+  after({R"("type":"goal","team":"home")", R"("type":"var")", R"("type":"retract","ref":1)"});
+  EXPECT_FALSE(after({R"("type":"var","amends":2)"}).contains("var_text"));
+  EXPECT_TRUE(after({R"("type":"deleted","amends":3)"}).contains("var_text"));
+}
+
 TEST_F(corrections, a_var_check_ends_with_its_verdict_or_by_itself) {
   after({R"("type":"goal","team":"home")"});
   for (const char* end : {R"("type":"var","state":"Complete")", R"("type":"retract","ref":1)",

@@ -135,9 +135,6 @@ void record(match_state& state, incident action) {
   note_sides(state, action);
   if (action.type() == incident::retract) {
     cancel(state, action);
-    if (action.has_cancels() && state.has_var()) {
-      state.mutable_var()->set_running(false);
-    }
   } else {
     count(state, action, 1);
   }

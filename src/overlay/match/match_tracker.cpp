@@ -152,6 +152,7 @@ std::string match_tracker::figures(std::uint64_t previous_feed_seq) const {
   mark_second_yellows(*shown.mutable_incidents());
   count_card_colours(shown);
   total_kicks(shown);
+  keep_notices_in_force(shown);
   auto& amendments = *shown.mutable_amendments();
   amendments.erase(amendments.begin(),
                    std::ranges::upper_bound(amendments, previous_feed_seq, {}, &amendment::seq));

@@ -1,4 +1,5 @@
-// Added time, VAR checks and supplied figures. Each event of these kinds replaces the last.
+// Added time, VAR checks and supplied figures. Each event of these kinds replaces the last, until it is
+// deleted.
 #pragma once
 
 #include "overlay/input/event_content.h"
@@ -8,5 +9,8 @@ namespace touchline::overlay {
 
 /// `seq` is that of the event's first revision, so that amending an old one does not undo a newer one.
 void apply_notices(match_state& state, const event_content& content, millis time_ms, std::uint64_t seq);
+
+/// Leaves what a segment shows. Added time ends with its period, and a VAR check with that or a retraction.
+void keep_notices_in_force(match_state& state);
 
 }  // namespace touchline::overlay

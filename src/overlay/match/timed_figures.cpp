@@ -122,7 +122,7 @@ std::string timed_figures(const std::string& figures, millis time_ms, const std:
   } else if (time_ms - state.frame_ms() > max_gap_ms) {
     state.set_tracking(stopped);
   }
-  if (state.has_var() && time_ms - state.var().began_ms() > longest_var_check_ms) {
+  if (!state.var().empty() && time_ms - state.var(0).began_ms() > longest_var_check_ms) {
     state.clear_var();
   }
   mark_replaced_goals(state, time_ms, previous, previous_feed_seq);
