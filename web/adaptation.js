@@ -78,6 +78,10 @@ export class Adaptation {
     return this.#chosen?.track ?? 0;
   }
 
+  get bitRate() {
+    return this.#chosen?.bitRate;
+  }
+
   /** A stream's parts are too small to show that the line has room to spare, so only a viewer who needs none streams. */
   get mayStream() {
     return this.track === (this.#best(() => true)?.track ?? 0);

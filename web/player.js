@@ -9,6 +9,7 @@
 
 import { estimatorOf } from "./adaptation.js";
 import { BufferedSegments } from "./buffered.js";
+import { PlaybackReport } from "./cmcd.js";
 import { changeCommentary, soundControllerFor } from "./commentary.js";
 import { licensing } from "./licences.js";
 import { hasEnded } from "./playlist.js";
@@ -270,6 +271,7 @@ export function play({ Hls, video, session, onSegment, onError, maxHeight = Infi
   };
   const isVisible = watchVisibility(video, acknowledgeIfVisible, stopped.signal);
   catchUpAfterStalls(video, hls, stopped.signal);
+  session.report = new PlaybackReport(video, () => hls.mainForwardBufferInfo?.len ?? 0, stopped.signal);
 
   let started = false;
   /** @type {string | undefined} Of the commentary, if that is known. */

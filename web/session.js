@@ -104,6 +104,8 @@ export class Session {
   playing;
   /** A player gives it an estimator. */
   adaptation = new Adaptation();
+  /** @type {import('./cmcd.js').PlaybackReport | undefined} A player sets it. It rides on requests for live video. */
+  report;
 
   #routes;
   #timeouts = new Timeouts();
@@ -569,11 +571,13 @@ export class Session {
       plan: (now) => (atLiveEdge ? this.#timeouts.planLive(now, polled) : this.#timeouts.planNow(now)),
       path: (waitMs) => {
         const receipts = this.#oldestReceipts(RECEIPTS_A_REQUEST).join(",");
-        return `${path}${path.includes("?") ? "&" : "?"}wait=${waitMs}${this.#cdn.parameter}${receipts && `&ack=${receipts}`}`;
+        const report = (atLiveEdge && this.report?.parameter(this.adaptation.bitRate)) || "";
+        return `${path}${path.includes("?") ? "&" : "?"}wait=${waitMs}${this.#cdn.parameter}${report}${receipts && `&ack=${receipts}`}`;
       },
     };
     for (; ; polled = true) {
       const answer = await this.#reader.read(read, this.#until(signal));
+      this.report?.answered(answer.url);
       this.#confirm(answer.headers.get("Touchline-Acked")?.split(",").map(Number) ?? []);
       this.#lastSlate = Math.max(this.#lastSlate, Number(answer.headers.get("Touchline-Blackout") ?? -1));
       const load = answer.headers.get("Touchline-Load");

@@ -56,7 +56,7 @@ class Monitoring(OnACluster):
         os.kill(lost.pid, signal.SIGKILL)
 
         def stall_again() -> Any:
-            watch(second, "br=800,bs,msd=840")
+            watch(second, "br=(128;a 800;v),bs,msd=840,v=2")
             return rig.request_anywhere("GET", "/v1/status", None, rig.cluster.operator_token).json()[
                 "matches"
             ][0]

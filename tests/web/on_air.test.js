@@ -5,7 +5,7 @@ import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { LOGO, createMatch, encode } from "./publisher.js";
-import { openPage, startPatientCluster } from "./support.js";
+import { eventually, openPage, startPatientCluster } from "./support.js";
 
 test("line-ups, a theme and an amended goal reach the watch page and a preview", async (t) => {
   const cluster = await startPatientCluster(t, 3, "--no-feed");
@@ -64,4 +64,21 @@ test("line-ups, a theme and an amended goal reach the watch page and a preview",
       ["3", undefined],
     ],
   );
+});
+
+test("the module tells its edge of its start time, its bit rate and each stall, once", async (t) => {
+  const cluster = await startPatientCluster(t, 1, "--no-feed");
+  const match = await createMatch(cluster, "cup", await encode(cluster, "video", Array(4).fill(1)));
+  await match.publish(3);
+  await openPage(t, match.link);
+  const { sub } = JSON.parse(atob(cluster.token.split(".")[1]));
+  const account = async () => {
+    const found = await cluster.command("viewer", sub, "--format", "json").catch(() => undefined);
+    return found && JSON.parse(found).sessions[0].edges[0];
+  };
+  await eventually("a stall", async () => (await account())?.stalls);
+  await new Promise((resolve) => setTimeout(resolve, 2500)); // it asks at least once a second meanwhile
+  const { start_ms, kbit_s, buffer_ms, stalls } = await account();
+  assert.ok(start_ms > 0 && kbit_s > 0 && buffer_ms !== null && buffer_ms < 1000);
+  assert.equal(stalls, 1);
 });

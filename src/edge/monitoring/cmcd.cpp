@@ -1,6 +1,7 @@
 #include "edge/monitoring/cmcd.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 
@@ -22,10 +23,20 @@ std::string_view take_entry(std::string_view& list) {
   return entry;
 }
 
+/// Version 2 has lists in place of numbers, such as `(3200)` or `(128;a 3200;v)`. The picture's counts.
 void read_number(std::string_view entry, std::string_view key, std::optional<std::uint32_t>& out) {
-  if (std::uint32_t value = 0;
-      entry.starts_with(key) && absl::SimpleAtoi(std::string(entry.substr(key.size())), &value)) {
-    out = std::min(value, max_value);
+  if (!entry.starts_with(key)) {
+    return;
+  }
+  const absl::string_view values(entry.data() + key.size(), entry.size() - key.size());
+  for (const absl::string_view item : absl::StrSplit(values, absl::ByAnyChar("( )"))) {
+    const std::pair<absl::string_view, absl::string_view> tagged = absl::StrSplit(item, ';');
+    const auto [number, track] = tagged;
+    if (std::uint32_t value = 0;
+        (track.empty() || track == "v" || track == "av") && absl::SimpleAtoi(number, &value)) {
+      out = std::min(value, max_value);
+      return;
+    }
   }
 }
 
