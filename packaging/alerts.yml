@@ -111,7 +111,7 @@ groups:
         expr: min by (match) (touchline_silent_event_feeds unless on (node) touchline_origin_current == 0) > 0
         labels: { severity: warning }
         annotations:
-          summary: "An event feed of {{ $labels.match }} has stopped in play, so the score may be wrong. `touchline status` names it."
+          summary: "A supplier of events for {{ $labels.match }} has stopped in play, so the score may be wrong. `touchline status` names it."
 
       - alert: TouchlineEncoderLagging
         expr: max by (match) (touchline_match_state{state="lagging"})

@@ -43,6 +43,8 @@
  * @property {number} [stalls_per_s]
  * @property {number} [newest_age_ms]
  * @property {number} [lag_ms]
+ * @property {number} [events_age_ms]
+ * @property {number} [silent_suppliers]
  * @property {number} [discontinuities]
  * @property {string[]} [empty_tracks]
  * @property {string[]} [left_out]

@@ -163,27 +163,29 @@ export function drawOrigins(origins) {
  */
 export function drawMatches(matches) {
   const ended = matches.filter((match) => match.ended).slice(-MAX_ENDED_MATCHES);
+  const isWell = (/** @type {typeof matches[number]} */ match) =>
+    match.state === "live" && !match.silent_suppliers;
   const running = matches
     .filter((match) => !match.ended)
-    .sort(
-      (a, b) =>
-        Number(a.state === "live") - Number(b.state === "live") || (b.viewers ?? 0) - (a.viewers ?? 0),
-    );
+    .sort((a, b) => Number(isWell(a)) - Number(isWell(b)) || (b.viewers ?? 0) - (a.viewers ?? 0));
   const lines = [...running, ...ended.reverse()].map((match) => {
     const facts = [`${count(match.segments)} segments`];
-    if (match.viewers) facts.unshift(`${count(match.viewers)} viewers`);
+    if (match.viewers) facts.unshift(`${count(match.viewers)} ${match.viewers === 1 ? "viewer" : "viewers"}`);
     if (match.plain_share) facts.push(`${(100 * match.plain_share).toFixed(1)}% plain`);
     if (match.slow_share) facts.push(`${(100 * match.slow_share).toFixed(1)}% slow`);
     if (match.stalls_per_s) facts.push(`${match.stalls_per_s.toFixed(1)} stalls a second`);
     if (match.newest_age_ms !== undefined) facts.push(`newest ${seconds(match.newest_age_ms)} ago`);
     if (match.lag_ms !== undefined) facts.push(`encoder lag ${seconds(match.lag_ms)}`);
+    if (match.events_age_ms !== undefined) facts.push(`last event ${seconds(match.events_age_ms)} ago`);
     if (match.discontinuities) facts.push(`discontinuities: ${count(match.discontinuities)}`);
     if (match.empty_tracks) {
       facts.push(`viewers must reload, as the encoder sends nothing like ${match.empty_tracks.join(" or ")}`);
     }
     if (match.left_out) facts.push(`left out: ${match.left_out.join(", ")}`);
     const details = html("small", {}, facts.join(" · "));
-    return html("li", { class: match.state }, `${match.name} `, html("span", {}, match.state), details);
+    const state = html("span", {}, match.state, match.silent_suppliers ? ", with a silent supplier" : "");
+    const shade = match.state === "live" && !isWell(match) ? "warning" : match.state;
+    return html("li", { class: shade }, `${match.name} `, state, details);
   });
   return lines.length > 0 ? lines : [html("li", {}, "None yet")];
 }

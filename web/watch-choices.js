@@ -10,7 +10,12 @@ import { languageName } from "./watch-locale.js";
 
 const KEYS = /** @type {const} */ (["language", "stats", "sponsor"]);
 /** @type {Record<string, string | undefined>} */
-const LAYER_NAMES = { none: "No stats", distance: "Distance covered", radar: "Pitch radar" };
+const LAYER_NAMES = {
+  none: "No stats",
+  distance: "Distance covered",
+  radar: "Pitch radar",
+  "figure:xg": "Expected goals",
+};
 
 /** @param {string} id */
 const picker = (id) => /** @type {HTMLSelectElement} */ (byId(id));
@@ -23,8 +28,9 @@ const capitalised = (text) => text.replace(/^./u, (first) => first.toUpperCase()
  */
 function layerName(stats, { players = {} }) {
   const id = stats.match(/^player:(.*)/)?.[1];
-  if (id) return `Player: ${Object.hasOwn(players, id) ? players[id] : id}`;
-  return LAYER_NAMES[stats] ?? capitalised(stats);
+  const player = id && Object.hasOwn(players, id) ? players[id] : id;
+  if (player) return `Player: ${typeof player === "string" ? player : player.name}`;
+  return LAYER_NAMES[stats] ?? capitalised(stats.replace(/^figure:/, "").replaceAll("_", " "));
 }
 
 /** @returns {Choices} */

@@ -11,7 +11,7 @@ import { notify } from "./watch-dom.js";
  * @property {string[]} sponsors Those that the member may choose. The empty name stands for none.
  * @property {import('./metadata.js').Teams} [teams]
  * @property {number} [rewind_s]
- * @property {Record<string, string>} [players] Names, by id.
+ * @property {Record<string, string | {name: string}>} [players] Names, by id.
  *
  * @typedef {Catalogue & import('./metadata.js').Result} Match
  * @typedef {{match: string, token: string}} Link
@@ -73,8 +73,10 @@ export async function readMatch(link, edge = "") {
   const ended = catalogue.headers.get("Touchline-State") === "ended";
   const { sponsors, allowed = Object.keys(sponsors), none_allowed } = jsonOf(details);
   const allWithdrawn = Object.keys(sponsors).length === 0 && jsonOf(catalogue).sponsors?.length > 0;
+  const offersPlayers = jsonOf(catalogue).stats?.some((/** @type {string} */ id) => id.startsWith("player:"));
   return {
     ...jsonOf(catalogue),
+    ...(offersPlayers && { players: jsonOf(await read(link, "/players", edge)) }),
     sponsors: none_allowed && !allWithdrawn ? [""] : allowed,
     sponsorDetails: sponsors,
     ...(ended ? jsonOf(await read(link, "/result", edge)) : { ended }),

@@ -68,6 +68,11 @@ function offerToJoin(cause, onClick) {
   notify(`This stream has been closed. ${cause}`, button);
 }
 
+/** @param {{teams?: import('./metadata.js').Teams}} described */
+function showTeams({ teams: { home, away } = {} }) {
+  if (home?.name && away?.name) byId("match").textContent = `${home.name} – ${away.name}`;
+}
+
 class Viewing {
   #link;
   #match;
@@ -125,7 +130,7 @@ class Viewing {
       this.#choices = { ...this.#choices, [id]: value };
       this.#sendChoices();
     });
-    byId("sponsor").addEventListener("focus", () => this.#refreshMatch());
+    for (const id of ["stats", "sponsor"]) byId(id).addEventListener("focus", () => this.#refreshMatch());
     video.addEventListener("ended", () => {
       this.#finished = true;
       if (!this.#seekBar) this.#disableChoices();
@@ -184,6 +189,7 @@ class Viewing {
     this.#finished = false;
     this.#seekBar?.played(overlay);
     this.#view.show(overlay);
+    showTeams(overlay);
     byId("segment").textContent = `${overlay.segment}${overlay.plain ? " (plain)" : ""}`;
     if (viewer.preferences) this.#follow(viewer.preferences);
     const changed = overlay.plain
@@ -226,7 +232,7 @@ class Viewing {
       byId("change").textContent = none ? NO_SPONSOR : "";
   }
 
-  /** Sponsors come and go during a match. */
+  /** Sponsors and line-ups change during a match. */
   async #refreshMatch() {
     this.#match = await readMatch(this.#link, this.#view.edge).catch(() => this.#match);
     this.#showChoices();
@@ -314,8 +320,7 @@ async function watch() {
   const match = await waitForMatch(link, !resumed).catch((error) =>
     resumed && saved.match ? recallMatch(saved.match, resumed) : Promise.reject(error),
   );
-  const { home, away } = match.teams ?? {};
-  if (home?.name && away?.name) byId("match").textContent = `${home.name} – ${away.name}`;
+  showTeams(match);
   const replaying = saved?.from !== undefined || (saved?.session?.replay && !saved.result);
   const over = match.ended && !replaying;
   if (over || saved?.closed) resumed?.leave(); // sends any receipts that were left

@@ -98,6 +98,9 @@ util::json match_figures::to_json(millis now_ms) const {
     shown["events_age_ms"] = std::max<millis>(
         now_ms - std::ranges::max(event_feeds, {}, &event_feed::last_heard_ms).last_heard_ms, 0);
   }
+  if (const std::size_t silent = silent_feeds(now_ms).size(); silent > 0) {
+    shown["silent_suppliers"] = silent;
+  }
   if (!left_out.empty()) {
     shown["left_out"] = left_out;
   }

@@ -37,9 +37,10 @@ bool fits_without_any_site(const machine_summary& network, const json& sites) {
 void list_silent_feeds(const std::vector<match_figures>& figures, millis now_ms, json& problems) {
   for (const match_figures& match : figures) {
     for (const event_feed& feed : match.silent_feeds(now_ms)) {
-      problems.push_back(fmt::format("the event feed {}of {} has been silent for {} s; check its supplier",
-                                     feed.source.empty() ? "" : util::dump(feed.source) + ' ', match.name,
-                                     (now_ms - feed.last_heard_ms) / 1000));
+      problems.push_back(
+          fmt::format("the supplier {}has sent {} no event for {} s, so its score may be wrong",
+                      feed.source.empty() ? "" : util::dump(feed.source) + ' ', match.name,
+                      (now_ms - feed.last_heard_ms) / 1000));
     }
   }
 }

@@ -13,6 +13,7 @@
 #include "model/session_text.h"
 #include "overlay/descriptors.h"
 #include "overlay/input/catalogue.h"
+#include "overlay/input/looks.h"
 #include "overlay/input/sponsors.h"
 #include "sessions/model/record.h"
 #include "util/json.h"
@@ -55,9 +56,10 @@ void serve_page(const http::response_handle& reply, const asset& page) {
                  .body = page.bytes});
 }
 
-/// Whether a match's path names its catalogue, its sponsors or its result.
+/// Whether a match's path names its catalogue, its sponsors, its looks or its result.
 bool is_description(const path_parts& path) {
-  return path.size() == 3 || (path.size() == 4 && (path[3] == "sponsors" || path[3] == "result"));
+  constexpr std::array aspects{"sponsors", "result", "players", "theme", "teams"};
+  return path.size() == 3 || (path.size() == 4 && std::ranges::count(aspects, path[3]) != 0);
 }
 
 /// `aspect` is what follows the match's name in the path.
@@ -68,7 +70,14 @@ std::string describe(const model::match_info& match, std::string_view aspect,
         match, [&](std::string_view sponsor) { return auth::allows(allowed, sponsor); },
         allowed && allowed->empty());
   }
-  return aspect == "result" ? overlay::result_json(match) : overlay::catalogue_json(match.choices());
+  if (aspect.empty() || aspect == "result") {
+    return aspect.empty() ? overlay::catalogue_json(match.choices()) : overlay::result_json(match);
+  }
+  const model::looks looks = overlay::looks_of(match.choices());
+  if (aspect == "teams") {
+    return util::dump(overlay::teams_json(looks, match.name(), {}));
+  }
+  return util::dump(aspect == "players" ? overlay::players_body(looks) : overlay::theme_body(looks));
 }
 
 bool is_image(const path_parts& path) {

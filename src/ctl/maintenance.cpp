@@ -178,7 +178,8 @@ std::string maintenance::drain_blocker(const name_list& machines, silent_machine
     }
     // Viewers who stay go on adding to them.
     if (left["viewers"] == 0 && left.value("holds_deliveries", false)) {
-      return fmt::format("{} has deliveries to store (mend its links, or stop it to give them up)", name);
+      return fmt::format("{} has deliveries to store, which takes about 10 s unless its links are down",
+                         name);
     }
     viewers += left["viewers"].get<std::uint64_t>();
   }

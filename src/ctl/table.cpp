@@ -35,7 +35,7 @@ std::string csv_field(const json& cell) {
   std::string text = cell;
   if (absl::StripLeadingAsciiWhitespace(text).find_first_of("=+-@") == 0 ||
       text.find_first_of("\t\r\n") == 0) {
-    text.insert(0, "'");
+    text = fmt::format("'{}", text);
   }
   // Some spreadsheets split on semicolons or tabs, which would start a new cell in the middle of a name.
   const bool needs_quotes = text.find_first_of(",;\t\"\r\n") != std::string::npos;

@@ -102,7 +102,7 @@ void print_origin(const json& origin) {
 
 void print_audience(const json& match) {
   if (const int viewers = match.value("viewers", 0); viewers > 0) {
-    fmt::print(", {} viewers", viewers);
+    fmt::print(", {} {}", viewers, viewers == 1 ? "viewer" : "viewers");
   }
   for (const char* trouble : {"plain", "slow"}) {
     if (const double share = match.value(fmt::format("{}_share", trouble), 0.0); share > 0) {

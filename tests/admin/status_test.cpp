@@ -656,7 +656,8 @@ TEST_F(Status, AnEventFeedIsSilentByItsOwnPaceAndOnlyInPlay) {
   EXPECT_EQ(problems_in(overlay::period_state::first_half), "[]");
   run_with_all(3);
   EXPECT_EQ(problems_in(overlay::period_state::first_half),
-            R"(["the event feed \"cameras\" of cup has been silent for 22 s; check its supplier"])");
+            R"(["the supplier \"cameras\" has sent cup no event for 22 s, so its score may be wrong"])");
+  EXPECT_EQ(snapshot()["matches"][0]["silent_suppliers"], 1);
   EXPECT_EQ(problems_in(overlay::period_state::half_time), "[]");
 }
 

@@ -183,6 +183,16 @@ test("the control room", async (t) => {
     assert.match(await page.textContent("#machines .warning"), /^draining s5-m0.*34 shards and 2 viewers/);
   });
 
+  await t.test("lists a match with a silent supplier first", async (t) => {
+    const live = { segments: 9, ended: false, state: "live" };
+    const matches = [
+      { ...live, name: "final", viewers: 900 },
+      { ...live, name: "cup", viewers: 1, silent_suppliers: 1 },
+    ];
+    const page = await open(t, DESKTOP, { ...troubledNetwork(), matches });
+    assert.match(await page.textContent("#matches li"), /^cup live, with a silent supplier1 viewer ·/);
+  });
+
   await t.test("gives a change a time only if it saw it happen", async (t) => {
     const status = troubledNetwork();
     const page = await open(t, DESKTOP, status);

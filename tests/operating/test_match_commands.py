@@ -9,6 +9,8 @@ class MatchCommands(OnACluster):
     def test_a_match_is_created_sold_and_ended_twice_under_one_name(self) -> None:
         catalogue = self.rig.folder / "derby.json"
         catalogue.write_text(json.dumps(CATALOGUE), encoding="utf-8-sig")
+        players = self.rig.folder / "players.json"
+        players.write_text('{"h9": "Inês Silva"}', encoding="utf-8-sig")
         for _ in range(2):
             self.command("create", "derby", catalogue)
             self.command("create", "derby", catalogue)
@@ -19,6 +21,9 @@ class MatchCommands(OnACluster):
             self.assertEqual(
                 [listed["sponsors"]["Zest & Co/é"][key] for key in ("text", "colour")], ["Drink it", "blue"]
             )
+            self.command("looks", "derby", "--players", players)
+            self.command("looks", "derby", "--home-crest", players, status=2)
+            self.assertIn("Inês Silva", self.command("looks", "derby"))
             self.command("end", "derby")
             self.assertIn("has ended", self.command("sponsors", "derby", "late", status=2))
             self.command("delete", "derby", "--force")

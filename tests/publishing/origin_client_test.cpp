@@ -95,7 +95,7 @@ TEST_F(SlowUpload, TheOriginsAreBlamedOnlyOnceTheBodysOwnStallIsOver) {
   };
   EXPECT_EQ(hang_up_often(), "");
   client.append("b", true);
-  EXPECT_NE(hang_up_often().find("no origin is taking the feed"), std::string::npos);
+  EXPECT_NE(hang_up_often().find("no origin is taking uploads"), std::string::npos);
 }
 
 }  // namespace

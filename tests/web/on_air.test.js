@@ -10,7 +10,9 @@ import { eventually, openPage, startPatientCluster } from "./support.js";
 test("line-ups, a theme and an amended goal reach the watch page and a preview", async (t) => {
   const cluster = await startPatientCluster(t, 3, "--no-feed");
   const video = await encode(cluster, "video", Array(12).fill(1));
-  const match = await createMatch(cluster, "cup", video, { stats: ["figure:xg"] });
+  const match = await createMatch(cluster, "cup", video, {
+    stats: ["figure:xg", "figure:shots_on_target", "player:sr:player:4"],
+  });
   const send = async (...request) => {
     const answer = await match.call(...request);
     assert.ok(answer.ok, await answer.clone().text());
@@ -41,8 +43,13 @@ test("line-ups, a theme and an amended goal reach the watch page and a preview",
   assert.deepEqual([before.readUInt32BE(16), before.readUInt32BE(20)], [640, 360]);
   await send("operator", "PUT", "/teams/home/crest", LOGO);
   assert.notDeepEqual(await preview(), before);
-  await send("operator", "PUT", "/players", '{"sr:player:4": "Ana Silva"}');
-  await send("operator", "PUT", "/theme", '{"phrases": {"en": {"goal": "In!"}}}');
+  await send("operator", "PUT", "/players", '{"sr:player:4": {"name": "Ana Silva", "short": "Ana"}}');
+  await send(
+    "operator",
+    "PUT",
+    "/theme",
+    '{"phrases": {"en": {"goal": "In!", "home": "Wales", "away": "Korea"}}}',
+  );
   await report({ id: 1, revision: 1, type: "goal", team: "home", player: "sr:player:4" });
   await report({ id: 2, type: "figures", figures: { xg: { home: 1.25, away: 0 } } });
   await report({ id: 3, type: "var" });
@@ -54,6 +61,10 @@ test("line-ups, a theme and an amended goal reach the watch page and a preview",
   assert.equal(await page.textContent("#events"), "In!Ana Silva");
   assert.equal(await page.textContent(".layer"), "xG1.250");
   await page.waitForFunction(() => document.querySelector(".scorebug img")?.naturalWidth > 0);
+  assert.equal(await page.textContent("#match"), "Wales – Korea");
+  await page.focus("#stats");
+  const layers = "Expected goalsShots on targetPlayer: Ana Silva";
+  await eventually("the layers' names", async () => (await page.textContent("#stats")) === layers);
   const { events } = await send("publisher", "GET", "/events");
   assert.deepEqual(
     events.map(({ id, amends }) => [id, amends]),

@@ -224,7 +224,7 @@ void origin_client::on_response(std::size_t index, const http::client_response& 
   ++failures_;
   const bool has_stalled = request_.unfinished && loop_.now_ms() - appended_ms_ > silence_ms;
   if (!has_stalled && ++origins_failures_ % failures_between_warnings == 2 * routes_.size()) {
-    log::warn("no origin is taking the feed; still trying",
+    log::warn("no origin is taking uploads; still trying",
               {{"status", response.status}, {"cause", last_failure_}});
   }
   const auto rounds = static_cast<millis>(failures_ / routes_.size());

@@ -32,10 +32,10 @@ void match_key::fetch(std::string_view origin, const std::string& session_path,
   // After the type of `tenc` come eight bytes, the key's id, the size of its IV and the IV.
   media::field_reader fields(std::string_view(init).substr(std::min(init.find("tenc"), init.size())));
   file_ = "keys/" + util::to_hex(fields.skip(12).rest().substr(0, cenc::block_bytes));
-  cenc::cipher_key found{get(file_),
-                         std::string(fields.skip(cenc::block_bytes + 1).rest().substr(0, cenc::block_bytes))};
+  const cenc::cipher_key found{
+      get(file_), std::string(fields.skip(cenc::block_bytes + 1).rest().substr(0, cenc::block_bytes))};
   if (found.key.size() == cenc::block_bytes && found.iv.size() == cenc::block_bytes) {
-    secret_ = std::move(found);
+    secret_ = found;
   }
 }
 

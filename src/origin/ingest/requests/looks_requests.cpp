@@ -84,23 +84,6 @@ class looks_change final : public operation {
   publish_result verdict_;
 };
 
-class looks_reading final : public operation {
- public:
-  looks_reading(const publishing_context& context, std::string match, std::string what)
-      : operation(context, std::move(match)), what_(std::move(what)) {}
-
- private:
-  void step(const match_metadata& match) override {
-    const model::looks looks = overlay::looks_of(match.video().info().choices());
-    const util::json all{{"players", overlay::players_body(looks)},
-                         {"theme", overlay::theme_body(looks)},
-                         {"teams", overlay::teams_json(looks, match_name(), {})}};
-    answer_if_fresh({200, util::dump(all.at(what_))});
-  }
-
-  std::string what_;
-};
-
 submission submit(const publish_queue& at, std::string match, looks_edit edit) {
   return {std::make_shared<looks_change>(at.context(), std::move(match), std::move(edit)), lane::edits};
 }
@@ -136,10 +119,6 @@ submission change_crest(const publish_queue& at, std::string match, bool of_home
     return publish_result{checked.status, checked.error};
   };
   return submit(at, std::move(match), std::move(edit));
-}
-
-submission describe_looks(const publish_queue& at, std::string match, std::string what) {
-  return {std::make_shared<looks_reading>(at.context(), std::move(match), std::move(what)), lane::lookup};
 }
 
 }  // namespace touchline::origin

@@ -14,7 +14,5 @@ submission change_theme(const publish_queue& at, std::string match, std::string 
 /// No image removes the crest.
 submission change_crest(const publish_queue& at, std::string match, bool of_home,
                         std::optional<std::string> image);
-/// `what` is `players`, `theme` or `teams`.
-submission describe_looks(const publish_queue& at, std::string match, std::string what);
 
 }  // namespace touchline::origin

@@ -102,9 +102,6 @@ parsed_request read_event_listing(const publish_queue& at, const http::request& 
 }
 
 parsed_request read_looks(const publish_queue& at, const http::request& request, const path_parts& path) {
-  if (request.verb == method::get) {
-    return describe_looks(at, match_of(path), std::string(path[3]));
-  }
   return (path[3] == "players" ? change_players : change_theme)(at, match_of(path),
                                                                 std::string(request.body));
 }
@@ -215,9 +212,6 @@ constexpr auto routes = std::to_array<route>({
     {"event_listing", role::publisher_or_reader, read_event_listing, method::get, "events"},
     {"looks", role::operator_only, read_looks, method::put, "players"},
     {"looks", role::operator_only, read_looks, method::put, "theme"},
-    {"looks", role::operator_or_monitor, read_looks, method::get, "players"},
-    {"looks", role::operator_or_monitor, read_looks, method::get, "theme"},
-    {"looks", role::operator_or_monitor, read_looks, method::get, "teams"},
     {"looks", role::operator_only, read_crest, method::put, "teams/*/crest"},
     {"looks", role::operator_only, read_crest, method::del, "teams/*/crest"},
     {"end", role::publisher, read_end, method::post, "end"},
