@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "cluster/config/host_certificates.h"
+#include "cluster/config/host_keys.h"
 #include "cluster/config/keys.h"
 #include "ctl/child_process.h"
 #include "http/http_client.h"
@@ -46,6 +47,22 @@ void keep_running_processes(const cluster_file& before, std::vector<node_record>
       std::tie(node.pid, node.data_dir, node.argv) = std::tie(was->pid, was->data_dir, was->argv);
     }
   }
+}
+
+/// One that has a process on this machine stays listed, so that it can be stopped.
+std::vector<std::string> drop_removed_edges(const cluster::settings_file& file,
+                                            std::vector<node_record>& nodes) {
+  const std::vector<std::string> removed = cluster::removed_nodes(file);
+  std::vector<std::string> dropped;
+  std::erase_if(nodes, [&](const node_record& node) {
+    const bool is_gone =
+        node.role == process_role::edge && node.pid == 0 && std::ranges::count(removed, node.name) > 0;
+    if (is_gone) {
+      dropped.push_back(node.name);
+    }
+    return is_gone;
+  });
+  return dropped;
 }
 
 }  // namespace
@@ -133,6 +150,7 @@ void record_cluster(const cluster::settings_file& file, const std::filesystem::p
   if (std::filesystem::exists(path)) {
     keep_running_processes(read_cluster_file(path), described.nodes);
   }
+  drop_removed_edges(file, described.nodes);
   write_cluster_file(path, described);
 }
 
@@ -145,20 +163,33 @@ void forget_nodes(const std::vector<std::string>& names, const std::filesystem::
   write_cluster_file(cluster_json_at(path), recorded);
 }
 
+void forget_removed_edges(const cluster::settings_file& file) {
+  const std::filesystem::path folder = file.path.parent_path();
+  if (std::filesystem::exists(cluster_json_at(folder))) {
+    cluster_file recorded = read_cluster_file(folder);
+    if (const std::vector<std::string> names = drop_removed_edges(file, recorded.nodes); !names.empty()) {
+      forget_nodes(names, folder);
+    }
+  }
+}
+
 std::vector<std::string> record_addresses(const cluster::settings_file& file,
                                           const std::filesystem::path& path) {
   const cluster_file before = read_cluster_file(path);
   cluster_file after = before;
   describe_nodes(file, server_program(), {}, after);
   keep_running_processes(before, after.nodes);
+  drop_removed_edges(file, after.nodes);
   std::vector<std::string> moved;
+  bool has_new = false;
   for (const node_record& node : after.nodes) {
     const auto was = std::ranges::find(before.nodes, node.name, &node_record::name);
+    has_new |= was == before.nodes.end();
     if (was != before.nodes.end() && was->url != node.url) {
       moved.push_back(node.name);
     }
   }
-  if (!moved.empty() || after.nodes.size() > before.nodes.size()) {
+  if (!moved.empty() || has_new) {
     write_cluster_file(cluster_json_at(path), after);
   }
   return moved;

@@ -49,5 +49,8 @@ std::vector<std::string> record_addresses(const cluster::settings_file& file,
 
 /// Takes those nodes out of the cluster.json at `path`.
 void forget_nodes(const std::vector<std::string>& names, const std::filesystem::path& path);
+/// Takes the edges of `removed-nodes` out of the cluster.json beside the settings, so that no tool dials
+/// them.
+void forget_removed_edges(const cluster::settings_file& file);
 
 }  // namespace touchline::ctl

@@ -10,6 +10,7 @@
 
 #include "cluster/config/host_keys.h"
 #include "cluster/config/secrets.h"
+#include "ctl/cluster_layout.h"
 #include "ctl/operator_client.h"
 #include "util/log.h"
 
@@ -155,8 +156,9 @@ void require_tls(const cluster_file& cluster, std::vector<std::string> names,
 void note_removed_nodes(const cluster_file& cluster) {
   try {
     if (std::filesystem::exists(cluster.settings_file)) {
-      cluster::add_removed_nodes(cluster::read_settings_file(cluster.settings_file),
-                                 nodes_in_map(cluster, true));
+      const cluster::settings_file settings = cluster::read_settings_file(cluster.settings_file);
+      cluster::add_removed_nodes(settings, nodes_in_map(cluster, true));
+      forget_removed_edges(settings);
     }
   } catch (const std::runtime_error& error) {
     log::warn("cannot note which machines are removed, so copy no keys to those", {{"cause", error.what()}});

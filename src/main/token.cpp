@@ -24,8 +24,7 @@ std::string token_for(const token_options& options) {
                                   options.minutes.value_or(360) * 60000);
   }
   if (options.kind == "join") {
-    if (options.site.empty() ||
-        std::ranges::count(cluster.nodes, options.site, &ctl::node_record::site) == 0) {
+    if (std::ranges::count(cluster.sites, options.site, &ctl::site_record::name) == 0) {
       throw std::runtime_error("give --site one of the cluster's sites, for the hosts to join");
     }
     return ctl::enrolment_token::to_join(cluster.operator_token, options.site,

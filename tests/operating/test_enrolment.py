@@ -31,6 +31,10 @@ class Enrolment(OnACluster):
         nodes = self.rig.request_anywhere("GET", "/v1/cluster", None, cluster.operator_token).json()["nodes"]
         return [node["url"] for node in nodes if node["role"] == "edge" and node["state"] == state]
 
+    def edges_that_commands_know(self) -> list[str]:
+        nodes = json.loads((self.rig.folder / "cluster/cluster.json").read_text())["nodes"]
+        return [node["url"] for node in nodes if node["role"] == "edge"]
+
     def test_hosts_join_at_once_and_leave_at_once(self) -> None:
         hosts = ["127.0.0.2", "127.0.0.3", "127.0.0.4"]
         for host in hosts:
@@ -52,6 +56,13 @@ class Enrolment(OnACluster):
             list(pool.map(lambda host: self.command("leave", "--data-dir", self.rig.folder / host), hosts))
         self.assertEqual((len(self.edges("active")), len(self.edges("removed"))), (3, 3))
         self.command("leave", "--data-dir", self.rig.folder / hosts[0])
+        targets = self.rig.request_anywhere(
+            "GET", "/v1/cluster/targets", None, self.rig.cluster.operator_token
+        )
+        scraped = [f"http://{each['targets'][0]}" for each in targets.json() if each["labels"]["site"]]
+        self.assertEqual(scraped, self.edges("active"))
+        self.assertEqual(self.edges_that_commands_know(), scraped)
 
         self.run_on(*self.joining(hosts[0], hosts[0], self.token))
         until(lambda: len(self.edges("active")) == 4)
+        self.assertEqual(self.edges_that_commands_know(), self.edges("active"))

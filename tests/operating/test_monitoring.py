@@ -3,7 +3,7 @@ import json
 import os
 import signal
 from pathlib import Path
-from urllib.parse import quote, urlsplit
+from urllib.parse import quote
 from typing import Any
 
 from encoder.rig import until
@@ -16,21 +16,9 @@ DASHBOARD = Path(__file__).parents[2] / "packaging/grafana.json"
 
 class Monitoring(OnACluster):
     def start_prometheus(self, log: Any) -> str:
-        nodes = json.loads((self.rig.folder / "cluster/cluster.json").read_text())["nodes"]
-        targets = [
-            {
-                "targets": [urlsplit(each["url"]).netloc],
-                "labels": {"node": each["name"], "role": each["role"], "site": each.get("site") or ""},
-            }
-            for each in nodes
-            if each["role"] != "etcd"
-        ]
-        job = {
-            "job_name": "touchline",
-            "scrape_interval": "1s",
-            "static_configs": targets,
-            "authorization": {"credentials": self.command("token", "monitor").strip()},
-        }
+        monitor = {"authorization": {"credentials": self.command("token", "monitor").strip()}}
+        sources = [{"url": f"{each.url}/v1/cluster/targets", **monitor} for each in self.rig.cluster.origins]
+        job = {"job_name": "touchline", "scrape_interval": "1s", "http_sd_configs": sources, **monitor}
         settings = self.rig.folder / "prometheus.yml"
         settings.write_text(json.dumps({"scrape_configs": [job]}))
         address = f"127.0.0.1:{self.rig.port + 98}"

@@ -45,9 +45,11 @@ name_table::name_table(ctl::cluster_file file, model::catalogue choices)
       languages_(index_of<index>(choices_.languages())),
       stats_(index_of<index>(choices_.stats())),
       sponsors_(index_of<index>(choices_.sponsors())) {
+  std::erase_if(file_.sites,
+                [this](const ctl::site_record& site) { return file_.machines_of(site.name).empty(); });
   list_nodes();
-  if (edges_.empty() || origins_.empty() || std::ranges::any_of(machines_, &std::vector<node_index>::empty)) {
-    throw std::runtime_error("the cluster file needs an origin, and an edge in every site");
+  if (edges_.empty() || origins_.empty()) {
+    throw std::runtime_error("the cluster file needs an origin and an edge");
   }
   for (site_id site = 0; site < site_count(); ++site) {
     nearness_.push_back(nearest_first(file_.sites, site));

@@ -67,7 +67,8 @@ std::size_t workers_here(const scenario& settings, const run_options& options) {
 /// A cluster that is already up decides the network's size.
 void fit_to_cluster(resizing& changes, const ctl::cluster_file& file) {
   const std::size_t edges = file.names(ctl::process_role::edge).size();
-  const std::size_t sites = std::max<std::size_t>(file.sites.size(), 1);
+  const auto has_edges = [&](const ctl::site_record& site) { return !file.machines_of(site.name).empty(); };
+  const std::size_t sites = std::max<std::size_t>(std::ranges::count_if(file.sites, has_edges), 1);
   const std::size_t machines = std::max<std::size_t>((edges + sites / 2) / sites, 1);
   if (changes.sites.value_or(sites) != sites) {
     throw std::runtime_error(fmt::format("that cluster has {} sites; leave out --sites", sites));

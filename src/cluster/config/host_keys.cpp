@@ -87,6 +87,17 @@ void add_removed_nodes(const settings_file& file, const std::vector<std::string>
   util::write_file(file.resolve(removed_nodes_file), lines);
 }
 
+std::vector<std::string> removed_nodes(const settings_file& file) {
+  const names_and_hosts removed = read_removed_nodes(file);
+  std::vector<std::string> names;
+  for (const node_section& node : file.nodes) {
+    if (removed.contains({node.name, node.host})) {
+      names.push_back(node.name);
+    }
+  }
+  return names;
+}
+
 std::vector<std::string> write_host_keys(const settings_file& file, std::string_view only_host) {
   const fs::path keys_dir = file.resolve(file.keys_dir);
   const secrets_file secrets = read_operators_secrets(keys_dir);

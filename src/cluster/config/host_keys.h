@@ -15,5 +15,7 @@ std::vector<std::string> write_host_keys(const settings_file& file, std::string_
 /// Adds their names and hosts to `removed-nodes` beside the settings, for that. Only the operator takes a
 /// line out, since a restored map has forgotten later removals. It does nothing in a host's folder.
 void add_removed_nodes(const settings_file& file, const std::vector<std::string>& names);
+/// The nodes that it lists, unless they have been given other hosts since.
+std::vector<std::string> removed_nodes(const settings_file& file);
 
 }  // namespace touchline::cluster

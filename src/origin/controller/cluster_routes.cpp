@@ -9,6 +9,7 @@
 #include "auth/member_token.h"
 #include "cluster/map_json.h"
 #include "cluster/revocations.h"
+#include "http/http_client.h"
 #include "model/session_text.h"
 #include "origin/controller/cluster_controller.h"
 #include "origin/controller/origin_edits.h"
@@ -70,6 +71,23 @@ std::vector<member_id> members_named_in(const util::json& body, std::string_view
   return {members.begin(), members.end()};
 }
 
+/// For Prometheus's `http_sd_configs`. A dead node stays listed, so that its alert fires.
+util::json prometheus_targets(const cluster::cluster_map& map) {
+  const util::json described = cluster::to_json(map);
+  util::json groups = util::json::array();
+  for (const util::json& node : described.at("nodes")) {
+    if (node.at("state") != "removed") {
+      const std::string origin = http::split_url(node.at("url").get<std::string>()).origin;
+      groups.push_back({{"targets", {origin.substr(origin.rfind('/') + 1)}},
+                        {"labels",
+                         {{"node", node.at("name")},
+                          {"role", node.at("role")},
+                          {"site", node.at("site").is_null() ? "" : node.at("site")}}}});
+    }
+  }
+  return groups;
+}
+
 }  // namespace
 
 class cluster_routes::state {
@@ -92,6 +110,11 @@ class cluster_routes::state {
     }
     if (request.verb == http::method::get && path.empty()) {
       controller_.confirm(answer_with_map(reply));
+    } else if (request.verb == http::method::get && path == "/targets") {
+      controller_.confirm([this, reply](const std::optional<map_refusal>& refusal) {
+        refusal ? reply.problem(refusal->status, refusal->detail)
+                : reply.json(200, util::dump(prometheus_targets(node_.view.map())));
+      });
     } else if (request.verb == http::method::put && path == "/roster") {
       take_roster(request, reply);
     } else if (request.verb == http::method::post &&
