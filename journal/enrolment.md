@@ -17,6 +17,17 @@ uses an X25519 agreement, since tokens end up in launch templates, and one that 
 
 A repeat must get the same edge, but a token must not fetch another host's keys by claiming its name. So a host stores a private key before it asks, and only that key gets its edge again.
 
+## Fifty of them
+
+A model ran a match day by the manual, in which fifty edges joined five sites during a live match and then left. All were processes on one busy host. They served within 20 s, and took
+66 and 121 s to leave in two runs, because each removal waits for the one before. No viewer lost a segment. The day showed three faults that a test of three hosts had not:
+
+| Fault | Mend |
+|---|---|
+| Prometheus had a list of nodes made from `cluster.json`. It never scraped the new edges, and a list made afresh would have raised `TouchlineNodeDown` for each that had left. | The origins serve the list, from the cluster map. A file that a timer rewrites would have needed the operator's folder on Prometheus's host. |
+| Removed edges stayed in `cluster.json`. With two of them silent, `watch` waited 10 s to join, and `rehearse` sized its audience for them and reported 72 joins refused with room. | They leave the file, as removed origins do. An edge that `touchline up` started stays, since the file has its process id. |
+| Fifty edges that all joined one site of five raised the network's limit from 7,635 viewers to 7,645. | None. The other four sites could not have taken more of that site's viewers. The manual had given just such an example, and now says to grow every site. |
+
 ## What is left
 
-Settings and the map keep a line for every edge that has ever joined, because ids are never given out twice. A test joins and removes three hosts at once.
+Settings and the map keep a line for every edge that has ever joined, because ids are never given out twice.

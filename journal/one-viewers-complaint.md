@@ -22,3 +22,12 @@ Alerts about a site list its matches with a query in their annotation.
 ## Credentials in the access log
 
 Removing the part after `/v1/s/` would miss a token in a mistyped path. Every long part is hidden instead, and the query is left out, since it holds receipts.
+
+## CMCD from the player module
+
+On a match day that a model ran by the manual, the dashboard had no start time or bit rate, and `touchline viewer` gave none, because Touchline's own player sent no CMCD. hls.js's `cmcd` setting cannot help.
+It adds to the URLs that hls.js loads, and the session has fetched each live segment before hls.js asks for it. So the module writes five keys itself.
+
+A stall is repeated until a request that carried it has been answered. If it were sent once, the stall that a lost edge causes would be reported to that edge.
+
+Reading hls.js's encoder also showed that version 2 puts numbers in lists, as in `br=(3200;v 128;a)`. Edges had passed over those without a word, and now read them.
