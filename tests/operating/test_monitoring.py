@@ -16,8 +16,13 @@ DASHBOARD = Path(__file__).parents[2] / "packaging/grafana.json"
 
 class Monitoring(OnACluster):
     def start_prometheus(self, log: Any) -> str:
-        monitor = {"authorization": {"credentials": self.command("token", "monitor").strip()}}
-        sources = [{"url": f"{each.url}/v1/cluster/targets", **monitor} for each in self.rig.cluster.origins]
+        monitor = {
+            "authorization": {"type": "Bearer", "credentials": self.command("token", "monitor").strip()}
+        }
+        sources = [
+            {"url": f"{each.url}/v1/cluster/targets", "refresh_interval": "1s", **monitor}
+            for each in self.rig.cluster.origins
+        ]
         job = {"job_name": "touchline", "scrape_interval": "1s", "http_sd_configs": sources, **monitor}
         settings = self.rig.folder / "prometheus.yml"
         settings.write_text(json.dumps({"scrape_configs": [job]}))
