@@ -16,7 +16,7 @@ DASHBOARD = Path(__file__).parents[2] / "packaging/grafana.json"
 
 class Monitoring(OnACluster):
     def start_prometheus(self, log: Any) -> str:
-        monitor = {
+        monitor: dict[str, Any] = {
             "authorization": {"type": "Bearer", "credentials": self.command("token", "monitor").strip()}
         }
         sources = [
