@@ -32,7 +32,7 @@ class looping_client {
     const bool promptly = !connection_.last || connection_.last->read_next_promptly;
     connection_.last.reset();
     machine.enqueue(promptly ? input::prompt_request : input::request,
-                    [this, &machine, reply = connection_.open(machine)] {
+                    [this, &machine, reply = connection_.open(machine, net_.world.now_ms())] {
                       fetch_({{.query = "movable=1"}, reply, who_.session, machine.feed.match(1)});
                     });
   }
@@ -114,6 +114,14 @@ TEST_F(looping_sessions, the_spare_time_that_they_take_keeps_no_joiner_out) {
   EXPECT_EQ(admitted, 200);
 }
 
+TEST_F(looping_sessions, that_slow_each_other_down_earn_no_allowance_by_waiting) {
+  loop_over(playlists, 1000);
+  net.run_s(10);
+  expect_all_on_time();
+  EXPECT_EQ(net.seen.plain, 0);
+}
+
+/// They all begin at once, and each has a few requests in hand.
 TEST_F(looping_sessions, known_issue_enough_of_them_fill_the_loop_within_their_allowances) {
   loop_over(playlists, 1000);
   const auto seen = net.run_s(20);
@@ -124,8 +132,10 @@ TEST_F(looping_sessions, known_issue_enough_of_them_fill_the_loop_within_their_a
 TEST_F(looping_sessions, a_player_that_reloads_three_playlists_twice_a_segment_never_waits) {
   for (int asked = 1; asked <= 30; ++asked) {
     simulated_connection& connection = connections.emplace_back();
-    playlists(
-        {{.query = "movable=1"}, connection.open(machine), net.viewers[0].session, machine.feed.match(1)});
+    playlists({{.query = "movable=1"},
+               connection.open(machine, net.world.now_ms()),
+               net.viewers[0].session,
+               machine.feed.match(1)});
     ASSERT_TRUE(connection.last) << asked;
     net.run_s(asked % 3 == 0 ? 1 : 0);
   }

@@ -55,6 +55,10 @@ class simulated_connection final : public http::responder {
     at_ = &at;
     return {*this, ++serial};
   }
+  http::response_handle open(simulated_edge& at, millis arrived_ms) {
+    arrived_ms_ = arrived_ms;
+    return open(at);
+  }
 
   std::uint64_t serial = 0;
   bool hung_up = false;

@@ -9,7 +9,7 @@ namespace {
 
 /// The playlists of video, sound and subtitles, each twice for a segment of the usual length.
 constexpr double reloads_a_second = 3 * 2 * 1000.0 / segment_period_ms;
-constexpr std::uint32_t reloads_at_once = 4;
+constexpr double reloads_at_once = 4;
 
 /// Parts and short segments each change the playlists.
 double changes_a_period(const model::seal& newest) {
@@ -25,20 +25,28 @@ request_throttle::request_throttle(const edge_context& edge, segment_handler& se
     : edge_(edge), segments_(segments), turn_(edge.clock, util::priority::upkeep), sweep_(edge.clock) {
   sweep_.every(segment_period_ms, [this] {
     absl::erase_if(reloads_, [now_ms = edge_.clock.now_ms()](const auto& each) {
-      return each.second.available(now_ms) == reloads_at_once;
+      return each.second.used_at(now_ms) == 0;
     });
   });
 }
 
+double request_throttle::allowance::used_at(millis asked_ms) const {
+  const auto rested_ms = static_cast<double>(std::max<millis>(asked_ms - answered_ms, 0));
+  return std::max(used - (reloads_a_second * rested_ms / 1000), 0.0);
+}
+
 void request_throttle::reload(const session_request& request, handler answer) {
   const millis now_ms = edge_.clock.now_ms();
-  util::token_bucket& allowance =
-      reloads_.try_emplace(request.session.session, reloads_a_second, reloads_at_once, now_ms).first->second;
-  if (allowance.available(now_ms) == 0) {
-    defer(request, std::move(answer));
+  allowance& its = reloads_[request.session.session];
+  const double used = its.used_at(request.reply.open() ? request.reply.arrived_ms() : now_ms);
+  if (used + 1 > reloads_at_once) {
+    defer(request, [this, answer = std::move(answer)](const session_request& later) {
+      reloads_[later.session.session] = {reloads_at_once, edge_.clock.now_ms()};
+      answer(later);
+    });
     return;
   }
-  allowance.add(-1 / changes_a_period(request.match.newest_seal()), now_ms);
+  its = {used + (1 / changes_a_period(request.match.newest_seal())), now_ms};
   answer(request);
 }
 

@@ -1,9 +1,12 @@
-// Keeps sessions that fetch playlists or old segments in a loop from taking the event loop from everyone
-// else.
+// Keeps sessions that fetch playlists or old segments, or post receipts, in a loop from taking the event loop
+// from everyone else.
 //
 // Their requests are read ahead of the writes, and of new connections. So a session that asks far more often
 // than a player needs to is answered only in time that nothing else wants. It is never refused, and an edge
 // that has time answers it at once.
+//
+// Time spent waiting for the edge earns a session nothing. Otherwise a crowd of them would slow the loop
+// until each was within its allowance.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -13,7 +16,6 @@
 
 #include "edge/delivery/segment_handler.h"
 #include "edge/routes/kept_request.h"
-#include "util/token_bucket.h"
 
 namespace touchline::edge {
 
@@ -35,13 +37,20 @@ class request_throttle {
     handler answer;
   };
 
+  struct allowance {
+    double used = 0;
+    millis answered_ms = 0;
+
+    [[nodiscard]] double used_at(millis asked_ms) const;
+  };
+
   void defer(const session_request& request, handler answer);
   void answer_some();
 
   edge_context edge_;
   segment_handler& segments_;
   /// Not in the viewers' slots, as a playlist needs none. A full one is forgotten.
-  absl::flat_hash_map<session_id, util::token_bucket> reloads_;
+  absl::flat_hash_map<session_id, allowance> reloads_;
   std::deque<deferred> waiting_;
   util::timer turn_;
   util::timer sweep_;

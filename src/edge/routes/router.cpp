@@ -256,7 +256,7 @@ void router::dispatch(const session_request& request, std::string_view resource)
   } else if (verb == put && resource == "preferences") {
     to_.sessions.put_preferences(request);
   } else if (verb == post && resource == "acks") {
-    to_.sessions.post_acks(request);
+    throttle_.reload(request, std::bind_front(&session_routes::post_acks, &to_.sessions));
   } else if (verb == del && resource.empty()) {
     to_.sessions.leave(request);
   } else {
