@@ -44,9 +44,6 @@ inline duration old_render_ms(
 inline duration old_work_ms({"old_work_ms", 250, "ms", 0, 2000,
                              "Work on old segments that may be queued. They share few composites, so a crowd "
                              "could stay behind for good."});
-inline duration transfer_ms(
-    {"transfer_ms", 50, "ms", 0, 500,
-     "Rendering stops this long before a deadline, to leave time for crossing the site."});
 inline duration wait_grace_ms({"wait_grace_ms", answer_within_ms - 100, "ms", 0, answer_within_ms,
                                "A segment that exists is waited for this long past `wait`, since a 204 costs "
                                "as much and serves nobody."});
@@ -69,11 +66,9 @@ inline ratio spare_share({"spare_share", 0.2, "of a thread", 0.01, 1,
 inline duration request_ahead_every_ms({"request_ahead_every_ms", segment_period_ms / 4.0, "ms", 0, 2000,
                                         "Requests for a segment that is still to come are gathered for this "
                                         "long before they go to their owners."});
-inline duration gather_objects_ms({"gather_objects_ms", 25, "ms", 0, 100,
-                                   "While more are being rendered, small composites for a site peer are "
-                                   "gathered for this long, since one write costs as much as several."});
 inline duration review_every_ms({"review_every_ms", 25, "ms", 1, 200,
-                                 "How often deadlines and late peers are looked at during a burst."});
+                                 "How often a burst's deadlines and late peers are looked at, and its small "
+                                 "composites are sent to site peers."});
 inline util::tunable<std::size_t> cache_mib(
     {"cache_mib", 256, "MiB", 1, 65'536, "Composites and their sources. The least recently used go first."});
 inline duration cache_age_ms(
@@ -148,10 +143,6 @@ inline duration join_wait_ms(
      "A join is refused once it has waited this long, beyond a burst, for the loop to have time."});
 inline ratio viewers_per_core({"viewers_per_core", 4000, "viewers", 100, 1e6,
                                "The capacity of a machine that has no such setting."});
-inline duration late_above_ms(
-    {"late_above_ms", on_time_ms, "ms", 50, 2000,
-     "Three windows this late lower the load bound. It aims at 5/6 of this, rises again under 2/3, and a "
-     "machine takes others' viewers up to 9/10."});
 inline ratio max_link_fill(
     {"max_link_fill", 0.92, "of the link", 0.1, 1,
      "Joins stop where the link would be this full once the sites that may be lost have been."});

@@ -4,6 +4,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -25,13 +26,17 @@ class lazy {
     const std::scoped_lock lock(mutex_);
     if (!value_) {
       value_ = make();
+      made_ = true;
     }
     return *value_;
   }
+  /// It never waits.
+  [[nodiscard]] bool is_made() const { return made_; }
 
  private:
   std::mutex mutex_;
   std::optional<Value> value_;
+  std::atomic<bool> made_ = false;
 };
 
 /// `content` is as band_content.h makes it. `flaw` gets what the painter

@@ -31,7 +31,7 @@ double viewers_on_time(const pressure& window, std::uint32_t viewers, double aim
   const auto write_ms = static_cast<double>(window.write_ms + 1);
   const auto compose_ms = static_cast<double>(window.compose_ms);
   const double growing_share = (write_ms + (compose_ms * novelty)) / (write_ms + compose_ms);
-  const double aim_ms = static_cast<double>(tune::late_above_ms()) * aim;
+  const double aim_ms = static_cast<double>(on_time_ms) * aim;
   const double slack = (aim_ms / static_cast<double>(window.late_ms + 1)) - 1;
   return viewers * (1 + (slack / growing_share));
 }
@@ -58,13 +58,13 @@ void adaptive_limit::observe(const pressure& window, std::uint32_t viewers) {
   recent_.pop_front();
 
   const auto [soonest, latest] = std::ranges::minmax(recent_, {}, &estimate::late_ms);
-  const bool all_on_time = latest.late_ms <= tune::late_above_ms();
-  running_late_ = running_late_ ? !all_on_time : soonest.late_ms > tune::late_above_ms();
+  const bool all_on_time = latest.late_ms <= on_time_ms;
+  running_late_ = running_late_ ? !all_on_time : soonest.late_ms > on_time_ms;
   // The lowest, since whoever has been taken stays.
   takes_up_to_ = all_on_time ? within_range(std::ranges::min(recent_, {}, &estimate::takes).takes) : 0;
   if (running_late_) {
     bound_ = std::min(bound_, within_range(std::max(median(&estimate::on_time), served * steepest_fall)));
-  } else if (latest.late_ms < tune::late_above_ms() * 2 / 3) {
+  } else if (latest.late_ms < on_time_ms * 2 / 3) {
     const double predicted =
         served < min_bound ? capacity_ : std::ranges::min(recent_, {}, &estimate::on_time).on_time;
     bound_ = std::max(bound_, within_range(std::min(predicted, bound_ * steepest_rise)));

@@ -23,8 +23,9 @@ class prepared_source {
   [[nodiscard]] virtual buffer_chain render(combination variant) const = 0;
   /// What is sent when there is no time for that. It runs on the loop, once.
   [[nodiscard]] virtual buffer_chain plain() const = 0;
-  /// render() draws nothing, and costs what plain() does. So it runs on the loop, and is never given up.
-  [[nodiscard]] virtual bool only_joins() const { return false; }
+  /// render() has nothing left to draw, and costs what plain() does. So it runs on the loop, and is never
+  /// given up.
+  [[nodiscard]] virtual bool only_joins(combination /*variant*/) const { return false; }
 };
 
 class compositor {

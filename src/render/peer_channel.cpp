@@ -27,7 +27,7 @@ source_key read(const wire::source& told) {
 }  // namespace
 
 peer_channel::peer_channel(util::scheduler& clock, rpc::transport& peers, receiver& to)
-    : clock_(clock), peers_(peers), flush_timer_(clock), gather_timer_(clock) {
+    : clock_(clock), peers_(peers), flush_timer_(clock) {
   peers_.listen_for<wire::control>(rpc::channel::render, [this, &to](node_id from, wire::control& message) {
     heard_ms_[from] = clock_.running_ms();
     if (message.has_variants()) {
@@ -101,13 +101,9 @@ void peer_channel::send_object(std::span<const node_id> to, const object_key& ke
       send_unsent(peer);
     }
   }
-  if (!gather_timer_.pending()) {
-    gather_timer_.once(tune::gather_objects_ms(), [this] { flush_objects(); });
-  }
 }
 
 void peer_channel::flush_objects() {
-  gather_timer_.stop();
   for (const auto& [peer, queue] : unsent_) {
     send_unsent(peer);
   }

@@ -35,7 +35,7 @@ class peer_channel {
   void refuse(node_id to, const object_key& key);
   void flush();
 
-  /// A small one waits for others, until flush_objects() or for `gather_objects_ms`.
+  /// A small one waits for others, until flush_objects(), since one write costs as much as several.
   void send_object(std::span<const node_id> to, const object_key& key, const buffer_chain& body);
   void flush_objects();
   void send_progress(node_id to, double slowdown);
@@ -64,7 +64,6 @@ class peer_channel {
   absl::flat_hash_map<node_id, millis> heard_ms_;
   absl::flat_hash_map<node_id, millis> small_object_sent_ms_;
   util::timer flush_timer_;
-  util::timer gather_timer_;
 };
 
 }  // namespace touchline::render

@@ -56,10 +56,21 @@ class pixel_source final : public prepared_source {
 
   [[nodiscard]] buffer_chain plain() const override { return assemble(descriptors_.plain(), std::nullopt); }
 
-  [[nodiscard]] bool only_joins() const override { return base_.pictures_with_bands() == 0; }
+  [[nodiscard]] bool only_joins(combination variant) const override {
+    const std::scoped_lock lock(mutex_);
+    return std::ranges::all_of(slots(), [&](band_slot slot) {
+      const auto band = chosen_.find({slot, choices_in(slot, variant)});
+      return band != chosen_.end() && band->second.is_made();
+    });
+  }
 
  private:
   using encoded_band = std::shared_ptr<const pixels::encoded_band>;
+
+  /// A part with no intra picture repeats whatever bands the player already has.
+  [[nodiscard]] std::span<const band_slot> slots() const {
+    return std::span(band_slots).first(base_.pictures_with_bands() == 0 ? 0 : band_slots.size());
+  }
 
   auto& entry_in(auto& map, const auto& key) const {
     const std::scoped_lock lock(mutex_);
@@ -70,8 +81,7 @@ class pixel_source final : public prepared_source {
                                       std::optional<combination> variant) const {
     std::optional<util::json> parsed;
     absl::InlinedVector<const pixels::placed_band*, band_slots.size()> shown;
-    // A part with no intra picture repeats whatever bands the player already has.
-    for (const band_slot slot : std::span(band_slots).first(only_joins() ? 0 : band_slots.size())) {
+    for (const band_slot slot : slots()) {
       const auto choices = variant ? std::optional(choices_in(slot, *variant)) : std::nullopt;
       shown.push_back(entry_in(chosen_, std::pair(slot, choices)).get([&] {
         const encoded_band band =

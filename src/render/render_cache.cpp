@@ -44,9 +44,12 @@ bool render_cache::get(const object_key& key, waiter who, bool over_quota, milli
   }
   if (wanted.given_up || from.now == source::state::unavailable ||
       (wanted.due.kind == urgency::old && viewers_.overloaded() &&
-       !(from.prepared && from.prepared->only_joins()))) {
+       !(from.prepared && from.prepared->only_joins(key.variant)))) {
     deliver_plain(key, from, {who});
     return false;
+  }
+  if (wanted.waiters.empty()) {
+    wanted.requested_ms = clock_.running_ms();
   }
   // While the encoder is late, the same viewers ask again and again.
   if (wanted.waiters.size() == wanted.waiters.capacity()) {
@@ -293,12 +296,11 @@ void render_cache::render_here(const object_key& key, const source& from, object
   wanted.render_here = true;
   if (!from.arrived()) {
     render_parts(key, wanted);
-  } else if (from.prepared && from.prepared->only_joins()) {
+  } else if (from.prepared && from.prepared->only_joins(key.variant)) {
     to_join_.push_back(key);
     route_soon();
   } else if (from.prepared && (!wanted.job || scheduler_.cancel(*wanted.job))) {
-    const deadline due{wanted.due.at_ms - tune::transfer_ms(), wanted.due.kind};
-    wanted.job = scheduler_.submit({key, from.prepared, spliced(key.source)}, due,
+    wanted.job = scheduler_.submit({key, from.prepared, spliced(key.source)}, wanted.due,
                                    wanted.viewers + wanted.peer_viewers);
   }
 }

@@ -47,7 +47,8 @@ void render_cache::cancel_parts(const object_key& whole, object& wanted) {
 bool render_cache::join(const object_key& key) {
   const source* from = store_.find(key.source);
   object* wanted = store_.find(key);
-  if (wanted == nullptr || !wanted->body.empty() || !from->prepared || !from->prepared->only_joins()) {
+  if (wanted == nullptr || !wanted->body.empty() || !from->prepared ||
+      !from->prepared->only_joins(key.variant)) {
     return false;
   }
   try {

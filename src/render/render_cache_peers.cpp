@@ -14,6 +14,12 @@ namespace {
 // A peer may be this many segments ahead of this machine before its requests are turned down.
 constexpr segment_number max_segments_ahead = 8;
 
+/// However many others wait, a composite has this long to be made. Bands have longer, since plain video takes
+/// as long to send.
+millis chance_to_render_ms(bool has_bands) {
+  return has_bands ? on_time_ms : tune::min_render_ms();
+}
+
 }  // namespace
 
 void render_cache::on_batch(node_id from, const source_key& key, const wire::batch& batch) {
@@ -117,7 +123,9 @@ void render_cache::on_unavailable(node_id from) {
 void render_cache::send_to_peers(std::span<const node_id> to, const object_key& key,
                                  const buffer_chain& body) {
   channel_.send_object(to, key, body);
-  if (!scheduler_.has_live_work()) {
+  if (scheduler_.has_live_work()) {
+    review_soon();
+  } else {
     channel_.flush_objects();
   }
 }
@@ -148,7 +156,7 @@ void render_cache::review_soon() {
 
 /// Looks at every object that somebody waits for, for as long as there are any.
 void render_cache::review() {
-  const millis plain_by_ms = clock_.now_ms() + viewers_.plain_lead_ms(scheduler_.slowdown());
+  const millis plain_by_ms = clock_.now_ms() + viewers_.plain_lead_ms(in_burst() ? scheduler_.slowdown() : 1);
   std::vector<object_key> overdue;
   std::vector<std::pair<std::uint32_t, object_key>> late;
   boost::unordered_flat_set<node_id> owed;
@@ -157,15 +165,14 @@ void render_cache::review() {
     if (!from.arrived() || !std::exchange(from.open, false)) {
       continue;
     }
-    const bool has_bands = spliced(key);
+    const millis chance_ms = chance_to_render_ms(spliced(key));
     for (auto& [variant, wanted] : from.objects) {
       from.open = from.open || wanted.awaited();
       owed.insert(wanted.peers.begin(), wanted.peers.end());
       if (wanted.waiters.empty()) {
         continue;
       }
-      // Plain video takes as long to send, so a long burst is no reason to give up bands that are on time.
-      const bool patient = clock_.running_ms() - wanted.requested_ms < on_time_ms && has_bands;
+      const bool patient = clock_.running_ms() - wanted.requested_ms < chance_ms;
       if ((patient ? clock_.now_ms() : plain_by_ms) >= wanted.due.at_ms) {
         overdue.push_back({key, variant});
       } else if (renderer_is_down(wanted)) {
@@ -181,6 +188,7 @@ void render_cache::review() {
     give_up(key);
   }
   hedge(std::move(late));
+  channel_.flush_objects();
   report_progress(owed);
   review_timer_.stop();
   if (route_now_timer_.pending()) {

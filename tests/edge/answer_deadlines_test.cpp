@@ -28,11 +28,6 @@ TEST(answer_deadlines, a_short_wait_costs_no_overlay_while_the_loop_has_time) {
   EXPECT_FALSE(answer_deadlines({.time_to_answer_ms = 20}).needs_plain(due(1400, 1050)));
 }
 
-TEST(answer_deadlines, a_loop_that_would_leave_the_next_request_unread_sends_plain_and_not_204) {
-  EXPECT_TRUE(answer_deadlines({.saturated = true}).needs_plain(due(1400, 1050)));
-  EXPECT_FALSE(answer_deadlines({.saturated = true}).needs_plain(due(1100, 1050)));
-}
-
 TEST(answer_deadlines, a_204_never_takes_a_viewer_past_the_promise) {
   EXPECT_TRUE(answer_deadlines({}).needs_plain(due(2900, 2850)));
   EXPECT_FALSE(answer_deadlines({}).needs_plain(due(9000, 8950)));  // one who is far behind may as well wait

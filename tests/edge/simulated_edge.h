@@ -19,7 +19,8 @@ struct edge_costs {
   double connection_us = 0;  // accepting and closing one
   double overlay_us = 0;     // what the replicas do for a delivery and its receipt
   double join_us = 0;
-  double slowdown = 1;  // of all those
+  double slowdown = 1;     // of all those
+  double handover_ms = 0;  // of a batch, to the compositing thread and back
   double link_mbit_s = 1e5;
   double stated_mbit_s = 0;  // what the edge is told of its link
 };
@@ -164,7 +165,8 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
               signer,
               *this,
               compositor,
-              compositor.thread(host, [this](double cpu_ms) { return cpu_ms * costs.slowdown; }),
+              compositor.thread(
+                  host, [this](double cpu_ms) { return (cpu_ms * costs.slowdown) + costs.handover_ms; }),
               1,
               {.capacity = capacity, .seed = world.random()},
               [](millis) {}}) {}

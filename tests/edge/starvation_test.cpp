@@ -143,6 +143,31 @@ TEST_P(starvation, slow_writes_cost_no_overlay_and_no_join_while_everyone_is_ans
   EXPECT_GT(seen.longest_ms, answer_within_ms);
 }
 
+TEST_P(starvation, slow_writes_cost_no_overlay_of_an_old_segment_while_there_is_time_between_bursts) {
+  net.set_costs({.read_us = 180, .write_us = 220, .render_ms = 0.1, .overlay_us = 220});
+  net.stock = net.patient = true;
+  fill(1900);
+  net.run_s(10);
+  for (std::size_t index = 0; index < 30; ++index) {
+    simulated_network::viewer& who = net.viewers[index];
+    who.connection.on_response = [&who] { EXPECT_NE(who.connection.last.value().label, "plain"); };
+    who.connection.get(net.world, net.edges[who.at], who.token, 0, "");
+  }
+  net.run_s(2);
+  EXPECT_EQ(net.viewers[0].connection.last.value().status, 200);
+}
+
+TEST_P(starvation, callers_who_take_what_slow_writes_leave_of_the_loop_cost_no_overlay) {
+  net.set_costs({.read_us = 180, .write_us = 200, .render_ms = 0.2, .connection_us = 1100});
+  fill(1900);
+  for (millis caller = 0; caller < 4800; ++caller) {
+    net.world.at(net.world.now_ms() + (2 * caller),
+                 [this] { net.edges[0].enqueue(input::new_connection, [] {}); });
+  }
+  const auto seen = net.run_s(10);
+  EXPECT_EQ(seen.plain + seen.late, 0);
+}
+
 TEST_P(starvation,
        joins_leave_the_loop_room_for_a_lost_site_whatever_the_capacity_and_however_cheap_a_write_is) {
   net.set_costs({.read_us = 500, .write_us = 40, .render_ms = 0.1, .connection_us = 100});
@@ -160,6 +185,15 @@ TEST_P(starvation, compositing_that_has_lost_its_processor_is_given_up_before_th
   net.set_costs(costs);
   const auto seen = net.run_s(4);
   EXPECT_EQ(seen.late + seen.abandoned, 0);
+}
+
+/// Small batches take far longer to hand over than to render, so compositing looks slow on a sound host too.
+TEST_P(starvation, a_loop_that_is_idle_between_bursts_is_not_taken_to_have_lost_its_processor) {
+  net.set_costs({.read_us = 100, .write_us = 90, .render_ms = 0.02, .handover_ms = 35});
+  fill(2000);
+  EXPECT_EQ(net.run_s(10).plain, 0);
+  net.join(1, 600, 6000);
+  EXPECT_EQ(net.run_s(8).plain, 0);
 }
 
 TEST_P(starvation, nobody_is_sent_to_a_machine_that_a_crowd_keeps_from_accepting_connections) {

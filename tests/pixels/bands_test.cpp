@@ -75,6 +75,15 @@ TEST_F(bands, each_choice_changes_its_own_column_and_no_other) {
   EXPECT_EQ(changed({0, 2, 1}), std::vector({false, false, true}));
 }
 
+TEST_F(bands, a_combination_whose_bands_were_drawn_for_others_is_only_joined) {
+  const auto from = source();
+  static_cast<void>(from->render({0, 2, 0}));
+  EXPECT_FALSE(from->only_joins({0, 2, 1}));
+  static_cast<void>(from->render({1, 2, 1}));
+  EXPECT_TRUE(from->only_joins({0, 2, 1}));
+  EXPECT_FALSE(from->only_joins({0, 5, 1}));
+}
+
 TEST_F(bands, nothing_but_a_background_lies_outside_the_safe_area) {
   util::json crowded = descriptor(6);
   crowded["sponsor_details"]["text"] = std::string(40, 'W');

@@ -58,6 +58,19 @@ TEST(render_cache, bands_are_not_given_up_because_the_burst_is_long) {
   EXPECT_TRUE(machine.answers.at(stuck).plain);
 }
 
+TEST(render_cache, a_latecomers_composite_is_not_given_up_because_others_wait_for_the_next_segment) {
+  fake_site site(1);
+  fake_machine& machine = site.machines[0];
+  machine.batch_ms = 2 * tune::review_every_ms();
+  site.publish();
+  site.world.run_for(segment_period_ms - 1);
+  const waiter latecomer = machine.ask(0, nth(0));
+  machine.time_to_write_ms = on_time_ms;
+  site.publish();
+  site.world.run_for(on_time_ms);
+  EXPECT_FALSE(machine.answers.at(latecomer).plain);
+}
+
 TEST(render_cache, a_stock_player_three_behind_is_served_from_the_owners_copy) {
   fake_site site(3);
   site.machines[0].ask(0, nth(7));
@@ -317,7 +330,7 @@ TEST(render_cache, a_crowd_that_is_behind_gets_plain_at_once_but_for_the_most_wa
   }
   const waiter popular = machine.ask(0, nth(49));
   site.world.run_for(10);
-  EXPECT_GE(machine.answers.size(), 30);
+  EXPECT_GE(machine.answers.size(), 40 - static_cast<int>(static_cast<double>(tune::min_render_ms()) / dear));
   site.world.run_for(1000);
   EXPECT_FALSE(machine.answers.at(popular).plain);
   EXPECT_LT(machine.answers.at(popular).at_ms - requested_ms, 300);

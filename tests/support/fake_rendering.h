@@ -166,7 +166,7 @@ class fake_compositor final : public render::compositor {
       return {share(label(number, variant) + suffix), base};
     }
     [[nodiscard]] render::buffer_chain plain() const override { return {share("plain" + suffix), base}; }
-    [[nodiscard]] bool only_joins() const override { return joins; }
+    [[nodiscard]] bool only_joins(combination /*variant*/) const override { return joins; }
 
     fake_compositor& owner;
     segment_number number;

@@ -14,7 +14,7 @@ millis answer_deadlines::answer_from_ms(const waiting& request) const {
 bool answer_deadlines::needs_plain(const waiting& request) const {
   const bool last_chance = request.age_ms >= tune::render_deadline_ms() && request.age_ms <= promised_ms;
   return request.awaits_composite && request.segment_exists && time_to_carry_ms <= time_to_answer_ms &&
-         (last_chance || plain_helps || (saturated && request.age_ms >= on_time_ms));
+         (last_chance || plain_helps);
 }
 
 }  // namespace touchline::edge

@@ -17,7 +17,6 @@ struct answer_deadlines {
 
   bool plain_helps = false;      // the processor is short, and plain would save much of it
   millis time_to_answer_ms = 0;  // for every held request whose segment exists
-  bool saturated = false;        // the loop has not been idle lately, so a new request would lie unread
   millis time_to_carry_ms = 0;   // as `time_to_answer_ms`, for the network
   millis queue_ms = 0;           // in the network
 

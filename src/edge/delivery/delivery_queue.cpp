@@ -17,7 +17,6 @@ void delivery_queue::burst_began() {
   // A burst of another match must not keep requests unread for longer.
   if (defer_left_ms() == 0) {
     deferring_since_ms_ = clock_.now_ms();
-    load_.burst_began();
   }
   defer_reading();
 }

@@ -56,7 +56,7 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
 
   // segment_handler_writes.cpp: from the cache, through the delivery queue, to the viewer.
   [[nodiscard]] bool waiting(id which) const override { return held_.parked(which); }
-  [[nodiscard]] bool overloaded() const override { return load_.plain_helps(); }
+  [[nodiscard]] bool overloaded() const override { return load_.overloaded(); }
   void deliver(const render::object_key& key, render::delivery ready) override;
   [[nodiscard]] bool in_burst() const override { return cache_.in_burst(); }
   void preload(std::span<const id> next) override;

@@ -25,6 +25,9 @@ void segment_handler::match_changed(const feed::match& match) {
   const std::size_t now_due = early_.release([&match](early_requests::wanted key) {
     return key.match == match.info.id() && match.has_come(key.number, key.part);
   });
+  if (!cache_.in_burst()) {
+    load_.burst_began();  // before the cache asks how it is going
+  }
   cache_.match_changed(match);
   if (now_due > 0) {
     queue_.burst_began();

@@ -19,8 +19,8 @@ millis segment_handler::plain_lead_ms(double slowdown) const {
 
 answer_deadlines segment_handler::deadlines() const {
   const std::size_t waiting = held_.size() - early_.count();
-  return {load_.plain_helps(), load_.time_to_write_ms(waiting), load_.saturated(),
-          load_.time_to_carry_ms(waiting), load_.queue_ms()};
+  return {load_.plain_helps(), load_.time_to_write_ms(waiting), load_.time_to_carry_ms(waiting),
+          load_.queue_ms()};
 }
 
 /// A starved loop cannot afford one every few hundred milliseconds for everyone who is behind.

@@ -90,9 +90,12 @@ placement::pressure load_controller::end_period(double compositing_ms) {
           .late_ms = measured_ms_ + queue_ms()};
 }
 
+bool load_controller::loses_overlays() const {
+  return plain_helps() && (clock_.now_ms() < sending_plain_until_ms_ || plain_only());
+}
+
 std::uint32_t load_controller::processor_limit() const {
-  // Plain segments make viewers look cheaper than they are.
-  if (plain_helps() && (clock_.now_ms() < sending_plain_until_ms_ || plain_only())) {
+  if (loses_overlays()) {
     return viewers_.watching();
   }
   // It is no fewer than it has, since nobody is turned out.
@@ -119,8 +122,9 @@ std::uint32_t load_controller::limit_with_slack() const {
 }
 
 std::uint32_t load_controller::limit_beside(std::uint32_t guests) const {
-  return std::min(std::min(limit(), processor_.limit(share_, handshakes_each_)) + guests,
-                  limit_with_reserve());
+  return std::min(
+      std::min(limit(), processor_.limit(share_, handshakes_each_)) + (loses_overlays() ? 0 : guests),
+      limit_with_reserve());
 }
 
 room load_controller::room() const {
@@ -222,9 +226,15 @@ bool load_controller::short_of_processor() const {
   return time_to_write_ms(viewers_.watching()) > answer_within_ms;
 }
 
+bool load_controller::overloaded() const {
+  return plain_helps() && saturated();
+}
+
 bool load_controller::plain_only() const {
-  return plain_helps() &&
-         (time_to_write_ms(viewers_.watching()) > tune::plain_only_above_ms() || saturated());
+  // Callers take whatever time is left, and plain segments would only make room for more of them.
+  const bool mostly_viewers = 2 * processor_.viewer_ms() * viewers_.watching() > segment_period_ms;
+  return plain_helps() && (time_to_write_ms(viewers_.watching()) > tune::plain_only_above_ms() ||
+                           (mostly_viewers && saturated()));
 }
 
 bool load_controller::saturated() const {

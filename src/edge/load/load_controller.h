@@ -118,14 +118,18 @@ class load_controller {
   }
   /// It is short of processor, and plain segments would save much of it.
   [[nodiscard]] bool plain_helps() const { return short_of_processor() && processor_.plain_saves_time(); }
+  /// Nor has it any time between bursts, when old segments would be rendered.
+  [[nodiscard]] bool overloaded() const;
   /// It has no time even for the overlays that most viewers share.
   [[nodiscard]] bool plain_only() const;
-  /// The loop has hardly been idle for a whole period. A burst alone can fill any shorter span.
-  [[nodiscard]] bool saturated() const;
 
  private:
   static constexpr millis bucket_ms = 10;
 
+  /// The loop has hardly been idle for a whole period. A burst alone can fill any shorter span.
+  [[nodiscard]] bool saturated() const;
+  /// For want of processor. Its viewers then look cheaper than they are, so joins stop.
+  [[nodiscard]] bool loses_overlays() const;
   [[nodiscard]] std::uint32_t processor_limit() const;
   /// With the sessions whose video comes from elsewhere.
   [[nodiscard]] std::uint32_t link_limit() const;
