@@ -313,15 +313,18 @@ cluster::feature_refusal origin_status::check(cluster::feature wanted) const {
                   lacking.size() == 1 ? " has" : fmt::format(" and {} more have", lacking.size() - 1))};
 }
 
-std::uint64_t origin_status::viewers_of(match_id match) const {
-  std::uint64_t sum = 0;
+packages::goal_audiences origin_status::audiences_of(match_id match) const {
+  packages::goal_audiences sums;
   for (node_id id = 0; view_.knows(id); ++id) {
-    if (const status_report* report = recent_report(id);
-        report != nullptr && report->census().by_match().contains(match)) {
-      sum += report->census().by_match().at(match);
+    const status_report* report = recent_report(id);
+    for (const goal_audience& each :
+         (report != nullptr ? *report : status_report::default_instance()).census().goals()) {
+      if (each.match() == match) {
+        sums[{each.package(), each.sponsor()}] += each.viewers();
+      }
     }
   }
-  return sum;
+  return sums;
 }
 
 std::string origin_status::own_problem() const {

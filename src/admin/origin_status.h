@@ -21,6 +21,7 @@
 #include "cluster/map_view.h"
 #include "http/http_server.h"
 #include "model/etcd_member.h"
+#include "packages/delivery_so_far.h"
 #include "util/metrics.h"
 
 namespace touchline::admin {
@@ -75,7 +76,7 @@ class origin_status {
     required_.renew(said, time_.now_ms());
   }
   /// At the edges that have reported lately.
-  [[nodiscard]] std::uint64_t viewers_of(match_id match) const;
+  [[nodiscard]] packages::goal_audiences audiences_of(match_id match) const;
 
  private:
   static constexpr millis silent_after_ms = 3 * status_period_ms;

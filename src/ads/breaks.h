@@ -22,7 +22,6 @@ struct break_start {
   segment_number first_segment = 0;
   millis duration_ms = 0;
   millis now_ms = 0;  // cluster time
-  std::uint64_t cue_id = 0;
 };
 
 /// It takes the plan as it is now. The match has had a creative.

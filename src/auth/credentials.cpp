@@ -54,7 +54,7 @@ struct member_fields {
 
 struct country_fields {
   country_code country;
-  std::uint8_t spare = 0;
+  std::uint8_t is_located = 0;  // as against claimed
 };
 
 using joined_field = big_uint48_t;
@@ -135,14 +135,16 @@ std::string decode(std::string_view text) {
 }  // namespace
 
 std::string credentials::token_for(const session_claims& session) const {
-  const std::uint8_t format = std::max(session.country.known() ? format_with_country : token_format,
+  const country_fields where =
+      session.located.known() ? country_fields{session.located, 1} : country_fields{session.country};
+  const std::uint8_t format = std::max(where.country.known() ? format_with_country : token_format,
                                        session.joined != 0 ? format_with_joined : token_format);
   std::string bytes(bytes_of(token_fields{format, session_fields(session.session), session.match,
                                           static_cast<std::uint16_t>(session.nearest_site),
                                           session.first_choice.packed()}));
   bytes += bytes_of(member_fields{session.first_receipt, session.member});
   if (format >= format_with_country) {
-    bytes += bytes_of(country_fields{session.country});
+    bytes += bytes_of(where);
   }
   if (format >= format_with_joined) {
     bytes += bytes_of(joined_field(session.joined));
@@ -176,7 +178,8 @@ std::optional<session_claims> credentials::read_token(std::string_view token) co
                         .first_receipt = of_member.first_receipt,
                         .member = of_member.member};
   if (fields.format >= format_with_country) {
-    claims.country = take<country_fields>(body).country;
+    const auto where = take<country_fields>(body);
+    (where.is_located != 0 ? claims.located : claims.country) = where.country;
   }
   if (fields.format >= format_with_joined) {
     claims.joined = static_cast<segment_number>(take<joined_field>(body));

@@ -32,6 +32,7 @@ struct member {
   /// The claim is there, and is no country's code. Some providers' is free text, so it matters only to a
   /// match that has territories.
   bool unreadable_country = false;
+  country_code located;  // of the join, if there is no claim
 };
 
 struct token_rules {

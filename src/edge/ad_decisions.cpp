@@ -6,6 +6,8 @@
 
 #include "ads/tracking.h"
 #include "model/session_text.h"
+#include "model/tracks.h"
+#include "model/tunables.h"
 #include "util/log.h"
 
 namespace touchline::edge {
@@ -13,11 +15,8 @@ namespace {
 
 constexpr millis tick_ms = 100;
 constexpr millis sweep_ms = 10'000;
-/// Less than a viewer's lease is given.
-constexpr millis max_reading_ms = 300;
-/// A session's sound and picture may come from two edges, which may both decide. By then each sees the
-/// other's.
-constexpr millis second_look_ms = 2000;
+/// The rest is left for the failover itself, and for sending the match in place of the ad.
+constexpr millis max_wait_ms = promised_ms / 2;
 /// A new decision replaces the last, which viewers who are this far behind a break's end may still need.
 constexpr segment_number segments_after_break = 15;
 constexpr int max_asking = 128;
@@ -65,77 +64,130 @@ ad_decisions::viewer* ad_decisions::find(const session_id& session) {
   return found == viewers_.end() ? nullptr : &found->second;
 }
 
-void ad_decisions::follow(const session_request& request) {
-  const model::advertising& all = request.match.info.choices().advertising();
-  if (!all.has_server()) {
-    return;
-  }
-  const session_id& session = request.session.session;
-  const auto [entry, is_new] = viewers_.try_emplace(session);
+ad_decisions::viewer* ad_decisions::find(const session_id& session, std::uint64_t attempt) {
+  viewer* known = find(session);
+  return known != nullptr && known->attempt == attempt ? known : nullptr;
+}
+
+void ad_decisions::follow(const session_request& request, const viewer_slot& slot, segment_number number) {
+  const auto [entry, is_new] = viewers_.try_emplace(request.session.session);
   viewer& known = entry->second;
   if (is_new) {
     known.session = request.session;
     known.headers = fmt::format("X-Device-IP: {}\r\nX-Device-User-Agent: {}\r\n", request.http.peer.text(),
                                 request.http.header("User-Agent").substr(0, max_user_agent_bytes));
-    exchange(session);
-    edge_.clock.after(max_reading_ms, [this, session] { end_reading(session); });
-  }
-  const model::ad_break& latest = all.latest_break();
-  if (known.asked_about <= latest.number() && !all.server().url().empty() &&
-      request.match.info.ended_ms() == 0 &&
-      (latest.number() == 0 || request.match.next() >= latest.end_segment() + segments_after_break)) {
-    known.asked_about = latest.number() + 1;
-    queues_[request.session.match].sessions.push_back(session);
   }
   if (!timer_.pending()) {
     timer_.every(tick_ms, [this] { tick(); });
   }
+  if (model::is_separate_audio(request.match.newest_seal(), request.track)) {
+    return;
+  }
+  const model::advertising& all = request.match.info.choices().advertising();
+  const model::ad_break& latest = all.latest_break();
+  const std::optional<segment_number> before = std::exchange(known.last_picture, number);
+  const bool may_have_been_elsewhere = before ? number > *before + 1 : known.claim == claim_state::held;
+  if (known.claim == claim_state::none || may_have_been_elsewhere) {
+    claim(known, latest.number());
+  }
+  // One segment may be only a hedge, from a viewer who stays at its own edge.
+  const bool is_here = !slot.place.displaced || (before && number == *before + 1);
+  if (is_here && known.asked_about <= latest.number() && !all.server().url().empty() &&
+      request.match.info.ended_ms() == 0 &&
+      (latest.number() == 0 || request.match.next() >= latest.end_segment() + segments_after_break)) {
+    known.asked_about = latest.number() + 1;
+    queues_[request.session.match].sessions.push_back(request.session.session);
+  }
 }
 
-void ad_decisions::exchange(const session_id& session) {
-  if (const viewer* known = find(session)) {
-    edge_.sessions.exchange_ads(known->session, known->decision,
-                                [this, session](std::optional<ad_decision> stored) {
-                                  if (!stored) {
-                                    edge_.clock.after(second_look_ms, [this, session] { exchange(session); });
-                                  } else if (viewer* still = find(session)) {
-                                    adopt(*still, *stored);
-                                    still->stored = still->decision == *stored;
-                                    end_reading(session);
-                                  }
-                                });
+void ad_decisions::claim(viewer& of, std::uint32_t latest_break) {
+  of.claimed_in = latest_break;
+  begin_attempt(of);
+  exchange(of, {}, &ad_decisions::write_back);
+}
+
+void ad_decisions::begin_attempt(viewer& of) {
+  of.claim = claim_state::storing;
+  of.attempt = ++attempts_;
+  of.overdue = false;
+  edge_.clock.after(max_wait_ms, [this, session = of.session.session, attempt = of.attempt] {
+    if (viewer* still = find(session, attempt); still != nullptr && still->claim == claim_state::storing) {
+      still->overdue = true;
+      wake(*still);
+    }
+  });
+}
+
+void ad_decisions::exchange(viewer& of, const ad_decision& known,
+                            void (ad_decisions::*then)(viewer&, ad_decision)) {
+  const auto find_again = [this, session = of.session.session, attempt = of.attempt] {
+    return find(session, attempt);
+  };
+  edge_.sessions.exchange_ads(of.session, known, [=, this](std::optional<ad_decision> stored) {
+    if (viewer* still = find_again(); still != nullptr && stored) {
+      (this->*then)(*still, std::move(*stored));
+      return;
+    }
+    edge_.clock.after(tick_ms, [=, this] {
+      if (viewer* still = find_again()) {
+        exchange(*still, known, then);
+      }
+    });
+  });
+}
+
+void ad_decisions::write_back(viewer& of, ad_decision stored) {
+  // By the clock, it also outranks a claim that reached only replicas which were not heard.
+  stored.claimed_ms = std::max(stored.claimed_ms + 1, edge_.time.now_ms().value_or(0));
+  adopt(of, std::move(stored));
+  exchange(of, of.decision, &ad_decisions::conclude);
+}
+
+void ad_decisions::conclude(viewer& of, ad_decision stored) {
+  of.claim = stored == of.decision ? claim_state::held : claim_state::none;
+  of.overdue = false;
+  if (of.claim == claim_state::held) {
+    wake(of);
+    return;
+  }
+  adopt(of, std::move(stored));
+  of.asked_about = 0;
+  if (!of.waiting.empty()) {
+    claim(of, of.claimed_in);
   }
 }
 
 void ad_decisions::adopt(viewer& of, ad_decision decision) {
-  ads::decided_ads listed;
-  if (!outranks(decision, of.decision) || !listed.ParseFromString(decision.ads)) {
-    return;
+  if (decision.break_number != of.decision.break_number) {
+    of.tracked.clear();
   }
   of.decision = std::move(decision);
-  of.stored = false;
-  of.tracked.clear();
   of.chosen.clear();
-  for (const ads::decided_ads::ad& ad : listed.ads()) {
-    of.chosen.push_back(ad.creative());
+  if (ads::decided_ads listed; listed.ParseFromString(of.decision.ads)) {
+    for (const ads::decided_ads::ad& ad : listed.ads()) {
+      of.chosen.push_back(ad.creative());
+    }
   }
 }
 
-bool ad_decisions::is_reading(const session_id& session) const {
+bool ad_decisions::is_awaited(const session_id& session, const model::ad_break& pause,
+                              segment_number number) const {
   const auto found = viewers_.find(session);
-  return found != viewers_.end() && found->second.reading;
+  return found != viewers_.end() && !found->second.is_sure(pause, number) && !found->second.overdue;
 }
 
-void ad_decisions::after_reading(const session_id& session, std::function<void()> done) {
-  viewers_.at(session).waiting.push_back(std::move(done));
+void ad_decisions::await(const session_id& session, const model::ad_break& pause,
+                         std::function<void()> done) {
+  viewer& known = viewers_.at(session);
+  known.waiting.push_back(std::move(done));
+  if (known.claim != claim_state::storing) {
+    claim(known, pause.number());
+  }
 }
 
-void ad_decisions::end_reading(const session_id& session) {
-  if (viewer* known = find(session)) {
-    known->reading = false;
-    for (const auto& done : std::exchange(known->waiting, {})) {
-      done();
-    }
+void ad_decisions::wake(viewer& of) {
+  for (const auto& done : std::exchange(of.waiting, {})) {
+    done();
   }
 }
 
@@ -146,9 +198,7 @@ void ad_decisions::tick() {
   std::erase_if(queues_, [](const auto& each) { return each.second.sessions.empty(); });
   if (edge_.clock.now_ms() - swept_ms_ >= sweep_ms) {
     swept_ms_ = edge_.clock.now_ms();
-    absl::erase_if(viewers_, [this](const auto& each) {
-      return !each.second.reading && edge_.viewers.find(each.first) == nullptr;
-    });
+    absl::erase_if(viewers_, [this](const auto& each) { return edge_.viewers.find(each.first) == nullptr; });
   }
   if (viewers_.empty() && queues_.empty()) {
     timer_.stop();
@@ -169,14 +219,16 @@ void ad_decisions::ask_in_turn(const feed::match& match, queue& waiting) {
     waiting.sessions.clear();
     return;
   }
-  for (; !waiting.sessions.empty() && waiting.allowance >= 1 && asking_ < max_asking;
-       waiting.sessions.pop_front()) {
+  for (std::size_t left = waiting.sessions.size(); left > 0 && waiting.allowance >= 1 && asking_ < max_asking;
+       --left, waiting.sessions.pop_front()) {
     const session_id session = waiting.sessions.front();
     const viewer* known = find(session);
-    if (known != nullptr && known->reading) {
-      return;
+    if (known == nullptr || known->asked_about != next || known->decision.break_number >= next) {
+      continue;
     }
-    if (known != nullptr && known->asked_about == next && known->decision.break_number < next) {
+    if (known->claim != claim_state::held) {
+      waiting.sessions.push_back(session);
+    } else {
       --waiting.allowance;
       ++asking_;
       client_->ask(describe(*known, next), [this, session, next](const std::vector<ads::vast_ad>& offered) {
@@ -200,10 +252,15 @@ void ad_decisions::decide(const session_id& session, std::uint32_t break_number,
     count_decision(usable.ads().empty() ? "no_ad" : "too_late");
     return;
   }
+  if (known->claim != claim_state::held || known->decision.break_number >= break_number) {
+    count_decision("too_late");  // the viewer has been at another edge meanwhile
+    known->asked_about = 0;
+    return;
+  }
   count_decision("decided");
-  adopt(*known, {break_number, *now_ms, usable.SerializeAsString()});
-  exchange(session);
-  edge_.clock.after(second_look_ms, [this, session] { exchange(session); });
+  adopt(*known, {known->decision.claimed_ms, break_number, *now_ms, usable.SerializeAsString()});
+  begin_attempt(*known);
+  exchange(*known, known->decision, &ad_decisions::conclude);
 }
 
 ads::ad_client::viewer_ref ad_decisions::describe(const viewer& of, std::uint32_t break_number) const {
@@ -219,9 +276,12 @@ ads::ad_client::viewer_ref ad_decisions::describe(const viewer& of, std::uint32_
       .headers = of.headers});
 }
 
-ads::pod ad_decisions::pod_of(const session_claims& session, const model::advertising& all,
-                              const model::ad_break& pause) const {
+std::optional<ads::pod> ad_decisions::pod_of(const session_claims& session, const model::advertising& all,
+                                             const model::ad_break& pause, segment_number number) const {
   const auto found = viewers_.find(session.session);
+  if (found != viewers_.end() && !found->second.is_sure(pause, number)) {
+    return std::nullopt;
+  }
   const bool decided = found != viewers_.end() && applies(found->second.decision, pause);
   const ads::pod chosen = decided ? ads::fitting_pod(all, pause, found->second.chosen) : ads::pod();
   return chosen.empty() ? ads::planned_pod(all, pause, session) : chosen;
@@ -230,11 +290,7 @@ ads::pod ad_decisions::pod_of(const session_claims& session, const model::advert
 bool ad_decisions::knows_pod(const session_claims& session, const model::advertising& all,
                              const model::ad_break& pause) const {
   const auto found = viewers_.find(session.session);
-  if (found == viewers_.end()) {
-    return !all.has_server();
-  }
-  const viewer& known = found->second;
-  return known.stored && known.decision.break_number <= pause.number();
+  return found == viewers_.end() ? !all.has_server() : found->second.decision.break_number <= pause.number();
 }
 
 void ad_decisions::note_delivery(const session_id& session, const impression& delivered) {

@@ -70,6 +70,7 @@ struct session_claims {
   member_id member = 0;
   sponsor_filter sponsors;
   country_code country;       // if the member's token claimed one
+  country_code located;       // otherwise, where the join came from
   segment_number joined = 0;  // the newest segment then, if the session can rewind and earn from before that
 };
 

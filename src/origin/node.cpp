@@ -120,7 +120,7 @@ class node {
 
   [[nodiscard]] packages::delivery_so_far delivery_of(match_id match) const {
     sessions::totals counted = ledger_->impressions().totals_of(match).value_or(sessions::totals{});
-    return {std::move(counted.by_sponsor), counted.complete_as_of_ms, status_.viewers_of(match)};
+    return {std::move(counted.by_sponsor), counted.complete_as_of_ms, status_.audiences_of(match)};
   }
 
   [[nodiscard]] std::string problem() const {

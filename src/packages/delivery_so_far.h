@@ -2,16 +2,21 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <vector>
 
 #include "util/types.h"
 
 namespace touchline::packages {
 
+/// By package and sponsor: the viewers who have chosen the one, and may be shown the other. Under no_sponsor
+/// are all who have chosen it.
+using goal_audiences = std::map<std::pair<std::uint32_t, std::uint32_t>, std::uint64_t>;
+
 struct delivery_so_far {
   std::vector<std::uint64_t> by_sponsor;  // impressions
   millis as_of_ms = 0;                    // of those, in cluster time
-  std::uint64_t viewers = 0;              // of the match, whatever they have chosen
+  goal_audiences audiences;
 };
 
 }  // namespace touchline::packages

@@ -1,5 +1,5 @@
-// The turn that a session was last found to be in. With a cap, finding it means going over every turn since
-// the join, so that is done once a turn and not for each request.
+// The turn that a session was last found to be in, while it has a package. With a cap, finding it means going
+// over every turn since the join, so that is done once a turn and not for each request.
 #pragma once
 
 #include "model/types.h"

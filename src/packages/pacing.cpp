@@ -16,7 +16,7 @@ constexpr double met_within = 0.005;
 
 }  // namespace
 
-void note_segment(pacing& state, std::uint32_t sponsor, double share, millis now_ms,
+void note_segment(pacing& state, std::uint32_t sponsor, double offer, millis now_ms,
                   const delivery_so_far& delivery) {
   const auto is_covered = [&] { return state.offers_ms(0) + receipt_delay_ms <= delivery.as_of_ms; };
   const std::uint64_t counted =
@@ -29,7 +29,7 @@ void note_segment(pacing& state, std::uint32_t sponsor, double share, millis now
     state.set_earned(state.earned() + static_cast<double>(counted - state.counted()));
   }
   state.set_counted(counted);
-  state.add_offers(static_cast<float>(share * static_cast<double>(delivery.viewers)));
+  state.add_offers(static_cast<float>(offer));
   state.add_offers_ms(now_ms);
   while (state.offers_size() > 1) {
     if (is_covered()) {

@@ -1,8 +1,9 @@
 // Steers one sponsor toward its goal.
 //
-// Totals trail the picture by several seconds, and nobody knows how much of the audience can be shown the
-// sponsor. So this learns the *yield*, which is impressions for each viewer who was offered one, and counts
-// the offers that are still on their way at that yield. It errs toward too few, which the next turn can mend.
+// Totals trail the picture by several seconds, and nobody knows how much of the audience sends receipts, or
+// is under its cap. So this learns the *yield*, which is impressions for each viewer who was offered one, and
+// counts the offers that are still on their way at that yield. It errs toward too few, which the next turn
+// can mend.
 #pragma once
 
 #include "packages/delivery_so_far.h"
@@ -10,8 +11,8 @@
 
 namespace touchline::packages {
 
-/// Once a segment. `share` is the part of that segment's turns that the sponsor has, from 0 to 1.
-void note_segment(pacing& state, std::uint32_t sponsor, double share, millis now_ms,
+/// Once a segment. `offer` is the sponsor's share of that segment's turns, times its audience.
+void note_segment(pacing& state, std::uint32_t sponsor, double offer, millis now_ms,
                   const delivery_so_far& delivery);
 
 /// The share that would reach the goal in so many segments. It is over 1 if the audience is too small for

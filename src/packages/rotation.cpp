@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 
 #include "util/bytes.h"
 
@@ -13,31 +14,30 @@ namespace {
 /// 2^64 over the golden ratio. Steps of it spread evenly, so even one session's turns keep close to the odds.
 constexpr std::uint64_t golden_step = 0x9e37'79b9'7f4a'7c15;
 
+std::uint16_t sponsor_of(const model::package_entry* entry) {
+  return entry != nullptr ? entry->sponsor() : no_sponsor;
+}
+
 /// One session's turns, which are drawn in order.
 class session_turns {
  public:
   /// A capped sponsor can be shown only if the turns are drawn `since_join`.
   session_turns(const model::rotation& rotation, const model::catalogue& choices,
                 const session_claims& session, country_code country, bool since_join)
-      : start_(util::stable_hash(session.session.random, rotation.package())) {
-    const auto allows = [&](std::uint32_t index) {
-      return std::cmp_less(index, choices.sponsors_size()) &&
-             session.sponsors.allows(choices.sponsors(static_cast<int>(index)));
-    };
-    const bool allows_all = allows(rotation.package()) &&
-                            std::ranges::none_of(rotation.entries(), allows, &model::package_entry::sponsor);
+      : rotation_(rotation), start_(util::stable_hash(session.session.random, rotation.package())) {
+    const eligibility viewer(rotation, choices, session, country);
     for (int index = 0; index < rotation.entries_size(); ++index) {
       const model::package_entry& entry = rotation.entries(index);
-      if ((allows_all || allows(entry.sponsor())) && (since_join || entry.cap_s() == 0) &&
-          (entry.countries().empty() || std::ranges::count(entry.countries(), country.text()) > 0)) {
+      if (viewer.may_see(entry) && (since_join || entry.cap_s() == 0)) {
         candidates_.push_back({index, static_cast<std::uint16_t>(entry.sponsor()), takes_share(entry),
                                entry.cap_s() * millis{1000}});
       }
     }
   }
 
-  /// Of the stage's turn that begins at that segment.
-  [[nodiscard]] std::uint16_t draw(const model::rotation_stage& stage, segment_number first) const {
+  /// Who has the stage's turn that begins at that segment, if anyone does.
+  [[nodiscard]] const model::package_entry* draw(const model::rotation_stage& stage,
+                                                 segment_number first) const {
     const auto odds = [&](const candidate& each) {
       const millis turn_ms = millis{stage.turn_segments()} * stage.segment_ms();
       return each.cap_ms != 0 && each.scheduled_ms + turn_ms > each.cap_ms ? 0.0 : odds_of(stage, each.entry);
@@ -53,10 +53,10 @@ class session_turns {
     for (const candidate& each : candidates_) {
       point -= each.takes_share || weights == 0 ? odds(each) : odds(each) / weights * (whole - shares);
       if (point < 0) {
-        return each.sponsor;
+        return &rotation_.entries(each.entry);
       }
     }
-    return no_sponsor;
+    return nullptr;
   }
 
   /// Counts the stage's turns toward the caps, for the segments from `from` up to `end`.
@@ -64,7 +64,7 @@ class session_turns {
     for (from = std::max(from, stage.first_segment()); from < end;) {
       const segment_number first = first_of_turn(stage, from);
       const segment_number until = std::min(end, first + stage.turn_segments());
-      const std::uint16_t sponsor = draw(stage, first);
+      const std::uint16_t sponsor = sponsor_of(draw(stage, first));
       for (candidate& each : candidates_) {
         each.scheduled_ms += each.sponsor == sponsor ? millis{until - from} * stage.segment_ms() : 0;
       }
@@ -85,11 +85,31 @@ class session_turns {
     millis scheduled_ms = 0;
   };
 
+  const model::rotation& rotation_;
   std::uint64_t start_;
   absl::InlinedVector<candidate, 8> candidates_;
 };
 
 }  // namespace
+
+eligibility::eligibility(const model::rotation& rotation, const model::catalogue& choices,
+                         const session_claims& session, country_code country)
+    : choices_(choices),
+      session_(session),
+      country_(country),
+      allows_all_(token_allows(rotation.package()) &&
+                  std::ranges::none_of(rotation.entries(), std::bind_front(&eligibility::token_allows, this),
+                                       &model::package_entry::sponsor)) {}
+
+bool eligibility::token_allows(std::uint32_t sponsor) const {
+  return std::cmp_less(sponsor, choices_.sponsors_size()) &&
+         session_.sponsors.allows(choices_.sponsors(static_cast<int>(sponsor)));
+}
+
+bool eligibility::may_see(const model::package_entry& entry) const {
+  return (allows_all_ || token_allows(entry.sponsor())) &&
+         (entry.countries().empty() || std::ranges::count(entry.countries(), country_.text()) > 0);
+}
 
 std::uint16_t sponsor_shown(const model::rotation& rotation, const model::catalogue& choices,
                             const session_claims& session, country_code country, segment_number number,
@@ -108,14 +128,22 @@ std::uint16_t sponsor_shown(const model::rotation& rotation, const model::catalo
   // The oldest stages are dropped in the end. What a session had in those is not known.
   const bool since_join = (stages[0].first_turn() == 0 || stages[0].first_segment() <= joined) &&
                           first + (later - 1)->turn_segments() > joined;
-  session_turns turns(rotation, choices, session, country, since_join);
+  const country_code home = session.country.known() ? session.country : session.located;
+  session_turns turns(rotation, choices, session, home, since_join);
   if (since_join && std::ranges::any_of(rotation.entries(), &model::package_entry::cap_s)) {
     for (auto stage = stages.begin(); stage != later; ++stage) {
       turns.schedule(*stage, joined, stage + 1 == later ? first : (stage + 1)->first_segment());
     }
   }
+  const model::package_entry* drawn = turns.draw(*(later - 1), first);
+  // Nothing records where a viewer has been, so abroad a capped sponsor has only the turns that it would have
+  // at home.
+  if (country != home && (drawn == nullptr || drawn->cap_s() == 0 ||
+                          !eligibility(rotation, choices, session, country).may_see(*drawn))) {
+    drawn = session_turns(rotation, choices, session, country, false).draw(*(later - 1), first);
+  }
   known = {first, stages[0].first_segment(), static_cast<std::uint16_t>(rotation.package()), country,
-           turns.draw(*(later - 1), first)};
+           sponsor_of(drawn)};
   return known.sponsor;
 }
 

@@ -2,7 +2,7 @@
 // the session, so a turn costs no write and every edge agrees.
 //
 // Invariant: the turns that are scheduled for a sponsor from the session's join on never add up to more than
-// its cap, as long as the viewer stays in one country.
+// its cap, wherever the viewer goes.
 #pragma once
 
 #include "model/match.pb.h"
@@ -22,6 +22,22 @@ inline bool takes_share(const model::package_entry& entry) {
 inline std::uint32_t odds_of(const model::rotation_stage& stage, int entry) {
   return entry < stage.odds_size() ? stage.odds(entry) : 0;
 }
+
+/// Which of a rotation's entries a viewer's token and country allow. It keeps references.
+class eligibility {
+ public:
+  eligibility(const model::rotation& rotation, const model::catalogue& choices, const session_claims& session,
+              country_code country);
+  [[nodiscard]] bool may_see(const model::package_entry& entry) const;
+
+ private:
+  [[nodiscard]] bool token_allows(std::uint32_t sponsor) const;
+
+  const model::catalogue& choices_;
+  const session_claims& session_;
+  country_code country_;
+  bool allows_all_;
+};
 
 /// no_sponsor if the session may be shown none of them, or the segment is older than the rotation.
 std::uint16_t sponsor_shown(const model::rotation& rotation, const model::catalogue& choices,

@@ -92,9 +92,20 @@ class planner {
     return odds_of(stage, index_of(entry)) / std::max<double>(shares, whole_share);
   }
 
+  [[nodiscard]] std::uint64_t audience_of(const model::package_entry& entry) const {
+    // A goal that has just been set has not been counted yet.
+    for (const std::uint32_t sponsor : {entry.sponsor(), std::uint32_t{no_sponsor}}) {
+      if (const auto found = segment_.delivery.audiences.find({rotation_.package(), sponsor});
+          found != segment_.delivery.audiences.end()) {
+        return found->second;
+      }
+    }
+    return 0;
+  }
+
   double share_to_finish_in(const model::package_entry& entry, double segments) {
     return share_to_finish((*state_.mutable_goals())[entry.sponsor()], entry.goal(), segments,
-                           segment_.delivery.viewers);
+                           audience_of(entry));
   }
 
   void note_offers(const model::rotation_stage& stage) {
@@ -102,7 +113,8 @@ class planner {
     for (const model::package_entry& entry : terms_.entries()) {
       if (entry.goal() != 0) {
         pacing& kept = (*state_.mutable_goals())[entry.sponsor()] = std::move(before[entry.sponsor()]);
-        note_segment(kept, entry.sponsor(), share_in(stage, entry), segment_.now_ms, segment_.delivery);
+        note_segment(kept, entry.sponsor(), share_in(stage, entry) * static_cast<double>(audience_of(entry)),
+                     segment_.now_ms, segment_.delivery);
       }
     }
   }

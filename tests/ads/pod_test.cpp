@@ -92,6 +92,18 @@ TEST(Pods, TwoAdsShareASegmentAndTheMatchFollows) {
   EXPECT_FALSE(window(14));
 }
 
+TEST(Pods, AnAdServersStaysAsItWasInABreakBeforeOneOfItsCreativesWasWithdrawn) {
+  model::advertising all = with_creatives({10, 10, 10}).advertising();
+  begin_break(all, {.duration_ms = 20'000});
+  const model::ad_break first = all.latest_break();
+  withdraw(all, 0);
+  begin_break(all, {.duration_ms = 20'000});
+  EXPECT_THAT(fitting_pod(all, first, {0, 1, 2}), ElementsAre(0, 1));
+  EXPECT_THAT(fitting_pod(all, all.latest_break(), {0, 1, 2}), ElementsAre(1, 2));
+  withdraw(all, 0);  // as all are when the match is retired
+  EXPECT_THAT(fitting_pod(all, all.latest_break(), {0, 1, 2}), ElementsAre(1, 2));
+}
+
 TEST(Breaks, AnEarlyReturnChangesNobodysPod) {
   model::advertising all = with_creatives({30, 15, 15}).advertising();
   begin_break(all, {.first_segment = 10, .duration_ms = 45'000});

@@ -88,6 +88,14 @@ TEST(credentials, a_token_carries_a_country_beside_its_sponsors) {
   EXPECT_FALSE(signer.read_token(signer.token_for(session)).value().country.known());
 }
 
+TEST(credentials, the_country_that_a_join_came_from_is_no_claim) {
+  session_claims located = session;
+  located.located = {{'I', 'E'}};
+  const session_claims read = signer.read_token(signer.token_for(located)).value();
+  EXPECT_EQ(read.located.text(), "IE");
+  EXPECT_FALSE(read.country.known());
+}
+
 TEST(credentials, a_token_carries_the_place_of_its_join_with_no_country) {
   session_claims late = session;
   late.joined = 2700;

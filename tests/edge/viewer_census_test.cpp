@@ -7,6 +7,7 @@
 
 #include "admin/viewer_count.h"
 #include "edge/simulated_network.h"
+#include "packages/rotation.h"
 
 namespace touchline::testing {
 namespace {
@@ -61,6 +62,33 @@ struct viewer_census : ::testing::Test {
   std::set<std::uint32_t> totals;
   std::uint32_t most_places = 0;
 };
+
+TEST_F(viewer_census, counts_for_a_goal_only_those_who_have_chosen_its_package) {
+  begin(90);
+  for (simulated_edge& edge : net.edges) {
+    model::sponsor& record = *edge.feed.match(1).info.mutable_choices()->add_sponsor_records();
+    model::package_entry& entry = *record.mutable_package()->add_entries();
+    entry.set_sponsor(1);
+    entry.set_goal(1);
+    model::rotation& rotation = *edge.feed.in_each_seal.add_rotations();
+    *rotation.add_entries() = entry;
+    rotation.add_stages()->set_turn_segments(15);
+    rotation.mutable_stages(0)->add_odds(packages::whole_share);
+  }
+  for (const std::size_t takers : {30, 7}) {
+    for (std::size_t index = 0; index < net.viewers.size(); ++index) {
+      simulated_network::viewer& who = net.viewers[index];
+      who.session.first_choice = nth(1);  // which it is shown either way
+      net.edges[who.at].sessions.set(who.session.session, nth(index < takers ? 0 : 1));
+    }
+    net.run_s(4);
+    std::size_t counted = 0;
+    for (const admin::status_report& report : reports) {
+      counted += report.census().goals().empty() ? 0 : report.census().goals(0).viewers();
+    }
+    EXPECT_EQ(counted, takers);
+  }
+}
 
 TEST_F(viewer_census, is_exact_while_viewers_leave_a_running_machine_and_come_back) {
   begin(90);

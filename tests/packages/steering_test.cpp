@@ -2,13 +2,13 @@
 #include "packages/steering.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <random>
 
 #include "overlay/input/catalogue.h"
 #include "overlay/input/packages.h"
 #include "overlay/input/sponsors.h"
+#include "packages/goal_audience.h"
 #include "packages/rotation.h"
 
 namespace touchline::packages {
@@ -45,7 +45,8 @@ class sold_match {
 
   viewer& join(int count = 1, country_code country = {}) {
     for (; count > 0; --count) {
-      viewers.push_back({{.session = {.random = random_()}, .first_receipt = next()}, country});
+      viewers.push_back(
+          {{.session = {.random = random_()}, .first_receipt = next(), .located = country}, country});
     }
     return viewers.back();
   }
@@ -62,21 +63,35 @@ class sold_match {
 
   steered_rotation state;
   std::vector<viewer> viewers;
-  std::uint64_t others_a_viewer = 0;  // who watch with no package
-  std::uint64_t other_viewers = 0;    // likewise
+  std::uint64_t others_a_viewer = 0;  // who are like it, but send no receipts
   segment_number receipts_after = 2;  // segments
   bool totals_silent = false;
 
  private:
   [[nodiscard]] segment_number next() const { return totals_.size() - 1; }
 
+  void take_census() {
+    if (const std::pair now(viewers.size(), state.rotation().entries_size());
+        std::exchange(counted_, now) == now) {
+      return;
+    }
+    read_.audiences.clear();
+    for (const viewer& each : viewers) {
+      count_viewer(state.rotation(), choices_, each.session, each.country, read_.audiences);
+    }
+    for (auto& [goal, count] : read_.audiences) {
+      count *= 1 + others_a_viewer;
+    }
+  }
+
   void seal(const std::vector<std::string>& news) {
     const segment_number number = next();
     const millis now_ms = number * segment_period_ms;
     if (!totals_silent) {
-      read_ = {totals_[number - std::min(number, receipts_after + 1)], now_ms - segment_period_ms};
+      read_.by_sponsor = totals_[number - std::min(number, receipts_after + 1)];
+      read_.as_of_ms = now_ms - segment_period_ms;
     }
-    read_.viewers = (viewers.size() * (1 + others_a_viewer)) + other_viewers;
+    take_census();
     const model::rotation before = state.rotation();
     steer(state, *overlay::find_package(choices_, package),
           {number, segment_period_ms, now_ms, now_ms, news, read_});
@@ -103,6 +118,7 @@ class sold_match {
   std::mt19937_64 random_;
   std::vector<std::vector<std::uint64_t>> totals_{{0, 0, 0}};  // before each segment
   delivery_so_far read_;
+  std::pair<std::size_t, int> counted_;  // viewers and entries, at the last census
 };
 
 TEST(packages, turns_are_whole_and_follow_the_weights_for_each_viewer) {
@@ -156,6 +172,28 @@ TEST(packages, a_cap_counts_from_each_join_through_steering_moments_and_edits) {
   }
 }
 
+TEST(packages, a_cap_holds_for_viewers_who_change_country) {
+  sold_match match(R"({"rotate_s":2,"sponsors":[{"sponsor":"zest","cap_s":40},
+      {"sponsor":"bet","countries":["GB"],"weight":5,"cap_s":100},{"sponsor":"house"}]})");
+  match.join(20, britain);
+  match.join(20);
+  for (std::size_t number = 1; number <= 300; ++number) {
+    for (std::size_t index = 0; index < match.viewers.size(); ++index) {
+      if (country_code& country = match.viewers[index].country; number % (5 + (3 * index)) == 0) {
+        country = country == britain ? country_code{} : britain;
+      }
+    }
+    match.play(1);
+    for (const viewer& each : match.viewers) {
+      ASSERT_TRUE(each.seen.back() != no_sponsor && (each.seen.back() != bet || each.country == britain));
+    }
+  }
+  for (const viewer& each : match.viewers) {
+    EXPECT_EQ(each.segments_of(zest), 20);
+    EXPECT_LE(each.segments_of(bet), 50);
+  }
+}
+
 TEST(packages, a_late_joiner_who_could_rewind_has_the_whole_cap) {
   sold_match match(R"({"rotate_s":2,"sponsors":[{"sponsor":"zest","cap_s":20}]})");
   match.play(50);
@@ -196,8 +234,8 @@ TEST(packages, a_moment_follows_its_event_and_a_later_one_does_not_cut_it_short)
   EXPECT_EQ(match.viewers[1].segments_of(zest), 0);
 }
 
-/// In about half of the runs, the match has that many other viewers.
-double worst_miss_of_a_goal(std::uint64_t others_a_viewer, std::uint64_t other_viewers) {
+/// At one moment 80 viewers join in Britain, and `surge` elsewhere.
+double worst_miss_of_a_goal(std::uint64_t others_a_viewer, int at_first, int surge) {
   double worst = 0;
   for (std::uint64_t seed = 0; seed < 1000; ++seed) {
     std::mt19937_64 random(seed);
@@ -214,10 +252,9 @@ double worst_miss_of_a_goal(std::uint64_t others_a_viewer, std::uint64_t other_v
     match.receipts_after = random() % 5;
     const std::uint64_t has_others = random() % 2;
     match.others_a_viewer = has_others * others_a_viewer;
-    match.other_viewers = has_others * other_viewers;
     const std::uint64_t outage = random() % 50;
     for (std::uint64_t step = 0; step < 60; ++step) {
-      match.join(step == 5 ? 300 : 3);
+      match.join((step == 5 ? surge : 3) + (step == 0 ? at_first : 0));
       match.join(step == 5 ? 80 : 1, britain);
       match.totals_silent = step == outage;
       match.play(10);
@@ -231,14 +268,11 @@ double worst_miss_of_a_goal(std::uint64_t others_a_viewer, std::uint64_t other_v
 }
 
 TEST(packages, end_within_two_percent_of_their_goals) {
-  EXPECT_LE(worst_miss_of_a_goal(20, 0), 0.02);
+  EXPECT_LE(worst_miss_of_a_goal(20, 0, 300), 0.02);
 }
 
-/// Origins see a package's surge at once only if the match's whole audience surges too.
-TEST(packages, known_issue_a_surge_within_a_large_steady_audience_can_miss_a_goal) {
-  const double worst = worst_miss_of_a_goal(0, 10'000);
-  RecordProperty("worst", std::to_string(worst));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(worst, 0.02), "");
+TEST(packages, meet_a_goal_whose_own_audience_surges_within_a_steady_one) {
+  EXPECT_LE(worst_miss_of_a_goal(0, 300, 3), 0.02);
 }
 
 TEST(packages, a_goal_with_a_time_is_spread_over_it) {

@@ -18,10 +18,13 @@ class Accounts : public simulated_shard {
   }
   /// As when a replica comes back with a receipt that was never confirmed.
   void repair_brings(impression seen) {
+    repair_brings_batch(sessions::batch_of(match, viewer.session, {.runs = {sessions::run::of(seen)}}));
+  }
+  void repair_brings_batch(const sessions::wire::batch& batch) {
     sessions::wire::envelope sent;
     sessions::wire::request& request = *sent.add_requests();
     *request.mutable_entry() = cluster.map().shards(0);
-    *request.mutable_merge() = sessions::batch_of(match, viewer.session, {.runs = {sessions::run::of(seen)}});
+    *request.mutable_merge() = batch;
     world[outsider()].send(home, rpc::channel::sessions, sent.SerializeAsString());
     world.run_for(3000);
   }
@@ -285,6 +288,30 @@ TEST_F(Accounts, StretchesHoldWhatWasConfirmedThoughACutOffReplicaHoldsMore) {
                   [&](const auto& done) { cluster[node].accounts().stretches_of(match, {}, done); }),
               sessions::stretch_table{{1}});
   }
+}
+
+TEST_F(Accounts, AShardWithManyRunsIsCountedByStretchInPages) {
+  constexpr std::uint64_t viewers = 400;
+  sessions::record turns{.control = sessions::control_ref({.delivered = {{299, 302}}})};
+  for (segment_number number = 0; number < 2 * stretch_segments; ++number) {
+    turns.runs.push_back({number, number, 0, static_cast<std::uint16_t>(number % 2)});
+  }
+  sessions::wire::batch batch;
+  batch.set_match(match);
+  for (std::uint64_t index = 0; index < viewers; ++index) {
+    sessions::pack(*batch.mutable_records(), sessions::session_key::of(session_id{0, 0, world.random()}),
+                   turns);
+  }
+  repair_brings_batch(batch);
+  world.run_for(5000);
+  const auto counted = await<std::optional<sessions::stretch_table>>(
+      [&](const auto& done) { origin(0).impressions().stretches_of(match, {}, done); });
+  EXPECT_EQ(counted, sessions::stretch_table(2, counts(2, viewers * stretch_segments / 2)));
+  const std::uint64_t sent_before = world[cluster.origins()[0]].messages_sent;
+  const auto delivered = await<std::optional<sessions::delivery_totals>>(
+      [&](const auto& done) { origin(0).impressions().deliveries_of(match, done); });
+  EXPECT_EQ(delivered.value().by_sponsor, counts{3 * viewers});
+  EXPECT_GE(world[cluster.origins()[0]].messages_sent - sent_before, 3 * replicas.size());
 }
 
 TEST_F(Accounts, AnErasedMembersSessionsSoonLeaveEveryDisk) {

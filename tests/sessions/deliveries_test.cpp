@@ -21,7 +21,9 @@ record delivery(segment_number first, segment_number last) {
 
 std::uint64_t delivered_in(const partition& contents) {
   wire::answer answer;
-  contents.count_deliveries(answer);
+  wire::batch asked;
+  asked.set_query(wire::delivery_counts);
+  contents.count_stretches(asked, answer);
   return answer.stretches().empty() ? 0 : answer.stretches().at(0).by_sponsor(0);
 }
 

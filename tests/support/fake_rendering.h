@@ -37,6 +37,7 @@ class fake_feed final : public feed::follower, public feed::outage_monitor {
 
   void publish(match_id id) {
     auto held = std::make_shared<feed::held_seal>();
+    held->sealed = in_each_seal;
     held->sealed.set_match(id);
     held->sealed.set_number(match(id).next());
     held->sealed.set_duration_ms(segment_period_ms);
@@ -72,6 +73,7 @@ class fake_feed final : public feed::follower, public feed::outage_monitor {
   shared_bytes base = share("base");                         // null if it cannot be had
   std::function<shared_bytes(std::string_view hash)> blobs;  // if set, it is asked before `base`
   millis fetch_ms = 0;
+  model::seal in_each_seal;
 
   [[nodiscard]] bool current() const override { return current_; }
   [[nodiscard]] std::optional<millis> confirmed_ms() const override { return clock_.now_ms(); }

@@ -14,6 +14,7 @@ void parts_sent::add(const feed::match& match, const shown_part& sent) {
     segment_ = sent.segment;
     newest_ = 0;
     variant_ = sent.variant;
+    ads_ = sent.ads;
     unbroken_ = sent.part == 1;
     sponsor_.reset();
   } else {

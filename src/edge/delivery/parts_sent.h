@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "feed/follower.h"
+#include "model/ad_window.h"
 #include "model/impression.h"
 
 namespace touchline::edge {
@@ -14,6 +15,7 @@ struct shown_part {
   segment_number segment = 0;
   std::uint16_t part = 0;              // counted from 1
   std::optional<combination> variant;  // nothing if it is plain
+  ad_window ads;
 };
 
 class parts_sent {
@@ -21,6 +23,10 @@ class parts_sent {
   /// Whether the player is sure to have this part's bands from the parts before it. Once it is not, it stays
   /// so for the rest of the segment, since a part that was sent may not have arrived.
   [[nodiscard]] bool has_bands_of(const shown_part& next) const;
+  /// Nothing unless this machine has sent some of that segment.
+  [[nodiscard]] std::optional<ad_window> ads_in(segment_number segment) const {
+    return is_of(segment) ? std::optional(ads_) : std::nullopt;
+  }
 
   void add(const feed::match& match, const shown_part& sent);
   /// Whether that part's sponsor has been in the picture since the segment's first part.
@@ -39,6 +45,7 @@ class parts_sent {
   segment_number segment_ = 0;
   std::uint16_t newest_ = 0;  // the highest part; 0 before any
   std::optional<combination> variant_;
+  ad_window ads_;
   bool unbroken_ = false;                 // every part so far was sent from here, in order, with `variant_`
   std::optional<std::uint16_t> sponsor_;  // that the first part showed, unless a later one did not
   std::optional<impression> owed_;        // for `newest_`

@@ -61,7 +61,7 @@ void segment_handler::get(const session_request& request, std::uint64_t number) 
     return;
   }
   acknowledge(request, viewer);
-  decisions_.note(request);
+  decisions_.note(request, *viewer, static_cast<segment_number>(number));
   if (!model::is_separate_audio(request.match.newest_seal(), request.track)) {
     playback_.requested(request, *viewer);
   }
@@ -162,7 +162,7 @@ void segment_handler::advance(id which) {
     refuse_ended(request.reply);
     edge_.viewers.release(viewer);
     finish(which);
-  } else if (request.segment_exists() && !is_known(viewer)) {
+  } else if (request.segment_exists() && !is_known(request)) {
     await_lease(which);
   } else {
     await_object(which);
@@ -201,15 +201,12 @@ void segment_handler::ask_for_lease(id which) {
       advance(which);
     }
   };
-  if (const session_id& session = request.viewer->place.session.session; decisions_.is_reading(session)) {
-    decisions_.after_reading(session, go_on);
-  }
+  ask_for_ads(request, go_on);
   edge_.sessions.refresh(request.viewer->lease, [go_on](bool /*renewed*/) { go_on(); });
 }
 
-bool segment_handler::is_known(const viewer_slot& viewer) const {
-  return edge_.sessions.leased(viewer.lease, edge_.clock.now_ms()) &&
-         !decisions_.is_reading(viewer.place.session.session);
+bool segment_handler::is_known(const segment_request& request) const {
+  return edge_.sessions.leased(request.viewer->lease, edge_.clock.now_ms()) && !awaits_ads(request);
 }
 
 bool segment_handler::goes_without_lease(const viewer_slot& viewer) const {
@@ -218,7 +215,7 @@ bool segment_handler::goes_without_lease(const viewer_slot& viewer) const {
 
 bool segment_handler::lease_settled(const segment_request& request) const {
   const viewer_slot& viewer = *request.viewer;
-  return is_known(viewer) || edge_.sessions.ended(viewer.lease) || goes_without_lease(viewer);
+  return is_known(request) || edge_.sessions.ended(viewer.lease) || goes_without_lease(viewer);
 }
 
 void segment_handler::await_object(id which) {

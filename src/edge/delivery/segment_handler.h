@@ -45,8 +45,8 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   void advance(id which);
   void await_lease(id which);
   void ask_for_lease(id which);
-  /// It has a lease, and any ads that were chosen for it have been read.
-  [[nodiscard]] bool is_known(const viewer_slot& viewer) const;
+  /// Its viewer has a lease, and any ads that were chosen for it have been read.
+  [[nodiscard]] bool is_known(const segment_request& request) const;
   /// No machine is expected to get a lease for it, so it is served here without preferences.
   [[nodiscard]] bool goes_without_lease(const viewer_slot& viewer) const;
   [[nodiscard]] bool lease_settled(const segment_request& request) const;
@@ -83,7 +83,17 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   void for_each_early(absl::FunctionRef<void(id, const segment_request&)> visit);
 
   // segment_handler_ads.cpp
+  /// What the viewer's pod has in the segment. Nothing if the pod is not known.
+  [[nodiscard]] std::optional<ad_window> ads_due(const segment_request& request,
+                                                 const model::ad_break& pause) const;
+  /// Those, if this edge can show them.
   [[nodiscard]] ad_window ads_for(const segment_request& request) const;
+  [[nodiscard]] bool awaits_ads(const segment_request& request) const;
+  /// If it does.
+  void ask_for_ads(const segment_request& request, std::function<void()> done);
+  /// Otherwise it would not decode, since only a segment's first part is sure to have a key frame.
+  [[nodiscard]] bool follows_earlier_parts(const segment_request& request,
+                                           const render::delivery& ready) const;
   [[nodiscard]] bool may_earn(const segment_request& request, const render::delivery& ready) const;
   [[nodiscard]] bool has_right_ads(const segment_request& request, const render::delivery& ready) const;
 

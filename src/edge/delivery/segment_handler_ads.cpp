@@ -4,46 +4,79 @@
 #include "edge/delivery/segment_handler.h"
 
 namespace touchline::edge {
+namespace {
+
+/// Null unless the segment is in a break, and its viewer gets ads. It lasts until the feed next changes.
+const model::ad_break* break_of(const segment_request& request) {
+  const model::advertising& all = request.match->info.choices().advertising();
+  if (!all.has_latest_break() || request.viewer->place.session.sponsors.allows_none()) {
+    return nullptr;
+  }
+  // Until the segment is sealed, the catalogue is the best guess.
+  const auto held = request.segment_exists() ? request.seal() : nullptr;
+  const model::ad_break& pause = held ? held->sealed.ad_break() : all.latest_break();
+  return ads::covers(pause, request.number) ? &pause : nullptr;
+}
+
+}  // namespace
+
+std::optional<ad_window> segment_handler::ads_due(const segment_request& request,
+                                                  const model::ad_break& pause) const {
+  const model::advertising& all = request.match->info.choices().advertising();
+  const auto pod = decisions_.pod_of(request.viewer->place.session, all, pause, request.number);
+  return pod ? std::optional(ads::window_of(all, pause, *pod, request.number)) : std::nullopt;
+}
 
 ad_window segment_handler::ads_for(const segment_request& request) const {
-  const feed::match& match = *request.match;
-  const model::advertising& all = match.info.choices().advertising();
-  const session_claims& session = request.viewer->place.session;
-  if (!all.has_latest_break() || request.slate || request.by_cdn || request.ads_failed ||
-      session.sponsors.allows_none()) {
+  const model::ad_break* pause = break_of(request);
+  if (pause == nullptr || request.slate || request.by_cdn || request.ads_failed) {
     return {};
   }
-  // Until the segment is sealed, the catalogue and the newest seal are the best guess.
   const auto held = request.segment_exists() ? request.seal() : nullptr;
-  const model::seal& sealed = held ? held->sealed : match.newest_seal();
-  const model::ad_break& pause = held ? sealed.ad_break() : all.latest_break();
-  if (!ads::covers(pause, request.number) ||
-      (request.track < sealed.tracks_size() && !ads::carries_ads(sealed.tracks(request.track)))) {
+  const model::seal& sealed = held ? held->sealed : request.match->newest_seal();
+  if (request.track < sealed.tracks_size() && !ads::carries_ads(sealed.tracks(request.track))) {
     return {};
   }
   render::source_key key = request.key().source;
-  key.ads = ads::window_of(all, pause, decisions_.pod_of(session, all, pause), request.number);
-  return cache_.creatives().can_show(key, all, sealed) ? key.ads : ad_window{};
+  key.ads = ads_due(request, *pause).value_or(ad_window{});
+  return cache_.creatives().can_show(key, request.match->info.choices().advertising(), sealed) ? key.ads
+                                                                                               : ad_window{};
+}
+
+bool segment_handler::awaits_ads(const segment_request& request) const {
+  const model::ad_break* pause = break_of(request);
+  return pause != nullptr &&
+         decisions_.is_awaited(request.viewer->place.session.session, *pause, request.number);
+}
+
+void segment_handler::ask_for_ads(const segment_request& request, std::function<void()> done) {
+  if (awaits_ads(request)) {
+    decisions_.await(request.viewer->place.session.session, *break_of(request), std::move(done));
+  }
 }
 
 // The ledger keeps one receipt for a segment, and a different one could replace it. So in a break a segment
 // earns what the viewer's pod says, or nothing.
 bool segment_handler::may_earn(const segment_request& request, const render::delivery& ready) const {
-  const model::advertising& all = request.match->info.choices().advertising();
-  const session_claims& session = request.viewer->place.session;
-  const auto held = all.has_latest_break() ? request.seal() : nullptr;
-  if (!held || !ads::covers(held->sealed.ad_break(), request.number) || session.sponsors.allows_none()) {
-    return true;
-  }
-  const model::ad_break& pause = held->sealed.ad_break();
-  return decisions_.knows_pod(session, all, pause) &&
-         ready.ads == ads::window_of(all, pause, decisions_.pod_of(session, all, pause), request.number);
+  const model::ad_break* pause = break_of(request);
+  return pause == nullptr || (ready.ads == ads_due(request, *pause) &&
+                              decisions_.knows_pod(request.viewer->place.session,
+                                                   request.match->info.choices().advertising(), *pause));
 }
 
 bool segment_handler::has_right_ads(const segment_request& request, const render::delivery& ready) const {
-  const viewer_slot& viewer = *request.viewer;
-  return ready.ads == ads_for(request) &&
-         (viewer.quorum_lost || !decisions_.is_reading(viewer.place.session.session));
+  return ready.ads == ads_for(request) && (request.viewer->quorum_lost || !awaits_ads(request));
+}
+
+// Another edge is taken to have sent what was due.
+bool segment_handler::follows_earlier_parts(const segment_request& request,
+                                            const render::delivery& ready) const {
+  const model::ad_break* pause = request.part > 1 && !request.is_audio() ? break_of(request) : nullptr;
+  if (pause == nullptr) {
+    return true;
+  }
+  const std::optional<ad_window> sent = request.earlier_parts().ads_in(request.number);
+  return ready.ads == (sent ? sent : ads_due(request, *pause));
 }
 
 }  // namespace touchline::edge

@@ -96,12 +96,16 @@ void segment_handler::send(id which, const render::delivery& ready) {
   segment_request& request = *held_.find(which);
   request.ads_failed |= ready.ads && ready.body.empty();
   request.may_earn = may_earn(request, ready);
+  const bool right_ads = has_right_ads(request, ready);
+  if (right_ads && !follows_earlier_parts(request, ready)) {
+    request.viewer->last_slate = request.number;
+  }
   if (is_revoked(edge_, request.viewer->place.session)) {
     refuse_ended(request.reply);  // it was revoked while the request was held
     finish(which);
   } else if (request.stream && request.lacks_part()) {
     pass_absent_part(which);
-  } else if (has_right_ads(request, ready) && sender_.send(request, ready)) {
+  } else if (right_ads && sender_.send(request, ready)) {
     finish(which);
   } else {
     request.redraws |= lacks_bands(request, ready);

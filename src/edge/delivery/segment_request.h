@@ -60,7 +60,7 @@ struct segment_request {
   [[nodiscard]] bool has_bands() const { return !is_audio() && match->info.choices().pixels(); }
   /// A first part draws the bands. The later ones only repeat them, unless they are asked to redraw.
   [[nodiscard]] bool may_repeat_bands() const { return part > 1 && has_bands(); }
-  /// A blackout lasts to the end of a segment, since the real parts would not decode after a slate's.
+  /// A slate lasts to the end of a segment, since the real parts would not decode after it.
   [[nodiscard]] bool needs_slate() const {
     return is_blacked_out(*match, country) || (part > 1 && viewer->last_slate == number);
   }

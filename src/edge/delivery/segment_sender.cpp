@@ -54,7 +54,7 @@ bool refuse_missing(const edge_context& edge, const segment_request& request, co
 }
 
 shown_part part_in(const segment_request& request, const render::delivery& ready) {
-  return {request.number, request.part, ready.variant};
+  return {request.number, request.part, ready.variant, ready.ads};
 }
 
 /// Notes that the response is being sent. Of a segment in parts only the last has the receipt, or else the
@@ -251,7 +251,7 @@ void segment_sender::describe_video(http::response& response, const segment_requ
   response.viewer = request.viewer->lease + 1;
   response.finish_once_begun = request.survives_reset == reset_tolerance::before_first_byte;
   response.expires_ms = expiry_of(request, seal, chosen, now_ms);
-  if (ready.slate) {
+  if (ready.slate && is_blacked_out(*request.match, request.country)) {
     responses_.add_header(response, "Touchline-Blackout", request.number);
   }
   add_load(response, *request.match, request.number + (request.completes(seal) ? 1 : 0));

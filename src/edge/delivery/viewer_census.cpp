@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "packages/goal_audience.h"
+
 namespace touchline::edge {
 namespace {
 
@@ -35,20 +37,42 @@ bool has_missed_a_segment(const viewer_slot& viewer, const feed::follower& feed,
   return viewer.connected && viewer.visit.quiet_ms(now_ms) > 2 * std::max(segment_ms, segment_period_ms);
 }
 
+void count_for_goals(const viewer_slot& viewer, const feed::match& match, packages::goal_audiences& counts) {
+  for (const model::rotation& rotation : match.newest_seal().rotations()) {
+    if (rotation.package() == viewer.turn.package) {
+      packages::count_viewer(rotation, match.info.choices(), viewer.place.session, viewer.turn.country,
+                             counts);
+    }
+  }
+}
+
+void list_goals(match_id match, const packages::goal_audiences& counts, admin::viewer_census& census) {
+  for (const auto& [goal, viewers] : counts) {
+    admin::goal_audience& listed = *census.add_goals();
+    listed.set_match(match);
+    listed.set_package(goal.first);
+    listed.set_sponsor(goal.second);
+    listed.set_viewers(viewers);
+  }
+}
+
 }  // namespace
 
 admin::viewer_census take_census(const viewer_table& viewers, const feed::follower& feed, millis now_ms) {
   std::uint32_t unnamed = 0;
   std::vector<named_viewer> present;
   std::vector<named_viewer> quiet;
-  absl::flat_hash_map<match_id, std::uint32_t> by_match;
+  absl::flat_hash_map<match_id, packages::goal_audiences> goals;
   for (const viewer_slot& each : viewers.slots()) {
     if (!each.taken || !each.visit.counts(now_ms)) {
       continue;
     }
     const std::uint64_t name = each.place.session.session.random;
-    by_match[each.place.session.match] +=
-        each.visit.is_quiet(now_ms) && has_missed_a_segment(each, feed, now_ms) ? 0 : 1;
+    const feed::match* match =
+        each.turn.package != no_sponsor ? feed.find(each.place.session.match) : nullptr;
+    if (match != nullptr && !(each.visit.is_quiet(now_ms) && has_missed_a_segment(each, feed, now_ms))) {
+      count_for_goals(each, *match, goals[each.place.session.match]);
+    }
     if (each.visit.is_quiet(now_ms)) {
       quiet.push_back({name, !has_missed_a_segment(each, feed, now_ms)});
     } else if (each.visit.may_be_shared(now_ms)) {
@@ -61,7 +85,9 @@ admin::viewer_census take_census(const viewer_table& viewers, const feed::follow
     quiet.push_back({each.session.random, false});
   }
   admin::viewer_census census;
-  census.mutable_by_match()->insert(by_match.begin(), by_match.end());
+  for (const auto& [match, counts] : goals) {
+    list_goals(match, counts, census);
+  }
   unnamed += list(std::move(present), *census.mutable_present());
   census.set_unnamed(unnamed + list(std::move(quiet), *census.mutable_quiet()));
   return census;

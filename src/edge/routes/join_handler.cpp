@@ -95,7 +95,8 @@ void join_handler::join_with(const feed::match& match, const auth::member& membe
   pending_join join{{.match = match.info.id(),
                      .first_choice = parsed.choice,
                      .member = member.id,
-                     .country = member.country},
+                     .country = member.country,
+                     .located = member.located},
                     reply,
                     member.screens.value_or(max_sessions_)};
   join.claims.sponsors = auth::filter_of(member.sponsors);

@@ -28,6 +28,7 @@ void territory_gate::pass(const feed::match& match, auth::member member, country
     refuse_not_current(reply);
   } else {
     member.country = url_may_name_it == true ? member.country : country_code{};
+    member.located = url_may_name_it == true && !member.country.known() ? located : country_code{};
     next(member);
   }
 }

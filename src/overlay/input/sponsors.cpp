@@ -103,6 +103,8 @@ std::optional<combination> shown_combination(const model::catalogue& choices, co
     } else if (find_record(sealed.sponsors(), chosen.sponsor) == nullptr) {  // it is newer than the seal
       chosen.sponsor = no_sponsor;
     }
+  } else {
+    turn = {};
   }
   if (chosen.sponsor == no_sponsor || running(chosen.sponsor)) {
     return chosen;

@@ -13,7 +13,7 @@ void exchange_ad_decision(quorum_client& quorum, const session_claims& session, 
     int steps_left = 0;
     bool succeeded = true;
   };
-  const bool writes = known.break_number != 0;
+  const bool writes = known != ad_decision{};
   const auto state = std::make_shared<progress>(progress{known, writes ? 2 : 1});
   const std::function<void(bool)> step = [state, done = std::move(done)](bool success) {
     state->succeeded &= success;

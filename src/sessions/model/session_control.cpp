@@ -99,7 +99,8 @@ std::string encode(const session_control& control) {
   if (!control.viewer.empty()) {
     *message.mutable_viewer() = to_wire(control.viewer);
   }
-  if (control.ads.break_number != 0) {
+  if (control.ads != ad_decision{}) {
+    message.mutable_ads()->set_claimed_ms(control.ads.claimed_ms);
     message.mutable_ads()->set_break_number(control.ads.break_number);
     message.mutable_ads()->set_decided_ms(control.ads.decided_ms);
     message.mutable_ads()->set_ads(control.ads.ads);
@@ -119,8 +120,8 @@ bool decode(std::string_view bytes, session_control& out) {
     merge_attempt(out.attempts, {each.sender(), each.number(), each.request_id(), each.version()});
   }
   out.viewer = from_wire(message.viewer());
-  if (const wire::ad_decision& ads = message.ads(); ads.break_number() != 0) {
-    out.ads = {ads.break_number(), ads.decided_ms(), ads.ads()};
+  if (const wire::ad_decision& ads = message.ads(); message.has_ads()) {
+    out.ads = {ads.claimed_ms(), ads.break_number(), ads.decided_ms(), ads.ads()};
   }
   out.billed.bill = message.billed().bill();
   return decode_runs(message.delivered(), out.delivered) &&

@@ -57,7 +57,7 @@ struct session_control {
   [[nodiscard]] bool ended() const { return ended_from != never_ended; }
   [[nodiscard]] bool empty() const {
     return !ended() && reserved_version == 0 && attempts.empty() && delivered.empty() && billed.bill == 0 &&
-           ads.break_number == 0 && viewer.empty();
+           ads == ad_decision{} && viewer.empty();
   }
   /// Another request has used this attempt's number or a higher one.
   [[nodiscard]] bool supersedes(const last_attempt& attempt) const;

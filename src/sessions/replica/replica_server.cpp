@@ -19,10 +19,9 @@ void answer_query(const partition& contents, const wire::batch& batch, const std
                   wire::answer& answer) {
   if (batch.query() == wire::whole_records || batch.query() == wire::reservation) {
     answer.set_records(contents.pack_named(batch.records()));
-  } else if (batch.query() == wire::stretch_counts) {
-    contents.count_stretches(batch.bill(), answer);
-  } else if (batch.query() == wire::delivery_counts) {
-    contents.count_deliveries(answer);
+  } else if (batch.query() == wire::stretch_counts || batch.query() == wire::delivery_counts) {
+    contents.count_stretches(batch, answer);
+    answer.set_as_of_ms(date());
   } else if (batch.query() == wire::all_runs) {
     contents.list_runs(batch.bill(), batch.first_bucket(), answer);
   } else if (batch.query() == wire::audience_page) {
@@ -31,10 +30,6 @@ void answer_query(const partition& contents, const wire::batch& batch, const std
     if (const std::optional<session_id> listed = contents.find_listed(asked.key())) {
       answer.set_listed_shard(listed->shard);
     }
-  }
-  if (batch.query() == wire::stretch_counts || batch.query() == wire::delivery_counts) {
-    answer.set_as_of_ms(date());
-    answer.set_digest(contents.summary().digest());
   }
 }
 

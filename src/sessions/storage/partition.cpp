@@ -16,6 +16,7 @@ static_assert(std::endian::native == std::endian::little, "digests hash words as
 
 constexpr std::size_t run_page_bytes = 64 << 10;
 constexpr int audience_page_sessions = 2000;
+constexpr std::size_t count_page_runs = 50'000;
 
 std::uint64_t hash_words(const std::array<std::uint64_t, 4>& words) {
   return util::stable_hash({reinterpret_cast<const char*>(words.data()), sizeof words});
@@ -385,32 +386,30 @@ void partition::list_audience(const wire::batch& asked, wire::answer& out) const
   out.set_end_bucket(static_cast<std::uint32_t>(bucket));
 }
 
-void partition::count_stretches(std::uint32_t bill, wire::answer& out) const {
+void partition::count_stretches(const wire::batch& asked, wire::answer& out) const {
+  const bool deliveries = asked.query() == wire::delivery_counts;
   sparse_stretches counted;
-  for (const auto& bucket : buckets_) {
-    for (const auto& [key, held] : bucket) {
-      for (const run& each : held.runs_in(bill)) {
-        add_to_stretches(each, counted);
-      }
+  const auto count = [&counted](std::span<const run> runs) {
+    for (const run& each : runs) {
+      add_to_stretches(each, counted);
     }
+  };
+  std::size_t bucket = asked.first_bucket();
+  for (std::size_t runs = 0; bucket < bucket_count && (runs < count_page_runs || !asked.counts_in_pages());
+       ++bucket) {
+    for (const auto& [key, held] : buckets_[bucket]) {
+      deliveries ? count(runs_without(held.control->delivered, held.runs))
+                 : count(held.runs_in(asked.bill()));
+      runs += held.runs.size() + held.control->delivered.size();
+    }
+    out.set_digest(out.digest() + digests_[bucket]);
   }
   counted.write_to(out);
-}
-
-void partition::count_deliveries(wire::answer& out) const {
-  sparse_stretches counted;
+  out.set_end_bucket(static_cast<std::uint32_t>(bucket));
   out.set_deliveries_unstored(std::ranges::any_of(marks_, [](const auto& each) {
     const auto* mark = std::get_if<delivery_mark>(&each.second);
     return mark != nullptr && mark->unstored;
   }));
-  for (const auto& bucket : buckets_) {
-    for (const auto& [key, held] : bucket) {
-      for (const run& each : runs_without(held.control->delivered, held.runs)) {
-        add_to_stretches(each, counted);
-      }
-    }
-  }
-  counted.write_to(out);
 }
 
 bucket_digests digests_in(const google::protobuf::RepeatedField<std::uint64_t>& buckets) {

@@ -64,9 +64,8 @@ class partition {
   void list_runs(std::uint32_t bill, std::size_t first_bucket, wire::answer& out) const;
   /// Answers an audience_page query.
   void list_audience(const wire::batch& asked, wire::answer& out) const;
-  void count_stretches(std::uint32_t bill, wire::answer& out) const;
-  /// The same for segments that were delivered and not acknowledged.
-  void count_deliveries(wire::answer& out) const;
+  /// Answers a stretch_counts or delivery_counts query.
+  void count_stretches(const wire::batch& asked, wire::answer& out) const;
 
  private:
   /// Of a kind that a partition has only one of.

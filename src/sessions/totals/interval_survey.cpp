@@ -4,6 +4,8 @@
 #include <numeric>
 #include <utility>
 
+#include "sessions/storage/partition.h"
+
 namespace touchline::sessions {
 namespace {
 
@@ -20,8 +22,9 @@ std::uint64_t total_of(const wire::answer& answer) {
 
 /// Counts cannot be united, and the fullest of a read quorum may lack what another has. So unless they all
 /// hold the same, it takes one that has gathered everything since the date, as the shard's reporter has.
-struct shard_answers {
+struct page_answers {
   millis since_ms = 0;
+  std::uint32_t first_bucket = 0;
   wire::answer best;
   bool any = false;
   bool complete = false;  // `best` is
@@ -29,6 +32,10 @@ struct shard_answers {
   bool deliveries_unstored = false;
 
   void add(const wire::answer& answer) {
+    if (first_bucket != 0 && answer.end_bucket() == 0) {  // a release up to 0.5.0 has counted the whole shard
+      all_alike = false;
+      return;
+    }
     const bool gathered = !answer.has_as_of_ms() || answer.as_of_ms() >= since_ms;
     deliveries_unstored |= answer.deliveries_unstored();
     all_alike &= !any || answer.digest() == best.digest();
@@ -58,21 +65,29 @@ struct survey : std::enable_shared_from_this<survey> {
     }
   }
 
-  void query_next() {
-    const auto heard = std::make_shared<shard_answers>(as_of_ms);
-    quorum.call(next_shard++, query,
-                {.on_answer = [heard](const wire::answer& answer) { heard->add(answer); },
-                 .on_read = [self = shared_from_this(), heard](bool read) { self->take(read, *heard); },
-                 .has_read_enough = [heard] { return heard->complete || heard->all_alike; }});
+  void query_next() { query_page(next_shard++, 0); }
+
+  void query_page(shard_id shard, std::uint32_t first_bucket) {
+    const auto heard = std::make_shared<page_answers>(page_answers{as_of_ms, first_bucket});
+    query.set_counts_in_pages(true);
+    query.set_first_bucket(first_bucket);
+    quorum.call(
+        shard, query,
+        {.on_answer = [heard](const wire::answer& answer) { heard->add(answer); },
+         .on_read = [self = shared_from_this(), shard, heard](bool read) { self->take(shard, read, *heard); },
+         .has_read_enough = [heard] { return heard->complete || heard->all_alike; }});
   }
 
-  void take(bool read, const shard_answers& heard) {
+  void take(shard_id shard, bool read, const page_answers& heard) {
     if (!done) {
       return;
     }
     add(heard.best);
     deliveries_unstored |= heard.deliveries_unstored;
-    if (!read || ++answered == shard_count) {
+    if (const std::uint32_t next = heard.best.end_bucket();
+        read && next > heard.first_bucket && next < bucket_count) {
+      query_page(shard, next);
+    } else if (!read || ++answered == shard_count) {
       std::exchange(done, nullptr)(read ? std::optional(std::move(table)) : std::nullopt,
                                    deliveries_unstored);
     } else if (next_shard < shard_count) {

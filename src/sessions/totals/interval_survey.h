@@ -1,5 +1,6 @@
-// Asks every shard for its counts by stretch of a match, a few at a time, and adds them up.
-// They are too many to ride in every row, and are wanted only now and then.
+// Asks every shard for its counts by stretch of a match, a few at a time, and adds them up. A shard answers
+// in pages, so that no replica's viewers wait for it. They are too many to ride in every row, and are wanted
+// only now and then.
 #pragma once
 
 #include "model/types.h"

@@ -1,0 +1,211 @@
+// Which ads a viewer gets as it changes edge, with the real replicas.
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include "ads/breaks.h"
+#include "edge/simulated_cluster.h"
+#include "edge/simulated_network.h"
+#include "media/segment_template.h"
+#include "support/ffmpeg.h"
+
+namespace touchline::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::Not;
+
+constexpr node_id edge_count = 6;
+constexpr int ad_segments = 8;
+
+const hls_output& video() {
+  static const hls_output encoded = encode_hls("-f lavfi -i color=s=64x64:r=1:d=2 -c:v libx264");
+  return encoded;
+}
+
+double slates_sent() {
+  return util::counter("touchline_slates_sent_total",
+                       "Segments sent as slates, to viewers who are blacked out.")
+      .Value();
+}
+
+/// Each of its three creatives fills a break. The ad server names "a" and "b" in turn.
+class match_with_ads {
+ public:
+  explicit match_with_ads(std::uint64_t seed, std::optional<node_id> without_creatives = std::nullopt)
+      : cluster({.sites = edge_count, .seed = seed}) {
+    all_.set_slots_per_segment(2);
+    all_.set_slot_s(1);
+    for (const char* name : {"a", "b", "house"}) {
+      model::creative& added = *all_.add_creatives();
+      added.set_name(name);
+      added.set_slots(2 * ad_segments);
+      added.add_init_hashes("init");
+      added.add_page_hashes("page");
+    }
+    all_.set_planned(true);
+    all_.add_plan()->set_name("house");
+    all_.mutable_plan(0)->set_weight(1);
+    all_.mutable_server()->set_url("http://ads/vast");
+    all_.mutable_server()->add_hosts("ads");
+    all_.mutable_server()->set_requests_per_s(100);
+    for (simulated_edge& edge : cluster.edges) {
+      equip(edge, edge.view.self() != without_creatives);
+    }
+    announce();
+    cluster.edges[0].core.context().placement.join(
+        simulated_cluster::match, nth(0), [this](const auto& place) {
+          token_ = cluster.edges[0].core.context().signer.token_for(place.value().session);
+        });
+    cluster.world.run_for(5000);
+    next = cluster.published();
+  }
+
+  void begin_break() {
+    next = cluster.published();
+    ads::begin_break(all_, {next, ad_segments * segment_period_ms, cluster.edges[0].host.wall_ms()});
+    announce();
+  }
+
+  void begin_break_in_two_parts() {
+    for (simulated_edge& edge : cluster.edges) {
+      edge.feed.in_each_seal.add_parts()->set_size(video().segments[0].size());
+      edge.feed.in_each_seal.add_parts()->set_size(video().segments[0].size());
+      edge.feed.blobs = [others = edge.feed.blobs](std::string_view hash) {
+        return hash.empty() ? share(video().segments[0] + video().segments[0]) : others(hash);
+      };
+    }
+    watch(0);
+    begin_break();
+  }
+
+  simulated_connection::answer get(node_id at, segment_number number, const std::string& query) {
+    simulated_connection& line = connections_.emplace_back();
+    line.get(cluster.world, cluster.edges[at], token_, number, "hops=2&" + query);
+    cluster.world.run_until([&] { return line.last.has_value(); }, 10'000);
+    return line.last.value();
+  }
+
+  /// The ad in the next segment, or nothing for the match.
+  std::string watch(node_id at) {
+    constexpr std::string_view key = R"("ads":[")";
+    const std::string box = get(at, next++, "").viewer_box;
+    const std::size_t found = box.find(key);
+    const std::string rest = found == std::string::npos ? "" : box.substr(found + key.size());
+    return rest.substr(0, rest.find('"'));
+  }
+
+  simulated_cluster cluster;
+  segment_number next = 0;
+  millis server_takes_ms = 50;
+  std::function<void(node_id)> before_answer = [](node_id /*asker*/) {};
+
+ private:
+  void equip(simulated_edge& edge, bool has_creatives) {
+    ads::clip clip;
+    clip.set_init_hash("init");
+    clip.set_track_id(1);
+    clip.set_frames_per_slot(1);
+    while (clip.samples_size() <= 2 * ad_segments) {
+      clip.add_samples(std::string(media::samples_of(video().segments[0], 1).front()));
+    }
+    edge.feed.base = has_creatives ? share(clip.SerializeAsString()) : nullptr;  // all that is fetched
+    edge.feed.blobs = [](std::string_view hash) {
+      return share(std::string(hash == "init" ? video().init : video().segments[0]));
+    };
+    edge.feed.in_each_seal.set_init_hash("init");
+    edge.core.segments().decisions().reach_servers_by(
+        [this, &edge](auto&, auto&, const ads::web_callback& done) {
+          edge.host.after(server_takes_ms, [this, &edge, done] {
+            before_answer(edge.view.self());
+            done({200, fmt::format(R"(<VAST><Ad id="{}"><InLine><Creatives><Creative><Linear/></Creative>)"
+                                   "</Creatives></InLine></Ad></VAST>",
+                                   ++answers_ % 2 == 1 ? "a" : "b")});
+          });
+        });
+  }
+
+  void announce() {
+    for (simulated_edge& edge : cluster.edges) {
+      *edge.feed.match(simulated_cluster::match).info.mutable_choices()->mutable_advertising() = all_;
+      *edge.feed.in_each_seal.mutable_ad_break() = all_.latest_break();
+    }
+  }
+
+  model::advertising all_;
+  std::string token_;
+  std::deque<simulated_connection> connections_;
+  int answers_ = 0;
+};
+
+TEST(ad_failover, slow_replicas_change_no_ad) {
+  match_with_ads match(1);
+  match.watch(0);
+  match.watch(0);
+  match.begin_break();
+  match.cluster.world.network.delay_ms = 160;
+  match.cluster.world.run_for(2 * segment_period_ms);  // so each request finds its segment there
+  for (node_id at = 0; at < edge_count; ++at) {
+    EXPECT_EQ(match.watch(at), "a") << at;
+  }
+}
+
+/// The edge that asked reaches only some of the others, until some time in the break.
+TEST(ad_failover, a_decision_that_was_not_stored_changes_no_ad) {
+  std::set<std::string> in_any_run;
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    match_with_ads match(seed);
+    fake_world& world = match.cluster.world;
+    match.server_takes_ms = world.between(10, 2900);
+    match.before_answer = [&world](node_id asker) {
+      for (node_id other = 1; asker == 0 && other < edge_count; ++other) {
+        if (world.between(0, 4) != 0) {
+          world.cut({asker}, {other});
+        }
+      }
+    };
+    match.watch(0);
+    match.watch(0);
+    for (millis more = world.between(0, 3); more > 0; --more) {
+      match.watch(1);
+    }
+    match.begin_break();
+    const millis heals_at = world.between(1, ad_segments - 3);
+    std::set<std::string> seen;
+    for (int index = 0; index < ad_segments; ++index) {
+      if (index == heals_at) {
+        world.heal();
+      }
+      seen.insert(match.watch(static_cast<node_id>(world.between(index > heals_at ? 0 : 1, edge_count - 1))));
+    }
+    ASSERT_THAT(seen, ::testing::SizeIs(1)) << seed;
+    in_any_run.merge(seen);
+  }
+  EXPECT_THAT(in_any_run, ElementsAre("a", "b", "house"));
+}
+
+TEST(ad_failover, an_edge_that_lacks_the_ad_ends_anothers_segment_with_a_slate) {
+  match_with_ads match(1, 1);
+  match.begin_break_in_two_parts();
+  const double before = slates_sent();
+  EXPECT_THAT(match.get(0, match.next, "part=0").viewer_box, HasSubstr("ads"));
+  EXPECT_THAT(match.get(2, match.next, "part=1").viewer_box, HasSubstr("ads"));
+  EXPECT_THAT(match.get(1, match.next, "part=1").headers, Not(HasSubstr("Blackout")));
+  EXPECT_EQ(slates_sent(), before + 1);
+  for (const char* query : {"part=0", "part=1"}) {
+    EXPECT_EQ(match.get(1, match.next + 1, query).status, 200);
+  }
+  EXPECT_EQ(slates_sent(), before + 1) << "it sent all of that segment itself";
+}
+
+/// The second edge cannot know that the first part showed the match.
+TEST(ad_failover, known_issue_an_ads_part_can_follow_one_from_an_edge_that_lacks_the_ad) {
+  match_with_ads match(1, 1);
+  match.begin_break_in_two_parts();
+  EXPECT_THAT(match.get(1, match.next, "part=0").viewer_box, Not(HasSubstr("ads")));
+  const std::string second = match.get(0, match.next, "part=1").viewer_box;
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(second, Not(HasSubstr("ads"))), "");
+}
+
+}  // namespace
+}  // namespace touchline::testing
