@@ -1,6 +1,7 @@
 // What only the coordinator can see: totals, and overlays from every worker side by side.
 #include <gtest/gtest.h>
 
+#include "ads/tracking.h"
 #include "rehearsal/checker/impression_audit.h"
 #include "rehearsal/checker/overlay_register.h"
 #include "rehearsal/small_cluster.h"
@@ -37,6 +38,32 @@ struct Audit : ::testing::Test {
   impression_audit audit{names, facts, results, 0};
 };
 
+TEST_F(Audit, AnAdsEventMustBeCountedAsOftenAsItWasAcknowledged) {
+  wire::update update;
+  update.mutable_ad_break()->add_creatives_s(30);
+  facts.apply(update);
+  results.add(count::ad_events, ads::first_counter, 3);
+  const auto with_starts = [this](std::uint64_t starts) {
+    const millis at_ms = kick_off_ms + 9000;
+    audit.take({0,
+                at_ms,
+                at_ms,
+                10,
+                at_ms,
+                {{"aurora", 10}},
+                {{"ad-0",
+                  {{"start", starts},
+                   {"first_quartile", 0},
+                   {"midpoint", 0},
+                   {"third_quartile", 0},
+                   {"complete", 0}}}}});
+    return verdict();
+  };
+  with_starts(3);
+  EXPECT_EQ(results.violations(), 0);
+  EXPECT_TRUE(with_starts(4).starts_with("impressions"));
+}
+
 TEST_F(Audit, PassesTotalsThatLagButAreRight) {
   read(2000, 7);
   read(4000, 4, 2000, 1);
@@ -50,7 +77,7 @@ TEST_F(Audit, CatchesOneThatCountsAsDeliveredAndAsAcknowledged) {
   results.add(count::joins);
   const auto verdict_on = [this](std::uint64_t delivered) {
     audit.take(
-        {0, kick_off_ms + 5000, kick_off_ms + 5001, 10, kick_off_ms + 4500, {{"aurora", 10}}, delivered});
+        {0, kick_off_ms + 5000, kick_off_ms + 5001, 10, kick_off_ms + 4500, {{"aurora", 10}}, {}, delivered});
     return verdict();
   };
   EXPECT_EQ(verdict_on(3), "none");

@@ -1,6 +1,7 @@
 // Each test takes a real answer with its overlay in the picture, plants one fault, and sees just that caught.
 #include <gmock/gmock.h>
 
+#include "ads/preparation.h"
 #include "media/cenc/encryption.h"
 #include "media/fmp4.h"
 #include "media/parts.h"
@@ -60,6 +61,7 @@ struct LadderCheck : ::testing::Test {
     combination choice = chosen;
     track_id requested = 0;
     std::optional<track_id> chosen_by_edge;
+    json more_of_box = json::object();
   };
 
   LadderCheck() {
@@ -117,6 +119,7 @@ struct LadderCheck : ::testing::Test {
     if (json::parse(given.descriptor)["plain"] == false) {
       box["receipt"] = "R";
     }
+    box.update(given.more_of_box);
     const std::string bytes = testing::handmade_segment(util::dump(box), given.descriptor, "", given.video);
     player::delivery got{
         0, "http://s0-m0", kick_off_ms, kick_off_ms, kick_off_ms, {}, player::split_segment(bytes)};
@@ -167,6 +170,49 @@ TEST_F(LadderCheck, PassesEveryLayerAndPlainAtEitherRung) {
   EXPECT_EQ(hand_in(rendered(match, std::nullopt, 1)), "none");
   EXPECT_EQ(decoded, 8);
   EXPECT_EQ(results.total(count::other_rendition), 1);
+}
+
+TEST_F(LadderCheck, InABreakPassesOnlyTheViewersOwnAdAtItsOwnSecond) {
+  const std::vector<marked_ad> files = encode_marked_ads(2);
+  const std::string rung_init = init(1);
+  std::vector<std::shared_ptr<const ads::creative_media>> creatives;
+  for (const marked_ad& each : std::span(files).first(2)) {
+    creatives.push_back(std::make_shared<const ads::creative_media>(
+        ads::prepare(each.file, {{{rung_init, "init", base(1)}}, "", true}, [] { return true; }).media));
+  }
+  const auto with_ad = [&](std::size_t creative, std::uint32_t slot, const json& box,
+                           segment_number timed_as = 0) {
+    start_afresh();
+    answer made = rendered(match, std::nullopt, 1);
+    made.video = ads::stitch(base(1, timed_as), {.init = rung_init,
+                                                 .init_hash = "init",
+                                                 .slot_s = 1,
+                                                 .first_slot = slot,
+                                                 .creatives = std::span(creatives).subspan(creative, 1)});
+    made.requested = 1;
+    made.more_of_box = box;
+    return hand_in(made);
+  };
+  const json due{{"ads", {"ad-0"}}, {"receipt", "R"}};
+  EXPECT_THAT(with_ad(0, 0, due), HasSubstr("ad-0 in place of the match"));
+
+  wire::update update;
+  update.mutable_ad_break()->set_duration_ms(2000);
+  for (const marked_ad& each : files) {
+    update.mutable_ad_break()->add_creatives_s(each.seconds);
+  }
+  facts.apply(update);
+  EXPECT_EQ(with_ad(0, 0, due), "none");
+  EXPECT_EQ(results.total(count::plain), 0);
+  EXPECT_THAT(with_ad(1, 0, due), HasSubstr("second 0 of ad-1 in place of second 0 of ad-0"));
+  EXPECT_THAT(with_ad(0, 1, due), HasSubstr("second 1 of ad-0 in place of second 0 of ad-0"));
+  EXPECT_THAT(with_ad(0, 0, due, 1), HasSubstr("timing"));
+  EXPECT_THAT(with_ad(0, 0, {{"ads", {"ad-1"}}}), HasSubstr("ad-1 in place of ad-0"));
+  EXPECT_THAT(with_ad(0, 0, {{"ads", {"ad-0"}}}), HasSubstr("no receipt"));
+  start_afresh();
+  EXPECT_THAT(hand_in(rendered(match, chosen)), HasSubstr("the match in place of ad-0"));
+  EXPECT_THAT(commentary(200, file(0, "a1_0.m4s")), StartsWith("bytes"));
+  EXPECT_THAT(commentary(200, file(1, "a1_1.m4s")), StartsWith("bytes"));
 }
 
 TEST_F(LadderCheck, PassesAnEncryptedAnswerOnlyUnderTheMatchsKey) {

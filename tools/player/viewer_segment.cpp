@@ -148,6 +148,13 @@ std::optional<viewer_box> read_viewer_box(std::string_view json) {
     return std::nullopt;
   }
   has(root, "receipt", box.receipt);
+  if (simdjson::dom::array ads; has(root, "ads", ads)) {
+    for (std::size_t index = 0; index < std::min(ads.size(), box.ads.size()); ++index) {
+      if (ads.at(index).get(box.ads.at(index)) != simdjson::SUCCESS) {
+        return std::nullopt;
+      }
+    }
+  }
   if (std::uint64_t bytes = 0; has(root, "bytes", bytes)) {
     box.bytes = bytes;
   }

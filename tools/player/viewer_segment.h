@@ -2,6 +2,7 @@
 // can catch that writer's mistakes.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string_view>
@@ -45,6 +46,7 @@ struct viewer_box {
   std::uint64_t segment = 0;
   std::optional<versioned_choice> preferences;  // absent if the node was not sure of them
   std::string_view receipt;                     // empty on a plain segment
+  std::array<std::string_view, 2> ads;          // the creatives that it shows, if any
   std::optional<std::uint64_t> bytes;           // in a stream: of the part that follows
   std::optional<std::int64_t> arrived_ms;       // in its last box: when the last part reached the site
 };

@@ -5,8 +5,9 @@
 #include <algorithm>
 #include <numeric>
 
+#include "ads/tracking.h"
+#include "rehearsal/checker/ad_checker.h"
 #include "rehearsal/checker/package_checks.h"
-#include "util/json.h"
 
 namespace touchline::rehearsal {
 namespace {
@@ -39,11 +40,14 @@ std::string spell(const wire::session_record& session) {
 std::optional<wire::session_record> read_runs(std::string_view body) try {
   const util::json response = util::json::parse(body);
   wire::session_record session;
-  for (const util::json& run : response.at("runs")) {
-    wire::run& added = *session.add_runs();
-    added.set_first(run.at("first").get<std::uint32_t>());
-    added.set_last(run.at("last").get<std::uint32_t>());
-    added.set_sponsor(run.at("sponsor").get<std::string>());
+  for (const util::json& runs : {response.at("runs"), response.value("ads", util::json::array())}) {
+    for (const util::json& run : runs) {
+      wire::run& added = *session.add_runs();
+      added.set_first(run.at("first").get<std::uint32_t>());
+      added.set_last(run.at("last").get<std::uint32_t>());
+      added.set_sponsor(run.contains("creative") ? std::string(ad_run_name)
+                                                 : run.at("sponsor").get<std::string>());
+    }
   }
   std::ranges::sort(*session.mutable_runs(), {}, &wire::run::first);
   return session;
@@ -58,12 +62,22 @@ bool read_totals(std::string_view body, totals_reading& reading) try {
   response.at("total").get_to(reading.total);
   response.at("complete_as_of").get_to(reading.complete_as_of_ms);
   response.at("sponsors").get_to(reading.sponsors);
+  response.value("ads", util::json::object()).get_to(reading.ads);
   if (const util::json delivered = response.value("delivered", util::json()); !delivered.is_null()) {
     reading.delivered = delivered.at("total").get<std::uint64_t>();
   }
   return true;
 } catch (const util::json::exception&) {
   return false;
+}
+
+util::json ads_acknowledged(const match_facts& facts, const counters& results) {
+  std::vector<std::uint64_t> by_counter;
+  for (const auto& [counter, amount] : results.of(count::ad_events)) {
+    by_counter.resize(std::max<std::size_t>(by_counter.size(), counter + 1));
+    by_counter[counter] = amount;
+  }
+  return ads::counts_json(facts.advertising(), by_counter);
 }
 
 void impression_audit::take(totals_reading reading) {
@@ -84,6 +98,7 @@ void impression_audit::take(totals_reading reading) {
   take_lag(reading.sent_ms, reading.complete_as_of_ms, names_.name(reading.node));
   if (!readings_.empty()) {
     readings_.back().sponsors.clear();
+    readings_.back().ads.clear();
   }
   last_at_node_[reading.node] = readings_.size();
   readings_.push_back(std::move(reading));
@@ -109,6 +124,7 @@ void impression_audit::conclude() {
   const std::vector<std::uint64_t> acknowledged = sums_before(results_.of(count::acknowledged_at));
   const std::vector<std::uint64_t> confirmed = sums_before(results_.of(count::confirmed_at));
   check_last();
+  check_ads();
   check_delivered();
   for (const totals_reading& reading : readings_) {
     check_bounds(reading, acknowledged, confirmed);
@@ -131,10 +147,18 @@ void impression_audit::check_bounds(const totals_reading& reading,
   }
 }
 
+void impression_audit::check_ads() {
+  const util::json owed = ads_acknowledged(facts_, results_);
+  if (latest() != nullptr && latest()->ads != owed.get<decltype(totals_reading::ads)>()) {
+    report_violation(fmt::format("at the end the ads have {} counted, but {} acknowledged",
+                                 util::dump(latest()->ads), util::dump(owed)));
+  }
+}
+
 /// A crash may lose some, so there is only a ceiling. One more segment can reach each viewer as it leaves.
 void impression_audit::check_delivered() {
-  const std::uint64_t received =
-      results_.total(count::answers) - results_.total(count::plain) + results_.total(count::joins);
+  const std::uint64_t received = results_.total(count::answers) - results_.total(count::plain) -
+                                 results_.total(count::ad_answers) + results_.total(count::joins);
   const std::uint64_t unacknowledged = received - std::min(received, results_.total(count::acknowledged));
   if (latest() != nullptr && latest()->delivered > unacknowledged) {
     report_violation(fmt::format("at the end {} counted as delivered, but at most {} went unacknowledged",

@@ -10,6 +10,7 @@
 
 #include "rehearsal/checker/match_facts.h"
 #include "rehearsal/report/counters.h"
+#include "util/json.h"
 
 namespace touchline::rehearsal {
 
@@ -20,11 +21,15 @@ struct totals_reading {
   std::uint64_t total = 0;
   millis complete_as_of_ms = 0;
   std::map<std::string, std::uint64_t> sponsors;
+  std::map<std::string, std::map<std::string, std::uint64_t>> ads;  // by creative and event
   std::optional<std::uint64_t> delivered;  // and not acknowledged, with the sponsor in the picture
 };
 
 /// Fills in what the body says. False if it is malformed.
 bool read_totals(std::string_view body, totals_reading& reading);
+
+/// The ads' events that viewers acknowledged, as the totals list them.
+util::json ads_acknowledged(const match_facts& facts, const counters& results);
 
 class impression_audit {
  public:
@@ -51,6 +56,7 @@ class impression_audit {
   void check_bounds(const totals_reading& reading, const std::vector<std::uint64_t>& acknowledged,
                     const std::vector<std::uint64_t>& confirmed);
   void check_last();
+  void check_ads();
   void check_delivered();
   void report_violation(const std::string& detail);
   [[nodiscard]] std::string describe(const totals_reading& reading) const;

@@ -4,6 +4,8 @@
 #include <limits>
 #include <set>
 
+#include "ads/breaks.h"
+#include "rehearsal/checker/marked_ads.h"
 #include "util/json.h"
 
 namespace touchline::rehearsal {
@@ -23,6 +25,8 @@ void match_facts::apply(const wire::update& update) {
     segments_.push_back(update.segment());
   } else if (update.has_incident()) {
     apply(update.incident());
+  } else if (update.has_ad_break()) {
+    apply(update.ad_break());
   } else if (update.has_feed_ended()) {
     feed_ended_ = true;
   } else if (update.has_fault()) {
@@ -50,6 +54,29 @@ void match_facts::apply(const wire::incident& incident) {
     }
   }
   incidents_.push_back(std::move(known));
+}
+
+void match_facts::apply(const wire::ad_break& pause) {
+  awaits_break_ = pause.asking();
+  if (pause.creatives_s().empty()) {
+    return;
+  }
+  advertising_.set_slots_per_segment(segment_period_ms / 1000);
+  advertising_.set_slot_s(1);
+  for (int index = advertising_.creatives_size(); index < pause.creatives_s_size(); ++index) {
+    model::creative& added = *advertising_.add_creatives();
+    added.set_name(creative_name(index));
+    added.set_slots(pause.creatives_s(index));
+    added.add_page_hashes();  // or it would count as withdrawn
+  }
+  ads::begin_break(advertising_, {pause.first_segment(), pause.duration_ms()});
+  breaks_.push_back(advertising_.latest_break());
+}
+
+const model::ad_break* match_facts::break_of(segment_number number) const {
+  const auto found =
+      std::ranges::find_if(breaks_, [number](const auto& each) { return ads::covers(each, number); });
+  return found == breaks_.end() ? nullptr : &*found;
 }
 
 std::uint32_t match_facts::steps(millis at_ms, millis step_ms) const {

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "model/match.pb.h"
 #include "model/types.h"
 #include "rehearsal/name_table.h"
 #include "rehearsal/wire.pb.h"
@@ -44,6 +45,11 @@ class match_facts {
   /// The first segment that may show a goal, or 0.
   [[nodiscard]] segment_number first_goal() const;
   [[nodiscard]] const std::vector<known_incident>& incidents() const { return incidents_; }
+  [[nodiscard]] const model::advertising& advertising() const { return advertising_; }
+  /// Null if the segment is in none.
+  [[nodiscard]] const model::ad_break* break_of(segment_number number) const;
+  /// A break has been asked for, and its first segment is not known yet.
+  [[nodiscard]] bool awaits_break() const { return awaits_break_; }
 
   /// Whether a fault held this node at any time in the span, or had only just let it go.
   [[nodiscard]] bool under_fault(node_index node, millis from_ms, millis to_ms) const;
@@ -64,10 +70,14 @@ class match_facts {
   };
 
   void apply(const wire::incident& incident);
+  void apply(const wire::ad_break& pause);
   void find_outages();
 
   millis start_ms_ = 0;
   bool feed_ended_ = false;
+  bool awaits_break_ = false;
+  model::advertising advertising_;
+  std::vector<model::ad_break> breaks_;
   std::vector<wire::segment> segments_;
   std::vector<known_incident> incidents_;
   std::map<std::uint32_t, wire::fault> faults_;

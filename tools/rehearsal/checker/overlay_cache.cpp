@@ -72,6 +72,17 @@ std::shared_ptr<cached_overlay> overlay_cache::keep(segment_number number,
   return kept;
 }
 
+void overlay_cache::keep_ad_video(cached_overlay& overlay,
+                                  std::span<const player::segment_parts> pieces) const {
+  if (!overlay.ad_video) {
+    std::string video;
+    for (const player::segment_parts& each : pieces) {
+      video += each.base;
+    }
+    overlay.ad_video = share(key_ != nullptr ? key_->decrypt(video) : std::move(video));
+  }
+}
+
 /// Each distinct overlay has the same chance, early or late in the burst, common or rare.
 bool overlay_cache::is_sampled(segment_number number, std::uint64_t digest) const {
   const auto before = segments_.find(number - 1);

@@ -12,6 +12,7 @@
 #include <span>
 #include <string>
 
+#include "model/ad_window.h"
 #include "model/types.h"
 #include "player/viewer_segment.h"
 #include "rehearsal/checker/descriptor_check.h"
@@ -27,6 +28,8 @@ struct cached_overlay {
   std::uint64_t digest = 0;  // of the descriptor, the proof and the base
   std::uint64_t base_digest = 0;
   shared_bytes base;
+  shared_bytes ad_video;  // decrypted, if its viewer box names ads
+  ad_window ads_found;    // in that
   std::string descriptor;
   std::string proof;
   std::optional<spliced_video> spliced;
@@ -53,6 +56,7 @@ class overlay_cache {
   /// Joins them. The overlay is that of the last.
   std::shared_ptr<cached_overlay> keep(segment_number number,
                                        std::span<const player::segment_parts> streamed);
+  void keep_ad_video(cached_overlay& overlay, std::span<const player::segment_parts> pieces) const;
   /// For an encrypted match. The key must outlive the cache.
   void decrypt_with(const match_key& key) { key_ = &key; }
   /// Null once it has been forgotten.

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "ads/tracking.h"
+
 namespace touchline::rehearsal {
 namespace {
 
@@ -19,6 +21,14 @@ bool has_plain(const response_record& response) {
   return !response.overlay->verdict->choice || std::ranges::any_of(response.earlier, [](const auto& each) {
     return !each.overlay->verdict->choice;
   });
+}
+
+/// A stream's last box names none.
+std::string ads_named(const player::delivery& got) {
+  const auto box = got.streamed.empty() ? got.box : player::read_viewer_box(got.streamed.front().viewer_json);
+  return !box || box->ads[0].empty()
+             ? ""
+             : fmt::format("{}{}{}", box->ads[0], box->ads[1].empty() ? "" : ",", box->ads[1]);
 }
 
 std::optional<violation> check_receipt(const response_record& response) {
@@ -72,6 +82,10 @@ void response_checker::take(viewer_record& who, const player::delivery& got) {
     response.overlay =
         got.streamed.empty() ? cache_.keep(got.number, *got.parts) : cache_.keep(got.number, got.streamed);
     wrong = read_parts(got.streamed, response);
+    response.ads = ads_named(got);
+    if (!response.ads.empty()) {
+      cache_.keep_ad_video(*response.overlay, got.pieces());
+    }
   }
   if (wrong) {
     response.overlay = nullptr;
@@ -144,6 +158,10 @@ void response_checker::take_departure(viewer_record& who, millis left_ms) {
 }
 
 bool response_checker::check_some(millis received_by_ms, bool publishing_ended) {
+  if (facts_.awaits_break() && !publishing_ended) {
+    return false;
+  }
+  count_ad_events();
   for (int checked = 0; checked < responses_per_turn; ++checked) {
     if (waiting_.empty() || waiting_.front().received_ms > received_by_ms) {
       const segment_number oldest =
@@ -185,7 +203,7 @@ void response_checker::check_response(const response_record& response) {
     if (const auto wrong = check_overlays(response, published)) {
       report_violation(response, *wrong);
     } else {
-      got = has_plain(response) ? outcome::plain : outcome::own_overlay;
+      got = has_plain(response) && response.ads.empty() ? outcome::plain : outcome::own_overlay;
       check_rendition(response, published);
       report_overlay(response);
     }
@@ -214,6 +232,10 @@ const descriptor_verdict& response_checker::verdict_on(cached_overlay& overlay,
   }
   descriptor_verdict& verdict = overlay.verdict.emplace(
       check_descriptor(overlay.descriptor, {facts_, names_, match_, published, previous_feed_seq, !peer_}));
+  if (overlay.ad_video) {  // it is checked against each viewer's own ads
+    feed_seqs_.try_emplace(number, verdict.wrong ? published.max_feed_seq() : verdict.feed_seq);
+    return verdict;
+  }
   if (!verdict.wrong && !published.renditions().empty()) {
     verdict.wrong = tracks_.check_video(overlay, published);
   } else if (!verdict.wrong && overlay.base_digest != published.base_digest()) {
@@ -242,7 +264,38 @@ std::optional<violation> response_checker::check_overlays(const response_record&
       return wrong;
     }
   }
+  if (const ad_window due = ads_due(facts_, response.who->session, response.number);
+      due || response.overlay->ad_video) {
+    return check_in_break(response, due, published);
+  }
   return peer_ ? std::nullopt : check_receipt(response);
+}
+
+std::optional<violation> response_checker::check_in_break(const response_record& response,
+                                                          const ad_window& due,
+                                                          const wire::segment& published) {
+  const bool is_ad = response.overlay->ad_video != nullptr;
+  results_.add(is_ad ? count::ad_answers : count::ads_missed);
+  const bool may_be_match = response.from_cdn || !response.preferences ||
+                            facts_.under_fault(response.node, response.sent_ms, response.received_ms);
+  if (is_ad ? !due || response.ads != names_of(due) : !may_be_match) {
+    return violation{topic::bytes, fmt::format("it has {} in place of {}", is_ad ? response.ads : "the match",
+                                               due ? names_of(due) : "the match")};
+  }
+  if (response.has_receipt != (is_ad && ads::counter_of(facts_.advertising(), due))) {
+    return violation{topic::impressions, response.has_receipt ? "it has a receipt, but no event of its ad"
+                                                              : "it has an event of its ad, but no receipt"};
+  }
+  return is_ad ? tracks_.check_ads(*response.overlay, due, response.chosen_by_edge, published) : std::nullopt;
+}
+
+void response_checker::count_ad_events() {
+  for (const auto& [who, number] : std::exchange(ad_receipts_, {})) {
+    const ad_window due = ads_due(facts_, who->session, number);
+    if (const auto counter = due ? ads::counter_of(facts_.advertising(), due) : std::nullopt) {
+      results_.add(count::ad_events, *counter);
+    }
+  }
 }
 
 std::optional<violation> response_checker::check_overlay(cached_overlay& overlay,
@@ -303,7 +356,7 @@ void response_checker::report_overlay(const response_record& response) {
   cached_overlay& overlay = *response.overlay;
   const auto site =
       static_cast<std::uint16_t>(names_.site_of(response.node).value_or(response.who->nearest_site));
-  if (overlay.unlike_any_whole ||
+  if (overlay.unlike_any_whole || overlay.ad_video ||
       std::ranges::find(overlay.reported_sites, site) != overlay.reported_sites.end()) {
     return;
   }

@@ -25,12 +25,16 @@ class response_checker {
   /// `box` do not outlast the call.
   void take(viewer_record& who, const player::delivery& got);
   void take_join(const viewer_record& who) { latency_.note_join(who); }
+  /// The viewer has acknowledged that segment, which named ads.
+  void take_ad_receipt(const viewer_record& who, segment_number number) {
+    ad_receipts_.emplace_back(&who, number);
+  }
   void take_departure(viewer_record& who, millis left_ms);
 
   /// Checks a few of the answers received by this time. Says whether more are ready.
   /// `publishing_ended`: no more segments will be confirmed.
   bool check_some(millis received_by_ms, bool publishing_ended);
-  [[nodiscard]] bool idle() const { return waiting_.empty() && tracks_.idle(); }
+  [[nodiscard]] bool idle() const { return waiting_.empty() && ad_receipts_.empty() && tracks_.idle(); }
   track_checker& tracks() { return tracks_; }
   /// For an encrypted match. The key must outlive the checker.
   void decrypt_with(const match_key& key) { cache_.decrypt_with(key); }
@@ -55,6 +59,9 @@ class response_checker {
   std::optional<violation> check_overlay(cached_overlay& overlay,
                                          const std::optional<preference_state>& named, millis published_ms,
                                          const response_record& response, const wire::segment& published);
+  std::optional<violation> check_in_break(const response_record& response, const ad_window& due,
+                                          const wire::segment& published);
+  void count_ad_events();
   void check_rendition(const response_record& response, const wire::segment& published);
   void report_overlay(const response_record& response);
   void report_violation(const response_record& response, const violation& wrong);
@@ -68,6 +75,7 @@ class response_checker {
   track_checker tracks_;
   latency_checker latency_;
   std::deque<response_record> waiting_;
+  std::vector<std::pair<const viewer_record*, segment_number>> ad_receipts_;
   absl::flat_hash_map<segment_number, std::uint64_t> feed_seqs_;
   std::vector<wire::overlay_seen> overlays_seen_;
 };

@@ -68,6 +68,15 @@ std::optional<violation> track_checker::check_video(cached_overlay& overlay, con
                                                       : std::nullopt;
 }
 
+std::optional<violation> track_checker::check_ads(cached_overlay& overlay, const ad_window& due,
+                                                  std::uint32_t rendition, const wire::segment& published) {
+  overlay.rendition = rendition;
+  const auto init = inits_.find(width_of(rendition));
+  return init == inits_.end() ? std::nullopt
+                              : ads_.check_video(overlay, due, *init->second,
+                                                 published.renditions(static_cast<int>(rendition)));
+}
+
 std::optional<violation> track_checker::compare_bands(const cached_overlay& overlay, segment_number number) {
   const auto digests = digests_by_slot(*overlay.spliced, pixels::layout(width_of(overlay.rendition)));
   const auto choices = choices_by_slot(overlay.verdict->choice);
@@ -120,7 +129,7 @@ void track_checker::take_init(std::string_view bytes, node_index node) {
 void track_checker::check_commentaries(bool publishing_ended) {
   for (; !commentaries_.empty(); commentaries_.pop_front()) {
     const commentary_answer& answer = commentaries_.front();
-    if (answer.number >= facts_.segment_count() && !publishing_ended) {
+    if ((answer.number >= facts_.segment_count() || facts_.awaits_break()) && !publishing_ended) {
       return;
     }
     results_.add(count::commentary_answers, 0, answer.status == 200 ? 1 : 0);
@@ -135,7 +144,18 @@ void track_checker::check_commentaries(bool publishing_ended) {
   }
 }
 
-std::optional<violation> track_checker::check_commentary(const commentary_answer& answer) const {
+std::optional<violation> track_checker::check_ad_sound(const commentary_answer& answer, const ad_window& due,
+                                                       const wire::segment& published) {
+  if (answer.timing != published.commentaries(static_cast<int>(answer.commentary)).timing()) {
+    return violation{topic::bytes, "its ad's timing is not the match's"};
+  }
+  if (!ads_.is_usual_sound(answer.number, answer.commentary, due, answer.digest)) {
+    return violation{topic::bytes, "it differs from that of another viewer of " + names_of(due)};
+  }
+  return std::nullopt;
+}
+
+std::optional<violation> track_checker::check_commentary(const commentary_answer& answer) {
   const wire::segment* published = facts_.segment(answer.number);
   if (published == nullptr) {
     return violation{topic::sequence, "no such segment was published"};
@@ -146,6 +166,14 @@ std::optional<violation> track_checker::check_commentary(const commentary_answer
                                                answer.status == 0 ? "had not come after" : "took", taken_ms)};
   }
   const auto found = std::ranges::find(published->commentaries(), answer.digest, &wire::track::digest);
+  if (const ad_window due = ads_due(facts_, answer.session, answer.number); due && answer.status == 200) {
+    if (found == published->commentaries().end()) {
+      return check_ad_sound(answer, due, *published);
+    }
+    if (!answer.has_cdn && !facts_.under_fault(answer.node, answer.wanted_ms, answer.received_ms)) {
+      return violation{topic::bytes, "it is the match's, in place of " + names_of(due)};
+    }
+  }
   if (answer.status == 0 || found - published->commentaries().begin() == answer.commentary) {
     return std::nullopt;
   }

@@ -11,7 +11,7 @@
 #include <string>
 #include <vector>
 
-#include "rehearsal/checker/overlay_cache.h"
+#include "rehearsal/checker/ad_checker.h"
 #include "rehearsal/scenario/scenario.h"
 
 namespace touchline::rehearsal {
@@ -35,6 +35,8 @@ struct commentary_answer {
   std::uint64_t digest = 0;
   millis wanted_ms = 0;
   millis received_ms = 0;
+  std::uint64_t timing = 0;
+  bool has_cdn = false;  // which carries no ads
 };
 
 class track_checker {
@@ -44,6 +46,9 @@ class track_checker {
 
   /// Once for each distinct overlay whose descriptor is right. Sets its `rendition`.
   std::optional<violation> check_video(cached_overlay& overlay, const wire::segment& published);
+  /// For each answer that names ads, in place of that.
+  std::optional<violation> check_ads(cached_overlay& overlay, const ad_window& due, std::uint32_t rendition,
+                                     const wire::segment& published);
   /// Offers the overlay for decoding, if its video was kept.
   void sample(cached_overlay& overlay, const wire::segment& published, const std::string& label);
   std::vector<sampled_answer> take_samples() { return std::exchange(samples_, {}); }
@@ -54,7 +59,10 @@ class track_checker {
   /// Checks those whose segments are known to have been published.
   void check_commentaries(bool publishing_ended);
   [[nodiscard]] bool idle() const { return commentaries_.empty(); }
-  void forget_before(segment_number number) { bands_.erase(bands_.begin(), bands_.lower_bound(number)); }
+  void forget_before(segment_number number) {
+    bands_.erase(bands_.begin(), bands_.lower_bound(number));
+    ads_.forget_before(number);
+  }
 
  private:
   /// A rendition, a column, and the choices that the column depends on.
@@ -62,12 +70,15 @@ class track_checker {
 
   [[nodiscard]] std::uint32_t width_of(std::uint32_t rendition) const;
   std::optional<violation> compare_bands(const cached_overlay& overlay, segment_number number);
-  [[nodiscard]] std::optional<violation> check_commentary(const commentary_answer& answer) const;
+  std::optional<violation> check_commentary(const commentary_answer& answer);
+  std::optional<violation> check_ad_sound(const commentary_answer& answer, const ad_window& due,
+                                          const wire::segment& published);
 
   const name_table& names_;
   const match_facts& facts_;
   counters& results_;
   ladder_settings ladder_;
+  ad_checker ads_{facts_};
   absl::flat_hash_map<std::uint32_t, shared_bytes> inits_;  // by width
   std::map<segment_number, absl::flat_hash_map<band_key, std::uint64_t>> bands_;
   std::deque<commentary_answer> commentaries_;

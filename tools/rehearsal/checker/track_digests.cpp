@@ -32,18 +32,26 @@ void read_picture(std::string_view sample, bool first, spliced_video& video) {
 }
 
 /// Throws media::unsupported.
-std::uint64_t digest_of_timing(std::string_view segment, std::uint32_t track_id) {
+std::uint64_t read_timing(std::string_view segment, std::uint32_t track_id) {
   const std::vector<media::track_samples> tracks = media::read_fragments(segment).tracks;
   const auto found = std::ranges::find(tracks, track_id, &media::track_samples::track_id);
   media::require(found != tracks.end(), "it lacks the track");
-  return util::stable_hash(found->presentation_time, found->duration);
+  return util::stable_hash(found->presentation_time, util::stable_hash(found->samples, found->duration));
 }
 
 }  // namespace
 
+std::uint64_t digest_of_timing(std::string_view segment, std::uint32_t track_id) {
+  try {
+    return read_timing(segment, track_id);
+  } catch (const media::unsupported&) {
+    return 0;
+  }
+}
+
 std::optional<spliced_video> read_spliced(std::string_view segment, std::uint32_t track_id) {
   try {
-    spliced_video video{.base_digest = digest_of_timing(segment, track_id)};
+    spliced_video video{.base_digest = read_timing(segment, track_id)};
     bool first = true;
     for (const std::string_view sample : media::samples_of(segment, track_id)) {
       read_picture(sample, std::exchange(first, false), video);
@@ -57,7 +65,7 @@ std::optional<spliced_video> read_spliced(std::string_view segment, std::uint32_
 std::uint64_t digest_of_slice_data(std::string_view segment, const media::h264::parameter_sets& stream,
                                    std::uint32_t track_id) {
   try {
-    std::uint64_t digest = digest_of_timing(segment, track_id);
+    std::uint64_t digest = read_timing(segment, track_id);
     for (const std::string_view sample : media::samples_of(segment, track_id)) {
       int slices = 0;
       for (const std::string_view nal : media::h264::split_sample(sample)) {
@@ -74,7 +82,7 @@ std::uint64_t digest_of_slice_data(std::string_view segment, const media::h264::
 
 std::uint64_t digest_of_sound(std::string_view segment, std::uint32_t track_id) {
   try {
-    std::uint64_t digest = digest_of_timing(segment, track_id);
+    std::uint64_t digest = read_timing(segment, track_id);
     for (const std::string_view sample : media::samples_of(segment, track_id)) {
       digest = digest_of(sample, digest);
     }

@@ -11,6 +11,8 @@
 
 namespace touchline::rehearsal {
 
+constexpr int frames_a_second = 25;
+
 struct added_slice {
   std::uint32_t first_macroblock = 0;
   std::uint64_t digest = 0;
@@ -23,6 +25,8 @@ struct spliced_video {
   std::uint64_t later_digest = 0;      // of what was added to the others
 };
 
+/// Of its start, its length and its number of samples. 0 unless it is an fMP4 segment with that track.
+std::uint64_t digest_of_timing(std::string_view segment, std::uint32_t track_id = 1);
 /// Nothing unless it is an fMP4 segment with that track. Viewers get every track as track 1.
 std::optional<spliced_video> read_spliced(std::string_view segment, std::uint32_t track_id = 1);
 /// As `base_digest`, but without the slices' headers, which a part that redraws its bands rewrites. 0 if it

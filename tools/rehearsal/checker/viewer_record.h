@@ -88,6 +88,7 @@ struct response_record {
   std::vector<miss> misses;
   track_id rendition = 0;  // that was asked for
   track_id chosen_by_edge = 0;
+  std::string ads;  // that its viewer box names, with commas between
   bool has_receipt = false;
   bool from_cdn = false;
   std::optional<segment_number> sought;  // the viewer has just jumped there

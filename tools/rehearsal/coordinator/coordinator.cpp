@@ -211,6 +211,8 @@ class coordinator::state {
       fail(fmt::format("{} workers went silent, so their last records are missing", workers_.workers_lost()));
     } else if (results_.total(count::answers) == 0 && audience(settings_).slots() > 0) {
       fail("no viewer got a segment");
+    } else if (longest_break_s(settings_) > 0 && !workers_.facts().advertising().has_latest_break()) {
+      fail("no ad break began");
     }
     if (settings_.match.pixels && results_.total(count::decoded) == 0) {
       context_.conditions.emplace_back("no answer was decoded");

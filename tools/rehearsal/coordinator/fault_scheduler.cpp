@@ -70,6 +70,7 @@ bool fault_scheduler::running(node_index node) const {
 
 void fault_scheduler::begin(match_publisher& feed) {
   feed_ = &feed;
+  breaks_.upload_next();
   for (std::uint32_t index = 0; index < progress_.size(); ++index) {
     const happening& each = context_.settings.happenings[index];
     if (from_outside(each)) {
@@ -221,6 +222,8 @@ void fault_scheduler::apply(std::uint32_t index) {
   context_.print(fmt::format("{:6.1f} s  ** {} {}", each.at_s, name_of(each.what), label_of(index)));
   if (each.what == action::squeeze) {
     set_shared_rate(each.at_s);
+  } else if (each.what == action::ad_break) {
+    breaks_.start(each);
   } else if (each.what == action::stall_video) {
     feed_->publisher().stall_video(true);
   } else if (each.what == action::stall_events) {
@@ -263,7 +266,7 @@ void fault_scheduler::undo(std::uint32_t index) {
     undrain(index);
   } else if (each.target == target_kind::cdn) {
     context_.cdn->recover();
-  } else if (faults_) {
+  } else if (faults_ && hits_machines(each.what)) {
     faults_->undo(state.applied, note_problem(index));
   }
   if (std::exchange(state.in_force, false)) {
@@ -345,6 +348,7 @@ void fault_scheduler::undrain(std::uint32_t index) {
 
 void fault_scheduler::end() {
   ended_ = true;
+  breaks_.end();
   for (std::uint32_t index = 0; index < progress_.size() && !faults_; ++index) {
     undrain(index);
   }

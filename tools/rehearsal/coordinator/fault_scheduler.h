@@ -9,6 +9,7 @@
 
 #include "faults/fault_injector.h"
 #include "model/types.h"
+#include "rehearsal/coordinator/break_operator.h"
 #include "rehearsal/coordinator/match_publisher.h"
 #include "rehearsal/coordinator/targets.h"
 
@@ -71,6 +72,7 @@ class fault_scheduler {
   match_publisher* feed_ = nullptr;
   std::unique_ptr<faults::fault_injector> faults_;  // null on someone else's cluster
   targets targets_;
+  break_operator breaks_{context_};
   std::vector<progress> progress_;
   bool ended_ = false;
 };

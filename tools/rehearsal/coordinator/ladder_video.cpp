@@ -28,7 +28,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int frames_a_second = 25;
 constexpr int segment_s = segment_period_ms / 1000;
 /// The shortest loop that holds a whole number of AAC frames at 48 kHz. It begins at ffmpeg's second
 /// segment, since the first has the sound's priming samples.
@@ -267,16 +266,17 @@ void ladder_video::describe(wire::segment& published, std::uint32_t parts_kept) 
             ? kept
             : media::retime(kept, {&each.moved, 1}, streams_[each.stream].timescales.at(each.id));
     each.moved.clear_lead();
+    wire::track& listed = each.video ? *published.add_renditions() : *published.add_commentaries();
+    listed.set_timing(digest_of_timing(bytes, each.id));
     if (!each.video) {
-      published.add_commentaries()->set_digest(digest_of_sound(bytes, each.id));
+      listed.set_digest(digest_of_sound(bytes, each.id));
     } else if (!pixels_) {
-      published.add_renditions()->set_digest(digest_of(encrypted_ ? as_decrypted(bytes) : bytes));
+      listed.set_digest(digest_of(encrypted_ ? as_decrypted(bytes) : bytes));
     } else {
-      wire::track& rendition = *published.add_renditions();
-      rendition.set_digest(read_spliced(bytes, each.id).value().base_digest);
-      rendition.set_slice_data(parts_ > 1 ? digest_of_slice_data(bytes, each.parameters, each.id) : 0);
+      listed.set_digest(read_spliced(bytes, each.id).value().base_digest);
+      listed.set_slice_data(parts_ > 1 ? digest_of_slice_data(bytes, each.parameters, each.id) : 0);
       const std::size_t pictures = media::samples_of(bytes, each.id).size();
-      rendition.set_pictures(each.pictures[published.number() % clip_segments].at(pictures - 1));
+      listed.set_pictures(each.pictures[published.number() % clip_segments].at(pictures - 1));
     }
   }
   if (parts_kept > 0) {

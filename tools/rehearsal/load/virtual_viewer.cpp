@@ -334,14 +334,18 @@ void virtual_viewer::fetch_commentary(segment_number number) {
   commentary_answer answer{.session = record_.session,
                            .number = number,
                            .commentary = language < commentaries ? language : 0,
-                           .wanted_ms = context_.time.now_ms()};
+                           .wanted_ms = context_.time.now_ms(),
+                           .has_cdn = !context_.settings.network.cdn.empty()};
   const auto track = static_cast<track_id>(rungs.size() + answer.commentary);
   tracks_.fetch(fmt::format("{}{}.m4s", player::track_folder(track), number),
                 [this, answer](int status, std::string_view body, std::string_view origin) mutable {
                   answer.node = context_.names.node_at(origin);
                   answer.status = status;
-                  answer.digest =
-                      digest_of_sound(context_.settings.match.encrypted ? context_.key.decrypt(body) : body);
+                  const std::string decrypted =
+                      context_.settings.match.encrypted ? context_.key.decrypt(body) : "";
+                  body = context_.settings.match.encrypted ? decrypted : body;
+                  answer.digest = digest_of_sound(body);
+                  answer.timing = digest_of_timing(body);
                   answer.received_ms = context_.time.now_ms();
                   if (record_.stranded_ms < answer.wanted_ms) {
                     context_.checker.tracks().take_commentary(answer);
@@ -416,12 +420,17 @@ void virtual_viewer::acknowledged(segment_number number, std::string_view sponso
     return;  // it counts once, for the sponsor that it showed first
   }
   unconfirmed_.push_back(number);
-  const std::uint16_t index = context_.names.find_sponsor(sponsor).value_or(0);
+  // Only an ad has a receipt and no sponsor.
+  const std::uint16_t index = sponsor.empty() ? no_sponsor : context_.names.find_sponsor(sponsor).value_or(0);
   if (runs_.empty() || runs_.back().last + 1 != number || runs_.back().sponsor != index) {
     runs_.push_back({.first = number, .sponsor = index});
   }
   runs_.back().last = number;
   ++context_.unconfirmed;
+  if (index == no_sponsor) {
+    context_.checker.take_ad_receipt(record_, number);
+    return;
+  }
   context_.results.add(count::acknowledged, index);
   context_.results.add(count::acknowledged_at, context_.facts.steps(context_.time.now_ms(), tick_ms));
 }
@@ -433,7 +442,10 @@ void virtual_viewer::confirmed(segment_number number) {
   }
   unconfirmed_.erase(awaited);
   --context_.unconfirmed;
-  context_.results.add(count::confirmed_at, context_.facts.steps(context_.time.now_ms(), tick_ms));
+  const auto in = std::find_if(runs_.rbegin(), runs_.rend(),
+                               [&](const run& each) { return each.first <= number && number <= each.last; });
+  context_.results.add(count::confirmed_at, context_.facts.steps(context_.time.now_ms(), tick_ms),
+                       in->sponsor == no_sponsor ? 0 : 1);
 }
 
 void virtual_viewer::confirmed_unacknowledged(segment_number number) {
@@ -460,7 +472,8 @@ wire::session_record virtual_viewer::acknowledged_runs() const {
     wire::run& added = *all.add_runs();
     added.set_first(each.first);
     added.set_last(each.last);
-    added.set_sponsor(context_.names.catalogue().sponsors(each.sponsor));
+    added.set_sponsor(each.sponsor == no_sponsor ? std::string(ad_run_name)
+                                                 : context_.names.catalogue().sponsors(each.sponsor));
   }
   std::ranges::sort(*all.mutable_runs(), {}, &wire::run::first);
   return all;

@@ -62,8 +62,11 @@ worker_run::worker_run(io::loop& owner, const worker_options& options, const wir
       tick_timer_(owner),
       check_timer_(owner),
       ticked_ms_(owner.now_ms()) {
-  if (settings_.match.pixels) {  // a host that lacks them says so before the start
+  // A host that lacks them says so before the start.
+  if (settings_.match.pixels || longest_break_s(settings_) > 0) {
     pixels::load_decoder();
+  }
+  if (settings_.match.pixels) {
     pixels::load_painter();
   }
   if (plan.real_round_trips() && settings_.network.max_viewer_mbit_s > 0) {

@@ -79,6 +79,9 @@ enum class count : std::uint8_t {
   from_cdn,              // by second: answers whose video came from the CDN
   cdn_failures,          // requests that it did not answer with a segment
   stranded,  // segments that were late, or never came, for a viewer whom a failed CDN was carrying
+  ad_answers,
+  ads_missed,  // answers that had the match where an ad was due
+  ad_events,   // acknowledged, by the ledger's counter
   kinds,
 };
 

@@ -285,6 +285,17 @@ json impressions(const report_inputs& from) {
           {"sessions_checked", sessions_checked}};
 }
 
+json ad_figures(const report_inputs& from) {
+  const counters& results = from.context.results;
+  const totals_reading* totals = from.matches.front().totals.audit().latest();
+  return longest_break_s(from.context.settings) == 0
+             ? json::object()
+             : json{{"answers", results.total(count::ad_answers)},
+                    {"missed", results.total(count::ads_missed)},
+                    {"acknowledged", ads_acknowledged(from.context.workers.facts(), results)},
+                    {"counted", totals != nullptr ? json(totals->ads) : json()}};
+}
+
 json cdn_figures(const report_inputs& from) {
   const counters& results = from.context.results;
   json figures = from.context.cdn != nullptr ? from.context.cdn->pulls() : json::object();
@@ -364,6 +375,7 @@ json make_report(const report_inputs& from) {
                            ? json::object()
                            : shared_queue_figures(from.context.settings, samples, results)},
       {"cdn", cdn_figures(from)},
+      {"ads", ad_figures(from)},
       {"video_wait_ms", timed(timing::video)},
       {"stock_wait_ms", timed(timing::stock)},
       {"slow_wait_ms", timed(timing::slow)},

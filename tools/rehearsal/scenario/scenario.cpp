@@ -20,7 +20,7 @@ void apply_ladder(scenario& settings, const resizing& to) {
   rungs = to.ladder.empty() ? rungs : plan_rungs(to.ladder);
   commentaries = std::min<std::size_t>(to.commentaries.value_or(commentaries), settings.match.languages);
   settings.match.pixels = settings.match.pixels || to.pixels;
-  if (rungs.empty() && settings.match.encrypted) {  // stand-in segments cannot be encrypted
+  if (rungs.empty() && (settings.match.encrypted || longest_break_s(settings) > 0)) {  // they need real video
     rungs = plan_rungs({"180"});
   }
   if (rungs.empty() && settings.match.pixels) {
@@ -79,6 +79,9 @@ scenario resized(scenario settings, const resizing& to) {
     if (each.for_s) {
       *each.for_s *= longer;
     }
+    if (each.what == action::ad_break) {
+      each.for_s = std::clamp(each.for_s.value_or(0), min_break_s, max_break_s);
+    }
     if (each.target == target_kind::some_machines) {
       each.number = (each.number * now.machines_per_site + was.machines_per_site - 1) / was.machines_per_site;
     } else if (each.target == target_kind::numbered_site) {
@@ -86,6 +89,14 @@ scenario resized(scenario settings, const resizing& to) {
     }
   }
   return settings;
+}
+
+double longest_break_s(const scenario& settings) {
+  double longest = 0;
+  for (const happening& each : settings.happenings) {
+    longest = std::max(longest, each.what == action::ad_break ? each.for_s.value_or(0) : 0);
+  }
+  return longest;
 }
 
 bool cdn_is_down_at(const scenario& settings, double at_s) {

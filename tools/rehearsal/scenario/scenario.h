@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "ads/breaks.h"
 #include "ingest/ladder.h"
 #include "publishing/match_generator.h"
 
@@ -83,6 +84,7 @@ enum class action : std::uint8_t {
   stall_video,
   stall_events,
   squeeze,
+  ad_break,
 };
 std::string_view name_of(action what);
 /// Whether it is done to machines, rather than by the audience or the publisher.
@@ -137,6 +139,11 @@ struct scenario {
 inline segment_number first_timed_segment(const scenario& settings) {
   return settings.ladder.rungs.empty() ? 0 : 1;
 }
+
+constexpr double min_break_s = 2;
+constexpr double max_break_s = ads::max_break_ms / 1000.0;
+/// 0 if it has no ad break.
+double longest_break_s(const scenario& settings);
 
 /// The shared queue's rate: that of the latest squeeze that is in force, if one is.
 double shared_mbit_s_at(const scenario& settings, double at_s);

@@ -22,11 +22,12 @@ constexpr double max_viewers = 1e8;
 constexpr double max_seconds = 86400;
 constexpr double min_mbit_s = 0.01;
 constexpr double max_mbit_s = 1e6;
+constexpr double usual_break_s = 30;
 constexpr double max_clock_step_s = 1e9;
 
-constexpr std::array<std::string_view, 17> action_names = {
-    "kill", "wipe",    "rollback", "pause",     "isolate", "cut",         "slow",         "clock",  "drain",
-    "goal", "scatter", "herd",     "reconnect", "crowd",   "stall_video", "stall_events", "squeeze"};
+constexpr std::array<std::string_view, 18> action_names = {
+    "kill", "wipe",    "rollback", "pause",     "isolate", "cut",         "slow",         "clock",   "drain",
+    "goal", "scatter", "herd",     "reconnect", "crowd",   "stall_video", "stall_events", "squeeze", "break"};
 
 constexpr std::array<std::pair<std::string_view, target_kind>, 10> named_targets = {{
     {"site:busiest", target_kind::busiest_site},
@@ -311,7 +312,9 @@ happening read_happening(const toml::node& node, const scenario& settings) {
   }
   const section table(node, fmt::format("the happening {}", name_of(each.what)), keys);
   table.required("at_s", each.at_s, 0, settings.duration_s);
-  if (table.find("for_s") != nullptr) {
+  if (each.what == action::ad_break) {
+    table.optional("for_s", each.for_s.emplace(usual_break_s), min_break_s, max_break_s);
+  } else if (table.find("for_s") != nullptr) {
     table.required("for_s", each.for_s.emplace(), 0, max_seconds);
   }
   if (has_target) {
