@@ -176,6 +176,18 @@ TEST_P(screens, one_may_catch_up_at_any_speed_and_go_back_again) {
   EXPECT_EQ(sent, 3 * GetParam());
 }
 
+TEST_P(screens, one_may_replay_a_goal_again_and_again) {
+  crowd.run_s(30);
+  segment_number turn = 0;
+  watch(90, [&](segment_number /*newest*/) {
+    const segment_number played = turn++ % (2 + GetParam());
+    for (segment_number number = played == 0 ? 0 : played + 4; number <= played + 4; ++number) {
+      ask(1, number);
+    }
+  });
+  EXPECT_FALSE(was_refused());
+}
+
 TEST_P(screens, one_may_try_the_same_segment_for_a_minute) {
   EXPECT_EQ(watch(60, [this](segment_number /*newest*/) { ask(1, 2); }), 1);
 }

@@ -1,5 +1,6 @@
 // One member's joins, at any site and in any order, against the limit on sessions.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <map>
 #include <random>
@@ -82,6 +83,21 @@ class MemberLimit : public simulated_shard {
   int admitted = 0;
   std::map<segment_number, std::uint32_t> confirmed;
 };
+
+/// A member's record has only the highest segment that its ended sessions earned.
+TEST_F(MemberLimit, KnownIssueASessionThatReplacesAnotherEarnsNothingByRewinding) {
+  const auto join_on_one_screen = [this](const session_claims& joining) {
+    sessions::admission_request request = request_for(home, joining);
+    request.max_sessions = 1;
+    request.first_receipt = 0;
+    return await<admission_result>([&](const auto& done) { at(home).admit(request, done); }).first_receipt;
+  };
+  const session_claims first = new_session();
+  ASSERT_EQ(join_on_one_screen(first), 0);
+  ASSERT_EQ(acknowledge(first, 35), outcome::confirmed);
+  const segment_number earns_from = join_on_one_screen(new_session());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(earns_from, 0), "");
+}
 
 TEST_F(MemberLimit, ASixthJoinEndsTheOldestAndEarnsOnlyWhatItDidNot) {
   fill_the_limit();

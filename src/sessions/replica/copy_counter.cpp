@@ -66,8 +66,11 @@ void copy_counter::count(const session_key& key, node_id edge, segment_number nu
   *drawn = {number,
             static_cast<std::uint16_t>(std::min<std::uint64_t>(std::uint64_t{before} + copies, UINT16_MAX)),
             second_of(now_ms_)};
-  const bool copied = drawn->copies >= several_copies;
-  if (!copied && !streaks_.contains(key)) {
+  // Screens go on through the match. One player that loops over a few segments soon has no new one to copy.
+  const auto known = streaks_.find(key);
+  const bool copied = drawn->copies >= several_copies &&
+                      (before < several_copies || (known != streaks_.end() && known->second.shared));
+  if (!copied && known == streaks_.end()) {
     return;
   }
   streak& going = streaks_[key];
