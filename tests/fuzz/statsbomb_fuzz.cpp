@@ -7,7 +7,7 @@
 
 void fuzz_one(std::string_view input) {
   try {
-    const auto match = touchline::publishing::convert_statsbomb(input, "", {});
+    const auto match = touchline::publishing::convert_statsbomb(input, std::nullopt, {});
     require(std::ranges::is_sorted(
         match.events, {}, [](const auto& each) { return each.at("time").template get<std::int64_t>(); }));
   } catch (const std::runtime_error& refusal) {

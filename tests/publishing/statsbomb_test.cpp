@@ -41,7 +41,7 @@ TEST(statsbomb, a_cup_tie_comes_out_with_its_score_cards_and_figures) {
                     event(5, "00:02:00.000", "Upland", "Half End")};
   const statsbomb_match match = convert_statsbomb(
       events.dump(),
-      R"([{"lineup":[{"player_id":900,"player_name":"Ana Maria Silva Costa","player_nickname":"Ana Silva"}]}])",
+      R"([{"lineup":[{"player_id":900.0,"player_name":"Ana Maria Silva Costa","player_nickname":"Ana Silva"}]}])",
       {});
   EXPECT_EQ(match.players["sb900"], "Ana Silva");
   EXPECT_EQ(match.players["sb901"], "Bo");
@@ -65,9 +65,11 @@ TEST(statsbomb, a_cup_tie_comes_out_with_its_score_cards_and_figures) {
   EXPECT_EQ(played.layer("figure:xg"), R"({"home":0.41,"away":0})");
   EXPECT_EQ(played.layer("figure:shots_on_target"), R"({"home":1,"away":0})");
 
-  EXPECT_EQ(convert_statsbomb(events.dump(), "", {.home = "Upland"}).teams["away"]["name"], "Harbour");
-  EXPECT_THROW(convert_statsbomb(events.dump(), "", {.home = "Nobody"}), std::runtime_error);
-  EXPECT_THROW(convert_statsbomb(R"([{"team_id":1}])", "", {}), std::runtime_error);
+  EXPECT_EQ(convert_statsbomb(events.dump(), std::nullopt, {.home = "Upland"}).teams["away"]["name"],
+            "Harbour");
+  EXPECT_THROW(convert_statsbomb(events.dump(), std::nullopt, {.home = "Nobody"}), std::runtime_error);
+  EXPECT_THROW(convert_statsbomb(events.dump(), "", {}), std::runtime_error);
+  EXPECT_THROW(convert_statsbomb(R"([{"team_id":1}])", std::nullopt, {}), std::runtime_error);
 }
 
 }  // namespace

@@ -37,7 +37,8 @@ int run(const statsbomb_options& options) {
   }
   const publishing::statsbomb_match match = publishing::convert_statsbomb(
       util::read_file(options.events_file),
-      options.lineups_file.empty() ? "" : util::read_file(options.lineups_file), conversion);
+      options.lineups_file.empty() ? std::nullopt : std::optional(util::read_file(options.lineups_file)),
+      conversion);
   const util::json catalogue{{"languages", {"en"}},
                              {"stats",
                               {"none", "score", "figure:shots", "figure:shots_on_target", "figure:xg",

@@ -56,6 +56,11 @@ json list_in(std::string_view text, const char* what) {
   return list;
 }
 
+/// An id of digits alone would be taken for a shirt number. Data tools may save 3445 as 3445.0.
+std::string id_of_player(const json& number) {
+  return fmt::format("sb{}", number.get<double>());
+}
+
 class converter {
  public:
   converter(const json& events, const statsbomb_options& options) : options_(options) {
@@ -114,9 +119,8 @@ class converter {
   [[nodiscard]] bool is_home(const json& event) const { return event.at("team").at("name") == home_; }
   [[nodiscard]] const char* side_of(const json& event) const { return is_home(event) ? "home" : "away"; }
 
-  /// An id of digits alone would be taken for a shirt number.
   std::string player_id(const json& player) {
-    std::string id = "sb" + player.at("id").dump();
+    std::string id = id_of_player(player.at("id"));
     match_.players[id] = player.at("name");
     return id;
   }
@@ -209,7 +213,7 @@ void add_lineups(const json& lineups, json& players) {
   for (const json& team : lineups) {
     for (const json& player : team.at("lineup")) {
       const json nickname = player.value("player_nickname", json());
-      players["sb" + player.at("player_id").dump()] =
+      players[id_of_player(player.at("player_id"))] =
           nickname.is_string() ? nickname : player.at("player_name");
     }
   }
@@ -217,7 +221,7 @@ void add_lineups(const json& lineups, json& players) {
 
 }  // namespace
 
-statsbomb_match convert_statsbomb(std::string_view events, std::string_view lineups,
+statsbomb_match convert_statsbomb(std::string_view events, std::optional<std::string_view> lineups,
                                   const statsbomb_options& options) try {
   const json list = list_in(events, "events");
   std::vector<timed_event> in_order;
@@ -229,8 +233,8 @@ statsbomb_match convert_statsbomb(std::string_view events, std::string_view line
     reading.add(each);
   }
   statsbomb_match match = std::move(reading).finish();
-  if (!lineups.empty()) {
-    add_lineups(list_in(lineups, "lineups"), match.players);
+  if (lineups) {
+    add_lineups(list_in(*lineups, "lineups"), match.players);
   }
   return match;
 } catch (const json::exception& cause) {

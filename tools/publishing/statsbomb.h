@@ -1,6 +1,7 @@
 // Converts one match of StatsBomb's open data format: the list of its events, and perhaps its line-ups.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -23,8 +24,8 @@ struct statsbomb_match {
   util::json players;
 };
 
-/// `lineups` may be empty. Throws std::runtime_error, naming the cause, if either is not in that format.
-statsbomb_match convert_statsbomb(std::string_view events, std::string_view lineups,
+/// Throws std::runtime_error, naming the cause, if either is not in that format.
+statsbomb_match convert_statsbomb(std::string_view events, std::optional<std::string_view> lineups,
                                   const statsbomb_options& options);
 
 }  // namespace touchline::publishing
