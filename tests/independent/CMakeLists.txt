@@ -7,7 +7,8 @@ function(independent_test name)
 endfunction()
 
 independent_test(judge unittest independent.selftest.test_judge independent.selftest.test_order
-                 independent.selftest.test_limits independent.selftest.test_video independent.selftest.test_overload)
+                 independent.selftest.test_limits independent.selftest.test_video independent.selftest.test_overload
+                 independent.selftest.test_contract)
 independent_test(conformance unittest independent.conformance.test_publishing
                  independent.conformance.test_watching independent.conformance.test_counting)
 independent_test(up unittest independent.conformance.test_up)

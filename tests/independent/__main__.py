@@ -17,6 +17,7 @@ from .cluster import Cluster
 from .faults import launch, relocation
 from .faults.cases import CASES, SUITES
 from .faults.driver import RECOVERY_S, Driver
+from .faults.fronts import Fronts
 from .faults.machines import Machines, until_healthy
 from .faults.network import Network
 from .judge import verdict
@@ -75,6 +76,8 @@ def run(options: argparse.Namespace) -> bool:
     special = {
         "parts": lineups.PARTS,
         "ladders": lineups.ladders(options.program),
+        "contract": lineups.contract(options.program),
+        "overflow": lineups.overflow(options.program),
         "overload": lineups.CROWD,
         "quotas": lineups.CROWD_ON_ALL_THREADS,
     }
@@ -84,6 +87,8 @@ def run(options: argparse.Namespace) -> bool:
     if options.partitions:
         Network.prepare()
     apart = [f"--regions={_REGIONS}", f"--origin-rtt-ms={options.origin_rtt_ms}"]
+    port = options.port or launch.reserve_ports()
+    fronts = Fronts(options.program, folder, port)
     with launch.up(
         options.program,
         folder,
@@ -93,7 +98,8 @@ def run(options: argparse.Namespace) -> bool:
         *(options.lineup.settings or [f"--capacity={options.viewers}"]),
         *([f"--origins={options.origins}"] if options.origins != 3 else []),
         *(apart if options.origin_rtt_ms else []),
-        f"--port={options.port or launch.reserve_ports()}",
+        *(fronts.options if options.lineup.under_contract else ()),
+        f"--port={port}",
     ):
         cluster = Cluster(folder)
     for edge, offset in zip(cluster.edges, ("+2h", "-2h") if options.faketime else ()):
@@ -106,9 +112,13 @@ def run(options: argparse.Namespace) -> bool:
     try:
         with _distance(options.origin_rtt_ms, cluster, machines):
             machines.start(cluster.nodes)
+            if options.lineup.under_contract:
+                machines.fronts = fronts
+                fronts.start()
             asyncio.run(_record_faults(options, cluster, machines))
     finally:
         machines.kill(cluster.nodes)
+        fronts.stop()
     passed = judge(options)
     if passed and not options.keep:
         shutil.rmtree(folder)

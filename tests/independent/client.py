@@ -4,7 +4,10 @@ import http.client
 import io
 import itertools
 import json
+import socket
 import ssl
+import struct
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Callable
 from urllib.parse import SplitResult, urljoin, urlsplit
@@ -14,6 +17,7 @@ from .record import Entry, Exchange, Json, now_ms
 Sink = Callable[[Entry], None]
 _serials = itertools.count(1)
 _READ_BYTES = 1 << 20
+_DATA_AGES = struct.Struct("44xI4xI")  # tcpi_last_data_sent and tcpi_last_data_recv
 
 
 @dataclass
@@ -40,8 +44,10 @@ class Silence:
 
 
 class Client:
-    def __init__(self, actor: str, role: str, sink: Sink, trust: ssl.SSLContext, member: str = "") -> None:
-        self._member = member
+    def __init__(
+        self, actor: str, role: str, sink: Sink, trust: ssl.SSLContext, member: str = "", country: str = ""
+    ) -> None:
+        self._member, self._country = member, country
         self._actor, self._role, self._sink, self._trust = actor, role, sink, trust
         self._idle: dict[str, _Connection] = {}
 
@@ -71,6 +77,7 @@ class Client:
             sent_headers=headers or {},
             error="abandoned",
             member=self._member,
+            country=self._country,
         )
 
         def on_progress() -> None:
@@ -129,10 +136,18 @@ class Client:
             await _read_answer(connection.reader, exchange, on_progress)
             reusable = exchange.headers.get("connection", "").lower() != "close" and not upload
         finally:
+            _note_kernel_times(exchange, connection)
             if writing:
                 writing.cancel()
             if not reusable or self._idle.setdefault(target.netloc, connection) is not connection:
                 connection.writer.transport.abort()
+
+
+def _note_kernel_times(exchange: Exchange, connection: _Connection) -> None:
+    with suppress(OSError, AttributeError):  # It has been closed.
+        own = connection.writer.get_extra_info("socket")
+        info = own.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _DATA_AGES.size)
+        exchange.left, exchange.came = (now_ms() - age for age in _DATA_AGES.unpack(info))
 
 
 async def _write(upload: Upload, writer: asyncio.StreamWriter, exchange: Exchange) -> None:

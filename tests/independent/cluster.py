@@ -77,8 +77,9 @@ class Cluster:
         """The origins and etcd members of each, as `touchline up --regions` deals them out."""
         return [self.origins[first::count] + self.etcd[first::count] for first in range(count)]
 
-    def member_token(self, name: str) -> str:
-        return jwt({"sub": name, "exp": int(time.time()) + 6 * 3600}, self.member_secret)
+    def member_token(self, name: str, country: str = "") -> str:
+        claims = {"sub": name, "exp": int(time.time()) + 6 * 3600}
+        return jwt(claims | ({"country": country} if country else {}), self.member_secret)
 
     def edge_at(self, url: str) -> Node:
         return next(edge for edge in self.edges if url.startswith(edge.url + "/"))

@@ -23,7 +23,8 @@ class Exchange:
     """One request and its answer. Status 0 means that no whole answer came."""
 
     actor: str  # A viewer is one actor, with one session.
-    role: str  # publisher, operator, live, stock, or aside: a viewer's request outside its playback
+    # publisher or operator. For a viewer: live, stock, native, rewound, sharing, or aside from its playback.
+    role: str
     method: str
     url: str
     began: int
@@ -36,10 +37,14 @@ class Exchange:
     error: str = ""
     connection: int = 0  # Answers on one connection come from one process.
     member: str = ""  # Whose token a viewer joins with.
+    country: str = ""  # That token's claim.
     sent_at: list[int] = field(default_factory=list)  # When each piece of a chunked body was written.
     # Only for a client that takes progress for life: when its request left, and when the first byte came.
     asked: int = 0
     heard: int = 0
+    # By the kernel's account, which a busy recorder cannot delay: when the last byte left, and came.
+    left: int = 0
+    came: int = 0
 
     @property
     def ok(self) -> bool:
@@ -52,6 +57,10 @@ class Exchange:
     @property
     def node(self) -> str:
         return urlsplit(self.url).netloc
+
+    @property
+    def is_at_cdn(self) -> bool:
+        return self.path.startswith("/v1/shared/")
 
     @property
     def content(self) -> bytes:
@@ -78,6 +87,7 @@ class Spell:
     # fault (within the model), outage (beyond it), encoder_stall, busy_host or relief (from starvation).
     # A wrong_clock, cut_off, silent, killed or held (frozen or cut off) is named by its nodes' addresses.
     # An upgraded is named by the address of an edge that runs the new release from then on.
+    # A shared is named by the viewer whose session is on several screens.
     # The kinds of overload are in judge/overload.py.
     kind: str
     name: str

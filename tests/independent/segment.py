@@ -53,10 +53,19 @@ def _emsg(data: bytes) -> tuple[dict[str, bytes], bytes]:
     return _text_frames(tag), data[size:]
 
 
-def parse(data: bytes, pixels: bool | None = False) -> Segment:
-    """A segment of a pixels match must have no proof, and any other must have one. None takes either."""
+def joined(boxes: bytes, cached: bytes) -> bytes:
+    """An edge's answer with `Touchline-Video`, and what the CDN has at that URL."""
+    has_overlay = int.from_bytes(boxes[:4]) < len(boxes)
+    return boxes + cached[int.from_bytes(cached[:4]) if has_overlay else 0 :]
+
+
+def parse(data: bytes, pixels: bool | None = False, cached: bool = False) -> Segment:
+    """A segment of a pixels match must have no proof, and any other must have one. None takes either.
+
+    One that a CDN has cached has no viewer's box.
+    """
     try:
-        own, rest = _emsg(data)
+        own, rest = ({"touchline.viewer": b"{}"}, data) if cached else _emsg(data)
         shared, base = _emsg(rest)
         descriptor = shared["touchline.overlay"]
         pixels = "touchline.proof" not in shared if pixels is None else pixels
@@ -72,13 +81,17 @@ def parse(data: bytes, pixels: bool | None = False) -> Segment:
         raise Malformed(repr(error)) from error
 
 
+def number_of(uri: str) -> int:
+    return int(uri.split("?")[0].rsplit("/", 1)[-1].split(".")[0])
+
+
 def _entries(playlist: str) -> Iterator[tuple[int, tuple[str, str]]]:
     init = ""
     for line in playlist.splitlines():
         if line.startswith("#EXT-X-MAP:"):
             init = line.split('"')[1]
         elif line and not line.startswith("#"):
-            yield int(line.split(".m4s")[0]), (init, line)
+            yield number_of(line), (init, line)
 
 
 def listed(playlist: str) -> dict[int, tuple[str, str]]:

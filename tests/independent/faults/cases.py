@@ -4,7 +4,15 @@ from typing import Awaitable, Callable
 
 from ..record import Spell, now_ms
 from ..recorder.session import Session
-from . import member_cases, origin_cases, overload_cases, region_cases, video_cases, viewer_cases
+from . import (
+    contract_cases,
+    member_cases,
+    origin_cases,
+    overload_cases,
+    region_cases,
+    video_cases,
+    viewer_cases,
+)
 from .driver import NETWORK_FAULTS, PROCESS_FAULTS, Driver, names
 
 _REPAIR_S = 52  # Dead after 20 s, and repaired within 30 s more.
@@ -189,6 +197,20 @@ SUITES: dict[str, tuple[Callable[[Driver], Awaitable[None]], ...]] = {
     "members": member_cases.CASES,
     "parts": (*video_cases.CASES, whole_cluster_restarts, site_loses_the_origins),
     "ladders": (*video_cases.CASES, video_cases.encoders_are_killed, video_cases.a_link_is_full),
+    "contract": (
+        contract_cases.two_sites_go_in_each_way,
+        contract_cases.a_site_misses_a_blackout,
+        contract_cases.a_session_is_shared,
+        contract_cases.the_cdn_fails,
+        video_cases.origin_machine_and_two_sites_go_amid_a_segment,
+        site_loses_the_origins,
+        whole_cluster_restarts,
+    ),
+    "overflow": (
+        contract_cases.two_sites_go_in_each_way,
+        contract_cases.the_cdn_fails,
+        site_loses_the_origins,
+    ),
     "overload": (overload_cases.the_network_is_full, overload_cases.the_host_is_starved),
     "quotas": (overload_cases.a_shaper_on_the_host_is_full, overload_cases.the_host_is_starved),
 }

@@ -93,6 +93,11 @@ class Driver:
             with self._held(nodes):
                 yield
             machines.network.heal()
+        elif how == "lose_origins":
+            assert machines.network
+            machines.network.cut(nodes, self.cluster.origins)
+            yield
+            machines.network.heal()
         else:
             if how == "rollback":
                 await machines.copy_disks(nodes)

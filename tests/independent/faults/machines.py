@@ -13,6 +13,7 @@ from urllib.parse import urlsplit
 from ..client import Client
 from ..cluster import Cluster, Node
 from . import hog
+from .fronts import Fronts
 from .network import Network
 
 _SLICE_S = 0.1
@@ -33,6 +34,7 @@ def is_running(pid: int) -> bool:
 class Machines:
     def __init__(self, folder: Path, network: Network | None) -> None:
         self.network = network
+        self.fronts: Fronts | None = None
         self.own_clocks: list[Node] = []
         self.regions: list[list[Node]] = []  # Origins and etcd members that fail together.
         self._found_dead: list[str] = []

@@ -43,6 +43,7 @@ def _possible(viewer: Viewer) -> set[int]:
     boxes = (one.segment.viewer for one in viewer.deliveries)
     numbers |= {box["previous"]["segment"] for box in boxes if "previous" in box}
     numbers |= {number_in(one) for one in viewer.requests("GET", ".m4s") if one.status == 0}
+    numbers -= set(viewer.match.breaks)
     return numbers - {number for number, one in Book(viewer).impressions.items() if one.is_confirmed}
 
 
@@ -50,14 +51,15 @@ def _sure(history: History, viewer: Viewer) -> set[int]:
     def is_stored(delivery: Delivery) -> bool:
         where = delivery.exchange
         kills = history.during("killed", where.began, where.ended + _STORED_MS)
-        return not any(where.node in kill.name.split() for kill in kills)
+        return not any(where.role == "native" or where.node in kill.name.split() for kill in kills)
 
     def is_whole(last: Delivery) -> bool:
         """In parts, one edge must have delivered them all with one sponsor."""
         alike = {
             one.part
             for one in viewer.deliveries
-            if (one.number, one.track, one.exchange.node) == (last.number, last.track, last.exchange.node)
+            if one.number == last.number
+            and (one.track, one.exchange.node) == (last.track, last.exchange.node)
             and one.segment.overlay.get("sponsor") == last.segment.overlay["sponsor"]
             and is_stored(one)
         }
@@ -66,5 +68,5 @@ def _sure(history: History, viewer: Viewer) -> set[int]:
     return {
         one.number
         for one in viewer.deliveries
-        if one.segment.viewer.get("receipt") and is_stored(one) and is_whole(one)
+        if one.segment.viewer.get("receipt") and not one.ads and is_stored(one) and is_whole(one)
     } - set(Book(viewer).impressions)

@@ -2,9 +2,9 @@
 import json
 import re
 from collections import defaultdict
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
-from .. import media, segment
+from .. import cenc, media, segment
 from ..record import Entry, Exchange, Json, Spell
 
 NEVER = 1 << 62
@@ -43,6 +43,10 @@ class Match:
     created: int = NEVER
     ending: int = NEVER
     pixels: bool = False
+    rotate_s: int = 0  # The recorder's protected matches all rotate their keys.
+    rewinds: bool = False
+    packages: dict[str, list[Json]] = field(default_factory=dict)  # The terms of each one's sponsors.
+    breaks: dict[int, int] = field(default_factory=dict)  # For a segment in one, that break's first.
     viewers: list["Viewer"] = field(default_factory=list, repr=False)
     copies: dict[int, list["Delivery"]] = field(default_factory=lambda: defaultdict(list), repr=False)
 
@@ -52,6 +56,17 @@ class Delivery:
     exchange: Exchange
     number: int
     segment: segment.Segment
+    clear: bytes = b""  # The base, decrypted if need be.
+    is_slate: bool = False
+    tone_hz: int | None = None  # Of sound.
+
+    @property
+    def ads(self) -> list[str]:
+        return list(self.segment.viewer.get("ads", []))
+
+    @property
+    def by_cdn(self) -> bool:
+        return self.exchange.is_at_cdn or "touchline-video" in self.exchange.headers
 
     @property
     def part(self) -> int | None:
@@ -59,7 +74,8 @@ class Delivery:
 
     @property
     def track(self) -> int:
-        return int(self.exchange.headers.get("touchline-track", 0))
+        in_path = re.search(r"/(?:tracks|shared/\d+/\d+)/(\d+)/", self.exchange.path)
+        return int(self.exchange.headers.get("touchline-track", in_path[1] if in_path else 0))
 
 
 @dataclass
@@ -69,13 +85,14 @@ class Viewer:
     session: str
     exchanges: list[Exchange] = field(default_factory=list)
     deliveries: list[Delivery] = field(default_factory=list)
+    extras: list[Delivery] = field(default_factory=list)  # Sound and single frames, which have no boxes.
 
     def requests(self, method: str, name: str) -> list[Exchange]:
         return [e for e in self.exchanges if e.method == method and e.path.endswith(name)]
 
 
 def number_in(exchange: Exchange) -> int:
-    return int(exchange.path.rsplit("/", 1)[1].removesuffix(".m4s"))
+    return segment.number_of(exchange.path)
 
 
 def offered(exchange: Exchange) -> dict[int, Json]:
@@ -123,11 +140,14 @@ def _stored_in_parts(uploads: list[Exchange], copies: list[Delivery]) -> Stored 
 def _stored_by_encoder(match: Match) -> dict[int, Stored]:
     """Its uploads are not in the record. A segment is sent after its own time, and sealed before a copy."""
     stored: dict[int, Stored] = {}
+    # A match that can be rewound is under way before its audience comes, which takes 3 s.
+    first_awaited = match.viewers[0].join.json()["next_segment"] + 3 if match.rewinds and match.viewers else 0
     for number, copies in sorted(match.copies.items()):
         whole = [copy for copy in copies if copy.part is None]
         first = min(whole or copies, key=lambda copy: copy.exchange.ended)
         own_time, confirmed = first.segment.overlay["time"], first.exchange.ended
-        due = stored[number - 1].confirmed + SEGMENT_MS if number - 1 in stored else confirmed
+        is_awaited = number - 1 in stored and number >= first_awaited
+        due = stored[number - 1].confirmed + SEGMENT_MS if is_awaited else confirmed
         stored[number] = Stored((own_time, b""), own_time, confirmed, due)
     return stored
 
@@ -145,6 +165,28 @@ def _stored_segments(match: Match) -> dict[int, Stored]:
     return stored
 
 
+def _recognise_extras(match: Match) -> None:
+    """Nothing but its content says that one is a slate: silence, or the frame that starts a slate's video."""
+    extras = [one for viewer in match.viewers for one in viewer.extras]
+    sounds = [one for one in extras if _is_sound(one.exchange)]
+    distinct = list({one.clear for one in sounds})
+    tones = dict(zip(distinct, media.tones_hz(distinct)))
+    for sound in sounds:
+        sound.tone_hz, sound.is_slate = tones[sound.clear], tones[sound.clear] == 0
+    copies = (copy for copies in match.copies.values() for copy in copies)
+    slates = {media.first_slice(copy.clear) for copy in copies if copy.is_slate and not copy.part}
+    for frame in (one for one in extras if one.tone_hz is None):
+        frame.is_slate = media.first_slice(frame.clear) in slates
+
+
+def _is_sound(answer: Exchange) -> bool:
+    return answer.headers.get("content-type") == "audio/mp4"
+
+
+def _is_extra(answer: Exchange) -> bool:
+    return _is_sound(answer) or "/iframes/" in answer.path
+
+
 def is_in_parts(request: Exchange) -> bool:
     return "Touchline-Parts" in request.sent_headers
 
@@ -159,6 +201,13 @@ class History:
         self.malformed: list[Finding] = []
         self.operating: list[Exchange] = []  # The operator's requests that are about no match.
         self.joins: dict[tuple[str, str], list[Exchange]] = defaultdict(list)  # By path and member.
+        self.keys = {
+            e.path.rsplit("/", 1)[1]: e.content for e in self.exchanges if e.ok and "/keys/" in e.url
+        }
+        self._decrypted: dict[bytes, bytes] = {}
+        self._pointers: dict[
+            tuple[str, str], Exchange
+        ] = {}  # Answers with a URL at the CDN, by actor and URL.
         for exchange in self.exchanges:
             if route := _MATCH_PATH.fullmatch(exchange.path):
                 self._add_to_match(exchange, *route.groups())
@@ -166,9 +215,13 @@ class History:
                 self.operating.append(exchange)
             else:
                 self._add_to_viewer(exchange, self.viewers[exchange.actor])
+        for viewer in self.viewers.values():
+            for answer in (one for one in viewer.exchanges if one.status == 200 and _is_extra(one)):
+                self._add_copy(answer, viewer)
         for match in self.matches.values():
             match.events = _stored(match.requests["events"])
             match.segments = _stored_segments(match)
+            _recognise_extras(match)
 
     def during(self, kind: str, began: int, ended: int) -> list[Spell]:
         return [spell for spell in self.spells if spell.kind == kind and spell.touches(began, ended)]
@@ -193,6 +246,13 @@ class History:
                 catalogue.get("compositor") == "pixels",
             )
             match.cost, match.created = catalogue.get("cost", 1000), min(match.created, exchange.ended)
+            match.rotate_s = catalogue.get("protection", {}).get("rotate_s", 0)
+            match.rewinds = "rewind_s" in catalogue
+        elif route.startswith("packages/") and exchange.ok:
+            match.packages[route.removeprefix("packages/")] = json.loads(exchange.sent)["sponsors"]
+        elif route == "breaks" and exchange.ok:
+            first, end = exchange.json()["first_segment"], exchange.json()["end_segment"]
+            match.breaks |= dict.fromkeys(range(first, end), first)
         elif route == "end":
             match.ending = min(match.ending, exchange.began)
         elif route == "sessions" and exchange.status == 201:
@@ -201,10 +261,41 @@ class History:
 
     def _add_to_viewer(self, exchange: Exchange, viewer: Viewer) -> None:
         viewer.exchanges.append(exchange)
-        if exchange.status == 200 and exchange.path.endswith(".m4s"):
-            try:
-                parts = segment.parse(exchange.content, viewer.match.pixels)
-                viewer.deliveries.append(Delivery(exchange, number_in(exchange), parts))
-                viewer.match.copies[number_in(exchange)].append(viewer.deliveries[-1])
-            except segment.Malformed as error:
-                self.malformed.append(Finding("bytes.malformed", f"{exchange}: {error}"))
+        if exchange.status != 200 or not exchange.path.endswith(".m4s") or _is_sound(exchange):
+            return
+        if url := exchange.headers.get("touchline-video"):
+            self._pointers[exchange.actor, url] = exchange
+            return
+        if pointer := self._pointers.pop((exchange.actor, exchange.url), None):
+            body = segment.joined(pointer.content, exchange.content).decode("latin-1")
+            exchange = replace(pointer, body=body, ended=exchange.ended, came=exchange.came)
+        self._add_copy(exchange, viewer)
+
+    def _add_copy(self, answer: Exchange, viewer: Viewer) -> None:
+        try:
+            copy = self._read_copy(answer, viewer.match)
+        except segment.Malformed as error:
+            self.malformed.append(Finding("bytes.malformed", f"{answer}: {error}"))
+        except cenc.Unprotected as error:
+            self.malformed.append(Finding("encryption.clear", f"{answer}: {error}"))
+        else:
+            if _is_extra(answer):
+                viewer.extras.append(copy)
+            else:
+                viewer.deliveries.append(copy)
+                viewer.match.copies[copy.number].append(copy)
+
+    def _read_copy(self, answer: Exchange, match: Match) -> Delivery:
+        number = number_in(answer)
+        served = (
+            segment.Segment({}, b"", {}, None, answer.content)
+            if _is_extra(answer)
+            else segment.parse(answer.content, match.pixels, answer.is_at_cdn)
+        )
+        if match.rotate_s and served.base not in self._decrypted:
+            # A single frame's key is in its init, which the recorder does not fetch.
+            wholes = match.copies.get(number, [])[:1] if "/iframes/" in answer.path else []
+            like = b"".join(whole.segment.base for whole in wholes)
+            self._decrypted[served.base] = cenc.decrypt(served.base, self.keys, not _is_sound(answer), like)
+        clear = self._decrypted[served.base] if match.rotate_s else served.base
+        return Delivery(answer, number, served, clear, "touchline-blackout" in answer.headers)

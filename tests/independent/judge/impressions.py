@@ -17,6 +17,7 @@ class Impression:
     confirmed: int = NEVER
     sponsors: dict[int, str] = field(default_factory=dict)  # Of the receipts sent, by preference version.
     lowest_confirmed_version: int = NEVER
+    creative: str = ""  # If the receipt is an ad's.
 
     @property
     def is_confirmed(self) -> bool:
@@ -44,6 +45,7 @@ class Book:
             receipts, confirmed = _receipts_and_confirmations(exchange)
             for delivery in (issued[receipt] for receipt in receipts if receipt in issued):
                 impression = self.impressions.setdefault(delivery.number, Impression(exchange.began))
+                impression.creative = "".join(delivery.ads)
                 choices = delivery.segment.viewer["preferences"] or {"version": 0}
                 impression.sponsors[choices["version"]] = delivery.segment.overlay.get("sponsor", "")
                 if delivery.number in confirmed:
@@ -53,6 +55,7 @@ class Book:
             confirmations += [(exchange, number) for number in confirmed]
         for exchange, number in confirmations:
             self._confirm(exchange, number)
+        self.ads = {n: self.impressions.pop(n) for n, one in list(self.impressions.items()) if one.creative}
 
     def _confirm(self, exchange: Exchange, number: int) -> None:
         """An answer may confirm a receipt that another request of the session carried."""

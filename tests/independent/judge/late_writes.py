@@ -30,7 +30,7 @@ def standing(
 def judge(history: History) -> Iterator[Finding]:
     for viewer in (viewer for viewer in history.viewers.values() if not viewer.match.pixels):
         writes = viewer.match.requests["init"]
-        for reading in (one for one in viewer.requests("GET", ".mp4") if one.status == 200):
+        for reading in (one for one in viewer.requests("GET", "/init.mp4") if one.status == 200):
             attempts = [write for write in writes if write.sent == reading.body]
             if not standing(attempts, writes, reading.began - _PUBLISHED_MS):
                 yield Finding("publishing.late_init", f"{reading} is not the init that was published last")

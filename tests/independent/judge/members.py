@@ -14,7 +14,7 @@ _ENDING_MS = 4000  # An ended session loses its place within 3 s.
 
 
 def _is_recent(viewer: Viewer, number: int) -> bool:
-    return bool(number >= viewer.join.json()["next_segment"] - _SEGMENTS_BEFORE_JOIN)
+    return viewer.match.rewinds or bool(number >= viewer.join.json()["next_segment"] - _SEGMENTS_BEFORE_JOIN)
 
 
 def _newest_as_join_began(viewer: Viewer) -> int:
@@ -37,6 +37,8 @@ def _an_edge_may_be_silent(history: History, join: Exchange) -> bool:
 
 def must_earn(history: History, viewer: Viewer, number: int) -> bool:
     """A session that replaces another does not earn what that one may have, even at a silent replica."""
+    if number in viewer.match.breaks:
+        return False
     if _is_over_limit(history, viewer.join, viewer.join.ended):
         if _an_edge_may_be_silent(history, viewer.join):
             base = viewer.match.segments.get(number)
@@ -61,7 +63,7 @@ def is_ended(history: History, viewer: Viewer, refusal: Exchange) -> bool:
 
 def judge(history: History) -> Iterator[Finding]:
     for viewer in history.viewers.values():
-        oldest = _newest_as_join_began(viewer) - _SEGMENTS_BEFORE_JOIN
+        oldest = 0 if viewer.match.rewinds else _newest_as_join_began(viewer) - _SEGMENTS_BEFORE_JOIN
         for delivery in viewer.deliveries:
             if delivery.segment.viewer.get("receipt") and delivery.number < oldest:
                 yield Finding("members.old_receipt", f"{delivery.exchange} after {viewer.join.body[:80]}")

@@ -3,6 +3,7 @@ import hashlib
 import math
 from typing import Callable, Iterator
 
+from .. import media
 from ..record import Json
 from . import members, parts
 from .history import Delivery, Finding, History, Match, Stored, Viewer
@@ -37,6 +38,10 @@ def judge(history: History) -> Iterator[Finding]:
 
 def _judge_copy(history: History, viewer: Viewer, delivery: Delivery) -> Iterator[Finding]:
     own, overlay, where = delivery.segment.viewer, delivery.segment.overlay, delivery.exchange
+    if where.is_at_cdn:
+        own = {"segment": delivery.number, "session": viewer.session}
+        if not overlay["plain"]:
+            yield Finding("cdn.not_plain", f"{where} is somebody's own")
     if not own["segment"] == overlay["segment"] == delivery.number:
         yield Finding("sequence.wrong_number", f"{where} holds {own['segment']} and {overlay['segment']}")
     stored = viewer.match.segments.get(delivery.number)
@@ -49,7 +54,10 @@ def _judge_copy(history: History, viewer: Viewer, delivery: Delivery) -> Iterato
         if not parts.may_be_last(viewer.match, delivery.number, delivery.part):
             yield Finding("parts.early_receipt", f"{where} is not the last part")
     completes = delivery.part is None or stored is not None and delivery.part + 1 == stored.declared
-    if overlay["plain"] or completes and members.must_earn(history, viewer, delivery.number):
+    if delivery.ads:
+        if not overlay["plain"] or delivery.part is None and not own.get("receipt"):
+            yield Finding("bytes.plain_or_not", f"{where} is an ad with an overlay, or with no receipt")
+    elif overlay["plain"] or completes and members.must_earn(history, viewer, delivery.number):
         personal.append(own.get("receipt") is not None)
     if any(personal) if overlay["plain"] else not all(personal):
         yield Finding("bytes.plain_or_not", f"{where} is neither wholly plain nor wholly personal")
@@ -59,6 +67,11 @@ def _is_base(match: Match, stored: Stored, delivery: Delivery) -> bool:
     """The pictures of a pixels match are judged by decoding them."""
     if match.pixels:
         return True
+    if match.rotate_s:
+        uploaded, served = stored.value[1], delivery.clear
+        if delivery.is_slate:
+            return set(media.samples(uploaded)).isdisjoint(media.samples(served))
+        return all(read(uploaded) == read(served) for read in (media.samples, media.timing))
     if delivery.part is None:
         return bool(stored.value[1] == delivery.segment.base)
     return stored.parts[delivery.part :][:1] == [delivery.segment.base]

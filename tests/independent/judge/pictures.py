@@ -9,6 +9,8 @@ from .history import Delivery, Finding, History, Match
 
 _COLOUR_TOLERANCE = 48  # Of 255. The sponsors' colours are at least 192 apart.
 _RESTART_MS = 2000
+# The picture above the bands as the first viewer decoded it, by what is shown, track, segment and frame.
+_Plays = dict[tuple[str, int, int, int], str]
 
 
 def judge(history: History) -> Iterator[Finding]:
@@ -17,16 +19,17 @@ def judge(history: History) -> Iterator[Finding]:
         for viewer in match.viewers:
             for delivery in (one for one in viewer.deliveries if one.exchange.role != "aside"):
                 streams[viewer.session, delivery.track].append(delivery)
-        with ThreadPoolExecutor(4) as pool:
+        with ThreadPoolExecutor(8) as pool:
             decoded = list(pool.map(_decode, streams.values()))
-        plays: dict[tuple[int, int, int], str] = {}
+        plays: _Plays = {}
         for deliveries, (frames, errors) in zip(streams.values(), decoded):
             yield from _judge_stream(match, deliveries, frames, errors, plays)
+        yield from _judge_subjects(match, plays)
         yield from _judge_timeline(history, match)
 
 
 def _decode(deliveries: list[Delivery]) -> tuple[list[media.Frame], str]:
-    return media.decode(b"".join(delivery.segment.base for delivery in deliveries))
+    return media.decode(b"".join(delivery.clear for delivery in deliveries))
 
 
 def _judge_stream(
@@ -34,9 +37,8 @@ def _judge_stream(
     deliveries: list[Delivery],
     frames: list[media.Frame],
     errors: str,
-    plays: dict[tuple[int, int, int], str],
+    plays: _Plays,
 ) -> Iterator[Finding]:
-    """`plays` has the play of each track, segment and frame, as the first viewer decoded it."""
     counts = [media.timing(delivery.segment.base)[1] for delivery in deliveries]
     if errors or len(frames) != sum(counts):
         yield Finding(
@@ -44,16 +46,23 @@ def _judge_stream(
         )
         return
     first = place = 0
+    began_as_slate = False
     in_picture = None  # In a segment's first part.
     for delivery, count in zip(deliveries, counts):
         own, first, place = frames[first : first + count], first + count, place if delivery.part else 0
-        if any(
-            plays.setdefault((delivery.track, delivery.number, place + turn), frame.play) != frame.play
+        subject = "a slate" if delivery.is_slate else " ".join(delivery.ads) or "the match"
+        began_as_slate = began_as_slate if delivery.part else delivery.is_slate
+        if delivery.is_slate and not began_as_slate:  # With no key frame, it can only hold the picture still.
+            if len({frame.play for frame in own}) > 1:
+                yield Finding("pictures.subject", f"{delivery.exchange} is a slate that moves")
+        elif any(
+            plays.setdefault((subject, delivery.track, delivery.number, place + turn), frame.play)
+            != frame.play
             for turn, frame in enumerate(own)
         ):
             yield Finding("pictures.play_differs", f"{delivery.exchange} is not what another viewer saw")
         place += count
-        if delivery.part and delivery.segment.viewer.get("receipt"):
+        if delivery.part and delivery.segment.viewer.get("receipt") and not delivery.ads:
             if (sponsor := delivery.segment.overlay["sponsor"]) != in_picture:
                 yield Finding(
                     "pictures.sponsor", f"{delivery.exchange} earns for {sponsor}, not {in_picture}"
@@ -68,6 +77,16 @@ def _judge_stream(
         ):
             yield Finding(
                 "pictures.sponsor", f"{delivery.exchange} shows {own[0].corner.hex()}, not {colour.hex()}"
+            )
+
+
+def _judge_subjects(match: Match, plays: _Plays) -> Iterator[Finding]:
+    """The match, the slate and each ad have no frame in common."""
+    subjects: dict[str, str] = {}
+    for (subject, track, number, _), play in plays.items():
+        if subjects.setdefault(play, subject) != subject:
+            yield Finding(
+                "pictures.subject", f"{match.name} {track}/{number} has {subjects[play]} as {subject}"
             )
 
 

@@ -63,7 +63,7 @@ class _Choices:
                 yield Finding("preferences.stale_read", f"{reading} got {reading.body} after version {floor}")
             else:
                 yield from self._judge_last_chosen(reading, reading.json(), reading.began - 1)
-        for delivery in viewer.deliveries:
+        for delivery in (one for one in viewer.deliveries if not one.exchange.is_at_cdn):
             yield from self._judge_segment(delivery)
 
     def _floor(self, time_ms: int) -> int:
@@ -107,7 +107,7 @@ class _Choices:
             yield Finding("preferences.not_applied", f"{where} has the overlay of other choices than {shown}")
         base = self._viewer.match.segments.get(delivery.number)
         earliest = max(where.began, base.sent if base else 0)
-        arrived = where.ended
+        arrived = where.came or where.ended
         if shown["version"] < (floor := self._floor(earliest - _GRACE_MS)):
             yield Finding("preferences.stale_segment", f"{where} has {shown}, 4 s after version {floor}")
         elif shown["version"] < (floor := self._floor(arrived - _TRANSIT_MS - _GRACE_MS)):

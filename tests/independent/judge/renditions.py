@@ -9,7 +9,7 @@ from .history import Finding, History, Viewer
 
 def judge(history: History) -> Iterator[Finding]:
     for viewer in (viewer for viewer in history.viewers.values() if viewer.match.pixels):
-        for delivery in viewer.deliveries:
+        for delivery in (one for one in viewer.deliveries if not one.exchange.is_at_cdn):
             where = delivery.exchange
             asked = where.parameter("rendition") or ("1" if "/tracks/1/" in where.path else "0")
             if asked != "any" and where.headers.get("touchline-track") != asked:
@@ -30,7 +30,8 @@ def _judge_playlists(viewer: Viewer) -> Iterator[Finding]:
         for number, entry in listed(answer.body).items():
             before = named.get((answer.node, number))
             if before and before != entry:
-                yield Finding("renditions.playlist_changes", f"{answer} lists {entry}, and had {before}")
+                subject = "one_name" if answer.role == "native" else "renditions"
+                yield Finding(f"{subject}.playlist_changes", f"{answer} lists {entry}, and had {before}")
             named[answer.node, number] = entry
             init, copy = (_resource(urljoin(answer.url, uri)) for uri in entry)
             if not before and init in inits and copy in copies:

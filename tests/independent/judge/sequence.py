@@ -3,12 +3,14 @@ from typing import Iterator
 
 from ..record import Exchange
 from ..segment import listed_numbers
-from . import erasing, members, parts, preferences, sponsors
+from . import erasing, members, parts, preferences, sponsors, territories
 from .history import Finding, History, Match, Viewer, number_in
 
 _KEPT_MS = 300_000
 _SPREAD_MS = 2300  # What the origins confirmed this long ago has reached every node that answers.
 _ALWAYS_POSSIBLE = (0, 200, 201, 204, 503)
+_ORDERED_ROUTES = ("rights", "breaks", "creatives/")  # A repeat can come after its own first attempt.
+_PLAYING_ROLES = ("live", "stock", "native")
 
 
 def judge(history: History) -> Iterator[Finding]:
@@ -23,6 +25,9 @@ def judge(history: History) -> Iterator[Finding]:
         for exchange in viewer.exchanges:
             if exchange.status not in (*_ALWAYS_POSSIBLE, 307) and not (
                 _is_gone(viewer.match, exchange)
+                or (exchange.status, exchange.role) == (429, "sharing")
+                or exchange.status in (502, 504)
+                and (exchange.is_at_cdn or exchange.role == "native")
                 or members.is_ended(history, viewer, exchange)
                 or erasing.is_ended(viewer, exchange)
                 or parts.is_absent(viewer.match, exchange)
@@ -34,6 +39,8 @@ def judge(history: History) -> Iterator[Finding]:
 
 def _judge_match_status(match: Match, route: str, request: Exchange) -> Iterator[Finding]:
     if request.status == 404 and request.role != "publisher" and request.began < match.created + _SPREAD_MS:
+        return
+    if territories.is_barred(match, request) or request.status == 409 and route.startswith(_ORDERED_ROUTES):
         return
     if request.status not in _ALWAYS_POSSIBLE and (request.status != 409 or request.role != "publisher"):
         yield Finding("answers.status", f"{request} {request.body}")
@@ -48,14 +55,16 @@ def _is_gone(match: Match, exchange: Exchange) -> bool:
         return False
     if base := match.segments.get(number_in(exchange)):
         own_time: int = base.value[0]
-        return exchange.ended - own_time > _KEPT_MS
+        return not match.rewinds and exchange.ended - own_time > _KEPT_MS
     return exchange.ended >= match.ending
 
 
 def _judge_playback(viewer: Viewer) -> Iterator[Finding]:
     expected = viewer.join.json()["next_segment"]
     for delivery in (
-        delivery for delivery in viewer.deliveries if delivery.exchange.role != "aside" and not delivery.part
+        delivery
+        for delivery in viewer.deliveries
+        if delivery.exchange.role in _PLAYING_ROLES and not delivery.part
     ):
         if (played := delivery.segment.overlay["segment"]) != expected:
             yield Finding("sequence.skip_or_repeat", f"{delivery.exchange} plays {played}, not {expected}")
@@ -65,6 +74,8 @@ def _judge_playback(viewer: Viewer) -> Iterator[Finding]:
 def _judge_playlists(viewer: Viewer) -> Iterator[Finding]:
     seen = -1
     for answer in (answer for answer in viewer.requests("GET", "/live.m3u8") if answer.status == 200):
+        if answer.parameter("start"):  # `listings` judges it.
+            continue
         numbers = listed_numbers(answer.body) or [-1]
         ended = "#EXT-X-ENDLIST" in answer.body
         first = f"#EXT-X-MEDIA-SEQUENCE:{max(0, numbers[0])}\n"
@@ -82,7 +93,7 @@ def _judge_playlists(viewer: Viewer) -> Iterator[Finding]:
             ),
             default=-1,
         )
-        if numbers[-1] < (floor := seen if answer.role == "stock" else played):
+        if numbers[-1] < (floor := seen if answer.role in ("stock", "native") else played):
             yield Finding("sequence.playlist_goes_back", f"{answer} ends at {numbers[-1]}, after {floor}")
-        if answer.role == "stock":
+        if answer.role in ("stock", "native"):
             seen = max(seen, numbers[-1])

@@ -25,6 +25,9 @@ def is_withdrawn(match: Match, refusal: Exchange) -> bool:
 
 def may_stand_for(match: Match, number: int, chosen: str) -> Iterator[str]:
     """The chosen sponsor, and then each in the catalogue's order for as long as the last may be withdrawn."""
+    if chosen in match.packages:
+        yield from (term["sponsor"] for term in match.packages[chosen])
+        return
     base = match.segments.get(number)
     for sponsor in (chosen, *match.sponsors):
         yield sponsor

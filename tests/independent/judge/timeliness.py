@@ -11,6 +11,8 @@ _PUBLISH_MS = 2000
 _STORM_PER_VIEWER_S = 5
 _WRITE_MS = 15_000
 _LONGEST_HOLD_MS = 25_000
+_SILENCE_MS = 500
+_TICK_MS = 10  # Of the kernel's clock, at most.
 _ROUNDING_MS = 3  # Both ends count whole milliseconds.
 
 
@@ -86,6 +88,19 @@ def _judge_match(match: Match) -> Iterator[Finding]:
             yield Finding("delay.totals", f"no node gave totals from {began} to {ended}", (began, ended))
 
 
+def _has_failed(request: Exchange) -> bool:
+    """A recorder that is held up can give up on an answer that its host had in time."""
+    hold_ms = int(request.parameter("wait") or 0)
+    was_answered = (
+        request.began - _TICK_MS <= request.left < request.came <= request.left + hold_ms + _SILENCE_MS
+    )
+    return (
+        request.status == 503
+        or request.status == 0
+        and not (request.error == "TimeoutError" and was_answered)
+    )
+
+
 def _judge_spell(history: History, spell: Spell) -> Iterator[Finding]:
     if spell.kind in ("no_recovery", "crash"):
         yield Finding(f"nodes.{spell.kind}", spell.name)
@@ -104,7 +119,7 @@ def _judge_spell(history: History, spell: Spell) -> Iterator[Finding]:
         else []
     )
     if spell.kind == "encoder_stall":
-        for failed in (exchange for exchange in live if exchange.status in (0, 503)):
+        for failed in (exchange for exchange in live if _has_failed(exchange)):
             yield Finding("delay.needless_failover", f"{failed} {failed.body}", (failed.began, failed.ended))
     elif live:
         seconds = max(10, (spell.ended - spell.began) / 1000)

@@ -6,6 +6,7 @@ from typing import Iterator
 from ..record import Spell
 from . import clocks, deliveries, erasing, impressions, joins, late_writes, members, overlays, overload
 from . import parts, pictures, preferences, publishing, renditions, sequence, sponsors, standby, timeliness
+from . import ads, encryption, extras, listings, packages, screens, territories
 from .history import NEVER, Finding, History
 
 _RULES = (
@@ -27,6 +28,13 @@ _RULES = (
     erasing,
     standby,
     overload,
+    encryption,
+    territories,
+    screens,
+    ads,
+    packages,
+    listings,
+    extras,
 )
 _AFTER_OUTAGE_MS = 5000  # The longest that a player backs off, and a little more.
 _AFTER_BUSY_HOST_MS = 4000  # A lease that ran out meanwhile is renewed by then.
@@ -101,6 +109,13 @@ def _video_lines(history: History) -> Iterator[str]:
             yield (
                 f"{match.name}: {len(bases)} segments, {short} known to "
                 f"have closed short, {sum(copy.part is not None for copy in copies)} parts fetched"
+            )
+        if match.rotate_s:
+            yield (
+                f"{match.name}: {len(copies)} decrypted, {sum(copy.by_cdn for copy in copies)} from the CDN, "
+                f"{sum(copy.exchange.role == 'rewound' for copy in copies)} rewound, "
+                f"{sum(bool(copy.ads) for copy in copies)} ads, "
+                f"{sum(copy.is_slate for copy in copies)} slates"
             )
         if match.pixels:
             least, most = deliveries.bounds(history, match)

@@ -4,6 +4,7 @@ import itertools
 from typing import Callable
 
 from ..record import now_ms
+from .contract_players import RewindingPlayer
 from .hedging import HedgingPlayer
 from .players import Player
 from .session import Session
@@ -16,15 +17,15 @@ class Audience:
         self.sessions: list[Session] = []
         self._stage, self._player = stage, player
 
-    async def watch(self, seats: int, matches: list[str], name: str = "viewer") -> None:
+    async def watch(self, seats: int, matches: list[str], name: str = "viewer", hedgers: bool = True) -> None:
         """Returns when every match has ended and every acknowledgement is confirmed.
 
-        A fifth as many again hedge their requests and number their changes, as the project's players do.
+        Hedgers are a fifth as many again, who also number their changes, as the project's players do.
         """
         await asyncio.gather(
             *(
                 self._fill(seat, name, matches[seat % len(matches)], hedges=seat >= seats)
-                for seat in range(seats + seats // 5)
+                for seat in range(seats + (seats // 5 if hedgers else 0))
             )
         )
 
@@ -32,6 +33,12 @@ class Audience:
         """Plays a session that has joined already."""
         self.sessions.append(session)
         await self._play(self._player(session, seat), leaves_at)
+
+    async def watch_replay(self, match: str) -> None:
+        session = Session(self._stage, f"viewer of the replay of {match}", match, country="GB")
+        await session.join()
+        self.sessions.append(session)
+        await RewindingPlayer(session).watch_replay()
 
     async def _fill(self, seat: int, name: str, match: str, hedges: bool) -> None:
         for turn in itertools.count():
@@ -41,7 +48,7 @@ class Audience:
             self.sessions.append(session)
             leaves_at = now_ms() + session.dice.uniform(3000, 30_000) if seat % 7 == 0 else float("inf")
             player = HedgingPlayer(session) if hedges else self._player(session, seat)
-            if await self._play(player, leaves_at):
+            if await self._play(player, leaves_at) or session.is_replay:
                 return
 
     async def _play(self, player: Player, leaves_at: float) -> bool:

@@ -22,9 +22,9 @@ class CrowdPublisher(Publisher):
     def __init__(self, stage: Stage) -> None:
         super().__init__(stage, f"crowd-{now_ms()}", 0)
 
-    def _base(self) -> bytes:
+    def _base(self, number: int) -> bytes:
         """It is mostly padding, which keeps the record small."""
-        return super()._base().ljust(_BASE_BYTES, b".")
+        return super()._base(number).ljust(_BASE_BYTES, b".")
 
 
 def player(session: Session, seat: int) -> Player:

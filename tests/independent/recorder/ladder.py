@@ -15,6 +15,7 @@ _COLOURS = {"aurora": "#e00000", "kestrel": "#00c000", "marlin": "#0000e0", "qui
 
 class LadderPublisher(Publisher):
     catalogue = {key: CATALOGUE[key] for key in ("languages", "stats", "sponsors")} | {"compositor": "pixels"}
+    _source = "testsrc=size=640x360:rate=25,realtime"
 
     def __init__(self, stage: Stage, match: str, event_lag_ms: int, program: Path, parts: int) -> None:
         super().__init__(stage, match, event_lag_ms)
@@ -23,7 +24,7 @@ class LadderPublisher(Publisher):
             "ingest",
             f"--cluster={stage.cluster.path}",
             f"--match={match}",
-            "--input=testsrc=size=640x360:rate=25,realtime",
+            f"--input={self._source}",
             "--input-option=f=lavfi",
             f"--rungs={','.join(_RUNGS)}",
             *([f"--parts={parts}"] if parts else []),

@@ -5,6 +5,8 @@ from typing import Callable
 
 from ..record import now_ms
 from . import crowd
+from .contract import AdvertisingPublisher, ArchivedPublisher
+from .contract_players import CdnPlayer, DashPlayer, FullStockPlayer, NativePlayer, RewindingPlayer
 from .ladder import LadderPublisher
 from .parts import PartsPublisher
 from .players import LivePlayer, PartsPlayer, Player, RenditionPlayer, StockPlayer
@@ -23,6 +25,8 @@ class Lineup:
     viewers: int = 300
     settings: tuple[str, ...] = ()  # For `touchline up`, in place of a capacity of that many viewers.
     rest_s: int = 0  # Between the last viewer's leaving and the last readings.
+    under_contract: bool = False  # With a CDN, a shared URL, countries, a package and a replay.
+    hedgers: bool = True
 
 
 def usual_player(session: Session, seat: int) -> Player:
@@ -63,3 +67,39 @@ def ladders(program: Path) -> Lineup:
         return chosen
 
     return Lineup(publishers, player, viewers=24, rest_s=_DELIVERIES_STORED_S)
+
+
+def contract(program: Path) -> Lineup:
+    """A `metadata` match whose apps take their video from the CDN, and two ladders with ads."""
+
+    def publishers(stage: Stage) -> list[Publisher]:
+        return [
+            ArchivedPublisher(stage, f"archived-{now_ms()}", 2000),
+            AdvertisingPublisher(stage, 0, program, parts=0),
+            AdvertisingPublisher(stage, 1000, program, parts=5),
+        ]
+
+    def player(session: Session, seat: int) -> Player:
+        special = (CdnPlayer, RenditionPlayer, PartsPlayer)[seat % 3]
+        kinds = (special, CdnPlayer, FullStockPlayer, NativePlayer, DashPlayer, RewindingPlayer)
+        return kinds[seat // 3 % len(kinds)](session)
+
+    return Lineup(
+        publishers, player, 72, ("--capacity=200", "--cdn-carries=video"), _DELIVERIES_STORED_S, True
+    )
+
+
+def overflow(program: Path) -> Lineup:
+    """One ladder, whose audience is more than the links of five edges carry."""
+
+    def player(session: Session, seat: int) -> Player:
+        return (CdnPlayer, CdnPlayer, FullStockPlayer, NativePlayer, DashPlayer)[seat % 5](session)
+
+    return replace(
+        contract(program),
+        publishers=lambda stage: [AdvertisingPublisher(stage, 0, program, parts=0)],
+        player=player,
+        viewers=80,
+        settings=("--capacity=200", "--link-mbit-s=4"),
+        hedgers=False,
+    )

@@ -159,26 +159,34 @@ class StockPlayer(Player):
             if answer.status == 200:
                 self._played(answer)
                 if session.unconfirmed:
-                    await session.acknowledge(session.urls[0], list(session.unconfirmed.values()))
+                    await session.acknowledge(self._url, list(session.unconfirmed.values()))
         else:
-            blocking = self._newest >= 0 and self._failures == 0
-            answer = await self._get(f"live.m3u8?_HLS_msn={self._newest + 1}" if blocking else "live.m3u8")
-            if answer.status == 200:
-                self._newest = max([self._newest, *segment.listed_numbers(answer.body)])
-                self._listed |= segment.listed(answer.body)
-                self._ended = "#EXT-X-ENDLIST" in answer.body
-                await asyncio.sleep(0 if blocking else 0.2)
+            answer = await self._reload()
         if answer.status == 200:
             self._failures = 0
         else:
             await self._fail_over()
         return answer.status != 410 and not (self._ended and session.next_segment > self._newest)
 
+    @property
+    def _url(self) -> str:
+        return self.session.urls[0]
+
+    async def _reload(self) -> Exchange:
+        blocking = self._newest >= 0 and self._failures == 0
+        answer = await self._get(f"live.m3u8?_HLS_msn={self._newest + 1}" if blocking else "live.m3u8")
+        if answer.status == 200:
+            self._newest = max([self._newest, *segment.listed_numbers(answer.body)])
+            self._listed |= segment.listed(answer.body)
+            self._ended = "#EXT-X-ENDLIST" in answer.body
+            await asyncio.sleep(0 if blocking else 0.2)
+        return answer
+
     async def _get_segment(self, number: int) -> Exchange:
         return await self._get(self._listed[number][1] if number in self._listed else f"{number}.m4s")
 
     async def _get(self, name: str) -> Exchange:
-        url = f"{self.session.urls[0]}/{name}"
+        url = urljoin(f"{self._url}/", name)
         for _ in range(5):
             answer = await self.client.ask("GET", url, patience_ms=self._patience_ms, silence=self.silence)
             if answer.status != 307:

@@ -23,6 +23,8 @@ CATALOGUE: Json = {
 
 class Publisher:
     catalogue = CATALOGUE
+    _history_ms = 0  # How long ago the match began.
+    _next_own_time = 0
 
     def __init__(self, stage: Stage, match: str, event_lag_ms: int, phase_ms: int = 0) -> None:
         """With an event lag near 2 s, stamps run level with the video, so events race the seal."""
@@ -50,28 +52,32 @@ class Publisher:
         self._client.close()
 
     async def _video(self) -> None:
-        start = now_ms() // SEGMENT_MS * SEGMENT_MS + self._phase_ms
+        start = now_ms() // SEGMENT_MS * SEGMENT_MS + self._phase_ms - self._history_ms
         stored: list[bytes] = []
         while self._playing:
             number = len(stored)
-            await sleep_until(start + (number + 1) * SEGMENT_MS)
+            self._next_own_time = start + number * SEGMENT_MS
+            await sleep_until(self._next_own_time + SEGMENT_MS)
             await sleep_until(self.stalled_until)
-            rivals = [self._base() for _ in range(2 if self._dice.random() < 0.15 else 1)]
+            rivals = [self._base(number) for _ in range(2 if self._dice.random() < 0.15 else 1)]
             winner = await self._race("PUT", f"/segments/{number}", rivals, start + number * SEGMENT_MS)
             stored.append(rivals[winner])
             if self._dice.random() < 0.3:
                 old = self._dice.randrange(len(stored))
                 await self._race("PUT", f"/segments/{old}", [stored[old]], start + old * SEGMENT_MS)
 
-    def _base(self) -> bytes:
+    def _base(self, number: int) -> bytes:
         return self._dice.randbytes(self._dice.randrange(200, 900))
+
+    def _match_time(self) -> int:
+        return now_ms()
 
     async def _events(self) -> None:
         maker = EventMaker(self._dice)
         feed: list[Json] = []
         while self._playing:
             await asyncio.sleep(self._dice.uniform(0.05, 0.35))
-            seq, stamp = len(feed) + 1, now_ms() - self._event_lag_ms
+            seq, stamp = len(feed) + 1, self._match_time() - self._event_lag_ms
             rivals = [maker.batch(seq, stamp)]
             if self._dice.random() < 0.1:
                 rivals.append([maker.incident(seq, stamp), maker.incident(seq + 1, stamp)])

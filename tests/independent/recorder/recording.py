@@ -10,10 +10,12 @@ from ..record import Writer
 from . import host
 from .audience import Audience
 from .auditor import Auditor
+from .contract import PACKAGE
 from .lineups import WHOLE, Lineup
 from .publisher import Publisher
 from .stage import Stage
 
+_SET_UP_S = 400  # Origins encode ads at a low priority.
 _WARM_UP_S = 8
 _WIND_DOWN_S = 90
 
@@ -38,13 +40,15 @@ async def record(
     with closing(Writer(path)) as writer:
         async with asyncio.TaskGroup() as tasks:
             stage = Stage(cluster, writer.write, seed, tasks)
+            if lineup.under_contract:
+                stage.countries, stage.packages = ("GB", "FR", "US"), (PACKAGE,)
             publishers = lineup.publishers(stage)
             matches = [publisher.match for publisher in publishers]
             audience, auditor = Audience(stage, lineup.player), Auditor(stage, matches)
-            async with asyncio.timeout(_WIND_DOWN_S):
+            async with asyncio.timeout(_SET_UP_S):
                 await asyncio.gather(*(publisher.create() for publisher in publishers))
             playing = [stage.spawn(publisher.play()) for publisher in publishers]
-            playing.append(stage.spawn(audience.watch(viewers, matches)))
+            playing.append(stage.spawn(audience.watch(viewers, matches, hedgers=lineup.hedgers)))
             stage.spawn(auditor.watch(audience.sessions))
             stage.spawn(host.watch(writer.write, path.parent))
             await asyncio.sleep(_WARM_UP_S)
@@ -54,6 +58,9 @@ async def record(
             with suppress(TimeoutError):
                 async with asyncio.timeout(_WIND_DOWN_S):
                     await asyncio.wait(playing)
+                    await asyncio.gather(
+                        *map(audience.watch_replay, matches if lineup.under_contract else [])
+                    )
                     await asyncio.sleep(lineup.rest_s)
                     await auditor.close_books(audience.sessions)
             for task in asyncio.all_tasks() - {asyncio.current_task()}:

@@ -12,14 +12,17 @@ from .stage import Stage
 
 
 class Session:
-    def __init__(self, stage: Stage, name: str, match: str, member: str = "", numbered: bool = False) -> None:
+    def __init__(
+        self, stage: Stage, name: str, match: str, member: str = "", numbered: bool = False, country: str = ""
+    ) -> None:
         self.stage, self.name, self.match = stage, name, match
         self.dice = stage.dice(name)
         self.member = member or name
-        self.aside = stage.client(name, "aside", self.member)
-        self.id = ""
+        self.country = country or stage.dice(f"home of {name}").choice(stage.countries)
+        self.aside = stage.client(name, "aside", self.member, self.country)
+        self.id = self.playlist = ""
         self.urls: list[str] = []  # The first is where the viewer is now.
-        self.next_segment = 0
+        self.next_segment, self.is_replay = 0, False
         self.unconfirmed: dict[int, str] = {}
         self._numbered, self._attempts = numbered, itertools.count(1)
 
@@ -35,8 +38,9 @@ class Session:
 
     def choices(self) -> Json:
         return {
-            key: self.dice.choice(CATALOGUE[options])
-            for key, options in (("language", "languages"), ("stats", "stats"), ("sponsor", "sponsors"))
+            "language": self.dice.choice(CATALOGUE["languages"]),
+            "stats": self.dice.choice(CATALOGUE["stats"]),
+            "sponsor": self.dice.choice([*CATALOGUE["sponsors"], *self.stage.packages]),
         }
 
     async def join(self) -> None:
@@ -45,12 +49,13 @@ class Session:
 
     async def join_at(self, edge_url: str, choices: Json = None) -> Exchange:
         url, token = f"{edge_url}/v1/matches/{self.match}/sessions", self.stage.cluster.member_token(
-            self.member
+            self.member, self.country
         )
         answer = await self.aside.ask("POST", url, choices or self.choices(), token, 2500)
         if answer.status == 201:
             joined = answer.json()
             self.id, self.urls, self.next_segment = joined["session"], joined["urls"], joined["next_segment"]
+            self.playlist, self.is_replay = joined["playlist"], joined.get("replay", False)
         return answer
 
     def attempt_at(self, choices: Json) -> Json:

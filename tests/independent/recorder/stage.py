@@ -1,7 +1,7 @@
 """What every actor of one recording shares."""
 import asyncio
 import random
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Coroutine
 
 from ..client import Client, Sink
@@ -19,9 +19,16 @@ class Stage:
     sink: Sink
     seed: int
     tasks: asyncio.TaskGroup
+    countries: tuple[str, ...] = ("",)  # Each viewer is in one of these.
+    packages: tuple[str, ...] = ()  # Viewers choose these as they do sponsors.
+    _turns: dict[str, asyncio.Lock] = field(default_factory=dict)
 
-    def client(self, actor: str, role: str, member: str = "") -> Client:
-        return Client(actor, role, self.sink, self.cluster.trust, member)
+    def client(self, actor: str, role: str, member: str = "", country: str = "") -> Client:
+        return Client(actor, role, self.sink, self.cluster.trust, member, country)
+
+    def turn_at(self, match: str) -> asyncio.Lock:
+        """Held by whoever is changing the match's territories."""
+        return self._turns.setdefault(match, asyncio.Lock())
 
     def dice(self, actor: str) -> random.Random:
         return random.Random(f"{self.seed} {actor}")

@@ -1,0 +1,125 @@
+"""Plants violations of the rules for a rights contract, in the honest record."""
+import json
+import unittest
+
+from .. import cenc
+from ..record import Spell
+from .honest import FIRST, MATCH, SESSION, served, totals
+from .test_judge import Planting
+
+# The first block of NIST SP 800-38A, F.2.1.
+_KEY, _IV = bytes.fromhex("2b7e151628aed2a6abf7158809cf4f3c"), bytes(range(16))
+_CLEAR = bytes.fromhex("6bc1bee22e409f96e93d7e117393172a")
+_HIDDEN = bytes.fromhex("7649abac8119b246cee98e9b12e9197d")
+_PERSONAL = ("language", "stats", "sponsor", "layer")
+
+
+def _box(kind: bytes, *contents: bytes) -> bytes:
+    return (8 + sum(map(len, contents))).to_bytes(4) + kind + b"".join(contents)
+
+
+def _fragment(protected: int, block: bytes = _HIDDEN) -> bytes:
+    """One picture of one slice, which has 64 bytes after its header."""
+    picture = b"\0\0\0\x41\x65" + block + bytes(48)
+    track = _box(
+        b"traf",
+        _box(b"tfhd", b"\0\0\0\x10", bytes(4), len(picture).to_bytes(4)),
+        _box(b"trun", (1).to_bytes(8)),
+        _box(b"sgpd", b"\1\0\0\0seig", bytes(8), b"\0\x19\1\0", bytes(16), b"\x10", _IV),
+        _box(b"senc", b"\0\0\0\2\0\0\0\1\0\1", (len(picture) - protected).to_bytes(2), protected.to_bytes(4)),
+    )
+    return _box(b"moof", track) + _box(b"mdat", picture)
+
+
+class Decrypting(unittest.TestCase):
+    def test_one_block_in_ten_is_decrypted_and_clear_video_is_noticed(self) -> None:
+        keys = {bytes(16).hex(): _KEY}
+        self.assertEqual(cenc.decrypt(_fragment(64), keys), _fragment(64, _CLEAR))
+        for clear in (_fragment(0), _fragment(64).replace(b"senc", b"free")):
+            self.assertRaises(cenc.Unprotected, cenc.decrypt, clear, keys)
+
+
+class Planted(Planting):
+    def bar(self, began: int, country: str = "US") -> None:
+        self.record.join.country = "US"
+        self.record.add("operator", "PUT", f"{MATCH}/rights", began, 200, {"deny": [country]})
+
+    def test_territories(self) -> None:
+        for began, rules in ((6190, ()), (6189, ("territories.shown",))):
+            self.bar(began)
+            self.finds(*rules)
+        self.bar(-4000)
+        self.finds("territories.joined", "territories.shown")
+        for country, rule in (("US", "territories.slate_earns"), ("FR", "territories.needless_slate")):
+            self.bar(6000, country)
+            self.record.gets[5].headers["touchline-blackout"] = "5"
+            self.finds(rule, "territories.slate_earns")
+
+    def test_screens(self) -> None:
+        for copies, rules in ((0, ()), (4, ("screens.not_held",))):
+            self.record.entries.append(Spell("shared", "ann", -30_000, 12_100))
+            for _ in range(copies):
+                self.serves_aside(3000, 0, served(0))
+            self.finds(*rules)
+
+    def test_packages(self) -> None:
+        for term, value, rules in (
+            ("cap_s", 8, ()),
+            ("cap_s", 6, ("packages.terms",)),
+            ("countries", ["GB"], ("packages.terms",)),
+        ):
+            package = {"sponsors": [{"sponsor": "aurora", term: value}]}
+            self.record.add("operator", "PUT", f"{MATCH}/packages/{FIRST['sponsor']}", 0, 201, package)
+            self.finds(*rules)
+
+    def run_break(self, *shown: str, counted: int = 1) -> None:
+        """It covers segment 5 alone."""
+        record, plan = self.record, [{"creative": "boots"}, {"creative": "cola"}]
+        record.add("operator", "PUT", f"{MATCH}/ads", 0, 200, {"ads": plan})
+        record.add("operator", "POST", f"{MATCH}/breaks", 0, 201, body={"first_segment": 5, "end_segment": 6})
+        bodies = [
+            served(5, own={"ads": [name]}, overlay={"plain": True}, rounds=1, without=_PERSONAL)
+            for name in shown
+        ]
+        record.gets[5].body = bodies[0] if bodies else served(5)
+        for body in bodies[1:]:
+            self.serves_aside(12_100, 5, body)
+        if bodies:
+            record.acknowledge(12_200, ["r5v7"], [5])
+            counts = {shown[0]: {"start": counted, "first_quartile": counted}}
+            record.totals.body = json.dumps(totals(24_000, aurora=4, kestrel=1) | {"ads": counts})
+
+    def test_ads(self) -> None:
+        for counted, rules in ((1, ()), (0, ("ads.lost",)), (2, ("ads.invented",))):
+            self.run_break("boots", counted=counted)
+            self.finds(*rules)
+        self.run_break()
+        self.finds("ads.missing", "ads.match_earns")
+        self.run_break("tea")
+        self.finds("ads.out_of_place")
+        self.run_break("boots", "cola", "boots")
+        self.finds("ads.pod_changes")
+
+    def test_listings(self) -> None:
+        for numbers, rules in (([1, 2, 3], ()), ([1, 3], ("rewind.playlist",))):
+            self.record.read_playlist(9000, numbers, "?start=1")
+            self.finds(*rules)
+        timeline = {"first": 0, "newest": 2, "goals": [{"segment": 2, "team": "away"}]}
+        self.record.add("rewound", "GET", f"{SESSION}/timeline", 7000, 200, body=timeline)
+        self.finds("rewind.timeline")
+        self.record.add("native", "GET", f"{SESSION}/live.m3u8", 7000, 503)
+        self.finds("one_name.failed")
+
+    def test_a_recorder_that_reads_late_is_told_from_an_answer_that_comes_late(self) -> None:
+        for came, rules in ((8409, ()), (8410, ("preferences.sent_stale",))):
+            self.record.add("aside", "GET", f"{SESSION}/0.m4s", 4000, 200, "", served(0), 5000, came=came)
+            self.finds(*rules)
+        for came, rules in (
+            (4800, ()),
+            (4801, ("delay.needless_failover",)),
+            (4100, ("delay.needless_failover",)),
+        ):
+            self.record.entries.append(Spell("encoder_stall", "", 4000, 6000))
+            url = f"{SESSION}/2.m4s?wait=200"
+            self.record.add("live", "GET", url, 4100, 0, error="TimeoutError", left=4100, came=came)
+            self.finds(*rules)
