@@ -116,7 +116,10 @@ std::string put_plan(model::catalogue& choices, std::string_view body) {
     return fmt::format("A plan is at most {} KiB.", max_plan_bytes >> 10);
   }
   const json plan = util::parse_json(body).value_or(nullptr);
-  const json listed = plan.is_object() ? plan.value("ads", json::array()) : json();
+  if (!plan.is_object()) {
+    return "a plan must be a JSON object, but " + overlay::why_not_an_object(body);
+  }
+  const json listed = plan.value("ads", json::array());
   if (!listed.is_array()) {
     return R"(Send a plan such as {"ads": [{"creative": "boots", "weight": 2}]}.)";
   }

@@ -73,8 +73,9 @@ std::optional<vast_ad> read_ad(xmlNode* node) {
       for (const xmlNode* universal : children(creative, "UniversalAdId")) {
         ad.ids.insert(ad.ids.end(), {text_of(universal), attribute(universal, "idValue")});
       }
-      ad.ids.insert(ad.ids.end(), {attribute(creative, "id"), attribute(creative, "adId"),
-                                   attribute(creative, "AdID"), attribute(node, "id")});
+      ad.ids.insert(ad.ids.end(),
+                    {attribute(creative, "id"), attribute(creative, "adId"), attribute(creative, "AdID"),
+                     attribute(creative, "adID"), attribute(node, "id")});
     }
   }
   const bool usable = !ad.ids.empty() || !ad.wrapped_url.empty();

@@ -1,7 +1,8 @@
 """An ad break in hls.js, Shaka and GStreamer, judged by their screens and loudspeakers.
 
-The browsers' site is killed during the break. Each player must show the match, both ads and the match again,
-with no frame out of order, and play the ads' sound with their picture. It needs an idle machine.
+Their site is killed during the break. Each player must show the match, both ads and the match again, with no
+frame out of order, and play the ads' sound with their picture. GStreamer has the shared URL, and is left out
+if the match is encrypted. It needs an idle machine.
 
     cd tests && python3 -m ad_breaks ../build/release/touchline
 """
@@ -13,8 +14,10 @@ import sys
 import time
 from contextlib import ExitStack
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from encoder.rig import until
+from independent.cluster import Node
 from takeover.players import COMMANDS, Player, serve_page
 from takeover.rig import PlainRig
 
@@ -49,19 +52,37 @@ def _judge(player: Player) -> list[str]:
     return [f"{player.name} {fault}" for fault, found in checks.items() if found]
 
 
+def _segments_sent(rig: PlainRig, edge: Node) -> float:
+    lines = rig.request("GET", edge.url + "/metrics", token=rig.cluster.operator_token).body.splitlines()
+    return sum(float(line.split()[-1]) for line in lines if line.startswith(b"touchline_segments_sent_total"))
+
+
 def _play(rig: PlainRig, stack: ExitStack, options: argparse.Namespace) -> list[str]:
     match = broadcast_match(options.program, rig, stack, json.loads(options.catalogue), options.ingest)
     match.upload_ads()
-    page, edges = serve_page(stack), rig.cluster.edges
-    pages = {"hls.js": page, "Shaka": page.replace("takeover/page", "ad_breaks/shaka"), "GStreamer": ""}
-    players = [Player(stack, name, rig.folder, looks_per_s=100) for name in pages]
-    for player in players:
-        joined = rig.join(match.path, edges[0 if pages[player.name] else 1], player.name)
-        player.play(joined["playlist"], pages[player.name], COMMANDS | {"Shaka": COMMANDS["hls.js"]})
+    page = serve_page(stack)
+    encrypted = "protection" in json.loads(options.catalogue)
+    players, edge = [], rig.cluster.edges[0]
+    if not encrypted:
+        players.append(Player(stack, "GStreamer", rig.folder, looks_per_s=100))
+        before = {each.url: _segments_sent(rig, each) for each in rig.cluster.edges}
+        players[0].play(rig.join(match.path, edge, "GStreamer")["playlist"])
+        edge, *_ = until(lambda: [e for e in rig.cluster.edges if _segments_sent(rig, e) > before[e.url] + 4])
+    for name, file in {
+        "hls.js": "ad_breaks/clear-key" if encrypted else "takeover/page",
+        "Shaka": "ad_breaks/shaka",
+    }.items():
+        session = urlsplit(rig.join(match.path, edge, name)["urls"][0]).path
+        players.append(Player(stack, name, rig.folder, looks_per_s=100))
+        players[-1].play(
+            f"{edge.url}{session}/master.m3u8",
+            page.replace("takeover/page", file),
+            {name: COMMANDS["hls.js"]},
+        )
     until(lambda: all(each.frames and each.sounds for each in players), timeout_s=90)
     match.ask("POST", "/breaks", {"duration_s": 8})
     time.sleep(4)
-    os.kill(edges[0].pid, signal.SIGKILL)
+    os.kill(edge.pid, signal.SIGKILL)
     time.sleep(25)
     return [fault for each in players for fault in _judge(each)]
 
@@ -76,7 +97,7 @@ def main() -> None:
     )
     parser.add_argument("--ingest", default="--layout fit", help="more options for the encoder")
     options = parser.parse_args()
-    with PlainRig(options.program, None) as rig, ExitStack() as stack:
+    with PlainRig(options.program, None, balancer=True) as rig, ExitStack() as stack:
         faults = _play(rig, stack, options)
     sys.exit("\n".join(faults) or None)
 

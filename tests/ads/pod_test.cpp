@@ -145,7 +145,8 @@ TEST(Plans, AreRefusedWithTheCause) {
     model::catalogue choices = with_creatives({10});
     return put_plan(choices, body);
   };
-  EXPECT_THAT(error_of("[]"), HasSubstr("Send a plan"));
+  EXPECT_THAT(error_of(R"({"ads": 1})"), HasSubstr("Send a plan"));
+  EXPECT_THAT(error_of("{\n\"ads\": [],}"), HasSubstr("line 2"));
   EXPECT_THAT(error_of(R"({"ads": [{"creative": "z"}]})"), HasSubstr("no creative"));
   EXPECT_THAT(error_of(R"({"ads": [{"creative": "a", "wieght": 2}]})"), HasSubstr("wieght"));
   EXPECT_THAT(error_of(R"({"ads": [{"creative": "a", "countries": ["UK"]}]})"), HasSubstr("UK"));

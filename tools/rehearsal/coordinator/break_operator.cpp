@@ -96,8 +96,8 @@ void break_operator::send(const change& asked, std::size_t attempt) {
        .body = *asked.body,
        .timeout_ms = asked.timeout_ms},
       [this, again = asked, attempt](const http::client_response& response) mutable {
-        if (response.status == 307) {  // to the same with `after`
-          again.target = response.header("Location");
+        if (const std::string_view to = response.header("Location"); to.find('?') != std::string_view::npos) {
+          again.target = again.target.substr(0, again.target.find('?')).append(to.substr(to.find('?')));
         }
         if ((response.status == 0 || response.status == 307 || response.status == 503) &&
             attempt < max_attempts) {
