@@ -90,6 +90,16 @@ class session_turns {
   absl::InlinedVector<candidate, 8> candidates_;
 };
 
+/// One who can rewind can see all of the turn in which it joined.
+segment_number counted_from(const model::rotation& rotation, const session_claims& session) {
+  const segment_number joined = std::max(session.joined, session.first_receipt);
+  const auto later =
+      std::ranges::upper_bound(rotation.stages(), joined, {}, &model::rotation_stage::first_segment);
+  return session.joined == 0 || later == rotation.stages().begin()
+             ? joined
+             : session_turns::first_of_turn(*(later - 1), joined);
+}
+
 }  // namespace
 
 eligibility::eligibility(const model::rotation& rotation, const model::catalogue& choices,
@@ -124,7 +134,7 @@ std::uint16_t sponsor_shown(const model::rotation& rotation, const model::catalo
       known.package == rotation.package() && known.country == country) {
     return known.sponsor;
   }
-  const segment_number joined = std::max(session.joined, session.first_receipt);
+  const segment_number joined = counted_from(rotation, session);
   // The oldest stages are dropped in the end. What a session had in those is not known.
   const bool since_join = (stages[0].first_turn() == 0 || stages[0].first_segment() <= joined) &&
                           first + (later - 1)->turn_segments() > joined;

@@ -146,7 +146,7 @@ TEST(Plans, AreRefusedWithTheCause) {
     return put_plan(choices, body);
   };
   EXPECT_THAT(error_of(R"({"ads": 1})"), HasSubstr("Send a plan"));
-  EXPECT_THAT(error_of("{\n\"ads\": [],}"), HasSubstr("line 2"));
+  EXPECT_THAT(error_of(R"({"ads": [],})"), HasSubstr("at byte 12"));
   EXPECT_THAT(error_of(R"({"ads": [{"creative": "z"}]})"), HasSubstr("no creative"));
   EXPECT_THAT(error_of(R"({"ads": [{"creative": "a", "wieght": 2}]})"), HasSubstr("wieght"));
   EXPECT_THAT(error_of(R"({"ads": [{"creative": "a", "countries": ["UK"]}]})"), HasSubstr("UK"));

@@ -202,6 +202,13 @@ TEST(packages, a_late_joiner_who_could_rewind_has_the_whole_cap) {
   EXPECT_EQ(match.viewers[0].segments_of(zest), 10);
 }
 
+TEST(packages, going_back_to_before_the_join_passes_no_cap) {
+  sold_match match(R"({"rotate_s":10,"sponsors":[{"sponsor":"zest","cap_s":24}]})");
+  match.join().session = {.joined = 54};
+  match.play(100);
+  EXPECT_EQ(match.viewers[0].segments_of(zest), 10);
+}
+
 TEST(packages, a_cap_holds_when_the_oldest_stages_have_been_dropped) {
   sold_match match(R"({"sponsors":[{"sponsor":"house"}]})");
   for (int round = 0; round < 1500; ++round) {

@@ -33,9 +33,11 @@ std::string package_turns::take(const model::catalogue& choices, segment_number 
   if (entry == package->entries().end()) {
     return "which is not in the viewer's package";
   }
-  capped_segments_ = carries_on ? capped_segments_ : 0;
-  if (entry->cap_s() != 0 && (!carries_on || number != number_before) &&
-      ++capped_segments_ * segment_period_ms > entry->cap_s() * millis{1000}) {
+  if (!carries_on) {
+    capped_segments_.clear();
+  }
+  if (entry->cap_s() != 0 && capped_segments_.insert(number).second &&
+      std::ssize(capped_segments_) * segment_period_ms > entry->cap_s() * millis{1000}) {
     return "which is past its cap";
   }
   // A turn is cut short when a goal is met.

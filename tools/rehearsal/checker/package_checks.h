@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "model/match.pb.h"
@@ -21,7 +22,7 @@ class package_turns {
   std::uint16_t package_ = no_sponsor;
   std::uint16_t shown_ = no_sponsor;
   segment_number number_ = 0;
-  std::uint32_t capped_segments_ = 0;  // a generated package has one cap
+  std::set<segment_number> capped_segments_;  // a generated package has one cap
 };
 
 /// What is wrong with the package's share of the final totals, if anything.
