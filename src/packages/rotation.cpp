@@ -13,6 +13,8 @@ namespace {
 
 /// 2^64 over the golden ratio. Steps of it spread evenly, so even one session's turns keep close to the odds.
 constexpr std::uint64_t golden_step = 0x9e37'79b9'7f4a'7c15;
+/// The same from the square root of 2, for a second draw that does not keep in step with the first.
+constexpr std::uint64_t silver_step = 0x6a09'e667'f3bc'c909;
 
 std::uint16_t sponsor_of(const model::package_entry* entry) {
   return entry != nullptr ? entry->sponsor() : no_sponsor;
@@ -44,19 +46,25 @@ class session_turns {
     };
     double shares = 0;
     double weights = 0;
+    double uncapped_weights = 0;
     for (const candidate& each : candidates_) {
       (each.takes_share ? shares : weights) += odds(each);
+      uncapped_weights += each.goes_by_weight_alone() ? odds(each) : 0;
     }
     const std::uint64_t turn = stage.first_turn() + ((first - stage.first_segment()) / stage.turn_segments());
+    const auto point_of = [turn](std::uint64_t start, std::uint64_t step) {
+      return std::ldexp(static_cast<double>((start + (turn * step)) >> 32), -32);
+    };
     const double whole = std::max<double>(shares, whole_share);
-    double point = std::ldexp(static_cast<double>((start_ + (turn * golden_step)) >> 32), -32) * whole;
-    for (const candidate& each : candidates_) {
-      point -= each.takes_share || weights == 0 ? odds(each) : odds(each) / weights * (whole - shares);
-      if (point < 0) {
-        return &rotation_.entries(each.entry);
-      }
+    const candidate* winner = find(point_of(start_, golden_step) * whole, [&](const candidate& each) {
+      return each.takes_share || weights == 0 ? odds(each) : odds(each) / weights * (whole - shares);
+    });
+    // When a cap is reached depends on that point, which would favour whoever lies a step beyond it.
+    if (winner != nullptr && winner->goes_by_weight_alone()) {
+      winner = find(point_of(util::stable_hash(start_, 0), silver_step) * uncapped_weights,
+                    [&](const candidate& each) { return each.goes_by_weight_alone() ? odds(each) : 0; });
     }
-    return nullptr;
+    return winner != nullptr ? &rotation_.entries(winner->entry) : nullptr;
   }
 
   /// Counts the stage's turns toward the caps, for the segments from `from` up to `end`.
@@ -83,7 +91,20 @@ class session_turns {
     bool takes_share = false;
     millis cap_ms = 0;
     millis scheduled_ms = 0;
+
+    [[nodiscard]] bool goes_by_weight_alone() const { return !takes_share && cap_ms == 0; }
   };
+
+  /// With the candidates laid end to end.
+  [[nodiscard]] const candidate* find(double point, const auto& width_of) const {
+    for (const candidate& each : candidates_) {
+      point -= width_of(each);
+      if (point < 0) {
+        return &each;
+      }
+    }
+    return nullptr;
+  }
 
   const model::rotation& rotation_;
   std::uint64_t start_;

@@ -92,15 +92,21 @@ class planner {
     return odds_of(stage, index_of(entry)) / std::max<double>(shares, whole_share);
   }
 
+  [[nodiscard]] std::uint64_t counted_under(std::uint32_t sponsor, std::uint64_t otherwise = 0) const {
+    const auto found = segment_.delivery.audiences.find({rotation_.package(), sponsor});
+    return found == segment_.delivery.audiences.end() ? otherwise : found->second;
+  }
+
+  /// A goal that has just been set has not been counted yet.
   [[nodiscard]] std::uint64_t audience_of(const model::package_entry& entry) const {
-    // A goal that has just been set has not been counted yet.
-    for (const std::uint32_t sponsor : {entry.sponsor(), std::uint32_t{no_sponsor}}) {
-      if (const auto found = segment_.delivery.audiences.find({rotation_.package(), sponsor});
-          found != segment_.delivery.audiences.end()) {
-        return found->second;
-      }
-    }
-    return 0;
+    return counted_under(entry.sponsor(), counted_under(no_sponsor));
+  }
+
+  /// Those in ads are offered nothing. Shares are still planned for them, since they come back all at once.
+  [[nodiscard]] double reach_of(const model::package_entry& entry) const {
+    const double away = static_cast<double>(counted_under(in_ads)) /
+                        static_cast<double>(std::max<std::uint64_t>(counted_under(no_sponsor), 1));
+    return static_cast<double>(audience_of(entry)) * (1 - away);
   }
 
   double share_to_finish_in(const model::package_entry& entry, double segments) {
@@ -113,8 +119,8 @@ class planner {
     for (const model::package_entry& entry : terms_.entries()) {
       if (entry.goal() != 0) {
         pacing& kept = (*state_.mutable_goals())[entry.sponsor()] = std::move(before[entry.sponsor()]);
-        note_segment(kept, entry.sponsor(), share_in(stage, entry) * static_cast<double>(audience_of(entry)),
-                     segment_.now_ms, segment_.delivery);
+        note_segment(kept, entry.sponsor(), share_in(stage, entry) * reach_of(entry), segment_.now_ms,
+                     segment_.delivery);
       }
     }
   }

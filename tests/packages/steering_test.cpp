@@ -66,6 +66,7 @@ class sold_match {
   std::uint64_t others_a_viewer = 0;  // who are like it, but send no receipts
   segment_number receipts_after = 2;  // segments
   bool totals_silent = false;
+  bool in_break = false;
 
  private:
   [[nodiscard]] segment_number next() const { return totals_.size() - 1; }
@@ -92,6 +93,8 @@ class sold_match {
       read_.as_of_ms = now_ms - segment_period_ms;
     }
     take_census();
+    read_.audiences[{package, in_ads}] =
+        std::exchange(was_in_break_, in_break) ? read_.audiences[{package, no_sponsor}] : 0;
     const model::rotation before = state.rotation();
     steer(state, *overlay::find_package(choices_, package),
           {number, segment_period_ms, now_ms, now_ms, news, read_});
@@ -100,7 +103,7 @@ class sold_match {
       const auto shown =
           sponsor_shown(state.rotation(), choices_, each.session, each.country, number, each.turn);
       each.seen.push_back(shown);
-      if (shown != no_sponsor) {
+      if (shown != no_sponsor && !in_break) {
         ++sums.at(shown);
       }
     }
@@ -118,6 +121,7 @@ class sold_match {
   std::mt19937_64 random_;
   std::vector<std::vector<std::uint64_t>> totals_{{0, 0, 0}};  // before each segment
   delivery_so_far read_;
+  bool was_in_break_ = false;
   std::pair<std::size_t, int> counted_;  // viewers and entries, at the last census
 };
 
@@ -132,6 +136,14 @@ TEST(packages, turns_are_whole_and_follow_the_weights_for_each_viewer) {
       ASSERT_EQ(each.seen[number], each.seen[number / 15 * 15]);
     }
   }
+}
+
+TEST(packages, a_cap_leaves_the_other_sponsors_their_weights) {
+  sold_match match(R"({"rotate_s":2,"sponsors":[{"sponsor":"zest","weight":2},{"sponsor":"house"},
+      {"sponsor":"bet","weight":3,"cap_s":4}]})");
+  match.join(5000);
+  match.play(8);
+  EXPECT_NEAR(match.total(zest) / match.total(house), 2, 0.05);
 }
 
 TEST(packages, keep_to_the_token_and_to_countries) {
@@ -280,6 +292,21 @@ TEST(packages, end_within_two_percent_of_their_goals) {
 
 TEST(packages, meet_a_goal_whose_own_audience_surges_within_a_steady_one) {
   EXPECT_LE(worst_miss_of_a_goal(0, 300, 3), 0.02);
+}
+
+TEST(packages, meet_a_goal_whenever_an_ad_break_comes) {
+  for (int before = 5; before < 120; before += 6) {
+    for (const int length : {15, 60, 450}) {
+      sold_match match(R"({"sponsors":[{"sponsor":"zest","goal":10000},{"sponsor":"house"}]})");
+      match.join(300);
+      match.play(before);
+      match.in_break = true;
+      match.play(length);
+      match.in_break = false;
+      match.play(200);
+      EXPECT_NEAR(match.total(zest), 10'000, 200) << before << " " << length;
+    }
+  }
 }
 
 TEST(packages, a_goal_with_a_time_is_spread_over_it) {

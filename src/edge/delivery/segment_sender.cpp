@@ -162,6 +162,7 @@ void segment_sender::send_video(const segment_request& request, const render::de
                                 const std::optional<sessions::preferences>& chosen, millis now_ms) {
   viewer_slot& viewer = *request.viewer;
   viewer.quorum_lost = !chosen;
+  viewer.in_ads = static_cast<bool>(ready.ads);
   viewer.lease_wanted_ms = 0;
   std::optional<impression> shown;
   if (chosen && ready.variant && ready.variant->sponsor != no_sponsor &&

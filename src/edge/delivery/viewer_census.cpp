@@ -40,6 +40,7 @@ bool has_missed_a_segment(const viewer_slot& viewer, const feed::follower& feed,
 void count_for_goals(const viewer_slot& viewer, const feed::match& match, packages::goal_audiences& counts) {
   for (const model::rotation& rotation : match.newest_seal().rotations()) {
     if (rotation.package() == viewer.turn.package) {
+      counts[{rotation.package(), packages::in_ads}] += viewer.in_ads ? 1 : 0;
       packages::count_viewer(rotation, match.info.choices(), viewer.place.session, viewer.turn.country,
                              counts);
     }

@@ -39,6 +39,7 @@ struct viewer_slot {
   bool by_shared_url = false;    // its last request came that way, so it is not to be redirected
   bool quorum_lost = false;      // its replicas could not be reached when last asked
   bool redirect_due = false;     // it got plain for want of a lease, with no time to try another machine
+  bool in_ads = false;           // its last picture was an ad's
   bool told_to_retry = false;    // its last answer was a 204 for a segment that existed
   node_id came_from = 0;         // if it is displaced
   std::optional<node_id> moving_to;
