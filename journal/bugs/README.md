@@ -17,6 +17,7 @@ An entry that is not marked open may still end with a part that remains.
 | [backup-outlasted-etcds-history](backup-outlasted-etcds-history.md) | With many events stored, a backup outlasted etcd's history |  |
 | [backup-replaces-a-bursty-encoder](backup-replaces-a-bursty-encoder.md) | A backup unseated a healthy encoder whose source comes in bursts | Partly open |
 | [bands-wait-for-a-long-segment](bands-wait-for-a-long-segment.md) | In parts, a segment of over 2 s showed the old bands for more than 4 s |  |
+| [blackout-missed-by-a-cut-off-edge](blackout-missed-by-a-cut-off-edge.md) | An edge that had missed a blackout sent old video |  |
 | [browsers-playlists-were-short](browsers-playlists-were-short.md) | Browsers started with a playlist of two target durations |  |
 | [busy-host-lost-receipts-in-parts](busy-host-lost-receipts-in-parts.md) | On a busy host, a player of parts lost 2 of 29 receipts |  |
 | [busy-loop-looked-like-a-taken-processor](busy-loop-looked-like-a-taken-processor.md) | A busy event loop looked like a processor that had been taken away |  |

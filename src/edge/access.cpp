@@ -6,6 +6,10 @@
 
 namespace touchline::edge {
 
+bool may_have_missed_rule(const edge_context& edge) {
+  return edge.outage.cut_off() && edge.feed.confirmed_ms() < edge.clock.now_ms() - sessions::lease_ms;
+}
+
 bool is_revoked(const edge_context& edge, const session_claims& session) {
   const cluster::cluster_map& map = edge.view.map();
   return cluster::is_revoked(edge.view, session.member) ||

@@ -15,6 +15,10 @@ inline bool is_blacked_out(const feed::match& match, country_code country) {
   return match.info.choices().has_rights() && !model::admits(match.info.choices().rights(), country);
 }
 
+/// An edge that has been cut off for longer than a lease may have missed a rule, and so must give out none of
+/// the video that it holds. While no edge has the feed, no rule can be made.
+bool may_have_missed_rule(const edge_context& edge);
+
 /// By the cluster map: the session, or its member. A request that has been held must ask again.
 bool is_revoked(const edge_context& edge, const session_claims& session);
 

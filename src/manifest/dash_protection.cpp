@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
 #include "media/cenc/drm_systems.h"
@@ -54,13 +53,13 @@ std::string system_of_tag(std::string_view attributes) {
 }
 
 /// It cannot take a Clear Key request from a segment. It passes on the content of any element of this name,
-/// and Shaka passes over one that is in another namespace.
+/// and Shaka passes over one that is in another namespace. A long list is played from its start.
 std::string request_for_dash_js(std::span<const listed_segment> listed) {
   std::vector<std::string> ids;
-  for (std::string_view later; const listed_segment& each : listed | std::views::reverse) {
-    if (each.key != nullptr && std::exchange(later, each.key->id()) != each.key->id() &&
+  for (std::string_view id; const listed_segment& each : listed) {
+    if (each.key != nullptr && std::exchange(id, each.key->id()) != each.key->id() &&
         ids.size() < model::max_keys_in_licence) {
-      ids.push_back(util::to_base64url(later));
+      ids.push_back(util::to_base64url(id));
     }
   }
   return element("touchline:pssh", util::dump({{"kids", ids}}));

@@ -1,16 +1,13 @@
 #include "end_to_end/audience.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
-
-#include "ctl/cluster_file.h"
 
 namespace touchline::testing {
 namespace {
 
 constexpr millis change_shows_within_ms = 4000;
 constexpr millis max_totals_age_ms = 30'000;
-/// A member's token expires by the real clock, which can be years from the simulated one.
-constexpr millis token_lifetime_ms = millis{20} * 365 * 86'400'000;
 
 player::choice_names draw_choice(fake_world& world) {
   return {std::array{"en", "es", "de"}.at(world.random() % 3), world.chance(0.5) ? "none" : "score",
@@ -28,8 +25,7 @@ class audience::person final : player::viewer_observer {
   person(audience& all, player::player_kind kind) : all_(all), kind_(kind), player_(all.group_, *this, kind) {
     const player::choice_names first = draw_choice(world_);
     asked_for_.insert(text_of(first));
-    player_.join(ctl::mint_member_token(std::string(whole_cluster::member_secret), name_, token_lifetime_ms),
-                 first);
+    player_.join(whole_cluster::token_of(name_), first);
   }
 
   void leave() {

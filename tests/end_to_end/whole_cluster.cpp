@@ -5,6 +5,7 @@
 #include <cstdlib>
 
 #include "cluster/origin_timings.h"
+#include "ctl/cluster_file.h"
 #include "util/bytes.h"
 
 namespace touchline::testing {
@@ -22,6 +23,11 @@ std::filesystem::path make_folder() {
 }
 
 }  // namespace
+
+// A member's token expires by the real clock, which can be years from the simulated one.
+std::string whole_cluster::token_of(const std::string& member) {
+  return ctl::mint_member_token(std::string(member_secret), member, millis{20} * 365 * 86'400'000);
+}
 
 whole_cluster::whole_cluster(std::uint64_t seed, cluster_shape wanted)
     : shape(wanted), randomness(seed), world(seed), folder_(make_folder()) {

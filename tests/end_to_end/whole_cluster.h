@@ -23,6 +23,8 @@ class whole_cluster {
   /// Both the publisher's token and the operator's.
   static constexpr std::string_view authorization = "Authorization: Bearer token\r\n";
 
+  static std::string token_of(const std::string& member);
+
   whole_cluster(std::uint64_t seed, cluster_shape wanted);
   whole_cluster(const whole_cluster&) = delete;
   whole_cluster& operator=(const whole_cluster&) = delete;

@@ -22,6 +22,7 @@ void fuzz_one(std::string_view input) {
     require(!batch.error.empty() || names.number(named, batch.events.size() + 1, sources).events.empty());
   }
   for (overlay::event event : batch.events) {
+    require(touchline::util::json::accept(event.canonical));
     require(!event.source.empty() ||
             overlay::parse_with_glitches(event.canonical).events == std::vector{event});
     require(!event.source.empty() || batch.glitches.contains(event.seq) ||

@@ -4,6 +4,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "edge/access.h"
 #include "edge/delivery/availability.h"
 #include "edge/edge_context.h"
 
@@ -23,7 +24,9 @@ void with_old_segment(const edge_context& edge, const session_request& request, 
 template <class Handler>
 void with_segment(const edge_context& edge, const session_request& request, std::uint64_t number,
                   Handler then, bool with_video = true) {
-  if (is_rewound(request.match, number)) {
+  if (request.match.has_come(static_cast<segment_number>(number), 1) && may_have_missed_rule(edge)) {
+    refuse_not_current(request.reply);
+  } else if (is_rewound(request.match, number)) {
     with_old_segment(edge, request, static_cast<segment_number>(number), std::move(then), with_video);
   } else {
     then(request);
