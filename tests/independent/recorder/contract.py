@@ -52,6 +52,7 @@ class _Contract(Publisher):
 
     async def play(self) -> None:
         await self._publishing
+        await set_blackout(self._stage, self.match, False)  # Some viewers may be waiting to join.
 
     def finish(self) -> None:
         for chore in self._chores:
