@@ -95,6 +95,7 @@ class match_with_ads {
     return rest.substr(0, rest.find('"'));
   }
 
+  const hls_output& encoded = video();  // before the cluster seeds the names of scratch folders
   simulated_cluster cluster;
   segment_number next = 0;
   millis server_takes_ms = 50;
