@@ -44,19 +44,23 @@ Counts are kept in arrays by index, and counters start at 1,000, so a shard's re
 | Ask at the break | 400,000 requests a second for the final, with video waiting for them. Not built. |
 | Carry the decision in lease rounds | Every round of every match would grow. Not built. |
 | Reserve it, as a change of preferences is | Two round trips, to settle a race that needs two edges serving one session. Not built. |
-| **Merge it into the session's record, where the earliest wins** | Chosen. An edge reads it once, when a viewer comes, beside the lease. |
+| Merge it into the session's record, where the earliest wins | Built first. [A failover could change an ad](bugs/failover-changed-an-ad.md). |
+| **The same, where the edge that last took the viewer wins** | Chosen. An edge reads it and writes it back when a viewer comes, beside the lease. |
 
-A break uses a decision only if it is dated before the break's start, so every edge makes the same choice between it and the house ads. Two cases can still change an ad at a failover.
-The replicas may take over 300 ms to answer, and video does not wait longer. Or the first edge may have failed to store its decision at all. No count is wrong then, since each segment still counts once.
+A break uses a decision only if it is dated before the break's start, so every edge makes the same choice between it and the house ads.
 
 ## What a second model found
 
 - An ad with no sound was accepted and never shown, because a clip with no samples got no page. A broadcast file with a stream for each channel lost its right one. Both are fixed.
 - In parts, an edge that has just restarted lacks the creatives, and answers a later part with the match, after another edge sent the ad's first parts. The rest of that segment is garbled.
-  It could refuse instead. But it cannot know what the other edge sent, and if no edge had the creative, the refusals would make live video wait for an ad. So this stays open.
+  It could refuse instead. But it cannot know what the other edge sent, and if no edge had the creative, the refusals would make live video wait for an ad. It now sends a slate for the rest of the segment, which needs no earlier part.
+  The other direction stays open: an edge that has the ad cannot know that the first parts showed the match. A slate after every change of edge would spoil the common case to mend a rare one.
 - [Watching a break again changed its counts](bugs/rewatching-a-break-changed-its-counts.md).
 
 ## In real players
 
-In one run of `python3 -m ad_breaks`, hls.js, Shaka and GStreamer each showed all 200 frames of two ads in order, with none skipped on the way in or out. The ads' sound was within 0.17 s of their picture,
-measured in blocks of 0.1 s. The browsers' site was killed during the break. A break has not been timed under load.
+In `python3 -m ad_breaks`, hls.js, Shaka and GStreamer each showed all 200 frames of two ads in order, with none skipped on the way in or out, while their site was killed. The ads' sound was within 0.17 s of their picture,
+measured in blocks of 0.1 s. hls.js and Shaka did the same in an encrypted match whose key changed every 6 s. Each was run once. [Breaks under load](rehearsing-a-break.md) have an entry of their own.
+
+Nine public VAST samples were served to a running cluster, with their hosts replaced by local ones. The six that lead to an ad gave that ad. The three empty ones gave the house ad, as did a server that was slow, broken or
+redirected to a host that was not allowed. That host heard nothing. Four ads, from quiet brown noise to a loud tone, came out at -21.7 or -21.8 LUFS beside the match's -21.7.

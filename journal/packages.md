@@ -21,6 +21,12 @@ A session's draws step by the golden ratio, so that a single viewer sees the wei
 
 **A wrong guess.** I took `first_receipt` for the place of the join. In a match that can be rewound it is 0, so a late joiner's cap would have been spent before they came. Such a session's token now has the segment of its join.
 
+**A change of country passed a cap,** since the turns were drawn again as if the viewer had always been in the new one. Drawing with no regard to country would be exact, but would leave gaps for everyone
+wherever two countries have a capped sponsor each. So the token now has the country of the join, and turns are drawn for that. Abroad, a turn goes to a capped sponsor only if it would have at home.
+
+**A cap bent the other weights.** A rehearsal found sponsors of weight 2 and 1 at 2.44 to 1. I suspected its ad break, but a model of the draws alone gave 2.49. A session reaches its cap at a particular point
+of the golden sequence, which decides who gets the next few turns. Sponsors with neither cap nor goal now divide their turns by a second sequence, and the rehearsal, made longer, gave 2.003.
+
 ## Goals
 
 A goal's share is of all turns, and not a weight. With weights, a viewer who may see no other sponsor would see this one at any weight, and the goal would be passed.
@@ -43,6 +49,21 @@ These are 1,000 seeds of `packages.end_within_two_percent_of_their_goals`, with 
 
 The last seven were all a small match that surged beside a large one, which hid the surge in the cluster's count. So each edge's census now counts by match. For the last row the simulation's 10,000 other viewers
 became 20 viewers of the same match for each viewer of the package.
+
+That still missed by 40% when a package surged within a steady match. The census now counts each goal's own audience: those who have its package, and whose token and country allow its sponsor.
+These are 1,000 seeds in which only one goal's country surges:
+
+| The census counts | Worst miss |
+|---|---|
+| The package's audience | 5.5% |
+| Each goal's audience | 13% |
+| That, with a stronger prior for the yield | 13%, and 14% in the first test |
+| **Each goal's audience, or the package's until the goal has been counted** | Under 2% |
+
+The third row was a wrong guess. I blamed late receipts, but a goal that had just been set had an audience of 0, and was given every turn.
+
+An ad break looked like a fall in yield, and the goal was then passed by up to 14%. Leaving viewers in ads out of the audience would plan a full share for the moment when they all come back.
+So they are left out of the offers, and not out of the plan.
 
 `scenarios/packages.toml` played 2,000 viewers on real processes, and lost a site and an origin. Both goals ended within 2%, and no turn, cap or weight was found wrong.
 

@@ -18,4 +18,4 @@ I put ads in the same place, and took their receipts to be as pure. They are not
 
 My first version gave up on a pod once its break was over and any of its creatives had been withdrawn. That cost a live viewer its last receipt. A creative now records the last break that it could be in.
 
-One case is left. A decision that reached only a minority of replicas before its edge failed can be missed by one later edge and found by another.
+A decision that reached only a minority of replicas could still be missed by one later edge and found by another. [That has its own entry](failover-changed-an-ad.md).
