@@ -72,6 +72,7 @@ Each bug has [an entry of its own](bugs/README.md).
 | [regions](regions.md) | Origins in three regions | |
 | [many-matches](many-matches.md) | Many matches share their writes and reads of etcd | |
 | [hd-and-dense-edges-over-a-network](hd-and-dense-edges-over-a-network.md) | HD, and ten times the viewers an edge, across a network | |
+| [the-whole-final](the-whole-final.md) | The whole final, HD and dense edges, asked again | |
 
 ## Players
 

@@ -1,11 +1,15 @@
 """Faults that a host applies to itself. Each needs root, and lasts until a Unix time."""
 
+import json
 import multiprocessing
 import os
+import ssl
 import subprocess
 import time
 from collections.abc import Iterable
+from pathlib import Path
 from typing import Any
+from urllib.request import urlopen
 
 CPU_PERIOD_S = 0.02
 
@@ -18,27 +22,43 @@ def nft_set(items: Iterable[object]) -> str:
     return "{" + ",".join(sorted({str(item) for item in items})) + "}"
 
 
-def isolate(edges: list[dict[str, Any]], nodes: list[dict[str, Any]], until_s: float) -> None:
-    """Drops all packets between a site's edges and viewers or other nodes. Viewers on this host play on."""
-    site = nft_set(edge["host"] for edge in edges)
-    ports = nft_set(edge["port"] for edge in edges)
-    peer_ports = nft_set(node["peer_port"] for node in nodes)
+def leads_etcd(member: dict[str, Any], keys: Path) -> bool:
+    tls = ssl.create_default_context(cafile=keys / "etcd-ca.pem")
+    tls.load_cert_chain(keys / "etcd.pem", keys / "etcd-key.pem")
+    url = f"https://{member['host']}:{member['port']}/v3/maintenance/status"
+    with urlopen(url, b"{}", timeout=5, context=tls) as answer:
+        status = json.load(answer)
+    return bool(status["leader"] == status["header"]["member_id"])
+
+
+def isolate(lost: list[dict[str, Any]], nodes: list[dict[str, Any]], until_s: float) -> None:
+    """Drops all packets between the lost nodes and their clients or other hosts' nodes.
+
+    Viewers on a host of edges play on. An origin's host has none, so it reaches no port of any other node.
+    """
+    hosts = nft_set(node["host"] for node in lost)
+    ports = nft_set(node["port"] for node in lost if node.get("role") != "etcd")
+    unreachable = ("peer_port",) if "site" in lost[0] else ("peer_port", "port")
+    peer_ports = nft_set(node[port] for node in nodes for port in unreachable)
     rules = f"""table inet isolated {{
       chain incoming {{
         type filter hook input priority 0
+        ip saddr 127.0.0.1 accept
         tcp dport {ports} drop
-        ip saddr != {site} tcp dport {peer_ports} drop
-        ip saddr != {site} tcp sport {peer_ports} drop
+        ip saddr != {hosts} tcp dport {peer_ports} drop
+        ip saddr != {hosts} tcp sport {peer_ports} drop
       }}
       chain outgoing {{
         type filter hook output priority 0
+        ip daddr 127.0.0.1 accept
         tcp sport {ports} drop
-        ip daddr != {site} tcp dport {peer_ports} drop
-        ip daddr != {site} tcp sport {peer_ports} drop
+        ip daddr != {hosts} tcp dport {peer_ports} drop
+        ip daddr != {hosts} tcp sport {peer_ports} drop
       }}
     }}
     """
     subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+    print(f"isolated from {time.time():.3f} until {until_s:.3f}", flush=True)
     sleep_until(until_s)
     subprocess.run(["nft", "delete table inet isolated"], check=True)
 

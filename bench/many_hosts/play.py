@@ -2,7 +2,7 @@
 """Plays one host's part in a rehearsal on a cluster from lay_out.py, from empty disks to the report.
 
 Run it on every host with the same options, within a few minutes. The hosts' clocks must agree. It applies the
-scenario's `isolate` happenings, which must name their sites by number, and no other fault.
+scenario's `isolate` happenings, of sites and of origins, and no other fault.
 """
 
 import argparse
@@ -11,7 +11,6 @@ import subprocess
 import sys
 import tempfile
 import time
-import tomllib
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -21,11 +20,13 @@ from typing import Any
 from urllib.request import urlopen
 
 import host_usage
+import node_metrics
 import servers
-from host_faults import isolate, sleep_until, take_cpu
+from host_faults import isolate, leads_etcd, sleep_until, take_cpu
 
 AUDIT_TIMEOUT_S = 300
-Task = tuple[float, Callable[[], object]]
+FAULT_NOTICE_S = 10
+LEADER_CHECK_S = 0.5
 
 
 def parse_options() -> tuple[argparse.Namespace, list[str]]:
@@ -41,6 +42,7 @@ def parse_options() -> tuple[argparse.Namespace, list[str]]:
     parser.add_argument(
         "--control", type=float, metavar="MBIT_S", help="the lean server, paced so for each edge"
     )
+    parser.add_argument("--metrics", action="store_true", help="record the nodes' metrics once a segment")
     parser.add_argument("--hog-at", type=float, help="the second when a real-time process takes hosts' CPU")
     parser.add_argument("--hog-for", type=float, default=60, help="seconds")
     parser.add_argument("--hog-share", type=float, default=0.5, help="of each core")
@@ -78,36 +80,54 @@ def wait_for_end(coordinator: str) -> None:
         time.sleep(1)
 
 
-def fault_tasks(options: argparse.Namespace, scenario: dict[str, Any], start_s: float) -> list[Task]:
-    settings = tomllib.loads((options.folder / "touchline.toml").read_text())
-    tasks: list[Task] = []
-    for happening in scenario["happening"]:
-        if happening["do"] == "isolate":
-            site = settings["site"][int(happening["target"].removeprefix("site:"))]["name"]
-            edges = [node for node in settings["node"] if node.get("site") == site]
-            at_s = start_s + happening["at_s"]
-            if any(edge["host"] == options.host for edge in edges):
-                tasks.append((at_s, partial(isolate, edges, settings["node"], at_s + happening["for_s"])))
-    hosts = list(dict.fromkeys(node["host"] for node in settings["node"] if "site" in node))
-    if options.hog_at is not None and options.host in hosts[:: options.hog_every]:
-        at_s = start_s + options.hog_at
-        tasks.append((at_s, partial(take_cpu, options.hog_share, at_s + options.hog_for)))
-    return tasks
+def apply_fault(options: argparse.Namespace, nodes: list[dict[str, Any]], fault: dict[str, Any]) -> None:
+    """A fault that names no node is for whichever origin machine then has etcd's leader."""
+    at_s = fault["at_ms"] / 1000
+    lost = [node for node in nodes if node["name"] in fault["nodes"]]
+    own = [node for node in nodes if node["host"] == options.host]
+    if not lost and (member := next((node for node in own if node.get("role") == "etcd"), None)):
+        sleep_until(at_s - LEADER_CHECK_S)
+        lost = own if leads_etcd(member, options.folder / "keys") else []
+    if any(node in own for node in lost):
+        sleep_until(at_s)
+        isolate(lost, nodes, fault["undo_at_ms"] / 1000)
 
 
-def run_on_time(task: Task) -> None:
-    at_s, action = task
-    sleep_until(at_s)
-    action()
+def follow_faults(
+    options: argparse.Namespace, scenario: dict[str, Any], coordinator: str, start_s: float
+) -> None:
+    """The coordinator chooses each fault's nodes, and announces them ahead."""
+    nodes, seen = servers.read_nodes(options.folder), 0
+    for at_s in sorted({each["at_s"] for each in scenario["happening"] if each["do"] == "isolate"}):
+        sleep_until(start_s + at_s - FAULT_NOTICE_S)
+        with urlopen(f"{coordinator}/faults", timeout=FAULT_NOTICE_S) as answer:
+            faults = json.load(answer)
+        for fault in faults[seen:]:
+            if fault["do"] == "isolate":
+                apply_fault(options, nodes, fault)
+        seen = len(faults)
+
+
+def hog(options: argparse.Namespace, start_s: float) -> None:
+    hosts = list(dict.fromkeys(node["host"] for node in servers.read_nodes(options.folder) if "site" in node))
+    if options.host in hosts[:: options.hog_every]:
+        sleep_until(start_s + options.hog_at)
+        take_cpu(options.hog_share, start_s + options.hog_at + options.hog_for)
 
 
 def follow_schedule(options: argparse.Namespace, scenario: dict[str, Any], coordinator: str) -> None:
-    start_s = wait_for_start(coordinator)
-    usage = Path(f"{options.out}.usage")
-    tasks = fault_tasks(options, scenario, start_s)
-    tasks.append((0, partial(host_usage.record, usage, start_s, scenario["duration_s"])))
+    start_s, duration_s = wait_for_start(coordinator), scenario["duration_s"]
+    tasks: list[Callable[[], None]] = [
+        partial(follow_faults, options, scenario, coordinator, start_s),
+        partial(host_usage.record, Path(f"{options.out}.usage"), start_s, duration_s),
+    ]
+    if options.hog_at is not None:
+        tasks.append(partial(hog, options, start_s))
+    if options.metrics:
+        file = Path(f"{options.out}.metrics.gz")
+        tasks.append(partial(node_metrics.record, file, options.folder, options.host, start_s, duration_s))
     with ThreadPoolExecutor(len(tasks)) as threads:
-        list(threads.map(run_on_time, tasks))
+        list(threads.map(lambda task: task(), tasks))
     wait_for_end(coordinator)
 
 

@@ -252,6 +252,7 @@ TEST(Rehearsal, MergesWorkersThatItDidNotStartAndJudgesAFaultFromOutside) {
   ASSERT_TRUE(eventually([&] { return run.output().find("** kill site s1") != std::string::npos; }, 60000))
       << run.output();
   cluster.kill("s1-m0");
+  EXPECT_THAT(http("GET", "http://" + listen + "/faults", "").body, HasSubstr(R"("nodes":["s1-m0"])"));
 
   expect_every_promise_kept(run);
   EXPECT_THAT(run.output(),

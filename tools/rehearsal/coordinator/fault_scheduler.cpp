@@ -149,6 +149,7 @@ void fault_scheduler::announce(std::uint32_t index) {
     notice["by_s"] = each.by_s;
   }
   context_.print("APPLY FROM OUTSIDE " + util::dump(notice));
+  context_.all_workers.announce(std::move(notice));
   context_.conditions.push_back(fmt::format("{} of {} at {:.0f} s was announced, for someone else to apply",
                                             name_of(each.what), hit.label, each.at_s));
   broadcast_fault(index);

@@ -16,6 +16,10 @@ void worker_server::serve(const http::request& request, http::response_handle re
     response.json(200, std::to_string(matches_.front()->facts().start_ms()));
     return;
   }
+  if (request.path == "/faults") {
+    response.json(200, util::dump(announced_));
+    return;
+  }
   const std::optional<std::string> opened = incoming_.open(request.body);
   wire::report report;
   if (request.path != exchange_path || !opened || !report.ParseFromString(*opened)) {

@@ -1,5 +1,6 @@
 // Where workers reach the coordinator. It decrypts each report and hands it to the registry of its match.
-// It also tells anybody when second 0 is, so that hosts can time the faults that they apply to themselves.
+// It also tells anybody when second 0 is, and which faults have been announced, so that hosts can apply them
+// to themselves.
 #pragma once
 
 #include <string>
@@ -8,6 +9,7 @@
 #include "http/http_server.h"
 #include "rehearsal/coordinator/message_cipher.h"
 #include "rehearsal/coordinator/worker_registry.h"
+#include "util/json.h"
 
 namespace touchline::rehearsal {
 
@@ -21,6 +23,8 @@ class worker_server {
 
   /// To the workers of every match.
   void broadcast(const wire::update& update);
+  /// Adds a fault to the list at /faults.
+  void announce(util::json fault) { announced_.push_back(std::move(fault)); }
   /// Of all matches together.
   [[nodiscard]] audience_now audience() const;
 
@@ -31,6 +35,7 @@ class worker_server {
   message_cipher incoming_;
   message_cipher outgoing_;
   std::vector<worker_registry*> matches_;
+  util::json announced_ = util::json::array();
   http::http_server server_;
 };
 

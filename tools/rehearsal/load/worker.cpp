@@ -12,6 +12,15 @@ constexpr millis report_period_ms = 250;
 constexpr millis first_contact_timeout_ms = 600'000;
 constexpr millis timeout_ms = 30'000;
 
+/// The coordinator shows only a few of all the workers' findings, which is too little to trace a fault by.
+void print_violations(const wire::counters_delta& found) {
+  for (const wire::note& each : found.notes()) {
+    if (each.topic() < violation_kinds) {
+      fmt::print(stderr, "VIOLATION {}: {}\n", topic_names.at(each.topic()), each.text());
+    }
+  }
+}
+
 }  // namespace
 
 class worker::match_worker {
@@ -43,6 +52,9 @@ class worker::match_worker {
     }
     if (run_) {
       run_->fill(next);
+    }
+    if (!options_.machines.empty()) {  // it has a log of its own
+      print_violations(next.counters_delta());
     }
     last_report_ = next.stage() == wire::done;
     unanswered_ = outgoing_.seal(next.SerializeAsString());

@@ -1,0 +1,15 @@
+# The whole final, HD and dense edges, asked again
+
+## The questions
+
+They were written down before any machine was borrowed. One machine cannot answer them: on loopback a sender's core does its receivers' share of TCP,
+nothing is lost or delayed, and the viewers of even five full edges need more cores than it has.
+
+1. What does one core carry in HD across a network, does `touchline plan` predict it, and is a site's loss survived at that load?
+   [The first answer](hd-and-dense-edges-over-a-network.md#hd) had a few late segments as the silent site returned, and no record to trace them by.
+2. Do edges with 12,000 viewers of 4 KB stand-ins keep every promise through the join burst and a silent site? The first answer was no, and [its trap in admission](bugs/joins-made-viewers-look-dear.md) has been mended since.
+3. Does the whole final keep every promise, with two thirds stock players, while two neighbouring sites and the leading origin are silent? The scenario is `bench/many_hosts/whole_final.toml`.
+   It needs no wrong answer, exact totals, a good share of 99.99%, and a headline within 300 ms or within 15% of the control's.
+
+The control is the lean server, on the same machines with the same audience. The first two questions need five sites, which is 29 VMs. The third begins on those VMs too,
+grows to a quarter and then to the whole, and stops at the first size that fails.
