@@ -13,3 +13,6 @@ nothing is lost or delayed, and the viewers of even five full edges need more co
 
 The control is the lean server, on the same machines with the same audience. The first two questions need five sites, which is 29 VMs. The third begins on those VMs too,
 grows to a quarter and then to the whole, and stops at the first size that fails.
+
+A second borrowing asks whether the fixes that followed the first make the small final clean, and takes a profile of a dense edge as the displaced arrive.
+It grows to a quarter if the small final is clean, to find what needs sites of 25 while there is time to mend it.

@@ -127,7 +127,8 @@ def follow_schedule(options: argparse.Namespace, scenario: dict[str, Any], coord
         file = Path(f"{options.out}.metrics.gz")
         tasks.append(partial(node_metrics.record, file, options.folder, options.host, start_s, duration_s))
     with ThreadPoolExecutor(len(tasks)) as threads:
-        list(threads.map(lambda task: task(), tasks))
+        for begun in [threads.submit(task) for task in tasks]:
+            begun.result()
     wait_for_end(coordinator)
 
 

@@ -217,9 +217,11 @@ An entry that is not marked open may still end with a part that remains.
 | [revoking-zeros-closed-a-shard](revoking-zeros-closed-a-shard.md) | Revoking a session id of zeros stopped a whole shard earning |  |
 | [rewatching-a-break-changed-its-counts](rewatching-a-break-changed-its-counts.md) | Watching a break again changed its counts |  |
 | [rolled-back-sole-replica](rolled-back-sole-replica.md) | An edge whose disk went back to when it was the only replica confirmed changes alone |  |
+| [room-for-a-lost-site-given-twice](room-for-a-lost-site-given-twice.md) | A dead site's viewers were given their room twice |  |
 | [rotation-to-a-two-line-token](rotation-to-a-two-line-token.md) | `rotate` took a token that no request can carry |  |
 | [rtmp-stream-key-not-checked](rtmp-stream-key-not-checked.md) | `ingest --listen` put a caller with the wrong RTMP stream key on air |  |
 | [seal-ahead-of-its-events](seal-ahead-of-its-events.md) | An origin that had missed a backlog of events crashed at the next segment |  |
+| [second-fallback-was-the-lost-neighbour](second-fallback-was-the-lost-neighbour.md) | A stock player's second fallback was the other lost site |  |
 | [second-loss-of-disks-unreported](second-loss-of-disks-unreported.md) | A second loss of most of a shard's disks was not reported |  |
 | [session-read-past-the-bill](session-read-past-the-bill.md) | A node with no totals yet gave a session's live runs, though the match had a bill |  |
 | [shaka-kept-returning-to-a-lost-site](shaka-kept-returning-to-a-lost-site.md) | In low latency, Shaka dropped half of its frames for as long as its site was down | Partly open |

@@ -52,20 +52,25 @@ std::vector<node_id> route_of(const cluster::map_view& map, const session_id& se
   return route;
 }
 
-std::vector<node_id> route_for_player(const cluster::map_view& map, const session_id& session,
-                                      node_id machine, const site_neighbours& neighbours) {
-  std::vector<node_id> route = route_of(map, session, machine);
-  if (route.size() < replicas_for_two_losses) {
-    return route;
+player_routes::player_routes(const cluster::map_view& map, shard_id shard, node_id machine,
+                             const site_neighbours& neighbours)
+    : route_(route_of(map, {.shard = shard}, machine)) {
+  if (route_.size() < replicas_for_two_losses) {
+    return;
   }
   const site_id own = map.node(machine).site();
-  const auto apart = std::find_if(route.begin() + 1, route.end(), [&](node_id replica) {
+  const auto is_apart = [&](node_id replica) {
     const site_id site = map.node(replica).site();
     return in_service(map, replica) && site != own && !neighbours.are_neighbours(own, site);
-  });
-  if (apart != route.end()) {
-    std::rotate(route.begin() + 1, apart, apart + 1);
-  }
+  };
+  turning_from_ = is_apart(route_[1]) ? 2 : 1;
+  turning_to_ = std::stable_partition(route_.begin() + 1, route_.end(), is_apart) - route_.begin();
+}
+
+std::vector<node_id> player_routes::of(std::uint64_t random) const {
+  std::vector<node_id> route = route_;
+  const auto first = route.begin() + turning_from_;
+  std::rotate(first, first + static_cast<std::ptrdiff_t>(random % count()), route.begin() + turning_to_);
   return route;
 }
 

@@ -38,10 +38,26 @@ class site_neighbours {
   mutable absl::flat_hash_map<site_id, site_id> nearest_;
 };
 
-/// The URLs of a join. Where two sites may be lost at once, the likeliest two are neighbours, so the first
-/// fallback is not the machine's.
-std::vector<node_id> route_for_player(const cluster::map_view& map, const session_id& session,
-                                      node_id machine, const site_neighbours& neighbours);
+/// The URLs of a shard's joins at one machine. Where two sites may be lost at once, the likeliest two are
+/// neighbours, so the machine's come after its other fallbacks. The shard map spreads only first fallbacks
+/// evenly, so the sessions take turns at the rest.
+class player_routes {
+ public:
+  player_routes(const cluster::map_view& map, shard_id shard, node_id machine,
+                const site_neighbours& neighbours);
+
+  /// How many differ. Each is as likely as the others.
+  [[nodiscard]] std::uint64_t count() const {
+    return std::max<std::uint64_t>(turning_to_ - turning_from_, 1);
+  }
+  /// For the session with that random part.
+  [[nodiscard]] std::vector<node_id> of(std::uint64_t random) const;
+
+ private:
+  std::vector<node_id> route_;
+  std::ptrdiff_t turning_from_ = 0;
+  std::ptrdiff_t turning_to_ = 0;
+};
 
 class failover_policy {
  public:

@@ -1,5 +1,6 @@
 #include "placement/failover_reserve.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/hash/hash.h>
 
 #include <algorithm>
@@ -31,71 +32,84 @@ bool is_lost(const cluster::node_entry& node) {
   return node.role() == cluster::edge && node.state() == cluster::dead && !node.unstarted();
 }
 
-class loss_model {
+bool is_serving_or_lost(const cluster::node_entry& node) {
+  return is_serving(node) || is_lost(node);
+}
+
+/// The edges of a network, and the losses that it must survive.
+class fault_domains {
  public:
-  explicit loss_model(const cluster::map_view& map) : map_(map), flows_(map.map().nodes_size()) {
-    std::set<site_id> sites;
-    std::set<site_id> with_lost;
+  fault_domains(const cluster::map_view& map, bool (*counts)(const cluster::node_entry&)) : map_(map) {
     for (node_id id = 0; map.knows(id); ++id) {
-      if (is_serving(map.node(id))) {
+      if (counts(map.node(id))) {
         edges_.push_back(id);
-        sites.insert(map.node(id).site());
-      }
-      if (is_serving(map.node(id)) || is_lost(map.node(id))) {
-        with_lost.insert(map.node(id).site());
+        sites_.insert(map.node(id).site());
       }
     }
-    if (sites.size() < 3 && with_lost.size() >= 3) {
-      edges_.clear();  // the loss for which room was kept has come
-      return;
-    }
-    by_site_ = sites.size() >= 3;
-    two_at_once_ = sites.size() >= 5;
-    follow_routes();
   }
 
   [[nodiscard]] const std::vector<node_id>& edges() const { return edges_; }
-  [[nodiscard]] const std::vector<flow>& flows_to(node_id edge) const { return flows_[edge]; }
+  [[nodiscard]] bool by_site() const { return sites_.size() >= 3; }
+  [[nodiscard]] bool two_at_once() const { return sites_.size() >= 5; }
+  [[nodiscard]] domain of(node_id machine) const { return by_site() ? map_.node(machine).site() : machine; }
 
   [[nodiscard]] double least_surviving() const {
     std::map<domain, double> machines;
     for (const node_id edge : edges_) {
-      ++machines[domain_of(edge)];
+      ++machines[of(edge)];
     }
     std::vector<double> sizes;
     std::ranges::transform(machines, std::back_inserter(sizes), [](const auto& each) { return each.second; });
     std::ranges::sort(sizes, std::greater{});
     return sizes.size() < 2
                ? 1
-               : 1 - ((sizes[0] + (two_at_once_ ? sizes[1] : 0)) / static_cast<double>(edges_.size()));
+               : 1 - ((sizes[0] + (two_at_once() ? sizes[1] : 0)) / static_cast<double>(edges_.size()));
   }
+
+ private:
+  const cluster::map_view& map_;
+  std::vector<node_id> edges_;
+  std::set<site_id> sites_;
+};
+
+class loss_model {
+ public:
+  loss_model(const cluster::map_view& map, const fault_domains& serving)
+      : map_(map), serving_(serving), flows_(map.map().nodes_size()) {
+    follow_routes();
+  }
+
+  [[nodiscard]] const std::vector<node_id>& edges() const { return serving_.edges(); }
+  [[nodiscard]] const std::vector<flow>& flows_to(node_id edge) const { return flows_[edge]; }
 
   /// The most that any loss sends to that edge, if each machine is as full as `fill` says.
   [[nodiscard]] double worst_inflow(node_id edge, const std::vector<double>& fill) const {
-    std::map<std::pair<domain, domain>, double> after;
-    std::set<domain> causes;
+    absl::flat_hash_map<std::pair<domain, domain>, double> after;
     for (const flow& each : flows_[edge]) {
       after[each.after] += each.part * fill[each.home];
-      causes.insert({each.after.first, each.after.second});
     }
+    const auto alone = [&](domain lost) {
+      const auto found = after.find(std::pair(lost, lost));
+      return found == after.end() ? 0 : found->second;
+    };
+    // The worst two are the two that send most, or two that send more together than apart.
+    double most = 0;
     double worst = 0;
-    for (const domain one : causes) {
-      worst = std::max(worst, after[{one, one}]);
-      for (auto other = causes.upper_bound(one); two_at_once_ && other != causes.end(); ++other) {
-        worst = std::max(worst, after[{one, one}] + after[{*other, *other}] + after[{one, *other}]);
+    for (const auto& [lost, part] : after) {
+      if (lost.first == lost.second) {
+        worst = std::max(worst, part + (serving_.two_at_once() ? most : 0));
+        most = std::max(most, part);
+      } else {
+        worst = std::max(worst, alone(lost.first) + alone(lost.second) + part);
       }
     }
     return worst;
   }
 
  private:
-  [[nodiscard]] domain domain_of(node_id machine) const {
-    return by_site_ ? map_.node(machine).site() : machine;
-  }
-
   void follow_routes() {
     const auto& shards = map_.map().shards();
-    std::map<node_id, int> shards_at;
+    std::vector<int> shards_at(flows_.size());
     for (const cluster::shard_entry& shard : shards) {
       ++shards_at[shard.home()];
     }
@@ -103,31 +117,32 @@ class loss_model {
     for (shard_id id = 0; std::cmp_less(id, shards.size()); ++id) {
       const node_id home = shards[static_cast<int>(id)].home();
       if (is_serving(map_.node(home))) {
-        follow(route_for_player(map_, {.shard = id}, home, neighbours), 1.0 / shards_at[home]);
+        const player_routes routes(map_, id, home, neighbours);
+        for (std::uint64_t turn = 0; turn < routes.count(); ++turn) {
+          follow(routes.of(turn), 1.0 / shards_at[home] / static_cast<double>(routes.count()));
+        }
       }
     }
   }
 
   void follow(const std::vector<node_id>& route, double part) {
-    const domain own = domain_of(route.front());
+    const domain own = serving_.of(route.front());
     domain also_lost = own;
     for (const node_id fallback : route) {
-      const domain there = domain_of(fallback);
+      const domain there = serving_.of(fallback);
       if (there == own || there == also_lost || !is_serving(map_.node(fallback))) {
         continue;
       }
       flows_[fallback].push_back({route.front(), part, std::minmax(own, also_lost)});
-      if (!two_at_once_ || std::exchange(also_lost, there) != own) {
+      if (!serving_.two_at_once() || std::exchange(also_lost, there) != own) {
         return;
       }
     }
   }
 
   const cluster::map_view& map_;
-  std::vector<node_id> edges_;
+  const fault_domains& serving_;
   std::vector<std::vector<flow>> flows_;  // by the node that they reach
-  bool by_site_ = false;
-  bool two_at_once_ = false;
 };
 
 /// All start at the share that suits an edge of average exposure. One that is more exposed gives up the
@@ -178,9 +193,13 @@ failover_reserve::failover_reserve(const cluster::map_view& map) : map_(map) {
 
 void failover_reserve::update() {
   if (const std::size_t hash = layout_hash(map_.map()); std::exchange(layout_hash_, hash) != hash) {
-    const loss_model losses(map_);
-    surviving_ = losses.least_surviving();
-    stock_shares_ = stock_shares_of(losses, map_.map().nodes_size());
+    const fault_domains serving(map_, is_serving);
+    const fault_domains whole(map_, is_serving_or_lost);
+    const bool worst_has_come = whole.by_site() && !serving.by_site();
+    surviving_ = worst_has_come ? 1 : serving.least_surviving();
+    freed_ = std::max(1 - (whole.least_surviving() / surviving_), 0.0);
+    stock_shares_ = worst_has_come ? std::vector<double>()
+                                   : stock_shares_of(loss_model(map_, serving), map_.map().nodes_size());
   }
 }
 

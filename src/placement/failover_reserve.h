@@ -25,12 +25,16 @@ class failover_reserve {
   /// How much of that edge's processor and link its own viewers may fill, if that part of the audience
   /// has stock players. Above 0, and at most 1.
   [[nodiscard]] double share(node_id edge, double stock_share) const;
+  /// A network that has lost sites may need less room for the next loss. This is the part of a share that has
+  /// been freed so, and the lost sites' viewers are already in it.
+  [[nodiscard]] double freed() const { return freed_; }
 
  private:
   const cluster::map_view& map_;
   std::size_t layout_hash_ = 0;
   double surviving_ = 1;              // the part of all machines that the worst loss leaves
   std::vector<double> stock_shares_;  // by node, if all viewers have stock players
+  double freed_ = 0;
 };
 
 }  // namespace touchline::placement

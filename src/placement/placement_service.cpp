@@ -81,7 +81,8 @@ class bounded_placement final : public placement_service {
   }
 
   [[nodiscard]] std::vector<node_id> route(const session_claims& session, node_id machine) const override {
-    return route_for_player(map_, session.session, machine, site_neighbours(map_.map()));
+    return player_routes(map_, session.session.shard, machine, site_neighbours(map_.map()))
+        .of(session.session.random);
   }
 
   std::optional<node_id> redirect_unplaced(const session_claims& session, std::optional<site_id> avoids,

@@ -98,6 +98,30 @@ TEST(stated_link, a_site_that_goes_silent_while_the_links_are_at_their_limit_mak
   }
 }
 
+/// Four sites keep room for one loss, where five keep room for two. The displaced already fill the
+/// difference.
+TEST(stated_link, a_waiting_crowd_gets_no_more_room_when_a_silent_site_is_marked_dead) {
+  simulated_crowd crowd({.sites = 5, .segment_bytes = 13'000, .all_shards = true});
+  crowd.servers.queue.mbit_s = crowd.mbit_s_for(fit);
+  edge_costs costs = https_costs;
+  costs.stated_mbit_s = crowd.mbit_s_for(100);
+  crowd.servers.set_costs(costs);
+  crowd.run_s(2);
+  crowd.join(500, 8000);
+  crowd.run_s(14);
+  const auto before = static_cast<double>(crowd.admitted);
+  crowd.servers.silence(0);
+  crowd.run_s(6);
+  for (simulated_edge& each : crowd.servers.edges) {
+    cluster::cluster_map map = each.view.map();
+    map.set_epoch(map.epoch() + 1);
+    map.mutable_nodes(0)->set_state(cluster::dead);
+    each.view.adopt(map);
+  }
+  ASSERT_GT(crowd.run_s(24).joins_failed, 0);
+  EXPECT_NEAR(static_cast<double>(crowd.admitted), before, 0.05 * before);
+}
+
 TEST(stated_link, a_rate_that_is_four_times_too_high_is_corrected_before_the_link_is_overfilled) {
   stated_queue net(fit, 4 * fit);
   net.crowd.join(2 * fit, 60'000);

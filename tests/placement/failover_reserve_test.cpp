@@ -25,11 +25,14 @@ struct filled_network {
     std::vector<double> fill(view.map().nodes_size());
     for (shard_id id = 0; std::cmp_less(id, view.map().shards_size()); ++id) {
       const node_id home = view.map().shards(static_cast<int>(id)).home();
-      const auto route = route_for_player(view, {.shard = id}, home, neighbours);
-      const auto working = std::ranges::find_if(
-          route, [&](node_id at) { return view.node(at).site() != one && view.node(at).site() != other; });
+      const player_routes routes(view, id, home, neighbours);
       const auto shards = std::ranges::count(view.map().shards(), home, &cluster::shard_entry::home);
-      fill.at(*working) += reserve.share(home, 1) / static_cast<double>(shards);
+      for (std::uint64_t turn = 0; turn < routes.count(); ++turn) {
+        const auto route = routes.of(turn);
+        const auto working = std::ranges::find_if(
+            route, [&](node_id at) { return view.node(at).site() != one && view.node(at).site() != other; });
+        fill.at(*working) += reserve.share(home, 1) / static_cast<double>(shards * routes.count());
+      }
     }
     return std::ranges::max(fill);
   }
@@ -64,7 +67,7 @@ TEST(failover_reserve, the_worst_loss_nearly_fills_some_edge_with_stock_players_
       const double fullest =
           filled_network(testing::test_map(sites, machines, seed)).fullest_after_any_loss();
       EXPECT_LE(fullest, 1.001) << sites << " sites of " << machines;
-      EXPECT_GT(fullest, 0.9) << sites << " sites of " << machines;
+      EXPECT_GT(fullest, 0.88) << sites << " sites of " << machines;
     }
   }
 }

@@ -1,4 +1,5 @@
 
+#include "placement/failover_policy.h"
 #include "placement/match_day.h"
 
 namespace touchline::testing {
@@ -350,7 +351,7 @@ TEST(redirects, try_every_replica_and_then_end_when_none_can_serve) {
   }
   ASSERT_LE(visited.size(), 10);
   visited.resize(5);
-  EXPECT_EQ(visited, who.urls);
+  EXPECT_EQ(visited, placement::route_of(day.sites[0].view, who.session.session, who.at));
 }
 
 TEST(routes, put_replicas_that_are_out_of_service_last) {
@@ -373,6 +374,19 @@ TEST(routes, never_begin_with_a_site_and_the_one_nearest_to_it) {
     const site_id fallback = view.node(who.urls[1]).site();
     EXPECT_NE(cluster::sites_near(view.map(), own).front(), fallback);
     EXPECT_NE(cluster::sites_near(view.map(), fallback).front(), own);
+  }
+}
+
+/// A stock player has time for two machines that do not answer, and a slow fallback may be one of them.
+TEST(routes, end_with_the_sites_that_are_likeliest_to_be_lost_with_the_first) {
+  match_day day({.sites = 12});
+  day.fill(1);
+  const cluster::map_view& view = day.sites[0].view;
+  const placement::site_neighbours neighbours(view.map());
+  for (const auto& who : day.audience.viewers) {
+    EXPECT_TRUE(std::is_partitioned(who.urls.begin() + 1, who.urls.end(), [&](node_id fallback) {
+      return !neighbours.are_neighbours(view.node(who.urls[0]).site(), view.node(fallback).site());
+    }));
   }
 }
 

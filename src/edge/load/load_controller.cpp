@@ -122,9 +122,9 @@ std::uint32_t load_controller::limit_with_slack() const {
 }
 
 std::uint32_t load_controller::limit_beside(std::uint32_t guests) const {
-  return std::min(
-      std::min(limit(), processor_.limit(share_, handshakes_each_)) + (loses_overlays() ? 0 : guests),
-      limit_with_reserve());
+  const std::uint32_t own = std::min(limit(), processor_.limit(share_, handshakes_each_));
+  const auto freed = static_cast<std::uint32_t>(own * reserve_.freed());
+  return std::min(own - freed + (loses_overlays() ? 0 : guests), limit_with_reserve());
 }
 
 room load_controller::room() const {
