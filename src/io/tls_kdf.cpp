@@ -153,6 +153,14 @@ int start_provider(const OSSL_CORE_HANDLE* /*core*/, const OSSL_DISPATCH* /*offe
   return 1;
 }
 
+OSSL_PROVIDER* load_provider(OSSL_LIB_CTX* library) {
+  // A caller that names no provider gets the function that was found first, and that must stay OpenSSL's.
+  EVP_KDF_free(EVP_KDF_fetch(library, OSSL_KDF_NAME_TLS1_3_KDF, nullptr));
+  return OSSL_PROVIDER_add_builtin(library, "touchline", start_provider) == 1
+             ? OSSL_PROVIDER_try_load(library, "touchline", /*retain_fallbacks=*/1)
+             : nullptr;
+}
+
 }  // namespace
 
 void expand_label(std::string_view secret, std::string_view label, std::string_view context,
@@ -170,10 +178,7 @@ void expand_label(std::string_view secret, std::string_view label, std::string_v
 
 SSL_CTX* new_context_with_own_kdf() {
   OSSL_LIB_CTX* library = OSSL_LIB_CTX_get0_global_default();
-  static const OSSL_PROVIDER* const provider =
-      OSSL_PROVIDER_add_builtin(library, "touchline", start_provider) == 1
-          ? OSSL_PROVIDER_try_load(library, "touchline", /*retain_fallbacks=*/1)
-          : nullptr;
+  static const OSSL_PROVIDER* const provider = load_provider(library);
   return provider == nullptr ? nullptr : SSL_CTX_new_ex(library, "?provider=touchline", TLS_method());
 }
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 #include <openssl/kdf.h>
+#include <openssl/provider.h>
 #include <openssl/ssl.h>
 
 #include <map>
@@ -57,6 +58,13 @@ TEST(TlsKdf, GivesTheValuesOfRfc8448sSimpleHandshake) {
   EXPECT_EQ(derive(expand, "key", {{"key", traffic}}, 16), "3fce516009c21727d0f2e4e86ee403bc");
   EXPECT_EQ(derive(expand, "iv", {{"key", traffic}}, 12), "5d313eb2671276ee13000b30");
   EXPECT_EQ(derive(expand, "key", {{"key", traffic}}, 33), "refused");
+}
+
+TEST(TlsKdf, IsNotGivenToOtherUsersOfOpenssl) {
+  const tls_context loads_the_provider(new_context_with_own_kdf());
+  EVP_KDF* found = EVP_KDF_fetch(nullptr, "TLS13-KDF", nullptr);
+  EXPECT_STRNE(OSSL_PROVIDER_get0_name(EVP_KDF_get0_provider(found)), "touchline");
+  EVP_KDF_free(found);
 }
 
 /// The client is OpenSSL's alone, so a handshake ends only if every derived value agrees with OpenSSL's.
