@@ -125,6 +125,8 @@ class HedgedRequest {
   /** The fallback that last said "stay". */
   #stayAt = "";
   #lateHedges = 0;
+  /** Hedges that were under way then decide how the request ends. */
+  #ownFailed = false;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #timer;
 
@@ -158,7 +160,8 @@ class HedgedRequest {
     this.#send(this.#own, read.path(askedMs), askedMs).then((answer) => {
       if (answer && connected)
         reader.timeouts.answered(answer.beganAt - now - askedMs, answer.status === 204);
-      this.#finish(this.#own, answer);
+      if (answer || this.#pending.size === 0 || this.#signal.aborted) this.#finish(this.#own, answer);
+      else this.#ownFailed = true;
     });
   }
 
@@ -277,10 +280,11 @@ class HedgedRequest {
     this.#pending.set(url, performance.now() + waitMs + this.#stallMs);
     const answer = await this.#send(url, path + query, waitMs);
     this.#pending.delete(url);
-    if (this.#signal.aborted) return;
+    if (this.#signal.aborted) return this.#finish(this.#own, null);
     if (answer?.headers.has("Touchline-Stay")) this.#stay(url, patienceOf(answer));
     else if (answer) this.#finish(url, answer);
     else this.#replace(url, level);
+    if (this.#ownFailed && (this.#pending.size === 0 || this.#stayAt)) this.#finish(this.#own, null);
   }
 
   /**

@@ -271,6 +271,26 @@ TEST_F(Patience, AStandbyThatFailsIsOpenedAtTheNextFallbackSomeSecondsLaterAndSt
   EXPECT_TRUE(last("c standby").done);
 }
 
+TEST_F(Patience, AHedgeOutlivesTheViewersOwnConnection) {
+  const int before = connections;
+  answer("b standby", {alarm});
+  answer("a 5.m4s", {}, 0);
+  ASSERT_TRUE(last("b 5.m4s hedge=1").done);
+  answer("b 5.m4s hedge=1", {}, 200);
+  EXPECT_THAT(numbers, ElementsAre(4, 5));
+  EXPECT_TRUE(last("b 6.m4s").done);
+  EXPECT_EQ(connections, before);
+}
+
+TEST_F(Patience, AViewerWhoseConnectionHasBrokenDoesNotStayWhenItIsToldTo) {
+  answer("b standby", {alarm});
+  answer("a 5.m4s", {}, 0);
+  ASSERT_TRUE(last("b 5.m4s hedge=1").done);
+  answer("b 5.m4s hedge=1", {stay});
+  world.run_for(600);
+  EXPECT_TRUE(last("b 5.m4s").done);
+}
+
 TEST_F(Patience, AViewerWhoseConnectionAloneBreaksFailsOverWithoutAnAlarm) {
   answer("a 5.m4s", {}, 0);
   world.run_for(600);

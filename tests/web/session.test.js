@@ -299,6 +299,19 @@ test("when its connection breaks, it waits for the alarm and then asks the fallb
   assert.deepEqual(asked, ["b /standby?", "a /5.m4s?", "alarm", "b /5.m4s?"]);
 });
 
+for (const stay of [false, true])
+  test(`a hedge outlives the viewer's own connection${stay ? ", until it is told to stay" : ""}`, async (t) => {
+    const after = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+    const empty = (header) => new Response(null, { status: 204, headers: { [header]: "1" } });
+    const { session } = secureSession(t, (request) => {
+      if (request === "b /standby?") return empty("Touchline-Silent");
+      if (request.startsWith("a ")) return after(50).then(() => Promise.reject(new TypeError("reset")));
+      if (!request.includes("hedge")) return new Response("asked again");
+      return after(100).then(() => (stay ? empty("Touchline-Stay") : new Response("hedge")));
+    });
+    assert.equal(text(await session.segment(5, signal)), stay ? "asked again" : "hedge");
+  });
+
 test("when the standby is silent too, it hedges at the next fallback", async (t) => {
   const { session, asked } = secureSession(t, (request) => request.startsWith("c ") && new Response("video"));
   assert.equal(text(await session.segment(5, signal)), "video");

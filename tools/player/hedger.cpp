@@ -99,6 +99,11 @@ void hedger::own_answered() {
   stop();
 }
 
+bool hedger::outlasts_own() {
+  own_broke_ = pending() > 0;
+  return own_broke_;
+}
+
 void hedger::stop() {
   timer_.stop();
   own_ = nullptr;
@@ -109,6 +114,7 @@ void hedger::stop() {
   failed_.clear();
   stay_at_.clear();
   late_hedges_ = 0;
+  own_broke_ = false;
 }
 
 void hedger::close() {
@@ -235,6 +241,7 @@ void hedger::answered(hedge sent, claim reason, unsigned redirects, const http::
       hedges_.erase(sent);
     }
     stay(origin, patience_of(response));
+    fail_if_nothing_is_left();
     return;
   }
   std::unique_ptr<edge_connection> connection = std::move(*sent);
@@ -250,6 +257,14 @@ void hedger::answered(hedge sent, claim reason, unsigned redirects, const http::
     send(location, reason, redirects + 1);
   } else {
     replace(origin, reason);
+    fail_if_nothing_is_left();
+  }
+}
+
+void hedger::fail_if_nothing_is_left() {
+  if (own_broke_ && (pending() == 0 || !stay_at_.empty())) {
+    stop();
+    viewer_.request_died();
   }
 }
 

@@ -34,7 +34,7 @@ class hedger {
     /// A fallback serves the viewer from now on, over this connection.
     virtual void hedge_won(std::unique_ptr<edge_connection> connection,
                            const http::client_response& response) = 0;
-    /// Nobody has sent a byte for so long that the request has failed.
+    /// No answer can be expected any more, from the viewer's own machine or from a hedge.
     virtual void request_died() = 0;
   };
 
@@ -44,6 +44,8 @@ class hedger {
   void watch(const edge_connection& own, const request_plan& plan, bool new_connection);
   /// The viewer's own machine has answered, which makes any hedge a false alarm.
   void own_answered();
+  /// Its connection has broken. True if hedges are under way, which then decide how the request ends.
+  bool outlasts_own();
   /// Drops every hedge.
   void stop();
   /// The viewer has left.
@@ -78,6 +80,7 @@ class hedger {
   /// Says whether the connection was already open.
   bool send(const std::string& origin, claim reason, unsigned redirects = 0);
   void answered(hedge sent, claim reason, unsigned redirects, const http::client_response& response);
+  void fail_if_nothing_is_left();
   void stay(const std::string& origin, millis patience_ms);
   void replace(const std::string& origin, claim reason);
   void wake_at(millis at_ms);
@@ -102,6 +105,7 @@ class hedger {
   millis patient_until_ms_ =
       0;  // the machine is known to be slow, so until then only an alarm brings a hedge
   unsigned late_hedges_ = 0;
+  bool own_broke_ = false;
 };
 
 }  // namespace touchline::player

@@ -234,6 +234,9 @@ void viewer::disconnect() {
 }
 
 void viewer::live_request_answered(const http::client_response& response) {
+  if (response.status == 0 && hedger_.outlasts_own()) {
+    return;
+  }
   if (response.status == 200 || response.status == 204) {
     hedger_.own_answered();
     if (wait_ends_ms_) {
