@@ -19,6 +19,9 @@ The price is that a crashed edge takes its part of the story with it. The next e
 A label on edges' metrics would make half a million series of each, for 500 matches on 1,000 edges. So edges put the figures in their status reports, and only origins have the label.
 Alerts about a site list its matches with a query in their annotation.
 
+A match's viewers were at first those who had asked for something in the last 3 s, so that one who fails over is not counted twice. That left out a player of 6 s segments for half of the time.
+The limit is now a segment and a half. The count still falls short while video is many seconds late, which is how the difference from the sites' count was noticed.
+
 ## Credentials in the access log
 
 Removing the part after `/v1/s/` would miss a token in a mistyped path. Every long part is hidden instead, and the query is left out, since it holds receipts.

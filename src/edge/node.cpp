@@ -268,7 +268,7 @@ class node final : viewer_link {
             .current_for_ms = feed_->current_for_ms(),
             .census = take_census(edge_.viewers, *feed_, edge_.clock.now_ms()),
             .shared = edge_.screens.report(),
-            .matches = core_.stats().playback().by_match(edge_.viewers)};
+            .matches = core_.stats().playback().by_match(edge_)};
   }
 
   millis feed_lag_ms_ = 0;

@@ -104,6 +104,24 @@ TEST_F(viewer_census, is_exact_while_viewers_leave_a_running_machine_and_come_ba
   EXPECT_THAT(totals, ::testing::ElementsAre(90));
 }
 
+TEST_F(viewer_census, a_match_keeps_its_viewers_between_two_long_segments) {
+  begin(90);
+  simulated_edge& first = net.edges[0];
+  const auto counted = [&] {
+    return first.core.stats().playback().by_match(first.core.context())[1].viewers();
+  };
+  const auto watching = counted();
+  ASSERT_GT(watching, 0U);
+  const auto newest = std::make_shared<feed::held_seal>(*first.feed.match(1).seals.back());
+  newest->sealed.set_duration_ms(6000);
+  first.feed.match(1).seals.back() = newest;
+  first.host.pause();  // so that it hears no request
+  net.run_s(4);
+  EXPECT_EQ(counted(), watching);
+  net.run_s(6);
+  EXPECT_EQ(counted(), 0U);
+}
+
 struct viewer_census_after_a_freeze : viewer_census, ::testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(seconds, viewer_census_after_a_freeze, ::testing::Values(3, 5, 8, 28, 70));
 

@@ -30,6 +30,16 @@ util::json or_null(std::optional<std::uint32_t> value) {
   return value ? util::json(*value) : util::json();
 }
 
+/// A player asks once a segment. One that has stopped may be counted at another edge by now.
+bool is_asking(const viewer_slot& viewer, const feed::follower& feed, millis now_ms) {
+  if (!viewer.visit.is_quiet(now_ms)) {
+    return true;
+  }
+  const feed::match* match = feed.find(viewer.place.session.match);
+  return match != nullptr &&
+         viewer.visit.quiet_ms(now_ms) < millis{match->newest_seal().duration_ms()} * 3 / 2;
+}
+
 }  // namespace
 
 playback_monitor::playback_monitor(util::scheduler& clock)
@@ -165,15 +175,15 @@ util::json playback_monitor::describe(const session_id& session, const edge_cont
           {"events", std::move(events)}};
 }
 
-std::map<match_id, admin::match_audience> playback_monitor::by_match(const viewer_table& viewers) const {
+std::map<match_id, admin::match_audience> playback_monitor::by_match(const edge_context& edge) const {
   std::map<match_id, admin::match_audience> watched;
   const millis now_ms = clock_.now_ms();
-  for (const viewer_slot& each : viewers.slots()) {
+  for (const viewer_slot& each : edge.viewers.slots()) {
     const auto counted = each.taken ? matches_.find(each.place.session.match) : matches_.end();
     if (counted != matches_.end()) {
       admin::match_audience& audience = watched.try_emplace(counted->first, counted->second).first->second;
       audience.set_viewers(audience.viewers() +
-                           (each.visit.counts(now_ms) && !each.visit.is_quiet(now_ms) ? 1 : 0));
+                           (each.visit.counts(now_ms) && is_asking(each, edge.feed, now_ms) ? 1 : 0));
     }
   }
   return watched;

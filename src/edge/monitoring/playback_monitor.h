@@ -28,7 +28,7 @@ class playback_monitor {
   /// Null if this edge knows nothing of the session.
   [[nodiscard]] util::json describe(const session_id& session, const edge_context& edge) const;
   /// For each match that has viewers here. Its counts run from the start of the process.
-  [[nodiscard]] std::map<match_id, admin::match_audience> by_match(const viewer_table& viewers) const;
+  [[nodiscard]] std::map<match_id, admin::match_audience> by_match(const edge_context& edge) const;
 
  private:
   enum class event_kind : std::uint8_t { arrived, failed_over, rendition, stall, slow, plain, blackout };
