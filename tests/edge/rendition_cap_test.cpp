@@ -5,6 +5,8 @@
 
 #include <ranges>
 
+#include "edge/routes/playlist_handler.h"
+#include "edge/simulated_network.h"
 #include "http/simulated_link.h"
 #include "manifest/hls.h"
 #include "support/simulated_tcp.h"
@@ -138,6 +140,24 @@ TEST_F(lower_rendition, a_playlist_names_what_stands_in_with_its_init_and_only_g
   for (const track_id untouched : {1, 2, 3}) {
     EXPECT_EQ(playlist(untouched), manifest::media_playlist(manifest::list_segments(match, {untouched})));
   }
+}
+
+TEST_F(lower_rendition, under_a_shared_url_a_full_edge_lists_what_any_other_would) {
+  testing::simulated_network net({.machines = 1});
+  const edge_context& own = net.edges[0].core.context();
+  const session_urls urls(own.view, own.signer, {"http://live.test"});
+  playlist_handler playlists({own.clock, own.view, own.feed, own.outage, own.feed_waiters, own.health,
+                              own.sessions, own.time, own.placement, own.signer, urls, own.viewers, cap,
+                              own.screens, own.cdn, own.all_nodes_have});
+  const auto listed_at = [&](std::string_view host) {
+    testing::simulated_connection player;
+    const std::vector<http::http_field> fields{{"Host", host}};
+    playlists.live({{.fields = fields}, player.open(net.edges[0]), {.match = 1}, match});
+    return player.last.value().viewer_box;
+  };
+  play(4, 300);
+  EXPECT_THAT(listed_at("0"), HasSubstr("4.m4s?rendition=3"));
+  EXPECT_EQ(listed_at("live.test"), manifest::media_playlist(manifest::list_segments(match, {0})));
 }
 
 TEST_F(lower_rendition, a_part_is_judged_by_its_own_length_and_a_hinted_one_keeps_its_name) {

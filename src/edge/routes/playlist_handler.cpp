@@ -118,11 +118,13 @@ void playlist_handler::live(const session_request& request, manifest::list_conte
   const auto wanted = admin::parse_number(request.http.parameter("_HLS_msn").value_or("0"));
   const auto part = admin::parse_number(request.http.parameter("_HLS_part").value_or(""));
   const player_quirks player = quirks_of(request.http);
+  const bool shared = !edge_.urls.shared_url_of(request.http).empty();
   form listed{
       .track = request.track,
       .content = content,
       .gzip = player.accepts_gzip,
-      .keeps_init = player.keeps_init,
+      // The next edge under a shared URL could not know which rendition this one had let stand in.
+      .keeps_init = player.keeps_init || shared,
       .alternative = request.http.parameter("alternative") == "1",
       .clear_key = player.needs_clear_key,
       .from = admin::parse_number(request.http.parameter("from").value_or("0")).value_or(0),
@@ -152,7 +154,6 @@ void playlist_handler::live(const session_request& request, manifest::list_conte
         is_out_of_reach);
     return;
   }
-  const bool shared = !edge_.urls.shared_url_of(request.http).empty();
   const bool move_on = shared && should_move_on(edge_, request.session);
   const bool of_subtitles = content.of == manifest::list_content::type::subtitles;
   hold_until(edge_, match, of_subtitles ? manifest::seal_completing_subtitles(match, *wanted) : *wanted,
