@@ -5,8 +5,8 @@ number. No frame may be skipped or repeated, and neither picture nor sound may s
 
     cd tests && sudo python3 -m one_name ../build/release/touchline
 
-With `--behind cdn --faults well,well,well` there is one edge, whose link a crowd fills. The players start at
-the CDN, and come back to the edge when the crowd's places lapse.
+With `--behind cdn --faults well` a crowd fills the link of the players' edge. They start at the CDN, and come
+back to the edge when the crowd's places lapse. With `--faults cdn_killed` they must come back at once.
 
 It runs in a network of its own, and needs four idle cores: a player that is short of time drops frames.
 """
@@ -28,7 +28,7 @@ from encoder.rig import CATALOGUE, Rig, frozen, until
 from independent.cluster import Cluster, Node
 from independent.faults import launch
 from takeover.players import COMMANDS, Player
-from takeover.processes import start
+from takeover.processes import kill, start
 from takeover.source import broadcast
 
 from .haproxy import start_haproxy
@@ -70,7 +70,7 @@ class _NamedRig(Rig):
                 re.sub(r"(\nsite = .*\nhost = .*\n)port = .*\n", same_ports, settings.read_text())
             )
         elif behind == "cdn":
-            options += "--sites=1 --machines=1 --link-mbit-s=12 --cdn=http://127.0.0.1:8000".split()
+            options += "--sites=3 --machines=1 --link-mbit-s=27 --cdn=http://127.0.0.1:8000".split()
         else:
             options.append("--own-addresses")
         self.enter_context(launch.up(program, cluster, *options))
@@ -79,7 +79,7 @@ class _NamedRig(Rig):
         if behind == "haproxy":
             start_haproxy(self, program, cluster, "127.0.0.1:8000")
         elif behind == "cdn":
-            start_nginx(self, program, cluster)
+            self._cdn = start_nginx(self, program, cluster)
         elif behind == "addresses":
             addresses = [line.split()[4] for line in self.command("dns").splitlines()]
             assert len(addresses) == len(self.cluster.edges), addresses
@@ -106,6 +106,12 @@ class _NamedRig(Rig):
     def _restart(self, edge: Node) -> None:
         log = self.enter_context((self.folder / f"cluster/logs/{edge.name}.log").open("ab"))
         edge.pid = start(self, edge.argv, stdout=log, stderr=log).pid
+
+    @contextmanager
+    def cdn_killed(self, _site: str) -> Iterator[None]:
+        kill(self._cdn)
+        yield
+        self._cdn = start_nginx(self, self.program, self.folder / "cluster")
 
     def well(self, _site: str) -> Any:
         return ExitStack()
@@ -169,7 +175,7 @@ def _play(rig: _NamedRig, stack: ExitStack, options: argparse.Namespace) -> list
     edge = rig.cluster.edges[0]
     probe = rig.join(match, edge)["urls"][0]
     until(lambda: rig.request("GET", probe + "/live.m3u8").body.count(b"#EXTINF") >= int(options.listed))
-    for index in range(40 if options.behind == "cdn" else 0):
+    for index in range(50 if options.behind == "cdn" else 0):
         rig.request("GET", rig.join(match, edge, f"crowd-{index}")["urls"][0] + "/0.m4s?wait=0")
     playlists = {}
     for player in players:

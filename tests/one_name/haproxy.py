@@ -11,6 +11,10 @@ _SETTINGS = Path(__file__).parents[2] / "packaging/haproxy.cfg"
 def start_haproxy(stack: ExitStack, program: Path, cluster: Path, bind: str) -> Path:
     """Returns its log, which has a line for each request. That has `{1}` if the edge asked for a move."""
     servers = subprocess.check_output([program, "haproxy", "--cluster", cluster], text=True)
+    return start_haproxy_with(stack, servers, cluster, bind)
+
+
+def start_haproxy_with(stack: ExitStack, servers: str, cluster: Path, bind: str) -> Path:
     settings = _SETTINGS.read_text().replace(":443 ssl crt /etc/haproxy/live.pem", bind)
     settings = settings.replace("\nglobal\n", "\nglobal\n  log stdout format raw local0\n  nbthread 2\n")
     settings = settings.replace("\ndefaults\n", "\ndefaults\n  log global\n  option httplog\n")

@@ -1,23 +1,57 @@
 """A player that knows only the shared URL never meets an error or a redirect."""
+import http.client
 import os
 import signal
 import socket
 import subprocess
+import tempfile
+import threading
 import unittest
-from contextlib import closing
+from contextlib import ExitStack, closing
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from itertools import groupby
 from pathlib import Path
 from urllib.parse import urlsplit
 
 from encoder.rig import frozen, until
+from independent.faults import launch
 
-from .haproxy import start_haproxy
+from .haproxy import start_haproxy, start_haproxy_with
 from .rig import PlayingRig, StockPlayer, is_ok, listed
 
 _CAPACITY = 10
 
 
 class Balancers(unittest.TestCase):
+    def test_known_issue_haproxy_hides_an_edge_that_goes_silent_in_the_middle_of_a_segment(self) -> None:
+        silent, ended = threading.Event(), threading.Event()
+
+        class Edges(BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: 8\r\n\r\nhalf")
+                if self.path.endswith(".m4s") and not silent.is_set():
+                    silent.set()
+                    ended.wait()
+                else:
+                    self.wfile.write(b"rest")
+
+        stack = self.enterContext(ExitStack())
+        edges = stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), Edges))
+        threading.Thread(target=edges.serve_forever).start()
+        stack.callback(edges.shutdown)
+        stack.callback(ended.set)
+        folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        (folder / "logs").mkdir()
+        port = launch.reserve_ports()
+        servers = "".join(f"  server {name} 127.0.0.1:{edges.server_port} no-check\n" for name in "ab")
+        start_haproxy_with(stack, servers, folder, f"127.0.0.1:{port}")
+        player = stack.enter_context(closing(http.client.HTTPConnection("127.0.0.1", port)))
+        player.sock = socket.socket()
+        until(lambda: player.sock.connect_ex(("127.0.0.1", port)) == 0)
+        player.request("GET", "/v1/s/token/7.m4s")
+        with self.assertRaises(http.client.IncompleteRead, msg="the bug is gone"):
+            player.getresponse().read()
+
     def settled_player(self, rig: PlayingRig) -> StockPlayer:
         """Only while no edge is over its limit, since such an edge asks some players to move."""
         player = StockPlayer(rig, rig.enter("ann")["playlist"])

@@ -7,7 +7,8 @@
 namespace touchline::edge {
 namespace {
 
-constexpr millis every_ms = 1000;
+/// Stock players that are sent to the CDN before its failure has been noticed lose that segment.
+constexpr millis every_ms = 200;
 constexpr millis timeout_ms = 1500;
 constexpr int failures_to_believe = 2;
 

@@ -1,5 +1,5 @@
-// Asks the CDN once a second for a new segment's head, as a viewer would. That shows a CDN that is down, has
-// the wrong secrets or cannot reach the edges, none of which a stock player can report.
+// Asks the CDN five times a second for a new segment's head, as a viewer would. That shows a CDN that is
+// down, has the wrong secrets or cannot reach the edges, none of which a stock player can report.
 #pragma once
 
 #include "edge/cdn/cdn_overflow.h"
