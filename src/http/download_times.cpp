@@ -20,6 +20,9 @@ constexpr millis busy_span_ms = 6000;
 /// Less can be the jitter of a path or of this host.
 constexpr millis clearly_slower_ms = 100;
 
+/// A quicker download is on time even from the end of a burst that fills its period.
+constexpr millis slow_line_ms = 300;
+
 using times_and_bytes = std::vector<std::pair<millis, std::size_t>>;
 
 millis percentile_ms(times_and_bytes& times, std::size_t percent) {
@@ -85,14 +88,27 @@ void download_times::ended(const download& whole, millis now_ms) {
   add(records_, whole, now_ms);
   transfers_.push_back(
       {now_ms - std::max<millis>(whole.took_ms, 1), now_ms, static_cast<double>(whole.bytes)});
+  by_viewer_[whole.viewer] = transfers_.back();
+  slow_until_ms_ = whole.took_ms > slow_line_ms ? now_ms + remembered_ms : slow_until_ms_;
   while (now_ms - transfers_.front().ended_ms >= busy_span_ms) {
     transfers_.pop_front();
   }
   if (now_ms - swept_ms_ >= recent_ms) {
     swept_ms_ = now_ms;
-    absl::erase_if(records_,
-                   [&](const auto& each) { return now_ms - each.second.ended_ms >= remembered_ms; });
+    const auto is_old = [&](const auto& each) { return now_ms - each.second.ended_ms >= remembered_ms; };
+    absl::erase_if(records_, is_old);
+    absl::erase_if(by_viewer_, is_old);
   }
+}
+
+bool download_times::has_slow_lines(millis now_ms) const {
+  return now_ms < slow_until_ms_;
+}
+
+std::optional<millis> download_times::last_ms(std::uint32_t viewer) const {
+  const auto found = by_viewer_.find(viewer);
+  return found == by_viewer_.end() ? std::nullopt
+                                   : std::optional(found->second.ended_ms - found->second.began_ms);
 }
 
 /// The link's speed is what all downloads together reach for the fastest quarter of their bytes.

@@ -47,6 +47,10 @@ class download_times {
   void ended(const download& whole, millis now_ms);
   /// One that is under way counts once it has taken longer than its connection's last, or else than most.
   [[nodiscard]] download_stats stats(std::span<const download> under_way, millis now_ms) const;
+  /// Some viewer's last download took long enough for its place in a burst to matter.
+  [[nodiscard]] bool has_slow_lines(millis now_ms) const;
+  /// Of that viewer's last download. Nothing if none is remembered.
+  [[nodiscard]] std::optional<millis> last_ms(std::uint32_t viewer) const;
 
  private:
   struct record {
@@ -74,6 +78,8 @@ class download_times {
 
   records records_;
   std::deque<transfer> transfers_;  // every recent download, by its end
+  absl::flat_hash_map<std::uint32_t, transfer> by_viewer_;
+  millis slow_until_ms_ = 0;
   millis swept_ms_ = 0;
 };
 

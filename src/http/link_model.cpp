@@ -55,6 +55,8 @@ constexpr double min_cautious_round_ms = 40;
 constexpr double missing_span = 0.04;
 /// Of responses. Less costs less than falling behind does.
 constexpr double heavy_loss = 0.25;
+/// No receiver delays an acknowledgement for so long, and a shorter queue makes no video late.
+constexpr double overfull_queue_ms = 250;
 /// Fewer do not fill a queue.
 constexpr double min_restart_responses = 16;
 /// By then a burst has shown the link's speed, or that nothing waits for it.
@@ -102,6 +104,9 @@ void link_model::note_others_queue(const probe& sent) {
 }
 
 void link_model::expire(millis now_ms) {
+  if (static_cast<double>(now_ms - held_ms_) >= period_ms_) {
+    owed_ = 1;
+  }
   if (congested_ && now_ms - cut_ms_ >= window_life_ms()) {
     link_model fresh;
     fresh.window_ = std::max(fresh.window_, window_);
@@ -120,6 +125,20 @@ double link_model::harmless_ms() {
 
 double link_model::empty_trip_ms() const {
   return std::max(trip_ms_.mean + idle_delay_ms_.mean, min_trip_ms);
+}
+
+double link_model::needed_window() const {
+  const double crossing_ms = std::min({round_ms(), static_cast<double>(idle_after_ms), period_ms_ / 2});
+  return burst_bytes_ / (period_ms_ - crossing_ms) * round_ms();
+}
+
+double link_model::least_window() const {
+  return owed_ * needed_window();
+}
+
+double link_model::most_in_flight() const {
+  const bool unproven = owed_ >= 1 && window_ < needed_window();
+  return window() * (unproven ? std::max(overfull_queue_ms / round_ms(), 1.0) : 1);
 }
 
 double link_model::usual_loss() const {
@@ -147,7 +166,7 @@ bool link_model::idle(std::size_t ahead, millis now_ms) const {
 bool link_model::pauses(millis now_ms, millis wall_ms) {
   const auto period_ms = static_cast<millis>(period_ms_);
   const millis left_ms = period_ms - (wall_ms % period_ms);
-  const bool held_by_delay = pressure() > 1 && queue_ms_ > link_queue_ms();
+  const bool held_by_delay = window() < needed_window() && queue_ms_ > link_queue_ms();
   if (!held_by_delay || left_ms > std::min<millis>(std::lround(round_ms()), idle_after_ms)) {
     return false;
   }
@@ -177,6 +196,7 @@ link_model::probe link_model::probe_sent(std::size_t ahead, std::size_t stands_f
           .ahead = static_cast<double>(ahead),
           .window = window(),
           .paced = congested_,
+          .slowest = window() <= 2 * least_window(),
           .idle = idle(ahead, now_ms),
           .restarting = restart_ < window_};
 }
@@ -235,10 +255,16 @@ void link_model::arrived(const probe& sent, millis trip_ms, millis delay_ms) {
     }
   }
 
+  if (median_ms > link_queue_ms() && window() < needed_window()) {
+    held_ms_ = std::max(held_ms_, sent.sent_ms);
+  }
+  if (std::min(queue_ms_, static_cast<double>(delay_ms)) > overfull_queue_ms) {
+    note_overfull(sent);
+  }
   const double error = (target_ms() - queue_ms_) / round_ms();
   if (error >= 0) {
     grow(sent, error);
-  } else if (const double used = std::min(in_use(sent), window()); used > 0) {
+  } else if (const double used = std::min({in_use(sent), window_, restart_}); used > 0) {
     const double fitting = sent.ahead * (1 + error);  // by Little's law
     // A server that is behind gives way less than those who are not.
     const double cut = window_cut() / std::clamp(pressure(), 1.0, 2.0);
@@ -276,6 +302,7 @@ void link_model::grow(const probe& sent, double error) {
   const double rounds =
       std::max(std::min(round_ms(), min_cautious_round_ms), sent.stands_for / pace()) / min_cautious_round_ms;
   const double cautious_rise = window_rise_at_loss() * std::sqrt(pressed) * rounds;
+  window_ = full_window();
   window_ += std::min(sent.stands_for, window_ / 2) * rise / std::max(rise * caution / cautious_rise, 1.0);
 }
 
@@ -307,17 +334,28 @@ void link_model::settled(const probe& sent, bool lost) {
   lost_ms_ = overflowed ? std::max(lost_ms_, sent.sent_ms) : lost_ms_;
   // A little loss at the start of a burst does not show that so small a window is too large.
   if (overflowed && (!sent.restarting || missing_ >= heavy_loss)) {
-    const double on_time = missing_ < heavy_loss ? burst_bytes_ / period_ms_ * round_ms() : 0;
-    cut_to(std::max(*sent.fitting, on_time), sent);
+    if (missing_ >= heavy_loss) {
+      note_overfull(sent);
+    }
+    cut_to(std::max(*sent.fitting, missing_ < heavy_loss ? needed_window() : 0), sent);
+  }
+}
+
+void link_model::note_overfull(const probe& sent) {
+  if (sent.offset > halved_at_ && sent.slowest) {
+    halved_at_ = sent_;
+    owed_ /= 2;
+    held_ms_ = std::max(held_ms_, sent.sent_ms);
   }
 }
 
 void link_model::cut_to(double bytes, const probe& cause) {
   cut_ms_ = std::max(cut_ms_, cause.sent_ms);
   first_cut_ms_ = congested_ ? first_cut_ms_ : cause.sent_ms;
-  window_ = std::max(std::min(bytes, window()), min_window);
+  window_ = std::max(std::min({bytes, window_, restart_}), min_window);
   restart_ = unbounded;
   proven_ = std::min(proven_, window_);
+  held_ms_ = window() < needed_window() ? std::max(held_ms_, cause.sent_ms) : held_ms_;
   congested_ = true;
 }
 

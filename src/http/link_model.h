@@ -10,7 +10,8 @@
 //
 // - Each burst starts at a fraction of it, until the first acknowledgements show that the link is as it was.
 // - It grows only while responses wait for it, and what it has learnt expires by the clock.
-// - Only delay or heavy loss takes its pace under one burst a period.
+// - Its pace is never under one burst a period on a guess. If the link cannot carry that pace, its queue
+//   overflows or grows without end. Each such proof halves that floor, and a clear period restores it.
 // - The longer a burst takes, the more queue and loss it puts up with. So servers on one link finish
 //   together.
 // - Delay, and a little loss, count only beyond what responses meet while this server is idle. So it neither
@@ -48,6 +49,7 @@ class link_model {
     double ahead = 0;       // bytes in flight before it
     double window = 0;
     bool paced = false;
+    bool slowest = false;  // it left at about the least pace
     bool idle = false;
     bool restarting = false;
     std::optional<double> fitting;  // the window that would have been delivered, if it turns out to be lost
@@ -73,12 +75,14 @@ class link_model {
 
   /// The least queue that is heeded.
   [[nodiscard]] static double harmless_ms();
-  [[nodiscard]] double window() const { return std::min(window_, restart_); }
+  [[nodiscard]] double window() const { return std::max(std::min(window_, restart_), least_window()); }
+  /// More than the window while it is at the least pace, which late acknowledgements must not slow.
+  [[nodiscard]] double most_in_flight() const;
   /// In bytes a millisecond.
   [[nodiscard]] double pace() const { return window() / round_ms(); }
   /// These two leave out the start of a burst.
-  [[nodiscard]] double full_window() const { return window_; }
-  [[nodiscard]] double full_pace() const { return window_ / round_ms(); }
+  [[nodiscard]] double full_window() const { return std::max(window_, least_window()); }
+  [[nodiscard]] double full_pace() const { return full_window() / round_ms(); }
   /// How many clients may be about to fetch a first segment. It has a bound only just after the first
   /// cut, when the link is known to be narrow, and nothing has yet waited long enough to tell how narrow.
   [[nodiscard]] double newcomers_allowed(millis now_ms) const;
@@ -106,6 +110,9 @@ class link_model {
   [[nodiscard]] double empty_trip_ms() const;
   [[nodiscard]] double round_ms() const { return empty_trip_ms() + queue_ms_; }
   [[nodiscard]] double usual_loss() const;
+  /// With which a burst has just arrived when the next begins.
+  [[nodiscard]] double needed_window() const;
+  [[nodiscard]] double least_window() const;
   /// How many periods a burst takes at this pace.
   [[nodiscard]] double pressure() const { return burst_bytes_ / period_ms_ / pace(); }
   /// What leaves in that share of a period, if bursts take a quarter of it or more.
@@ -121,13 +128,17 @@ class link_model {
   /// Loss is the only sign of a full link, or has only just been seen.
   [[nodiscard]] bool needs_caution(const probe& sent) const;
   void grow(const probe& sent, double error);
+  /// That probe shows that the link carries less than it is being sent.
+  void note_overfull(const probe& sent);
   void cut_to(double bytes, const probe& cause);
 
   double window_ = 4 << 20;
   double restart_ = unbounded;  // RFC 5681's restart window, as it grows back
   bool congested_ = false;
   double proven_ = 0;  // bytes that have been in flight with no queue
+  double owed_ = 1;    // the share of the needed pace that no cut takes away
   // These are offsets.
+  double halved_at_ = 0;
   double sent_ = 0;
   double arrived_ = 0;       // the highest
   double silence_from_ = 0;  // the last long run of which nothing arrived, if it was a lone one
@@ -142,6 +153,7 @@ class link_model {
     double clients_at_first = 0;
   } others_queue_;
   millis cut_ms_ = 0;
+  millis held_ms_ = 0;  // when a queue or a loss last kept it under the needed pace
   millis lost_ms_ = 0;
   millis deep_until_ms_ = 0;  // until then the network's queue is taken to be deep enough to show as delay
   millis waited_ms_ = 0;

@@ -127,7 +127,10 @@ void send_window::sending(connection& to, std::uint64_t serial, std::size_t byte
   const std::size_t ahead_bytes = in_flight();
   stats_.bytes += bytes;
   stats_.segment_bytes = sent_ += bytes;
-  const auto before = wants_probe(ahead_bytes, now_ms) ? to.progress(serial) : std::nullopt;
+  // Pairs need both of their responses probed, which costs little beside sending a large one.
+  const bool may_pair =
+      traffic == traffic_class::video && bytes > first_flight_bytes && ahead_bytes < 3 * bytes;
+  const auto before = may_pair || wants_probe(ahead_bytes, now_ms) ? to.progress(serial) : std::nullopt;
   if (!before) {
     return;
   }
@@ -138,7 +141,13 @@ void send_window::sending(connection& to, std::uint64_t serial, std::size_t byte
   if (!teaches && bytes <= first_flight_bytes) {
     return;
   }
-  trip_ms_ = before->least_round_trip_ms + (bytes <= before->packet_bytes ? delayed_ack_ms() : 0);
+  const auto leaving_ms = [&](std::size_t part) {
+    return static_cast<millis>(static_cast<double>(part) * ms_per_byte(bytes));
+  };
+  // A receiver may keep the first packet's acknowledgement until it has the second.
+  trip_ms_ = before->least_round_trip_ms +
+             (bytes <= before->packet_bytes ? delayed_ack_ms()
+                                            : std::min(leaving_ms(before->packet_bytes), delayed_ack_ms()));
   const millis poll_ms = now_ms + before->least_round_trip_ms + 1;
   const std::size_t stands_for = sent_ - std::max(probed_, passed_);
   probes_.push_back(
@@ -152,8 +161,7 @@ void send_window::sending(connection& to, std::uint64_t serial, std::size_t byte
        .sample = teaches ? std::optional(model_.probe_sent(ahead_bytes, stands_for, now_ms)) : std::nullopt,
        .trip_ms = trip_ms_,
        .flight_bytes = flight_bytes(bytes, *before),
-       .flight_ms =
-           std::lround(static_cast<double>(std::min(bytes, first_flight_bytes)) * ms_per_byte(bytes)),
+       .flight_ms = leaving_ms(std::min(bytes, std::size_t{first_flight_packets} * before->packet_bytes)),
        .sent_ms = now_ms,
        .unheard_at_ms = now_ms,
        .next_poll_ms = poll_ms,
@@ -169,14 +177,14 @@ void send_window::sending(connection& to, std::uint64_t serial, std::size_t byte
   }
 }
 
-bool send_window::is_open() {
+bool send_window::is_open(millis early_ms) {
   // Without a probe to wait for, nothing would open it again.
-  const bool window_full = static_cast<double>(in_flight()) >= model_.window() && passed_ < probed_;
+  const bool window_full = static_cast<double>(in_flight()) >= model_.most_in_flight() && passed_ < probed_;
   const millis now_ms = clock_.now_ms();
   if (model_.pauses(now_ms, clock_.wall_ms())) {
     return false;
   }
-  if (!window_full && paced_until_ms_ <= static_cast<double>(now_ms) + pace_lead_ms) {
+  if (!window_full && paced_until_ms_ <= static_cast<double>(now_ms + early_ms) + pace_lead_ms) {
     return true;
   }
   note_wait(now_ms);
@@ -263,6 +271,9 @@ void send_window::learn(probe& each, const io::tcp_progress& seen, millis now_ms
   } else if (before == 0) {
     const millis took_ms = std::max(each.unheard_at_ms - each.sent_ms, each.before.least_round_trip_ms);
     const millis delay_ms = std::max<millis>(took_ms - each.trip_ms, 0);
+    if (each.traffic == traffic_class::video) {
+      pairs_.heard({each.sent_ms, each.offset - each.bytes, each.bytes, delay_ms, each.viewer});
+    }
     model_.arrived(*each.sample, std::min(each.trip_ms, took_ms),
                    each.behind_video ? std::min<millis>(delay_ms, std::lround(model_.queue_ms())) : delay_ms);
   }

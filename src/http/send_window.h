@@ -19,6 +19,7 @@
 #include <optional>
 #include <vector>
 
+#include "http/dispersion.h"
 #include "http/download_times.h"
 #include "http/link_model.h"
 #include "http/traffic_class.h"
@@ -67,7 +68,8 @@ class send_window {
   /// That many clients are each due that many bytes every `period_ms`, and some answer every `answer_ms`.
   void expect(std::size_t clients, double bytes_each, millis period_ms, millis answer_ms);
   /// Ask only with a response to send, since a "no" counts as waiting for the link. Ask again in 1 ms.
-  [[nodiscard]] bool is_open();
+  /// One that its own line will spread out may begin `early_ms` before its turn.
+  [[nodiscard]] bool is_open(millis early_ms = 0);
   /// An answer with no body need not wait for a large one's share of the window. Such answers take half of
   /// the time at most, and go faster than the pace if they must, since a client that hears nothing
   /// reconnects.
@@ -84,7 +86,10 @@ class send_window {
   /// That segments have lately met in the network, by waiting or by being lost. 0 unless some have also had
   /// to wait for the window: until then the trouble is on viewers' own lines, for all that this server knows.
   [[nodiscard]] millis queue_ms() const;
+  /// The link is no faster than this. 0 if nothing has shown a bound.
+  [[nodiscard]] double seen_mbit_s() const { return pairs_.bytes_per_ms(clock_.now_ms()) / 125; }
   [[nodiscard]] download_stats downloads() const;
+  [[nodiscard]] const download_times& lines() const { return downloads_; }
 
  private:
   struct probe {
@@ -146,6 +151,7 @@ class send_window {
   link_stats stats_;
   std::vector<probe> probes_;
   download_times downloads_;
+  dispersion pairs_;
   link_model::average usual_repeats_;  // the share of a connection's packets
   link_model::average usual_delay_ms_;
   std::uint64_t sent_ = 0;    // bytes of segments

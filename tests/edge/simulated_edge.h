@@ -234,16 +234,18 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
   }
 
   /// Charges the loop and the link for a response. Returns when its last byte will have left.
-  millis send(simulated_socket& socket, std::size_t bytes, bool media) {
+  millis send(simulated_socket& socket, std::size_t bytes, bool media, std::uint32_t viewer = 0) {
     millis left_ms = 0;
-    send(socket, bytes, media, [&](double at_ms) { left_ms = std::lround(at_ms); });
+    send(socket, bytes, media, [&](double at_ms) { left_ms = std::lround(at_ms); }, viewer);
     return left_ms;
   }
   /// The same through a queue that may drop it.
-  void send(simulated_socket& socket, std::size_t bytes, bool media, const simulated_socket::passed& done) {
+  void send(simulated_socket& socket, std::size_t bytes, bool media, const simulated_socket::passed& done,
+            std::uint32_t viewer = 0) {
     spend(costs.write_us);
     own_link_.mbit_s = costs.link_mbit_s;
-    window_.sending(socket, 0, bytes, media ? http::traffic_class::video : http::traffic_class::other);
+    window_.sending(socket, 0, bytes, media ? http::traffic_class::video : http::traffic_class::other,
+                    viewer);
     socket.send(world_, link_, host.now_ms(), bytes, done);
   }
 

@@ -60,6 +60,8 @@ class simulated_connection final : public http::responder {
     return open(at);
   }
 
+  simulated_socket& socket() { return socket_; }
+
   std::uint64_t serial = 0;
   bool hung_up = false;
   millis sending_ms = 0;  // from a request's first byte to its last
@@ -73,7 +75,10 @@ class simulated_connection final : public http::responder {
   [[nodiscard]] bool client_gone() const override { return hung_up; }
   [[nodiscard]] millis probe_client() override { return now_ms(); }
   void respond(const http::response& whole) override {
-    const millis sent_ms = at_->send(socket_, whole.body_bytes() + 200, !whole.chain.empty());
+    const std::size_t bytes = whole.body_bytes() + 200;
+    const auto line_ms = static_cast<millis>(static_cast<double>(bytes) / (socket_.mbit_s * 125));
+    const millis sent_ms =
+        std::max(at_->send(socket_, bytes, !whole.chain.empty(), whole.viewer), now_ms() + line_ms);
     at_->spend_later(whole.on_delivered ? at_->costs.overlay_us : 0);
     last = {whole.status,
             std::string(whole.headers),

@@ -303,6 +303,10 @@ TEST_P(starvation, viewers_who_left_without_a_word_do_not_count_towards_overload
 }
 
 struct free_writer final : edge::delivery_queue::writer {
+  std::optional<millis> download_ms(util::wait_id /*request*/,
+                                    const http::download_times& /*lines*/) override {
+    return 0;
+  }
   void preload(std::span<const util::wait_id> /*requests*/) override {}
   std::optional<edge::delivery_queue::lane> lane_of(util::wait_id /*request*/) override {
     return edge::delivery_queue::lane::resident;

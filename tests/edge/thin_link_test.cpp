@@ -128,6 +128,17 @@ TEST_F(measured_link, all_that_is_remembered_of_a_squeeze_is_that_nobody_more_fi
   EXPECT_LE(100 * cost.worst_ms_per_viewer(), 1.25 * segment_period_ms);
 }
 
+TEST_F(measured_link, one_slow_burst_is_not_remembered) {
+  add_clients(60);
+  play(6);
+  const double usual_ms = cost.worst_ms_per_viewer();
+  link.mbit_s = 150;
+  play(1);
+  link.mbit_s = 400;
+  play(3);
+  EXPECT_LT(cost.worst_ms_per_viewer(), 1.3 * usual_ms);
+}
+
 TEST_F(measured_link, one_quick_burst_does_not_undo_slow_downloads_but_ten_seconds_of_them_do) {
   add_clients(4);
   play(2);
@@ -160,6 +171,10 @@ struct listing_writer final : edge::delivery_queue::writer {
   void preload(std::span<const util::wait_id> /*requests*/) override {}
   std::optional<edge::delivery_queue::lane> lane_of(util::wait_id /*request*/) override { return lane; }
   millis base_ms(util::wait_id request) override { return static_cast<millis>(request / 10); }
+  std::optional<millis> download_ms(util::wait_id /*request*/,
+                                    const http::download_times& /*lines*/) override {
+    return 0;
+  }
   bool write(const edge::delivery_queue::item& next) override {
     written.push_back(next.request);
     return true;
@@ -179,11 +194,12 @@ struct write_order : ::testing::Test {
   edge::delivery_queue queue{machine.host, machine, load, writer};
 };
 
-TEST_F(write_order, a_prompt_response_goes_ahead_of_a_burst) {
+TEST_F(write_order, prompt_responses_go_ahead_of_a_burst_in_the_order_in_which_they_came) {
   queue.add({}, {.waiters = {1, 2}}, false);
   queue.add({}, {.waiters = {3}}, true);
+  queue.add({}, {.waiters = {4}}, true);
   net.world.run_for(10);
-  EXPECT_THAT(writer.written, ::testing::ElementsAre(3, 1, 2));
+  EXPECT_THAT(writer.written, ::testing::ElementsAre(3, 4, 1, 2));
 }
 
 TEST_F(write_order, of_those_behind_the_nearest_to_the_live_edge_goes_first_and_then_the_last_to_ask) {

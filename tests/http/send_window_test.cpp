@@ -111,6 +111,81 @@ TEST_P(shared_link, no_body_waits_for_the_next_burst_even_if_nothing_is_acknowle
   EXPECT_EQ(link.run(1).unsent, 0);
 }
 
+/// As when the clients' host is busy. The first of each burst is heard of promptly.
+TEST_P(shared_link, acknowledgements_that_come_late_keep_nobody_waiting_for_the_next_burst) {
+  for (const int viewers : {20, 200}) {
+    simulated_link clear(GetParam(), 100'000);
+    clear.body_bytes = 700'000;
+    for (int index = 0; index < viewers; ++index) {
+      clear.add_client().round_trip_ms = 0;
+      clear.clients.back().hidden_delay_ms = index == 0 ? 0 : 200;
+    }
+    EXPECT_EQ(clear.run(30).cut_short, 0) << viewers;
+  }
+}
+
+/// Loopback, and a network of jumbo frames, take long over ten packets at a pace that suits the link.
+TEST(send_window, does_not_take_its_own_pacing_of_large_packets_for_delay_or_loss) {
+  static constexpr std::uint32_t packet_bytes = 65'000;
+  static constexpr std::uint64_t bytes = 10UL * packet_bytes;
+  struct paced_socket : http::send_window::connection {
+    explicit paced_socket(fake_world& in) : world(in) {}
+    [[nodiscard]] std::optional<io::tcp_progress> progress(std::uint64_t) const override {
+      const auto left = static_cast<std::uint64_t>(static_cast<double>(world.now_ms() - began_ms) * pace);
+      return io::tcp_progress{.acknowledged_bytes = std::min(left - (left % packet_bytes), bytes),
+                              .packet_bytes = packet_bytes,
+                              .stuck = left > 0 && left < bytes,
+                              .window_packets = 10};
+    }
+    void cap_pace(std::optional<double> bytes_per_ms) override { pace = bytes_per_ms.value(); }
+
+    fake_world& world;
+    millis began_ms = world.now_ms();
+    double pace = 0;
+  };
+  fake_world world(1);
+  http::send_window window(world[1], 20);
+  const double wide_open = window.window_bytes();
+  std::deque<paced_socket> sockets;
+  for (int ms = 0; ms < 10'000; ++ms, world.run_for(1)) {
+    if (ms % 2000 < 1500 && window.is_open()) {
+      window.sending(sockets.emplace_back(world), 1, bytes, http::traffic_class::video);
+    }
+  }
+  EXPECT_GE(window.window_bytes(), wide_open);
+}
+
+/// What 30 s of responses show, if they leave at random and fill a third of 20 Mbit/s.
+double mbit_s_seen_with_no_burst(std::uint64_t seed, double link_mbit_s, millis jitter_ms, int viewers = 67) {
+  simulated_link net(seed, link_mbit_s);
+  net.window().expect(67, 25'000, 2000, 350);
+  for (int index = 0; index < 1000; ++index) {
+    simulated_link::client& to = net.add_client();
+    to.hidden_delay_ms = net.world.between(0, jitter_ms);
+    net.world.at(net.world.now_ms() + net.world.between(0, 30'000), [&net, &to, index, viewers] {
+      net.window().sending(to, 0, 25'000, http::traffic_class::video, 1 + (index % viewers));
+      to.send(net.world, net.link, net.world.now_ms(), 25'000, [](double /*at_ms*/) {});
+    });
+  }
+  net.world.run_for(30'000);
+  return net.window().seen_mbit_s();
+}
+
+TEST_P(shared_link, responses_that_happen_to_leave_together_show_its_rate) {
+  EXPECT_NEAR(mbit_s_seen_with_no_burst(GetParam(), 20, 0), 20, 2.5);
+  EXPECT_NEAR(mbit_s_seen_with_no_burst(GetParam(), 20, 10), 20, 5);
+}
+
+TEST_P(shared_link, the_line_of_one_household_shows_no_rate) {
+  EXPECT_EQ(mbit_s_seen_with_no_burst(GetParam(), 20, 0, 5), 0);
+}
+
+TEST_P(shared_link, unsteady_lines_show_no_rate) {
+  for (const millis jitter_ms : {0, 10, 100}) {
+    EXPECT_EQ(mbit_s_seen_with_no_burst(GetParam(), 100'000, jitter_ms), 0) << jitter_ms;
+  }
+}
+
 /// Six servers with 1,000 clients each, whose segments fit in TCP's first flight. They need 140 Mbit/s.
 struct small_segments : ::testing::TestWithParam<std::uint64_t> {
   small_segments() {
@@ -149,9 +224,9 @@ TEST_P(small_segments, a_queue_too_short_to_show_as_delay_is_found_by_its_losses
   EXPECT_LT(seen.dropped_share, 0.05);
 }
 
-/// The one seed in the first 60 that fails.
+/// One of the two seeds in the first 60 that fail.
 struct rare_small_segments : small_segments {};
-INSTANTIATE_TEST_SUITE_P(seeds, rare_small_segments, ::testing::Values(36));
+INSTANTIATE_TEST_SUITE_P(seeds, rare_small_segments, ::testing::Values(14));
 
 TEST_P(rare_small_segments, known_issue_a_queue_too_short_to_show_as_delay_drops_over_5_percent) {
   link.link.depth_ms = 5;

@@ -18,7 +18,8 @@ class basic_simulated_link {
     millis waiting_ms = 0;
     millis reported_queue_ms = 0;
     std::size_t passed = 0;
-    std::size_t unsent = 0;  // when the next burst came
+    std::size_t unsent = 0;     // when the next burst came
+    std::size_t cut_short = 0;  // the same for all bursts, and not only the last
   };
 
   basic_simulated_link(std::uint64_t seed, double link_mbit_s, node_id server_count = 1)
@@ -81,6 +82,8 @@ class basic_simulated_link {
       world.run_for(1000);
       seen_.reported_queue_ms = std::max(seen_.reported_queue_ms, window().queue_ms());
       world.run_for(1000);
+      seen_.cut_short +=
+          std::ranges::count_if(servers_, [this](const server& each) { return each.next < clients.size(); });
     }
     for (std::size_t index = 0; index < servers_.size(); ++index) {
       const http::link_stats after = servers_[index].window.stats();

@@ -1,9 +1,21 @@
 #include "edge/delivery/delivery_queue.h"
 
 #include <algorithm>
+#include <array>
 #include <ranges>
 
 namespace touchline::edge {
+namespace {
+
+constexpr millis newcomer_rank = segment_period_ms + 1;
+constexpr millis prompt_rank = newcomer_rank + 1;
+
+millis rank_of(std::optional<millis> download_ms) {
+  constexpr millis step_ms = 100;
+  return download_ms ? std::min(*download_ms, segment_period_ms) / step_ms * step_ms : newcomer_rank;
+}
+
+}  // namespace
 
 delivery_queue::delivery_queue(util::scheduler& clock, viewer_link& link, load_controller& load, writer& to)
     : clock_(clock),
@@ -38,9 +50,14 @@ void delivery_queue::defer_reading() {
 
 void delivery_queue::add(combination requested, render::delivery ready, bool prompt) {
   const auto shared = std::make_shared<const render::delivery>(std::move(ready));
+  const http::download_times& lines = link_.window().lines();
+  // With no stated rate, a slow download may only have met this edge's own queue in the network.
+  const auto is_stated = [](const link_rates& rates) { return rates.own_mbit_s + rates.site_mbit_s > 0; };
+  const bool by_line =
+      lines.has_slow_lines(clock_.now_ms()) && load_.burst_ms() > on_time_ms && is_stated(link_.rates());
   for (const util::wait_id request : shared->waiters) {
-    std::deque<item>& first = queue(lane::resident);
-    first.insert(prompt ? first.begin() : first.end(), {request, requested, shared});
+    const millis rank = by_line ? rank_of(writer_.download_ms(request, lines)) : 0;
+    resident_[prompt ? prompt_rank : rank].push_back({request, requested, shared});
   }
   wake();
 }
@@ -50,13 +67,45 @@ void delivery_queue::add_expired(util::wait_id request) {
   wake();
 }
 
+std::deque<delivery_queue::item>& delivery_queue::queue(lane which) {
+  if (which == lane::expired) {
+    return expired_;
+  }
+  const auto is_next = [](const auto& each) { return !each.second.empty() || each.first == 0; };
+  return std::ranges::find_if(resident_, is_next)->second;
+}
+
+std::size_t delivery_queue::ready() const {
+  std::size_t count = 0;
+  for (const auto& [lead_ms, waiting] : resident_) {
+    count += waiting.size();
+  }
+  return count;
+}
+
+/// A download should have its turn in its middle. Otherwise slow lines leave the link idle at first, and
+/// their last bytes then pile up with those of the quicker lines that follow.
+millis delivery_queue::head_start_ms() const {
+  const std::size_t half = ready() / 2;
+  std::size_t passed = 0;
+  millis next = 0;
+  for (const auto& [rank, waiting] : resident_) {
+    next = passed == 0 ? rank : next;
+    passed += waiting.size();
+    if (passed > half) {
+      return next < newcomer_rank ? (next - rank) / 2 : 0;
+    }
+  }
+  return 0;
+}
+
 bool delivery_queue::has_urgent() const {
-  return !std::ranges::all_of(lanes_, &std::deque<item>::empty);
+  return !expired_.empty() || ready() > 0;
 }
 
 bool delivery_queue::can_write(lane from) {
-  const bool window_open =
-      (from == lane::expired && link_.window().has_room_for_head()) || link_.window().is_open();
+  const bool window_open = (from == lane::expired && link_.window().has_room_for_head()) ||
+                           link_.window().is_open(from == lane::resident ? head_start_ms() : 0);
   waiting_for_link_ = waiting_for_link_ || !window_open;
   held_back_ = !window_open || link_.writers_busy();
   return !held_back_;

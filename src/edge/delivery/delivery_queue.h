@@ -4,7 +4,6 @@
 // writing to do.
 #pragma once
 
-#include <array>
 #include <deque>
 #include <functional>
 #include <map>
@@ -42,6 +41,9 @@ class delivery_queue {
     virtual std::optional<lane> lane_of(util::wait_id request) = 0;
     /// When the segment that it asks for reached the site.
     [[nodiscard]] virtual millis base_ms(util::wait_id request) = 0;
+    /// How long its viewer is likely to take over the download, going by those. Nothing for a newcomer.
+    [[nodiscard]] virtual std::optional<millis> download_ms(util::wait_id request,
+                                                            const http::download_times& lines) = 0;
     /// False if it sent nothing, since the request must wait for something else first.
     virtual bool write(const item& next) = 0;
     /// More responses will be ready soon.
@@ -51,15 +53,18 @@ class delivery_queue {
   delivery_queue(util::scheduler& clock, viewer_link& link, load_controller& load, writer& to);
 
   void burst_began();
-  /// A `prompt` one goes to the front.
+  /// A `prompt` one goes to the front. If some lines are slow, newcomers follow, and then the slowest.
   void add(combination requested, render::delivery ready, bool prompt);
   void add_expired(util::wait_id request);
   /// The responses that are ready, and can still be on time.
-  [[nodiscard]] std::size_t ready() const { return lanes_.front().size(); }
+  [[nodiscard]] std::size_t ready() const;
 
  private:
-  std::deque<item>& queue(lane which) { return lanes_.at(static_cast<std::size_t>(which)); }
+  /// Those who are next in an urgent lane.
+  std::deque<item>& queue(lane which);
   [[nodiscard]] bool has_urgent() const;
+  /// How long before its turn on the link the next resident may begin.
+  [[nodiscard]] millis head_start_ms() const;
   /// The write threads and the send window can take another response from that lane.
   bool can_write(lane from);
   void wake();
@@ -78,7 +83,9 @@ class delivery_queue {
   viewer_link& link_;
   load_controller& load_;
   writer& writer_;
-  std::array<std::deque<item>, 2> lanes_;  // the urgent ones
+  /// By how long their downloads take, or a greater rank. It always has an entry for 0.
+  std::map<millis, std::deque<item>, std::greater<>> resident_{{0, {}}};
+  std::deque<item> expired_;
   /// By their segments' times. Those nearest the live edge go first, so that as many as fit are soon on time
   /// again. In turn, all of them would stay late.
   std::multimap<millis, item, std::greater<>> behind_;

@@ -48,7 +48,10 @@ std::optional<delivery_queue::lane> segment_handler::lane_of(id which) {
   if (request->rewound) {
     return delivery_queue::lane::behind;
   }
-  if (request->lost(edge_.clock.now_ms())) {
+  // Where everyone fits, giving a viewer up early would save nobody else.
+  const millis now_ms = edge_.clock.now_ms();
+  if (request->lost(now_ms) &&
+      (load_.plain_helps() || load_.burst_ms() >= segment_period_ms || request->lost(now_ms - on_time_ms))) {
     request->now = request->now == step::await_object ? step::send : request->now;
     return delivery_queue::lane::behind;
   }
@@ -60,6 +63,17 @@ millis segment_handler::base_ms(id which) {
   const segment_request& request = *held_.find(which);
   // The latest goes first. So those who have gone back follow all others, in the order in which they asked.
   return request.rewound ? -feed::retention_ms - request.arrived_ms : now_ms - request.age_ms(now_ms);
+}
+
+std::optional<millis> segment_handler::download_ms(id which, const http::download_times& lines) {
+  const segment_request* request = held_.find(which);
+  if (request == nullptr) {
+    return 0;
+  }
+  const viewer_slot& viewer = *request->viewer;
+  const auto last_ms = lines.last_ms(viewer.lease + 1);
+  const bool is_new = edge_.clock.now_ms() - viewer.place.since_ms < 2 * segment_period_ms;
+  return is_new ? last_ms : last_ms.value_or(0);  // small responses are only sampled
 }
 
 /// The first in a queue that is too long are sent to the CDN, since they have the most time left to get

@@ -69,6 +69,9 @@ void link_budget::read_rates() {
       }));
   stated_mbit_s_ = lower_rate(rates.own_mbit_s, rates.site_mbit_s / std::max(sharing, 1.0));
   known_mbit_s_ = rates.own_mbit_s > 0 ? stated_mbit_s_ : lower_rate(stated_mbit_s_, rates.card_mbit_s);
+  if (stated_mbit_s_ == 0) {
+    known_mbit_s_ = lower_rate(known_mbit_s_, link_.window().seen_mbit_s() / payload_share);
+  }
   link_.window().set_link_rate(stated_mbit_s_ * payload_share);
 }
 

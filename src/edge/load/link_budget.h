@@ -87,7 +87,7 @@ class link_budget {
   // As of the last period.
   double share_;
   double stated_mbit_s_ = 0;
-  double known_mbit_s_ = 0;  // that, or the card's
+  double known_mbit_s_ = 0;  // that, the card's, or what pairs of responses show
   double newcomer_bytes_ = 0;
   std::uint32_t served_ = 0;
   std::uint64_t joins_ = 0;

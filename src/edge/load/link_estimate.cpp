@@ -83,7 +83,9 @@ link_use link_estimate::end_period(std::uint32_t viewers) {
     const double took_ms = std::min(draining_ms, leaving_ms * drain_factor_);
     // That nobody more fits is all there is to remember of a squeeze or a stall, however bad it was.
     const double each_ms = std::min(took_ms / served, period_ms / std::max(viewers, 1U));
-    worst_ms_per_viewer_ = std::max(each_ms, worst_ms_per_viewer_);
+    // One slow burst may be the host's doing, so it takes two to be remembered.
+    const double twice_ms = std::min(each_ms, std::exchange(last_ms_per_viewer_, each_ms));
+    worst_ms_per_viewer_ = std::max(twice_ms, worst_ms_per_viewer_);
   }
   // One fast line among slow ones that have not slowed shows that the link has room.
   return {std::lround(leaving_ms * drain_factor_),

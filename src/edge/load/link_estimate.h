@@ -60,6 +60,7 @@ class link_estimate {
   double segment_share_ = 1;
   double drain_factor_ = 1;
   double worst_ms_per_viewer_ = 0;
+  double last_ms_per_viewer_ = 0;
   millis download_if_shared_ms_ = 0;
   /// Of the last reviews, newest first. A share of a link varies, and whoever has been admitted stays.
   std::array<millis, 20> shared_downloads_ms_{};
