@@ -110,6 +110,7 @@ Each bug has [an entry of its own](bugs/README.md).
 | [sponsor-report](sponsor-report.md) | A sponsor's report from a million sessions | |
 | [scte-35-cues](scte-35-cues.md) | How a source's cues start and end ad breaks | |
 | [ad-breaks](ad-breaks.md) | Personal ad breaks with no discontinuity | |
+| [rehearsing-a-break](rehearsing-a-break.md) | Rehearsing an ad break | |
 
 ## Publishing
 

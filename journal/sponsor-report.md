@@ -31,7 +31,10 @@ The changes were not timed one by one.
 3. A bill was begun again after 15 s, then 30 s, and so on. With a package, the origins now allow it a second more for each million runs.
 4. The plot took its figures from `by=stretch`, which reads whole partitions in one turn of an edge's loop. At 160 million runs an edge that timed out. The pages now carry those sums.
 
-`by=stretch` itself still fails at that size, and the count of `delivered` reads partitions in the same way. They should be paged too.
+On 12 idle cores, with the data in memory, a million sessions took 14.7, 12.2 and 12.0 s before the bill, and 13.0, 13.8 and 13.4 s from it. The bill took 57 s.
+
+`by=stretch` and `delivered` paused an edge for 0.35 s for each 100,000 sessions, and timed out at a million. Keeping sums by stretch as receipts merge would have made every receipt pay for a rare read.
+So replicas now answer them in pages of 50,000 runs, or one bucket. At a million sessions `by=stretch` takes 2.4 s, and the longest that another request waited meanwhile was 67 ms.
 
 ## The frame
 
