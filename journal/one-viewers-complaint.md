@@ -34,3 +34,9 @@ It adds to the URLs that hls.js loads, and the session has fetched each live seg
 A stall is repeated until a request that carried it has been answered. If it were sent once, the stall that a lost edge causes would be reported to that edge.
 
 Reading hls.js's encoder also showed that version 2 puts numbers in lists, as in `br=(3200;v 128;a)`. Edges had passed over those without a word, and now read them.
+
+## What it costs
+
+The goal was 3% of an edge. One edge with one thread served 4 KB segments over plain HTTP to 3,000 viewers, who all sent the module's CMCD. That is the case in which the share is largest.
+In 40 s of `perf record`, reading CMCD took 1.2% of the edge's samples, the viewers' histories and the counts by match took 1.4%, and the access log took under 0.01%.
+This is one profile on a busy host. It counts each function's own samples, so it leaves out their share of `malloc`, and includes the search for other query parameters.
