@@ -16,3 +16,5 @@ grows to a quarter and then to the whole, and stops at the first size that fails
 
 A second borrowing asks whether the fixes that followed the first make the small final clean, and takes a profile of a dense edge as the displaced arrive.
 It grows to a quarter if the small final is clean, to find what needs sites of 25 while there is time to mend it.
+
+A third asks whether the quarter is clean after its own two fixes, and how fast a starved host's window must be kept.

@@ -66,6 +66,7 @@ std::optional<session_id> admission_controller::admit(const admission_request& v
 
 load admission_controller::own_load() const {
   load own = own_places();
+  own.full_links = own.link_room < 0 ? 1 : 0;
   const painter_state painter = machine_.painter();
   own.sound = painter == painter_state::sound ? own.machines : 0;
   own.impaired = painter == painter_state::impaired ? own.machines : 0;

@@ -19,6 +19,7 @@ load& load::operator+=(const load& other) {
   bound += other.bound;
   machines += other.machines;
   link_room += other.link_room;
+  full_links += other.full_links;
   sound += other.sound;
   impaired += other.impaired;
   std::ranges::transform(room, other.room, room.begin(), std::plus{});
@@ -31,6 +32,7 @@ wire::load to_wire(const load& known) {
   message.set_bound(known.bound);
   message.set_machines(known.machines);
   message.set_link_room(known.link_room);
+  message.set_full_links(known.full_links == 1 && known.link_room < 0 ? 0 : known.full_links);
   message.set_sound(known.sound);
   message.set_impaired(known.impaired);
   message.mutable_room()->Add(known.room.begin(), known.room.end());
@@ -42,6 +44,7 @@ load from_wire(const wire::load& message) {
              .bound = message.bound(),
              .machines = message.machines(),
              .link_room = message.link_room(),
+             .full_links = std::max(message.full_links(), message.link_room() < 0 ? 1U : 0U),
              .sound = message.sound(),
              .impaired = message.impaired()};
   std::copy_n(message.room().begin(), std::min<std::size_t>(message.room_size(), need_count),

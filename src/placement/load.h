@@ -27,7 +27,8 @@ struct load {
   std::uint32_t machines = 0;  // that are active and have the feed
   /// Free places by need. In a site's sum, a machine over its bound does not offset the others.
   std::array<std::uint32_t, need_count> room{};
-  std::int64_t link_room = 0;  // see viewer_host. Here a machine with too many does offset the others.
+  std::int64_t link_room = 0;    // see viewer_host. Here a machine with too many does offset the others.
+  std::uint32_t full_links = 0;  // machines with too many
   /// Machines that have passed a trial of their painter, and that have failed it. See viewer_host.
   std::uint32_t sound = 0;
   std::uint32_t impaired = 0;

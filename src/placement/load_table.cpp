@@ -25,6 +25,13 @@ std::optional<load> parse_load(std::string_view bytes) {
   return from_wire(message);
 }
 
+/// A bottleneck that many machines share soon fills several of their links. But among hundreds, some host is
+/// always stalling, and its link seems full too.
+bool may_share_a_bottleneck(const load& group) {
+  constexpr std::uint32_t machines_per_witness = 8;
+  return group.full_links * machines_per_witness >= group.machines;
+}
+
 }  // namespace
 
 load_table::load_table(util::scheduler& clock, const cluster::map_view& map, cluster::gossip& notes,
@@ -145,10 +152,11 @@ void load_table::publish() {
 
 void load_table::pass_on_link_room(const load& own) {
   const load here = of_own_site();
-  std::int64_t room = here.link_room - own.link_room;
+  const bool all_count = may_share_a_bottleneck(of_network());
+  std::int64_t room = all_count || may_share_a_bottleneck(here) ? here.link_room - own.link_room : 0;
   std::uint32_t on_full_links = room < 0 ? here.viewers - std::min(own.viewers, here.viewers) : 0;
   for (const auto& [site, about] : sites_) {
-    if (site != map_.own_site() && within(about.heard_ms, hint_life_ms)) {
+    if (all_count && site != map_.own_site() && within(about.heard_ms, hint_life_ms)) {
       room += about.known.link_room;
       on_full_links += about.known.link_room < 0 ? about.known.viewers : 0;
     }

@@ -64,7 +64,8 @@ class viewer_host {
   [[nodiscard]] virtual bool network_is_full() const { return false; }
   /// Viewers that its share of the network has room for, or has too many. 0 unless it is short of network.
   [[nodiscard]] virtual std::int64_t link_room() const { return 0; }
-  /// The sum of that over all other machines, as last heard, and all viewers of those that have too many.
+  /// The sum of that over the other machines that may share a full link with this one, as last heard, and
+  /// all viewers of those that have too many.
   virtual void set_others_link_room(std::int64_t /*viewers*/, std::uint32_t /*on_full_links*/) {}
   /// It takes nobody new until those who have just joined are being served, and a join may wait for that.
   [[nodiscard]] virtual bool joins_must_wait() const { return false; }

@@ -16,6 +16,20 @@ TEST_P(joins, stay_in_their_own_site_and_spread_evenly) {
   EXPECT_LE(day.fullest_machine(), 400 * 1.04);
 }
 
+TEST(full_links, slow_the_joins_of_a_site_or_of_the_network_only_once_an_eighth_of_it_has_them) {
+  match_day day({.sites = 4, .machines = 10});
+  const auto told_once_full = [&](node_id machines) {
+    for (node_id id = 0; id < machines; ++id) {
+      day.sites[id].own_link_room = -10;
+    }
+    day.sites.world.run_for(2000);
+    return std::pair(day.sites[9].others_link_room, day.sites[39].others_link_room);
+  };
+  EXPECT_EQ(told_once_full(1), std::pair(0L, 0L));
+  EXPECT_EQ(told_once_full(2), std::pair(-20L, 0L));
+  EXPECT_EQ(told_once_full(5), std::pair(-50L, -50L));
+}
+
 TEST_P(joins, mostly_go_to_the_owner_of_their_combination) {
   match_day day({.sites = 1, .machines = 5, .capacity = 500, .seed = GetParam()});
   day.fill(400);

@@ -35,6 +35,10 @@ class simulated_machine final : public placement::viewer_host {
   }
   [[nodiscard]] millis join_patience_ms() const override { return 500; }
   [[nodiscard]] bool network_is_full() const override { return link_full; }
+  [[nodiscard]] std::int64_t link_room() const override { return own_link_room; }
+  void set_others_link_room(std::int64_t viewers, std::uint32_t /*on_full_links*/) override {
+    others_link_room = viewers;
+  }
   placement::pressure take_window() override { return std::exchange(last_burst_, {}); }
   [[nodiscard]] std::optional<node_id> owner_of(match_id /*match*/, combination choice) const override {
     const std::vector<node_id>& site_peers = view.machines_of(view.own_site());
@@ -105,6 +109,8 @@ class simulated_machine final : public placement::viewer_host {
   placement::painter_state painter_is = placement::painter_state::untried;
   bool match_has_bands = false;
   bool link_full = false;
+  std::int64_t own_link_room = 0;
+  std::int64_t others_link_room = 0;
   bool silent_when_behind = true;  // false for one that is slow at compositing, and still answers 204
   double ms_per_write = 0;
 
