@@ -10,6 +10,11 @@
 namespace touchline::testing {
 namespace {
 
+#ifdef __SANITIZE_ADDRESS__
+constexpr std::uint64_t few_seeds = 1;  // each takes over ten times as long
+#else
+constexpr std::uint64_t few_seeds = 3;
+#endif
 constexpr int viewers = 30;
 constexpr millis max_recovery_ms = 60'000;
 
@@ -43,7 +48,8 @@ class match_day {
                        servers.origins_in(static_cast<node_id>(world_.random() % whole_cluster::regions))};
     std::ranges::shuffle(victims, world_.random);
     for (const std::vector<node_id>& nodes : victims) {
-      constexpr std::array names{"killed", "wiped", "frozen", "cut off", "isolated"};
+      constexpr std::array names{"killed",         "wiped",          "frozen",  "cut from origins",
+                                 "cut from edges", "cut from nodes", "isolated"};
       const std::size_t kind = world_.random() % names.size();
       story_ += fmt::format("{}: {} {}\n", world_.now_ms(), nodes, names.at(kind));
       servers.inflict(static_cast<fault>(kind), nodes);
@@ -97,7 +103,7 @@ void for_each_seed(std::uint64_t usual_count, const std::function<void(match_day
 }
 
 TEST(FromUploadToViewer, WithNoFaultEveryViewerGetsEveryOverlayPromptly) {
-  for_each_seed(3, [](match_day& day) {
+  for_each_seed(few_seeds, [](match_day& day) {
     const audience::counts seen = day.finish();
     EXPECT_EQ(seen.plain, 0U);
     EXPECT_LE(seen.longest_wait_ms, on_time_ms);
@@ -105,7 +111,7 @@ TEST(FromUploadToViewer, WithNoFaultEveryViewerGetsEveryOverlayPromptly) {
 }
 
 TEST(FromUploadToViewer, ThePromisesHoldWhileTwoSitesAndARegionFail) {
-  for_each_seed(12, [](match_day& day) {
+  for_each_seed(4 * few_seeds, [](match_day& day) {
     for (int spell = 0; spell < 3; ++spell) {
       day.suffer_a_spell();
     }
@@ -116,7 +122,7 @@ TEST(FromUploadToViewer, ThePromisesHoldWhileTwoSitesAndARegionFail) {
 }
 
 TEST(FromUploadToViewer, APowerCutCostsOnlyTime) {
-  for_each_seed(3, [](match_day& day) {
+  for_each_seed(few_seeds, [](match_day& day) {
     std::vector<node_id> all(day.servers.size());
     std::iota(all.begin(), all.end(), 0);
     fake_world& world = day.servers.world;

@@ -43,6 +43,7 @@ whole_cluster::whole_cluster(std::uint64_t seed, cluster_shape wanted)
                                                      .member_secrets = {std::string(member_secret)},
                                                      .session_keys = {std::string(32, 'k')}},
                                          .sign_in = {.accept_member_secret = true}};
+    machines_.back().disk.latency_ms = world.between(2, 100);
     world[id].wall_offset_ms += id < shape.origins ? 0 : world.between(-7'200'000, 7'200'000);
     start(id);
   }
@@ -138,15 +139,16 @@ void whole_cluster::inflict(fault kind, const std::vector<node_id>& nodes) {
       world[id].pause();
     }
   }
-  for (node_id other = 0; kind == fault::cut && other < size(); ++other) {
-    if (std::ranges::count(nodes, other) == 0) {
+  for (node_id other = 0; other < size(); ++other) {
+    const fault from_its_kind = other < shape.origins ? fault::cut_from_origins : fault::cut_from_edges;
+    if ((kind == from_its_kind || kind == fault::cut_from_nodes) && std::ranges::count(nodes, other) == 0) {
       world.cut(nodes, {other});
     }
   }
   if (kind == fault::isolate) {
     world.isolate(nodes);
   }
-  if (nodes.front() == 0) {
+  if (nodes.front() == 0 && kind != fault::cut_from_edges) {
     hold_election();
   }
   connect_etcd();

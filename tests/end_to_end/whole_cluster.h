@@ -14,7 +14,15 @@ struct cluster_shape {
   node_id machines = 1;
 };
 
-enum class fault : std::uint8_t { kill, wipe, freeze, cut, isolate };  // clients can reach a node that is cut
+enum class fault : std::uint8_t {
+  kill,
+  wipe,
+  freeze,
+  cut_from_origins,
+  cut_from_edges,
+  cut_from_nodes,
+  isolate,  // from clients too
+};
 
 class whole_cluster {
  public:
