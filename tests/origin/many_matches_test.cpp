@@ -6,6 +6,10 @@
 namespace touchline::origin {
 namespace {
 
+std::string frame(std::uint64_t seq, std::string_view text) {
+  return fmt::format(R"({{"seq":{},"time":{},"type":"tracking","text":"{}"}})", seq, seq * 100, text) + "\n";
+}
+
 /// As `touchline feed`: one request of each kind at a time, sent again elsewhere after an error or a silence.
 class simulated_feed {
  public:
@@ -15,7 +19,7 @@ class simulated_feed {
     send(events_, now_ms, static_cast<std::uint64_t>(now_ms / 100), [this](const publish_queue& at) {
       std::string lines;
       for (std::uint64_t seq = events_.confirmed + 1; seq <= events_.sent; ++seq) {
-        lines += note(seq, static_cast<millis>(seq) * 100, name);
+        lines += tracks ? frame(seq, name) : note(seq, static_cast<millis>(seq) * 100, name);
       }
       return post_events(at, name, lines);
     });
@@ -31,6 +35,7 @@ class simulated_feed {
   [[nodiscard]] std::uint64_t segments() const { return video_.confirmed; }
 
   std::string name;
+  bool tracks = false;
   std::vector<std::uint64_t> events_before;  // those confirmed when each segment was first sent
 
  private:
@@ -169,12 +174,50 @@ TEST_P(ManyMatchesAtOnce, ThatAreLateKeepANewOneOut) {
   create(200);
   rig.etcd(0).one_way_ms = 200;
   for (const simulated_feed& feed : feeds) {
-    rig.send(0, post_events(rig.at(0), feed.name, note(1, 1)));
+    rig.send(0, post_events(rig.at(0), feed.name, note(1, 100, feed.name)));
   }
   rig.world.run_for(500);
   EXPECT_THAT(rig.create(0, "late").text, ::testing::HasSubstr("not keeping up"));
-  rig.world.run_for(2000);
-  EXPECT_EQ(rig.create(0, "late").status, 201);
+  rig.etcd(0).one_way_ms = 1;
+  play(3000);
+  for (node_id id = 0; id < 3; ++id) {
+    EXPECT_EQ(rig.create(id, "late").status, 503) << "in a lull, at origin " << id;
+  }
+  play(6000);
+  EXPECT_EQ(rig.create(1, "late").status, 201);
+}
+
+TEST_P(ManyMatchesAtOnce, SendFewerBatchesEachAndHoldUpNoGoalNorAnotherMatch) {
+  create(300);
+  std::ranges::for_each(feeds, [](simulated_feed& each) { each.tracks = true; });
+  play(2500);
+  const auto batches = [this] { return rig.feed(0).match("m0")->events().sources(0).batches(); };
+  const std::uint64_t before = batches();
+  play(3000);
+  EXPECT_LE(batches() - before, 11U) << "for 30 frames";
+  EXPECT_GE(feeds.front().events(), 50U);
+  const millis sent_ms = rig.wall_ms();
+  EXPECT_EQ(rig.post(0, R"({"seq":1,"time":1,"type":"goal","team":"home"})").status, 200);
+  EXPECT_LT(rig.wall_ms() - sent_ms, 50);
+  EXPECT_EQ(rig.create(0, "more").status, 201);
+}
+
+TEST_P(ManyMatchesAtOnce, PackTheirTrackingOnlyOnceEveryOriginCanReadThat) {
+  const auto stored_bytes = [this](std::uint64_t first) {
+    std::string lines;
+    for (std::uint64_t seq = first; seq < first + 50; ++seq) {
+      lines += frame(seq, "final");
+    }
+    EXPECT_EQ(rig.post(0, lines).status, 200);
+    rig.kill(1);
+    rig.start(1);
+    EXPECT_EQ(rig.post(1, lines).status, 200) << "a repeat is compared with what is stored";
+    return rig.stored.keys.at(key_of(record::batch, three_origins::first_match, first)).value.size();
+  };
+  rig.feature_refusal = {409, "an origin is of an earlier release"};
+  const std::size_t plain = stored_bytes(1);
+  rig.feature_refusal = {};
+  EXPECT_LT(stored_bytes(51), plain / 4);
 }
 
 INSTANTIATE_TEST_SUITE_P(, ManyMatchesAtOnce, ::testing::Values(1U));

@@ -228,6 +228,10 @@ void origin_client::on_response(std::size_t index, const http::client_response& 
               {{"status", response.status}, {"cause", last_failure_}});
   }
   const auto rounds = static_cast<millis>(failures_ / routes_.size());
+  if (failures_ == 2 * routes_.size() &&
+      !chunked_) {  // in an outage, a host's many publishers would fill its processor
+    progress_timer_.every(silence_ms / 2, [this] { watch_progress(); });
+  }
   retry_timer_.once(std::min(rounds * pause_ms, request_.can_wait ? max_pause_ms : pause_ms),
                     [this] { ask_next(); });
 }

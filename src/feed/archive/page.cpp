@@ -1,11 +1,9 @@
 #include "feed/archive/page.h"
 
-#include <zstd.h>
-
 #include <utility>
 
+#include "feed/packing.h"
 #include "model/seal_blobs.h"
-#include "util/assert.h"
 
 namespace touchline::feed::archive {
 namespace {
@@ -25,26 +23,12 @@ item item_at(match_id match, page_number page, std::string hash) {
 
 // An edge asks for a page by its number, so the frame's checksum is all that it can check.
 std::string pack(const page& seals) {
-  const std::string plain = seals.SerializeAsString();
-  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
-  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_checksumFlag, 1);
-  std::string packed(ZSTD_compressBound(plain.size()), '\0');
-  const std::size_t size =
-      ZSTD_compress2(context.get(), packed.data(), packed.size(), plain.data(), plain.size());
-  TOUCHLINE_ASSERT(ZSTD_isError(size) == 0);
-  packed.resize(size);
-  return packed;
+  return pack_message(seals);
 }
 
 std::optional<page> unpack(std::string_view bytes) {
-  const std::uint64_t size = ZSTD_getFrameContentSize(bytes.data(), bytes.size());
-  if (size > max_page_bytes) {
-    return std::nullopt;
-  }
-  std::string plain(size, '\0');
   page parsed;
-  if (ZSTD_decompress(plain.data(), plain.size(), bytes.data(), bytes.size()) != size ||
-      !parsed.ParseFromString(plain) || parsed.seals().empty() ||
+  if (!unpack_message(bytes, max_page_bytes, parsed) || parsed.seals().empty() ||
       std::cmp_greater(parsed.seals_size(), page_segments)) {
     return std::nullopt;
   }

@@ -24,6 +24,11 @@ constexpr millis max_wait_ms = 2000;
 /// A group of several shows that more are coming, so the next waits a millisecond for each, up to this.
 /// Longer would save more, but etcd keeps its last 10,000 writes in memory, whatever their size.
 constexpr millis max_gathering_ms = 8;
+/// Each busy match beyond these holds tracking back by a millisecond, which keeps all of it to about a
+/// thousand batches a second.
+constexpr millis matches_never_held = 100;
+/// Well short of the silence after which a publisher tries another origin.
+constexpr millis max_hold_ms = 300;
 
 std::size_t bytes_of(const transaction& work) {
   std::size_t bytes = 0;
@@ -44,6 +49,14 @@ bool may_share(match_id match, const transaction& work) {
          std::ranges::all_of(work.puts, [&](const auto& put) { return is_own(put.first); });
 }
 
+/// Any other event has a summary.
+bool is_only_tracking(const transaction& work) {
+  return std::ranges::all_of(work.puts, [](const auto& put) {
+    const auto key = parse_key(put.first);
+    return key && (key->kind == record::batch || key->kind == record::event_head);
+  });
+}
+
 }  // namespace
 
 bool writes_video(match_id match, const transaction& work) {
@@ -52,7 +65,17 @@ bool writes_video(match_id match, const transaction& work) {
 }
 
 group_commit::group_commit(util::scheduler& clock, sender send)
-    : clock_(clock), send_(std::move(send)), expiry_(clock), gathering_(clock) {}
+    : clock_(clock),
+      send_(std::move(send)),
+      expiry_(clock),
+      gathering_(clock),
+      tracking_due_(clock),
+      census_(clock) {
+  census_.every(1000, [this] {
+    tracking_hold_ms_ = std::clamp<millis>(std::ssize(busy_matches_) - matches_never_held, 0, max_hold_ms);
+    busy_matches_.clear();
+  });
+}
 
 void group_commit::run(match_id match, transaction work, etcd::callback done, millis round_trip_ms) {
   if (!may_share(match, work)) {
@@ -60,18 +83,27 @@ void group_commit::run(match_id match, transaction work, etcd::callback done, mi
     return;
   }
   round_trip_ms_ = round_trip_ms;
-  const bool is_video = writes_video(match, work);
-  waiting_[is_video ? video : events].push_back(
-      {match, std::move(work), std::move(done), clock_.now_ms() + max_wait_ms});
+  const urgency of_events = is_only_tracking(work) ? tracking : events;
+  waiting_[writes_video(match, work) ? video : of_events].push_back(
+      {match, std::move(work), std::move(done), clock_.now_ms()});
   send_due();
+}
+
+std::optional<millis> group_commit::wait_ms(urgency kind) const {
+  return waiting_[kind].empty() ? std::nullopt
+                                : std::optional(std::max<millis>(
+                                      waiting_[kind].front().since_ms + hold_ms(kind) - clock_.now_ms(), 0));
 }
 
 std::vector<group_commit::write> group_commit::take_group() {
   std::vector<write> group;
   std::set<match_id> matches;
   std::size_t bytes = 0;
-  for (std::deque<write>& queue : waiting_) {
-    for (auto next = queue.begin(); next != queue.end() && group.size() < max_members;) {
+  for (const urgency kind : {video, events, tracking}) {
+    std::deque<write>& queue = waiting_[kind];
+    const millis due_since_ms = clock_.now_ms() - hold_ms(kind);
+    for (auto next = queue.begin();
+         next != queue.end() && next->since_ms <= due_since_ms && group.size() < max_members;) {
       if (!group.empty() && bytes + bytes_of(next->work) > max_group_bytes) {
         return group;
       }
@@ -91,9 +123,10 @@ void group_commit::send_due() {
   const int for_distance =
       std::min(static_cast<int>(round_trip_ms_ / distance_a_group_ms), max_open_for_distance);
   const auto may_send = [&](urgency kind, int max_open) {
-    return !waiting_[kind].empty() && open_ < max_open + for_distance && !gathering_.pending();
+    return wait_ms(kind) == 0 && open_ < max_open + for_distance && !gathering_.pending();
   };
-  while (may_send(video, max_open_for_video) || may_send(events, max_open_for_events)) {
+  while (may_send(video, max_open_for_video) || may_send(events, max_open_for_events) ||
+         may_send(tracking, max_open_for_events)) {
     transaction together;
     std::vector<etcd::callback> waiters;
     for (write& each : take_group()) {
@@ -102,7 +135,8 @@ void group_commit::send_due() {
     }
     ++open_;
     if (waiters.size() > 1) {
-      gathering_.once(std::min(std::ssize(waiters), max_gathering_ms), [this] { send_due(); });
+      gathering_.once(std::min(std::ssize(waiters) + std::ssize(waiting_[tracking]), max_gathering_ms),
+                      [this] { send_due(); });
     }
     send_(waiters.size() == 1 ? std::move(together.group.front()) : std::move(together),
           [this, waiters](outcome result) {
@@ -115,14 +149,17 @@ void group_commit::send_due() {
             send_due();
           });
   }
-  if (!expiry_.pending() && (!waiting_[video].empty() || !waiting_[events].empty())) {
+  if (const millis left_ms = wait_ms(tracking).value_or(0); left_ms > 0 && !tracking_due_.pending()) {
+    tracking_due_.once(left_ms, [this] { send_due(); });
+  }
+  if (!expiry_.pending() && !std::ranges::all_of(waiting_, &std::deque<write>::empty)) {
     expiry_.once(max_wait_ms / 4, [this] { fail_expired(); });
   }
 }
 
 void group_commit::fail_expired() {
   for (std::deque<write>& queue : waiting_) {
-    while (!queue.empty() && queue.front().expires_ms <= clock_.now_ms()) {
+    while (!queue.empty() && queue.front().since_ms + max_wait_ms <= clock_.now_ms()) {
       const etcd::callback done = std::move(queue.front().done);
       queue.pop_front();
       done({.error = "too many writes are waiting for etcd"});

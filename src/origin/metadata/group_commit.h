@@ -3,11 +3,16 @@
 //
 // Only a few groups are open at once. Other writes wait here, where video goes before events, and where one
 // that has waited too long fails without costing etcd anything.
+//
+// While many matches are sending tracking, each batch of it is held back a little. A publisher sends its next
+// only once it is answered, so its batches become fewer and larger, which leaves time to catch up after an
+// outage.
 #pragma once
 
 #include <array>
 #include <deque>
 #include <functional>
+#include <set>
 
 #include "model/types.h"
 #include "origin/etcd/etcd.h"
@@ -25,28 +30,38 @@ class group_commit {
 
   /// `work` writes only this match's records. `round_trip_ms` is the least that a write takes.
   void run(match_id match, transaction work, etcd::callback done, millis round_trip_ms);
+  /// Any origin has stored a batch of this match's events.
+  void note_batch(match_id match) { busy_matches_.insert(match); }
+  [[nodiscard]] millis tracking_hold_ms() const { return tracking_hold_ms_; }
 
  private:
-  enum urgency : std::uint8_t { video, events };
+  enum urgency : std::uint8_t { video, events, tracking };
 
   struct write {
     match_id match = 0;
     transaction work;
     etcd::callback done;
-    millis expires_ms = 0;
+    millis since_ms = 0;
   };
 
+  [[nodiscard]] millis hold_ms(urgency kind) const { return kind == tracking ? tracking_hold_ms_ : 0; }
+  /// Until the first write of that kind may go. Nothing if there is none.
+  [[nodiscard]] std::optional<millis> wait_ms(urgency kind) const;
   void send_due();
   void fail_expired();
   std::vector<write> take_group();
 
   util::scheduler& clock_;
   sender send_;
-  std::array<std::deque<write>, 2> waiting_;  // by urgency
+  std::array<std::deque<write>, 3> waiting_;  // by urgency
   int open_ = 0;
   millis round_trip_ms_ = 0;
   util::timer expiry_;
   util::timer gathering_;
+  util::timer tracking_due_;
+  std::set<match_id> busy_matches_;  // in this second
+  millis tracking_hold_ms_ = 0;
+  util::timer census_;
 };
 
 }  // namespace touchline::origin

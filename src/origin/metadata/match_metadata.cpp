@@ -4,6 +4,7 @@
 #include <stdexcept>
 #include <utility>
 
+#include "feed/packing.h"
 #include "model/seal_blobs.h"
 #include "origin/metadata/stretch_times.h"
 
@@ -94,6 +95,12 @@ bool match_metadata::absorb_batch(std::uint64_t first, const std::string& value)
   stored_batch stored;
   if (!stored.ParseFromString(value) || stored.count() == 0) {
     return false;
+  }
+  if (event_list list; stored.has_packed_list()) {
+    if (!feed::unpack_message(stored.packed_list(), max_packed_list_bytes, list)) {
+      return false;
+    }
+    *stored.mutable_list() = std::move(list);
   }
   batch& added = batches_[first] = {.first = first, .last = first + stored.count() - 1};
   if (stored.has_list()) {

@@ -21,6 +21,9 @@
 
 namespace touchline::origin {
 
+/// Before it is packed. A longer list of events would hold up the loop.
+constexpr std::size_t max_packed_list_bytes = std::size_t{512} << 10;
+
 /// Consecutive events.
 struct batch {
   std::uint64_t first = 0;

@@ -17,6 +17,10 @@ constexpr std::uint64_t indexes_a_read = 1024;
 constexpr std::int64_t records_a_read = 256;
 constexpr std::int64_t heads_a_read = 128;
 constexpr std::size_t ranges_a_read = 100;
+/// More would time out in the gateway's queue after etcd had done their work, and keep polls waiting there.
+constexpr int max_open_fills = 4;
+/// Lateness comes and goes under a steady load, and a creation that is refused is soon repeated.
+constexpr millis overload_lasts_ms = 5000;
 /// Only an origin that cannot reach etcd gathers this many.
 constexpr std::size_t max_known_writes = 4096;
 
@@ -130,6 +134,10 @@ std::optional<std::set<std::string>> metadata_cache::needed_blobs() const {
   return hashes;
 }
 
+void metadata_cache::note_overload() {
+  overloaded_here_.once(overload_lasts_ms, [] {});
+}
+
 void metadata_cache::commit(match_id id, transaction work, etcd::callback done) {
   work.reads_on_conflict = {{.first = key_of(record::video_head, id)},
                             {.first = key_of(record::event_head, id)}};
@@ -145,6 +153,7 @@ void metadata_cache::write(transaction work, etcd::callback done) {
   run(*sent, [this, sent, done = std::move(done)](outcome result) {
     commit_notice notice;
     notice.set_revision(result.at);
+    notice.set_overloaded(overloaded_here_.pending());
     add_held_puts(notice, *sent, result);
     if (!notice.entries().empty()) {
       broadcast(notice);
@@ -314,6 +323,9 @@ void metadata_cache::broadcast(const commit_notice& notice) {
 
 void metadata_cache::on_commit_notice(node_id from, const commit_notice& notice) {
   newest_ = std::max(newest_, notice.revision());
+  if (notice.overloaded()) {
+    overloaded_elsewhere_.once(segment_period_ms, [] {});
+  }
   const auto absorbs = [&](const auto& entry) {
     note_writer(from, entry.key());
     return absorb(key_value{entry.key(), entry.value(), notice.revision()});
@@ -327,6 +339,8 @@ void metadata_cache::on_commit_notice(node_id from, const commit_notice& notice)
 void metadata_cache::note_writer(node_id origin, const std::string& key) {
   if (const auto written = parse_key(key); written && written->kind == record::video_head) {
     store_.note_video_write(origin);
+  } else if (written && written->kind == record::event_head) {
+    writes_.note_batch(written->match);
   }
 }
 
@@ -384,7 +398,7 @@ void metadata_cache::settle() {
 /// A restart lacks the seals of every match, and a scan of the heads can outrun the notices of many. So those
 /// that lack few records share a read.
 void metadata_cache::fill(std::span<const match_id> ids, gap lacking) {
-  while (!ids.empty()) {
+  for (; !ids.empty() && open_fills_ < max_open_fills; ++open_fills_) {
     transaction work;
     std::vector<match_id> group;
     for (std::uint64_t records = 0; !ids.empty() && group.size() < ranges_a_read && records < records_a_read;
@@ -397,11 +411,13 @@ void metadata_cache::fill(std::span<const match_id> ids, gap lacking) {
     run(work, [this, group, lacking](const outcome& result) {
       const bool gained = std::ranges::any_of(result.reads, [](const auto& range) { return !range.empty(); });
       clock_.after(gained ? 0 : retry_ms, [this, group, lacking] {
+        --open_fills_;
         std::ranges::for_each(group, [&](match_id id) { filling_.erase({id, lacking}); });
         settle();
       });
     });
   }
+  std::ranges::for_each(ids, [&](match_id id) { filling_.erase({id, lacking}); });
 }
 
 void metadata_cache::fill_blob(match_id id) {

@@ -53,6 +53,15 @@ class metadata_cache final : public feed::source {
   /// Nothing unless it is current and knows every record.
   [[nodiscard]] std::optional<std::set<std::string>> needed_blobs() const;
 
+  [[nodiscard]] millis tracking_hold_ms() const { return writes_.tracking_hold_ms(); }
+  /// Many live matches are late at this origin. The others hear of that with its writes, since they share
+  /// etcd.
+  void note_overload();
+  /// Whether any origin has been so in the last few seconds.
+  [[nodiscard]] bool is_overloaded() const {
+    return overloaded_here_.pending() || overloaded_elsewhere_.pending();
+  }
+
   /// Runs a transaction on one match. When `done` runs, the copy holds what was written or, after a conflict,
   /// the match's heads as they then were.
   void commit(match_id id, transaction work, etcd::callback done);
@@ -104,6 +113,7 @@ class metadata_cache final : public feed::source {
   millis answered_ms_ = clock_.now_ms();                  // when etcd last gave an answer that was believed
   int open_polls_ = 0;
   int open_refreshes_ = 0;
+  int open_fills_ = 0;
   std::vector<etcd::callback> awaiting_refresh_;
   std::optional<millis> polled_ms_;
   std::optional<millis> complete_poll_ms_;  // the last poll all of whose seals are held
@@ -114,6 +124,8 @@ class metadata_cache final : public feed::source {
   std::vector<std::function<void(match_id)>> watchers_;
   std::vector<std::function<void()>> on_progress_;
   util::timer next_poll_;
+  util::timer overloaded_here_{clock_};
+  util::timer overloaded_elsewhere_{clock_};
 };
 
 }  // namespace touchline::origin

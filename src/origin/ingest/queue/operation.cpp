@@ -255,6 +255,7 @@ bool operation::secure(const blob& item) {
       item, then([this, hash = item.hash](const std::string& error) {
         if (error.empty()) {
           secured_hashes_.insert(hash);
+          timeout_cause_ = "this origin is catching up";
         } else {
           answer(
               {503, fmt::format("Nothing was stored: {}. Mend those origins or their disks, and repeat it.",

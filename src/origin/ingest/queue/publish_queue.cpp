@@ -15,7 +15,12 @@ constexpr std::size_t min_late_matches = 10;
 }  // namespace
 
 publish_queue::publish_queue(publishing_context context)
-    : context_(std::move(context)), waker_(context_.clock) {
+    : context_(std::move(context)), waker_(context_.clock), lateness_checks_(context_.clock) {
+  lateness_checks_.every(max_timely_wait_ms / 4, [this] {
+    if (many_are_late()) {
+      context_.feed.note_overload();
+    }
+  });
   context_.feed.on_progress([this] { wake(); });
 }
 
@@ -42,12 +47,13 @@ void publish_queue::submit(submission job, operation::callback done) {
   }
 }
 
-bool publish_queue::is_overloaded() const {
+bool publish_queue::many_are_late() const {
   const millis late_ms = max_timely_wait_ms + cluster::origin_timings(context_.view.map()).sealing_ms;
   std::set<std::string_view> late_matches;
   for (const auto& [name, queue] : lanes_) {
+    const millis held_ms = name.second == lane::events ? context_.feed.tracking_hold_ms() : 0;
     if ((name.second == lane::video || name.second == lane::events) && !queue.empty() &&
-        queue.front().request->age_ms() > late_ms) {
+        queue.front().request->age_ms() > late_ms + held_ms && context_.feed.match(name.first) != nullptr) {
       late_matches.insert(name.first);
     }
     if (late_matches.size() >= min_late_matches) {

@@ -32,8 +32,6 @@ class publish_queue {
   [[nodiscard]] live_uploads& uploads() { return uploads_; }
   /// `done` runs once, and may do so before this returns.
   void submit(submission job, operation::callback done);
-  /// Whether many live matches' requests are waiting here for longer than their publishers expect.
-  [[nodiscard]] bool is_overloaded() const;
 
  private:
   struct load {
@@ -41,6 +39,8 @@ class publish_queue {
     std::size_t bytes = 0;
   };
 
+  /// Whether many live matches' requests are waiting here for longer than their publishers expect.
+  [[nodiscard]] bool many_are_late() const;
   void wake();
   void advance_all();
 
@@ -49,6 +49,7 @@ class publish_queue {
   std::map<lane, load> loads_;
   live_uploads uploads_;
   util::timer waker_;
+  util::timer lateness_checks_;
 };
 
 }  // namespace touchline::origin

@@ -6,6 +6,7 @@
 #include <ranges>
 #include <set>
 
+#include "feed/packing.h"
 #include "origin/ingest/requests/requests.h"
 #include "origin/metadata/fingerprints.h"
 #include "overlay/input/events.h"
@@ -30,6 +31,16 @@ constexpr std::size_t max_batch_summary_bytes = std::size_t{512} << 10;
 constexpr std::size_t max_match_summary_bytes = std::size_t{8} << 20;
 constexpr std::int64_t summary_records_a_read = 512;
 constexpr std::ptrdiff_t events_a_listing = 1000;
+
+/// etcd's JSON gateway is slow for each byte, and frames of tracking are much alike.
+void pack_if_it_pays(stored_batch& batch) {
+  if (const std::size_t bytes = batch.list().ByteSizeLong(); bytes <= max_packed_list_bytes) {
+    if (std::string packed = feed::pack_message(batch.list());
+        packed.size() < std::min(bytes, max_inline_bytes)) {
+      batch.set_packed_list(std::move(packed));
+    }
+  }
+}
 
 class event_operation : public operation {
  protected:
@@ -96,7 +107,7 @@ class event_post final : public event_operation {
       answer({parsed_.status, parsed_.error});
     } else if (match.video().retired()) {
       answer({409, "The match ended over an hour ago and takes no more events.", match.stored_through() + 1});
-    } else if ((parsed_.named || parsed_.amends) && !keeps_summaries(match) &&
+    } else if ((parsed_.named || parsed_.amends) && !all_are_upgraded(match) &&
                !may_use(cluster::feature::named_events)) {
       return;
     } else if (parsed_.named) {
@@ -106,8 +117,9 @@ class event_post final : public event_operation {
     }
   }
 
-  /// An older origin could not read them. Once a match has begun to, every node has been seen to be newer.
-  [[nodiscard]] bool keeps_summaries(const match_metadata& match) const {
+  /// An older origin could read neither summaries nor packed lists. Once a match has summaries, every node
+  /// has been seen to be newer.
+  [[nodiscard]] bool all_are_upgraded(const match_metadata& match) const {
     return match.events().summarised_through() != 0 ||
            !context().services.check_feature(cluster::feature::named_events);
   }
@@ -257,7 +269,7 @@ class event_post final : public event_operation {
       return true;
     }
     if (bytes <= max_batch_summary_bytes && head.summary_bytes() + bytes <= max_match_summary_bytes &&
-        keeps_summaries(match)) {
+        all_are_upgraded(match)) {
       work.puts.emplace_back(key_of(record::event_summaries, match.id(), head.summarised_through()),
                              summaries.SerializeAsString());
       head.set_summarised_through(summaries.events().rbegin()->seq());
@@ -314,6 +326,9 @@ class event_post final : public event_operation {
     transaction work;
     if (!add_summaries(match, summaries, head, work)) {
       return;
+    }
+    if (all_are_upgraded(match)) {
+      pack_if_it_pays(added);
     }
     if (added.list().ByteSizeLong() > max_inline_bytes) {
       const blob list = blob::of(added.list().SerializeAsString());

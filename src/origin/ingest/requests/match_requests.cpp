@@ -26,7 +26,7 @@ std::string describe(const std::string& name) {
 class creation final : public operation {
  public:
   creation(const publish_queue& at, std::string name, model::catalogue choices)
-      : operation(at.context(), std::move(name)), queue_(at), choices_(std::move(choices)) {}
+      : operation(at.context(), std::move(name)), choices_(std::move(choices)) {}
 
  private:
   void step(const match_metadata& match) override {
@@ -63,7 +63,7 @@ class creation final : public operation {
     if (choices_.rewind_s() != 0 && !may_use(cluster::feature::archive)) {
       return;
     }
-    if (queue_.is_overloaded()) {
+    if (context().feed.is_overloaded()) {
       answer_if_fresh({503,
                        "The origins are not keeping up with the matches that are live, so no more is "
                        "created. End some, or give the origins more cores, and repeat it."});
@@ -120,7 +120,6 @@ class creation final : public operation {
     return false;
   }
 
-  const publish_queue& queue_;
   model::catalogue choices_;
   std::optional<model::content_key> first_key_;
   std::string key_failure_;
