@@ -5,6 +5,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 
 #include "cluster/map.pb.h"
 #include "util/types.h"
@@ -13,6 +14,8 @@ namespace touchline::cluster {
 
 /// Beyond this, a read at a follower comes near the 500 ms after which etcd repeats it.
 constexpr std::uint32_t max_origin_rtt_ms = 200;
+/// Between the leader's heartbeats. etcd refuses an election timeout of under five.
+constexpr millis etcd_tick_ms = 50;
 
 struct origin_timings {
   explicit origin_timings(const cluster_map& map) : rtt_ms(map.origin_rtt_ms()) {}
@@ -31,6 +34,12 @@ struct origin_timings {
   /// Long enough for a vote to return, and no longer. More would make split votes rarer, but each one dearer
   /// (journal/regions.md).
   millis election_ms = std::max<millis>(300, 50 + (2 * rtt_ms));
+  /// Each region's member has a timeout of its own around that, in whole ticks, so that two whose votes have
+  /// split seldom split again.
+  [[nodiscard]] millis election_ms_in(std::size_t region) const {
+    const millis step_ms = 2 * rtt_ms / 3 / etcd_tick_ms * etcd_tick_ms;
+    return election_ms + (std::array{0, -1, 1}.at(region % 3) * step_ms);
+  }
   millis etcd_timeout_ms = 2000 + etcd_read_ms;
   /// For a member that is starting, and asks another whether etcd works.
   millis member_probe_ms = 500 + first_request_ms + etcd_read_ms;

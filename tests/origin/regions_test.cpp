@@ -1,6 +1,8 @@
 // Origins that are far apart, in regions that fail as a whole.
 #include "cluster/regions.h"
+#include "cluster/origin_timings.h"
 #include "origin/controller/origin_edits.h"
+#include "origin/etcd/member_list.h"
 #include "origin/etcd/video_writers.h"
 #include "three_origins.h"
 
@@ -133,6 +135,32 @@ TEST_F(VideoWriters, TwoEncodersLeaveTheLeaderWithEither) {
   play(100, {2, 0});
   EXPECT_FALSE(writers.favour_own_member(2));
   EXPECT_TRUE(writers.favour_own_member(4));
+}
+
+std::vector<millis> election_timeouts_ms(std::uint32_t rtt_ms, const std::vector<std::string>& regions) {
+  cluster::cluster_map map;
+  map.set_origin_rtt_ms(rtt_ms);
+  map.add_nodes();  // an edge
+  std::vector<millis> timeouts_ms;
+  for (const std::string& region : regions) {
+    cluster::node_entry& node = *map.add_nodes();
+    node.set_role(cluster::origin);
+    node.set_region(region);
+    node.mutable_etcd_member()->set_name(std::to_string(timeouts_ms.size()));
+    timeouts_ms.push_back(
+        cluster::origin_timings(map).election_ms_in(region_number(map, node.etcd_member().name())));
+  }
+  return timeouts_ms;
+}
+
+TEST(ElectionTimeouts, DifferBetweenRegionsAndLeaveTimeForAVote) {
+  EXPECT_EQ(election_timeouts_ms(0, {"", "", ""}), (std::vector<millis>{300, 300, 300}));
+  EXPECT_EQ(election_timeouts_ms(150, {"", "", "us", "asia", "us"}),
+            (std::vector<millis>{350, 350, 250, 450, 250}));
+  for (std::uint32_t rtt_ms = 0; rtt_ms <= cluster::max_origin_rtt_ms; ++rtt_ms) {
+    EXPECT_GE(std::ranges::min(election_timeouts_ms(rtt_ms, {"eu", "us", "asia"})),
+              std::max<millis>(5 * cluster::etcd_tick_ms, rtt_ms + 100));
+  }
 }
 
 }  // namespace

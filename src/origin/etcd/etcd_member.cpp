@@ -149,8 +149,9 @@ std::vector<std::string> command_line(const cluster::node_settings& settings, co
       "--initial-cluster=" + start.members,
       "--initial-cluster-state=" + start.state,
       // Video waits for an election, so they are quick, and a member that was cut off cannot force one.
-      "--heartbeat-interval=50",
-      fmt::format("--election-timeout={}", members.timings().election_ms),
+      fmt::format("--heartbeat-interval={}", cluster::etcd_tick_ms),
+      fmt::format("--election-timeout={}",
+                  members.timings().election_ms_in(region_number(settings.roster, self.name))),
       "--pre-vote=true",
       // The check would refuse a member's return for 5 s after any other's.
       "--strict-reconfig-check=false",

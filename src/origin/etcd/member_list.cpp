@@ -1,6 +1,7 @@
 #include "origin/etcd/member_list.h"
 
 #include <algorithm>
+#include <set>
 
 #include "origin/etcd/checksum.h"
 #include "util/files.h"
@@ -44,6 +45,21 @@ const cluster::node_entry* origin_beside(const cluster::cluster_map& map, std::s
   const auto found = std::ranges::find_if(
       map.nodes(), [member](const cluster::node_entry& node) { return node.etcd_member().name() == member; });
   return found == map.nodes().end() ? nullptr : &*found;
+}
+
+std::size_t region_number(const cluster::cluster_map& map, std::string_view member) {
+  const cluster::node_entry* own = origin_beside(map, member);
+  std::set<std::string_view> earlier;
+  for (const cluster::node_entry& node : map.nodes()) {
+    if (node.role() != cluster::origin) {
+      continue;
+    }
+    if (own == nullptr || node.region() == own->region()) {
+      break;
+    }
+    earlier.insert(node.region());
+  }
+  return earlier.size();
 }
 
 void save_origins(const std::filesystem::path& origins_folder, const cluster::cluster_map& map) {

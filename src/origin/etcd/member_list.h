@@ -23,6 +23,8 @@ std::optional<member_list> voting_members(const cluster::cluster_map& map, std::
 member_list removed_members(const cluster::cluster_map& map);
 /// Null if the map names no such member.
 const cluster::node_entry* origin_beside(const cluster::cluster_map& map, std::string_view member);
+/// Regions are counted from 0 as their first origins come in the map, so later changes renumber none.
+std::size_t region_number(const cluster::cluster_map& map, std::string_view member);
 
 /// In an origin's data folder.
 constexpr const char* saved_origins_file = "origins.map";
