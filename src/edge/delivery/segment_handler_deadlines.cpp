@@ -9,6 +9,14 @@ namespace {
 // After a start, replicas are still finding each other, and it is too soon to give up on preferences.
 constexpr millis starting_ms = 10'000;
 
+bool most_replicas_are_quiet(const edge_context& edge, shard_id shard) {
+  const auto& replicas = edge.view.map().shards(static_cast<int>(shard)).replicas();
+  const auto is_quiet = [&edge](node_id each) {
+    return edge.sessions.unanswered_ms(each) >= tune::lease_timeout_ms();
+  };
+  return 2 * std::ranges::count_if(replicas, is_quiet) > replicas.size();
+}
+
 }  // namespace
 
 millis segment_handler::plain_lead_ms(double slowdown) const {
@@ -42,7 +50,9 @@ void segment_handler::on_deadline(id which) {
     } else if (now_ms >= timeout_ms || edge_.outage.cut_off()) {
       on_lease_timeout(which);
       if (held_.parked(which) && request.now == step::await_lease) {
-        until_ms = std::min(until_ms, now_ms + tune::lease_timeout_ms());
+        const millis left_ms = tune::render_deadline_ms() - request.age_ms(now_ms);
+        until_ms = std::min(
+            {until_ms, now_ms + tune::lease_timeout_ms(), left_ms > 0 ? now_ms + left_ms : until_ms});
       }
     } else {
       until_ms = std::min(until_ms, timeout_ms);
@@ -66,12 +76,15 @@ void segment_handler::on_lease_timeout(id which) {
     return;
   }
   // Replicas that are heard from are taken to be only slow, for as long as video may be delayed. Another
-  // machine would find them as slow, and start its wait anew.
+  // machine would find them as slow, and start its wait anew. Once video is about to be late, a shorter
+  // silence counts.
+  const millis age_ms = request.age_ms(edge_.clock.now_ms());
+  const bool is_due = age_ms >= tune::render_deadline_ms() && age_ms < 2 * segment_period_ms;
   const bool outage = edge_.sessions.replicas_silent(request.viewer->lease) ||
+                      (is_due && most_replicas_are_quiet(edge_, session.session.shard)) ||
                       edge_.clock.now_ms() - request.viewer->lease_wanted_ms >= promised_ms;
   // In an outage, a viewer at the live edge now needs video more than another try. Much later it is behind
   // anyway.
-  const millis age_ms = request.age_ms(edge_.clock.now_ms());
   const bool no_time = outage && age_ms > tune::render_deadline_ms() - tune::lease_timeout_ms() &&
                        age_ms < 2 * segment_period_ms;
   if (outage && !no_time && redirect_for_lease(request)) {

@@ -71,7 +71,11 @@ void load_controller::segment_sent(millis duration_ms, std::optional<millis> wai
 }
 
 placement::pressure load_controller::end_period(double compositing_ms) {
-  measured_ms_ = slowest_percent_ms();
+  // Requests that outlasted a long freeze say nothing of the load, and would make players patient for
+  // seconds.
+  measured_ms_ = was_frozen_ ? 0 : slowest_percent_ms();
+  const millis stalled_ms = clock_.now_ms() - clock_.running_ms();
+  was_frozen_ = stalled_ms - std::exchange(stalled_ms_, stalled_ms) > segment_period_ms;
   waits_ = {};
   reserve_.update();
   const double stock_share = stock_share_of(viewers_);

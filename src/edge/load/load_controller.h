@@ -155,6 +155,8 @@ class load_controller {
   std::array<std::uint32_t, (promised_ms / bucket_ms) + 1> waits_{};
   // As of the last.
   millis measured_ms_ = 0;
+  millis stalled_ms_ = clock_.now_ms() - clock_.running_ms();
+  bool was_frozen_ = false;
   double handshakes_each_ = 0;  // that its viewers would need if they were displaced
   bool was_overfull_ = false;
   load_state reported_ = load_state::on_time;
