@@ -80,7 +80,7 @@ TEST(Durability, EveryOriginCanBeWipedInTurn) {
 
 TEST(Durability, LosingEveryCopyOfABatchStopsItsOwnMatchOnly) {
   three_origins rig;
-  rig.post(0, notes(1, 200, 0, std::string(1000, 'x')));
+  rig.post(0, notes(1, 600, 0, std::string(1000, 'x')));
   for (node_id id = 0; id < 3; ++id) {
     rig.wipe(id);
     rig.start(id);
