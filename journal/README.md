@@ -170,6 +170,7 @@ Each bug has [an entry of its own](bugs/README.md).
 | [fault-runs](fault-runs.md) | Every rehearsal with faults, failures included | |
 | [independent-check](independent-check.md) | Every run of the check that shares no code with the product | |
 | [ledger-simulation](ledger-simulation.md) | Simulating the session store | |
+| [upload-to-viewer](upload-to-viewer.md) | One simulation from an upload to a viewer, and the seal's invariants | |
 | [rehearsal-judge](rehearsal-judge.md) | Judging every answer without becoming the bottleneck | |
 | [rehearsed-networks](rehearsed-networks.md) | Distance, thin links and a shared queue on one host | |
 | [partitions-on-one-host](partitions-on-one-host.md) | Real partitions between processes | |

@@ -58,6 +58,35 @@ At 500 there is no processor time left to catch up with. etcd takes 1.3 cores fo
 
 In simulation, 100 idle matches add under a tenth to the traffic between replicas beside one that is watched. Each still sends the origins a row every 8 s.
 
+## A second attempt
+
+**The goal is still missed.** At 500 matches a profile gave etcd 37% of four cores, the loops of origins and edges 25%, the feeds 18%, and parsing each frame twice 17%.
+
+| Change | Why |
+|---|---|
+| Batches are stored compressed, once every node can read that | etcd's JSON gateway is slow for each byte. A backlog of 100 frames also fits in etcd now, and needs no file. |
+| With over 100 busy matches, a batch of tracking waits up to 300 ms | A publisher then sends fewer and larger ones. Holding back by one origin's own queue was tried first, and gained 0.07 cores, as the feeds had spread over all three. |
+| A restarted origin keeps four reads open | It sent hundreds at once. They timed out in the gateway's queue, and its polls waited behind them. |
+| A publisher that every origin has failed twice checks its progress every 250 ms, and not every 25 | In the outage those wake-ups were much of the feeds' 23%, which became 13%. |
+| Lateness is remembered for 5 s, and is passed to the other origins | A refused creation was repeated until it met an origin or a moment that was not late. |
+
+These are single runs, in pairs side by side, each on four cores of its own that also ran the feeds, with the disks in memory. The host's other cores were full, and its speed varied by a third between pairs.
+
+| Matches offered | Before | After |
+|---|---|---|
+| 200 | 2.9 cores, caught up in 10.3 s | 2.5 cores, 7.7 s |
+| 300 | 3.2 cores, 18.1 s | 2.7 cores, 12.9 s |
+| 500 | 3.6 cores, and 7 had caught up after 25 s | 3.2 cores, and 232 had |
+| 900 | 476 admitted, which fell 11.0 s behind | 393 admitted, 4.8 s behind |
+
+On a slower host, 324 to 374 of 500 were admitted in five runs, and none fell over 0.6 s behind. In one such pair, each had one of the first two changes alone, with about 370 matches. With compression, etcd took 1.5 cores, and 70% had caught up after 25 s.
+With holding back, those were 1.6 cores and 35%. The other three changes were not timed apart. Gathering writes for 25 ms instead of 8 saved etcd a tenth, and was not kept, since every seal would wait for it.
+
+At 900, over 500 refused feeds went on trying on the same cores. Their share of the lateness was not measured.
+
+The profile is now flat. Making up 12 s within 8 s needs the steady load near 2 cores, and it is 3.2. Two large steps are left, and both would be needed: etcd's gRPC in place of its gateway, and reading a frame once, with no tree of JSON.
+A match in these runs was under a minute old. An older one has ten times the seals for a restarted origin to read, and that was not timed.
+
 ## A ladder's tracks
 
 `ingest` and the rehearsal now send a segment's tracks at once. An origin starts to verify and store each as it comes, both at the same time, and only their writes take turns. In one run of a 1080p ladder with bands

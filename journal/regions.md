@@ -48,9 +48,21 @@ But a longer timeout makes every attempt dearer, and video has 2.3 s in all.
 The second row also repeats a lost write as soon as a member says that its leader has changed. The two changes were not timed apart, and the host was busy in both runs.
 Pre-vote keeps a short timeout from deposing a leader that one follower still hears.
 
-Giving the members different timeouts does not work. A follower ignores all votes until its own timeout has passed, so the longest one sets the pace.
-What remains at 150 ms is two splits in a row, about one loss in seven. By the same arithmetic, about one loss in seventy is late at 80 ms. Only a way to name the
-next leader would end that, and etcd 3.4 has none once the leader is gone.
+That left two splits in a row, in about one loss in seven. The tail is long: in one of twelve later losses the election took 3.5 s, and a confirmation 5.0 s.
+
+**The wrong guess** was that different timeouts could not help, since a follower ignores all votes until its own timeout has passed. That holds only for the first attempt. After a split neither is a follower, and the shorter timeout usually wins alone.
+`experiments/regions/elections.py` models this, and `real_elections.py` freezes the leader of three bare members 150 ms apart. These ran side by side on a busy host.
+
+| Timeouts | Elections | Median | Over 1.7 s | By the model | Over 2.5 s | Longest |
+|---|---|---|---|---|---|---|
+| All 350 ms | 674 | 846 ms | 15.7% | 15% | 5.5% | 5.6 s |
+| 300, 450 and 600 | 142 | 1,074 ms | 10.6% | | 1.4% | 2.7 s |
+| 300, 350 and 450 | 346 | 881 ms | 9.2% | 7.6% | 1.2% | 3.2 s |
+| 250, 400 and 600 | 148 | 1,062 ms | 8.1% | | 1.4% | 3.5 s |
+| **250, 350 and 450** | 431 | 851 ms | 5.6% | 5.0% | 0.7% | 3.4 s |
+
+So each region now has its own. The price is that one region's leader steps down after hearing nobody for 250 ms. At 80 ms the timeouts differ by one tick, which was not timed.
+Only a way to name the next leader would end the splits, and etcd 3.4 has none once the leader is gone.
 
 ## The nearest origin
 
@@ -66,6 +78,10 @@ which took 310 ms. It now asks the nearest.
 | Five origins at 80 ms, the same losses | Starved, with a load of 100 on 20 cores | Nothing lost. 54 segments were late, and one confirmation took 2.07 s. |
 | The same seed | Its own cores | No violation. The slowest confirmation took 1.0 s. |
 | From 0.5.0 in one region to three at 80 ms | Its own cores | Nothing lost or late. While edges of both releases ran, they worded a retracted goal differently, which broke `bytes.descriptors_differ`. No release promises the last one's wording, so the judge now compares copies within each release. |
+| Three origins at 80 ms, twelve losses | Starved, so that the recorder's own timers were over 1 s late | Nothing lost. Eleven viewers got one segment after 2.9 s. |
+| The same seed | Its own cores | No violation. The slowest confirmation took 1.0 s. |
+| Three origins at 150 ms, twelve losses, with equal election timeouts | Its own cores | Nothing lost, and no viewer waited over 1.5 s for a confirmed segment. In one loss a confirmation took 5.0 s. |
+| From 0.5.0 by the changelog's steps, and on to three regions | Starved | No violation in 55,752 segments and 7,818 changes. |
 
 A member that joins spends most of its 10 to 30 s between etcd's start and its first answer, while it replays the log. Why that is so slow at a distance was not found.
 

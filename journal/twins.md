@@ -58,11 +58,11 @@ The twin took over 0.5 s after the kill on the idle cores, and 0.8 to 2.8 s afte
 skipped 0.5 to 0.8 s of frames that it had been sent. Its log has clock resets at the change of encoder, where fragments' sequence numbers jump, and at other times too. The cause is not known.
 
 Two real `ingest`s then sent to origins in different regions. Each region in turn was killed, frozen, cut off and wiped, and its encoder was killed or frozen with it. There were three runs on a busy host: in parts at 80 and 150 ms, and whole at 150 ms.
-Viewers got each of 12,475 frames once, with no discontinuity. The encoders' own packets were not delayed.
+Viewers got each of 12,475 frames once, with no discontinuity. The encoders' own packets were not delayed. Two later runs, whole at 150 ms and in parts at 80 ms, gave each of 6,475 frames once.
 
 ## What is left
 
-- Only [pictures are marked as filler](bugs/filler-beat-a-real-copy.md). A hole in one twin's sound alone is published as silence.
+- If [both have a hole within one segment](bugs/silence-beat-a-twins-sound.md), viewers get one of the holes.
 - A source of over 60 frames a second, or with a varying rate, can leave the two on different frames. They are then ordinary backups.
 - An ordinary backup that runs behind now repeats nothing by its stated times, and loses up to a segment in place of 1.5 s. One that keeps up can still repeat 0.5 s. Taking its times at their word as well was
   tried: a backup with the same cuts, whose uploads came 400 ms sooner, then lost a whole segment where it had lost nothing.

@@ -109,6 +109,7 @@ An entry that is not marked open may still end with a part that remains.
 | [large-segments-hid-a-full-link](large-segments-hid-a-full-link.md) | With large segments, edges did not see that their link was full |  |
 | [large-upload-looked-fresh](large-upload-looked-fresh.md) | A large upload that had lain in a frozen origin was taken for fresh |  |
 | [last-receipts-went-to-a-dead-edge](last-receipts-went-to-a-dead-edge.md) | `stop()` sent the last receipts once, to a dead edge |  |
+| [late-after-a-freeze-or-a-partial-cut](late-after-a-freeze-or-a-partial-cut.md) | Video was late just after a freeze, or at a fallback that had lost its replicas |  |
 | [late-replica-taken-for-a-lost-disk](late-replica-taken-for-a-lost-disk.md) | A replica that missed a shard's founding was taken for a lost disk |  |
 | [late-start-of-a-track](late-start-of-a-track.md) | Sound that started over 1.5 s from its picture was dropped for the whole match |  |
 | [leavers-looked-like-a-cut](leavers-looked-like-a-cut.md) | When two sites' last viewers left, a third refused joins as if it were cut off |  |
@@ -230,6 +231,7 @@ An entry that is not marked open may still end with a part that remains.
 | [short-last-segment-of-a-twin](short-last-segment-of-a-twin.md) | A twin's short last segment cost the rest of that segment |  |
 | [short-shards](short-shards.md) | Nothing said when shards were safe again, so one site's fault lost confirmed impressions |  |
 | [short-turns-starved-handshakes](short-turns-starved-handshakes.md) | A run of very short turns starved handshakes |  |
+| [silence-beat-a-twins-sound](silence-beat-a-twins-sound.md) | A twin's silence beat the other's sound |  |
 | [silent-name-server-kept-an-origin-out](silent-name-server-kept-an-origin-out.md) | While one of two name servers was silent, a restarted origin host did not rejoin |  |
 | [single-file-dash-stops-short](single-file-dash-stops-short.md) | `ingest` hung on a single-file DASH recording, or lost a segment of it |  |
 | [slow-disk-under-etcds-leader](slow-disk-under-etcds-leader.md) | One slow disk under etcd's leader made video late for every viewer |  |
@@ -272,6 +274,7 @@ An entry that is not marked open may still end with a part that remains.
 | [totals-dated-by-an-old-copy](totals-dated-by-an-old-copy.md) | An origin that had just got etcd back gave totals that were dated 25 days ago |  |
 | [track-names-that-count-on](track-names-that-count-on.md) | With 11 or more tracks, viewers got another language's commentary |  |
 | [trick-play-as-a-rendition](trick-play-as-a-rendition.md) | A trick-play track was offered as a rendition |  |
+| [twin-far-ahead-lost-segments](twin-far-ahead-lost-segments.md) | A twin that ran far ahead lost segments |  |
 | [twins-by-a-black-frame](twins-by-a-black-frame.md) | A black frame made twins of two sources |  |
 | [two-clocks-closed-a-match](two-clocks-closed-a-match.md) | Two wrong clocks made a bill final, and later receipts were confirmed and never counted |  |
 | [two-restarts-or-restores](two-restarts-or-restores.md) | Two `restart`s stopped two origins, and two `restore`s lost files |  |
