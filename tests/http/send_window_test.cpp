@@ -124,6 +124,17 @@ TEST_P(shared_link, acknowledgements_that_come_late_keep_nobody_waiting_for_the_
   }
 }
 
+TEST_P(shared_link, known_issue_a_busy_hosts_delay_leaves_a_burst_no_time_for_a_repeat) {
+  link.link.mbit_s = 100'000;
+  link.body_bytes = 5800;
+  const auto seen = settled(1200, [](simulated_link::client& each, int index) {
+    each.round_trip_ms = 1;
+    each.hidden_delay_ms = index < 20 ? 0 : 50;
+  });
+  ASSERT_LT(seen.longest_ms, 2000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(seen.longest_ms, 1300), "");
+}
+
 /// Loopback, and a network of jumbo frames, take long over ten packets at a pace that suits the link.
 TEST(send_window, does_not_take_its_own_pacing_of_large_packets_for_delay_or_loss) {
   static constexpr std::uint32_t packet_bytes = 65'000;
