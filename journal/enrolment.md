@@ -20,7 +20,7 @@ A repeat must get the same edge, but a token must not fetch another host's keys 
 ## Fifty of them
 
 A model ran a match day by the manual, in which fifty edges joined a cluster of five sites during a live match and then left. All were processes on one busy host. They served within 25 s, or a minute while the host's disk was stalling. They took
-66, 121 and 140 s to leave in three runs, because each removal waits for the one before. No viewer lost a segment. The day showed three faults that a test of three hosts had not:
+from 66 to 140 s to leave in four runs, because each removal waits for the one before. No viewer lost a segment. The day showed three faults that a test of three hosts had not:
 
 | Fault | Mend |
 |---|---|

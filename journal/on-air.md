@@ -29,3 +29,20 @@ The catalogue keeps the names that it was created with. They are what a seal wit
 A font is named and not uploaded, so that edges parse no font file from a request. The price is that an edge without the font draws other pixels than one with it.
 
 The score's band is drawn again at each step of the clock, crests included. So the painter keeps each image once it has been scaled. Plain segments show no crests, and so never wait to draw one.
+
+## A match day by the manual
+
+A model that had not seen the code installed the package, followed the README and the runbook, and looked at the frames and pages. The bands were as the manual says. These things were not:
+
+- The watch page's menu offered "Figure:xg", and would have named a player from later line-ups by the supplier's id. Only an operator could read the line-ups, and only at an origin.
+  Every node now gives them to members, by the route that gives the sponsors, and the origins' own route is gone.
+- Line-ups, themes and crests had no command. `touchline looks` takes the same files as `preview`.
+- The control room listed a match with a silent supplier as `live`, in green.
+- In its ordinary wait of 10 s, `remove` advised stopping the edge, which would have lost its counts.
+- The runbook's practice of a full network made video 23 to 28 s late, in five runs of five. With packets of 1,500 bytes it held. The send window took its own pacing of loopback's large packets for loss.
+- When the origins' disk stalled for 25 s, two encoders in step lost two segments while they caught up.
+
+[enrolment.md](enrolment.md#fifty-of-them) and [one-viewers-complaint.md](one-viewers-complaint.md#cmcd-from-the-player-module) have the rest. All of them are mended.
+
+Variants of a catalogue, settings, line-ups, a theme and events, as other programs save them, were read or refused with the cause. The StatsBomb converter silently passed over an empty file of line-ups,
+and ids that were saved as `3445.0`. It now refuses the first and reads the second.
