@@ -39,7 +39,7 @@ A model that had not seen the code installed the package, followed the README an
 - Line-ups, themes and crests had no command. `touchline looks` takes the same files as `preview`.
 - The control room listed a match with a silent supplier as `live`, in green.
 - In its ordinary wait of 10 s, `remove` advised stopping the edge, which would have lost its counts.
-- The runbook's practice of a full network made video 23 to 28 s late, in five runs of five. With packets of 1,500 bytes it held. The send window took its own pacing of loopback's large packets for loss.
+- The runbook's practice of a full network made video 16 to 28 s late, in five runs of five. With packets of 1,500 bytes it held. The send window took its own pacing of loopback's large packets for loss.
 - When the origins' disk stalled for 25 s, two encoders in step lost two segments while they caught up.
 
 [enrolment.md](enrolment.md#fifty-of-them) and [one-viewers-complaint.md](one-viewers-complaint.md#cmcd-from-the-player-module) have the rest. All of them are mended.
