@@ -40,7 +40,7 @@ def _judge_viewer(history: History, viewer: Viewer) -> Iterator[Finding]:
                 yield Finding("ads.match_earns", f"{where} has a receipt, though an ad was due")
         elif first is None or copy.is_slate or copy.by_cdn or copy.ads not in allowed:
             yield Finding("ads.out_of_place", f"{where} has {copy.ads} in {country}")
-        else:
+        elif not match.may_have_forgotten_pod(copy):
             pod = pods.setdefault(first, {})
             if pod.setdefault((copy.number - first) // 2, copy.ads) != copy.ads or pod.get(0) == pod.get(1):
                 yield Finding("ads.pod_changes", f"{where} has {copy.ads}, in a pod of {pod}")

@@ -9,6 +9,7 @@ from ..record import Entry, Exchange, Json, Spell
 
 NEVER = 1 << 62
 SEGMENT_MS = 2000
+_SEGMENTS_TO_NEXT_DECISION = 15
 _MATCH_PATH = re.compile(r"/v1/matches/([^/]+)/?(.*)")
 
 
@@ -49,6 +50,13 @@ class Match:
     breaks: dict[int, int] = field(default_factory=dict)  # For a segment in one, that break's first.
     viewers: list["Viewer"] = field(default_factory=list, repr=False)
     copies: dict[int, list["Delivery"]] = field(default_factory=lambda: defaultdict(list), repr=False)
+
+    def may_have_forgotten_pod(self, copy: "Delivery") -> bool:
+        """An ad server's next answer replaces its last. Other ads then stand in, and earn nothing."""
+        has_server = any("vast" in json.loads(plan.sent) for plan in self.requests.get("ads", []))
+        later = self.segments.get(copy.number + _SEGMENTS_TO_NEXT_DECISION)
+        is_old = later is not None and later.sent < copy.exchange.ended
+        return has_server and is_old and not copy.segment.viewer.get("receipt")
 
 
 @dataclass

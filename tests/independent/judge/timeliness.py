@@ -88,17 +88,17 @@ def _judge_match(match: Match) -> Iterator[Finding]:
             yield Finding("delay.totals", f"no node gave totals from {began} to {ended}", (began, ended))
 
 
-def _has_failed(request: Exchange) -> bool:
+def _has_failed(history: History, request: Exchange) -> bool:
     """A recorder that is held up can give up on an answer that its host had in time."""
     hold_ms = int(request.parameter("wait") or 0)
+    was_held_up = request.error == "TimeoutError" and any(
+        spell.name == "the recorder's timer was late"
+        for spell in history.during("busy_host", request.came, request.ended)
+    )
     was_answered = (
         request.began - _TICK_MS <= request.left < request.came <= request.left + hold_ms + _SILENCE_MS
     )
-    return (
-        request.status == 503
-        or request.status == 0
-        and not (request.error == "TimeoutError" and was_answered)
-    )
+    return request.status == 503 or request.status == 0 and not (was_held_up and was_answered)
 
 
 def _judge_spell(history: History, spell: Spell) -> Iterator[Finding]:
@@ -119,7 +119,7 @@ def _judge_spell(history: History, spell: Spell) -> Iterator[Finding]:
         else []
     )
     if spell.kind == "encoder_stall":
-        for failed in (exchange for exchange in live if _has_failed(exchange)):
+        for failed in (exchange for exchange in live if _has_failed(history, exchange)):
             yield Finding("delay.needless_failover", f"{failed} {failed.body}", (failed.began, failed.ended))
     elif live:
         seconds = max(10, (spell.ended - spell.began) / 1000)

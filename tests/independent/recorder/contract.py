@@ -4,6 +4,7 @@ from pathlib import Path
 
 from .. import media
 from ..record import Json, now_ms
+from . import ad_server
 from .ladder import LadderPublisher
 from .publisher import CATALOGUE, SEGMENT_MS, Publisher
 from .stage import Stage
@@ -21,6 +22,7 @@ _PACKAGE_TERMS = {
 _CREATIVES = {"boots": "magenta", "cola": "cyan", "tea": "orange"}
 _PLAN = {"ads": [{"creative": "boots"}, {"creative": "cola"}, {"creative": "tea", "countries": ["GB"]}]}
 _AD_S = 4
+_SERVER_ASKED_AFTER_S = 30  # From the end of a break.
 _LONGEST_S = 3600
 
 
@@ -102,7 +104,10 @@ class AdvertisingPublisher(_Contract, LadderPublisher):
     catalogue = LadderPublisher.catalogue | _TERMS
     _source = f"testsrc=size=640x360:rate=10,realtime[out0];sine={media.MATCH_HZ}:r=48000[out1]"
 
-    def __init__(self, stage: Stage, event_lag_ms: int, program: Path, parts: int) -> None:
+    def __init__(
+        self, stage: Stage, event_lag_ms: int, program: Path, parts: int, has_server: bool = False
+    ) -> None:
+        self._has_server = has_server
         super().__init__(stage, f"ladder-{now_ms()}-{parts}", event_lag_ms, program, parts)
 
     async def create(self) -> None:
@@ -110,7 +115,11 @@ class AdvertisingPublisher(_Contract, LadderPublisher):
         for name, colour in _CREATIVES.items():
             file = await asyncio.to_thread(media.advert, colour, _AD_S)
             await operate(self._stage, self.match, "PUT", f"creatives/{name}", file)
-        await operate(self._stage, self.match, "PUT", "ads", _PLAN)
+        plan: Json = _PLAN
+        if self._has_server:
+            self._server, url = await ad_server.start(self._stage.dice("ad server"))
+            plan = plan | {"vast": {"url": url, "requests_per_s": 200}}
+        await operate(self._stage, self.match, "PUT", "ads", plan)
         self._chores.append(self._stage.spawn(self._run_breaks()))
 
     async def _run_breaks(self) -> None:
@@ -120,3 +129,4 @@ class AdvertisingPublisher(_Contract, LadderPublisher):
             await asyncio.shield(
                 operate(self._stage, self.match, "POST", "breaks", {"duration_s": 2 * _AD_S})
             )
+            await asyncio.sleep(_SERVER_ASKED_AFTER_S if self._has_server else 0)

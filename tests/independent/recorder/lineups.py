@@ -75,7 +75,7 @@ def contract(program: Path) -> Lineup:
     def publishers(stage: Stage) -> list[Publisher]:
         return [
             ArchivedPublisher(stage, f"archived-{now_ms()}", 2000),
-            AdvertisingPublisher(stage, 0, program, parts=0),
+            AdvertisingPublisher(stage, 0, program, parts=0, has_server=True),
             AdvertisingPublisher(stage, 1000, program, parts=5),
         ]
 

@@ -114,12 +114,16 @@ class Planted(Planting):
         for came, rules in ((8409, ()), (8410, ("preferences.sent_stale",))):
             self.record.add("aside", "GET", f"{SESSION}/0.m4s", 4000, 200, "", served(0), 5000, came=came)
             self.finds(*rules)
-        for came, rules in (
-            (4800, ()),
-            (4801, ("delay.needless_failover",)),
-            (4100, ("delay.needless_failover",)),
+        for came, late_from, has_failed in (
+            (4800, 4200, False),
+            (4801, 4200, True),
+            (4100, 4200, True),
+            (4800, 5101, True),
         ):
             self.record.entries.append(Spell("encoder_stall", "", 4000, 6000))
+            self.record.entries.append(Spell("busy_host", "the recorder's timer was late", late_from, 5300))
             url = f"{SESSION}/2.m4s?wait=200"
-            self.record.add("live", "GET", url, 4100, 0, error="TimeoutError", left=4100, came=came)
-            self.finds(*rules)
+            self.record.add(
+                "live", "GET", url, 4100, 0, took=1000, error="TimeoutError", left=4100, came=came
+            )
+            self.finds(*["delay.needless_failover"] * has_failed)
