@@ -52,10 +52,15 @@ def _judge_stream(
         own, first, place = frames[first : first + count], first + count, place if delivery.part else 0
         subject = "a slate" if delivery.is_slate else " ".join(delivery.ads) or "the match"
         began_as_slate = began_as_slate if delivery.part else delivery.is_slate
-        if delivery.is_slate and not began_as_slate:  # With no key frame, it can only hold the picture still.
-            if len({frame.play for frame in own}) > 1:
-                yield Finding("pictures.subject", f"{delivery.exchange} is a slate that moves")
-        elif any(
+        # After a segment's first part, a slate can only hold the picture still. It has no header once the
+        # blackout is over, or when it stands in for the rest of an ad.
+        is_still = delivery.part and len({frame.play for frame in frames[first - count - 1 : first]}) == 1
+        may_be_slate = (
+            delivery.is_slate or began_as_slate or delivery.number in match.breaks and not delivery.ads
+        )
+        if delivery.is_slate and delivery.part and not is_still:
+            yield Finding("pictures.subject", f"{delivery.exchange} is a slate that moves")
+        elif not (is_still and may_be_slate) and any(
             plays.setdefault((subject, delivery.track, delivery.number, place + turn), frame.play)
             != frame.play
             for turn, frame in enumerate(own)

@@ -26,8 +26,7 @@ def judge(history: History) -> Iterator[Finding]:
             if exchange.status not in (*_ALWAYS_POSSIBLE, 307) and not (
                 _is_gone(viewer.match, exchange)
                 or (exchange.status, exchange.role) == (429, "sharing")
-                or exchange.status in (502, 504)
-                and (exchange.is_at_cdn or exchange.role == "native")
+                or _is_proxys_error(viewer, exchange)
                 or members.is_ended(history, viewer, exchange)
                 or erasing.is_ended(viewer, exchange)
                 or parts.is_absent(viewer.match, exchange)
@@ -48,6 +47,14 @@ def _judge_match_status(match: Match, route: str, request: Exchange) -> Iterator
         newest = max((n for n, base in match.segments.items() if base.sent <= request.ended), default=0)
         if request.json()["next_segment"] > newest:
             yield Finding("sequence.join_ahead", f"{request} starts past {newest}: {request.body}")
+
+
+def _is_proxys_error(viewer: Viewer, exchange: Exchange) -> bool:
+    """It stands for an edge's silence, which the rules about time judge."""
+    joined = viewer.join.json()
+    has_balancer = not joined.get("playlist", "").startswith(tuple(joined.get("urls", [""])))
+    is_at_balancer = has_balancer and f"//{exchange.node}/" in joined["playlist"]
+    return exchange.status in (502, 504) and (exchange.is_at_cdn or is_at_balancer)
 
 
 def _is_gone(match: Match, exchange: Exchange) -> bool:
