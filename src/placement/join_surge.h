@@ -13,7 +13,7 @@ namespace touchline::placement {
 
 class join_surge {
  public:
-  /// At this rate, standbys take about a tenth of a core.
+  /// At this rate, standbys take about a tenth of the loop.
   static constexpr millis standby_spacing_ms = 5;
   /// Joins that come together are no surge until their standbys would take this long.
   static constexpr millis allowance_ms = 1000;
@@ -21,7 +21,8 @@ class join_surge {
   /// While the loop is short of time, even that tenth would turn joiners away.
   static constexpr millis pressed_delay_ms = max_standby_delay_ms / 4;
 
-  explicit join_surge(const util::scheduler& clock) : clock_(clock) {}
+  /// With a second core, the loop does about half of each handshake.
+  join_surge(const util::scheduler& clock, double cores) : clock_(clock), at_a_time_(cores >= 2 ? 2 : 1) {}
 
   /// Counts a join that has been placed, and says how long its viewer should do without a standby.
   millis book_standby() {
@@ -30,8 +31,9 @@ class join_surge {
       began_ms_ = now_ms;
       busy_before_ms_ = clock_.busy_ms();
     }
-    booked_until_ms_ = std::clamp(booked_until_ms_ + standby_spacing_ms, now_ms - allowance_ms,
-                                  now_ms + max_standby_delay_ms);
+    const millis spacing_ms = ++booked_ % at_a_time_ == 0 ? standby_spacing_ms : 0;
+    booked_until_ms_ =
+        std::clamp(booked_until_ms_ + spacing_ms, now_ms - allowance_ms, now_ms + max_standby_delay_ms);
     return std::clamp<millis>(booked_until_ms_ - now_ms + (busier_than(0.5) ? pressed_delay_ms : 0), 0,
                               max_standby_delay_ms);
   }
@@ -48,6 +50,8 @@ class join_surge {
   }
 
   const util::scheduler& clock_;
+  unsigned at_a_time_;
+  unsigned booked_ = 0;
   millis booked_until_ms_ = clock_.running_ms() - allowance_ms;
   millis began_ms_ = 0;
   millis busy_before_ms_ = 0;

@@ -62,6 +62,7 @@ class bounded_placement final : public placement_service {
         failover_(clock, health, map, loads_),
         rebalancer_(clock, map, machine, admission_, loads_, search_, failover_),
         joins_(clock, machine),
+        surge_(clock, chosen.cores),
         random_(chosen.seed + map.self()) {}
 
   void join(match_id match, combination choice, std::function<void(std::optional<placed>)> done) override {
@@ -223,7 +224,7 @@ class bounded_placement final : public placement_service {
   failover_policy failover_;
   rebalancer rebalancer_;
   join_queue joins_;
-  join_surge surge_{clock_};
+  join_surge surge_;
   std::mt19937_64 random_;
 
   bool refused_with_room_ = false;

@@ -22,7 +22,7 @@ struct JoinSurge : ::testing::Test {
   }
 
   testing::fake_world world{1};
-  join_surge surge{world[0]};
+  join_surge surge{world[0], 1};
 };
 
 TEST_F(JoinSurge, SteadyJoinsAndSmallCrowdsOpenTheirStandbysAtOnce) {
@@ -36,6 +36,15 @@ TEST_F(JoinSurge, ASurgesStandbysComeAtASteadyRateAndWithinAMinute) {
   EXPECT_EQ(join(20'000, 1), 60'000);
   world.run_for(61'000);
   EXPECT_EQ(join(1, 1), 0);
+}
+
+TEST_F(JoinSurge, AnEdgeWithTwoCoresTakesStandbysTwiceAsFast) {
+  join_surge larger(world[0], 2);
+  millis delay_ms = 0;
+  for (int joins = 0; joins < 2000; ++joins) {
+    delay_ms = larger.book_standby();
+  }
+  EXPECT_EQ(delay_ms, 2000 * 5 / 2 - 1000);
 }
 
 TEST_F(JoinSurge, ABusyLoopsStandbysWaitFromTheStartOfTheSurge) {
