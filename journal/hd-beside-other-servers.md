@@ -45,5 +45,5 @@ Each is one trial of `touchline_bench --trials 0`, on 32 EPYC vCPUs without AVX-
 
 The worst gap of the first run was [plain overlays in a long burst](bugs/long-burst-gave-up-its-bands.md). That is mostly mended, and the cause of the rest is unknown.
 
-1. **Whole 4 KB segments are a fifth slower than in 0.5.0.** The cause is not known. It has not been bisected, so the split of the connection for HTTP/2 is not ruled out.
+1. **Whole 4 KB segments were a fifth slower than in 0.5.0.** [The cause was found later](bugs/kept-joiners-slowed-every-burst.md).
 2. **Admission stops four cores well short of full.** Those who were in used about half of the processor. The link's estimate is the suspect, since loopback states no rate.

@@ -104,6 +104,7 @@ An entry that is not marked open may still end with a part that remains.
 | [joins-made-viewers-look-dear](joins-made-viewers-look-dear.md) | Joins made viewers look dear |  |
 | [joins-refused-once-on-clear-links](joins-refused-once-on-clear-links.md) | Joins were refused once with real video on clear links | Open |
 | [json-bodies-froze-an-edge](json-bodies-froze-an-edge.md) | A small JSON body held an edge's loop for half a second |  |
+| [kept-joiners-slowed-every-burst](kept-joiners-slowed-every-burst.md) | Joiners who were kept on a busy edge slowed every later burst |  |
 | [kept-matches-delayed-totals](kept-matches-delayed-totals.md) | With a season of matches kept, totals got 503 for most of a minute after a restart |  |
 | [large-bill-outlasted-its-time](large-bill-outlasted-its-time.md) | At full size the final bill took longer than its 15 s |  |
 | [large-segments-hid-a-full-link](large-segments-hid-a-full-link.md) | With large segments, edges did not see that their link was full |  |
@@ -164,6 +165,7 @@ An entry that is not marked open may still end with a part that remains.
 | [parting-draws-kept-partitions-open](parting-draws-kept-partitions-open.md) | A viewer who left at once kept a partition in memory |  |
 | [pause-in-mpeg-ts-closed-up](pause-in-mpeg-ts-closed-up.md) | A pause in a live MPEG-TS source was closed up, not filled |  |
 | [pause-outlasted-metadata](pause-outlasted-metadata.md) | After a pause of 200 segments the module counted nothing more |  |
+| [players-dialled-without-need](players-dialled-without-need.md) | A lost site made Touchline's own players dial without need |  |
 | [polled-input-dated-late](polled-input-dated-late.md) | From a live HLS source, `touchline ingest` showed goals up to 4.4 s before their picture |  |
 | [power-loss-and-an-absent-origin](power-loss-and-an-absent-origin.md) | After a power loss, one origin machine that stays away stops all publishing | Open |
 | [programme-map-of-several-packets](programme-map-of-several-packets.md) | A change of codec froze a live source whose programme map spans packets |  |
