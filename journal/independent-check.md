@@ -718,3 +718,53 @@ For such a join during a fault the judge now asks for exactly that, with self-te
 
 The code's bound is in segments, though: `horizon_above` withholds the two after the newest that has a receipt. By reading, a join just after a segment could so go without for nearly 4 s.
 No run has shown that, and the judge would report it.
+
+## Matches with a rights contract
+
+Until df6ae070 the check judged nothing of encryption, the CDN, the shared URL, rewinding, DASH, territories, screens, ads or packages. A model that wrote none of those added the suites `contract` and `overflow`.
+
+**One record, with everything on.** A suite for each feature would have been simpler, but the bugs were expected where features meet. So the judge first turns each answer into what a player would see: it joins an edge's boxes
+to the CDN's bytes, and decrypts with its own `cbcs` code. The five promises' rules then apply unchanged. Breaks, rotations and blackouts run on timers through every fault, and not as cases of their own.
+
+| Found in the product | By | Now |
+|---|---|---|
+| Just after a cut healed, an edge gave a barred viewer a real I-frame, 6.0 s after the rule | `territories.shown`, seed 46114 | Fixed in ae899c81 |
+| One player that replayed a goal every 8 s was held as a shared session | A script | Fixed in 7ca61d52 |
+| dash.js showed nothing when it started over 128 keys back | A script | It now starts, and stalls at the 129th key |
+| A session that replaces another earns nothing for any earlier moment of a replay | A script | Open |
+| An encoder's last three segments came within 0.9 s. On full links of 4 Mbit/s, viewers waited up to 4.8 s | `delay.video`, seeds 46152 and 46165 | Open |
+| Just after its own cut healed, an edge sent one segment with `"preferences": null` | `preferences.unknown`, seed 46151 | Promise 2 allows it |
+
+**The new rules were wrong at first** in these ways, and each was mended in the check:
+
+- A slate that begins in mid-segment has no key frame, so it holds the last picture still. The judge took that for the match.
+- The recorder gave up on a request that started a break, so the judge did not know of the break.
+- A blackout that outlasted its match kept viewers from joining, so the books never closed.
+- A stopping encoder's last segment was silent, which the judge took for a slate.
+
+### Three violations that had not been explained
+
+Their records were not kept, so none of these verdicts is a proof.
+
+| Violation | Tried | Verdict |
+|---|---|---|
+| One `delay.needless_failover` | Only the recorder was stopped, for 1 to 5 s, during an encoder's stall. That gave 533 of them. By `TCP_INFO`, its kernel had had every answer in time. | The judge. A time-out is now excused if the answer came in time and the recorder's timer was late. The same trial then gave none. |
+| A stale choice in an upgrade | The upgrade was played again at a load of about 130 on 20 cores. Of 51,137 segments, the stalest was read 2.1 s after the change, while the recorder ran up to 2.2 s behind. | Probably the judge, which counted its own lag. It now takes the kernel's time of the last byte, with the same limit. |
+| Four segments with no receipt, after a region and two sites were lost | Two starved rehearsals of `regions.toml`, one with `max_sessions = 1` and joins during pauses, and two runs of the suite `regions` showed none. | Probably the rehearsal's judge. By reading, an edge omits such a receipt only before a session's first, which the manual allows in two cases. That judge allows neither. |
+
+### Runs
+
+Most had their data in memory, since the host's disk was shared. Those on a busy host had `--excuse-busy-host`, but for the first two.
+
+| Commit | Suite and seed | Exchanges | Result |
+|---|---|---|---|
+| df6ae070 | `regions` at 150 ms, 46101 | 156,015 | **Failed** 47 times, all about time. Flushes took up to 2.9 s in every region at once. |
+| df6ae070 | `relocate`, 46102 | 143,715 | **Failed** 726 times, all about time, on starved cores |
+| 4e3023e5 | `contract`, 46150 and 46151, on idle cores | 51,617 | The null preferences above, and the books that never closed |
+| 4e3023e5 | `overflow`, 46152, on idle cores | 27,238 | **Failed:** one wait of 2,354 ms. Entries changed under the shared URL, which 65ddabc1 has fixed. |
+| 4e3023e5 | `contract`, 46117 | 49,224 | **Failed:** those entries, and an ad's parts garbled after a restart. Both were known, and both are fixed. |
+| 4e3023e5 | `sites`, 46160, and `members`, 46161 | 99,492 | Passed |
+| 044a26bc | `contract`, 46121 and 46122 | 69,656 | Passed, once the judge knew a slate that has no header, and a balancer's 502 |
+| 0752aa96 | `regions` at 80 ms, 46162, and `viewers`, 46164 | 69,814 | Passed |
+| 0752aa96 | `overflow`, 46165 | 27,107 | **Failed:** 16 late, in the match's last segments |
+| 0752aa96 | `parts`, 46163 | 109,361 | **Failed:** an origin died 2.3 s into being frozen. A stopped process runs no code, so something else on the shared host must have killed it. |

@@ -175,6 +175,9 @@ def _stored_segments(match: Match) -> dict[int, Stored]:
 
 def _recognise_extras(match: Match) -> None:
     """Nothing but its content says that one is a slate: silence, or the frame that starts a slate's video."""
+    last = max(match.segments, default=0)  # An encoder that is stopping may fill its sound with silence.
+    for viewer in match.viewers:
+        viewer.extras = [one for one in viewer.extras if one.number != last]
     extras = [one for viewer in match.viewers for one in viewer.extras]
     sounds = [one for one in extras if _is_sound(one.exchange)]
     distinct = list({one.clear for one in sounds})
