@@ -202,6 +202,7 @@ An entry that is not marked open may still end with a part that remains.
 | [reset-clock-refused-the-certificates](reset-clock-refused-the-certificates.md) | An origin whose clock had been reset could not use etcd |  |
 | [restart-behind-the-firewall](restart-behind-the-firewall.md) | `restart` could not run with the ports opened as the manual says |  |
 | [restart-beside-a-full-disk](restart-beside-a-full-disk.md) | `restart` took an origin down while another's disk was full |  |
+| [restart-gave-up-at-one-unanswered-poll](restart-gave-up-at-one-unanswered-poll.md) | An upgrade stopped at one unanswered poll |  |
 | [restart-froze-native-players](restart-froze-native-players.md) | An encoder's restart stopped GStreamer, VLC and mpv for 17 to 37 s |  |
 | [restart-left-an-edge-out](restart-left-an-edge-out.md) | `restart` called itself complete with an edge on its old process |  |
 | [restart-trusted-its-first-look](restart-trusted-its-first-look.md) | A rolling restart acted on what it had seen at its start |  |

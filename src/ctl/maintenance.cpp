@@ -52,13 +52,20 @@ maintenance::maintenance(cluster_file file, maintenance_limits limits)
 
 std::string maintenance::poll_until_clear(millis limit_ms, const std::function<std::string()>& blocker) {
   const auto deadline = std::chrono::steady_clock::now() + std::chrono::milliseconds(limit_ms);
-  std::string found = blocker();
-  for (progress shown; !found.empty() && std::chrono::steady_clock::now() < deadline;) {
-    shown.report("Waiting: " + found);
-    std::this_thread::sleep_for(poll_period);
-    found = blocker();
+  for (progress shown;; std::this_thread::sleep_for(poll_period)) {
+    try {
+      std::string found = blocker();
+      if (found.empty() || std::chrono::steady_clock::now() >= deadline) {
+        return found;
+      }
+      shown.report("Waiting: " + found);
+    } catch (const no_answer&) {  // as during an election
+      if (std::chrono::steady_clock::now() >= deadline) {
+        throw;
+      }
+      shown.report("Waiting: no origin answers");
+    }
   }
-  return found;
 }
 
 void maintenance::await(const std::function<std::string()>& blocker) const {

@@ -75,7 +75,7 @@ class cluster_call {
       throw refusal(*refused_);
     }
     if (!answer_) {
-      throw std::runtime_error("no node could answer. Is the cluster running?" + failures_);
+      throw no_answer("no node could answer. Is the cluster running?" + failures_);
     }
     return *std::move(answer_);
   }

@@ -26,6 +26,11 @@ struct refusal : std::runtime_error {
   int status;
 };
 
+/// Every node was silent, or answered 5xx.
+struct no_answer : std::runtime_error {
+  using runtime_error::runtime_error;
+};
+
 struct call_options {
   bool as_publisher = false;
   millis timeout_ms = 6000;  // at each node

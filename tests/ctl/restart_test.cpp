@@ -35,6 +35,9 @@ class Restart : public ::testing::Test {
     const std::string path(request.path);
     if (of == release::v0_4 && (path == "/v1/restart" || path.ends_with("drain-for-restart"))) {
       reply.problem(404, "There is no such route.");
+    } else if (path == "/v1/status" && !commands.empty() && statuses_refused > 0) {
+      --statuses_refused;
+      reply.problem(503, "This origin cannot read etcd.");
     } else if (path == "/v1/restart") {
       if (request.verb == http::method::put) {
         holder = request.body;
@@ -100,10 +103,19 @@ class Restart : public ::testing::Test {
   cluster_file file;
   std::string holder;
   int reports_with_deliveries = 0;
-  std::string silent_at;  // the URL of machine a, if the origins cannot hear it
+  int statuses_refused = 0;  // once a drain has begun
+  std::string silent_at;     // the URL of machine a, if the origins cannot hear it
   name_list commands;
   name_list restarted;
 };
+
+TEST_F(Restart, WaitsThroughAMomentInWhichNoOriginAnswers) {
+  add_origin(release::current);
+  statuses_refused = 2;
+  restart([] {});
+  EXPECT_EQ(statuses_refused, 0);
+  EXPECT_THAT(restarted, ElementsAre("origin1", "a", "b"));
+}
 
 TEST_F(Restart, OneThatHasLostItsLeaseDrainsNothing) {
   add_origin(release::current);
