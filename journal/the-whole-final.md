@@ -18,3 +18,4 @@ A second borrowing asks whether the fixes that followed the first make the small
 It grows to a quarter if the small final is clean, to find what needs sites of 25 while there is time to mend it.
 
 A third asks whether the quarter is clean after its own two fixes, and how fast a starved host's window must be kept.
+A fourth tries [a change for stolen time](bugs/stolen-time.md) on every other edge. It needs 90 VMs, since only two or three of those lose half of their time.

@@ -262,6 +262,7 @@ An entry that is not marked open may still end with a part that remains.
 | [stall-ended-the-television](stall-ended-the-television.md) | While video stalled, a phone that reloaded ended a television that was waiting |  |
 | [status-was-green-while-broken](status-was-green-while-broken.md) | The status was `ok` while edges, etcd members, totals or the feed were in trouble |  |
 | [status-was-slow-in-trouble](status-was-slow-in-trouble.md) | `touchline status` was slow just when something was wrong |  |
+| [stolen-time](stolen-time.md) | A hypervisor's delays were taken for a full link |  |
 | [stretches-from-the-wrong-replica](stretches-from-the-wrong-replica.md) | A reading by stretch lacked confirmed impressions, and billed unconfirmed ones instead |  |
 | [sudden-crowd-downloads-and-silent-site](sudden-crowd-downloads-and-silent-site.md) | A sudden crowd, others' downloads, or a site that goes silent during slow bursts | Partly open |
 | [sudden-squeeze-and-long-backlog](sudden-squeeze-and-long-backlog.md) | Video is still late after a sudden squeeze, and after a long stall on slow hosts | Partly open |

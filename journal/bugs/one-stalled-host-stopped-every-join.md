@@ -17,6 +17,7 @@ A host that stalls for a moment looks like a full link, and the more hosts there
 | Heed the full links of a site, or of the network, once an eighth of its edges have one | Kept. Networks of up to eight edges behave as before. |
 
 Its cost is that a few edges of a large network, in different sites and behind one link, now go by their own measures alone.
+The next quarter refused none of its opening.
 
 **A test at its margin.** At first every full edge's note had two more bytes. That alone gave `shared_queue`'s crowd that comes in one period a segment of 2,363 ms, on three edges whose rules had not changed.
 A lone edge now leaves the count out, since its room implies it. That does not mend the crowd's case, which is among the known issues.

@@ -19,6 +19,7 @@
 #include "io/network_card.h"
 #include "io/processor_time.h"
 #include "io/socket.h"
+#include "io/stolen_time.h"
 #include "model/session_text.h"
 #include "render/match_compositor.h"
 #include "render/thread_executor.h"
@@ -68,6 +69,7 @@ class node final : viewer_link {
  public:
   explicit node(const cluster::node_context& context)
       : rates_(rates_of(context.settings)),
+        stolen_time_reader_(context.loop),
         server_(context.loop, server_options(context.settings, context.time),
                 [this, &secrets = context.settings.secrets](const http::request& request,
                                                             http::response_handle reply) {
@@ -131,6 +133,7 @@ class node final : viewer_link {
         router_(
             edge_, sign_in_,
             {core_.segments(), core_.standbys(), playlists_, joins_, sessions_, operations_, territories_}) {
+    stolen_time_reader_.every(segment_period_ms, [this] { window().set_stolen_share(stolen_.take_share()); });
     if (!context.settings.cdn.url.empty()) {
       use_cdn(context);
     }
@@ -273,6 +276,8 @@ class node final : viewer_link {
 
   millis feed_lag_ms_ = 0;
   link_rates rates_;
+  io::stolen_time stolen_;
+  util::timer stolen_time_reader_;
   http::http_server server_;  // first, so that it outlives every response handle
   std::unique_ptr<feed::edge_feed> feed_;
   std::unique_ptr<sessions::edge_sessions> session_store_;

@@ -57,6 +57,8 @@ constexpr double missing_span = 0.04;
 constexpr double heavy_loss = 0.25;
 /// No receiver delays an acknowledgement for so long, and a shorter queue makes no video late.
 constexpr double overfull_queue_ms = 250;
+/// What a round trip may take longer on a host that has half of its time (journal/bugs/stolen-time.md).
+constexpr double half_stolen_delay_ms = 150;
 /// Fewer do not fill a queue.
 constexpr double min_restart_responses = 16;
 /// By then a burst has shown the link's speed, or that nothing waits for it.
@@ -78,6 +80,12 @@ void link_model::expect(std::size_t clients, double bytes_each, millis period_ms
   burst_bytes_ = static_cast<double>(clients) * bytes_each;
   bytes_each_ = bytes_each;
   period_ms_ = static_cast<double>(period_ms);
+}
+
+void link_model::set_stolen_share(double share) {
+  const double delay_ms =
+      std::min(half_stolen_delay_ms * share / std::max(1 - share, 0.1), overfull_queue_ms);
+  host_delay_ms_ = std::max(delay_ms, host_delay_ms_ / 2);
 }
 
 double link_model::newcomers_allowed(millis now_ms) const {
@@ -115,6 +123,7 @@ void link_model::expire(millis now_ms) {
     fresh.bytes_each_ = bytes_each_;
     fresh.period_ms_ = period_ms_;
     fresh.others_queue_ = others_queue_;
+    fresh.host_delay_ms_ = host_delay_ms_;
     *this = fresh;
   }
 }
@@ -151,7 +160,7 @@ double link_model::bytes_in(double periods) const {
 
 double link_model::target_ms() const {
   // Where others keep a queue already, a server that added little to it would get little of the link.
-  return link_queue_ms() + idle_delay_ms_.mean +
+  return link_queue_ms() + idle_delay_ms_.mean + host_delay_ms_ +
          (pressed_queue_ms() * std::min(pressure() * pressure(), std::cbrt(pressure())));
 }
 

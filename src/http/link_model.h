@@ -61,6 +61,8 @@ class link_model {
 
   /// That many clients are each due that many bytes every `period_ms`.
   void expect(std::size_t clients, double bytes_each, millis period_ms);
+  /// A hypervisor takes that share of this host's time. Packets then wait inside the host, whatever the pace.
+  void set_stolen_share(double share);
   void waited(millis now_ms) { waited_ms_ = busy_ms_ = now_ms; }
   /// It starts afresh once nothing has cut the window for a long time.
   void expire(millis now_ms);
@@ -166,6 +168,7 @@ class link_model {
   // A queue delays everyone, and a client's own link only that client.
   std::array<double, 5> delays_ms_{};  // the newest first
   double queue_ms_ = 0;
+  double host_delay_ms_ = 0;  // the most of that which stolen time explains
   double missing_ = 0;
   double loss_ = 0;  // over about a period, and no more than it takes to be cautious
 };

@@ -62,6 +62,7 @@ class send_window {
 
   /// Caps the pace as well, unless it is 0.
   void set_link_rate(double mbit_s);
+  void set_stolen_share(double share) { model_.set_stolen_share(share); }
   /// Call it before a response, or a piece of one, is written.
   void sending(connection& to, std::uint64_t serial, std::size_t bytes, traffic_class traffic,
                std::uint32_t viewer = 0);

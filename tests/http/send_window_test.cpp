@@ -272,6 +272,21 @@ TEST_P(small_segments, a_host_that_stalls_is_not_taken_for_a_full_link) {
   EXPECT_LT(seen.waiting_ms / 10, 700);  // the link alone takes 370, and is stalled for a tenth of the time
 }
 
+TEST_P(small_segments, nor_is_one_whose_hypervisor_takes_half_of_its_time) {
+  simulated_link alone(GetParam(), 750);
+  alone.body_bytes = link.body_bytes;
+  while (alone.clients.size() < 1200) {
+    alone.add_client().round_trip_ms = 2;
+  }
+  alone.welcome(0);
+  alone.run(3);
+  for (simulated_link::client& each : alone.clients) {
+    each.hidden_delay_ms = alone.world.between(60, 140);
+  }
+  alone.window().set_stolen_share(0.5);
+  EXPECT_LT(alone.run(5).longest_ms, 700);
+}
+
 TEST_P(small_segments, downloads_that_fill_the_queue_keep_nobody_waiting_for_the_next_burst) {
   link.link.mbit_s = 200;
   link.start_downloads(8);
