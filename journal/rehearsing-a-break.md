@@ -22,3 +22,19 @@ Two runs of 150 viewers each had two breaks, a frozen site, a site that restarte
 
 In another, a local VAST server chose each of 2,000 viewers' ads, unlike the house ads, and a site was killed in the break. Every viewer kept its ads. All 30,000 events were counted once, and the final bill had the same.
 The server heard 29,980 beacons, and none twice. A shorter form of that run found [two faults in packages](packages.md).
+
+## What a break costs
+
+The goal was a headline at most 10% higher. `scenarios/ad-break.toml` and `ad-break-control.toml` were played in turn, with 3,000 viewers, the nodes on seven cores and the viewers on five others.
+The host's remaining cores were busy. Every run had a good share of 100% and no violation. Times are in ms, with the break and then without it.
+
+| Seed | Headline | Worst segment's p99, from 30 to 64 s | Median segment's p99 then | Nodes' CPU, s |
+|---|---|---|---|---|
+| 1 | 135, 177 | 127, 104 | 85, 84 | 69.7, 71.0 |
+| 3 | 179, 162 | 113, 104 | 77, 82 | 68.9, 67.4 |
+| 4 | 76, 82 | 89, 88 | 58, 67 | 66.6, 66.6 |
+
+The median headline meets the goal, and seed 3 misses it at 10.5%. That run's worst segment was at 11 s, while viewers were joining and the last ad was being uploaded. Runs differ far more than a break does.
+An ad's segment is cheap, since it has no bands of the viewer's own. The slowest segments of a break are those in which viewers come back to the match. I did not profile why.
+
+Seed 2 gave 162 and 581 ms, and is left out because I overwrote the program's modules while it ran.
