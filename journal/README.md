@@ -184,5 +184,6 @@ Each bug has [an entry of its own](bugs/README.md).
 | [earlier-figures](earlier-figures.md) | The first release's figures | By [docs/performance.md](../docs/performance.md) |
 | [performance-of-the-parts](performance-of-the-parts.md) | Compositing, slow machines and the other calls in 0.2.0 | Its joins and acknowledgements, by [level-mesh](level-mesh.md) |
 | [second-release-figures](second-release-figures.md) | The second release's figures | By [docs/performance.md](../docs/performance.md) |
+| [fourth-release-figures](fourth-release-figures.md) | The figures of 0.4.0, and of 0.6.0 in the making | By [docs/performance.md](../docs/performance.md) |
 | [hd-benchmark](hd-benchmark.md) | Benchmarking HD | |
 | [full-length-match](full-length-match.md) | A full-length match | |

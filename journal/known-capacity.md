@@ -89,7 +89,7 @@ slow readers look like a full link. `touchline plan` gave 90 viewers for `scenar
 
 ## The goals, played in turn
 
-28c9a5b (old) and f2a33c03 (new) ran in turn, by [this method](../docs/performance.md#hd-video-and-rushes). **No goal held on all three seeds.** These are all the runs.
+28c9a5b (old) and f2a33c03 (new) ran in turn, by [this method](fourth-release-figures.md#hd-video-and-rushes). **No goal held on all three seeds.** These are all the runs.
 A dash means that the report gave no figure. Lag is the 99th percentile of the load generator's loop lag. Times are in ms.
 
 | Scenario | Seed | Build | Refused | Plain | Late | Answers | Peak viewers | Headline | From the upload | Good share | Lag | Goal |

@@ -45,7 +45,7 @@ two calls that had become slow. These figures are from a busy host, one run each
 
 ## Timed a third time, at 1,000 edges too
 
-On Zen 3 VMs. [performance.md](../docs/performance.md#other-calls) has the figures.
+On Zen 3 VMs. [That release's page](fourth-release-figures.md#other-calls) has the figures.
 
 | Call | Seen | Cause | Done |
 |---|---|---|---|

@@ -159,7 +159,7 @@ Composites could also share their base's bytes, but they stand for an encoder's 
 
 ## The whole benchmark
 
-`make bench` took 831 s, for 35 trials, on a quiet Zen 3 VM. The code was 86e8a38 with 0e97869, so it lacked the pacing of each socket. [performance.md](../docs/performance.md#viewers-a-core) has the table.
+`make bench` took 831 s, for 35 trials, on a quiet Zen 3 VM. The code was 86e8a38 with 0e97869, so it lacked the pacing of each socket. [That release's page](fourth-release-figures.md#viewers-a-core) has the table.
 Its trials had added up to about 20 minutes. Now two thirds of an HTTPS audience join at twice the rate, a trial watches for 10 s and not 12, and the search allows for the fixed part of a wait. Our own rows and the floor's took two or three trials each.
 
 | Viewers: headline in ms | HTTPS | Plain HTTP |

@@ -19,3 +19,32 @@ It grows to a quarter if the small final is clean, to find what needs sites of 2
 
 A third asks whether the quarter is clean after its own two fixes, and how fast a starved host's window must be kept.
 A fourth tries [a change for stolen time](bugs/stolen-time.md) on every other edge. It needs 90 VMs, since only two or three of those lose half of their time.
+The last asks all three questions of the round's final code, beginning the third at a quarter. It goes on to the whole only if the quarter keeps every promise.
+
+## The machines
+
+They were VMs of 4 AMD EPYC vCPUs on shared hosts, with a limit of 20,000 open files. The origins had 2 vCPUs. Every packet between two VMs passes through a tunnel on their own cores, with an MTU of 60,000 bytes.
+Each borrowing got different VMs. At any moment 2 to 3% of 90 were losing over 30% of their time to their hosts, and that decides most of what follows.
+`play.py --metrics` now records every edge's metrics once a segment, and each worker prints its own findings. The causes below were found with those.
+
+## Before the final code
+
+Each row is one run. None had a wrong answer, and all totals were exact.
+
+| Question | Build | Result | What it showed |
+|---|---|---|---|
+| HD, whole segments: 1,500 viewers, 4,000 Mbit/s stated | df6ae070 | 2 late; a headline of 1,549 ms | Both were on a VM that was losing 34% of its time. |
+| HD, five parts: 4,000 offered, no rate stated | df6ae070 | 2,799 admitted before the fault, none late; 520 ms | The slowest segments came at 70 s again. [The site's return was not the cause](bugs/room-for-a-lost-site-given-twice.md). |
+| 12,000 an edge | df6ae070 | All in by 22 s, with 7,643 joins over 1 s. 13,125 late, and 6% plain. | The trap in admission was gone. Edges were out of files, and [players dialled without need](bugs/players-dialled-without-need.md). |
+| Its control, with no fault | | Over 142,000 late by 42 s. After that the slowest 1% waited about 1,000 ms. | The late segments that were printed came from the VM that had lost about half of its time in the row above. |
+| 12,000 an edge | 7ca61d52, with 0d9a00a7's change | 40,877 joins refused or over 1 s. 3,515 late, and 4.9% plain. | See the profile below. |
+| A small final: 76,800 viewers on 8 sites of 8 | df6ae070 | 90 late; a good share of 99.90%; 473 ms | [The second fallback was the lost neighbour](bugs/second-fallback-was-the-lost-neighbour.md). Edges on starved VMs went plain with time to spare. |
+| 86,400 on 12 sites of 6 | 7ca61d52, with that change | **Clean:** none late; 99.995%; 229 ms | |
+| A quarter: 300,000 on 10 sites of 25 | The same | 723 late; 99.78%; 478 ms | [One stalled host stopped every edge's joins](bugs/one-stalled-host-stopped-every-join.md), and [stolen time looked like a full link](bugs/stolen-time.md). |
+| The quarter | ca539627 | 559 late; 99.9905%; 222 ms | 427 were stolen time again. The other 132 came at the silence, and the 11 of those that were printed were played on a starved VM. |
+
+The small finals had a third and a quarter of the compositing cost, as their sites had that share of the edges. All the finals were squeezed into 180 s, so the sites were silent for 20 s.
+The first had the full size's `capacity` of 1,500, with which six sites cannot hold eight sites' viewers. The later ones had 1,750 and 1,800, which leave the survivors about as much room as 38 sites of 40 have.
+
+**Where a dense edge's loop goes.** Two edges were sampled for the 4 s after the silence. The kernel had 21 to 25%, `malloc` and `free` 13 to 14%, libcrypto 12 to 13%, and merging the ledger 3 to 5%. Nothing else stood out.
+[Other allocators gained little](roofline.md) before, and were not tried again.

@@ -70,3 +70,25 @@ Run 4, with shared replicas. It agrees with the smaller networks above, so run 3
 
 No site took more bases than there were segments, and the feed never lapsed. The killed site's shards were repaired 24.4 s after the
 kill. All 1,000 edges, killed together, were healthy 2.0 s after their restart. The relays still miss both idle goals, narrowly.
+
+## With 0.6.0's features
+
+On twelve vCPUs, with compilers on the others and on the same disk, 40 sites starved as in run 3. Flushes took seconds, and 265 of 10,000 viewers got in.
+So 40 sites ran on an idle Zen 3 VM of 32 vCPUs, just before 7ca61d52, and 10 sites on the twelve Zen 5 vCPUs at df6ae070. The hosts differ, so compare the counts and not the CPU.
+
+| Playing: the median edge (the highest) | 10 sites | 40 sites | 40 sites in run 4 |
+|---|---|---|---|
+| Connections | 40 (55) | 53 (96) | 44 (82) |
+| Messages a second | 149 (613) | 160 (618) | 83 (429) |
+| kB a second | 56 (245) | 59 (309) | 56 (282) |
+| % of a core | 1.1 (2.6) | 1.4 (3.2) | 0.68 (1.81) |
+| MiB | 32 (33) | 30 (38) | 21 (28) |
+| An origin: connections, and kB a second | 24, 149 | 84, 711 | 83, 574 |
+
+An edge's traffic still hardly grows with the network, though it has twice run 4's messages. An origin's grows a little faster than the sites, since each site is sent a table of all of them.
+The 40 sites started in 6.8 s, broke no promise, and counted 392,999 impressions exactly. Their headline was 1,232 ms, and the edges counted 2,000 lapses of the feed, where ten sites had 76 ms and none. We did not trace either.
+
+A second run of 1,000 edges had 3,000 viewers of encrypted 180p with bands, packages and rewinding, and a site was killed. That wanted 26 of the 32 cores, and 5% of its video was late.
+Its totals were exact. It found 342 overlays past a sponsor's cap, which five edges showed as well. Most were the judge's, which counted a segment again when it was watched again.
+
+What does grow with the network showed only on many hosts: [the chance that one host stalls](bugs/one-stalled-host-stopped-every-join.md).
