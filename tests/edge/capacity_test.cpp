@@ -79,6 +79,32 @@ TEST_P(loop_capacity, work_that_is_the_same_for_any_audience_does_not_keep_a_cro
   EXPECT_EQ(seen.joins_refused + seen.late, 0);
 }
 
+TEST_P(loop_capacity, displaced_stock_players_are_not_expected_to_bring_more_of_that_work) {
+  simulated_network net({.sites = 3, .machines = 1, .seed = GetParam(), .shards_each = 2});
+  net.stock = net.patient = true;
+  net.set_costs({.read_us = 500, .write_us = 500, .render_ms = 0.01, .connection_us = 2500});
+  net.start_match(1);
+  std::deque<util::timer> chores;
+  for (simulated_edge& each : net.edges) {
+    chores.emplace_back(each.host).every(20, [&each] { each.spend(4000); });
+  }
+  net.join(1, 1380, 60'000);
+  EXPECT_EQ(net.run_s(64).joins_refused, 0);
+  net.kill(0);
+  EXPECT_EQ(net.run_s(10).late, 0);
+}
+
+TEST_P(loop_capacity, full_edges_that_a_loss_makes_send_plain_still_accept_the_displaced) {
+  simulated_network net({.sites = 3, .machines = 1, .seed = GetParam(), .shards_each = 2});
+  net.patient = true;
+  net.set_costs({.read_us = 1000, .write_us = 1000, .render_ms = 0.1});
+  net.start_match(1);
+  net.join(1, 1500, 30'000);
+  ASSERT_GT(net.run_s(34).joins_refused, 0);
+  net.kill(0);
+  EXPECT_EQ(net.run_s(10).late, 0);
+}
+
 TEST_P(loop_capacity, a_crowd_that_comes_slowly_is_admitted) {
   const auto seen = play(rush_costs, 5, 700, 48);
   EXPECT_EQ(seen.plain + seen.joins_failed + seen.late, 0) << seen;

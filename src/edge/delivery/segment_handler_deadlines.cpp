@@ -55,7 +55,10 @@ void segment_handler::on_deadline(id which) {
             {until_ms, now_ms + tune::lease_timeout_ms(), left_ms > 0 ? now_ms + left_ms : until_ms});
       }
     } else {
-      until_ms = std::min(until_ms, timeout_ms);
+      // One that lay unread until its answer was overdue gains nothing from a 204, which would cost as much
+      // again.
+      const bool overdue = request.viewer->lease_wanted_ms > request.wait_ends_ms + tune::wait_grace_ms();
+      until_ms = overdue ? timeout_ms : std::min(until_ms, timeout_ms);
     }
   }
   if (!held_.parked(which) || !worth_a_204(request)) {

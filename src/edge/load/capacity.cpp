@@ -13,15 +13,18 @@ constexpr double overhead_bytes = 2000;
 
 }  // namespace
 
-std::uint32_t viewers_for_loop(double viewer_ms, double arrival_ms, double share) {
+std::uint32_t viewers_for_loop(double viewer_ms, double share) {
   TOUCHLINE_ASSERT(share > 0 && share <= 1);
-  if (viewer_ms <= 0) {
-    return no_limit;
-  }
-  // Those who are displaced arrive only once, so that may take most of the slack.
-  const double arriving =
-      std::max(tune::max_loop_fill(), tune::saturated_above()) / (viewer_ms + ((1 - share) * arrival_ms));
-  return whole_viewers(segment_period_ms * share * std::min(tune::max_loop_fill() / viewer_ms, arriving));
+  return viewer_ms > 0 ? whole_viewers(segment_period_ms * share * (tune::max_loop_fill() / viewer_ms))
+                       : no_limit;
+}
+
+std::uint32_t viewers_for_arrival(double viewer_ms, double arrival_ms, double share, double fixed_ms) {
+  // They arrive only once, so that may take most of the slack.
+  const double usable_ms =
+      (std::max(tune::max_loop_fill(), tune::saturated_above()) * segment_period_ms) - fixed_ms;
+  return viewer_ms > 0 ? whole_viewers(share * usable_ms / (viewer_ms + ((1 - share) * arrival_ms)))
+                       : no_limit;
 }
 
 double reservable_bytes(double link_mbit_s, double share) {

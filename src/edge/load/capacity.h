@@ -9,9 +9,12 @@ namespace touchline::edge {
 
 constexpr std::uint32_t no_limit = std::numeric_limits<std::int32_t>::max();
 
-/// The viewers for whom an event loop has time, if each takes `viewer_ms` of a segment period, and each who
-/// is displaced takes `arrival_ms` more.
-std::uint32_t viewers_for_loop(double viewer_ms, double arrival_ms, double share);
+/// The viewers for whom an event loop has time, if each takes `viewer_ms` of a segment period.
+std::uint32_t viewers_for_loop(double viewer_ms, double share);
+
+/// The same in the period in which the displaced arrive. Each of them takes `arrival_ms` more, and `fixed_ms`
+/// goes on work that they add nothing to.
+std::uint32_t viewers_for_arrival(double viewer_ms, double arrival_ms, double share, double fixed_ms = 0);
 
 /// For the mean viewer. A stock player has no standby, and no player has one for its separate sound.
 constexpr double handshakes_if_displaced(double stock_share, double sound_share) {

@@ -103,16 +103,22 @@ double processor_budget::viewer_ms() const {
 }
 
 std::uint32_t processor_budget::limit(double share, double handshakes_each) const {
-  const double arrival_ms = handshakes_each * handshake_ms();
-  const std::uint32_t at_this_cost = viewers_for_loop(viewer_ms(), arrival_ms, share);
+  // The displaced already had their replicas, and their receipts come only in the next period.
+  const double alone_ms = viewers_alone_.each_ms();
+  const double peers_ms = (viewers_with_peers_.each_ms() - alone_ms) * served_;
+  return std::min(steady_limit(share),
+                  viewers_for_arrival(alone_ms, handshakes_each * handshake_ms(), share, peers_ms));
+}
+
+std::uint32_t processor_budget::steady_limit(double share) const {
+  const std::uint32_t at_this_cost = viewers_for_loop(viewer_ms(), share);
   if (at_this_cost <= served_ || at_this_cost == no_limit) {
     return at_this_cost;
   }
   // Much of the peers' work is the same for any audience. So it takes from the time that is left, but it is
   // not expected of those who have yet to come.
   const double left = 1 - (static_cast<double>(served_) / at_this_cost);
-  return whole_viewers(served_ +
-                       (left * viewers_for_loop(at_least_a_write(viewers_alone_), arrival_ms, share)));
+  return whole_viewers(served_ + (left * viewers_for_loop(at_least_a_write(viewers_alone_), share)));
 }
 
 }  // namespace touchline::edge

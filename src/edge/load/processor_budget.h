@@ -77,6 +77,7 @@ class processor_budget {
     [[nodiscard]] double each_ms() const { return ms / std::max(count, 1.0); }
   };
 
+  [[nodiscard]] std::uint32_t steady_limit(double share) const;
   [[nodiscard]] double at_least_a_write(const cost& of_viewers) const;
   [[nodiscard]] reading read() const;
 

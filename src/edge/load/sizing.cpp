@@ -27,9 +27,10 @@ std::uint32_t link_limit(const sizing_inputs& inputs, double share) {
 }
 
 std::uint32_t loop_limit(const sizing_inputs& inputs, double share) {
-  return viewers_for_loop(
-      inputs.viewer_ms, handshakes_if_displaced(inputs.stock_share, inputs.sound_share) * inputs.handshake_ms,
-      share);
+  const double arrival_ms =
+      handshakes_if_displaced(inputs.stock_share, inputs.sound_share) * inputs.handshake_ms;
+  return std::min(viewers_for_loop(inputs.viewer_ms, share),
+                  viewers_for_arrival(inputs.viewer_ms, arrival_ms, share));
 }
 
 std::uint32_t limit(const sizing_inputs& inputs, double share) {

@@ -119,7 +119,7 @@ void router::handle(const http::request& request, http::response_handle reply) {
 }
 
 void router::join(const http::request& request, std::string_view match, http::response_handle reply) {
-  io::charged_class() = util::priority::handshakes;
+  io::charged_class() = util::priority::upkeep;  // a displaced viewer needs a handshake, but none of this
   if (reply.drop_if_abandoned()) {
     return;
   }
