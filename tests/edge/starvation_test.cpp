@@ -144,9 +144,9 @@ TEST_P(starvation, slow_writes_cost_no_overlay_and_no_join_while_everyone_is_ans
 }
 
 TEST_P(starvation, slow_writes_cost_no_overlay_of_an_old_segment_while_there_is_time_between_bursts) {
-  net.set_costs({.read_us = 180, .write_us = 220, .render_ms = 0.1, .overlay_us = 220});
   net.stock = net.patient = true;
   fill(1900);
+  net.set_costs({.read_us = 220, .write_us = 210, .render_ms = 0.1});
   net.run_s(10);
   for (std::size_t index = 0; index < 30; ++index) {
     simulated_network::viewer& who = net.viewers[index];
@@ -155,6 +155,18 @@ TEST_P(starvation, slow_writes_cost_no_overlay_of_an_old_segment_while_there_is_
   }
   net.run_s(2);
   EXPECT_EQ(net.viewers[0].connection.last.value().status, 200);
+}
+
+TEST_P(starvation, other_work_that_holds_up_the_end_of_one_burst_costs_no_overlay) {
+  net.set_costs({.read_us = 100, .write_us = 90, .render_ms = 0.02});
+  fill(2000);
+  // The next segment comes in 1 s.
+  for (millis after_ms = 1120; after_ms < 1340; after_ms += 9) {
+    net.edges[0].host.after(after_ms, [this] { net.edges[0].spend(7000); });
+  }
+  const auto seen = net.run_s(6);
+  EXPECT_GT(seen.longest_ms, on_time_ms);
+  EXPECT_EQ(seen.plain, 0);
 }
 
 TEST_P(starvation, callers_who_take_what_slow_writes_leave_of_the_loop_cost_no_overlay) {

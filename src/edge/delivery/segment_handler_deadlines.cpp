@@ -8,6 +8,8 @@ namespace {
 
 // After a start, replicas are still finding each other, and it is too soon to give up on preferences.
 constexpr millis starting_ms = 10'000;
+// Past its `wait`. By then the simplest player has left, and any other has hedged.
+constexpr millis players_patience_ms = 500;
 
 bool most_replicas_are_quiet(const edge_context& edge, shard_id shard) {
   const auto& replicas = edge.view.map().shards(static_cast<int>(shard)).replicas();
@@ -55,9 +57,8 @@ void segment_handler::on_deadline(id which) {
             {until_ms, now_ms + tune::lease_timeout_ms(), left_ms > 0 ? now_ms + left_ms : until_ms});
       }
     } else {
-      // One that lay unread until its answer was overdue gains nothing from a 204, which would cost as much
-      // again.
-      const bool overdue = request.viewer->lease_wanted_ms > request.wait_ends_ms + tune::wait_grace_ms();
+      // A 204 and the next request cost as much as the segment, and would now be too late to keep any player.
+      const bool overdue = request.viewer->lease_wanted_ms > request.wait_ends_ms + players_patience_ms;
       until_ms = overdue ? timeout_ms : std::min(until_ms, timeout_ms);
     }
   }

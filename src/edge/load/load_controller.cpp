@@ -16,6 +16,11 @@ constexpr millis backlog_ms = 100;
 /// Joins wait while writing to those who have joined, and not yet asked for a segment, would take longer.
 constexpr millis arrivals_ms = 12;
 
+/// After such a period, a rise in the cost of writes is not taken for a passing one.
+bool was_slow(millis measured_ms) {
+  return measured_ms > tune::plain_only_above_ms();
+}
+
 double stock_share_of(const viewer_table& viewers) {
   double connected = 0;
   double stock = 0;
@@ -41,6 +46,9 @@ load_controller::load_controller(util::scheduler& clock, const cluster::map_view
       network_(clock, view, link, viewers, renditions, share_) {}
 
 void load_controller::burst_began() {
+  if (!was_slow(measured_ms_)) {
+    processor_.burst_began();
+  }
   burst_began_ms_ = clock_.running_ms();
   burst_began_processor_ms_ = link_.processor_ms();
 }
@@ -235,10 +243,11 @@ bool load_controller::overloaded() const {
 }
 
 bool load_controller::plain_only() const {
+  const millis write_ms =
+      was_slow(measured_ms_) ? time_to_write_ms(viewers_.watching()) : processor_.time_to_write_burst_ms();
   // Callers take whatever time is left, and plain segments would only make room for more of them.
   const bool mostly_viewers = 2 * processor_.viewer_ms() * viewers_.watching() > segment_period_ms;
-  return plain_helps() && (time_to_write_ms(viewers_.watching()) > tune::plain_only_above_ms() ||
-                           (mostly_viewers && saturated()));
+  return plain_helps() && (write_ms > tune::plain_only_above_ms() || (mostly_viewers && saturated()));
 }
 
 bool load_controller::saturated() const {

@@ -22,6 +22,7 @@ class processor_budget {
  public:
   processor_budget(const viewer_link& link, const viewer_table& viewers) : link_(link), viewers_(viewers) {}
 
+  void burst_began() { writes_.begin_burst(viewers_.watching()); }
   /// That many responses took that long, and that much of it on a processor.
   void wrote(std::uint32_t responses, millis elapsed_ms, double processor_ms);
   void waited_for_writers(millis elapsed_ms) { period_.writers_ms += static_cast<double>(elapsed_ms); }
@@ -40,6 +41,7 @@ class processor_budget {
   [[nodiscard]] millis time_to_write_ms(std::size_t responses) const {
     return writes_.time_for_ms(responses);
   }
+  [[nodiscard]] millis time_to_write_burst_ms() const { return writes_.burst_ms(viewers_.watching()); }
   [[nodiscard]] int responses_in(millis span_ms) const { return writes_.responses_in(span_ms); }
   /// Of processor, for one response.
   [[nodiscard]] double write_ms() const { return write_ms_; }

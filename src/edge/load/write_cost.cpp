@@ -18,7 +18,7 @@ constexpr double steep_rise = 3;
 }  // namespace
 
 void write_cost::record(std::uint32_t responses, millis elapsed_ms, std::uint32_t viewers) {
-  for (sum* each : {&remembered_, &latest_}) {
+  for (sum* each : {&remembered_, &latest_, &burst_}) {
     each->responses += responses;
     each->ms += static_cast<double>(elapsed_ms);
   }
@@ -38,6 +38,19 @@ void write_cost::record(std::uint32_t responses, millis elapsed_ms, std::uint32_
 
 millis write_cost::time_for_ms(std::size_t responses) const {
   return static_cast<millis>(static_cast<double>(responses) * remembered_.ms / remembered_.responses);
+}
+
+void write_cost::begin_burst(std::uint32_t viewers) {
+  if (2 * burst_.responses > viewers) {
+    remembered_.ms = std::min(remembered_.ms, remembered_.responses * burst_.ms / burst_.responses);
+    before_latest_ = remembered_;
+    burst_ = latest_ = {};
+  }
+}
+
+millis write_cost::burst_ms(std::uint32_t viewers) const {
+  const auto unwritten = static_cast<std::size_t>(std::max(viewers - burst_.responses, 0.0));
+  return std::min(time_for_ms(viewers), static_cast<millis>(burst_.ms) + time_for_ms(unwritten));
 }
 
 int write_cost::responses_in(millis span_ms) const {

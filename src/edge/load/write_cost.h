@@ -2,6 +2,7 @@
 //
 // It remembers about half a burst, since the last writes of one are not like the first. But when a neighbour
 // takes the processor, that would be half a slow burst too long, so a steep rise is believed at once.
+// Other work can hold up a part of a burst just as much, so the next burst starts from this one's mean.
 #pragma once
 
 #include <cstdint>
@@ -14,10 +15,15 @@ class write_cost {
  public:
   /// That many responses took that long, on a machine with that many viewers.
   void record(std::uint32_t responses, millis elapsed_ms, std::uint32_t viewers);
+  /// A segment has come. It ends the last burst, if most of the viewers have been written to since that
+  /// began.
+  void begin_burst(std::uint32_t viewers);
   /// For a machine that has nothing to write, and would otherwise never see relief.
   void fade() { remembered_.ms /= 2; }
 
   [[nodiscard]] millis time_for_ms(std::size_t responses) const;
+  /// For the current or the last burst. What has been written of it counts as it was timed.
+  [[nodiscard]] millis burst_ms(std::uint32_t viewers) const;
   [[nodiscard]] int responses_in(millis span_ms) const;
 
  private:
@@ -29,6 +35,7 @@ class write_cost {
   sum remembered_{.responses = 500};  // it starts with some that cost nothing, so that a few set no limit
   sum before_latest_ = remembered_;
   sum latest_;
+  sum burst_;
 };
 
 }  // namespace touchline::edge
