@@ -25,6 +25,7 @@ Each bug has [an entry of its own](bugs/README.md).
 | [first-slow-burst](first-slow-burst.md) | Where a starved edge's time goes, and admitting by arrivals | Mostly, by [load-controller](load-controller.md) |
 | [thin-links](thin-links.md) | A window for large segments, and the lower rendition | The window and the limit, by [send-window](send-window.md) and [load-controller](load-controller.md) |
 | [known-capacity](known-capacity.md) | Admission by arithmetic | |
+| [room-for-arrivals](room-for-arrivals.md) | How much room a lost site's viewers need, and what cannot fit | |
 | [cdn](cdn.md) | A CDN for those who do not fit | |
 | [link-budget](link-budget.md) | What else a link's budget must count | |
 

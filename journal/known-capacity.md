@@ -157,6 +157,8 @@ On a Zen 5 host, `all-reconnect` with three edges of 4,000 viewers had none late
 | 9203 | Old | 2,271 | 31,162 | 0 | 80,483 | 2,873 |
 |  | New | 0 | 1 | 0 | 93,083 | 3,000 |
 
+[The plain segments](bugs/plain-with-time-to-spare.md) and [the refusals](room-for-arrivals.md) were explained later.
+
 ## Still open
 
 - With a stated link that is 92% full after a loss, a viewer whose own line is slow can be late, since its turn may come 1.8 s into the burst. `own-lines.toml` had 107 late segments of 683, by at most 0.7 s. The queue should start slow lines first.

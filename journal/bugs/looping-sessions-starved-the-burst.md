@@ -39,4 +39,10 @@ The tester of the fix, a model, ran it on real processes, at an edge with 4,000 
 By reading, nothing bounds the sum of the allowances, and a player that catches up waits in one queue with the loops: it once waited 8 s.
 Loops over `master.m3u8` or `POST /acks` are not throttled, and kept 6 to 9 of 10 joins out with no video late.
 
-**Tests.** `looping_sessions.*`. `known_issue_the_spare_time_that_they_take_keeps_joiners_out` and `known_issue_enough_of_them…` are the expected failures. `an_edge_without_them_has_room_for_joiners` and the case of 250 sessions are their controls.
+## Waiting earned them their allowance
+
+A thousand such sessions slowed the loop until each was answered under three times a second, which is within the allowance. Now only the time between an answer and the next request's arrival earns any.
+Charging a request for the time that it lay unread, but only after the check, left 2,091 of 10,000 segments late. The rule that was kept leaves 1,395, all in the first 10 s, and then none is late or plain.
+Those come from the four requests that each session has in hand, if all begin at once. `POST /acks` now counts against the same allowance, which no test loads. None of this was run on real processes.
+
+**Tests.** `looping_sessions.*`. `known_issue_enough_of_them…` is the expected failure.
