@@ -52,7 +52,29 @@ The choice is then made when the segment is fetched, and not up to 18 s earlier.
 
 GStreamer with both demuxers, VLC, mpv and ffplay played 45 s that way. None lost a segment, or stood still for over 0.22 s. The host was compiling, and all five dropped runs of up to four frames, so the strict check failed there.
 
-A lower rendition is still listed by each edge alone, and so can still change a URI. It needs its own initialisation segment, so a redirect cannot stand in. Never listing it would make video late instead.
+A lower rendition needs its own initialisation segment, so a redirect cannot stand in for that. It is [not listed there at all](one-name.md#no-stand-in-renditions).
+
+## Real players and a killed CDN
+
+An edge now asks the CDN five times a second, and not once, so it stops redirecting within 0.4 s of a kill. `python3 -m one_name --behind cdn --faults cdn_killed` kills nginx three times, for 12 s each.
+In each of two runs, four of the five players skipped no frame. In the first, mpv twice skipped 12 s, perhaps for want of room on a link of 18 Mbit/s. In the second, at 27 Mbit/s, GStreamer's `playbin3` stopped at the first kill. Neither cause was confirmed.
+
+## Played again
+
+These are of f767c5f0, once each, on five cores of an EPYC VM whose other cores played other rehearsals. No answer was wrong, and the impressions were right. Lag is the load generator's worst.
+
+| Scenario | Late | Joins over 1 s | Pulls and objects | Lag |
+|---|---|---|---|---|
+| `full-network-cdn` | **1,334** of 413,357, with 1,894 failed fetches from nginx | 8 of 9,000, and all got in | 69 for 61 | 304 ms |
+| `squeeze-cdn` | 0 of 433,019 | 0 | 76 for 76 | 169 ms |
+| `cdn-fails` | 0, and 125 stranded | 1 | 179 for 115 | 36 ms |
+| `all-by-cdn` | 0 of 96,720 | 0 | 82 for 36 | 51 ms |
+| `one-name` | 0 of 188,683 | 5 | | 65 ms |
+
+In that `full-network-cdn`, a third of the 9,000 had their overlays near the end of the ramp, but only 3 to 8% once a site had been isolated.
+
+`bench/cdn_cost.py` on 12 of those cores gave 272, 315 and 287 µs for 4 KB from the edge. With 4 KB from the CDN it gave 288, 260 and 242, which is 94 to 121% of the viewers a core.
+With 1.5 MB it gave **715, 308 and 723, which is 38%, 102% and 40%.** So two rounds of three missed the goal of 80%. They were not profiled.
 
 ## What all video by CDN costs an edge
 

@@ -20,4 +20,4 @@ The faults restarted many of the nodes, which could hide a slow leak.
 About 40 s after one edge had restarted, it had 20 viewers, and concluded that its link was full. That link was loopback. Its limit fell to 1, and with three viewers left it still kept a segment waiting for 5.7 s.
 One viewer waited 7.5 s. It recovered within 25 s.
 
-The cause is not known. My guess is that starved readers on the same host acknowledged late, and that with so few of them the send window took this for a queue.
+The first guess was that starved readers acknowledged late. [The same symptom was later reproduced, and two causes mended](least-pace.md).

@@ -30,18 +30,43 @@ Each row is 72 simulated crowds of twice what the link carries: eight seeds, thr
 The simulated handshake has 1.5 KB. With the first seed, counting 2 KB left 2 late, and slowing the pace by the handshakes' bytes as well left 45.
 A crowd that comes in half a second needs more than the link for its handshakes alone. Only a listener that paces them could keep that from those who watch.
 
-## An unstated link's estimate fades at the wrong speeds
+## An unstated link with no bursts
 
-This is open. The worst cost that an edge has measured fades by a tenth a period, or by half when the period gave no speed.
+Without a stated rate, `stock-spill` admitted too many: 40 links of 20 Mbit/s, 8,000 viewers of whom 90% have stock players, and a site killed.
+We first blamed the speed at which the estimate fades. A log of each period showed otherwise. Stock players ask at moments of their own, so responses did not wait for long enough to give a speed until the link was 60 to 80% full. That speed was then often 20 to 40% too high.
 
-- **Too slowly.** One slow burst on a busy host set an edge's limit to 345 viewers of HD, although the next bursts took a third as long.
-- **Too quickly.** In `stock-spill`, one full edge's limit went from 124 to 281 in 4 s, and it then admitted 32 more. Its send window had probably forgotten the link.
+An edge now also uses pairs. When two viewers' responses leave within 3 ms, a link that they share delays the second by the time that the first takes. Viewers' own lines delay either alike.
+The rate counts once it is four standard errors from chance, with each viewer counted once in 30 s, so that one household cannot set it. It then bounds admission as the network card's rate does, and never paces anything.
 
-For the first, we capped the worst cost at 1.5 times the last burst's. With that, unstated `stock-spill` admitted 5,892 and had 32,173 late of 342,982, nearly all after the kill.
-A second run, with far more work on the host's other cores, admitted 5,639 and had 183,031 late. The goal is under 1%.
-The cap was removed, since it can only admit more. Neither run was repeated without it, so it is not known to be the cause. The next thing to try is to hold the estimate for three periods that give no speed.
+| Build | Seed | Admitted | Late |
+|---|---|---|---|
+| The worst cost capped at 1.5 times the last burst's, since removed | | 5,892 | 32,173 of 342,982 |
+| df6ae070 | 15 | 5,779 | 1,064 of 361,755 |
+| With [the least pace](least-pace.md), and no pairs | 15 | 6,299 | 54,385, with 317,426 answers |
+| With pairs, on two hosts | 15 | 5,054 and 5,222 | 0 |
+| The same | 9402 | 5,224 | 0 |
+| The same, with the rate stated | 9401 | 4,524 | 0 |
 
-With stated links, one run before these changes admitted 4,579 with none late.
+Each run had 12 cores. Timers have steps of 1 ms, so pairs show nothing of a link that carries a response in much less.
+
+One slow burst on a busy host used to lower the limit for about 10 s. A cost is now remembered only once two bursts running have shown it.
+
+## Slow lines first
+
+After a loss, a stated link's burst takes 1.8 s, and a line that needs 0.8 s cannot start at the end of it. These are late segments of about 2,700, over three simulated seeds in which a third of the lines are that slow. Each row adds to the one above.
+
+| Change | Late |
+|---|---|
+| None | 169 |
+| Newcomers start first, and then the slowest lines | 66 to 93 |
+| A slow line starts early, by half of what it takes beyond the median | 8 |
+| Where everyone fits, a viewer is given up at 2.3 s and not at 2 s | 4 |
+
+Order alone leaves the link idle at first, and the slow lines' last bytes then pile up with the quick ones'. It applies only to stated links: on others it took the network's queue for slow lines, and made 19 segments late.
+The last change also took stated crowds of 1.5 s with any late video from 13 of 48 to 2.
+
+**Real processes show far less gain.** `own-lines.toml` had 63 late of 1,001 at f767c5f0, with 75 admitted, and 89 of 1,166 with order alone, with 88. Its stock players allow a whole response 0.8 s, and the slowest lines need all of that.
+Those players ask again and again, and each try takes the link's time. The scenario was not played without them on the new build.
 
 ## What a stated rate already mends
 

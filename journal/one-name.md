@@ -48,8 +48,30 @@ In the first run VLC skipped 12 frames every 4 s, and we blamed the faults. A co
 With ten, VLC skipped nothing. So VLC stutters if it is opened in a match's first seconds, under any URL. Its log says that its clock reference comes too late at each reload. That is a known issue,
 and the test now waits for ten segments, as `takeover` does. `--listed 4 --faults well` shows it.
 
+## No stand-in renditions
+
+A full edge lists a lower rendition's segments in a higher one's playlist. The next edge under the same name could not know that, so a listed URI changed.
+
+| Option | Why |
+|---|---|
+| Store what was listed with the session | It takes a write for every viewer, just when the link is full. |
+| Withdraw a rendition in the whole cluster | One full link would cost everyone their picture. |
+| **List no stand-in under a shared URL** | Chosen. These players change rendition by themselves, or ignore a stand-in anyway. One that is held to a rendition now has late video on a link that has shrunk, unless there is a CDN. |
+
+With this change, the five players again skipped and repeated no frame behind HAProxy, through all four faults, and stood still for at most 0.07 s.
+
+## An edge that is lost in mid-segment
+
+HAProxy cannot repeat a response that has begun. We tried making it hold each segment whole, with `tune.bufsize 4194304` and `http-response wait-for-body`, and turning its time-out into a redirect to the same path.
+These are 3,000 requests from 200 connections, through HAProxy 2.6 on a busy host:
+
+| Settings | An edge goes silent | An edge closes | Processor for a playlist | For 1.5 MB | Memory |
+|---|---|---|---|---|---|
+| As shipped | Half a segment | Half a segment | 0.06 ms | 1.1 ms | 21 MB |
+| Holding segments | All of it, after 1.05 s | Half a segment | 1.25 ms | 2.3 ms | 1.5 GB |
+
+It mends half of the fault at about 7 MB for each request under way, so it is not shipped. A large receive buffer already keeps the fault to the milliseconds that a segment takes to reach the balancer.
+
 ## What remains
 
-- An edge that goes silent in the middle of a response cuts it off, and HAProxy cannot repeat a response that has begun. A large receive buffer keeps that window to the milliseconds that a segment takes to reach the balancer.
-- Two edges may list different renditions, or CDN URLs, for one segment. A player that changes edge under one name then sees a listed name change.
 - The stall of 26 s in `hlsdemux2` and the old `hlsdemux`'s frozen picture, both after an encoder's restart, were not met. These runs restarted no encoder.
