@@ -62,7 +62,7 @@ These are on Zen 3, with ten cores for ten edges and the origins, at 3f537e34.
 | 9302 | 1,077 | 0 | 39,925 | 307 |
 | 9303 | 1,666 | 8 | 40,000 | 12 |
 
-The run with 27,999 was on a busy host, so that fall is not all ours. Five edges of 4,000 viewers on only three Zen 5 cores had 15,668 late before and 8,713 after, in one run each.
+The run with 27,999 was on a busy host, so that fall is not all ours. On Zen 5, five edges of 4,000 viewers had 773 late before and 8 after with a core each, and 15,668 and 8,713 on only three cores. Each is one run.
 
 **The work does not fit.** An arrival costs an edge about 0.58 ms, with its takeover and the connections that were given up. So 4,000 take 2.3 s, beside 0.4 to 0.6 s of usual work in each second.
 The loops are full for over 4 s. Handshakes are 40% of that time, other nodes' messages and timers 22%, and accepting and closing 10%. The late viewers that we looked at are stock players, which give up after 800 ms and had done so twice.
