@@ -82,6 +82,8 @@ which took 310 ms. It now asks the nearest.
 | The same seed | Its own cores | No violation. The slowest confirmation took 1.0 s. |
 | Three origins at 150 ms, twelve losses, with equal election timeouts | Its own cores | Nothing lost, and no viewer waited over 1.5 s for a confirmed segment. In one loss a confirmation took 5.0 s. |
 | From 0.5.0 by the changelog's steps, and on to three regions | Starved | No violation in 55,752 segments and 7,818 changes. |
+| The same with another seed, on later code | Starved | The first try [ended in mid-upgrade](bugs/restart-gave-up-at-one-unanswered-poll.md). After that fix nothing was lost or wrong. Seventeen answers were late, by up to 1.4 s, and the one that was traced fell in 4 s of the recorder's own stalls. |
+| With each region's own election timeout: 18 losses of three origins at 150 ms, and 18 of five at 80 ms | Starved, with the recorder up to 3.5 s late | Nothing lost or wrong. All five runs broke the limits on time: 130 late answers, and 24 confirmations of 2.0 to 5.1 s. In the three whose logs were read, a leader stepped down only when it was cut off. **None was run on cores of its own.** |
 
 A member that joins spends most of its 10 to 30 s between etcd's start and its first answer, while it replays the log. Why that is so slow at a distance was not found.
 
