@@ -51,3 +51,5 @@ The run with 7,086 kept no logs. That is one edge's audience once, which led us 
 
 The last three runs say nothing about the change that they were meant to try. The vCPUs waited about 1,000 s for their host in each run of 80 s, and the viewers' own loops lagged by up to 1.8 s.
 That change, to delete the steep rise, passed every simulated edge. We kept the rule because [real starved hosts](../first-slow-burst.md) prompted it.
+
+Starved edges do no worse for all this. `starved.toml` ran once with each build, on five edges and 12 Zen 5 cores. Of 2.0 million answers, df6ae070 had 160,926 late and 613,700 plain, and the final code had 153,166 and 585,718.
