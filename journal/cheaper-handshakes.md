@@ -85,6 +85,8 @@ none was refused before the loss, and 99% of first segments took under 350 ms. A
 | With hedges kept and one pass over the slots, at 200 a second | 289 | 13,113 | 29.7 |
 | **The same at 400 a second** | 2 | 9,394 | 31.8 |
 
+On two new seeds the last build had 0 and 1 late, and 99% of first segments took at most 339 and 554 ms. Displaced viewers still waited up to 1.9 s.
+
 The last rows also have other changes that were made meanwhile. We had blamed the missing standbys, but more of them gained nothing until players stopped throwing them away.
 The quicker pace costs CPU during the surge, which an edge that is over half busy still avoids by putting standbys off for 15 s.
 
