@@ -6,7 +6,7 @@ After [the first attempt](cheaper-joins.md), a join cost no less, and handshakes
 
 | Goal | Result |
 |---|---|
-| 12,000 joins an edge in 20 s on two cores, with none refused and first segments within 1 s | Met on loopback. Missed across a network. |
+| 12,000 joins an edge in 20 s on two cores, with none refused and first segments within 1 s | Met on loopback, but for one refusal in one run of three. Missed across a network. |
 | `big-site-lost`: none late, and a wait under 1 s | Met in one run, in which 35,247 of 40,000 were admitted |
 | `all-reconnect`: none late | **Missed:** 1,077 to 1,674 |
 | A site lost just after those 12,000 joins: none late | **Missed,** narrowly on loopback |
@@ -85,7 +85,7 @@ none was refused before the loss, and 99% of first segments took under 350 ms. A
 | With hedges kept and one pass over the slots, at 200 a second | 289 | 13,113 | 29.7 |
 | **The same at 400 a second** | 2 | 9,394 | 31.8 |
 
-On two new seeds the last build had 0 and 1 late, and 99% of first segments took at most 339 and 554 ms. Displaced viewers still waited up to 1.9 s.
+On two new seeds the last build had 0 and 1 late, and 99% of first segments took at most 339 and 554 ms. The second refused one join before the loss. Displaced viewers still waited up to 1.9 s.
 
 The last rows also have other changes that were made meanwhile. We had blamed the missing standbys, but more of them gained nothing until players stopped throwing them away.
 The quicker pace costs CPU during the surge, which an edge that is over half busy still avoids by putting standbys off for 15 s.
