@@ -57,7 +57,7 @@ A lower rendition needs its own initialisation segment, so a redirect cannot sta
 ## Real players and a killed CDN
 
 An edge now asks the CDN five times a second, and not once, so it stops redirecting within 0.4 s of a kill. `python3 -m one_name --behind cdn --faults cdn_killed` kills nginx three times, for 12 s each.
-In each of two runs, four of the five players skipped no frame. In the first, mpv twice skipped 12 s, perhaps for want of room on a link of 18 Mbit/s. In the second, at 27 Mbit/s, GStreamer's `playbin3` stopped at the first kill. Neither cause was confirmed.
+In each of two runs, four of the five players skipped no frame. In the first, mpv twice skipped 12 s, perhaps for want of room on a link of 18 Mbit/s. In the second, at 27 Mbit/s, GStreamer's `playbin3` gave up at the first kill, after repeated failures to download one segment.
 
 ## Played again
 
@@ -72,6 +72,7 @@ These are of f767c5f0, once each, on five cores of an EPYC VM whose other cores 
 | `one-name` | 0 of 188,683 | 5 | | 65 ms |
 
 In that `full-network-cdn`, a third of the 9,000 had their overlays near the end of the ramp, but only 3 to 8% once a site had been isolated.
+On 12 cores of its own, 22e062d6 had none late of 413,319, no failed fetch, four joins over 1 s and a lag of 36 ms. About 1,650 of the 9,000 kept their overlays, and 1,400 with the site isolated.
 
 `bench/cdn_cost.py` on 12 of those cores gave 272, 315 and 287 µs for 4 KB from the edge. With 4 KB from the CDN it gave 288, 260 and 242, which is 94 to 121% of the viewers a core.
 With 1.5 MB it gave **715, 308 and 723, which is 38%, 102% and 40%.** So two rounds of three missed the goal of 80%. They were not profiled.
