@@ -768,3 +768,17 @@ Most had their data in memory, since the host's disk was shared. Those on a busy
 | 0752aa96 | `regions` at 80 ms, 46162, and `viewers`, 46164 | 69,814 | Passed |
 | 0752aa96 | `overflow`, 46165 | 27,107 | **Failed:** 16 late, in the match's last segments |
 | 0752aa96 | `parts`, 46163 | 109,361 | **Failed:** an origin died 2.3 s into being frozen. A stopped process runs no code, so something else on the shared host must have killed it. |
+
+### On 7b7c7f18
+
+Nine suites were first started at once beside other work, with seeds 46201 to 46210. The load reached 230 on 20 cores, and all were cut off before their ends. Their records lack the closing readings,
+the last confirmations and some keys, which breaks several rules. One finding does not depend on that. **In `origins`, seed 46209, single viewers got 429 five times,** after they had given up on most segments and
+asked again. The limit on screens counts such retries as copies. **Open.**
+
+Eight smaller runs followed, on five sites of one edge, with nothing excused for a busy host. They recorded 225,015 exchanges.
+
+| Suite and seed | Result |
+|---|---|
+| `contract` 46222, `overflow` 46223, `viewers` 46225, `members` 46227, `parts` 46228 | Passed |
+| `sites` 46224, and `regions` at 80 ms, 46226 | **Failed:** 37 and 26 segments were late, all while the record shows a busy host |
+| `contract` 46221 | **Failed by the check's own mistake,** with four `ads.missing`. A blackout was lifted in the middle of a break's segment, whose last parts were rightly still a slate. That rule has yet to be mended. |
