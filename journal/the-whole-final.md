@@ -48,3 +48,23 @@ The first had the full size's `capacity` of 1,500, with which six sites cannot h
 
 **Where a dense edge's loop goes.** Two edges were sampled for the 4 s after the silence. The kernel had 21 to 25%, `malloc` and `free` 13 to 14%, libcrypto 12 to 13%, and merging the ledger 3 to 5%. Nothing else stood out.
 [Other allocators gained little](roofline.md) before, and were not tried again.
+
+## The final code
+
+[The performance page](../docs/performance.md#across-a-network) has every run of 7b7c7f18, each of which was played once. The 77 VMs that we looked at were Zen 3, where the first borrowing had Zen 5, so the figures cannot be compared with those above.
+The quarter came first and had late video, so **the whole final was not played.** The small final was played afterwards, to find the smallest size that fails.
+
+**The quarter.** Nothing was late in the first 140 s, where the run before had 427. All 1,196 late segments came 3 to 9 s after the silence began. Of the 691 that were printed, 601 came from the three edges of one VM, which lost 42% of its time in those 10 s.
+Their windows fell from 5 or 7 MB to under 0.6 MB in the two that we read. So [allowing for stolen time](bugs/stolen-time.md) is not enough when the VM's own work rises too.
+We suspect the tunnel, whose wait for a core is not counted as stolen. That VM's own viewers were failing over just then. Stock players had 64 of those printed.
+One reading of the totals was 21 s old, as the silent origin came back. The others around it were at most 3.4 s old.
+
+**Whole HD segments.** Three were late before the fault, at two edges whose VMs repeated about 3,000 packets in each 10 s. The control had 22 late on the same VMs, so the stated 4,000 Mbit/s was more than some of them carried.
+The other 44 were one segment at one edge, 7 s after the site had returned, and were late by up to 0.23 s. That edge still had 446 viewers, and a burst took it 1.4 s. This one took about a second longer, with its loop less busy than usual and no time stolen.
+No lease lapsed, and the map had not changed for 3 s. **The cause is not known,** and the return is not ruled out.
+
+**HD in parts.** At the site's death, the four edges' viewers rose by about 4%, with a crowd waiting. Those were one edge's, which had taken few of the displaced. No segment took over 1.2 s.
+A viewer cost 2.0 to 3.1 ms, so `touchline plan` with its default of 1.63 ms overstates these cores by about half. The default was left, since Zen 5 had cost 1.0 to 1.9 ms.
+
+**12,000 an edge.** No segment was late before the silence. The lost site's 25,668 viewers then made 2,382 segments late within 3 s. Nearly all the plain segments came after that, when whole edges went plain for a segment at a time.
+Nine of the ten edges were already out of files before the fault. No higher limit was tried.

@@ -29,4 +29,6 @@ Every other edge of 250 had the change, three edges to a VM, while 300,000 viewe
 The run had 113 late segments. The 89 that were printed came from one VM's two edges without the change, and none from its edge with it.
 It is one run, and the last two rows are of a few VMs. In the run before, with no change, the same two halves had 2,290 and 1,710 ms in the last row.
 
+**It is not the whole cure.** [The next quarter](../the-whole-final.md#the-final-code) was late on one such VM, while a lost site's viewers arrived.
+
 **What it costs.** A VM that loses half of its time, on a link that is also full, may keep 150 ms more in that link's queue. Loss still cuts its window. We did not play that case.
