@@ -144,9 +144,9 @@ TEST_P(starvation, slow_writes_cost_no_overlay_and_no_join_while_everyone_is_ans
 }
 
 TEST_P(starvation, slow_writes_cost_no_overlay_of_an_old_segment_while_there_is_time_between_bursts) {
+  net.set_costs({.read_us = 180, .write_us = 220, .render_ms = 0.1, .overlay_us = 220});
   net.stock = net.patient = true;
   fill(1900);
-  net.set_costs({.read_us = 220, .write_us = 210, .render_ms = 0.1});
   net.run_s(10);
   for (std::size_t index = 0; index < 30; ++index) {
     simulated_network::viewer& who = net.viewers[index];

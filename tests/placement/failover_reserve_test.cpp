@@ -67,7 +67,7 @@ TEST(failover_reserve, the_worst_loss_nearly_fills_some_edge_with_stock_players_
       const double fullest =
           filled_network(testing::test_map(sites, machines, seed)).fullest_after_any_loss();
       EXPECT_LE(fullest, 1.001) << sites << " sites of " << machines;
-      EXPECT_GT(fullest, 0.88) << sites << " sites of " << machines;
+      EXPECT_GT(fullest, sites == 5 ? 0.88 : 0.9) << sites << " sites of " << machines;
     }
   }
 }

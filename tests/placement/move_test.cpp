@@ -351,6 +351,7 @@ TEST(redirects, try_every_replica_and_then_end_when_none_can_serve) {
   }
   ASSERT_LE(visited.size(), 10);
   visited.resize(5);
+  EXPECT_TRUE(std::ranges::is_permutation(visited, who.urls));
   EXPECT_EQ(visited, placement::route_of(day.sites[0].view, who.session.session, who.at));
 }
 

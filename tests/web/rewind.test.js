@@ -32,7 +32,8 @@ async function openStockPlayer(t, cluster, name, playlist) {
   page.on("response", (answer) => {
     const number = answer.url().match(/(\d+)\.m4s/)?.[1];
     // Shaka first looks into a few segments from the middle.
-    if (answer.ok() && number && (segments.size > 0 || Number(number) < 50)) segments.add(Number(number));
+    const probes = name === "Shaka" && segments.size === 0 && Number(number) >= 50;
+    if (answer.ok() && number && !probes) segments.add(Number(number));
     if (answer.ok() && answer.url().includes("live.m3u8")) reloads.push(answer.url());
   });
   await page.setContent("<video autoplay muted></video>");
