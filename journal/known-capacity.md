@@ -164,3 +164,39 @@ On a Zen 5 host, `all-reconnect` with three edges of 4,000 viewers had none late
 - With a stated link that is 92% full after a loss, a viewer whose own line is slow can be late, since its turn may come 1.8 s into the burst. `own-lines.toml` had 107 late segments of 683, by at most 0.7 s. The queue should start slow lines first.
 - Other people's downloads make the send window give way, whether or not the rate is stated. Bursts then really are slow, so joins stop.
 - Three tunables went, where half were meant to. Turning others into constants would have hidden them and removed nothing.
+
+## The goals on the final code
+
+28c9a5b (old) and 7b7c7f18 (new) ran in turn on an idle VM of 32 Zen 3 vCPUs. Each scenario had its own network namespace, and one worker on each of its viewers' cores:
+
+    touchline rehearse SCENARIO --threads 1 --seed SEED --server-cpus LIST --worker-cpus LIST --workers COUNT
+
+The servers and the viewers had 14 and 18 cores in `rush`, 16 and 16 in `hd-final`, 5 and 7 in `hd-dense`, and 7 and 3 in `stock-spill`. `hd-final` had `--parts 5`.
+The new code's `hd-dense` ran beside its two `stock-spill`s, and the old code's ran alone. These are all the runs. Times are in ms, and the lag is the load generator's slowest 1%.
+
+| Scenario | Code | Seed | Refused | Plain | Late | Answers | Peak | Headline | From upload | Good share | Violations | Lag |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| rush | old | 9401 | 8,837 | 1,390,420 | 0 | 1,555,708 | 69,999 | | | | 0 | 13 |
+| rush | old | 9402 | 51 | 1,435,359 | 0 | 1,597,115 | 70,000 | | | | 0 | 16 |
+| rush | old | 9403 | 7,732 | 1,245,177 | 0 | 1,589,575 | 70,000 | | | | 0 | 13 |
+| rush | new | 9401 | 0 | 0 | 0 | 1,604,116 | 70,000 | 284 | 274 | 100% | 0 | 3 |
+| rush | new | 9402 | 0 | 0 | 0 | 1,603,763 | 70,000 | 273 | 271 | 100% | 0 | 2 |
+| rush | new | 9403 | 0 | 0 | 0 | 1,603,761 | 70,000 | 253 | 261 | 100% | 0 | 3 |
+| hd-final | old | 9401 | 0 | 0 | 0 | 92,119 | 3,000 | 244 | 380 | | 0 | 3 |
+| hd-final | old | 9402 | 0 | 0 | 0 | 92,104 | 3,000 | 250 | 382 | | 0 | 3 |
+| hd-final | old | 9403 | 0 | 0 | 0 | 92,140 | 3,000 | 286 | 391 | | 0 | 3 |
+| hd-final | new | 9401 | 0 | 0 | 0 | 92,123 | 3,000 | 157 | 319 | 100% | 0 | 10 |
+| hd-final | new | 9402 | 0 | 0 | 0 | 92,086 | 3,000 | 188 | 305 | 100% | 0 | 11 |
+| hd-final | new | 9403 | 0 | 0 | 0 | 92,116 | 3,000 | 133 | 271 | 100% | 0 | 8 |
+| hd-dense | old | 9401 | 9,222 | 30,720 | 3 | 64,932 | 2,081 | | | | 42 | 4 |
+| hd-dense | old | 9402 | 10,274 | 30,040 | 0 | 62,796 | 2,032 | | | | 0 | 4 |
+| hd-dense | old | 9403 | 9,954 | 28,267 | 0 | 63,695 | 2,044 | | | | 0 | 4 |
+| hd-dense | new | 9401 | 7,821 | 0 | 0 | 70,029 | 2,322 | 1,402 | 1,533 | 76.3% | 0 | 3 |
+| hd-dense | new | 9402 | 9,371 | 0 | 0 | 64,570 | 2,244 | 1,518 | 1,580 | 70.6% | 0 | 3 |
+| hd-dense | new | 9403 | 8,005 | 0 | 0 | 70,041 | 2,299 | 1,388 | 1,518 | 76.3% | 0 | 3 |
+| stock-spill, stated | new | 9401 | 19,841 | 0 | 0 | 294,775 | 4,488 | 849 | 780 | 63.7% | 0 | 1 |
+| stock-spill, stated | new | 9402 | 19,206 | 0 | 0 | 299,800 | 4,587 | 723 | 673 | 64.7% | 0 | 1 |
+| stock-spill, stated | new | 9403 | 19,167 | 0 | 0 | 299,816 | 4,589 | 1,388 | 989 | 64.7% | 0 | 1 |
+| stock-spill, unstated | new | 9401 | 15,930 | 0 | 0 | 328,704 | 5,121 | 775 | 650 | 70.9% | 0 | 1 |
+| stock-spill, unstated | new | 9402 | 15,331 | 0 | 0 | 333,467 | 5,211 | 636 | 574 | 71.9% | 0 | 1 |
+| stock-spill, unstated | new | 9403 | 15,294 | 0 | 0 | 334,397 | 5,236 | 854 | 751 | 72.1% | 0 | 1 |
