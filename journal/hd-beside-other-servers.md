@@ -47,3 +47,28 @@ The worst gap of the first run was [plain overlays in a long burst](bugs/long-bu
 
 1. **Whole 4 KB segments were a fifth slower than in 0.5.0.** [The cause was found later](bugs/kept-joiners-slowed-every-burst.md).
 2. **Admission stops four cores well short of full.** Those who were in used about half of the processor. The link's estimate is the suspect, since loopback states no rate.
+
+## The final code
+
+These are all the runs of 7b7c7f18, on an idle VM of 32 Zen 3 vCPUs, over HTTPS on loopback. Trials ran one at a time, in the table's order for each seed. None reported a fault.
+Each is `touchline_bench --trials 0 --seed SEED --only ROW --viewers COUNT`, with `--cores 8 --seconds 12` for 4 KB, and `--hd --cores 1` for 1080p. 1080p in parts had `--seconds 18`.
+Each cell gives the headline and the median in ms, and then for 1080p the µs a MB and the MiB. The generator lagged by at most 4 ms.
+
+| Video | Row | Viewers | Seed 7401 | Seed 7402 | Seed 7403 |
+|---|---|---|---|---|---|
+| 4 KB | `touchline_https` at 28c9a5b | 32,000 | 366; 75 | 345; 71 | 380; 71 |
+| | `touchline_https` | 32,000 | 343; 75 | 339; 73 | 364; 73 |
+| | `floor_https`, the lean server | 32,000 | 302; 60 | 261; 55 | 265; 57 |
+| | `nginx_https --tuning '100 ms'` | 11,000 | 397; 177 | 342; 153 | 344; 167 |
+| | `touchline_parts_https` | 44,000 | 281; 85 | 256; 81 | 235; 74 |
+| 1080p | `touchline_https` | 300 | 444; 217; 996; 131 | 524; 224; 1,052; 123 | 421; 216; 964; 133 |
+| | `floor_https` | 300 | 333; 162; 762; 42 | 388; 184; 816; 42 | 374; 182; 797; 42 |
+| | `h2o_https --tuning 1.3` | 300 | 555; 255; 1,175; 38 | 527; 239; 1,136; 39 | 505; 242; 1,094; 39 |
+| | `nginx_static_https --tuning 256` | 300 | 802; 372; 1,679; 49 | 749; 305; 1,482; 49 | 754; 345; 1,660; 48 |
+| | `touchline_parts_https` | 750 | 295; 91; 1,172; 179 | 268; 101; 1,255; 177 | 219; 81; 1,059; 176 |
+
+- **1080p costs 21 to 31% more processor time than the lean server, so the goal of 15% is missed.** d99511a4 had 16 to 24%. The two did not run in turn, so we cannot tell whether the code or the host made the difference.
+- Whole 4 KB segments are no slower than in 0.5.0. The ranges overlap, so there is no gain either.
+- In parts, the product stayed within 300 ms with 2.5 times an audience at which h2o did not, and four times one at which nginx did not. That is different work, since they send whole segments.
+
+The audiences were fixed, so no server's limit was found. Four cores, slow lines, 2,000 viewers of 1080p a core and the lean server in parts were not played again.
