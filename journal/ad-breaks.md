@@ -64,3 +64,8 @@ measured in blocks of 0.1 s. hls.js and Shaka did the same in an encrypted match
 
 Nine public VAST samples were served to a running cluster, with their hosts replaced by local ones. The six that lead to an ad gave that ad. The three empty ones gave the house ad, as did a server that was slow, broken or
 redirected to a host that was not allowed. That host heard nothing. Four ads, from quiet brown noise to a loud tone, came out at -21.7 or -21.8 LUFS beside the match's -21.7.
+
+## How often a creative crosses to a site
+
+The aim is once. With the encoder stopped, a creative of 3.08 MB was uploaded to a cluster that had two working sites of three edges each, and a third site dead. The origins sent 12.3 MB and the edges sent each other 6.2 MB.
+So it crossed twice to each site, in that one run. Nothing has been tried against that.
