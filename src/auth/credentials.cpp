@@ -12,7 +12,9 @@ namespace touchline::auth {
 namespace {
 
 using boost::endian::big_uint16_t;
+using boost::endian::big_uint24_t;
 using boost::endian::big_uint32_t;
+using boost::endian::big_uint40_t;
 using boost::endian::big_uint48_t;
 using boost::endian::big_uint56_t;
 using boost::endian::big_uint64_t;
@@ -20,11 +22,12 @@ using mac = std::array<unsigned char, crypto_shorthash_siphashx24_BYTES>;
 
 constexpr std::uint8_t receipt_format = 1;
 /// A token is `token_fields`, then from format 2 `member_fields`, from format 3 `country_fields`, from format
-/// 4 a `joined_field`, any `sponsor_field`s, and the MAC. Releases up to 0.5.0 refuse format 3 and later, so
-/// a token has the lowest format that holds it.
+/// 4 a `joined_field`, from format 5 a `count_field` and that many `range_fields`, any `sponsor_field`s, and
+/// the MAC. Releases up to 0.5.0 refuse format 3 and later, so a token has the lowest format that holds it.
 constexpr std::uint8_t token_format = 2;
 constexpr std::uint8_t format_with_country = 3;
 constexpr std::uint8_t format_with_joined = 4;
+constexpr std::uint8_t format_with_claimed = 5;
 
 /// Each kind of credential has its own half of a key, so one can never pass for the other.
 enum class key_half : std::uint8_t { token = 0, receipt = crypto_shorthash_siphashx24_KEYBYTES };
@@ -57,6 +60,12 @@ struct country_fields {
   std::uint8_t is_located = 0;  // as against claimed
 };
 
+struct range_fields {
+  big_uint40_t first = 0;
+  big_uint32_t last = 0;
+};
+
+using count_field = big_uint24_t;
 using joined_field = big_uint48_t;
 using sponsor_field = big_uint48_t;
 
@@ -94,7 +103,7 @@ static_assert(sizeof(bound_reservation) != sizeof(bound_receipt));
 static_assert(8 * sizeof(sponsor_field) == sponsor_filter::hash_bits);
 static_assert((sizeof(token_fields) + sizeof(mac)) % 3 == 0 && sizeof(member_fields) % 3 == 0 &&
                   sizeof(country_fields) % 3 == 0 && sizeof(sponsor_field) % 3 == 0 &&
-                  sizeof(signed_receipt) % 3 == 0,
+                  sizeof(range_fields) % 3 == 0 && sizeof(signed_receipt) % 3 == 0,
               "whole base64 groups, so that there is one spelling");
 
 template <class Fields>
@@ -137,8 +146,9 @@ std::string decode(std::string_view text) {
 std::string credentials::token_for(const session_claims& session) const {
   const country_fields where =
       session.located.known() ? country_fields{session.located, 1} : country_fields{session.country};
-  const std::uint8_t format = std::max(where.country.known() ? format_with_country : token_format,
-                                       session.joined != 0 ? format_with_joined : token_format);
+  const std::uint8_t format = std::max({where.country.known() ? format_with_country : token_format,
+                                        session.joined != 0 ? format_with_joined : token_format,
+                                        session.claimed.empty() ? token_format : format_with_claimed});
   std::string bytes(bytes_of(token_fields{format, session_fields(session.session), session.match,
                                           static_cast<std::uint16_t>(session.nearest_site),
                                           session.first_choice.packed()}));
@@ -148,6 +158,12 @@ std::string credentials::token_for(const session_claims& session) const {
   }
   if (format >= format_with_joined) {
     bytes += bytes_of(joined_field(session.joined));
+  }
+  if (format >= format_with_claimed) {
+    bytes += bytes_of(count_field(session.claimed.size()));
+    for (const segment_range& each : session.claimed) {
+      bytes += bytes_of(range_fields{each.first, each.last});
+    }
   }
   for (const std::uint64_t hash : session.sponsors.name_hashes) {
     bytes += bytes_of(sponsor_field(hash));
@@ -167,7 +183,7 @@ std::optional<session_claims> credentials::read_token(std::string_view token) co
     return std::nullopt;
   }
   const auto fields = take<token_fields>(body);
-  if (fields.format > format_with_joined) {
+  if (fields.format > format_with_claimed) {
     return std::nullopt;
   }
   const auto of_member = take<member_fields>(body);
@@ -183,6 +199,12 @@ std::optional<session_claims> credentials::read_token(std::string_view token) co
   }
   if (fields.format >= format_with_joined) {
     claims.joined = static_cast<segment_number>(take<joined_field>(body));
+  }
+  if (fields.format >= format_with_claimed) {
+    for (std::uint32_t left = take<count_field>(body); left > 0 && !body.empty(); --left) {
+      const auto range = take<range_fields>(body);
+      claims.claimed.push_back({static_cast<segment_number>(range.first), range.last});
+    }
   }
   while (!body.empty()) {
     claims.sponsors.name_hashes.push_back(take<sponsor_field>(body));

@@ -19,7 +19,7 @@ bool is_revoked(const edge_context& edge, const session_claims& session) {
 
 bool admit_draw(const edge_context& edge, viewer_slot& viewer, const model::seal& sealed, track_id track,
                 int part, const http::response_handle& reply) {
-  if (edge.screens.draw(viewer, sealed, track, part)) {
+  if (edge.screens.admits(viewer, sealed, track, part)) {
     return true;
   }
   reply.problem(429,

@@ -20,27 +20,60 @@ constexpr int max_parts_paid_for = 4 * static_cast<int>(media::max_parts);
 
 screen_limit::screen_limit(util::scheduler& clock, sessions::session_store& sessions, viewer_table& viewers,
                            const feed::follower& feed)
-    : clock_(clock), sessions_(sessions), feed_(feed), sweep_(clock) {
-  sessions_.on_sharing([this, &viewers](sessions::lease_id lease, sessions::sharing news) {
-    if (const viewer_slot* viewer = viewers.find_by_lease(lease)) {
+    : clock_(clock), sessions_(sessions), viewers_(viewers), feed_(feed), sweep_(clock) {
+  sessions_.on_sharing([this](sessions::lease_id lease, sessions::sharing news) {
+    if (const viewer_slot* viewer = viewers_.find_by_lease(lease)) {
       on_sharing(viewer->place.session, news);
     }
   });
 }
 
-bool screen_limit::draw(viewer_slot& viewer, const model::seal& sealed, track_id track, int part) {
-  const millis now_ms = clock_.now_ms();
+bool screen_limit::is_copy(viewer_slot& viewer, segment_number number, track_id track, int part) {
   // Later parts are of no use without the first.
-  if (part <= 1 &&
-      !viewer.draws.is_refetch(sealed.number(), track, sessions_.last_known(viewer.lease).version, now_ms)) {
-    sessions_.note_draw(viewer.lease, sealed.number());
+  return part <= 1 &&
+         !viewer.draws.is_refetch(number, track, sessions_.last_known(viewer.lease).version, clock_.now_ms());
+}
+
+void screen_limit::count(viewer_slot& viewer, segment_number number, track_id track, int part,
+                         http::response& copy) {
+  if (!is_copy(viewer, number, track, part)) {
+    return;
   }
+  const session_id& session = viewer.place.session.session;
+  if (suspects_.empty() || !suspects_.contains(session)) {
+    sessions_.note_draw(viewer.lease, number);
+    return;
+  }
+  copy.on_delivered = [this, session, number, also = std::move(copy.on_delivered)] {
+    if (const auto found = suspects_.find(session); found != suspects_.end()) {
+      found->second.arrived.push_back(number);
+      report_arrivals(session, found->second);
+    }
+    if (also) {
+      also();
+    }
+  };
+}
+
+void screen_limit::report_arrivals(const session_id& session, suspect& watched) {
+  if (const viewer_slot* viewer = viewers_.find(session)) {
+    for (const segment_number number : std::exchange(watched.arrived, {})) {
+      sessions_.note_draw(viewer->lease, number);
+    }
+  }
+}
+
+bool screen_limit::admits(viewer_slot& viewer, const model::seal& sealed, track_id track, int part) {
   if (!holds(viewer.place.session.session)) {
     return true;
   }
+  const millis now_ms = clock_.now_ms();
   hold& held = held_.at(viewer.place.session.session);
   if (part > 1 ? held.parts_paid_for == 0 : held.used_until_ms > now_ms + segment_period_ms) {
     refused_.Increment();
+    if (is_copy(viewer, sealed.number(), track, part)) {
+      sessions_.note_draw(viewer.lease, sealed.number());
+    }
     return false;
   }
   if (part > 1) {
@@ -65,6 +98,15 @@ std::vector<admin::shared_session> screen_limit::report() const {
 }
 
 void screen_limit::on_sharing(const session_claims& session, sessions::sharing news) {
+  suspect& watched = suspects_[session.session];
+  watched.heard_ms = clock_.now_ms();
+  report_arrivals(session.session, watched);
+  if (!sweep_.pending()) {
+    sweep_.every(segment_period_ms / 2, [this] { release_lapsed(); });
+  }
+  if (news.only_suspected) {
+    return;
+  }
   const auto [entry, is_new] = held_.try_emplace(session.session);
   hold& held = entry->second;
   held.edges = std::max(news.edges, 1U);
@@ -85,16 +127,14 @@ void screen_limit::on_sharing(const session_claims& session, sessions::sharing n
                                                                     {"member", member_text(session.member)},
                                                                     {"copies", news.copies}});
   held_gauge_.Set(static_cast<double>(held_.size()));
-  if (!sweep_.pending()) {
-    sweep_.every(segment_period_ms / 2, [this] { release_lapsed(); });
-  }
 }
 
 void screen_limit::release_lapsed() {
-  absl::erase_if(held_,
-                 [this](const auto& each) { return clock_.now_ms() - each.second.heard_ms > hold_ms; });
+  const auto lapsed = [this](const auto& each) { return clock_.now_ms() - each.second.heard_ms > hold_ms; };
+  absl::erase_if(held_, lapsed);
+  absl::erase_if(suspects_, lapsed);
   held_gauge_.Set(static_cast<double>(held_.size()));
-  if (held_.empty()) {
+  if (suspects_.empty() && held_.empty()) {
     sweep_.stop();
   }
 }

@@ -1,9 +1,11 @@
 // The small value types of matches and sessions.
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <cstdint>
 #include <utility>
+#include <vector>
 
 #include "model/country.h"
 #include "model/sponsor_filter.h"
@@ -59,6 +61,14 @@ struct session_id {
 /// A hash of a member's `sub`. It is 0 in a session whose token does not say who joined.
 using member_id = std::uint64_t;
 
+struct segment_range {
+  segment_number first = 0;
+  segment_number last = 0;
+  bool operator==(const segment_range&) const = default;
+};
+/// In order, and with a gap between each and the next.
+using segment_ranges = std::vector<segment_range>;
+
 /// All that a join fixes about a session. It travels, signed, in the session's URL.
 struct session_claims {
   session_id session;
@@ -72,6 +82,13 @@ struct session_claims {
   country_code country;       // if the member's token claimed one
   country_code located;       // otherwise, where the join came from
   segment_number joined = 0;  // the newest segment then, if the session can rewind and earn from before that
+  segment_ranges claimed;     // by the member's ended sessions, so these have no receipt either
+
+  [[nodiscard]] bool earns(segment_number segment) const {
+    return segment >= first_receipt && std::ranges::none_of(claimed, [segment](const segment_range& each) {
+             return each.first <= segment && segment <= each.last;
+           });
+  }
 };
 
 }  // namespace touchline

@@ -73,8 +73,10 @@ using receipts_callback = std::function<void(const receipts_result&)>;
 using ads_callback = std::function<void(std::optional<ad_decision>)>;
 
 struct end_result {
-  /// The session has no impression from this segment on, and can get none, even at a replica that is silent.
-  segment_number next_unearned = 0;
+  /// From its end on, the session has no other impression and can get none, even at a replica that is silent.
+  segment_ranges earned;
+
+  [[nodiscard]] segment_number next_unearned() const { return earned.empty() ? 0 : earned.back().last + 1; }
 };
 
 struct admission_request {
@@ -87,6 +89,7 @@ struct admission_request {
   segment_number first_receipt = 0;  // if no earlier session of the member has claimed it
   millis now_ms = 0;                 // cluster time
   millis segment_ms = segment_period_ms;
+  bool rewinds = false;  // the match has an archive
 };
 
 enum class admission_status : std::uint8_t {
@@ -99,6 +102,7 @@ struct admission_result {
   admission_status status = admission_status::no_quorum;
   segment_number first_receipt = 0;
   std::vector<session_id> ended;  // to make room
+  segment_ranges claimed;         // as in session_claims
 };
 
 constexpr millis lease_ms = 3000;
@@ -106,10 +110,11 @@ constexpr millis lease_ms = 3000;
 /// A session that this machine serves. Small numbers, reused after detach().
 using lease_id = std::uint32_t;
 
-/// Of a session that goes on drawing several copies of the video: see replica/copy_counter.h.
+/// Of a session that has lately drawn several copies of the video: see replica/copy_counter.h.
 struct sharing {
   std::uint32_t edges = 0;  // that it draws from
   std::uint32_t copies = 0;
+  bool only_suspected = false;
 };
 
 class session_store {

@@ -106,6 +106,15 @@ TEST(credentials, a_token_carries_the_place_of_its_join_with_no_country) {
   EXPECT_FALSE(read.country.known());
 }
 
+TEST(credentials, a_token_carries_what_earlier_sessions_claimed) {
+  session_claims second = session;
+  second.claimed = {{3, 3}, {90, UINT32_MAX - 1}};
+  second.sponsors.add("zest");
+  const session_claims read = signer.read_token(signer.token_for(second)).value();
+  EXPECT_EQ(read.claimed, second.claimed);
+  EXPECT_EQ(read.sponsors, second.sponsors);
+}
+
 TEST(credentials, another_clusters_are_refused) {
   const std::vector<std::string> other_keys{std::string(32, 'k')};
   const credentials other(other_keys);

@@ -8,10 +8,20 @@ namespace touchline::testing {
 namespace {
 
 struct dated_reply final : recorded_reply {
-  explicit dated_reply(millis now_ms) : asked_ms(now_ms) {}
+  dated_reply(util::scheduler& at, millis download_ms, bool abandoned)
+      : host(at), arrives_after_ms(download_ms), given_up(abandoned) {}
   [[nodiscard]] millis arrived_ms() override { return asked_ms; }
+  void respond(const http::response& whole) override {
+    status = whole.status;
+    if (whole.on_delivered && !given_up) {
+      host.after(arrives_after_ms, whole.on_delivered);
+    }
+  }
 
-  millis asked_ms;
+  util::scheduler& host;
+  millis asked_ms = host.now_ms();
+  millis arrives_after_ms;
+  bool given_up;
 };
 
 struct screens : ::testing::TestWithParam<std::uint64_t> {
@@ -21,15 +31,25 @@ struct screens : ::testing::TestWithParam<std::uint64_t> {
     world.run_for(world.between(0, segment_period_ms));
   }
 
-  void ask(node_id at, segment_number number, std::string query = {}) {
+  void ask(node_id at, segment_number number, bool given_up = false) {
     simulated_edge& edge = crowd.servers.edges[at % crowd.servers.edges.size()];
-    edge.host.after(0, [this, &edge, number, query = std::move(query)] {
-      edge.core.segments().get({{.query = query},
-                                {replies.emplace_back(edge.host.now_ms()), 0},
+    edge.host.after(0, [this, &edge, number, given_up] {
+      edge.core.segments().get({{},
+                                {replies.emplace_back(edge.host, download_ms, given_up), 0},
                                 session,
                                 edge.feed.match(session.match)},
                                number);
     });
+  }
+  static bool send(const edge::edge_context& edge, edge::viewer_slot& slot, const model::seal& sealed,
+                   track_id track, int part) {
+    if (!edge.screens.admits(slot, sealed, track, part)) {
+      return false;
+    }
+    http::response copy{.on_delivered = [] {}};
+    edge.screens.count(slot, sealed.number(), track, part, copy);
+    copy.on_delivered();
+    return true;
   }
   /// As the edge that serves it does for a request, in a track or part that the simulated feed lacks.
   void draw(segment_number number, track_id track, int part) {
@@ -42,7 +62,7 @@ struct screens : ::testing::TestWithParam<std::uint64_t> {
     edge::viewer_slot* slot = edge.viewers.find(session.session);
     slot = slot != nullptr ? slot : &edge.viewers.take(session, true);
     slot->heard_ms = edge.clock.now_ms();
-    EXPECT_TRUE(edge.screens.draw(*slot, sealed, track, part));
+    EXPECT_TRUE(send(edge, *slot, sealed, track, part));
   }
   /// Runs `fetch` with each newest segment. Gives how many screens' worth was sent.
   double watch(millis seconds, const std::function<void(segment_number)>& fetch) {
@@ -70,6 +90,7 @@ struct screens : ::testing::TestWithParam<std::uint64_t> {
     return crowd.servers.edges[at].core.context().screens.report();
   }
 
+  millis download_ms = 100;
   std::deque<dated_reply> replies;
   simulated_crowd crowd{{.sites = 6, .seed = GetParam()}};
   fake_world& world = crowd.servers.world;
@@ -103,7 +124,7 @@ TEST_P(screens, a_crowd_that_takes_parts_gets_whole_segments_for_one) {
     edge.sessions.note_fetch(slot.lease);
     for (int& had : parts_had) {
       for (bool sent = true; sent && had < sealed.parts_size();) {
-        sent = edge.screens.draw(slot, sealed, 0, had + 1);
+        sent = send(edge, slot, sealed, 0, had + 1);
         had = sent ? had + 1 : 0;
       }
     }
@@ -132,6 +153,7 @@ TEST_P(screens, three_are_found_whether_or_not_any_edge_sees_more_than_one) {
 }
 
 TEST_P(screens, giving_up_the_place_after_each_segment_hides_nothing) {
+  download_ms = GetParam() % 2 == 0 ? 100 : 450;  // the edge may learn of it after the place is given up
   const auto come_and_go = [this](segment_number newest) {
     for (millis client = 0; client < 4; ++client) {
       world.at(world.now_ms() + (client * 500), [=, this] { ask(1, newest); });
@@ -161,6 +183,19 @@ TEST_P(screens, one_may_hedge_every_segment_behind_a_balancer_and_now_and_then_f
     }
   });
   EXPECT_DOUBLE_EQ(sent, 2.4);
+}
+
+TEST_P(screens, one_may_give_up_on_every_segment_several_times_and_ask_again) {
+  const auto edges = static_cast<node_id>(GetParam());
+  node_id next = 0;
+  watch(120, [&](segment_number newest) {
+    const std::int64_t tries = world.between(3, 5);
+    for (std::int64_t tried = 0; tried < tries; ++tried) {
+      world.at(world.now_ms() + (tried * 390),
+               [=, this, at = next++ % edges] { ask(at, newest, tried + 1 < tries); });
+    }
+  });
+  EXPECT_FALSE(was_refused());
 }
 
 TEST_P(screens, one_may_catch_up_at_any_speed_and_go_back_again) {

@@ -92,7 +92,7 @@ TEST_F(Acknowledgement, AnEndedSessionKeepsWhatItEarnedAndEarnsNothingPastItsEnd
   ASSERT_TRUE(record(home, {9, 0, 0}));
   const auto ended = await<std::optional<sessions::end_result>>(
       [&](const auto& done) { at(outsider()).end(match, viewer.session, 7, done); });
-  EXPECT_EQ(ended.value().next_unearned, 10);
+  EXPECT_EQ(ended.value().next_unearned(), 10);
 
   at(home).acknowledge(lease, {6, 0, 0});
   at(home).acknowledge(lease, {7, 0, 0});

@@ -1,6 +1,5 @@
 // One member's joins, at any site and in any order, against the limit on sessions.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <map>
 #include <random>
@@ -84,19 +83,82 @@ class MemberLimit : public simulated_shard {
   std::map<segment_number, std::uint32_t> confirmed;
 };
 
-/// A member's record has only the highest segment that its ended sessions earned.
-TEST_F(MemberLimit, KnownIssueASessionThatReplacesAnotherEarnsNothingByRewinding) {
-  const auto join_on_one_screen = [this](const session_claims& joining) {
+/// One screen, in a match with an archive.
+class MemberLimitWithRewinding : public MemberLimit {
+ protected:
+  session_claims rejoin() {
+    session_claims joining{.session = {0, 0, random()}, .match = match, .member = member};
     sessions::admission_request request = request_for(home, joining);
     request.max_sessions = 1;
     request.first_receipt = 0;
-    return await<admission_result>([&](const auto& done) { at(home).admit(request, done); }).first_receipt;
-  };
-  const session_claims first = new_session();
-  ASSERT_EQ(join_on_one_screen(first), 0);
-  ASSERT_EQ(acknowledge(first, 35), outcome::confirmed);
-  const segment_number earns_from = join_on_one_screen(new_session());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(earns_from, 0), "");
+    request.rewinds = true;
+    const auto result = await<admission_result>([&](const auto& done) { at(home).admit(request, done); });
+    EXPECT_EQ(result.status, admission_status::admitted);
+    joining.first_receipt = result.first_receipt;
+    joining.claimed = result.claimed;
+    return joining;
+  }
+  static std::set<segment_number> forgone_by(const session_claims& session) {
+    std::set<segment_number> forgone;
+    for (segment_number segment = 0; segment < 1000; ++segment) {
+      if (!session.earns(segment)) {
+        forgone.insert(segment);
+      }
+    }
+    return forgone;
+  }
+  void earn(const session_claims& session, std::initializer_list<segment_number> segments) {
+    for (const segment_number segment : segments) {
+      ASSERT_EQ(acknowledge(session, segment), outcome::confirmed);
+      earned.insert(segment);
+    }
+  }
+
+  std::set<segment_number> earned;
+};
+
+TEST_F(MemberLimitWithRewinding, ASessionEarnsAllThatThoseBeforeItDidNotThroughARestart) {
+  const session_claims first = rejoin();
+  earn(first, {35, 36, 12});
+  const session_claims second = rejoin();
+  EXPECT_EQ(forgone_by(second), earned);
+  EXPECT_EQ(acknowledge(first, 5), outcome::session_ended);
+  earn(second, {0, 1, 13, 50});
+  world.run_for(5000);
+  restart_edges();
+  EXPECT_EQ(forgone_by(rejoin()), earned);
+}
+
+TEST_F(MemberLimitWithRewinding, PastSixteenStretchesOnlyTheShortestGapsAreForgone) {
+  const session_claims first = rejoin();
+  for (segment_number segment = 10; segment <= 160; segment += 10) {
+    earn(first, {segment});
+  }
+  earn(first, {72});
+  earned.insert(71);
+  EXPECT_EQ(forgone_by(rejoin()), earned);
+}
+
+TEST_F(MemberLimitWithRewinding, ASessionEarnsNothingThatASilentReplicaHasTaken) {
+  const session_claims first = rejoin();
+  const sessions::lease_id lease = at(replicas[4]).attach(first, true);
+  at(replicas[4]).acknowledge(lease, {35, 0, 0});
+  world.run_for(1000);
+  cut_off_last_two();
+  at(replicas[4]).acknowledge(lease, {7, 0, 0});
+  world.run_for(1000);
+  const session_claims second = rejoin();
+  EXPECT_FALSE(second.earns(7));
+  EXPECT_TRUE(second.earns(37));
+}
+
+TEST_F(MemberLimitWithRewinding, AnErasureForgetsWhatWasWatched) {
+  earn(rejoin(), {35});
+  rejoin();
+  ASSERT_TRUE(await<std::optional<std::size_t>>([&](const auto& done) {
+    at(home).impressions().erase_member(match, {0}, member, world[home].wall_ms(), done);
+  }));
+  EXPECT_THAT(forgone_by(rejoin()), ::testing::IsEmpty());
 }
 
 TEST_F(MemberLimit, ASixthJoinEndsTheOldestAndEarnsOnlyWhatItDidNot) {

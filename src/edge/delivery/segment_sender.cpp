@@ -165,16 +165,15 @@ void segment_sender::send_video(const segment_request& request, const render::de
   viewer.in_ads = static_cast<bool>(ready.ads);
   viewer.lease_wanted_ms = 0;
   std::optional<impression> shown;
-  if (chosen && ready.variant && ready.variant->sponsor != no_sponsor &&
-      request.number >= viewer.place.session.first_receipt) {
+  if (chosen && ready.variant && ready.variant->sponsor != no_sponsor) {
     shown = {request.number, ready.variant->sponsor, chosen->version};
   }
-  if (ready.ads && request.number >= viewer.place.session.first_receipt) {
+  if (ready.ads) {
     if (const auto counter = ads::counter_of(request.match->info.choices().advertising(), ready.ads)) {
       shown = {request.number, *counter, chosen ? chosen->version : 0};
     }
   }
-  if (!request.may_earn) {
+  if (!request.may_earn || !viewer.place.session.earns(request.number)) {
     shown.reset();
   }
   if (ready.slate) {
@@ -282,6 +281,9 @@ void segment_sender::respond(const segment_request& request, const feed::held_se
                              : std::max<millis>({seal.sealed.planned_parts(), seal.sealed.parts_size(), 1});
     fetches.charge(now_ms, request.stream ? segment_period_ms : seal.sealed.duration_ms(),
                    request.is_audio() ? 2 * parts : parts);
+  }
+  if (!request.is_audio()) {
+    edge_.screens.count(*request.viewer, request.number, request.track, request.part, response);
   }
   if (request.stream) {
     begin_stream(request, response);

@@ -171,7 +171,8 @@ void join_handler::admit(const pending_join& join) {
                         .newest = newest(*match),
                         .first_receipt = first_receipt_of(*match),
                         .now_ms = *now_ms,
-                        .segment_ms = manifest::usual_segment_ms(*match)},
+                        .segment_ms = manifest::usual_segment_ms(*match),
+                        .rewinds = model::has_archive(match->info)},
                        std::bind_front(&join_handler::conclude, this, join));
 }
 
@@ -184,6 +185,7 @@ void join_handler::conclude(pending_join join, const sessions::admission_result&
   const feed::match* match = edge_.feed.find(join.claims.match);
   if (result.status == sessions::admission_status::admitted && match != nullptr && join.reply.open()) {
     join.claims.first_receipt = result.first_receipt;
+    join.claims.claimed = result.claimed;
     join.claims.joined =
         model::has_archive(match->info) && !model::is_replay(match->info) ? newest(*match) : 0;
     if (model::is_replay(match->info) && !match->seals.empty()) {

@@ -252,7 +252,8 @@ void lease_table::learn(round& batch, const wire::answer& answer) {
 void lease_table::learn_sharing(const round& batch, const wire::answer& answer) {
   for (const wire::shared_session& shared : answer.shared()) {
     if (shared.index() < batch.leases.size() && resolve(batch.leases[shared.index()]) != nullptr) {
-      on_sharing_(batch.leases[shared.index()].lease, {shared.edges(), shared.copies()});
+      on_sharing_(batch.leases[shared.index()].lease,
+                  {shared.edges(), shared.copies(), shared.only_suspected()});
     }
   }
 }

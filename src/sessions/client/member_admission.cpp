@@ -6,9 +6,13 @@
 #include "sessions/client/batches.h"
 #include "sessions/client/member_record.h"
 #include "sessions/client/rival.h"
+#include "sessions/model/segment_ranges.h"
 
 namespace touchline::sessions {
 namespace {
+
+/// They travel in the session's URL, where each takes 12 characters.
+constexpr std::size_t max_claimed_ranges = 16;
 
 class admission : public std::enable_shared_from_this<admission> {
  public:
@@ -131,8 +135,12 @@ class admission : public std::enable_shared_from_this<admission> {
 
   void ended(const member_session& other, const std::optional<end_result>& result) {
     if (result) {
-      seen_.first_unclaimed =
-          std::max({seen_.first_unclaimed, request_.first_receipt, result->next_unearned});
+      seen_.first_unclaimed = std::max(seen_.first_unclaimed, request_.first_receipt);
+      if (request_.rewinds) {
+        add_ranges(seen_.claimed, result->earned);
+      } else {
+        seen_.first_unclaimed = std::max(seen_.first_unclaimed, result->next_unearned());
+      }
       removed_.push_back(other);
     }
     if (--pending_ends_ == 0) {
@@ -143,6 +151,13 @@ class admission : public std::enable_shared_from_this<admission> {
   /// Nothing waits for the removals: a join that misses them ends the same sessions again.
   void finish(admission_status status) {
     admission_result result{status, std::max(request_.first_receipt, seen_.first_unclaimed)};
+    for (const segment_range& each : coarsened(seen_.claimed, max_claimed_ranges)) {
+      if (each.first > result.first_receipt) {
+        result.claimed.push_back(each);
+      } else {
+        result.first_receipt = std::max(result.first_receipt, each.last + 1);
+      }
+    }
     for (const member_session& each : removed_) {
       result.ended.push_back(each.session);
     }
@@ -150,10 +165,13 @@ class admission : public std::enable_shared_from_this<admission> {
       removed_.push_back(own_);
     }
     if (!removed_.empty()) {
-      quorum_.call(address_.shard,
-                   member_batch(request_.match, address_,
-                                {.first_unclaimed = seen_.first_unclaimed, .erased = seen_.erased}, removed_),
-                   {.on_read = [](bool /*answered*/) {}});
+      quorum_.call(
+          address_.shard,
+          member_batch(
+              request_.match, address_,
+              {.first_unclaimed = seen_.first_unclaimed, .erased = seen_.erased, .claimed = seen_.claimed},
+              removed_),
+          {.on_read = [](bool /*answered*/) {}});
     }
     done_(result);
   }

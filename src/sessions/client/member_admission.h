@@ -1,7 +1,7 @@
 // Keeps a member to a few sessions at a time in a match, across all sites and with no leader.
 //
 // A join stores its session in the member's record at a majority, and then reads the record. If that shows
-// too many, it ends the surplus before it is confirmed, and earns only for segments past all that any replica
+// too many, it ends the surplus before it is confirmed, and earns none of the segments that any replica
 // may come to hold of the ended sessions (model/receipt_horizon.h), since repair spreads a single copy. Of
 // any set of sessions, the last one to be added sees all the others. So no segment is ever confirmed for more
 // than `max_sessions` of them, however the joins interleave.

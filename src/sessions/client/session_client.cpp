@@ -6,6 +6,7 @@
 #include "sessions/client/batches.h"
 #include "sessions/model/emptied_mark.h"
 #include "sessions/model/receipt_horizon.h"
+#include "sessions/model/segment_ranges.h"
 
 namespace touchline::sessions {
 namespace {
@@ -34,10 +35,22 @@ struct pending_end {
     }
   }
 
+  [[nodiscard]] end_result result(bool heard_all) const {
+    segment_ranges held;
+    for (const run& each : runs) {
+      held.push_back({each.first, each.last});
+    }
+    if (!heard_all && horizon > 0) {
+      held.push_back({0, horizon - 1});
+    }
+    end_result ended;
+    add_ranges(ended.earned, held);
+    return ended;
+  }
+
   void finish_if_complete() const {
     if (stored && all_answered) {
-      const end_result result{std::max(runs.empty() ? 0 : runs.back().last + 1, *all_answered ? 0 : horizon)};
-      done(*stored ? std::optional(result) : std::nullopt);
+      done(*stored ? std::optional(result(*all_answered)) : std::nullopt);
     }
   }
 };

@@ -3,9 +3,17 @@
 #include <algorithm>
 #include <tuple>
 
+#include "sessions/model/segment_ranges.h"
+
 namespace touchline::sessions {
 
 void member_sessions::merge(const member_sessions& other, std::span<const member_session> removed) {
+  if (other.erased > erased) {
+    claimed.clear();
+  }
+  if (other.erased >= erased) {
+    add_ranges(claimed, other.claimed);
+  }
   std::tie(erased, first_unclaimed) =
       std::max(std::tuple(erased, first_unclaimed), std::tuple(other.erased, other.first_unclaimed));
   for (const member_session& each : other.open) {

@@ -1,4 +1,4 @@
-// One member's sessions in one match: those that can still earn, and how far the ended ones have earned.
+// One member's sessions in one match: those that can still earn, and what the ended ones have earned.
 //
 // Removal leaves no tombstone, so that a member who joins ten thousand times still has a small record. Repair
 // can therefore bring back a session that has ended. That is harmless: the next join ends it again.
@@ -57,15 +57,18 @@ using member_session_list = absl::InlinedVector<member_session, 1>;
 
 struct member_sessions {
   member_session_list open;  // in order
-  /// No session that has left `open` has an impression for this segment or a later one, or can get one.
+  /// No session that has left `open` has an impression for this segment or a later one, or can get one,
+  /// except in `claimed`.
   segment_number first_unclaimed = 0;
   /// Of the last erasure. Nothing that it covers is kept, so repair cannot bring it back.
   member_stamp erased;
+  /// Only in a match with an archive, since releases up to 0.5.0 cannot read it.
+  segment_ranges claimed;
 
   /// Adds what `other` has, and then takes `removed` out of `open`.
   void merge(const member_sessions& other, std::span<const member_session> removed = {});
   [[nodiscard]] bool empty() const {
-    return open.empty() && first_unclaimed == 0 && erased == member_stamp{};
+    return open.empty() && first_unclaimed == 0 && erased == member_stamp{} && claimed.empty();
   }
   bool operator==(const member_sessions&) const = default;
 };

@@ -3,6 +3,7 @@
 #include <array>
 #include <limits>
 
+#include "sessions/model/segment_ranges.h"
 #include "util/assert.h"
 
 namespace touchline::sessions {
@@ -13,6 +14,7 @@ using scratch = std::array<std::uint8_t, 48>;
 
 constexpr std::uint64_t control_marker = std::uint64_t{1} << 53;
 constexpr std::uint64_t member_marker = control_marker + 1;
+constexpr std::uint64_t member_with_claims_marker = control_marker + 2;
 
 void append_used(std::string& out, const scratch& bytes, const std::uint8_t* end) {
   out.append(reinterpret_cast<const char*>(bytes.data()), static_cast<std::size_t>(end - bytes.data()));
@@ -81,9 +83,16 @@ void pack(std::string& out, const session_key& key, const record& whole) {
 void pack_member(std::string& out, const session_key& key, const member_sessions& added,
                  std::span<const member_session> removed) {
   pack_key(out, key);
-  pack_numbers(out, {member_marker, added.erased.packed(), added.first_unclaimed});
+  pack_numbers(out, {added.claimed.empty() ? member_marker : member_with_claims_marker, added.erased.packed(),
+                     added.first_unclaimed});
   pack_list(out, added.open);
   pack_list(out, removed);
+  if (!added.claimed.empty()) {
+    pack_numbers(out, {added.claimed.size()});
+    for (const segment_range& each : added.claimed) {
+      pack_numbers(out, {each.first, each.last});
+    }
+  }
 }
 
 void pack_mark(std::string& out, const partition_mark& mark) {
@@ -107,8 +116,8 @@ bool record_reader::next() {
   if (!read_key(key_) || !input_.ReadVarint64(&marker_or_version)) {
     return false;
   }
-  if (marker_or_version == member_marker) {
-    return read_member();
+  if (marker_or_version == member_marker || marker_or_version == member_with_claims_marker) {
+    return read_member(marker_or_version == member_with_claims_marker);
   }
   std::string message;
   if (marker_or_version == control_marker &&
@@ -128,13 +137,29 @@ bool record_reader::read_key(session_key& key) {
   return input_.ReadLittleEndian64(&key.low) && input_.ReadLittleEndian32(&key.high);
 }
 
-bool record_reader::read_member() {
+bool record_reader::read_member(bool has_claims) {
   member_update& update = member_.emplace();
   std::uint64_t erased = 0;
   const bool whole = input_.ReadVarint64(&erased) && input_.ReadVarint32(&update.added.first_unclaimed) &&
                      read_list(update.added.open) && read_list(update.removed);
   update.added.erased = member_stamp::unpack(erased);
-  return whole;
+  return whole && (!has_claims || read_ranges(update.added.claimed));
+}
+
+bool record_reader::read_ranges(segment_ranges& ranges) {
+  std::uint32_t count = 0;
+  if (!input_.ReadVarint32(&count)) {
+    return false;
+  }
+  segment_ranges given;
+  for (; count > 0; --count) {
+    segment_range& each = given.emplace_back();
+    if (!input_.ReadVarint32(&each.first) || !input_.ReadVarint32(&each.last) || each.last < each.first) {
+      return false;
+    }
+  }
+  add_ranges(ranges, given);
+  return true;
 }
 
 bool record_reader::read_list(member_session_list& sessions) {

@@ -8,6 +8,7 @@
 // A member's record lies among the sessions' records:
 //
 //   member  = key:12 bytes, 2^53 + 1, the erasure's stamp, first_unclaimed, list of open, list of removed
+//             or the same with 2^53 + 2, and then the number of claimed ranges, (first, last)...
 //   list    = number of entries, (joined_segment, the join's stamp, the session's shard, its key:12 bytes)...
 //
 // So do the partition's marks, whose keys say what they are:
@@ -61,7 +62,8 @@ class record_reader {
 
  private:
   bool read_key(session_key& key);
-  bool read_member();
+  bool read_member(bool has_claims);
+  bool read_ranges(segment_ranges& ranges);
   bool read_list(member_session_list& sessions);
   bool read_session(std::uint64_t version);
   bool read_message(std::string& encoded);

@@ -46,7 +46,7 @@ void copy_counter::observe(shard_id shard, const wire::batch& batch, wire::answe
       count(records.key(), report.edge(), draws[1], draws[2]);
     }
     if (!streaks_.empty()) {
-      name_if_shared(records.key(), index, answer);
+      name_if_suspected(records.key(), index, answer);
     }
   }
 }
@@ -91,13 +91,14 @@ void copy_counter::count(const session_key& key, node_id edge, segment_number nu
   }
 }
 
-void copy_counter::name_if_shared(const session_key& key, std::uint32_t index, wire::answer& answer) {
+void copy_counter::name_if_suspected(const session_key& key, std::uint32_t index, wire::answer& answer) {
   const auto found = streaks_.find(key);
-  if (found == streaks_.end() || !found->second.shared || now_ms_ - found->second.last_ms > memory_ms) {
+  if (found == streaks_.end() || now_ms_ - found->second.last_ms > memory_ms) {
     return;
   }
   wire::shared_session& named = *answer.add_shared();
   named.set_index(index);
+  named.set_only_suspected(!found->second.shared);
   named.set_edges(static_cast<std::uint32_t>(std::ranges::count_if(
       found->second.edges, [this](const auto& each) { return now_ms_ - each.second <= edge_memory_ms; })));
   for (const drawn_segment& each : recent_[key]) {

@@ -3,7 +3,8 @@
 //
 // It counts copies of one segment, and not bytes. One screen may draw at any rate, to catch up or to rewind,
 // and from any number of edges. It may take a segment twice, for a hedge, and now and then more often. A
-// session is *shared* only once it has gone on taking most of its segments three times or more.
+// session is *suspected* from its first third copy, and edges then report only the copies that reach it
+// whole. It is *shared* only once it has gone on taking most of its segments three times or more.
 //
 // It lives in memory, since a few rounds rebuild it. A round that is lost or late only lowers the count.
 #pragma once
@@ -23,7 +24,7 @@ class copy_counter {
  public:
   explicit copy_counter(const util::scheduler& clock) : clock_(clock) {}
 
-  /// Counts a lease round's draws, and names its shared sessions in the answer. Ignores any other batch.
+  /// Counts a lease round's draws, and names its suspected sessions in the answer. Ignores other batches.
   void observe(shard_id shard, const wire::batch& batch, wire::answer& answer);
 
  private:
@@ -47,7 +48,7 @@ class copy_counter {
   };
 
   void count(const session_key& key, node_id edge, segment_number number, std::uint32_t copies);
-  void name_if_shared(const session_key& key, std::uint32_t index, wire::answer& answer);
+  void name_if_suspected(const session_key& key, std::uint32_t index, wire::answer& answer);
   void forget_old();
 
   const util::scheduler& clock_;

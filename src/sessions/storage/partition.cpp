@@ -52,6 +52,9 @@ std::uint64_t digest_of(const session_key& key, const member_sessions& member) {
     digest = hash_words({digest + each.joined_segment, each.stamp().packed(), each.session.random,
                          std::uint64_t{each.session.shard} << 32 | each.session.join_epoch});
   }
+  for (const segment_range& each : member.claimed) {
+    digest = hash_words({digest, each.first, each.last, 0});
+  }
   return digest;
 }
 
