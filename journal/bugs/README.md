@@ -120,6 +120,7 @@ An entry that is not marked open may still end with a part that remains.
 | [logos-held-up-video](logos-held-up-video.md) | Requests for a logo could stop all video at an edge | Partly open |
 | [long-burst-gave-up-its-bands](long-burst-gave-up-its-bands.md) | A long burst of HD gave up its overlays before they could be drawn |  |
 | [long-cut-dropped-deliveries](long-cut-dropped-deliveries.md) | An edge that was cut off for a minute dropped its deliveries |  |
+| [loop-read-a-lent-stream](loop-read-a-lent-stream.md) | The loop read a stream that a write thread had |  |
 | [looping-sessions-starved-the-burst](looping-sessions-starved-the-burst.md) | Sessions that fetched old segments or playlists in a loop stopped everyone's video | Partly open |
 | [losses-that-ingest-did-not-report](losses-that-ingest-did-not-report.md) | `ingest` dropped parts of a source without a word, or with the wrong one |  |
 | [lost-disks-went-unreported](lost-disks-went-unreported.md) | A shard lost most of its disks, and the totals said 0 of 5 with nothing reported |  |

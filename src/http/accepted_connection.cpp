@@ -14,6 +14,17 @@ std::optional<millis> accepted_connection::seen_to_come_ms() const {
                                                                     : std::nullopt;
 }
 
+bool accepted_connection::seen_to_close() const {
+  return hang_up_waits() || (lent_ ? closed_before_loan_ || (missed_events_ & EPOLLRDHUP) != 0
+                                   : stream_.hung_up() || stream_.ended());
+}
+
+void accepted_connection::begin_loan() {
+  set_standby(false);  // or it could be closed to make room
+  closed_before_loan_ = seen_to_close();
+  lent_ = true;
+}
+
 bool accepted_connection::account_for(std::size_t held_bytes, bool blocked) {
   server_.blocked_connections += (blocked ? 1 : 0) - (std::exchange(blocked_, blocked) ? 1 : 0);
   const std::size_t held_before = std::exchange(accounted_bytes_, held_bytes);

@@ -50,7 +50,10 @@ class accepted_connection : public io::watcher, public standby_hook, protected s
   [[nodiscard]] millis now_ms() const;
   /// When the input that the loop has just reported came, if the loop was watching.
   [[nodiscard]] std::optional<millis> seen_to_come_ms() const;
-  [[nodiscard]] bool seen_to_close() const { return stream_.hung_up() || stream_.ended() || hang_up_waits(); }
+  /// It may be asked while the stream is lent.
+  [[nodiscard]] bool seen_to_close() const;
+  /// From now on the loop may read nothing of the stream but its socket's number, and must not close it.
+  void begin_loan();
   [[nodiscard]] util::priority reading_level() const {
     return read_promptly_ ? util::priority::prompt_reads : util::priority::reads;
   }
@@ -72,6 +75,7 @@ class accepted_connection : public io::watcher, public standby_hook, protected s
   std::size_t accounted_bytes_ = 0;
   std::uint32_t missed_events_ = 0;  // while it is lent
   bool lent_ = false;
+  bool closed_before_loan_ = false;
   bool blocked_ = false;
   bool pace_capped_ = false;
   bool read_promptly_ = false;

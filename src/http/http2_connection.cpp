@@ -241,8 +241,7 @@ bool http2_connection::can_lend() const {
 }
 
 void http2_connection::lend() {
-  set_standby(false);
-  lent_ = true;
+  begin_loan();
   lent_end_ = stream_.least_wire_bytes();
   lent_writes_ = writes_;
   server_.writers->resume(*this, stream_.queued_bytes());

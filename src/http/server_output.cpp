@@ -70,7 +70,7 @@ void server_connection::send(const output& message) {
                            current().viewer());
   }
   if (server_.writers != nullptr && !in_on_ready_ && (!message.tail.empty() || !message.chain.empty())) {
-    lent_ = true;
+    begin_loan();
     server_.writers->submit(*this, message);
     return;
   }
@@ -110,7 +110,7 @@ bool server_connection::lend_to_resume(std::uint32_t events) {
       (phase_ != phase::idle && phase_ != phase::responding) || stream_.queued_bytes() == 0) {
     return false;
   }
-  lent_ = true;
+  begin_loan();
   missed_events_ = events & ~std::uint32_t{EPOLLOUT};
   server_.writers->resume(*this, stream_.queued_bytes());
   return true;

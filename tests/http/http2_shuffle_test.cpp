@@ -87,5 +87,24 @@ TEST_P(http2_shuffle, streams_keep_apart) {
   }
 }
 
+struct http2_with_write_threads : http2_fixture {
+  [[nodiscard]] std::size_t write_threads() const override { return 2; }
+};
+
+// ThreadSanitizer judges this one too: the question comes on every turn while a thread has the socket.
+TEST_F(http2_with_write_threads, a_handler_may_ask_after_its_client_while_another_stream_is_written) {
+  http2_client client(events, address);
+  hold(client);
+  const response_handle waiting = held.back();
+  for (int round = 0; round < 10; ++round) {
+    const int id = hold(client);
+    held.back().respond({.tail = share(large->substr(0, 700'000))});
+    ASSERT_TRUE(client.reads_until([&] { return waiting.client_seen_to_go() || client.answers[id].whole; }));
+    ASSERT_FALSE(waiting.client_gone());
+  }
+  client.close();
+  EXPECT_TRUE(run_until(events, [&] { return waiting.client_seen_to_go(); }));
+}
+
 }  // namespace
 }  // namespace touchline::http

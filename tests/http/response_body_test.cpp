@@ -48,7 +48,7 @@ TEST_F(ResponseBody, MayBeAChainOfAnyLength) {
 TEST_F(ResponseBody, ThatOnlyTheKernelHoldsIsStillReportedAsUnsent) {
   start();
   auto client = held_client();
-  const shared_bytes segment = share(std::string(500'000, 'x') + "end");
+  const shared_bytes segment = share(std::string(500'000, 'x').append("end"));
   held.at(0).respond({.tail = segment, .traffic = traffic_class::video});
   ASSERT_TRUE(run_until(events, [&] { return server->window().downloads().median_ms >= 200; }));
   EXPECT_GT(server->window().downloads().unacknowledged_bytes, segment->size() / 2);
@@ -61,7 +61,8 @@ TEST_F(ResponseBody, ThatOnlyTheKernelHoldsIsStillReportedAsUnsent) {
 TEST_F(ResponseBody, AClientThatStopsReadingIsNotTakenForAFullLink) {
   start();
   auto client = held_client();
-  held.at(0).respond({.tail = share(std::string(2'000'000, 'x') + "end"), .traffic = traffic_class::video});
+  held.at(0).respond(
+      {.tail = share(std::string(2'000'000, 'x').append("end")), .traffic = traffic_class::video});
   ASSERT_TRUE(run_until(events, [&] { return server->window().downloads().samples == 1; }));
   EXPECT_TRUE(run_until(events, [&] { return server->window().downloads().samples == 0; }));
   client.receive_until("xend");
