@@ -43,6 +43,8 @@ struct client_request {
   millis timeout_ms = 5000;  // for connecting, sending and the whole response
   bool chunked = false;      // `body` is empty, and send_chunk() gives it
   std::string_view host;  // for `Host`, if the server is being reached under another name than its origin's
+  /// If an answer is still awaited, this follows on the same connection, and that answer is dropped.
+  bool pipelined = false;
 };
 
 /// Its views are valid during the callback only.

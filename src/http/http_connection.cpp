@@ -31,12 +31,12 @@ client_response response_from(const http_message& head, std::string_view body) {
 
 }  // namespace
 
-/// Whatever runs the callback does nothing after it, since the callback may destroy this object.
 io::endpoint endpoint_of(std::string_view url) {
   const std::string origin = split_url(url).origin;
   return io::split_endpoint(authority_of(origin), origin.starts_with("https") ? "443" : "80");
 }
 
+/// Whatever runs the callback does nothing after it, since the callback may destroy this object.
 class http_connection::state final : public io::watcher {
  public:
   state(io::loop& owner, std::string_view origin, http_client_options options)
@@ -50,7 +50,11 @@ class http_connection::state final : public io::watcher {
   }
 
   void send(const client_request& request, callback done, callback on_piece) {
-    if (busy()) {
+    if (busy() && request.pipelined && is_open()) {
+      ++unwanted_answers_;
+      loop_.cancel(deadline_);
+      loop_.cancel(redial_);  // which would repeat only the first request
+    } else if (busy()) {
       close();
     }
     done_ = std::move(done);
@@ -92,6 +96,7 @@ class http_connection::state final : public io::watcher {
     stream_.close();
     reader_ = {};
     input_.clear();
+    unwanted_answers_ = 0;
   }
 
   void abort() {
@@ -200,7 +205,11 @@ class http_connection::state final : public io::watcher {
   void read_response(std::string_view input) {
     http_message response;
     read_outcome outcome = reader_.read(input, {options_.max_response_bytes, no_body_}, response);
-    while (outcome == read_outcome::complete && response.status < 200) {
+    while (outcome == read_outcome::complete && (response.status < 200 || unwanted_answers_ > 0)) {
+      if (response.status >= 200) {
+        --unwanted_answers_;
+        first_input_ms_ = last_input_ms_ = input.empty() ? 0 : last_input_ms_;
+      }
       response = {};
       outcome = reader_.read(input, {options_.max_response_bytes, no_body_}, response);
     }
@@ -272,6 +281,7 @@ class http_connection::state final : public io::watcher {
   http_reader<false> reader_;
   std::string input_;                 // received, and not yet parsed
   std::vector<shared_bytes> chunks_;  // of the request, in case it must dial again
+  unsigned unwanted_answers_ = 0;     // that come before the one that `done_` waits for
   bool uploading_ = false;
   callback done_;
   std::shared_ptr<callback> on_piece_;

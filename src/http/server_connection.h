@@ -4,6 +4,7 @@
 //
 // - Requests reach the handler one at a time and in order: the next waits until the last has been responded
 //   to and the socket has taken the response, so a client that does not read can queue only one.
+//   A standby is answered as soon as another request follows it, since its client now needs the connection.
 // - The object is reused but never freed while its server lives.
 // - The socket stays open while a response may still expire, since nothing can stop the kernel from sending
 //   what a closed one holds.

@@ -64,6 +64,9 @@ void server_connection::hand_over_to_http2(std::string_view input) {
 
 /// True if it reached the end of a request.
 bool server_connection::read_next(std::string_view& input) {
+  if (!input.empty() && phase_ == phase::held && standby_hook::is_linked()) {
+    current().respond({.status = 204, .headers = no_store});
+  }
   if (input.empty() || (phase_ != phase::idle && phase_ != phase::receiving) || stream_.queued_bytes() > 0) {
     return false;
   }

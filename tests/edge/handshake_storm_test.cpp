@@ -10,22 +10,27 @@ namespace {
 constexpr edge_costs costs{
     .read_us = 20, .write_us = 24, .render_ms = 0.001, .connection_us = 580, .join_us = 150, .slowdown = 10};
 
-std::uint64_t late_when_all_reconnect(std::uint32_t viewers_each) {
+std::uint64_t late_when_all_reconnect(std::uint32_t viewers_each, bool standbys_too) {
   simulated_crowd crowd({.sites = 3, .all_shards = true});
   crowd.servers.set_costs(costs);
   crowd.join(3 * viewers_each, 16'000);
   EXPECT_EQ(crowd.run_s(20).late, 0);
-  crowd.drop_connections();
+  standbys_too ? crowd.reset_all_connections() : crowd.drop_connections();
   const auto seen = crowd.run_s(8);
   return seen.late + seen.behind;
 }
 
 TEST(handshake_storm, two_thousand_viewers_a_core_can_all_reconnect_at_once) {
-  EXPECT_EQ(late_when_all_reconnect(200), 0);
+  EXPECT_EQ(late_when_all_reconnect(200, false), 0);
+  EXPECT_EQ(late_when_all_reconnect(200, true), 0);
 }
 
-TEST(handshake_storm, known_issue_four_thousand_viewers_a_core_cannot) {
-  const std::uint64_t late = late_when_all_reconnect(400);
+TEST(handshake_storm, four_thousand_viewers_a_core_can_if_they_keep_their_standbys) {
+  EXPECT_EQ(late_when_all_reconnect(400, false), 0);
+}
+
+TEST(handshake_storm, known_issue_four_thousand_viewers_a_core_who_lose_them_too_cannot) {
+  const std::uint64_t late = late_when_all_reconnect(400, true);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "");
 }
 

@@ -53,6 +53,7 @@ class simulated_crowd {
   }
 
   void drop_connections() { std::ranges::for_each(people_, &person::lose_connection); }
+  void reset_all_connections() { dynamic_cast<simulated_https&>(group_.network()).reset_all(); }
 
   /// What happens in that many seconds.
   counts run_s(millis seconds) {

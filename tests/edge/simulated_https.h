@@ -31,15 +31,24 @@ class simulated_https final : public player::edge_network {
             http::http_connection::callback /*done*/) override {
     ADD_FAILURE() << "a live player that stays has no need of " << origin << request.target;
   }
+  /// Breaks every connection, standbys too.
+  void reset_all() {
+    for (std::size_t index = server_ends_.size(); index-- > 0;) {
+      if (const auto hear = server_ends_[index].on_answer) {
+        hear({});
+      }
+    }
+  }
 
  private:
-  /// A request or an answer that owns its bytes.
+  /// A request or an answer that owns its bytes. An answer with no status is a reset.
   struct message {
     int status = 0;
     http::method verb = http::method::get;
     std::string target;
     std::string headers;
     std::string body;
+    std::uint64_t number = 0;  // of the request, on its connection
 
     [[nodiscard]] std::vector<http::http_field> fields() const {
       std::vector<http::http_field> found;
@@ -59,14 +68,21 @@ class simulated_https final : public player::edge_network {
         : network_(network), world_(network.servers_.world), at_(at), edge_(network.servers_.edges[at]) {}
 
     void dial(message first) {
-      after_exchange(packet_header_bytes, [this, first = std::move(first)] {
+      after_handshake_ = std::move(first);
+      after_exchange(packet_header_bytes, [this] {
         edge_.enqueue(
             input::new_connection,
-            [this, first] { send_handshake(handshake_bytes, [this, first] { ask(first); }); },
+            [this] {
+              send_handshake(handshake_bytes, [this] { ask(*std::exchange(after_handshake_, {})); });
+            },
             [this] { return !closed_; });
       });
     }
     void ask(const message& request) {
+      if (after_handshake_) {
+        after_handshake_ = request;
+        return;
+      }
       world_.at(world_.now_ms() + one_way_ms, [this, request] {
         arrived_ms_ = world_.now_ms();
         edge_.enqueue(read_promptly_ ? input::prompt_request : input::request,
@@ -94,7 +110,8 @@ class simulated_https final : public player::edge_network {
       // The player reads only the boxes, so the video is counted and not copied.
       message answer{.status = whole.status,
                      .headers = std::string(whole.headers),
-                     .body = std::string(whole.body) + (media ? network_.overlay_box_ : "")};
+                     .body = std::string(whole.body) + (media ? network_.overlay_box_ : ""),
+                     .number = newest_};
       edge_.spend_later(whole.on_delivered ? edge_.costs.overlay_us : 0);
       edge_.send(socket_, head_bytes + whole.headers.size() + whole.body_bytes(), media,
                  on_arrival([this, answer = std::move(answer), delivered = whole.on_delivered] {
@@ -128,9 +145,10 @@ class simulated_https final : public player::edge_network {
       });
     }
     void read(const message& request) {
-      if (closed_) {
+      if (closed_ || request.number < newest_) {
         return;
       }
+      newest_ = request.number;
       const std::string_view target = request.target;
       const std::size_t path_bytes = std::min(target.find('?'), target.size());
       const std::vector<http::http_field> fields = request.fields();
@@ -149,6 +167,8 @@ class simulated_https final : public player::edge_network {
     simulated_edge& edge_;
     simulated_socket socket_;
     std::uint64_t serial_ = 0;
+    std::uint64_t newest_ = 0;
+    std::optional<message> after_handshake_;
     millis arrived_ms_ = 0;
     bool read_promptly_ = true;
     bool closed_ = false;
@@ -162,7 +182,7 @@ class simulated_https final : public player::edge_network {
     ~client_end() override { close(); }
 
     void send(const http::client_request& request, http::http_connection::callback done) override {
-      if (busy()) {
+      if (done_) {
         close();
       }
       done_ = std::move(done);
@@ -175,7 +195,8 @@ class simulated_https final : public player::edge_network {
       message sent{.verb = request.verb == "POST" ? http::method::post : http::method::get,
                    .target = std::string(request.target),
                    .headers = std::string(request.headers),
-                   .body = std::string(request.body)};
+                   .body = std::string(request.body),
+                   .number = ++asked_};
       if (is_open()) {
         server_->ask(sent);
         return;
@@ -183,6 +204,11 @@ class simulated_https final : public player::edge_network {
       server_ =
           &network_.server_ends_.emplace_back(network_, std::stoul(origin_.substr(origin_.rfind('/') + 1)));
       server_->on_answer = [this](const message& answer) {
+        if (answer.status == 0) {
+          close();
+        } else if (answer.number != asked_) {
+          return;
+        }
         timeout_.stop();
         input_ms_ = network_.clock_.now_ms();
         const std::vector<http::http_field> fields = answer.fields();
@@ -217,6 +243,7 @@ class simulated_https final : public player::edge_network {
     util::timer timeout_;
     server_end* server_ = nullptr;
     http::http_connection::callback done_;
+    std::uint64_t asked_ = 0;
     millis sent_wall_ms_ = 0;
     millis input_ms_ = 0;
   };

@@ -24,6 +24,7 @@ struct simulated_web::message {
   std::string target;
   std::string headers;
   std::string body;
+  std::uint64_t number = 0;  // of the request, on its connection
 
   [[nodiscard]] std::vector<http::http_field> fields() const {
     std::vector<http::http_field> found;
@@ -75,14 +76,18 @@ class simulated_web::server_end final : public http::responder {
     for (const shared_bytes& buffer : whole.chain) {
       body += *buffer;
     }
-    answer({.status = whole.status, .headers = std::string(whole.headers), .body = std::move(body)});
+    answer({.status = whole.status,
+            .headers = std::string(whole.headers),
+            .body = std::move(body),
+            .number = newest_});
   }
 
  private:
   void read(const message& request) {
-    if (closed_) {
+    if (closed_ || request.number < newest_) {
       return;
     }
+    newest_ = request.number;
     const std::string_view target = request.target;
     const std::size_t mark = target.find('?');
     const std::vector<http::http_field> fields = request.fields();
@@ -105,6 +110,7 @@ class simulated_web::server_end final : public http::responder {
   node_id server_;
   std::function<void(const message&)> on_answer_;
   std::uint64_t serial_ = 0;
+  std::uint64_t newest_ = 0;
   millis arrived_ms_ = 0;
   bool closed_ = false;
 };
@@ -115,7 +121,7 @@ class simulated_web::client_end final : public player::edge_connection {
   ~client_end() override { close(); }
 
   void send(const http::client_request& request, http::http_connection::callback done) override {
-    if (busy()) {
+    if (done_) {
       close();
     }
     if (!is_open()) {
@@ -132,7 +138,8 @@ class simulated_web::client_end final : public player::edge_connection {
     server_->ask({.verb = method_of(request.verb),
                   .target = std::string(request.target),
                   .headers = std::string(request.headers),
-                  .body = std::string(request.body)});
+                  .body = std::string(request.body),
+                  .number = ++asked_});
   }
   void ignore_answer() override { done_ = nullptr; }
   void pause_reading(bool /*paused*/) override { ADD_FAILURE() << "stalls are not simulated"; }
@@ -151,6 +158,9 @@ class simulated_web::client_end final : public player::edge_connection {
     }
   }
   void hear(const message& answer) {
+    if (answer.status != 0 && answer.number != asked_) {
+      return;
+    }
     timeout_.stop();
     if (answer.status == 0) {
       close();
@@ -169,6 +179,7 @@ class simulated_web::client_end final : public player::edge_connection {
   util::timer timeout_{clock_};
   server_end* server_ = nullptr;
   http::http_connection::callback done_;
+  std::uint64_t asked_ = 0;
   millis sent_wall_ms_ = 0;
   millis input_ms_ = 0;
 };

@@ -64,6 +64,21 @@ TEST_F(HttpClient, SendsAndReceivesLargeBodiesOnOneConnection) {
   EXPECT_EQ(ask(connection, {.target = "/b"}).body, "</b|>");
 }
 
+TEST_F(HttpClient, ARequestThatIsPipelinedBehindAStandbyEndsItAndGetsItsOwnAnswer) {
+  start({});
+  http_connection connection(events, "http://" + address);
+  const auto unwanted = [](const client_response&) { ADD_FAILURE(); };
+  connection.send({.target = "/v1/held-standby"}, unwanted);
+  run_until(events, [&] { return held.size() == 1; });
+  EXPECT_EQ(ask(connection, {.target = "/a", .pipelined = true}).body, "</a|>");
+  EXPECT_FALSE(held.at(0).open());
+
+  connection.send({.target = "/v1/held-standby"}, unwanted);  // these three come in one read
+  connection.send({.target = "/v1/held-standby", .pipelined = true}, unwanted);
+  EXPECT_EQ(ask(connection, {.target = "/b", .pipelined = true}).body, "</b|>");
+  EXPECT_EQ(server->connections_accepted(), 1);
+}
+
 TEST_F(HttpClient, StandbysAreKeptWhileThereIsRoomAndNeverKeepAnotherCallerOut) {
   start({.max_connections = 4});
   std::deque<http_connection> viewers;

@@ -245,11 +245,9 @@ TEST_F(Patience, WhenNothingAnswersTheRequestFailsAndGoesToTheNextUrl) {
   EXPECT_TRUE(last("b 5.m4s").done);
 }
 
-TEST_F(Patience, AViewerWhoseConnectionBreaksWaitsForTheAlarmAndOpensNoConnectionUntilLater) {
+TEST_F(Patience, AViewerWhoseConnectionBreaksOpensNoConnectionUntilLater) {
   const int before = connections;
   answer("a 5.m4s", {}, 0);
-  world.run_for(150);
-  answer("b standby", {alarm});
   const millis failed_over_ms = world[0].now_ms();
   while (connections == before && world[0].now_ms() < failed_over_ms + 20'000) {
     answer("b 5.m4s", {});
@@ -291,10 +289,19 @@ TEST_F(Patience, AViewerWhoseConnectionHasBrokenDoesNotStayWhenItIsToldTo) {
   EXPECT_TRUE(last("b 5.m4s").done);
 }
 
-TEST_F(Patience, AViewerWhoseConnectionAloneBreaksFailsOverWithoutAnAlarm) {
+TEST_F(Patience, AViewerWhoseConnectionAloneBreaksFailsOverAtOnceOnItsStandbys) {
+  const int before = connections;
   answer("a 5.m4s", {}, 0);
-  world.run_for(600);
   EXPECT_TRUE(last("b 5.m4s").done);
+  EXPECT_EQ(connections, before);
+}
+
+TEST_F(Patience, AViewerWhoIsRedirectedToItsStandbySwapsItsTwoConnections) {
+  const int before = connections;
+  answer("a 5.m4s", {{"Location", "http://b/v1/s/T/5.m4s"}}, 307);
+  EXPECT_TRUE(last("b 5.m4s").done);
+  EXPECT_TRUE(last("a standby").done);
+  EXPECT_EQ(connections, before);
 }
 
 TEST_F(Patience, AViewerOpensItsStandbyOnlyAtTheTimeThatItsJoinGave) {

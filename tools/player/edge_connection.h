@@ -15,7 +15,7 @@ class edge_connection {
 
   /// As http_connection::send.
   virtual void send(const http::client_request& request, http::http_connection::callback done) = 0;
-  /// The pending callback never runs, but the connection stays open for the next request.
+  /// The pending callback never runs, and the next request may be pipelined behind that one.
   virtual void ignore_answer() = 0;
   virtual void pause_reading(bool paused) = 0;
 

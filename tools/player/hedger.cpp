@@ -217,7 +217,7 @@ bool hedger::send(const std::string& origin, claim reason, unsigned redirects) {
   auto sent = std::ranges::find_if(
       hedges_, [&](const auto& each) { return !each->busy() && each->origin() == origin; });
   if (sent == hedges_.end()) {
-    std::unique_ptr<edge_connection> ready = standby_.take(origin);
+    std::unique_ptr<edge_connection> ready = standby_.watching() ? nullptr : standby_.take(origin);
     sent = hedges_.insert(hedges_.end(), ready ? std::move(ready) : viewer_.open_connection(origin));
   }
   const bool was_open = (*sent)->is_open();

@@ -52,9 +52,7 @@ class hedger {
   void close();
   void segment_delivered();
   [[nodiscard]] bool has_standby() const { return standby_.watching(); }
-  /// A silence of this length is a stall, and is time enough for an alarm.
-  [[nodiscard]] millis stall_ms() const;
-  /// Null unless the standby's connection is to this origin, and free.
+  /// See standby::take.
   std::unique_ptr<edge_connection> take_standby(const std::string& origin) { return standby_.take(origin); }
   void postpone_standby(millis for_ms) { standby_.postpone(for_ms); }
   /// The viewer has joined, or has been redirected and has finished with that connection.
@@ -70,6 +68,8 @@ class hedger {
   void alarm_raised();
   void heed_alarm();
   void suspect();
+  /// A silence of this length is a stall, and is time enough for an alarm.
+  [[nodiscard]] millis stall_ms() const;
   [[nodiscard]] millis last_progress_ms() const;
   /// When a body whose latest bytes came at that time has stopped arriving.
   [[nodiscard]] millis stalled_at_ms(millis progress_ms) const;

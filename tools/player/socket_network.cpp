@@ -48,9 +48,11 @@ socket_connection::socket_connection(io::loop& owner, std::string origin,
 
 void socket_connection::send(const http::client_request& request, http::http_connection::callback done) {
   sent_wall_ms_ = loop_.wall_ms();
-  done_ = std::move(done);
+  const bool pipelined = !std::exchange(done_, std::move(done));
   if (round_trip_ms_ == 0) {
-    connection_.send(request, [this](const http::client_response& response) { deliver(response); });
+    http::client_request sent = request;
+    sent.pipelined = pipelined;
+    connection_.send(sent, [this](const http::client_response& response) { deliver(response); });
     return;
   }
   const millis handshakes = origin_.starts_with("https:") ? 2 : 1;
@@ -61,19 +63,23 @@ void socket_connection::send(const http::client_request& request, http::http_con
   delay_.once(handshakes_ms + round_trip_ms_ - round_trip_ms_ / 2,
               [this, verb = std::string(request.verb), target = std::string(request.target),
                headers = std::string(request.headers), body = std::string(request.body),
-               host = std::string(request.host), left_ms] {
+               host = std::string(request.host), left_ms, pipelined] {
                 outbound_ = false;
                 connection_.send({.verb = verb,
                                   .target = target,
                                   .headers = headers,
                                   .body = body,
                                   .timeout_ms = left_ms,
-                                  .host = host},
+                                  .host = host,
+                                  .pipelined = pipelined},
                                  [this](const http::client_response& response) { deliver_later(response); });
               });
 }
 
 void socket_connection::deliver_later(const http::client_response& response) {
+  if (outbound_) {  // it answers the request before
+    return;
+  }
   delay_.once(round_trip_ms_ / 2, [this, stored = std::make_shared<stored_response>(response)] {
     stored->pass_to([this](const http::client_response& copy) { deliver(copy); });
   });

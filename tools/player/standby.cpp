@@ -46,8 +46,8 @@ void standby::refresh(std::unique_ptr<edge_connection> spare) {
   }
   origin_ = fallbacks.front();
   watched_ = routes_.current();
-  ask_again_ms_ = now_ms + wait_ms - silence_ms;
   connection_ = take(origin_);
+  ask_again_ms_ = now_ms + wait_ms - silence_ms;
   if (!connection_) {
     connection_ = spare && spare->origin() == origin_ ? std::move(spare) : open_(origin_);
   }
@@ -80,9 +80,16 @@ void standby::clear_alarm() {
 }
 
 std::unique_ptr<edge_connection> standby::take(const std::string& origin) {
-  const bool ready =
-      connection_ && connection_->origin() == origin && connection_->is_open() && !connection_->busy();
-  return ready ? std::move(connection_) : nullptr;
+  if (!connection_ || connection_->origin() != origin || !connection_->is_open() ||
+      (connection_->busy() && state_ != state::held)) {
+    return nullptr;
+  }
+  if (state_ == state::held) {
+    connection_->ignore_answer();
+    state_ = state::idle;
+    ask_again_ms_ = 0;
+  }
+  return std::move(connection_);
 }
 
 void standby::give_back(std::unique_ptr<edge_connection> connection) {

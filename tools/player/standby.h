@@ -1,6 +1,7 @@
 // A request held at a viewer's first fallback, which answers it when the viewer's own machine goes silent.
 // The hedge that follows uses the same connection, so it pays for no handshake, and a site that fails does
-// not bring all its viewers' handshakes to its neighbours at once.
+// not bring all its viewers' handshakes to its neighbours at once. A viewer who goes to that fallback for any
+// other reason uses it too: an edge ends a standby as soon as another request follows it.
 // web/standby.js is the same for browsers.
 #pragma once
 
@@ -44,7 +45,7 @@ class standby {
   [[nodiscard]] bool alarmed() const { return state_ == state::alarmed && watched_ == routes_.current(); }
   void clear_alarm();
 
-  /// Null unless it is to this origin and ready.
+  /// Null unless it is to this origin, and would serve a request at once. It no longer watches after that.
   std::unique_ptr<edge_connection> take(const std::string& origin);
   /// Keeps the connection of a hedge that is no longer wanted, if it is to the first fallback.
   void give_back(std::unique_ptr<edge_connection> connection);

@@ -11,7 +11,6 @@
 namespace touchline::player {
 namespace {
 
-constexpr millis alarm_check_ms = 10;
 constexpr millis stock_timeout_ms = 800;
 constexpr millis buffered_segments = 3;
 constexpr std::size_t stock_receipts_per_post = 5;
@@ -220,7 +219,10 @@ bool viewer::connect(const std::string& origin) {
   if (connection_ && connection_->is_open() && connection_->origin() == origin) {
     return false;
   }
-  connection_ = open_connection(origin);
+  connection_ = hedger_.take_standby(origin);
+  if (!connection_) {
+    connection_ = open_connection(origin);
+  }
   return true;
 }
 
@@ -380,10 +382,6 @@ void viewer::take_failure(const http::client_response& response) {
     hedger_.close();
     return;
   }
-  if (status == 0 && kind_ == player_kind::live) {
-    fail_over_after_alarm(group_.loop().now_ms() + hedger_.stall_ms());
-    return;
-  }
   if (location.empty()) {
     fail_over();
   } else if (kind_ == player_kind::stock) {
@@ -392,19 +390,10 @@ void viewer::take_failure(const http::client_response& response) {
     session_.urls().move_to(location);
     history_.failed_over = true;
     if (kind_ == player_kind::live && watching()) {
+      connection_ = hedger_.take_standby(location);  // before the next standby replaces it
       hedger_.machine_assigned(std::move(old));
     }
   }
-  retry();
-}
-
-void viewer::fail_over_after_alarm(millis until_ms) {
-  if (hedger_.has_standby() && group_.loop().now_ms() < until_ms) {
-    timer_.once(alarm_check_ms, [this, until_ms] { fail_over_after_alarm(until_ms); });
-    return;
-  }
-  fail_over();
-  connection_ = hedger_.take_standby(session_.origin());
   retry();
 }
 

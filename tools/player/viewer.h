@@ -93,7 +93,7 @@ class viewer : private hedger::owner {
   void request_live_segment(millis unread_ms);
   void request_stock_segment();
   void request_playlist();
-  /// Says whether the next request needs a handshake.
+  /// Takes the standby's connection if it can. False if the viewer already had one to that origin.
   bool connect(const std::string& origin);
   void connect_stock();
   template <response_handler Handler>
@@ -113,8 +113,6 @@ class viewer : private hedger::owner {
   void take_segment(const http::client_response& response, bool from_cdn);
   void take_failure(const http::client_response& response);
   void fail_over();
-  /// For a connection that has broken. The alarm frees the standby's, which saves the fallback a handshake.
-  void fail_over_after_alarm(millis until_ms);
   void heed_move(const http::client_response& response);
   void retry();
 
