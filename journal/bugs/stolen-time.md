@@ -29,6 +29,33 @@ Every other edge of 250 had the change, three edges to a VM, while 300,000 viewe
 The run had 113 late segments. The 89 that were printed came from one VM's two edges without the change, and none from its edge with it.
 It is one run, and the last two rows are of a few VMs. In the run before, with no change, the same two halves had 2,290 and 1,710 ms in the last row.
 
-**It is not the whole cure.** [The next quarter](../the-whole-final.md#the-final-code) was late on one such VM, while a lost site's viewers arrived.
+## Measuring the delay
 
-**What it costs.** A VM that loses half of its time, on a link that is also full, may keep 150 ms more in that link's queue. Loss still cuts its window. We did not play that case.
+The allowance was not the whole cure. [The next quarter](../the-whole-final.md#the-final-code) had 1,196 late segments, most of them on one VM, while a lost site's viewers arrived.
+That VM had been losing 23% of its time, which allows 45 ms. It then lost 42%, and its round trips reached 265 ms. One of its edges sent 513 segments in 2 s to 1,000 viewers, which is half of the least pace.
+
+`host_delay_test.cpp` plays that VM: three edges, each stopped for 40% of the time, with a delay that wanders and a TCP that repeats whatever is 230 ms late. It showed three causes.
+
+1. The edge already measures the delay that it meets while idle. But that is a mean of 32 samples, and a burst gives one, so it took a minute to follow. The first five probes of a burst now raise it at once, by no more than eight times the allowance. The window grows with it, to keep its pace.
+2. Those probes were given up as lost before they had arrived. They are now waited for.
+3. The pace has a lead of 2 ms, so an edge that was stopped for 50 ms lost those turns for good. It now makes up for as much as the allowance.
+
+These are the bursts that were unfinished when the next came, of 64 in each cell, on 16 seeds:
+
+| Change | A delay of 100 to 250 ms | 0 to 300 ms | 100 to 300 ms, from within a burst | 200 to 400 ms |
+|---|---|---|---|---|
+| None | 60 | 32 | 52 | 58 |
+| The first alone | 10 | 21 | 16 | 42 |
+| The third alone | 56 | 29 | 44 | 63 |
+| The first two | 4 | 10 | 8 | 19 |
+| **All three** | 0 | 3 | 0 | 5 |
+
+What remains needs a delay beyond TCP's time-out. The cost is on a starved VM whose link is also 80% full. An edge there can take its neighbours' queue for the host's delay, so a deep queue reached 478 ms where it had reached 136,
+and a queue of 100 ms dropped 3% where it had dropped 1.5%. No burst was unfinished in either. A machine that loses no time is unchanged.
+
+| What lost | Why |
+|---|---|
+| Believing a burst's first probes on any host, which would also cure a host that is merely busy | The edge that begins last meets the others' queue. A link that drops to 120% of the need made video late in all four of its tests. |
+| Pausing four times a period to measure the delay | It spared one more burst in 64, and let a full link's queue grow to 550 ms where it had been 240. |
+| An allowance that grows as the burst falls behind | A full link with a queue of 100 ms dropped a third of its packets. |
+| Asking for a longer queue before the least pace is halved | It changed nothing, once the other three were in. |

@@ -59,6 +59,8 @@ constexpr double heavy_loss = 0.25;
 constexpr double overfull_queue_ms = 250;
 /// What a round trip may take longer on a host that has half of its time (journal/bugs/stolen-time.md).
 constexpr double half_stolen_delay_ms = 150;
+/// Stolen time is a mean over all cores and the last period, so one burst can meet this many times as much.
+constexpr double host_delay_spread = 8;
 /// Fewer do not fill a queue.
 constexpr double min_restart_responses = 16;
 /// By then a burst has shown the link's speed, or that nothing waits for it.
@@ -189,6 +191,7 @@ link_model::probe link_model::probe_sent(std::size_t ahead, std::size_t stands_f
     delays_ms_ = {};
     queue_ms_ = 0;
     idle_ms_ = now_ms;
+    probes_since_idle_ = 0;
     // Where others keep a queue, the start of a burst cannot show that the link is clear.
     if (burst_bytes_ > 0 && idle_delay_ms_.mean < link_queue_ms() &&
         empty_trip_ms() <= max_restart_trip_ms()) {
@@ -199,15 +202,17 @@ link_model::probe link_model::probe_sent(std::size_t ahead, std::size_t stands_f
   }
   busy_ms_ = ahead < idle_bytes ? busy_ms_ : now_ms;
   sent_ += static_cast<double>(stands_for);
-  return {.sent_ms = now_ms,
-          .stands_for = static_cast<double>(stands_for),
-          .offset = sent_,
-          .ahead = static_cast<double>(ahead),
-          .window = window(),
-          .paced = congested_,
-          .slowest = window() <= 2 * least_window(),
-          .idle = idle(ahead, now_ms),
-          .restarting = restart_ < window_};
+  return {
+      .sent_ms = now_ms,
+      .stands_for = static_cast<double>(stands_for),
+      .offset = sent_,
+      .ahead = static_cast<double>(ahead),
+      .window = window(),
+      .paced = congested_,
+      .slowest = window() <= 2 * least_window(),
+      .idle = idle(ahead, now_ms),
+      .restarting = restart_ < window_,
+      .host_may_hold_ms = probes_since_idle_++ < delays_ms_.size() ? host_delay_spread * host_delay_ms_ : 0};
 }
 
 bool link_model::waited_for(const probe& sent) const {
@@ -236,6 +241,15 @@ double link_model::note_missing(const probe& sent, double missing) {
   return missing_ - (2 * usual_loss()) - (3 * std::sqrt(usual_loss() * weight / 2));
 }
 
+void link_model::blame_host(double delay_ms) {
+  if (delay_ms - idle_delay_ms_.mean > link_queue_ms()) {
+    const double bytes_per_ms = window_ / empty_trip_ms();
+    idle_delay_ms_.mean = delay_ms;
+    idle_delay_ms_.samples = 1;
+    window_ = std::max(window_, std::min(bytes_per_ms * empty_trip_ms(), burst_bytes_));
+  }
+}
+
 void link_model::arrived(const probe& sent, millis trip_ms, millis delay_ms) {
   // A window may be smaller than one response.
   if (sent.offset - arrived_ > (sent.window / 2) + (3 * sent.stands_for)) {
@@ -256,6 +270,7 @@ void link_model::arrived(const probe& sent, millis trip_ms, millis delay_ms) {
   auto sorted = delays_ms_;
   std::ranges::sort(sorted);
   const double median_ms = sorted[sorted.size() / 2];
+  blame_host(std::min(median_ms, sent.host_may_hold_ms));
   queue_ms_ = std::max(median_ms - idle_delay_ms_.mean, 0.0);
   if (median_ms > 2 * link_queue_ms()) {
     deep_until_ms_ = sent.sent_ms + std::lround(2 * period_ms_);

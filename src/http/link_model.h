@@ -18,6 +18,7 @@
 //   gives way to other people's downloads, nor blames itself for viewers' radio links.
 // - A full link keeps delivering, and loses responses round after round. A host that stalls delivers nothing
 //   and loses one run of them, which says nothing of the link's speed.
+// - While a hypervisor takes time from this host, the delay that a burst meets from its start is the host's.
 #pragma once
 
 #include <algorithm>
@@ -52,6 +53,7 @@ class link_model {
     bool slowest = false;  // it left at about the least pace
     bool idle = false;
     bool restarting = false;
+    double host_may_hold_ms = 0;    // only for the first few of a burst, which measure that
     std::optional<double> fitting;  // the window that would have been delivered, if it turns out to be lost
   };
 
@@ -63,6 +65,8 @@ class link_model {
   void expect(std::size_t clients, double bytes_each, millis period_ms);
   /// A hypervisor takes that share of this host's time. Packets then wait inside the host, whatever the pace.
   void set_stolen_share(double share);
+  /// What that share usually adds to a round trip.
+  [[nodiscard]] double host_delay_ms() const { return host_delay_ms_; }
   void waited(millis now_ms) { waited_ms_ = busy_ms_ = now_ms; }
   /// It starts afresh once nothing has cut the window for a long time.
   void expire(millis now_ms);
@@ -126,6 +130,8 @@ class link_model {
   [[nodiscard]] double in_use(const probe& sent) const;
   /// Returns how much more is missing than is usual.
   double note_missing(const probe& sent, double missing);
+  /// That much of a round trip is no queue of this server's, so the window grows to keep its pace.
+  void blame_host(double delay_ms);
   void note_others_queue(const probe& sent);
   /// Loss is the only sign of a full link, or has only just been seen.
   [[nodiscard]] bool needs_caution(const probe& sent) const;
@@ -168,7 +174,8 @@ class link_model {
   // A queue delays everyone, and a client's own link only that client.
   std::array<double, 5> delays_ms_{};  // the newest first
   double queue_ms_ = 0;
-  double host_delay_ms_ = 0;  // the most of that which stolen time explains
+  double host_delay_ms_ = 0;
+  std::size_t probes_since_idle_ = 0;
   double missing_ = 0;
   double loss_ = 0;  // over about a period, and no more than it takes to be cautious
 };

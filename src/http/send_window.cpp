@@ -95,7 +95,8 @@ void send_window::charge_segment(connection& to, std::size_t bytes, millis now_m
   const double slot_ms = static_cast<double>(bytes) * ms_per_byte(bytes);
   // A queue that holds only a few responses overflows whenever several servers send one at once.
   to.cap_pace(slot_ms > pace_lead_ms ? std::optional(1 / ms_per_byte(bytes)) : std::nullopt);
-  paced_until_ms_ = std::max(paced_until_ms_, static_cast<double>(now_ms)) + slot_ms;
+  // Turns that came while the hypervisor had this core are made up for.
+  paced_until_ms_ = std::max(paced_until_ms_, static_cast<double>(now_ms) - model_.host_delay_ms()) + slot_ms;
 }
 
 void send_window::charge_answer(std::size_t bytes, millis now_ms) {
@@ -279,7 +280,8 @@ void send_window::learn(probe& each, const io::tcp_progress& seen, millis now_ms
   }
   const bool flown = arrived >= each.flight_bytes;
   const bool repeated = seen.retransmits != each.before.retransmits || seen.stuck;
-  const millis due_ms = model_.allowed_ms(each.trip_ms) + std::lround(model_.queue_ms()) + each.flight_ms;
+  const millis due_ms = model_.allowed_ms(each.trip_ms) +
+                        std::lround(model_.queue_ms() + each.sample->host_may_hold_ms) + each.flight_ms;
   // On a short path a repeat has arrived by the next look, so this is remembered.
   each.late = each.late || (!flown && !each.behind_video && now_ms - each.sent_ms > due_ms);
   // One that keeps arriving, and of which nothing is repeated, is only on a slow line.

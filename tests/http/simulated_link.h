@@ -62,6 +62,12 @@ class basic_simulated_link {
     }
   }
 
+  void set_stolen_share(double share) {
+    for (server& each : servers_) {
+      each.window.set_stolen_share(share);
+    }
+  }
+
   /// The worst of that many bursts.
   figures run(int bursts) {
     seen_ = {};

@@ -78,6 +78,7 @@ class simulated_socket final : public http::send_window::connection {
   millis hidden_delay_ms = 0;  // that the least round trip does not show
   int loss_percent = 0;        // of flights, on the client's own link
   bool silent = false;
+  std::optional<millis> needless_repeat_ms;  // TCP repeats a flight whose acknowledgement is that late
 
  private:
   static constexpr std::uint32_t packet_bytes = 1500;
@@ -111,6 +112,9 @@ class simulated_socket final : public http::send_window::connection {
       }
       if (!silent) {
         acknowledgements_.emplace_back(*at_ms + static_cast<double>(round_trip_ms + hidden_delay_ms), flight);
+      }
+      if (needless_repeat_ms && hidden_delay_ms > *needless_repeat_ms) {
+        world_->at(now_ms + round_trip_ms + *needless_repeat_ms, [this] { ++retransmits_; });
       }
       left -= flight;
       if (left == 0) {
