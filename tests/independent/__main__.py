@@ -77,6 +77,7 @@ def run(options: argparse.Namespace) -> bool:
         "parts": lineups.PARTS,
         "ladders": lineups.ladders(options.program),
         "contract": lineups.contract(options.program),
+        "rights": lineups.contract(options.program),
         "overflow": lineups.overflow(options.program),
         "overload": lineups.CROWD,
         "quotas": lineups.CROWD_ON_ALL_THREADS,

@@ -84,7 +84,8 @@ class Exchange:
 class Spell:
     """A stretch of time in which something was wrong."""
 
-    # fault (within the model), outage (beyond it), encoder_stall, busy_host or relief (from starvation).
+    # fault (within the model), outage (beyond it), cdn_outage, encoder_stall, busy_host or relief (from
+    # starvation).
     # A wrong_clock, cut_off, silent, killed or held (frozen or cut off) is named by its nodes' addresses.
     # An upgraded is named by the address of an edge that runs the new release from then on.
     # A shared is named by the viewer whose session is on several screens.

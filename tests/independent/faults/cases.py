@@ -199,12 +199,16 @@ SUITES: dict[str, tuple[Callable[[Driver], Awaitable[None]], ...]] = {
     "ladders": (*video_cases.CASES, video_cases.encoders_are_killed, video_cases.a_link_is_full),
     "contract": (
         contract_cases.two_sites_go_in_each_way,
-        contract_cases.a_site_misses_a_blackout,
-        contract_cases.a_session_is_shared,
         contract_cases.the_cdn_fails,
         video_cases.origin_machine_and_two_sites_go_amid_a_segment,
         site_loses_the_origins,
         whole_cluster_restarts,
+    ),
+    "rights": (
+        contract_cases.a_site_misses_a_blackout,
+        contract_cases.viewers_of_parts_keep_changing_edge,
+        contract_cases.a_session_is_shared,
+        viewer_cases.member_joins_too_often,
     ),
     "overflow": (
         contract_cases.two_sites_go_in_each_way,

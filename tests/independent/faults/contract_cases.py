@@ -5,11 +5,13 @@ import signal
 from ..cluster import Node
 from ..record import Spell, now_ms
 from ..recorder.contract import set_blackout
+from ..recorder.players import PartsPlayer
 from ..recorder.session import Session
 from .driver import Driver, names
 
 _SCREENS = 8
 _SHARED_MS = 60_000
+_WANDERING_MS = 35_000
 
 
 async def two_sites_go_in_each_way(driver: Driver) -> None:
@@ -41,6 +43,35 @@ async def a_site_misses_a_blackout(driver: Driver) -> None:
                 asking = day.stage.spawn(ask(session, site[0]))
                 await asyncio.sleep(1.5)
             await asking
+
+
+async def viewers_of_parts_keep_changing_edge(driver: Driver) -> None:
+    """They do so in the middle of segments, through breaks, and as blackouts begin and end."""
+    day, match = driver.day, driver.day.matches[-1]
+    sessions = [
+        Session(day.stage, f"wanderer {seat}", match, country=country)
+        for seat, country in enumerate(("US", "GB") * 3)
+    ]
+
+    async def wander(session: Session, until: int) -> None:
+        player = PartsPlayer(session)
+        while now_ms() < until:
+            await player.step()
+            if session.dice.random() < 0.4:
+                session.dice.shuffle(session.urls)
+        await session.settle_receipts()
+        player.client.close()
+
+    async with day.stage.turn_at(match):
+        await set_blackout(day.stage, match, False)
+        await asyncio.gather(*(session.join() for session in sessions))
+        day.audience.sessions += sessions
+        watching = asyncio.gather(*(wander(session, now_ms() + _WANDERING_MS) for session in sessions))
+        while not watching.done():
+            for on in (True, False):
+                await set_blackout(day.stage, match, on)
+                await asyncio.sleep(driver.dice.uniform(1, 4))
+        await watching
 
 
 async def a_session_is_shared(driver: Driver) -> None:
@@ -76,15 +107,15 @@ async def a_session_is_shared(driver: Driver) -> None:
 
 
 async def the_cdn_fails(driver: Driver) -> None:
-    """Promise 4 rests on the CDN for those whose video comes from there, so these are outages."""
+    """Promise 4 rests on the CDN for those whose video comes from there. Nobody else may be hurt."""
     fronts = driver.machines.fronts
     assert fronts
-    async with driver.spell("the CDN is frozen", "outage"):
+    async with driver.spell("the CDN is frozen", "cdn_outage"):
         fronts.cdn.send_signal(signal.SIGSTOP)
         await asyncio.sleep(10)
         fronts.cdn.send_signal(signal.SIGCONT)
         await asyncio.sleep(10)
-    async with driver.spell("the CDN is killed", "outage"):
+    async with driver.spell("the CDN is killed", "cdn_outage"):
         fronts.cdn.kill()
         fronts.cdn.wait()
         await asyncio.sleep(10)

@@ -6,7 +6,8 @@ import json
 from collections import Counter
 from typing import Iterator
 
-from .history import Finding, History, Match, Viewer
+from .. import media
+from .history import NEVER, Delivery, Finding, History, Match, Viewer
 from .impressions import Book
 
 _FETCHED_MS = 5000  # An edge that has restarted shows the match until it has the creatives again.
@@ -17,6 +18,7 @@ def judge(history: History) -> Iterator[Finding]:
     for match in (match for match in history.matches.values() if match.requests.get("ads")):
         for viewer in match.viewers:
             yield from _judge_viewer(history, viewer)
+            yield from _judge_sound(history, viewer)
         yield from _judge_counts(match)
 
 
@@ -28,13 +30,7 @@ def _judge_viewer(history: History, viewer: Viewer) -> Iterator[Finding]:
     for copy in viewer.deliveries:
         where, first = copy.exchange, match.breaks.get(copy.number)
         if not copy.ads:
-            is_calm = not any(
-                history.during(kind, where.began - _FETCHED_MS, where.ended) for kind in ("fault", "outage")
-            )
-            # An edge itself sends a viewer of the CDN what is too old to be fetched there.
-            may_use_cdn = where.parameter("cdn") or not where.parameter("wait")
-            is_excused = copy.is_slate or copy.by_cdn or may_use_cdn and copy.segment.overlay["plain"]
-            if first is not None and is_calm and not is_excused:
+            if first is not None and not _may_lack_ad(history, viewer, copy):
                 yield Finding("ads.missing", f"{where} shows the match")
             if first is not None and copy.segment.viewer.get("receipt"):
                 yield Finding("ads.match_earns", f"{where} has a receipt, though an ad was due")
@@ -44,6 +40,25 @@ def _judge_viewer(history: History, viewer: Viewer) -> Iterator[Finding]:
             pod = pods.setdefault(first, {})
             if pod.setdefault((copy.number - first) // 2, copy.ads) != copy.ads or pod.get(0) == pod.get(1):
                 yield Finding("ads.pod_changes", f"{where} has {copy.ads}, in a pod of {pod}")
+
+
+def _may_lack_ad(history: History, viewer: Viewer, copy: Delivery) -> bool:
+    where = copy.exchange
+    # An edge itself sends a viewer of the CDN what is too old to be fetched there.
+    may_use_cdn = bool(where.parameter("cdn") or not where.parameter("wait"))
+    return (
+        copy.is_slate
+        or copy.follows_slate
+        or copy.by_cdn
+        or (may_use_cdn and copy.segment.overlay.get("plain", True) and viewer.was_sent_to_cdn(0, NEVER))
+        or not history.is_calm(where.began - _FETCHED_MS, where.ended)
+    )
+
+
+def _judge_sound(history: History, viewer: Viewer) -> Iterator[Finding]:
+    for sound in (one for one in viewer.extras if one.tone_hz == media.MATCH_HZ):
+        if sound.number in viewer.match.breaks and not _may_lack_ad(history, viewer, sound):
+            yield Finding("ads.missing", f"{sound.exchange} has the match's sound")
 
 
 def _judge_counts(match: Match) -> Iterator[Finding]:

@@ -10,6 +10,7 @@ from ..record import Entry, Exchange, Json, Spell
 NEVER = 1 << 62
 SEGMENT_MS = 2000
 _SEGMENTS_TO_NEXT_DECISION = 15
+_CDN_OUTAGE_MS = 30_000  # The longest that the faults make, with the time to recover from it.
 _MATCH_PATH = re.compile(r"/v1/matches/([^/]+)/?(.*)")
 
 
@@ -19,6 +20,7 @@ class Finding:
     detail: str
     # The stretch in which the product was too slow. A wrong answer has none, and nothing excuses it.
     slow: tuple[int, int] | None = None
+    rests_on_cdn: bool = False
 
 
 @dataclass
@@ -66,6 +68,9 @@ class Delivery:
     segment: segment.Segment
     clear: bytes = b""  # The base, decrypted if need be.
     is_slate: bool = False
+    follows_slate: bool = (
+        False  # An earlier part of its segment was one, so there is no key frame to go on from.
+    )
     tone_hz: int | None = None  # Of sound.
 
     @property
@@ -97,6 +102,15 @@ class Viewer:
 
     def requests(self, method: str, name: str) -> list[Exchange]:
         return [e for e in self.exchanges if e.method == method and e.path.endswith(name)]
+
+    def rests_on_cdn(self, at: int) -> bool:
+        return self.was_sent_to_cdn(at - _CDN_OUTAGE_MS, at)
+
+    def was_sent_to_cdn(self, began: int, ended: int) -> bool:
+        return any(
+            began <= one.began <= ended and (one.is_at_cdn or "touchline-video" in one.headers)
+            for one in self.exchanges
+        )
 
 
 def number_in(exchange: Exchange) -> int:
@@ -237,6 +251,9 @@ class History:
     def during(self, kind: str, began: int, ended: int) -> list[Spell]:
         return [spell for spell in self.spells if spell.kind == kind and spell.touches(began, ended)]
 
+    def is_calm(self, began: int, ended: int) -> bool:
+        return not any(self.during(kind, began, ended) for kind in ("fault", "outage"))
+
     def rival_joins(self, join: Exchange, by: int) -> list[Exchange]:
         """The member's other joins of the match that were sent by then, and may have made a session."""
         return [
@@ -293,6 +310,10 @@ class History:
             if _is_extra(answer):
                 viewer.extras.append(copy)
             else:
+                copy.follows_slate = bool(copy.part) and any(
+                    one.is_slate and one.part is not None and one.number == copy.number
+                    for one in viewer.deliveries
+                )
                 viewer.deliveries.append(copy)
                 viewer.match.copies[copy.number].append(copy)
 

@@ -14,7 +14,10 @@ def judge(history: History) -> Iterator[Finding]:
         yield from _judge_manifests(match, [one for one in answers if one.ok and one.path.endswith(".mpd")])
         for answer in answers:
             if answer.role == "native" and answer.status not in (200, 307):
-                yield Finding("one_name.failed", f"{answer} {answer.body}", (answer.began, answer.ended))
+                span, viewer = (answer.began, answer.ended), history.viewers[answer.actor]
+                yield Finding(
+                    "one_name.failed", f"{answer} {answer.body}", span, viewer.rests_on_cdn(answer.ended)
+                )
             elif answer.ok and answer.parameter("start"):
                 yield from _judge_long_playlist(answer)
             elif answer.ok and answer.path.endswith("/timeline"):

@@ -46,17 +46,18 @@ def _judge_stream(
         )
         return
     first = place = 0
-    began_as_slate = False
     in_picture = None  # In a segment's first part.
     for delivery, count in zip(deliveries, counts):
         own, first, place = frames[first : first + count], first + count, place if delivery.part else 0
         subject = "a slate" if delivery.is_slate else " ".join(delivery.ads) or "the match"
-        began_as_slate = began_as_slate if delivery.part else delivery.is_slate
         # After a segment's first part, a slate can only hold the picture still. It has no header once the
         # blackout is over, or when it stands in for the rest of an ad.
         is_still = delivery.part and len({frame.play for frame in frames[first - count - 1 : first]}) == 1
         may_be_slate = (
-            delivery.is_slate or began_as_slate or delivery.number in match.breaks and not delivery.ads
+            delivery.is_slate
+            or delivery.follows_slate
+            or delivery.number in match.breaks
+            and not delivery.ads
         )
         if delivery.is_slate and delivery.part and not is_still:
             yield Finding("pictures.subject", f"{delivery.exchange} is a slate that moves")

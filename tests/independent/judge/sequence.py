@@ -26,7 +26,7 @@ def judge(history: History) -> Iterator[Finding]:
             if exchange.status not in (*_ALWAYS_POSSIBLE, 307) and not (
                 _is_gone(viewer.match, exchange)
                 or (exchange.status, exchange.role) == (429, "sharing")
-                or _is_proxys_error(viewer, exchange)
+                or _is_proxys_error(history, viewer, exchange)
                 or members.is_ended(history, viewer, exchange)
                 or erasing.is_ended(viewer, exchange)
                 or parts.is_absent(viewer.match, exchange)
@@ -49,8 +49,10 @@ def _judge_match_status(match: Match, route: str, request: Exchange) -> Iterator
             yield Finding("sequence.join_ahead", f"{request} starts past {newest}: {request.body}")
 
 
-def _is_proxys_error(viewer: Viewer, exchange: Exchange) -> bool:
-    """It stands for an edge's silence, which the rules about time judge."""
+def _is_proxys_error(history: History, viewer: Viewer, exchange: Exchange) -> bool:
+    """It stands for an edge's silence, so some edge must have a fault."""
+    if history.is_calm(exchange.began, exchange.ended):
+        return False
     joined = viewer.join.json()
     has_balancer = not joined.get("playlist", "").startswith(tuple(joined.get("urls", [""])))
     is_at_balancer = has_balancer and f"//{exchange.node}/" in joined["playlist"]

@@ -56,6 +56,8 @@ def judge(history: History) -> Iterator[Finding]:
 
 def _judge_copy(viewer: Viewer, copy: Delivery, blackouts: list[_Blackout]) -> Iterator[Finding]:
     where = copy.exchange
+    if (copy.is_slate or copy.follows_slate) and copy.segment.viewer.get("receipt"):
+        yield Finding("territories.slate_earns", f"{where}")
     if not copy.is_slate:
         # A URL at the CDN cannot be taken back once it has been listed.
         base = viewer.match.segments.get(copy.number)
@@ -65,6 +67,8 @@ def _judge_copy(viewer: Viewer, copy: Delivery, blackouts: list[_Blackout]) -> I
         return
     lifted = max((one.lifted for one in blackouts if one.asked <= where.ended), default=0)
     if where.began > lifted + _GRACE_MS:
-        yield Finding("territories.needless_slate", f"{where}", (lifted, where.ended) if lifted else None)
-    if copy.segment.viewer.get("receipt"):
-        yield Finding("territories.slate_earns", f"{where}")
+        yield Finding(
+            "territories.needless_slate",
+            f"{where}",
+            (where.began - _GRACE_MS, where.ended) if lifted else None,
+        )

@@ -47,7 +47,12 @@ def judge(history: History) -> Iterator[Finding]:
 def _judge_viewer(viewer: Viewer) -> Iterator[Finding]:
     for wait in waits(viewer):
         if (waited := wait.ended - wait.began) > LATE_MS:
-            yield Finding("delay.video", f"{wait.last} after {waited} ms", (wait.began, wait.ended))
+            yield Finding(
+                "delay.video",
+                f"{wait.last} after {waited} ms",
+                (wait.began, wait.ended),
+                viewer.rests_on_cdn(wait.ended),
+            )
     for number, one in Book(viewer).impressions.items():
         if one.confirmed == NEVER and viewer.exchanges[-1].ended > one.acknowledged + FRESH_MS + _WRITE_MS:
             yield Finding(
@@ -115,7 +120,7 @@ def _judge_spell(history: History, spell: Spell) -> Iterator[Finding]:
             for exchange in history.exchanges
             if exchange.role == "live" and spell.began <= exchange.began <= spell.ended
         ]
-        if spell.kind in ("encoder_stall", "outage")
+        if spell.kind in ("encoder_stall", "outage", "cdn_outage")
         else []
     )
     if spell.kind == "encoder_stall":

@@ -66,11 +66,13 @@ def decide(history: History, leniency: Leniency) -> Verdict:
         elif finding.rule != "preferences.sent_stale" and history.during(
             "outage", began - _AFTER_OUTAGE_MS, ended
         ):
-            verdict.excused["beyond the fault model"] += 1
+            verdict.excused[f"beyond the fault model ({finding.rule})"] += 1
+        elif finding.rests_on_cdn and history.during("cdn_outage", began - _AFTER_OUTAGE_MS, ended):
+            verdict.excused[f"for the viewers of a CDN that had failed ({finding.rule})"] += 1
         elif overload.must_wait(history, finding):
-            verdict.excused["while the network could not carry everyone"] += 1
+            verdict.excused[f"while the network could not carry everyone ({finding.rule})"] += 1
         elif leniency.excuse_busy_host and history.during("busy_host", began - _AFTER_BUSY_HOST_MS, ended):
-            verdict.excused["on a busy host"] += 1
+            verdict.excused[f"on a busy host ({finding.rule})"] += 1
         else:
             verdict.violations.append(finding)
     if not any(viewer.deliveries for viewer in history.viewers.values()):

@@ -2,6 +2,7 @@
 import asyncio
 import itertools
 from contextlib import suppress
+from typing import Iterable
 from typing import Awaitable, Callable
 
 from ..record import Json, now_ms
@@ -9,6 +10,7 @@ from .publisher import Publisher
 from .recording import MatchDay
 from .session import Session
 
+_OLD_SEGMENTS = 40
 _WIND_DOWN_S = 60
 _serials = itertools.count()
 
@@ -69,7 +71,7 @@ async def join_too_often(day: MatchDay) -> None:
     """One member joins eight times in turn and seven at once, and claims all it can in every session."""
     member, sessions = f"greedy member {next(_serials)}", []
 
-    async def claim(session: Session, numbers: range) -> None:
+    async def claim(session: Session, numbers: Iterable[int]) -> None:
         receipts = await asyncio.gather(
             *(session.fetch_aside(session.urls[0], n, redirects=5) for n in numbers if n >= 0)
         )
@@ -82,6 +84,9 @@ async def join_too_often(day: MatchDay) -> None:
             sessions.append(session)
             day.audience.sessions.append(session)
             await claim(session, range(session.next_segment - 8, session.next_segment + 1))
+            if session.next_segment > _OLD_SEGMENTS and day.publishers[0].catalogue.get("rewind_s"):
+                await claim(session, session.dice.sample(range(_OLD_SEGMENTS), _OLD_SEGMENTS // 2))
+                await claim(session, [_OLD_SEGMENTS + turn])
 
     for turn in range(8):
         await join(turn)

@@ -11,6 +11,7 @@ from .test_judge import Planting
 _KEY, _IV = bytes.fromhex("2b7e151628aed2a6abf7158809cf4f3c"), bytes(range(16))
 _CLEAR = bytes.fromhex("6bc1bee22e409f96e93d7e117393172a")
 _HIDDEN = bytes.fromhex("7649abac8119b246cee98e9b12e9197d")
+_AT_CDN = "http://cdn/v1/shared/1/0/0/0.m4s"
 _PERSONAL = ("language", "stats", "sponsor", "layer")
 
 
@@ -99,6 +100,30 @@ class Planted(Planting):
         self.finds("ads.out_of_place")
         self.run_break("boots", "cola", "boots")
         self.finds("ads.pod_changes")
+
+    def test_only_a_viewer_of_the_cdn_may_get_the_plain_match_in_a_break(self) -> None:
+        for has_used_cdn in (False, True):
+            self.run_break()
+            self.record.gets[5].body = served(
+                5, own={"receipt": None}, overlay={"plain": True}, rounds=1, without=_PERSONAL
+            )
+            if has_used_cdn:
+                self.record.add("aside", "GET", _AT_CDN, 3000, 0)
+            self.finds(*["ads.missing"] * (not has_used_cdn))
+
+    def test_a_proxys_error_needs_a_fault(self) -> None:
+        for fault_began, rules in ((2000, ()), (4000, ("sequence.refused",))):
+            self.record.entries.append(Spell("fault", "", fault_began, 9000))
+            self.record.add("aside", "GET", _AT_CDN, 3000, 502)
+            self.finds(*rules)
+
+    def test_a_failed_cdn_excuses_only_its_own_viewers(self) -> None:
+        for has_used_cdn in (False, True):
+            self.record.entries.append(Spell("cdn_outage", "", 9000, 15_000))
+            self.record.gets[5].ended += 3000
+            if has_used_cdn:
+                self.record.add("aside", "GET", _AT_CDN, 9000, 0)
+            self.finds(*["delay.video"] * (not has_used_cdn))
 
     def test_listings(self) -> None:
         for numbers, rules in (([1, 2, 3], ()), ([1, 3], ("rewind.playlist",))):
