@@ -156,6 +156,9 @@ groups:
         expr: sum(rate(touchline_joins_total{outcome="refused"}[1m])) > 0
         labels: { severity: critical }
         annotations:
+          matches: >-
+            {{ range query `sum by (match) (increase(touchline_match_joins_refused_total[1m]) > 0
+            or (touchline_match_joins_refused_total unless touchline_match_joins_refused_total offset 1m))` }}{{ .Labels.match }} {{ end }}
           summary: "No site has room, and {{ $value | humanize }} joins a second are refused. Add machines."
 
       - alert: TouchlineNoRoomToLoseASite
@@ -186,10 +189,10 @@ groups:
           summary: "Most copies of a shard are gone, and with them {{ $value }} impressions or more."
 
       - alert: TouchlineArchiveBehind
-        expr: max(touchline_archive_waiting_segments) > 96
+        expr: max by (match) (touchline_archive_waiting_segments) > 96
         labels: { severity: warning }
         annotations:
-          summary: "Segments are not reaching the archive, and will be lost to rewinding. Check the origins' disks or the bucket."
+          summary: "Segments of {{ $labels.match }} are not reaching the archive, and will be lost to rewinding. Check the origins' disks or the bucket."
 
       - alert: TouchlineDiskFailing
         expr: >
@@ -222,4 +225,7 @@ groups:
           ) unless on (route, status) touchline_publish_requests_total{route="encoder", status="409"}
         labels: { severity: warning }
         annotations:
+          matches: >-
+            {{ range query `sum by (match) (increase(touchline_match_publishing_refused_total[1m]) > 0
+            or (touchline_match_publishing_refused_total unless touchline_match_publishing_refused_total offset 1m))` }}{{ .Labels.match }} {{ end }}
           summary: "Origins answer {{ $labels.status }} to {{ $labels.route }}. Their logs give the cause."

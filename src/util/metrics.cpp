@@ -9,6 +9,7 @@
 #include <fstream>
 
 #include "util/gauge_family.h"
+#include "util/match_counter.h"
 #include "util/metrics_subset.h"
 
 namespace touchline::util {
@@ -48,6 +49,19 @@ void gauge_family::set(const labels& with, double value) {
 void gauge_family::remove_others() {
   for (const labels& gone : std::exchange(earlier_, std::exchange(current_, {}))) {
     family_.Remove(&family_.Add(gone));
+  }
+}
+
+match_counter::match_counter(const std::string& name, const std::string& help)
+    : family_(prometheus::BuildCounter().Name(name).Help(help).Register(registry())) {}
+
+void match_counter::increment(std::string_view match) {
+  const std::scoped_lock held(mutex_);
+  std::erase(matches_, match);
+  family_.Add({{"match", matches_.emplace_back(match)}}).Increment();
+  if (matches_.size() > max_matches) {
+    family_.Remove(&family_.Add({{"match", matches_.front()}}));
+    matches_.erase(matches_.begin());
   }
 }
 

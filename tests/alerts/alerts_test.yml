@@ -272,6 +272,39 @@ tests:
         eval_time: 4m
         exp_samples: []
 
+  - name: refusals and a late archive name their matches
+    interval: 10s
+    input_series:
+      - { series: 'touchline_joins_total{node="s0-m0", outcome="refused"}', values: 0+10x20 }
+      - { series: 'touchline_match_joins_refused_total{node="s0-m0", match="final"}', values: 0+10x20 }
+      - { series: 'touchline_match_joins_refused_total{node="s0-m0", match="derby"}', values: 7x20 }
+      - { series: 'touchline_publish_requests_total{node="origin0", route="events", status="422"}', values: 0x9 1x10 }
+      - { series: 'touchline_match_publishing_refused_total{node="origin0", match="derby"}', values: _x10 1x10 }
+      - { series: 'touchline_match_publishing_refused_total{node="origin0", match="final"}', values: 4x20 }
+      - { series: 'touchline_archive_waiting_segments{node="origin0", match="final"}', values: 100x20 }
+      - { series: 'touchline_archive_waiting_segments{node="origin0", match="derby"}', values: 64x20 }
+    alert_rule_test:
+      - alertname: TouchlineJoinsRefused
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              matches: "final "
+              summary: "No site has room, and 1 joins a second are refused. Add machines."
+      - alertname: TouchlinePublishingRefused
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { route: events, status: "422", severity: warning }
+            exp_annotations:
+              matches: "derby "
+              summary: "Origins answer 422 to events. Their logs give the cause."
+      - alertname: TouchlineArchiveBehind
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { match: final, severity: warning }
+            exp_annotations:
+              summary: "Segments of final are not reaching the archive, and will be lost to rewinding. Check the origins' disks or the bucket."
+
   - name: overload reaches viewers
     interval: 10s
     input_series:

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "support/live_match.h"
 #include "support/running_cluster.h"
 
 namespace touchline::testing {
@@ -60,6 +61,11 @@ TEST_F(placed_viewers, fill_every_slot_then_are_refused_until_one_leaves) {
   EXPECT_EQ(refused.status, 503);
   EXPECT_GE(std::stoi(refused.headers.at("Retry-After")), 2);
   EXPECT_EQ(refused.headers.at("Touchline-Load"), "full");
+  double counted = 0;
+  for (const auto& [machine, viewers] : by_machine(urls)) {
+    counted += metric(cluster, machine, R"(touchline_match_joins_refused_total{match="m"})");
+  }
+  EXPECT_GE(counted, 1);
 
   ASSERT_EQ(http("DELETE", urls.back()).status, 204);
   const answer admitted = join();

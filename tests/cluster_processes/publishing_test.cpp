@@ -124,6 +124,8 @@ TEST_F(Publishing, AnswersWithEveryStatusThatIsPromised) {
   EXPECT_EQ(put(2, 0, kickoff_ms).status, 200);
   EXPECT_THAT(cluster.operate("origin2", "/metrics").body,
               HasSubstr(R"(touchline_publish_requests_total{route="segment",status="409"} 2)"));
+  EXPECT_THAT(cluster.operate("origin2", "/metrics").body,
+              HasSubstr(R"(touchline_match_publishing_refused_total{match="final"})"));
 
   cluster.kill("etcd0");
   cluster.kill("etcd1");

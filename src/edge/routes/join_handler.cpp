@@ -15,6 +15,7 @@
 #include "overlay/input/catalogue.h"
 #include "util/bytes.h"
 #include "util/json.h"
+#include "util/match_counter.h"
 
 namespace touchline::edge {
 namespace {
@@ -30,6 +31,14 @@ prometheus::Counter& join_counter(const char* outcome) {
 segment_number first_receipt_of(const feed::match& match) {
   return model::has_archive(match.info) ? 0
                                         : newest(match) - std::min(newest(match), max_receipts_before_join);
+}
+
+void count_unplaced(const feed::match* match) {
+  static util::match_counter unplaced("touchline_match_joins_refused_total",
+                                      "Joins for which this machine found no place, by match.");
+  if (match != nullptr) {
+    unplaced.increment(match->info.name());
+  }
 }
 
 }  // namespace
@@ -142,6 +151,7 @@ void join_handler::place(const pending_join& join) {
           return;
         }
         count_out(join.claims.member);
+        count_unplaced(edge_.feed.find(join.claims.match));
         if (edge_.placement.refused_with_room()) {
           refer_elsewhere(join.reply, "This machine is too busy to place another viewer.",
                           edge_.placement.retry_after_s());

@@ -78,7 +78,6 @@ archiver::archiver(const archive_context& context, archive_store& store, publish
 
 void archiver::check_matches() {
   const millis now_ms = context_.clock.now_ms();
-  segment_number most_waiting = 0;
   for (const auto& [id, match] : context_.feed.matches()) {
     const video_head& head = match.video();
     const segment_number first = first_unarchived(head);
@@ -87,7 +86,7 @@ void archiver::check_matches() {
       turns_.erase(id);
       continue;
     }
-    most_waiting = std::max(most_waiting, head.next() - first);
+    waiting_.set({{"match", head.info().name()}}, head.next() - first);
     const auto [mine, is_new] = turns_.try_emplace(id);
     if (is_new || mine->second.first != first) {
       mine->second = {first, now_ms + wait_for_turn_ms(id)};
@@ -96,7 +95,7 @@ void archiver::check_matches() {
       add_page(match, first);
     }
   }
-  waiting_.Set(most_waiting);
+  waiting_.remove_others();
 }
 
 millis archiver::wait_for_turn_ms(match_id match) const {

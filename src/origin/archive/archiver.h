@@ -7,6 +7,7 @@
 
 #include "origin/archive/archive_store.h"
 #include "origin/ingest/queue/publish_queue.h"
+#include "util/gauge_family.h"
 
 namespace touchline::origin {
 
@@ -34,8 +35,8 @@ class archiver {
   util::timer timer_;
   prometheus::Counter& failures_ =
       util::counter("touchline_archive_write_failures_total", "Tries to archive a page that failed");
-  prometheus::Gauge& waiting_ = util::gauge("touchline_archive_waiting_segments",
-                                            "The most segments that one match has yet to archive");
+  util::gauge_family waiting_{"touchline_archive_waiting_segments",
+                              "Segments that a match has yet to archive"};
 };
 
 }  // namespace touchline::origin

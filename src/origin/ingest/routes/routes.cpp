@@ -25,6 +25,7 @@
 #include "overlay/input/event_time.h"
 #include "util/json.h"
 #include "util/log.h"
+#include "util/match_counter.h"
 #include "util/metrics.h"
 
 namespace touchline::origin {
@@ -236,6 +237,10 @@ constexpr auto routes = std::to_array<route>({
     {"sponsor", role::operator_only, read_sponsor, method::del, "sponsors/*/logo"},
 });
 
+bool names_a_match(const path_parts& path) {
+  return path.size() >= 3 && path[0] == "v1" && path[1] == "matches";
+}
+
 /// Null if the request is not one of publishing.
 const route* route_of(const http::request& request, const path_parts& path) {
   const auto part_matches = [](std::string_view pattern, std::string_view part) {
@@ -244,7 +249,7 @@ const route* route_of(const http::request& request, const path_parts& path) {
   if (request.verb == method::get && path == path_parts{"v1", "matches"}) {
     return &listing_route;
   }
-  if (path.size() >= 3 && path[0] == "v1" && path[1] == "matches") {
+  if (names_a_match(path)) {
     for (const route& each : routes) {
       if (each.verb == request.verb &&
           std::ranges::equal(admin::split_path(each.pattern), std::span(path).subspan(3), part_matches)) {
@@ -280,10 +285,21 @@ std::string_view loggable(std::string_view path) {
       .substr(0, session == std::string_view::npos ? session : session + session_prefix.size());
 }
 
+void count_refusal(const path_parts& path) {
+  static util::match_counter refusals("touchline_match_publishing_refused_total",
+                                      "Publishing requests that got 4xx, by the match that they named.");
+  if (names_a_match(path) && valid_name(path[2])) {
+    refusals.increment(path[2]);
+  }
+}
+
 void record_answer(const route& by, std::string_view path, int status, std::string_view text) {
   requests_answered(by, status).Increment();
   if (status >= 400) {
     log::warn("publishing refused", {{"path", loggable(path)}, {"status", status}, {"cause", text}});
+  }
+  if (status >= 400 && status < 500) {
+    count_refusal(admin::split_path(path));
   }
 }
 
