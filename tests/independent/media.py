@@ -79,6 +79,15 @@ def sample_sizes(segment: bytes) -> list[int]:
     return sizes
 
 
+def lead_in(part: bytes) -> int:
+    """How many of its first frames are too brief to be seen. They are there for the rest to decode from."""
+    [run, *_] = find(part, b"moof", b"traf", b"trun")
+    first, step = 8 + 4 * (run[3] & 5).bit_count(), 4 * run[2].bit_count()
+    places = range(first, len(run), step) if run[2] & 1 else ()
+    durations = [int.from_bytes(run[place : place + 4]) for place in places]
+    return next((turn for turn, ticks in enumerate(durations) if 100 * ticks > max(durations)), 0)
+
+
 def samples(segment: bytes) -> list[bytes]:
     data, sizes = b"".join(find(segment, b"mdat")), sample_sizes(segment)
     return [data[end - size : end] for size, end in zip(sizes, itertools.accumulate(sizes))]

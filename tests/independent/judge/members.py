@@ -8,6 +8,7 @@ from .impressions import Book, counted_in
 
 _SESSIONS = 5
 _SEGMENTS_BEFORE_JOIN = 5
+_GAPS_KEPT = 15
 _TRANSIT_MS = 300
 _SILENT_REPLICA_MS = 3000
 _ENDING_MS = 4000  # An ended session loses its place within 3 s.
@@ -35,6 +36,24 @@ def _an_edge_may_be_silent(history: History, join: Exchange) -> bool:
     )
 
 
+def _is_unclaimed(history: History, viewer: Viewer, number: int) -> bool:
+    """It lies in a stretch that no earlier session fetched, and that is too long to be given up."""
+    rivals = history.rival_joins(viewer.join, viewer.join.ended)
+    if not viewer.match.rewinds or any(_an_edge_may_be_silent(history, one) for one in rivals):
+        return False
+    newest = viewer.join.json()["next_segment"]
+    fetched = {
+        copy.number
+        for join in rivals
+        if join.status == 201
+        for copy in history.viewers[join.actor].deliveries
+        if copy.exchange.began <= viewer.join.ended
+    }
+    before = max((one for one in fetched if one <= number), default=-1)
+    after = min((one for one in fetched if one >= number), default=newest)
+    return bool(number < newest and (after - before - 1) * _GAPS_KEPT > newest)
+
+
 def must_earn(history: History, viewer: Viewer, number: int) -> bool:
     """A session that replaces another does not earn what that one may have, even at a silent replica."""
     if number in viewer.match.breaks:
@@ -44,7 +63,7 @@ def must_earn(history: History, viewer: Viewer, number: int) -> bool:
             base = viewer.match.segments.get(number)
             return base is not None and base.sent > viewer.join.ended + _SILENT_REPLICA_MS
         base = viewer.match.segments.get(number - 1)
-        return base is not None and base.sent > viewer.join.ended
+        return base is not None and base.sent > viewer.join.ended or _is_unclaimed(history, viewer, number)
     return _is_recent(viewer, number)
 
 

@@ -49,6 +49,8 @@ def _judge_stream(
     in_picture = None  # In a segment's first part.
     for delivery, count in zip(deliveries, counts):
         own, first, place = frames[first : first + count], first + count, place if delivery.part else 0
+        if delivery.ads and delivery.part:
+            own = own[media.lead_in(delivery.segment.base) :]
         subject = "a slate" if delivery.is_slate else " ".join(delivery.ads) or "the match"
         # After a segment's first part, a slate can only hold the picture still. It has no header once the
         # blackout is over, or when it stands in for the rest of an ad.
@@ -67,7 +69,7 @@ def _judge_stream(
             for turn, frame in enumerate(own)
         ):
             yield Finding("pictures.play_differs", f"{delivery.exchange} is not what another viewer saw")
-        place += count
+        place += len(own)
         if delivery.part and delivery.segment.viewer.get("receipt") and not delivery.ads:
             if (sponsor := delivery.segment.overlay["sponsor"]) != in_picture:
                 yield Finding(
@@ -109,6 +111,12 @@ def _judge_timeline(history: History, match: Match) -> Iterator[Finding]:
             timing = media.timing(delivery.segment.base)
             if timings.setdefault((delivery.track, delivery.number), timing) != timing:
                 yield Finding("pictures.play_differs", f"{delivery.exchange} has other frames: {timing}")
+    of_parts: dict[tuple[int, int, int | None], tuple[int, int]] = {}
+    for part in (one for copies in match.copies.values() for one in copies if one.part is not None):
+        start, count = media.timing(part.segment.base)
+        timing = start, count - (media.lead_in(part.segment.base) if part.ads else 0)
+        if of_parts.setdefault((part.track, part.number, part.part), timing) != timing:
+            yield Finding("pictures.play_differs", f"{part.exchange} has other frames: {timing}")
     ticks: dict[int, float] = {}
     for (track, number), (start, count) in sorted(timings.items()):
         if following := timings.get((track, number + 1)):
