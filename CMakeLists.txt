@@ -30,8 +30,10 @@ touchline_library(src/util fmt::fmt spdlog::spdlog nlohmann_json::nlohmann_json 
                   absl::flat_hash_map absl::flat_hash_set absl::node_hash_map absl::btree absl::inlined_vector
                   OpenSSL::Crypto PkgConfig::sodium PkgConfig::xxhash ${prometheus_core} ${CMAKE_DL_LIBS})
 touchline_library(src/io util Threads::Threads Boost::headers OpenSSL::SSL)
-set(test_shards_of_http 4)
-touchline_library(src/http io ZLIB::ZLIB PkgConfig::nghttp2)
+set(test_shards_of_congestion 2)
+touchline_library(src/congestion io)
+set(test_shards_of_http 3)
+touchline_library(src/http congestion io ZLIB::ZLIB PkgConfig::nghttp2)
 touchline_library(src/rpc io)
 touchline_library(src/store io PkgConfig::sqlite)
 touchline_library(src/model util Boost::headers ICU::uc)

@@ -20,11 +20,11 @@ On VMs of 4 vCPUs, with a real round trip of 30 ms, cd23e78 gave:
 One window covers every response of a server. It holds nothing: while it is shut, responses stay in the delivery queue, where they can still be
 reordered or made plain. About 64 responses a window are probed with `TCP_INFO`, since probing all would cost a tenth of the writes.
 Each probe moves the window in proportion to the bytes that it stands for. Delay moves it towards a target queue. Loss cuts it to what was
-delivered. `src/http/link_model.h` has the rules.
+delivered. `src/congestion/link_model.h` has the rules.
 
 ## What was tried
 
-Each variant ran first in `tests/http/simulated_link.h`, which takes seconds, and then on VMs.
+Each variant ran first in `tests/congestion/simulated_link.h`, which takes seconds, and then on VMs.
 
 | Variant | Result | Why |
 |---|---|---|

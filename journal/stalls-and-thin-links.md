@@ -11,7 +11,7 @@ The [first send window](send-window.md) ended the collapse, and was then the com
 | `gigabit`, on a busy host | 0.08% dropped | Fell from 1,500 to 43 Mbit/s |
 | The independent check's crowd | A queue that holds two and a half segments | Late video at 64% of the link |
 
-We added stalls, other people's downloads and 22 KB segments to `tests/http/simulated_link.h`. All four then reproduced in seconds.
+We added stalls, other people's downloads and 22 KB segments to `tests/congestion/simulated_link.h`. All four then reproduced in seconds.
 
 ## What each change gives by itself
 

@@ -160,7 +160,7 @@ class node final : viewer_link {
   void defer_reading(millis for_ms, http::deferred which) override { server_.defer_reading(for_ms, which); }
   void limit_backlog(int connections, millis for_ms) override { server_.limit_backlog(connections, for_ms); }
   [[nodiscard]] bool writers_busy() const override { return server_.writers_busy(); }
-  http::send_window& window() override { return server_.window(); }
+  congestion::send_window& window() override { return server_.window(); }
   [[nodiscard]] millis accept_wait_ms() const override { return server_.accept_wait_ms(); }
   [[nodiscard]] link_rates rates() const override { return rates_; }
   [[nodiscard]] io::class_times times_by_class() const override { return io::thread_times_by_class(); }

@@ -30,7 +30,9 @@ using standby_hook =
     boost::intrusive::list_base_hook<boost::intrusive::tag<struct standby_tag>,
                                      boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
-class accepted_connection : public io::watcher, public standby_hook, protected send_window::connection {
+class accepted_connection : public io::watcher,
+                            public standby_hook,
+                            protected congestion::send_window::connection {
  public:
   explicit accepted_connection(server_context& server);
 
@@ -89,7 +91,7 @@ struct server_context {
   http_server::head_handler on_head;
   http_server::refusal_handler on_refusal;
   http_server::body_limiter body_limit;
-  send_window window{owner, options.burst_mbit_s};
+  congestion::send_window window{owner, options.burst_mbit_s};
   read_gatherer gatherer{owner};
   exchange_pool exchanges{owner};
   std::string date_line;

@@ -131,7 +131,7 @@ struct http_server::state {
       connection->sweep(now_ms, running_ms);
     }
     proxied.sweep();
-    const download_stats drained = context.window.downloads();
+    const congestion::download_stats drained = context.window.downloads();
     connections_gauge.Set(static_cast<double>(context.open_connections));
     buffered_gauge.Set(static_cast<double>(context.buffered_bytes));
     unsent_gauge.Set(static_cast<double>(drained.unacknowledged_bytes));
@@ -214,7 +214,7 @@ bool http_server::writers_busy() const {
   return state_->writers && state_->writers->saturated();
 }
 
-send_window& http_server::window() {
+congestion::send_window& http_server::window() {
   return state_->context.window;
 }
 

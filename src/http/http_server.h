@@ -10,8 +10,8 @@
 #include <string>
 #include <string_view>
 
+#include "congestion/send_window.h"
 #include "http/response_handle.h"
-#include "http/send_window.h"
 #include "io/certificate_check.h"
 #include "io/loop.h"
 
@@ -104,7 +104,7 @@ class http_server {
   /// A burst of responses should pause for a millisecond, for the write threads to catch up.
   [[nodiscard]] bool writers_busy() const;
   /// Every response counts against it. It is for the handler to hold back those that can wait.
-  send_window& window();
+  congestion::send_window& window();
   [[nodiscard]] std::uint64_t connections_accepted() const;
   /// For how long callers have been waiting to be accepted, without a break.
   [[nodiscard]] millis accept_wait_ms() const;

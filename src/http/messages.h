@@ -10,12 +10,14 @@
 #include <string>
 #include <string_view>
 
+#include "congestion/traffic_class.h"
 #include "http/http_fields.h"
-#include "http/traffic_class.h"
 #include "io/ip_address.h"
 #include "util/types.h"
 
 namespace touchline::http {
+
+using congestion::traffic_class;
 
 /// HEAD arrives as `get`, with `head_only` set.
 enum class method : std::uint8_t { get, put, post, del, other };

@@ -18,7 +18,7 @@ struct sending_edge {
   };
   struct response {
     std::uint32_t viewer = 0;
-    http::traffic_class traffic{};
+    congestion::traffic_class traffic{};
     millis base_ms = 0;
   };
 
@@ -28,19 +28,19 @@ struct sending_edge {
   void begin_burst(millis base_ms) {
     window.expect(viewers.size(), video_bytes + sound_bytes, 2000, 350);
     for (std::uint32_t number = 0; number < viewers.size(); ++number) {
-      ready.push_back({number, http::traffic_class::video, base_ms});
+      ready.push_back({number, congestion::traffic_class::video, base_ms});
     }
   }
 
   void send_ready(fake_world& world, bottleneck& link) {
     for (; !ready.empty() && window.is_open(); ready.pop_front()) {
       const response next = ready.front();
-      const bool video = next.traffic == http::traffic_class::video;
+      const bool video = next.traffic == congestion::traffic_class::video;
       simulated_tcp& to = video ? viewers[next.viewer].video : viewers[next.viewer].sound;
       const std::size_t bytes = video ? video_bytes : sound_bytes;
       window.sending(to, 0, bytes, next.traffic, next.viewer);
       const auto ask_for_sound = [this, next] {
-        ready.push_back({next.viewer, http::traffic_class::sound, next.base_ms});
+        ready.push_back({next.viewer, congestion::traffic_class::sound, next.base_ms});
       };
       if (video && sound_after_ms) {
         world.at(world.now_ms() + *sound_after_ms, ask_for_sound);
@@ -58,14 +58,14 @@ struct sending_edge {
     for (viewer& each : viewers) {
       logos.add(logo, [&](const shared_bytes& granted) {
         if (granted) {
-          window.sending(each.logo, 0, granted->size(), http::traffic_class::other);
+          window.sending(each.logo, 0, granted->size(), congestion::traffic_class::other);
           each.logo.send(world, link, world.now_ms(), granted->size(), [](double /*at_ms*/) {});
         }
       });
     }
   }
 
-  http::send_window window;
+  congestion::send_window window;
   edge::logo_queue logos;
   std::optional<millis>
       sound_after_ms;  // its video has begun. Otherwise it follows it, as in the player module.

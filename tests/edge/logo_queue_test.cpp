@@ -17,7 +17,7 @@ struct logo_queue : ::testing::Test {
   }
 
   fake_world world{1};
-  http::send_window window{world[0], 8};  // 1,000 bytes a millisecond
+  congestion::send_window window{world[0], 8};  // 1,000 bytes a millisecond
   edge::logo_queue queue{world[0], window};
   int sent = 0;
   int refused = 0;
@@ -35,7 +35,7 @@ TEST_F(logo_queue, logos_leave_at_the_links_pace_and_those_that_wait_too_long_ar
 
 TEST_F(logo_queue, none_leaves_while_segments_have_the_link) {
   simulated_socket viewer;
-  window.sending(viewer, 0, 500'000, http::traffic_class::video);
+  window.sending(viewer, 0, 500'000, congestion::traffic_class::video);
   ask(1);
   world.run_for(490);
   EXPECT_EQ(sent, 0);

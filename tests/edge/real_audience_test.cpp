@@ -83,7 +83,7 @@ class real_audience : public ::testing::TestWithParam<std::uint64_t> {
     viewer& to = *next.to;
     simulated_tcp& connection = next.video ? to.video : to.sound;
     const std::size_t bytes = next.video ? to.video_bytes : sound_bytes;
-    using enum http::traffic_class;
+    using enum congestion::traffic_class;
     window_.sending(connection, 0, bytes, next.video ? video : sound, to.number);
     connection.send(world, link, world.now_ms(), bytes, [this, next, bytes](double at_ms) {
       seen.longest_ms = std::max(seen.longest_ms, at_ms - static_cast<double>(next.base_ms));
@@ -94,7 +94,7 @@ class real_audience : public ::testing::TestWithParam<std::uint64_t> {
     }
   }
 
-  http::send_window window_{world[0]};
+  congestion::send_window window_{world[0]};
   edge::link_estimate cost_{window_};
   std::deque<viewer> viewers_;
   std::deque<response> ready_;

@@ -5,9 +5,9 @@
 
 #include <ranges>
 
+#include "congestion/simulated_link.h"
 #include "edge/routes/playlist_handler.h"
 #include "edge/simulated_network.h"
-#include "http/simulated_link.h"
 #include "manifest/hls.h"
 #include "support/simulated_tcp.h"
 

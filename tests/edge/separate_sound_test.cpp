@@ -48,8 +48,8 @@ TEST_F(separate_sound, is_told_from_video_and_names_the_same_viewer) {
   const session_claims viewer = join();
   const auto video = fetch(viewer, picture, 0);
   const auto sound = fetch(viewer, commentary, 0);
-  EXPECT_EQ(video.traffic, http::traffic_class::video);
-  EXPECT_EQ(sound.traffic, http::traffic_class::sound);
+  EXPECT_EQ(video.traffic, congestion::traffic_class::video);
+  EXPECT_EQ(sound.traffic, congestion::traffic_class::sound);
   EXPECT_EQ(sound.viewer, video.viewer);
   EXPECT_NE(fetch(join(), commentary, 1).viewer, video.viewer);
 }

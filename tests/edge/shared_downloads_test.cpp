@@ -160,7 +160,7 @@ TEST_F(shared_downloads, known_issue_the_own_lines_of_all_of_a_few_viewers_slow_
 
 TEST(download_times, one_viewers_connections_are_one_line) {
   const auto slowed = [](std::array<std::uint32_t, 3> viewers) {
-    http::download_times times;
+    congestion::download_times times;
     for (const millis took_ms : {100, 1500}) {
       for (const std::uint32_t& viewer : viewers) {
         times.ended({&viewer, static_cast<std::uint64_t>(took_ms), 750'000, took_ms, viewer}, 2000 + took_ms);

@@ -236,7 +236,8 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
   /// Charges the loop and the link for a response. Returns when its last byte will have left.
   millis send(simulated_socket& socket, std::size_t bytes, bool media, std::uint32_t viewer = 0) {
     millis left_ms = 0;
-    send(socket, bytes, media, [&](double at_ms) { left_ms = std::lround(at_ms); }, viewer);
+    send(
+        socket, bytes, media, [&](double at_ms) { left_ms = std::lround(at_ms); }, viewer);
     return left_ms;
   }
   /// The same through a queue that may drop it.
@@ -244,8 +245,8 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
             std::uint32_t viewer = 0) {
     spend(costs.write_us);
     own_link_.mbit_s = costs.link_mbit_s;
-    window_.sending(socket, 0, bytes, media ? http::traffic_class::video : http::traffic_class::other,
-                    viewer);
+    window_.sending(socket, 0, bytes,
+                    media ? congestion::traffic_class::video : congestion::traffic_class::other, viewer);
     socket.send(world_, link_, host.now_ms(), bytes, done);
   }
 
@@ -267,7 +268,7 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
     backlog_limited_until_ms_ = host.now_ms() + for_ms;
   }
   [[nodiscard]] bool writers_busy() const override { return false; }
-  http::send_window& window() override { return window_; }
+  congestion::send_window& window() override { return window_; }
   [[nodiscard]] millis accept_wait_ms() const override {
     return accepts_.unread.empty() ? 0 : host.now_ms() - backlogged_since_ms_;
   }
@@ -359,7 +360,7 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
   millis backlog_limited_until_ms_ = 0;
   bottleneck own_link_;
   bottleneck& link_;
-  http::send_window window_{host};
+  congestion::send_window window_{host};
   std::unique_ptr<sessions::edge_sessions> real_sessions_;
 
  public:

@@ -28,7 +28,7 @@ class simulated_connection final : public http::responder {
     std::string label;  // the compositor's
     millis first_byte_ms = 0;
     millis last_byte_ms = 0;
-    http::traffic_class traffic{};
+    congestion::traffic_class traffic{};
     std::uint32_t viewer = 0;
     std::function<millis()> expires_ms;
     bool finish_once_begun = false;

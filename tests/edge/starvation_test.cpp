@@ -235,7 +235,8 @@ TEST_P(starvation, a_lost_sites_viewers_are_not_turned_away_by_a_machine_that_is
   net.run_s(6);
   int accepted = 0;
   for (int viewer = 0; viewer < 750; ++viewer) {
-    net.edges[0].enqueue(input::new_connection, [&accepted] { ++accepted; }, [] { return false; });
+    net.edges[0].enqueue(
+        input::new_connection, [&accepted] { ++accepted; }, [] { return false; });
   }
   net.run_s(4);
   EXPECT_EQ(accepted, 750);
@@ -316,7 +317,7 @@ TEST_P(starvation, viewers_who_left_without_a_word_do_not_count_towards_overload
 
 struct free_writer final : edge::delivery_queue::writer {
   std::optional<millis> download_ms(util::wait_id /*request*/,
-                                    const http::download_times& /*lines*/) override {
+                                    const congestion::download_times& /*lines*/) override {
     return 0;
   }
   void preload(std::span<const util::wait_id> /*requests*/) override {}

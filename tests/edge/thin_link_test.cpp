@@ -77,7 +77,7 @@ struct measured_link : ::testing::Test {
         while (!window.is_open()) {
           world.run_for(1);
         }
-        window.sending(client, 0, segment_bytes + sound_bytes, http::traffic_class::video);
+        window.sending(client, 0, segment_bytes + sound_bytes, congestion::traffic_class::video);
         client.send(world, link, world.now_ms(), segment_bytes + sound_bytes, [](double /*at_ms*/) {});
         cost.segment_sent(segment_period_ms, clients.size());
       }
@@ -94,7 +94,7 @@ struct measured_link : ::testing::Test {
 
   fake_world world{1};
   bottleneck link{.mbit_s = 400};
-  http::send_window window{world[0]};
+  congestion::send_window window{world[0]};
   edge::link_estimate cost{window};
   std::deque<simulated_socket> clients;
 };
@@ -172,7 +172,7 @@ struct listing_writer final : edge::delivery_queue::writer {
   std::optional<edge::delivery_queue::lane> lane_of(util::wait_id /*request*/) override { return lane; }
   millis base_ms(util::wait_id request) override { return static_cast<millis>(request / 10); }
   std::optional<millis> download_ms(util::wait_id /*request*/,
-                                    const http::download_times& /*lines*/) override {
+                                    const congestion::download_times& /*lines*/) override {
     return 0;
   }
   bool write(const edge::delivery_queue::item& next) override {

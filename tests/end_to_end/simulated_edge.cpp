@@ -56,7 +56,7 @@ class whole_edge final : public simulated_node, edge::viewer_link {
   void defer_reading(millis /*for_ms*/, http::deferred /*which*/) override {}
   void limit_backlog(int /*connections*/, millis /*for_ms*/) override {}
   [[nodiscard]] bool writers_busy() const override { return false; }
-  http::send_window& window() override { return window_; }
+  congestion::send_window& window() override { return window_; }
   [[nodiscard]] millis accept_wait_ms() const override { return 0; }
   [[nodiscard]] edge::link_rates rates() const override { return {}; }
   [[nodiscard]] io::class_times times_by_class() const override { return {}; }
@@ -81,7 +81,7 @@ class whole_edge final : public simulated_node, edge::viewer_link {
   }
 
   fake_world::node& host_;
-  http::send_window window_{host_};
+  congestion::send_window window_{host_};
   feed::feed_subscriber feed_;
   std::unique_ptr<sessions::edge_sessions> store_;
   auth::credentials signer_;

@@ -122,7 +122,7 @@ TEST_F(Burst, PopularBuffersComeRightFromMemoryFilesAlsoToAClientThatHasGone) {
 TEST(Pace, SavesUpNothingWhileIdle) {
   testing::fake_world world(1);
   testing::simulated_socket client;
-  send_window window(world[0], 8);  // 1,000 bytes a millisecond
+  congestion::send_window window(world[0], 8);  // 1,000 bytes a millisecond
   for (int round = 0; round < 2; ++round) {
     window.sending(client, 0, 10'000, traffic_class::video);
     world.run_for(7);

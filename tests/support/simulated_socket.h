@@ -5,7 +5,7 @@
 #include <cmath>
 #include <deque>
 
-#include "http/send_window.h"
+#include "congestion/send_window.h"
 #include "support/fake_world.h"
 
 namespace touchline::testing {
@@ -38,7 +38,7 @@ struct bottleneck {
   std::uint64_t dropped_bytes = 0;
 };
 
-class simulated_socket final : public http::send_window::connection {
+class simulated_socket final : public congestion::send_window::connection {
  public:
   /// Hears when the last byte passes the bottleneck, as soon as that is known.
   using passed = std::function<void(double at_ms)>;

@@ -9,7 +9,7 @@
 
 namespace touchline::testing {
 
-class simulated_tcp final : public http::send_window::connection {
+class simulated_tcp final : public congestion::send_window::connection {
  public:
   /// `done` hears when the client has all of it.
   void send(fake_world& world, bottleneck& through, millis /*now_ms*/, std::size_t bytes,

@@ -50,7 +50,7 @@ void delivery_queue::defer_reading() {
 
 void delivery_queue::add(combination requested, render::delivery ready, bool prompt) {
   const auto shared = std::make_shared<const render::delivery>(std::move(ready));
-  const http::download_times& lines = link_.window().lines();
+  const congestion::download_times& lines = link_.window().lines();
   // With no stated rate, a slow download may only have met this edge's own queue in the network.
   const auto is_stated = [](const link_rates& rates) { return rates.own_mbit_s + rates.site_mbit_s > 0; };
   const bool by_line =

@@ -43,7 +43,7 @@ class delivery_queue {
     [[nodiscard]] virtual millis base_ms(util::wait_id request) = 0;
     /// How long its viewer is likely to take over the download, going by those. Nothing for a newcomer.
     [[nodiscard]] virtual std::optional<millis> download_ms(util::wait_id request,
-                                                            const http::download_times& lines) = 0;
+                                                            const congestion::download_times& lines) = 0;
     /// False if it sent nothing, since the request must wait for something else first.
     virtual bool write(const item& next) = 0;
     /// More responses will be ready soon.

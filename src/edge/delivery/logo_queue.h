@@ -5,7 +5,7 @@
 #include <deque>
 #include <functional>
 
-#include "http/send_window.h"
+#include "congestion/send_window.h"
 
 namespace touchline::edge {
 
@@ -14,7 +14,7 @@ class logo_queue {
   /// It is given null if the logo's turn has not come in time.
   using sender = std::function<void(const shared_bytes&)>;
 
-  logo_queue(util::scheduler& clock, http::send_window& window)
+  logo_queue(util::scheduler& clock, congestion::send_window& window)
       : clock_(clock), window_(window), timer_(clock, util::priority::handshakes) {}
 
   void add(shared_bytes logo, sender send);
@@ -29,7 +29,7 @@ class logo_queue {
   void send_some();
 
   util::scheduler& clock_;
-  http::send_window& window_;
+  congestion::send_window& window_;
   std::deque<waiting> waiting_;
   util::timer timer_;
 };

@@ -62,7 +62,7 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   void preload(std::span<const id> next) override;
   std::optional<delivery_queue::lane> lane_of(id which) override;
   [[nodiscard]] millis base_ms(id which) override;
-  [[nodiscard]] std::optional<millis> download_ms(id which, const http::download_times& lines) override;
+  [[nodiscard]] std::optional<millis> download_ms(id which, const congestion::download_times& lines) override;
   bool sheds(const segment_request& request);
   bool write(const delivery_queue::item& next) override;
   void send(id which, const render::delivery& ready);

@@ -65,7 +65,7 @@ millis segment_handler::base_ms(id which) {
   return request.rewound ? -feed::retention_ms - request.arrived_ms : now_ms - request.age_ms(now_ms);
 }
 
-std::optional<millis> segment_handler::download_ms(id which, const http::download_times& lines) {
+std::optional<millis> segment_handler::download_ms(id which, const congestion::download_times& lines) {
   const segment_request* request = held_.find(which);
   if (request == nullptr) {
     return 0;

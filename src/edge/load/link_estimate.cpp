@@ -27,7 +27,7 @@ double link_estimate::bytes_per_viewer() const {
 }
 
 double link_estimate::bytes_per_ms() const {
-  const http::link_stats& now = window_.stats();
+  const congestion::link_stats& now = window_.stats();
   const double waited_ms = waited_ms_ + static_cast<double>(now.waited_ms - at_period_start_.waited_ms);
   const double bytes = bytes_while_waiting_ +
                        static_cast<double>(now.bytes_while_waiting - at_period_start_.bytes_while_waiting);
@@ -40,7 +40,7 @@ double link_estimate::ms_per_viewer() const {
 }
 
 void link_estimate::review_downloads() {
-  const http::download_stats downloads = window_.downloads();
+  const congestion::download_stats downloads = window_.downloads();
   // Of downloads that share a link, the fastest quarter take about two thirds as long as the last.
   const auto last_ms = [](millis fastest_quarter_ms) { return fastest_quarter_ms * 3 / 2; };
   const millis crossing_ms =
@@ -56,8 +56,8 @@ void link_estimate::review_downloads() {
 
 link_use link_estimate::end_period(std::uint32_t viewers) {
   const double speed = bytes_per_ms();
-  const http::link_stats& now = window_.stats();
-  const http::link_stats before = std::exchange(at_period_start_, now);
+  const congestion::link_stats& now = window_.stats();
+  const congestion::link_stats before = std::exchange(at_period_start_, now);
   const auto bytes = static_cast<double>(now.bytes - before.bytes);
   const auto waited_ms = static_cast<double>(now.waited_ms - before.waited_ms);
   // A period in which nothing waited shows that what was measured before is no longer so.
@@ -71,7 +71,7 @@ link_use link_estimate::end_period(std::uint32_t viewers) {
   const double served = periods_sent_ - periods_before_;
   periods_before_ = periods_sent_ /= 2;
 
-  const http::download_stats downloads = window_.downloads();
+  const congestion::download_stats downloads = window_.downloads();
   const double leaving_ms = speed > 0 ? bytes / speed : 0;
   // Large bodies can leave faster than they arrive, while their sockets hold what TCP has yet to send. Their
   // downloads show that, but also viewers' own links, so they count only so far.

@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <array>
 
-#include "http/send_window.h"
+#include "congestion/send_window.h"
 #include "model/types.h"
 
 namespace touchline::edge {
@@ -20,7 +20,7 @@ struct link_use {
 
 class link_estimate {
  public:
-  explicit link_estimate(http::send_window& window) : window_(window) {}
+  explicit link_estimate(congestion::send_window& window) : window_(window) {}
 
   /// One of that many viewers has been sent the last of a segment's video.
   void segment_sent(millis duration_ms, std::uint32_t viewers);
@@ -49,8 +49,8 @@ class link_estimate {
  private:
   static constexpr double period_ms = segment_period_ms;
 
-  http::send_window& window_;
-  http::link_stats at_period_start_;
+  congestion::send_window& window_;
+  congestion::link_stats at_period_start_;
   // Each period counts half as much as the next.
   double periods_sent_ = 0;
   double periods_before_ = 0;  // of those, before the period under way

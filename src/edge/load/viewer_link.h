@@ -21,7 +21,7 @@ class viewer_link {
   virtual void defer_reading(millis for_ms, http::deferred which) = 0;
   virtual void limit_backlog(int connections, millis for_ms) = 0;
   [[nodiscard]] virtual bool writers_busy() const = 0;
-  virtual http::send_window& window() = 0;
+  virtual congestion::send_window& window() = 0;
   [[nodiscard]] virtual millis accept_wait_ms() const = 0;
   [[nodiscard]] virtual link_rates rates() const = 0;
   /// These three are since the start: the loop's own processor time, the times of its classes of

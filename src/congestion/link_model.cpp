@@ -1,11 +1,11 @@
-#include "http/link_model.h"
+#include "congestion/link_model.h"
 
 #include <algorithm>
 #include <cmath>
 
 #include "util/tunable.h"
 
-namespace touchline::http {
+namespace touchline::congestion {
 namespace {
 
 using number = util::tunable<double>;
@@ -383,4 +383,4 @@ void link_model::cut_to(double bytes, const probe& cause) {
   congested_ = true;
 }
 
-}  // namespace touchline::http
+}  // namespace touchline::congestion

@@ -30,7 +30,7 @@
 
 #include "util/types.h"
 
-namespace touchline::http {
+namespace touchline::congestion {
 
 class link_model {
  public:
@@ -180,4 +180,4 @@ class link_model {
   double loss_ = 0;  // over about a period, and no more than it takes to be cautious
 };
 
-}  // namespace touchline::http
+}  // namespace touchline::congestion

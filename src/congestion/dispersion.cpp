@@ -1,9 +1,9 @@
-#include "http/dispersion.h"
+#include "congestion/dispersion.h"
 
 #include <algorithm>
 #include <cmath>
 
-namespace touchline::http {
+namespace touchline::congestion {
 namespace {
 
 constexpr millis together_ms = 3;
@@ -48,4 +48,4 @@ double dispersion::bytes_per_ms(millis now_ms) const {
   return shown && static_cast<double>(now_ms - paired_ms_) < life_ms ? bytes_ / (gaps_ms_ + spread_ms_) : 0;
 }
 
-}  // namespace touchline::http
+}  // namespace touchline::congestion

@@ -1,6 +1,6 @@
 #include <gtest/gtest-spi.h>
 
-#include "http/simulated_link.h"
+#include "congestion/simulated_link.h"
 
 namespace touchline::testing {
 namespace {
@@ -46,7 +46,7 @@ TEST_P(shared_link, the_same_holds_for_other_sizes_and_speeds) {
 }
 
 TEST(send_window, does_not_credit_a_write_with_the_bytes_ahead_of_it_in_its_socket) {
-  struct : http::send_window::connection {
+  struct : congestion::send_window::connection {
     [[nodiscard]] std::optional<io::tcp_progress> progress(std::uint64_t) const override {
       return io::tcp_progress{.acknowledged_bytes = acknowledged, .packet_bytes = 1500};
     }
@@ -56,8 +56,8 @@ TEST(send_window, does_not_credit_a_write_with_the_bytes_ahead_of_it_in_its_sock
     std::uint64_t acknowledged = 0;
   } socket;
   fake_world world(1);
-  http::send_window window(world[1]);
-  window.sending(socket, 1, 100'000, http::traffic_class::video);
+  congestion::send_window window(world[1]);
+  window.sending(socket, 1, 100'000, congestion::traffic_class::video);
   socket.acknowledged = 530'000;
   world.run_for(50);
   EXPECT_EQ(window.downloads().unacknowledged_bytes, 70'000);
@@ -139,7 +139,7 @@ TEST_P(shared_link, known_issue_a_busy_hosts_delay_leaves_a_burst_no_time_for_a_
 TEST(send_window, does_not_take_its_own_pacing_of_large_packets_for_delay_or_loss) {
   static constexpr std::uint32_t packet_bytes = 65'000;
   static constexpr std::uint64_t bytes = 10UL * packet_bytes;
-  struct paced_socket : http::send_window::connection {
+  struct paced_socket : congestion::send_window::connection {
     explicit paced_socket(fake_world& in) : world(in) {}
     [[nodiscard]] std::optional<io::tcp_progress> progress(std::uint64_t) const override {
       const auto left = static_cast<std::uint64_t>(static_cast<double>(world.now_ms() - began_ms) * pace);
@@ -155,12 +155,12 @@ TEST(send_window, does_not_take_its_own_pacing_of_large_packets_for_delay_or_los
     double pace = 0;
   };
   fake_world world(1);
-  http::send_window window(world[1], 20);
+  congestion::send_window window(world[1], 20);
   const double wide_open = window.window_bytes();
   std::deque<paced_socket> sockets;
   for (int ms = 0; ms < 10'000; ++ms, world.run_for(1)) {
     if (ms % 2000 < 1500 && window.is_open()) {
-      window.sending(sockets.emplace_back(world), 1, bytes, http::traffic_class::video);
+      window.sending(sockets.emplace_back(world), 1, bytes, congestion::traffic_class::video);
     }
   }
   EXPECT_GE(window.window_bytes(), wide_open);
@@ -174,7 +174,7 @@ double mbit_s_seen_with_no_burst(std::uint64_t seed, double link_mbit_s, millis 
     simulated_link::client& to = net.add_client();
     to.hidden_delay_ms = net.world.between(0, jitter_ms);
     net.world.at(net.world.now_ms() + net.world.between(0, 30'000), [&net, &to, index, viewers] {
-      net.window().sending(to, 0, 25'000, http::traffic_class::video, 1 + (index % viewers));
+      net.window().sending(to, 0, 25'000, congestion::traffic_class::video, 1 + (index % viewers));
       to.send(net.world, net.link, net.world.now_ms(), 25'000, [](double /*at_ms*/) {});
     });
   }
@@ -205,7 +205,8 @@ struct small_segments : ::testing::TestWithParam<std::uint64_t> {
   }
 
   /// The audience builds over 20 s.
-  void fill(std::size_t clients, const std::function<void(simulated_link::client&)>& vary = [](auto&) {}) {
+  void fill(
+      std::size_t clients, const std::function<void(simulated_link::client&)>& vary = [](auto&) {}) {
     for (std::size_t step = 1; step <= 10; ++step) {
       const std::size_t before = link.clients.size();
       while (link.clients.size() < clients * step / 10) {

@@ -40,7 +40,7 @@ class basic_simulated_link {
     for (std::size_t index = first; index < clients.size(); ++index) {
       world.at(world.now_ms() + world.between(0, 1999), [this, index] {
         servers_[index % servers_.size()].window.sending(clients[index], 0, body_bytes,
-                                                         http::traffic_class::video);
+                                                         congestion::traffic_class::video);
         clients[index].send(world, link, world.now_ms(), body_bytes, [](double /*at_ms*/) {});
       });
     }
@@ -73,7 +73,7 @@ class basic_simulated_link {
     seen_ = {};
     link.longest_queue_ms = 0;
     link.dropped_bytes = 0;
-    std::vector<http::link_stats> before;
+    std::vector<congestion::link_stats> before;
     before.reserve(servers_.size());
     for (const server& each : servers_) {
       before.push_back(each.window.stats());
@@ -92,7 +92,7 @@ class basic_simulated_link {
           std::ranges::count_if(servers_, [this](const server& each) { return each.next < clients.size(); });
     }
     for (std::size_t index = 0; index < servers_.size(); ++index) {
-      const http::link_stats after = servers_[index].window.stats();
+      const congestion::link_stats after = servers_[index].window.stats();
       const millis waited_ms = after.waited_ms - before[index].waited_ms;
       seen_.waiting_ms = std::max(seen_.waiting_ms, waited_ms);
       seen_.link_mbit_s +=
@@ -107,7 +107,7 @@ class basic_simulated_link {
   }
 
   /// The first server's.
-  http::send_window& window() { return servers_.front().window; }
+  congestion::send_window& window() { return servers_.front().window; }
 
   fake_world world;
   bottleneck link;
@@ -118,7 +118,7 @@ class basic_simulated_link {
   struct server {
     explicit server(util::scheduler& clock) : window(clock), timer(clock) {}
 
-    http::send_window window;
+    congestion::send_window window;
     util::timer timer;
     std::size_t next = 0;  // among the clients, which the servers take in turn
   };
@@ -126,7 +126,7 @@ class basic_simulated_link {
   void send_some(server& from, millis burst_ms) {
     for (; from.next < clients.size() && from.window.is_open(); from.next += servers_.size()) {
       client& to = clients[from.next];
-      from.window.sending(to, 0, body_bytes, http::traffic_class::video);
+      from.window.sending(to, 0, body_bytes, congestion::traffic_class::video);
       to.send(world, link, world.now_ms(), body_bytes, [this, &to, burst_ms](double at_ms) {
         ++seen_.passed;
         seen_.longest_ms = std::max(seen_.longest_ms, to.silent ? 0 : at_ms - static_cast<double>(burst_ms));

@@ -19,14 +19,14 @@
 #include <optional>
 #include <vector>
 
-#include "http/dispersion.h"
-#include "http/download_times.h"
-#include "http/link_model.h"
-#include "http/traffic_class.h"
+#include "congestion/dispersion.h"
+#include "congestion/download_times.h"
+#include "congestion/link_model.h"
+#include "congestion/traffic_class.h"
 #include "io/tcp_info.h"
 #include "util/scheduler.h"
 
-namespace touchline::http {
+namespace touchline::congestion {
 
 struct link_stats {
   std::uint64_t bytes = 0;          // of all responses, since the start
@@ -173,4 +173,4 @@ class send_window {
   std::uint64_t bytes_when_shut_ = 0;
 };
 
-}  // namespace touchline::http
+}  // namespace touchline::congestion

@@ -1,4 +1,4 @@
-#include "http/download_times.h"
+#include "congestion/download_times.h"
 
 #include <algorithm>
 #include <cmath>
@@ -7,7 +7,7 @@
 #include <tuple>
 #include <vector>
 
-namespace touchline::http {
+namespace touchline::congestion {
 namespace {
 
 constexpr millis recent_ms = 2000;
@@ -193,4 +193,4 @@ download_stats download_times::stats(std::span<const download> under_way, millis
           .busy_share = fastest_quarter_ms - best_ms >= clearly_slower_ms ? busy_share(now_ms) : 0};
 }
 
-}  // namespace touchline::http
+}  // namespace touchline::congestion

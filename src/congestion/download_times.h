@@ -15,7 +15,7 @@
 
 #include "util/types.h"
 
-namespace touchline::http {
+namespace touchline::congestion {
 
 struct download_stats {
   millis median_ms = 0;  // of the last 2 s
@@ -83,4 +83,4 @@ class download_times {
   millis swept_ms_ = 0;
 };
 
-}  // namespace touchline::http
+}  // namespace touchline::congestion

@@ -3,7 +3,7 @@
 
 #include <cstdint>
 
-namespace touchline::http {
+namespace touchline::congestion {
 
 enum class traffic_class : std::uint8_t {
   /// It teaches nothing: anyone can ask for it, and a small one is acknowledged whenever its client pleases.
@@ -13,4 +13,4 @@ enum class traffic_class : std::uint8_t {
   sound,
 };
 
-}  // namespace touchline::http
+}  // namespace touchline::congestion

@@ -1,14 +1,15 @@
 // Real video, with slow start and a line for each viewer.
 #include <gtest/gtest.h>
 
-#include "http/simulated_link.h"
+#include "congestion/simulated_link.h"
 #include "support/simulated_tcp.h"
 
 namespace touchline::testing {
 namespace {
 
 struct own_lines : ::testing::TestWithParam<std::uint64_t> {
-  void add(int count, const std::function<void(simulated_tcp&)>& vary = [](simulated_tcp&) {}) {
+  void add(
+      int count, const std::function<void(simulated_tcp&)>& vary = [](simulated_tcp&) {}) {
     for (int added = 0; added < count; ++added) {
       vary(link.add_client());
     }
@@ -101,7 +102,7 @@ TEST_P(own_lines, what_a_squeeze_taught_is_forgotten_by_the_clock) {
   ASSERT_LT(link.window().window_bytes(), at_first / 2);
   link.link.mbit_s = 10'000;
   link.world.run_for(40'000);
-  link.window().sending(link.clients[0], 0, 5000, http::traffic_class::other);
+  link.window().sending(link.clients[0], 0, 5000, congestion::traffic_class::other);
   EXPECT_EQ(link.window().queue_ms(), 0);
   EXPECT_LT(link.run(1).waiting_ms, 300);
 }
@@ -109,7 +110,7 @@ TEST_P(own_lines, what_a_squeeze_taught_is_forgotten_by_the_clock) {
 TEST(sound, that_queues_behind_its_viewers_video_does_not_cut_the_window) {
   fake_world world(1);
   bottleneck link;
-  http::send_window window(world[0]);
+  congestion::send_window window(world[0]);
   const double at_first = window.window_bytes();
   std::deque<simulated_tcp> connections(6);
   world.run_for(1000);
@@ -117,7 +118,8 @@ TEST(sound, that_queues_behind_its_viewers_video_does_not_cut_the_window) {
     const bool video = &each == &connections.front();
     const std::size_t bytes = video ? 2'000'000 : 100'000;
     each.hidden_delay_ms = video ? 0 : 100;
-    window.sending(each, 0, bytes, video ? http::traffic_class::video : http::traffic_class::sound);
+    window.sending(each, 0, bytes,
+                   video ? congestion::traffic_class::video : congestion::traffic_class::sound);
     each.send(world, link, world.now_ms(), bytes, [](double /*at_ms*/) {});
   }
   world.run_for(2000);
@@ -130,12 +132,12 @@ TEST(other_answers, take_half_of_the_time_at_most_and_leave_no_debt) {
   unread.silent = true;
   bottleneck link;
   unread.send(world, link, 0, 1, [](double /*at_ms*/) {});
-  http::send_window window(world[0], 100);
+  congestion::send_window window(world[0], 100);
   window.expect(100, 250'000, 2000, 350);
   int open_ms = 0;
   for (int ms = 0; ms < 4000; ++ms) {
     for (int request = 0; request < 5; ++request) {
-      window.sending(unread, 0, 1'000'000, http::traffic_class::other);
+      window.sending(unread, 0, 1'000'000, congestion::traffic_class::other);
     }
     world.run_for(1);
     open_ms += window.is_open() ? 1 : 0;

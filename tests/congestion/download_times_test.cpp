@@ -1,10 +1,10 @@
-#include "http/download_times.h"
+#include "congestion/download_times.h"
 
 #include <gtest/gtest.h>
 
 #include <array>
 
-namespace touchline::http {
+namespace touchline::congestion {
 namespace {
 
 struct download_times_test : ::testing::Test {
@@ -70,4 +70,4 @@ TEST_F(download_times_test, neither_sound_nor_an_earlier_client_sets_a_connectio
 }
 
 }  // namespace
-}  // namespace touchline::http
+}  // namespace touchline::congestion

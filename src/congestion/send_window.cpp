@@ -1,4 +1,4 @@
-#include "http/send_window.h"
+#include "congestion/send_window.h"
 
 #include <algorithm>
 #include <cmath>
@@ -7,7 +7,7 @@
 #include "util/running_clock.h"
 #include "util/tunable.h"
 
-namespace touchline::http {
+namespace touchline::congestion {
 namespace {
 
 constexpr double probes_per_window = 64;
@@ -321,4 +321,4 @@ download_stats send_window::downloads() const {
   return stats;
 }
 
-}  // namespace touchline::http
+}  // namespace touchline::congestion

@@ -13,7 +13,7 @@
 
 #include "util/types.h"
 
-namespace touchline::http {
+namespace touchline::congestion {
 
 class dispersion {
  public:
@@ -44,4 +44,4 @@ class dispersion {
   double spread_squares_ = 0;
 };
 
-}  // namespace touchline::http
+}  // namespace touchline::congestion
