@@ -1,7 +1,8 @@
 # `cmake --install`, and a .deb through `cpack`. The pages are inside the program.
 install(TARGETS touchline touchline-tools touchline-transcoder DESTINATION bin)
 install(DIRECTORY scenarios DESTINATION share/touchline)
-install(FILES packaging/alerts.yml packaging/grafana.json packaging/haproxy.cfg packaging/nginx-publishing.conf DESTINATION share/touchline)
+install(FILES packaging/alerts.yml packaging/grafana.json packaging/haproxy.cfg packaging/haproxy.lua
+              packaging/nginx-publishing.conf DESTINATION share/touchline)
 install(FILES packaging/sysusers.conf DESTINATION lib/sysusers.d RENAME touchline.conf)
 install(DIRECTORY docs DESTINATION share/doc/touchline)
 install(FILES README.md CHANGELOG.md LICENSE DESTINATION share/doc/touchline)

@@ -5,8 +5,10 @@ number. No frame may be skipped or repeated, and neither picture nor sound may s
 
     cd tests && sudo python3 -m one_name ../build/release/touchline
 
-With `--behind cdn --faults well` a crowd fills the link of the players' edge. They start at the CDN, and come
-back to the edge when the crowd's places lapse. With `--faults cdn_killed` they must come back at once.
+The fault `cut_short` kills each site in the middle of an answer.
+
+With `--behind cdn` a crowd fills the edges' links, and each player must be at the CDN before each fault. With
+`--faults cdn_killed,crowd_left` they must come back to the edges when it is killed, and when there is room.
 
 It runs in a network of its own, and needs four idle cores: a player that is short of time drops frames.
 """
@@ -31,6 +33,7 @@ from takeover.players import COMMANDS, Player
 from takeover.processes import kill, start
 from takeover.source import broadcast
 
+from .crowd import Crowd
 from .haproxy import start_haproxy
 from .nginx import start_nginx
 
@@ -113,15 +116,51 @@ class _NamedRig(Rig):
         yield
         self._cdn = start_nginx(self, self.program, self.folder / "cluster")
 
+    def video_from_cdn(self) -> int:
+        """The segments of video that it has served."""
+        log = (self.folder / "cluster/cdn/access.log").read_text()
+        return len(re.findall(r'"GET /v1/shared/\d+/\d+/0/\d+\.m4s\S* HTTP/1.1" 20', log))
+
+    def await_at_cdn(self, players: int) -> None:
+        """Until that many, and no more, take their video from there. The crowd never does."""
+        for _ in range(5):
+            before = self.video_from_cdn()
+            time.sleep(8)
+            if abs(self.video_from_cdn() - before - 4 * players) <= min(players, 2):
+                return
+        raise AssertionError(f"{self.video_from_cdn() - before} segments in 8 s, for {players} players")
+
     def well(self, _site: str) -> Any:
         return ExitStack()
 
     def frozen(self, site: str) -> Any:
         return frozen(*self.cluster.sites[site])
 
+    def _hosts(self, site: str) -> str:
+        return ", ".join(str(urlsplit(edge.url).hostname) for edge in self.cluster.sites[site])
+
+    @contextmanager
+    def cut_short(self, site: str) -> Iterator[None]:
+        """Its next 10 KB of full packets pass, which is part of a segment. It may have no player."""
+        rules = (
+            f"type filter hook input priority 0; ip saddr {{ {self._hosts(site)} }} tcp sport 8100 "
+            "meta length >= 1500 quota over 10 kbytes counter drop;"
+        )
+        subprocess.run(["nft", f"table ip cut {{ chain cut {{ {rules} }}; }}"], check=True)
+        end = time.monotonic() + 5
+        while time.monotonic() < end:
+            if b"packets 0 " not in subprocess.check_output(["nft", "list table ip cut"]):
+                print(f"site {site} is killed in the middle of an answer", flush=True)
+                break
+            time.sleep(0.05)
+        with self.killed(site):
+            # Its kernel would otherwise go on to send the rest.
+            yield
+            subprocess.run(["nft", "delete table ip cut"], check=True)
+
     @contextmanager
     def silent(self, site: str) -> Iterator[None]:
-        hosts = ", ".join(str(urlsplit(edge.url).hostname) for edge in self.cluster.sites[site])
+        hosts = self._hosts(site)
         rules = (
             f"type filter hook input priority 0; ip daddr {{ {hosts} }} drop; ip saddr {{ {hosts} }} drop;"
         )
@@ -175,8 +214,9 @@ def _play(rig: _NamedRig, stack: ExitStack, options: argparse.Namespace) -> list
     edge = rig.cluster.edges[0]
     probe = rig.join(match, edge)["urls"][0]
     until(lambda: rig.request("GET", probe + "/live.m3u8").body.count(b"#EXTINF") >= int(options.listed))
-    for index in range(50 if options.behind == "cdn" else 0):
-        rig.request("GET", rig.join(match, edge, f"crowd-{index}")["urls"][0] + "/0.m4s?wait=0")
+    crowd = stack.enter_context(ExitStack())
+    if options.behind == "cdn":
+        crowd.enter_context(Crowd(rig, match))
     playlists = {}
     for player in players:
         playlists[player.name] = rig.join(match, edge, player.name)["playlist"]
@@ -187,6 +227,12 @@ def _play(rig: _NamedRig, stack: ExitStack, options: argparse.Namespace) -> list
     for fault in options.faults.split(","):
         begin = time.monotonic()
         for site in rig.cluster.sites:  # so that each player loses its own, wherever it is
+            if options.behind == "cdn":
+                rig.await_at_cdn(len(players))
+            if fault == "crowd_left":
+                crowd.close()
+                rig.await_at_cdn(0)
+                break
             with getattr(rig, fault)(site):
                 time.sleep(_FAULT_S if fault != "drained" else 1)
             rig.await_ready()
@@ -205,7 +251,9 @@ def main() -> None:
     )
     parser.add_argument("program", type=lambda path: Path(path).resolve())
     parser.add_argument("--behind", choices=("haproxy", "addresses", "up", "cdn"), default="haproxy")
-    parser.add_argument("--faults", default="killed,frozen,silent,drained", help="or well, as a control")
+    parser.add_argument(
+        "--faults", default="killed,cut_short,frozen,silent,drained", help="or well, as a control"
+    )
     parser.add_argument(
         "--listed", type=int, default=10, help="segments to wait for, before the players start"
     )
@@ -218,7 +266,7 @@ def main() -> None:
     options = parser.parse_args()
     if not options.inside:
         os.execvp("unshare", ["unshare", "-mn", sys.executable, "-Bm", "one_name", "--inside", *sys.argv[1:]])
-    subprocess.run("ip link set lo up".split(), check=True)
+    subprocess.run("ip link set lo up mtu 1500 gso_max_segs 1".split(), check=True)
     # GStreamer looks up no name on a host that has only loopback addresses.
     subprocess.run("ip address add 192.0.2.1/32 dev lo".split(), check=True)
     with ExitStack() as stack:

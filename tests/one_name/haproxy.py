@@ -8,6 +8,16 @@ from takeover.processes import start
 _SETTINGS = Path(__file__).parents[2] / "packaging/haproxy.cfg"
 
 
+def shipped_settings(bind: str) -> str:
+    """With only their addresses and paths changed."""
+    return (
+        _SETTINGS.read_text()
+        .replace(":443 ssl crt /etc/haproxy/live.pem", bind)
+        .replace("/usr/share/touchline", f"'{_SETTINGS.parent}'")
+        .replace("unix@/run/haproxy/touchline.sock", f"abns@touchline-{bind.rsplit(':', 1)[1]}")
+    )
+
+
 def start_haproxy(stack: ExitStack, program: Path, cluster: Path, bind: str) -> Path:
     """Returns its log, which has a line for each request. That has `{1}` if the edge asked for a move."""
     servers = subprocess.check_output([program, "haproxy", "--cluster", cluster], text=True)
@@ -15,7 +25,7 @@ def start_haproxy(stack: ExitStack, program: Path, cluster: Path, bind: str) -> 
 
 
 def start_haproxy_with(stack: ExitStack, servers: str, cluster: Path, bind: str) -> Path:
-    settings = _SETTINGS.read_text().replace(":443 ssl crt /etc/haproxy/live.pem", bind)
+    settings = shipped_settings(bind)
     settings = settings.replace("\nglobal\n", "\nglobal\n  log stdout format raw local0\n  nbthread 2\n")
     settings = settings.replace("\ndefaults\n", "\ndefaults\n  log global\n  option httplog\n")
     settings = settings.replace("\nbackend ", "  capture response header Touchline-Move len 1\n\nbackend ")

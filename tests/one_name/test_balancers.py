@@ -8,6 +8,7 @@ import tempfile
 import threading
 import unittest
 from contextlib import ExitStack, closing
+from email.message import Message
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from itertools import groupby
 from pathlib import Path
@@ -22,22 +23,29 @@ from .rig import PlayingRig, StockPlayer, is_ok, listed
 _CAPACITY = 10
 
 
-class Balancers(unittest.TestCase):
-    def test_known_issue_haproxy_hides_an_edge_that_goes_silent_in_the_middle_of_a_segment(self) -> None:
-        silent, ended = threading.Event(), threading.Event()
+class LostInMidSegment(unittest.TestCase):
+    """Stand-ins for edges fail once for each path, in the way that its query names."""
+
+    def setUp(self) -> None:
+        self.segment = segment = os.urandom(3_000_000)
+        self.seen: list[tuple[str, Message]] = []
+        seen, ended = self.seen, threading.Event()
 
         class Edges(BaseHTTPRequestHandler):
             def do_GET(self) -> None:
-                self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: 8\r\n\r\nhalf")
-                if self.path.endswith(".m4s") and not silent.is_set():
-                    silent.set()
+                fault = urlsplit(self.path).query
+                fails = fault == "always" or (fault and self.path not in dict(seen))
+                seen.append((self.path, self.headers))
+                head = f"HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {len(segment)}\r\n"
+                self.wfile.write(f"{head}Touchline-Site: {len(seen)}\r\n\r\n".encode())
+                # Another edge's bytes differ, so none of the first answer may reach the player.
+                self.wfile.write(bytes(len(segment) // 2) if fails else segment)
+                if fails and fault == "silent":
                     ended.wait()
-                else:
-                    self.wfile.write(b"rest")
 
         stack = self.enterContext(ExitStack())
         edges = stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), Edges))
-        threading.Thread(target=edges.serve_forever).start()
+        threading.Thread(target=edges.serve_forever, args=(0.01,)).start()
         stack.callback(edges.shutdown)
         stack.callback(ended.set)
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
@@ -45,13 +53,34 @@ class Balancers(unittest.TestCase):
         port = launch.reserve_ports()
         servers = "".join(f"  server {name} 127.0.0.1:{edges.server_port} no-check\n" for name in "ab")
         start_haproxy_with(stack, servers, folder, f"127.0.0.1:{port}")
-        player = stack.enter_context(closing(http.client.HTTPConnection("127.0.0.1", port)))
-        player.sock = socket.socket()
-        until(lambda: player.sock.connect_ex(("127.0.0.1", port)) == 0)
-        player.request("GET", "/v1/s/token/7.m4s")
-        with self.assertRaises(http.client.IncompleteRead, msg="the bug is gone"):
-            player.getresponse().read()
+        self.player = stack.enter_context(closing(http.client.HTTPConnection("127.0.0.1", port)))
+        self.player.sock = socket.socket()
+        self.player.sock.bind(("127.0.0.7", 0))
+        until(lambda: self.player.sock.connect_ex(("127.0.0.1", port)) == 0)
 
+    def get(self, query: str, **headers: str) -> tuple[http.client.HTTPResponse, bytes]:
+        self.player.request("GET", "/v1/s/token/7.m4s" + query, headers=headers)
+        answer = self.player.getresponse()
+        return answer, answer.read()
+
+    def test_haproxy_gives_the_whole_of_another_answer(self) -> None:
+        for fault in ("closes", "silent"):
+            with self.subTest(fault):
+                answer, body = self.get("?" + fault)
+                self.assertTrue(body == self.segment)
+                self.assertEqual(answer.headers["Touchline-Site"], str(len(self.seen)))
+        with self.subTest("no edge can finish it"):
+            self.assertEqual(self.get("?always")[0].status, 502)
+        with self.subTest("the edge still learns who asks, and by which name"):
+            sent = {"Host": "live.test", "User-Agent": "VLC/3.0 (a, b)", "X-Forwarded-For": "192.0.2.9"}
+            self.get("", **sent)
+            path, fields = self.seen[-1]
+            self.assertEqual(path, "/v1/s/token/7.m4s")
+            self.assertEqual((fields["Host"], fields["User-Agent"]), (sent["Host"], sent["User-Agent"]))
+            self.assertEqual(fields.get_all("X-Forwarded-For"), ["192.0.2.9", "127.0.0.7"])
+
+
+class Balancers(unittest.TestCase):
     def settled_player(self, rig: PlayingRig) -> StockPlayer:
         """Only while no edge is over its limit, since such an edge asks some players to move."""
         player = StockPlayer(rig, rig.enter("ann")["playlist"])

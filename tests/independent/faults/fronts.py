@@ -21,6 +21,8 @@ class Fronts:
     def start(self) -> None:
         self.start_cdn()
         own = _HAPROXY_SETTINGS.read_text().replace(":443 ssl crt /etc/haproxy/live.pem", self._balancer)
+        own = own.replace("/usr/share/touchline", f"'{_HAPROXY_SETTINGS.parent}'")
+        own = own.replace("unix@/run/haproxy/", f"abns@{self._balancer.rsplit(':', 1)[1]}-")
         (self._folder / "haproxy.cfg").write_text(own + self._printed("haproxy"))
         self._start("haproxy", "-db", "-f", str(self._folder / "haproxy.cfg"))
 
