@@ -1,33 +1,46 @@
-"""Viewers who keep every edge's link full."""
+"""Viewers who keep their edges' links full."""
 import threading
+import time
 from collections import Counter
 from contextlib import ExitStack
-from itertools import count
 from urllib.parse import urlsplit
 
 from encoder.rig import Rig
 
-_SPARE = 6  # at each edge, who take any room that appears
+_SPARE = 12  # at each edge, who take any room that appears
+_SETTLED_S = 14  # an edge's limit rises as it learns the video's mean rate
 
 
 class Crowd(ExitStack):
     def __init__(self, rig: Rig, match: str) -> None:
         super().__init__()
         self._rig, self._leaving = rig, threading.Event()
-        overflowed = Counter({urlsplit(edge.url).netloc: 0 for edge in rig.cluster.edges})
-        for index in count():
-            assert index < 1000, overflowed
-            joined = rig.join(match, rig.cluster.edges[index % len(overflowed)], f"crowd-{index}")
-            session, number = joined["urls"][0], joined["next_segment"]
-            first = rig.request("GET", f"{session}/{number - 1}.m4s?wait=0&cdn=1")
-            overflowed[urlsplit(session).netloc] += "Touchline-Video" in first.headers
-            threading.Thread(target=self._watch, args=(session, number), daemon=True).start()
-            if min(overflowed.values()) >= _SPARE:
-                break
         self.callback(self._leaving.set)
+        self._overflowed: dict[str, bool] = {}  # by session
+        settled = time.monotonic() + _SETTLED_S
+        while time.monotonic() < settled:
+            at_cdn: Counter[str] = Counter()
+            for session, there in self._overflowed.copy().items():
+                at_cdn[urlsplit(session).netloc] += there
+            if min(at_cdn.values(), default=0) < _SPARE:
+                self._join(match)
+                settled = time.monotonic() + _SETTLED_S
+            time.sleep(0.01)
+
+    def _join(self, match: str) -> None:
+        assert len(self._overflowed) < 1000, "the links do not fill"
+        joined = self._rig.join(match, self._rig.cluster.edges[0], f"crowd-{len(self._overflowed)}")
+        session, number = joined["urls"][0], joined["next_segment"]
+        self._fetch(session, number - 1)
+        threading.Thread(target=self._watch, args=(session, number), daemon=True).start()
+
+    def _fetch(self, session: str, number: int) -> bool:
+        answer = self._rig.request("GET", f"{session}/{number}.m4s?wait=3000&cdn=1")
+        if answer.status == 200:
+            self._overflowed[session] = "Touchline-Video" in answer.headers
+        return answer.status == 200
 
     def _watch(self, session: str, number: int) -> None:
-        while not self._leaving.is_set():
-            number += self._rig.request("GET", f"{session}/{number}.m4s?wait=3000&cdn=1").status == 200
-            self._leaving.wait(0.5)
+        while not self._leaving.wait(0.1):
+            number += self._fetch(session, number)
         self._rig.request("DELETE", session)
