@@ -3,6 +3,7 @@
 
 One edge has the first of this process's cores to itself, and that core's idle time is read. Each row is one
 rehearsal. The viewers' waits are not compared, since one nginx on the same host decides those.
+If nginx is so short of time that it fails viewers, the edge sends their video, and the row counts that too.
 
     bench/cdn_cost.py build/release/touchline
 """
@@ -56,9 +57,11 @@ def measure(program: str, folder: Path, scenario: str) -> str:
         busy_s = 8 - (idle_s(own) - before_s)
         rehearsal.communicate()
     report = json.loads((folder / "report.json").read_text())
+    cdn = report["cdn"] or {}
     return (
         f"{busy_s / 4 / VIEWERS * 1e6:.0f} us a viewer a segment, {report['peak_viewers']} viewers, "
-        f"{(report['cdn'] or {}).get('answers', 0)} of {report['answers']} answers by CDN, "
+        f"{cdn.get('answers', 0)} of {report['answers']} answers by CDN, "
+        f"{cdn.get('failures', 0)} failed there, {report['joins_refused']} refused, "
         f"{report['plain_answers']} plain, {sum(report['violations'].values())} violations"
     )
 

@@ -25,6 +25,7 @@ master_process off;
 pid nginx.pid;
 events {{ worker_connections 65536; multi_accept on; }}
 http {{
+sendfile on;
 log_format pulls $uri;
 map $upstream_status $pulled {{ ~200$ 1; }}
 access_log pulls.log pulls if=$pulled;
