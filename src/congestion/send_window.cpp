@@ -127,7 +127,8 @@ void send_window::sending(connection& to, std::uint64_t serial, std::size_t byte
   idle_from_ms_ = now_ms + model_.allowed_ms(trip_ms_);
   const std::size_t ahead_bytes = in_flight();
   stats_.bytes += bytes;
-  stats_.segment_bytes = sent_ += bytes;
+  stats_.segment_bytes += traffic == traffic_class::pointer ? 0 : bytes;
+  sent_ += bytes;
   // Pairs need both of their responses probed, which costs little beside sending a large one.
   const bool may_pair =
       traffic == traffic_class::video && bytes > first_flight_bytes && ahead_bytes < 3 * bytes;

@@ -11,6 +11,8 @@ enum class traffic_class : std::uint8_t {
   video,
   /// Its download is not timed, as that is mostly round trips.
   sound,
+  /// A segment's boxes, which say where its media is. Everyone gets one at once, so they can fill a link.
+  pointer,
 };
 
 }  // namespace touchline::congestion

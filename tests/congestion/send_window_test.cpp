@@ -187,6 +187,34 @@ TEST_P(shared_link, responses_that_happen_to_leave_together_show_its_rate) {
   EXPECT_NEAR(mbit_s_seen_with_no_burst(GetParam(), 20, 10), 20, 5);
 }
 
+TEST(pairs, known_issue_now_and_then_they_show_no_rate_or_up_to_twice_the_true_one) {
+  std::uint64_t seed = 1;
+  while (seed <= 60 && std::abs(mbit_s_seen_with_no_burst(seed, 20, 0) - 20) <= 5) {
+    ++seed;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(seed, 60), "");
+}
+
+TEST(send_window, answers_that_point_elsewhere_keep_to_the_pace_however_many_there_are) {
+  fake_world world(1);
+  struct : congestion::send_window::connection {
+    [[nodiscard]] std::optional<io::tcp_progress> progress(std::uint64_t /*serial*/) const override {
+      return {};
+    }
+    void cap_pace(std::optional<double> /*bytes_per_ms*/) override {}
+  } socket;
+  congestion::send_window window(world[1], 8);  // 1,000 bytes a millisecond
+  window.expect(400, 5000, 2000, 350);
+  int sent = 0;
+  for (int ms = 0; ms < 1000; ++ms) {
+    for (; sent < 5000 && window.is_open(); ++sent) {
+      window.sending(socket, 0, 1000, congestion::traffic_class::pointer);
+    }
+    world.run_for(1);
+  }
+  EXPECT_NEAR(sent, 1000, 5);
+}
+
 TEST_P(shared_link, the_line_of_one_household_shows_no_rate) {
   EXPECT_EQ(mbit_s_seen_with_no_burst(GetParam(), 20, 0, 5), 0);
 }
@@ -205,8 +233,7 @@ struct small_segments : ::testing::TestWithParam<std::uint64_t> {
   }
 
   /// The audience builds over 20 s.
-  void fill(
-      std::size_t clients, const std::function<void(simulated_link::client&)>& vary = [](auto&) {}) {
+  void fill(std::size_t clients, const std::function<void(simulated_link::client&)>& vary = [](auto&) {}) {
     for (std::size_t step = 1; step <= 10; ++step) {
       const std::size_t before = link.clients.size();
       while (link.clients.size() < clients * step / 10) {
@@ -219,7 +246,7 @@ struct small_segments : ::testing::TestWithParam<std::uint64_t> {
 
   simulated_link link{GetParam(), 168, 6};
 };
-INSTANTIATE_TEST_SUITE_P(seeds, small_segments, ::testing::Values(1, 2, 3));
+INSTANTIATE_TEST_SUITE_P(seeds, small_segments, ::testing::Values(1, 2, 3, 36));
 
 TEST_P(small_segments, servers_that_share_a_queue_fill_the_link_and_drop_next_to_nothing) {
   fill(6000);

@@ -155,6 +155,25 @@ TEST(stated_link, known_issue_a_few_of_them_are_late_by_a_moment) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "");
 }
 
+/// Joins fill 61% of each link, so three segments need 3.7 s of it.
+TEST(stated_link, known_issue_three_segments_at_once_are_late_on_full_links_with_no_cdn) {
+  simulated_network net({.sites = 3, .machines = 1, .shards_each = 2});
+  net.set_costs({.link_mbit_s = 20, .stated_mbit_s = 20});
+  net.set_segment_bytes(100'000);
+  net.patient = true;
+  net.start_match(1);
+  net.run_s(2);
+  net.join(1, 150, 10'000);
+  ASSERT_GT(net.run_s(12).joins_refused, 0);
+  ASSERT_EQ(net.run_s(6).late, 0);
+  net.stalled = true;
+  net.run_s(4);
+  net.stalled = false;
+  const auto seen = net.run_s(12);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seen.late, 0), "");
+  EXPECT_EQ(net.run_s(6).late, 0);
+}
+
 TEST(stated_link, a_rate_that_is_four_times_too_high_is_corrected_before_the_link_is_overfilled) {
   stated_queue net(fit, 4 * fit);
   net.crowd.join(2 * fit, 60'000);
@@ -235,6 +254,24 @@ TEST_F(few_viewers, a_viewer_whose_video_comes_from_elsewhere_reserves_none_of_t
   EXPECT_EQ(load.room().with_video, 1);
   load.admit_without_video(true);
   EXPECT_GT(load.limit(), 1000);
+}
+
+TEST_F(few_viewers, a_cdn_takes_as_many_as_the_link_cannot_send_a_backlog_to_in_time) {
+  machine.costs.stated_mbit_s = 24;  // 263 ms for each segment
+  play(3, 100);
+  edge::cdn_overflow cdn(machine.host, parts.time, parts.viewers, load, {.url = "https://cdn.test"},
+                         [] { return "secret"; });
+  cdn.set_working(true);
+  const auto left_here_after_another_segment = [&] {
+    const feed::match& match = machine.feed.match(1);
+    machine.feed.publish(1);
+    return std::ranges::count_if(slots, [&](edge::viewer_slot* each) {
+      return !cdn.carries(*each, edge::cdn_use::by_header, match, {});
+    });
+  };
+  EXPECT_EQ(left_here_after_another_segment(), 4);
+  EXPECT_EQ(left_here_after_another_segment(), 3);
+  EXPECT_EQ(left_here_after_another_segment(), 2);
 }
 
 TEST(stated_link, those_who_wait_for_kick_off_reserve_hd_video_until_the_first_segment_shows_its_rate) {

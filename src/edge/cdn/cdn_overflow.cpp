@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "edge/access.h"
+#include "edge/delivery/availability.h"
 #include "edge/load/load_controller.h"
 #include "edge/routes/player_quirks.h"
 #include "model/tracks.h"
@@ -113,7 +114,7 @@ video_source cdn_overflow::choose(viewer_slot& viewer, cdn_use use, const feed::
     move_if_it_fits(viewer, video_source::edge);
     returns_left_ -= state.source == video_source::edge ? 1 : 0;
   } else {
-    shed(viewer, use, load_.time_to_carry_ms(viewers_.watching_here()));
+    shed(viewer, use, match);
   }
   return state.source;
 }
@@ -130,10 +131,15 @@ bool cdn_overflow::carries(viewer_slot& viewer, cdn_use use, const feed::match& 
   return use != cdn_use::cannot && viewer.cdn.source == video_source::cdn;
 }
 
-bool cdn_overflow::shed(viewer_slot& viewer, cdn_use use, millis carry_ms) {
+bool cdn_overflow::shed(viewer_slot& viewer, cdn_use use, const feed::match& match, millis queued_ms) {
   if (!working_ || use == cdn_use::cannot || use == cdn_use::failed ||
-      viewer.cdn.source != video_source::edge ||
-      static_cast<double>(carry_ms) <= tune::max_link_fill() * segment_period_ms) {
+      viewer.cdn.source != video_source::edge) {
+    return false;
+  }
+  // Segments that come together are all due within the time that one has.
+  const std::size_t due = viewers_.watching_here() * (1 + backlog_of(match, clock_.now_ms()));
+  if (static_cast<double>(std::max(queued_ms, load_.time_to_carry_ms(due))) <=
+      tune::max_link_fill() * segment_period_ms) {
     return false;
   }
   move(viewer, video_source::cdn);

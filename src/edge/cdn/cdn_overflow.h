@@ -26,9 +26,9 @@ class cdn_overflow {
   [[nodiscard]] cdn_use use_by(const edge_context& edge, const session_request& request) const;
   /// Decides whether the answer to a request for that segment points to the CDN.
   bool carries(viewer_slot& viewer, cdn_use use, const feed::match& match, track_segment wanted);
-  /// Sends the viewer to the CDN, and says so, if its video would take `carry_ms` to leave, which is too
-  /// long.
-  bool shed(viewer_slot& viewer, cdn_use use, millis carry_ms);
+  /// Sends the viewer to the CDN, and says so, if the link cannot carry what its viewers are due in time, or
+  /// if a queue that will last until `queued_ms` after its segment came is too long.
+  bool shed(viewer_slot& viewer, cdn_use use, const feed::match& match, millis queued_ms = 0);
   /// Fixes the source of each segment that a stock player has not been told of yet.
   const listed_runs& list(viewer_slot& viewer, cdn_use use, const feed::match& match);
 

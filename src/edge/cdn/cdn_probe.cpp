@@ -7,8 +7,9 @@
 namespace touchline::edge {
 namespace {
 
-/// Stock players that are sent to the CDN before its failure has been noticed lose that segment.
-constexpr millis every_ms = 200;
+constexpr millis ask_every_ms = 200;
+/// A stock player that is sent to a dead CDN may lose that segment. One that dies closes its connections.
+constexpr millis look_every_ms = 10;
 constexpr millis timeout_ms = 1500;
 constexpr int failures_to_believe = 2;
 
@@ -33,7 +34,12 @@ cdn_probe::cdn_probe(io::loop& loop, const edge_context& edge, const std::string
       }
     }
   });
-  timer_.every(every_ms, [this] { ask(); });
+  timer_.every(look_every_ms, [this] {
+    const bool in_doubt = working_ && (failures_ > 0 || (left_open_ && !connection_.is_open()));
+    if (in_doubt || edge_.clock.now_ms() - asked_ms_ >= ask_every_ms) {
+      ask();
+    }
+  });
 }
 
 void cdn_probe::ask() {
@@ -48,6 +54,7 @@ void cdn_probe::ask() {
   for (; track > 0 && model::is_gap(newest, track); --track) {
   }
   if (!model::is_gap(newest, track)) {
+    asked_ms_ = edge_.clock.now_ms();
     connection_.send({.verb = "HEAD",
                       .target = http::split_url(edge_.cdn.url_of(newest, track)).target,
                       .timeout_ms = timeout_ms},
@@ -57,6 +64,7 @@ void cdn_probe::ask() {
 
 void cdn_probe::take(const http::client_response& response) {
   const bool worked = response.status == 200;
+  left_open_ = connection_.is_open();
   failures_ = worked ? 0 : failures_ + 1;
   if (failures_ == failures_to_believe) {
     log::warn("the CDN is failing, so joins go by the link alone",

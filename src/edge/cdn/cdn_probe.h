@@ -1,5 +1,6 @@
 // Asks the CDN five times a second for a new segment's head, as a viewer would. That shows a CDN that is
 // down, has the wrong secrets or cannot reach the edges, none of which a stock player can report.
+// It asks at once after a first failure, or if the CDN closes the connection.
 #pragma once
 
 #include "edge/cdn/cdn_overflow.h"
@@ -21,6 +22,8 @@ class cdn_probe {
   std::optional<match_id> match_;  // the last to have had a segment
   bool working_ = false;
   int failures_ = 0;  // in a row
+  millis asked_ms_ = 0;
+  bool left_open_ = false;  // the connection, by the last answer
   util::timer timer_;
   prometheus::Gauge& failing_ = util::gauge(
       "touchline_cdn_failing", "1 while the CDN does not give this edge the segments that it asks for.");

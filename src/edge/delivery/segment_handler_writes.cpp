@@ -79,14 +79,16 @@ std::optional<millis> segment_handler::download_ms(id which, const congestion::d
 /// The first in a queue that is too long are sent to the CDN, since they have the most time left to get
 /// there.
 bool segment_handler::sheds(const segment_request& request) {
-  if (request.cdn == cdn_use::cannot || request.by_cdn || !request.early || request.part != 0 ||
-      request.is_audio()) {
+  if (request.cdn == cdn_use::cannot || request.by_cdn || request.part != 0 || request.is_audio()) {
     return false;
   }
-  return edge_.cdn.shed(*request.viewer, request.cdn,
-                        request.age_ms(edge_.clock.now_ms()) + load_.queue_ms() +
-                            load_.time_for_segments_ms(std::min<std::size_t>(held_.size() - early_.count(),
-                                                                             edge_.viewers.watching_here())));
+  const std::size_t waiting =
+      std::min<std::size_t>(held_.size() - early_.count(), edge_.viewers.watching_here());
+  // One who asked late may have its own line to blame.
+  const millis queued_ms = request.early ? request.age_ms(edge_.clock.now_ms()) + load_.queue_ms() +
+                                               load_.time_for_segments_ms(waiting)
+                                         : 0;
+  return edge_.cdn.shed(*request.viewer, request.cdn, *request.match, queued_ms);
 }
 
 bool segment_handler::write(const delivery_queue::item& next) {

@@ -83,20 +83,6 @@ receipts_due settle_receipts(const segment_request& request, const render::deliv
   return due;
 }
 
-/// How many segments have lately come hard behind the one before, as an encoder's do after a stall.
-std::size_t backlog_of(const feed::match& match, millis now_ms) {
-  std::size_t count = 0;
-  for (std::size_t end = match.seals.size(); end > 1; --end) {
-    const feed::held_seal& held = *match.seals[end - 1];
-    if (now_ms - held.arrived_local_ms >= 2 * segment_period_ms) {
-      break;
-    }
-    const millis gap_ms = held.arrived_local_ms - match.seals[end - 2]->arrived_local_ms;
-    count += 2 * gap_ms < held.sealed.duration_ms() ? 1 : 0;
-  }
-  return count;
-}
-
 }  // namespace
 
 bool lacks_bands(const segment_request& request, const render::delivery& ready) {
@@ -231,7 +217,7 @@ bool segment_sender::point_to_cdn(http::response& response, const segment_reques
   }
   responses_.add_header(response, "Touchline-Video", url);
   response.chain = {};
-  response.traffic = http::traffic_class::other;
+  response.traffic = http::traffic_class::pointer;
   response.on_delivered = nullptr;
   if (ready.variant && !request.is_audio()) {
     const std::string_view composite = *ready.body.front();
