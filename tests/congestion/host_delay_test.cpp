@@ -1,7 +1,7 @@
 // A starved host holds packets up however slowly they are sent. Its edges must not take that for a full link.
 #include <gtest/gtest-spi.h>
 
-#include "http/simulated_link.h"
+#include "congestion/simulated_link.h"
 
 namespace touchline::testing {
 namespace {
