@@ -2,8 +2,6 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
 #include <absl/time/time.h>
 
 #include <algorithm>
@@ -16,17 +14,8 @@
 namespace touchline::media {
 namespace {
 
-std::pair<std::string, std::string> split_at(const std::string& text, char separator) {
-  return absl::StrSplit(text, absl::MaxSplits(separator, 1));
-}
-
-/// Of the seconds that the text has before any comma, with or without quotes. 0 if it has none.
 double ms_in(const std::string& text) {
-  constexpr double max_s = 86'400;
-  std::string number = split_at(text, ',').first;
-  std::erase(number, '"');
-  double seconds = 0;
-  return absl::SimpleAtod(number, &seconds) && seconds > 0 ? std::min(seconds, max_s) * 1000 : 0;
+  return seconds_in(text) * 1000;
 }
 
 std::optional<double> date_ms_of(const std::string& text) {

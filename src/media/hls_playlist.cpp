@@ -1,7 +1,6 @@
 #include "media/hls_playlist.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <map>
@@ -36,12 +35,7 @@ void note_key(std::string_view line, keys_in_force& keys, hls_playlist& playlist
 hls_playlist read_playlist(std::string_view text) {
   hls_playlist playlist;
   bool awaits_segment = false;
-  std::vector<std::string_view> lines;
-  for (const absl::string_view raw :
-       absl::StrSplit(absl::string_view(text.data(), text.size()), '\n', absl::SkipWhitespace())) {
-    const absl::string_view line = absl::StripAsciiWhitespace(raw);
-    lines.emplace_back(line.data(), line.size());
-  }
+  const std::vector<std::string_view> lines = lines_of(text);
   playlist.renditions = read_renditions(lines);
   for (const hls_rendition& each : playlist.renditions) {
     playlist.left_out.insert(each.listed.left_out_as);

@@ -20,36 +20,16 @@ namespace touchline::ingest {
 namespace {
 
 using media::attribute_of;
+using media::split_at;
 
 constexpr std::size_t iv_digits = 32;
 /// So that no sum of them overflows.
 constexpr std::int64_t max_number = std::int64_t{1} << 61;
-constexpr double max_duration_s = 86'400;
 constexpr std::array sound_codecs{"mp4a", "ac-3", "ec-3", "opus", "flac"};
-
-std::vector<std::string> lines_of(std::string_view text) {
-  std::vector<std::string> lines =
-      absl::StrSplit(absl::string_view(text.data(), text.size()), '\n', absl::SkipWhitespace());
-  for (std::string& line : lines) {
-    absl::StripAsciiWhitespace(&line);
-  }
-  return lines;
-}
-
-std::pair<std::string, std::string> split_at(const std::string& text, char separator) {
-  return absl::StrSplit(text, absl::MaxSplits(separator, 1));
-}
 
 std::int64_t number_of(const std::string& text) {
   std::int64_t number = 0;
   return absl::SimpleAtoi(text, &number) ? std::clamp<std::int64_t>(number, 0, max_number) : 0;
-}
-
-std::int64_t duration_us_of(const std::string& text) {
-  double seconds = 0;
-  return absl::SimpleAtod(text, &seconds) && seconds > 0
-             ? std::llround(std::min(seconds, max_duration_s) * 1e6)
-             : 0;
 }
 
 /// Without an offset, it follows `before`.
@@ -65,10 +45,10 @@ std::optional<byte_range> range_of(const std::string& text, byte_range before) {
 /// The tags that apply to the next segment.
 class segment_tags {
  public:
-  void read(const std::string& line) {
+  void read(std::string_view line) {
     const auto [tag, value] = split_at(line, ':');
     if (tag == "#EXTINF") {
-      next_.duration_us = duration_us_of(split_at(value, ',').first);
+      next_.duration_us = std::llround(media::seconds_in(value) * 1e6);
       is_announced_ = true;
     } else if (tag == "#EXT-X-BYTERANGE") {
       next_.media.range = range_of(value, last_range_);
@@ -84,7 +64,7 @@ class segment_tags {
 
   [[nodiscard]] bool is_announced() const { return is_announced_; }
 
-  listed_segment take(const std::string& uri) {
+  listed_segment take(std::string_view uri) {
     if (has_drm_ && !next_.media.key) {
       throw std::runtime_error("the input has DRM or SAMPLE-AES. Of HLS's encryption, only AES-128 is read");
     }
@@ -95,7 +75,7 @@ class segment_tags {
   }
 
  private:
-  void read_key(const std::string& line) {
+  void read_key(std::string_view line) {
     const std::string method = attribute_of(line, "METHOD");
     const std::string format = attribute_of(line, "KEYFORMAT");
     has_drm_ = method != "NONE";
@@ -187,7 +167,7 @@ media_playlist read_media_playlist(std::string_view text) {
   media_playlist playlist;
   segment_tags tags;
   std::int64_t number = 0;
-  for (const std::string& line : lines_of(text)) {
+  for (const std::string_view line : media::lines_of(text)) {
     if (line.starts_with("#EXT-X-MEDIA-SEQUENCE:")) {
       number = number_of(split_at(line, ':').second);
     } else if (line.starts_with('#')) {
@@ -210,13 +190,13 @@ std::optional<chosen_variant> choose_variant(std::string_view text) {
   std::vector<variant> variants;
   std::vector<std::string> alternatives;
   std::string tag;
-  for (const std::string& line : lines_of(text)) {
+  for (const std::string_view line : media::lines_of(text)) {
     if (line.starts_with("#EXT-X-MEDIA:")) {
-      alternatives.push_back(line);
+      alternatives.emplace_back(line);
     } else if (line.starts_with("#EXT-X-STREAM-INF:")) {
       tag = line;
     } else if (!line.starts_with('#') && !tag.empty()) {
-      variants.push_back({std::exchange(tag, {}), line});
+      variants.push_back({std::exchange(tag, {}), std::string(line)});
     }
   }
   if (variants.empty()) {
