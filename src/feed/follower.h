@@ -99,6 +99,10 @@ class follower {
   [[nodiscard]] virtual shared_bytes held(std::string_view hash) const = 0;
   /// Gets one from a site peer or an origin. Null if none has it within a second.
   virtual void fetch(std::string_view hash, std::function<void(shared_bytes)> done) = 0;
+  /// The same for a blob that every edge wants and no viewer waits for. It crosses to the site once.
+  virtual void fetch_ahead(std::string_view hash, std::function<void(shared_bytes)> done) {
+    fetch(hash, std::move(done));
+  }
 
   /// Null where there is no archive to read.
   [[nodiscard]] virtual archive_reader* archive() { return nullptr; }

@@ -41,8 +41,8 @@ void creative_store::review() {
   missing_.Set(static_cast<double>(std::ranges::count_if(held_, is_missing)));
   if (const auto next = std::ranges::find_if(held_, is_missing); next != held_.end()) {
     fetching_ = true;
-    feed_.fetch(record_of(next->first)->page_hashes(next->second.pages),
-                [this, key = next->first](const shared_bytes& page) { add_page(key, page); });
+    feed_.fetch_ahead(record_of(next->first)->page_hashes(next->second.pages),
+                      [this, key = next->first](const shared_bytes& page) { add_page(key, page); });
   } else if (!held_.empty()) {
     timer_.once(idle_pause_ms, [this] { review(); });
   }

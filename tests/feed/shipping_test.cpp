@@ -45,6 +45,25 @@ TEST(shipping, a_base_that_is_slow_to_arrive_is_not_sent_again) {
   }
 }
 
+TEST(shipping, a_blob_that_every_edge_fetches_ahead_crosses_to_each_site_once) {
+  for (const millis gap_ms : {0, 100}) {
+    simulated_feed cluster(3, 4);
+    const shared_bytes page = share(std::string(1 << 20, 'a'));
+    const std::string hash = util::sha256(*page);
+    cluster.agreed.blobs[hash] = page;
+    cluster.world.run_for(1000);
+    for (const node_id id : std::vector(cluster.edges.rbegin(), cluster.edges.rend())) {
+      cluster.edge(id).fetch_ahead(hash, [](const shared_bytes&) {});
+      cluster.world.run_for(gap_ms);
+    }
+    cluster.world.run_for(1000);
+    EXPECT_TRUE(cluster.all_hold(cluster.edges, hash));
+    for (site_id site = 0; site < 3; ++site) {
+      EXPECT_EQ(cluster.bases_entering[site], 1);
+    }
+  }
+}
+
 TEST(shipping, a_corrupt_base_is_neither_kept_nor_passed_on_and_a_good_one_is_fetched) {
   for (const bool at_relay : {false, true}) {
     simulated_feed cluster(1, 8);

@@ -11,7 +11,7 @@ constexpr millis timeout_ms = 3 * retry_ms;
 
 }  // namespace
 
-void blob_fetcher::fetch(std::string_view hash, callback done) {
+void blob_fetcher::fetch(std::string_view hash, callback done, fetch_route route) {
   const std::string key(hash);
   shared_bytes bytes = blobs_.find(hash);
   if (bytes || (fetches_.size() == max_fetches && !fetches_.contains(key))) {
@@ -21,6 +21,7 @@ void blob_fetcher::fetch(std::string_view hash, callback done) {
   pending_fetch& pending = fetches_[key];
   pending.waiting.push_back(std::move(done));
   if (!pending.call) {
+    pending.route = route;
     pending.call.emplace(clock_, peers_, call_for(key, pending), [this, key] { give_up(key); });
   }
 }
@@ -43,7 +44,7 @@ rpc::call_options blob_fetcher::call_for(const std::string& hash, const pending_
   packet.mutable_wanted()->set_hash(hash);
   return {.on = rpc::channel::feed,
           .request = packet.SerializeAsString(),
-          .peers = [this, &pending] { return beats_.upstreams(pending.suspect); },
+          .peers = [this, &pending] { return beats_.upstreams(pending.route, pending.suspect); },
           .retry_ms = retry_ms,
           .timeout_ms = timeout_ms,
           .expected_reply_bytes = last_base_bytes_};

@@ -20,7 +20,7 @@ class blob_fetcher {
       : clock_(clock), peers_(peers), blobs_(blobs), beats_(beats) {}
 
   /// `done` runs before this returns if the bytes are in memory, or too much is being fetched already.
-  void fetch(std::string_view hash, callback done);
+  void fetch(std::string_view hash, callback done, fetch_route route = fetch_route::quickest);
   /// That node has sent a corrupt copy, so others are asked first, and at once.
   void fetch_again(const std::string& hash, node_id suspect);
   void arrived(const std::string& hash, const shared_bytes& bytes);
@@ -28,6 +28,7 @@ class blob_fetcher {
  private:
   struct pending_fetch {
     std::vector<callback> waiting;
+    fetch_route route{};
     std::optional<node_id> suspect;
     std::optional<rpc::call> call;
   };

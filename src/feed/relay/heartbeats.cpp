@@ -54,12 +54,13 @@ bool heartbeats::alive(node_id site_peer) const {
   return site_peer == view_.self() || site_peers_.within(site_peer, alive_ms);
 }
 
-std::vector<node_id> heartbeats::upstreams(std::optional<node_id> suspect) const {
+std::vector<node_id> heartbeats::upstreams(fetch_route route, std::optional<node_id> suspect) const {
   std::vector<node_id> nodes = relay_selector_.relays();
   std::erase(nodes, view_.self());
   if (duty_ != duty::none && !upstream_selector_.upstreams().empty()) {
     // The site's other relay is the second try, so that old bases can be had with every origin down.
-    nodes.insert(nodes.begin(), upstream_selector_.upstreams().front());
+    const bool defers = route == fetch_route::through_relay && duty_ == duty::standby && !nodes.empty();
+    nodes.insert(nodes.begin() + (defers ? 1 : 0), upstream_selector_.upstreams().front());
     nodes.insert(nodes.end(), upstream_selector_.upstreams().begin() + 1,
                  upstream_selector_.upstreams().end());
   }

@@ -19,6 +19,9 @@
 
 namespace touchline::feed {
 
+/// They differ only at a site's standby relay, which can ask an origin itself.
+enum class fetch_route : std::uint8_t { quickest, through_relay };
+
 enum class peer_kind : std::uint8_t { site, origin, neighbour };
 peer_kind kind_of(const cluster::map_view& view, node_id other);
 
@@ -54,7 +57,7 @@ class heartbeats {
   [[nodiscard]] bool cut_off() const { return !current() && clock_.now_ms() > in_touch_until_ms(); }
   [[nodiscard]] bool alive(node_id site_peer) const;
   /// Whom to ask for a base, best first. `suspect` has sent a corrupt copy of it.
-  [[nodiscard]] std::vector<node_id> upstreams(std::optional<node_id> suspect) const;
+  [[nodiscard]] std::vector<node_id> upstreams(fetch_route route, std::optional<node_id> suspect) const;
   /// Relays of other sites that take their segments from here.
   [[nodiscard]] std::vector<node_id> downstream_relays() const { return subscribers_.wanting_updates(); }
 

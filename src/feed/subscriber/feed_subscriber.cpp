@@ -65,6 +65,10 @@ void feed_subscriber::fetch(std::string_view hash, std::function<void(shared_byt
   }
 }
 
+void feed_subscriber::fetch_ahead(std::string_view hash, std::function<void(shared_bytes)> done) {
+  fetcher_.fetch(hash, std::move(done), fetch_route::through_relay);
+}
+
 void feed_subscriber::watch(std::function<void(const match&)> on_change) {
   watchers_.push_back(std::move(on_change));
 }

@@ -33,6 +33,7 @@ class feed_subscriber : public edge_feed {
   [[nodiscard]] shared_bytes held(std::string_view hash) const override;
   [[nodiscard]] archive_reader* archive() override { return &archive_; }
   void fetch(std::string_view hash, std::function<void(shared_bytes)> done) override;
+  void fetch_ahead(std::string_view hash, std::function<void(shared_bytes)> done) override;
   void watch(std::function<void(const match&)> on_change) override;
 
   [[nodiscard]] bool cut_off() const override { return beats_.cut_off(); }
@@ -72,7 +73,9 @@ class feed_subscriber : public edge_feed {
   catch_up catch_up_{clock_, peers_, view_, replica_, beats_};
   blob_fetcher fetcher_{clock_, peers_, blobs_, beats_};
   archive_reader archive_{clock_, peers_, view_, *this, replica_};
-  update_builder updates_{peers_, view_, replica_, std::bind_front(&blob_fetcher::fetch, &fetcher_)};
+  update_builder updates_{peers_, view_, replica_, [this](std::string_view hash, auto done) {
+                            fetcher_.fetch(hash, std::move(done));
+                          }};
   std::vector<std::function<void(const match&)>> watchers_;
   std::array<prometheus::Counter*, 3> bases_received_;  // by peer_kind
   prometheus::Counter& corrupt_blobs_ = util::counter(
