@@ -1,6 +1,7 @@
 #include "ads/specimen.h"
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 #include <stdexcept>
 
@@ -14,6 +15,9 @@
 
 namespace touchline::ads {
 namespace {
+
+/// Segments of one length that are no coincidence.
+constexpr int min_alike = 3;
 
 const std::string& bytes_of(const blob_table& read, const std::string& hash) {
   const shared_bytes& bytes = read.at(hash);
@@ -39,16 +43,30 @@ std::string segment_of(const model::seal& sealed, track_id track, const blob_tab
 
 }  // namespace
 
+bool is_encoded_for(const model::advertising& all, double segment_s) {
+  constexpr double tolerance_s = 0.002;
+  return all.slots_per_segment() != 0 &&
+         std::abs((segment_s / all.slots_per_segment()) - all.slot_s()) <= tolerance_s;
+}
+
 specimen_order::specimen_order(const model::catalogue& choices, std::vector<model::seal> recent)
     : takes_bands_(choices.pixels()) {
-  const auto rank = [&recent](const model::seal& sealed) {
+  const auto suits_creatives = [&choices](const model::seal& sealed) {
+    return is_encoded_for(choices.advertising(), sealed.duration_ms() / 1000.0);
+  };
+  const auto as_long = [&recent](const model::seal& sealed) {
+    return std::ranges::count(recent, sealed.duration_ms(), &model::seal::duration_ms);
+  };
+  const auto rank = [&](const model::seal& sealed) {
     const auto& tracks = sealed.tracks();
-    return std::tuple(model::discontinuities(sealed),
-                      std::ranges::count(recent, sealed.duration_ms(), &model::seal::duration_ms),
+    return std::tuple(model::discontinuities(sealed), suits_creatives(sealed), as_long(sealed),
                       std::none_of(tracks.begin(), tracks.end(), std::mem_fn(&model::track::substituted)),
                       sealed.number());
   };
   usual_ = *std::ranges::max_element(recent, {}, rank);
+  settled_ = std::ranges::any_of(recent, suits_creatives)
+                 ? suits_creatives(usual_)
+                 : as_long(usual_) >= min_alike && 2 * as_long(usual_) > std::ssize(recent);
   tracks_ = {0};
   for (track_id id = 1; std::cmp_less(id, usual_.tracks_size()); ++id) {
     const auto has_same_init = [&](track_id other) {

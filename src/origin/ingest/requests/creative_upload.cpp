@@ -2,7 +2,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
 
 #include "ads/plan.h"
 #include "ads/pod.h"
@@ -18,6 +17,9 @@ namespace {
 
 /// Of a match's creatives together, since every edge keeps them in memory.
 constexpr std::uint64_t max_encoded_bytes = std::uint64_t{1} << 30;
+
+/// With no segment for this long, an upload makes do with those that there are.
+constexpr millis encoder_stopped_ms = 10'000;
 
 struct encoded_upload {
   publish_result failure;
@@ -100,12 +102,17 @@ class creative_upload final : public operation {
          number < head.next(); ++number) {
       recent.push_back(match.seal(number)->sealed());
     }
+    waits_until_ = waits_until_.value_or(head.next() + ads::specimen_segments);
+    const bool may_wait =
+        head.next() < *waits_until_ && cluster_time_ms() - recent.back().sealed_ms() < encoder_stopped_ms;
     ads::specimen_order order(head.info().choices(), std::move(recent));
     const model::advertising& all = head.info().choices().advertising();
     if (const auto same = ads::find_creative(all, name_); same &&
                                                           all.creatives(*same).file_hash() == file_hash_ &&
                                                           ads::fits(all.creatives(*same), order.usual())) {
       answer_if_fresh({200, util::dump(ads::creative_json(all, all.creatives(*same)))});
+    } else if (!order.is_settled() && may_wait) {
+      step_aside();
     } else if (may_use(cluster::feature::ads) && follows_writes(head, {subject_}, std::nullopt)) {
       for (const std::string& hash : order_.emplace(std::move(order)).blobs()) {
         context().blobs.read(hash,
@@ -125,7 +132,7 @@ class creative_upload final : public operation {
       all.set_slots_per_segment(made.slots_per_segment);
       all.set_slot_s(made.slot_s);
     } else if (made.slots_per_segment != all.slots_per_segment() ||
-               std::abs(made.slot_s - all.slot_s()) > 0.002) {
+               !ads::is_encoded_for(all, made.slot_s * made.slots_per_segment)) {
       return publish_result{
           409,
           "The match's segments have changed their length since its first creative. Go back to that length."};
@@ -152,6 +159,7 @@ class creative_upload final : public operation {
   std::string subject_ = subject::creative(name_);
   shared_bytes file_;
   std::string file_hash_;
+  std::optional<segment_number> waits_until_;  // for the usual length to show
   std::optional<ads::specimen_order> order_;
   ads::blob_table blobs_;
   std::optional<encoded_upload> encoded_;
