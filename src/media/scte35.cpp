@@ -204,11 +204,15 @@ std::string write_splice_info(const splice& one) {
   return out;
 }
 
+bool has_cue(std::string_view emsg) {
+  field_reader fields(emsg);
+  return fields.skip(fields.number(1) == 1 ? 23 : 3).rest().starts_with(scheme);
+}
+
 std::string cue_boxes_of(std::string_view segment) {
   std::string boxes;
   while (const auto next = take_box(segment)) {
-    field_reader fields(next->content);
-    if (next->type == "emsg" && fields.skip(fields.number(1) == 1 ? 23 : 3).rest().starts_with(scheme)) {
+    if (next->type == "emsg" && has_cue(next->content)) {
       boxes += next->whole.substr(0, max_cue_box_bytes - boxes.size());
     }
   }

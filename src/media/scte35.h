@@ -34,6 +34,8 @@ std::optional<splice_info> read_splice_info(std::string_view section);
 /// Of a start or an end, without its time.
 std::string write_splice_info(const splice& one);
 
+/// Of the content of an `emsg` box, which may be cut short.
+bool has_cue(std::string_view emsg);
 /// A segment's `emsg` boxes that have cues. Too many are cut short, and then count as damaged.
 std::string cue_boxes_of(std::string_view segment);
 /// Times are from the segment's first frame, whose timestamp is `start_ms`.

@@ -2,10 +2,11 @@
 import array
 import cmath
 import math
+import re
 import struct
 from pathlib import Path
 
-from .contribution import H264, PICTURE, TONE, ffmpeg, frame_counts
+from .contribution import H264, PICTURE, TONE, ffmpeg, frame_counts, mpeg_crc
 from .test_ingest import streams_of
 from .test_sources import TS, SourceCase, counts
 
@@ -14,7 +15,40 @@ def flv_tag(kind: int, body: bytes) -> bytes:
     return bytes([kind]) + len(body).to_bytes(3) + bytes(7) + body + (11 + len(body)).to_bytes(4)
 
 
+def with_cue_box(video: bytes, fragment: int, version: int, time_ms: int) -> bytes:
+    """It starts a break of 30 s."""
+    section = bytes.fromhex("fc301b 00 0000000000 00 fff00a 05 00000007 7f df 00000000 0000")
+    scheme = b"urn:scte:scte35:2013:bin\0\0"
+    numbers = struct.pack(">IQII" if version else ">IIII", 1000, time_ms, 30_000, 7)
+    box = b"emsg" + bytes([version, 0, 0, 0]) + (numbers + scheme if version else scheme + numbers)
+    box += section + mpeg_crc(section)
+    at = [each.start() - 4 for each in re.finditer(b"moof", video)][fragment]
+    return video[:at] + (len(box) + 4).to_bytes(4) + box + video[at:]
+
+
 class Carriage(SourceCase):
+    def test_cues_in_emsg_boxes_are_carried_from_mp4_and_named_in_dash(self) -> None:
+        def cued_ms() -> set[int]:
+            times = re.findall(rb"(?s)emsg\x01.{7}(.{8}).{8}urn:scte", self.media())
+            return {int.from_bytes(each) for each in times}
+
+        layout = "-g 25 -bf 0 -movflags frag_keyframe+empty_moov+default_base_moof+skip_trailer -f mp4"
+        video = ffmpeg(f"{PICTURE} -t 4 {H264} {layout}")
+        file = self.folder / "cued.mp4"
+        file.write_bytes(with_cue_box(with_cue_box(video, 0, 1, 500), 3, 0, 200))
+        self.publish(file.read_bytes())
+        self.assertEqual(cued_ms(), {500, 3200})
+        for option, times in {"stream_loop=1": {500, 3200, 4500, 7200}, "ss=2": {1200}}.items():
+            self.new_match()
+            self.expect_exit(self.ingest(str(file), "--end", f"--input-option={option}"), 0)
+            self.assertEqual(cued_ms(), times)
+        self.new_match()
+        manifest = self.make("cued.mpd", f"{PICTURE} -t 2 {H264} -g 25 -f dash -seg_duration 1")
+        file = self.folder / "chunk-stream0-00002.m4s"
+        file.write_bytes(with_cue_box(file.read_bytes(), 0, 0, 0))
+        self.expect_exit(self.ingest(manifest, "--end"), 0)
+        self.expect_left_out("emsg boxes in DASH (such as SCTE-35 cues)")
+
     def test_every_channel_of_sound_is_heard(self) -> None:
         for channels, codec in (
             (8, f"-c:a s302m -strict -2 {TS}"),

@@ -4,6 +4,7 @@
 #include "harness.h"
 #include "ingest/source_playlist.h"
 #include "media/box_writer.h"
+#include "media/cue_box_finder.h"
 #include "media/scte35.h"
 
 namespace media = touchline::media;
@@ -20,9 +21,18 @@ std::string as_section(std::string_view body) {
   return section;
 }
 
+std::string found_in_pieces(std::string_view file, std::size_t piece_bytes) {
+  media::cue_box_finder finder;
+  while (finder.wanted() < std::ssize(file)) {
+    finder.read(finder.wanted(), file.substr(static_cast<std::size_t>(finder.wanted()), piece_bytes));
+  }
+  return finder.take_before(std::ssize(file));
+}
+
 }  // namespace
 
 void fuzz_one(std::string_view input) {
+  require(found_in_pieces(input, 3) == found_in_pieces(input, input.size()));
   std::set<std::string> left_out;
   std::vector<media::splice> splices = media::read_cue_boxes(media::cue_boxes_of(input), 0, left_out);
   if (const auto info = media::read_splice_info(as_section(input.substr(0, 4000)))) {

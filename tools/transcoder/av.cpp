@@ -8,6 +8,7 @@ extern "C" {
 #include <fmt/format.h>
 
 #include <array>
+#include <atomic>
 #include <stdexcept>
 
 #include "ingest/input.h"
@@ -17,14 +18,22 @@ namespace touchline::av {
 namespace {
 
 ingest::input_options logged_input;
+std::atomic<bool> skipped_emsg = false;
 
 void log_line(void* object, int level, const char* format, va_list arguments) {
-  if (level > AV_LOG_ERROR) {
+  const bool traces_box = level == AV_LOG_TRACE && std::string_view(format).starts_with("type:'");
+  if (level > AV_LOG_ERROR && !traces_box) {
     return;
   }
   std::array<char, 1024> line{};
   int with_prefix = 1;
   av_log_format_line(object, level, format, arguments, line.data(), line.size(), &with_prefix);
+  if (traces_box) {
+    if (std::string_view(line.data()).find("type:'emsg'") != std::string_view::npos) {
+      skipped_emsg = true;
+    }
+    return;
+  }
   log::warn("ffmpeg reports an error",
             {{"text", logged_input.without_secrets(std::string(absl::StripAsciiWhitespace(line.data())))}});
 }
@@ -81,6 +90,10 @@ dictionary::dictionary(const std::map<std::string, std::string>& entries) {
 
 void dictionary::set(const std::string& name, const std::string& value) {
   check(av_dict_set(&entries_, name.c_str(), value.c_str(), 0), "store an option");
+}
+
+bool has_skipped_emsg() {
+  return skipped_emsg;
 }
 
 void log_errors(std::string input_url) {

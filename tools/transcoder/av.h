@@ -80,5 +80,8 @@ class dictionary {
 
 /// Sends the libraries' errors to the log, with only the scheme and host of `input_url` and any other URL.
 void log_errors(std::string input_url);
+/// Whether an MP4 demuxer has passed an `emsg` box since then. FFmpeg fetches DASH's segments itself, so its
+/// trace is the only sign of what they hold.
+bool has_skipped_emsg();
 
 }  // namespace touchline::av

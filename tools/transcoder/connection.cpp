@@ -114,7 +114,7 @@ av::input connection::demux() {
     av_opt_set_int(bytes(), "rw_timeout", settings_.max_silence_us, AV_OPT_SEARCH_CHILDREN);
   }
   AVFormatContext* opened = avformat_alloc_context();
-  opened->pb = bytes();
+  opened->pb = is("mov") ? cue_boxes_.emplace(*bytes()).stream() : bytes();
   opened->interrupt_callback = interrupt_;
   check(avformat_open_input(&opened, settings_.location.c_str(), format_, options_.get()));
   av::input context(opened);

@@ -4,6 +4,7 @@
 
 #include <atomic>
 
+#include "transcoder/mp4_cues.h"
 #include "transcoder/read_settings.h"
 #include "transcoder/rtmp_listener.h"
 
@@ -23,6 +24,8 @@ class connection {
   [[nodiscard]] AVIOContext* bytes() const { return listener_ ? listener_->stream() : bytes_.get(); }
   /// Gives it to FFmpeg's demuxer for its format, which must not outlive it. Throws if that fails.
   av::input demux();
+  /// Null unless MP4 is being demultiplexed.
+  [[nodiscard]] mp4_cues* cue_boxes() { return cue_boxes_ ? &*cue_boxes_ : nullptr; }
   /// In place of demux(), for the format whose files are fetched and demultiplexed one by one.
   void leave_to_hls();
   void count_packet() { ++packets_; }
@@ -54,6 +57,7 @@ class connection {
   const AVInputFormat* format_;
   std::optional<rtmp_listener> listener_;
   av::file bytes_;
+  std::optional<mp4_cues> cue_boxes_;
   std::int64_t heard_us_;
   std::int64_t bytes_heard_ = 0;  // by then
   std::int64_t packets_ = 0;      // since then

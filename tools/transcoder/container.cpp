@@ -37,7 +37,8 @@ int find_streams(AVFormatContext& context) {
 }  // namespace
 
 container::container(av::input opened, const input_options& input, omissions& left_out)
-    : context_(std::move(opened)),
+    : left_out_(left_out),
+      context_(std::move(opened)),
       bytes_(context_->pb != nullptr ? avio_size(context_->pb) : 0),
       mapped_streams_(static_cast<int>(context_->nb_streams)) {
   const bool is_stream = context_->pb != nullptr && context_->pb->seekable == 0;
@@ -64,6 +65,9 @@ av::packet container::read() {
   }
   if (flv_watch_) {
     flv_watch_->check();
+  }
+  if (av::has_skipped_emsg() && is("dash")) {
+    left_out_.add("emsg boxes in DASH (such as SCTE-35 cues)");
   }
   if (result_ < 0) {
     return nullptr;

@@ -43,6 +43,7 @@ class container {
   [[nodiscard]] bool is_short(std::int64_t end_us, std::int64_t length_us) const;
   [[nodiscard]] bool is_shorter_than_it_says() const;
 
+  omissions& left_out_;
   std::optional<codec_watch> codec_watch_;  // of live MPEG-TS
   std::optional<flv_watch> flv_watch_;      // of live FLV
   av::input context_;

@@ -96,9 +96,10 @@ std::optional<frame_rate> plausible_rate(AVRational rate) {
 }
 
 demuxer::demuxer(av::input opened, const read_settings& settings, const track_choice& choice,
-                 omissions& left_out)
+                 omissions& left_out, mp4_cues* cue_boxes)
     : left_out_(left_out),
       container_(std::move(opened), settings.input, left_out),
+      cue_boxes_(cue_boxes),
       tracks_(1),
       contents_{.is_recording = container_.is_recording()},
       first_streams_(static_cast<int>(container_->nb_streams)),
@@ -280,6 +281,9 @@ demuxer::track* demuxer::track_of(const AVStream& stream) {
 }
 
 bool demuxer::rewind() {
+  if (cue_boxes_ != nullptr) {
+    cue_boxes_->note_seek();
+  }
   const std::int64_t start_us = container_.start_us() + skip_us_;
   // MPEG-TS is searched by decoding time, and its first picture is decoded before the stream's start.
   std::int64_t target_us = skip_us_ == 0 ? start_us - AV_TIME_BASE : start_us;
@@ -351,7 +355,8 @@ std::optional<source_packet> demuxer::read() {
     if (is_picture(stream)) {
       prepare_picture(*packet.data);
       packet.subtitles = subtitles_.take();
-      packet.splices = cues_.take_for(*packet.data);
+      packet.splices = cue_boxes_ != nullptr ? cue_boxes_->take_for(*packet.data, left_out_)
+                                             : cues_.take_for(*packet.data);
     }
     return packet;
   }

@@ -9,6 +9,7 @@
 
 #include "transcoder/container.h"
 #include "transcoder/cue_stream.h"
+#include "transcoder/mp4_cues.h"
 #include "transcoder/omissions.h"
 #include "transcoder/packet_source.h"
 #include "transcoder/read_settings.h"
@@ -27,7 +28,8 @@ std::optional<frame_rate> plausible_rate(AVRational rate);
 class demuxer final : public packet_source {
  public:
   /// Blocks until the streams are known. Throws if the input cannot be read, or lacks its picture.
-  demuxer(av::input opened, const read_settings& settings, const track_choice& choice, omissions& left_out);
+  demuxer(av::input opened, const read_settings& settings, const track_choice& choice, omissions& left_out,
+          mp4_cues* cue_boxes = nullptr);
 
   /// Pictures before that much of the input are decoded, but not shown.
   void show_from(std::int64_t skip_us);
@@ -61,6 +63,7 @@ class demuxer final : public packet_source {
   container container_;
   subtitle_streams subtitles_{left_out_};
   cue_stream cues_{left_out_};
+  mp4_cues* cue_boxes_;
   std::vector<track> tracks_;
   source_contents contents_;
   int first_streams_ = 0;

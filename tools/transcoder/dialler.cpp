@@ -37,7 +37,7 @@ std::unique_ptr<packet_source> open_source(connection& line, const read_settings
     check_dash(*opened, settings, left_out);
   }
   return std::make_unique<demuxer>(std::move(opened), settings, track_choice{.commentaries = wanted},
-                                   left_out);
+                                   left_out, line.cue_boxes());
 }
 
 }  // namespace
