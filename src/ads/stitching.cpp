@@ -16,6 +16,8 @@ namespace {
 using media::require;
 
 constexpr std::size_t page_bytes = std::size_t{1} << 20;
+/// Far faster than any screen, yet players that count in microseconds can tell the frames apart.
+constexpr std::uint32_t lead_in_frames_a_second = 10'000;
 
 const clip& clip_of(const creative_media& creative, const stitch_order& order, std::uint32_t track_id) {
   const auto found = std::ranges::find_if(creative.clips, [&](const clip& each) {
@@ -61,6 +63,18 @@ std::string_view sound_at(const stitch_order& order, const media::stream_format&
   return media::silent_frame(stream.aac_channels);
 }
 
+/// The lead-in's time is taken from the frames that follow it.
+void add_lead_in(media::sample_run& run, const std::vector<std::string_view>& lead_in,
+                 std::uint32_t timescale) {
+  const std::uint64_t brief = std::max(timescale / lead_in_frames_a_second, 1U);
+  const std::uint64_t shown = run.samples.size();
+  run.samples.insert(run.samples.begin(), lead_in.begin(), lead_in.end());
+  for (std::uint64_t count = 1, start = 0; count <= run.samples.size(); ++count) {
+    const std::uint64_t due = count > lead_in.size() ? run.duration * (count - lead_in.size()) / shown : 0;
+    start += run.durations.emplace_back(std::min(std::max(due, start + brief), run.duration) - start);
+  }
+}
+
 media::sample_run run_for(const media::track_samples& replaced, const media::stream_format& stream,
                           const stitch_order& order) {
   const clip& first = clip_of(*order.creatives.front(), order, stream.track_id);
@@ -83,6 +97,13 @@ media::sample_run run_for(const media::track_samples& replaced, const media::str
                                 start_s + (static_cast<double>(index * media::aac_frame_samples) /
                                            first.sample_rate()))
                      : picture_at(order, stream.track_id, first_frame + static_cast<std::int64_t>(index)));
+  }
+  if (order.stands_alone && !stream.sound && !run.samples.empty()) {
+    std::vector<std::string_view> lead_in;
+    for (std::int64_t back = first_frame % first.frames_per_slot(); back > 0; --back) {
+      lead_in.push_back(picture_at(order, stream.track_id, first_frame - back));
+    }
+    add_lead_in(run, lead_in, stream.timescale);
   }
   return run;
 }

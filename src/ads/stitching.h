@@ -1,5 +1,5 @@
-// Puts ads in the place of a segment's picture and sound. The result has the segment's own timestamps and as
-// many samples, and decodes under the same initialisation segment, so players notice no join.
+// Puts ads in the place of a segment's picture and sound. The result has the segment's own timestamps, and
+// decodes under the same initialisation segment, so players notice no join.
 #pragma once
 
 #include <memory>
@@ -32,6 +32,9 @@ struct stitch_order {
   double slot_s = 0;
   std::uint32_t first_slot = 0;                                      // of the first creative
   std::span<const std::shared_ptr<const creative_media>> creatives;  // at least one
+  /// For a part whose player may have had something else before it. It starts with a lead-in: the ad's frames
+  /// since its last key frame, each very brief. The decoder is then as the earlier parts leave it.
+  bool stands_alone = false;
 };
 
 /// `base` is a segment or a part, on the match's timeline. Whatever is left of it after the last ad is black

@@ -14,7 +14,7 @@ struct source_key {
   segment_number sequence = 0;
   std::uint16_t track = 0;
   std::uint16_t part = 0;  // counted from 1; 0 is the whole segment
-  bool redraws = false;    // a later part that draws the bands again, for a player that may have others
+  bool redraws = false;    // a later part that draws its bands or ad again, for a player that may have others
   bool slate = false;      // for a viewer who is blacked out: its timing, with none of its picture or sound
   bool encrypts_bands = false;  // of a protected match, for a player that takes every slice for encrypted
   ad_window ads;                // that take the place of its picture and sound

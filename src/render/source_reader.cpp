@@ -67,7 +67,8 @@ read_callback stitching(feed::follower& feed, const feed::match& match, const mo
       .segment_start_s = static_cast<double>(model::presentation_time(sealed)) / sealed.timescale(),
       .starts_segment = key.part <= 1,
       .slot_s = match.info.choices().advertising().slot_s(),
-      .first_slot = key.ads.first_slot};
+      .first_slot = key.ads.first_slot,
+      .stands_alone = key.redraws};
   return [&feed, timing, hash = model::init_hash(sealed, key.track), creatives = std::move(creatives),
           done = std::move(done)](const shared_bytes& base) {
     feed::read_joined(feed, {hash}, [=, order = timing](const shared_bytes& init) mutable {

@@ -8,6 +8,8 @@
 
 #include "ads/preparation.h"
 #include "media/fmp4.h"
+#include "media/fragment_builder.h"
+#include "media/segment_template.h"
 #include "media/unsupported.h"
 #include "support/ffmpeg.h"
 
@@ -130,6 +132,28 @@ INSTANTIATE_TEST_SUITE_P(
                       encoder_settings{"30000/1001", 2.002, "-profile:v baseline -preset veryfast -ac 2"},
                       encoder_settings{"50", 2,
                                        "-profile:v main -tune zerolatency -b:v 500k -x264-params sps-id=3"}));
+
+TEST(StitchedParts, OneThatStandsAloneDecodesAfterTheMatchAsItWouldAfterTheAd) {
+  const testing::hls_output match = match_with("25", 2, "-preset ultrafast");
+  const std::array ads{through_pages(prepared(ad_file(40, 2), match).media)};
+  const std::vector<std::string_view> frames = media::samples_of(match.segments[0], 1);
+  const std::uint64_t ticks = media::read_init(match.init).value().timescale * 2 / 5;
+  const auto of_match = [&](std::uint64_t index) {
+    const auto own = std::span(frames).subspan(10 * index, 10);
+    return media::build_fragment(
+        1, std::array{media::sample_run{1, index * ticks, ticks, 0, true, {own.begin(), own.end()}}});
+  };
+  const auto of_ad = [&](std::uint64_t index, bool stands_alone = false) {
+    return stitch(of_match(index), {match.init, "init", 0, index == 0, 1, 0, ads, stands_alone});
+  };
+  const auto shown_after_the_first = [&](const std::string& first_two) {
+    return made_by_ffmpeg("-an -vf setpts=PTS-STARTPTS,fps=25,trim=start_frame=10 -f framemd5",
+                          match.init + first_two + of_ad(2) + of_ad(3));
+  };
+  const std::string unbroken = shown_after_the_first(of_ad(0) + of_ad(1));
+  EXPECT_EQ(shown_after_the_first(of_match(0) + of_ad(1, true)), unbroken);
+  EXPECT_EQ(shown_after_the_first(of_ad(0) + of_ad(1, true)), unbroken);
+}
 
 TEST(Creatives, AreRefusedWithTheCause) {
   const testing::hls_output match = match_with("25", 2, "-preset ultrafast");

@@ -1,6 +1,5 @@
 // Which ads a viewer gets as it changes edge, with the real replicas.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "ads/breaks.h"
 #include "edge/simulated_cluster.h"
@@ -18,8 +17,10 @@ using ::testing::Not;
 constexpr node_id edge_count = 6;
 constexpr int ad_segments = 8;
 
+/// Its second segment is one frame, in the middle of a second.
 const hls_output& video() {
-  static const hls_output encoded = encode_hls("-f lavfi -i color=s=64x64:r=1:d=2 -c:v libx264");
+  static const hls_output encoded =
+      encode_hls_every(2.5, "-f lavfi -i color=s=64x64:r=2:d=3 -c:v libx264 -bf 0");
   return encoded;
 }
 
@@ -70,9 +71,9 @@ class match_with_ads {
   void begin_break_in_two_parts() {
     for (simulated_edge& edge : cluster.edges) {
       edge.feed.in_each_seal.add_parts()->set_size(video().segments[0].size());
-      edge.feed.in_each_seal.add_parts()->set_size(video().segments[0].size());
+      edge.feed.in_each_seal.add_parts()->set_size(video().segments[1].size());
       edge.feed.blobs = [others = edge.feed.blobs](std::string_view hash) {
-        return hash.empty() ? share(video().segments[0] + video().segments[0]) : others(hash);
+        return hash.empty() ? share(video().segments[0] + video().segments[1]) : others(hash);
       };
     }
     watch(0);
@@ -106,8 +107,8 @@ class match_with_ads {
     ads::clip clip;
     clip.set_init_hash("init");
     clip.set_track_id(1);
-    clip.set_frames_per_slot(1);
-    while (clip.samples_size() <= 2 * ad_segments) {
+    clip.set_frames_per_slot(2);
+    while (clip.samples_size() < 2 * ((2 * ad_segments) + 1)) {
       clip.add_samples(std::string(media::samples_of(video().segments[0], 1).front()));
     }
     edge.feed.base = has_creatives ? share(clip.SerializeAsString()) : nullptr;  // all that is fetched
@@ -200,12 +201,28 @@ TEST(ad_failover, an_edge_that_lacks_the_ad_ends_anothers_segment_with_a_slate) 
 }
 
 /// The second edge cannot know that the first part showed the match.
-TEST(ad_failover, known_issue_an_ads_part_can_follow_one_from_an_edge_that_lacks_the_ad) {
+TEST(ad_failover, an_ads_part_has_a_lead_in_unless_its_edge_sent_the_earlier_ones) {
   match_with_ads match(1, 1);
   match.begin_break_in_two_parts();
+  const auto frames_in_second_part = [&match] {
+    const simulated_connection::answer got = match.get(0, match.next, "part=1");
+    EXPECT_THAT(got.viewer_box, HasSubstr("ads"));
+    return media::samples_of(*got.video, 1).size();
+  };
   EXPECT_THAT(match.get(1, match.next, "part=0").viewer_box, Not(HasSubstr("ads")));
-  const std::string second = match.get(0, match.next, "part=1").viewer_box;
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(second, Not(HasSubstr("ads"))), "");
+  EXPECT_EQ(frames_in_second_part(), 2);
+  EXPECT_EQ(frames_in_second_part(), 2) << "the first copy may not have arrived";
+  match.get(0, match.next, "part=0");
+  EXPECT_EQ(frames_in_second_part(), 1);
+}
+
+TEST(ad_failover, the_parts_after_a_lead_in_need_none) {
+  const ad_window ad{.count = 1};
+  edge::parts_sent sent;
+  for (const std::uint16_t part : {2, 3, 5, 6}) {
+    EXPECT_EQ(sent.has_bands_of({7, part, {}, ad}), part % 3 == 0) << part;
+    sent.add({}, {7, part, {}, ad});
+  }
 }
 
 }  // namespace

@@ -34,6 +34,7 @@ class simulated_connection final : public http::responder {
     bool finish_once_begun = false;
     bool read_next_promptly = false;
     bool counts_as_delivered = false;
+    shared_bytes video;
   };
 
   static constexpr millis one_way_ms = 15;
@@ -91,7 +92,8 @@ class simulated_connection final : public http::responder {
             whole.expires_ms,
             whole.finish_once_begun,
             whole.read_next_promptly,
-            whole.on_delivered != nullptr};
+            whole.on_delivered != nullptr,
+            whole.chain.empty() ? nullptr : whole.chain.back()};
     on_response();
   }
   void abort() override { ADD_FAILURE(); }

@@ -3,12 +3,15 @@
 namespace touchline::edge {
 
 bool parts_sent::has_bands_of(const shown_part& next) const {
-  return is_of(next.segment) && unbroken_ && next.part <= newest_ + 1 && next.variant == variant_;
+  const bool follows_lead_in = next.ads && lead_in_ != 0 && next.part > lead_in_;
+  return is_of(next.segment) && (unbroken_ || follows_lead_in) && next.part <= newest_ + 1 &&
+         next.variant == variant_;
 }
 
 void parts_sent::add(const feed::match& match, const shown_part& sent) {
+  const bool follows = has_bands_of(sent);
   if (is_of(sent.segment)) {
-    unbroken_ = has_bands_of(sent);
+    unbroken_ = unbroken_ && follows;
   } else if (sent.part == 1 || sent.segment >= segment_) {
     owed_before_ = owed_before(match, sent.segment);
     segment_ = sent.segment;
@@ -19,6 +22,9 @@ void parts_sent::add(const feed::match& match, const shown_part& sent) {
     sponsor_.reset();
   } else {
     return;  // a straggler from a segment that the player has left
+  }
+  if (!follows || !sent.ads) {
+    lead_in_ = sent.ads ? sent.part : 0;
   }
   if (sent.part == 1 && sent.variant) {
     sponsor_ = sent.variant->sponsor;

@@ -21,7 +21,8 @@ struct shown_part {
 class parts_sent {
  public:
   /// Whether the player is sure to have this part's bands from the parts before it. Once it is not, it stays
-  /// so for the rest of the segment, since a part that was sent may not have arrived.
+  /// so for the rest of the segment, since a part that was sent may not have arrived. An ad's lead-in
+  /// can be seen, so only one part has it, however often that is asked for.
   [[nodiscard]] bool has_bands_of(const shown_part& next) const;
   /// Nothing unless this machine has sent some of that segment.
   [[nodiscard]] std::optional<ad_window> ads_in(segment_number segment) const {
@@ -43,7 +44,8 @@ class parts_sent {
   [[nodiscard]] bool is_of(segment_number segment) const { return newest_ != 0 && segment == segment_; }
 
   segment_number segment_ = 0;
-  std::uint16_t newest_ = 0;  // the highest part; 0 before any
+  std::uint16_t newest_ = 0;   // the highest part; 0 before any
+  std::uint16_t lead_in_ = 0;  // the ad's latest part that needed no earlier one; 0 if none
   std::optional<combination> variant_;
   ad_window ads_;
   bool unbroken_ = false;                 // every part so far was sent from here, in order, with `variant_`

@@ -68,7 +68,7 @@ bool segment_handler::has_right_ads(const segment_request& request, const render
   return ready.ads == ads_for(request) && (request.viewer->quorum_lost || !awaits_ads(request));
 }
 
-// Another edge is taken to have sent what was due.
+// Another edge is taken to have sent what was due. If it did not, an ad still decodes, by its lead-in.
 bool segment_handler::follows_earlier_parts(const segment_request& request,
                                             const render::delivery& ready) const {
   const model::ad_break* pause = request.part > 1 && !request.is_audio() ? break_of(request) : nullptr;

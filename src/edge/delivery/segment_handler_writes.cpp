@@ -124,7 +124,7 @@ void segment_handler::send(id which, const render::delivery& ready) {
   } else if (right_ads && sender_.send(request, ready)) {
     finish(which);
   } else {
-    request.redraws |= lacks_bands(request, ready);
+    request.redraws |= needs_redrawing(request, ready);
     held_.set_deadline(which, request.wait_ends_ms);
     advance(which);
   }

@@ -85,8 +85,11 @@ receipts_due settle_receipts(const segment_request& request, const render::deliv
 
 }  // namespace
 
-bool lacks_bands(const segment_request& request, const render::delivery& ready) {
-  return request.may_repeat_bands() && !ready.redraws && !request.repeats_bands_of(ready.variant);
+bool needs_redrawing(const segment_request& request, const render::delivery& ready) {
+  const bool builds_on_earlier =
+      request.may_repeat_bands() || (ready.ads && request.part > 1 && !request.is_audio());
+  return builds_on_earlier && !ready.redraws &&
+         !request.earlier_parts().has_bands_of(part_in(request, ready));
 }
 
 segment_sender::segment_sender(const edge_context& edge, load_controller& load, delivery_stats& stats,
@@ -133,7 +136,7 @@ bool segment_sender::send(const segment_request& request, const render::delivery
     return true;
   }
   if ((!plain && (!chosen || request.variant_for(chosen->choice) != ready.variant)) ||
-      lacks_bands(request, ready) ||
+      needs_redrawing(request, ready) ||
       (ready.boxes_only && !(request.by_cdn && edge_.cdn.can_point_to(seal->sealed)))) {
     return false;
   }

@@ -14,15 +14,16 @@
 
 namespace touchline::edge {
 
-/// It is a part that only repeats bands, and the player may have others than those that it names.
-bool lacks_bands(const segment_request& request, const render::delivery& ready);
+/// It is a part that builds on the bands or the ad of earlier ones, and the player may have had others.
+bool needs_redrawing(const segment_request& request, const render::delivery& ready);
 
 class segment_sender {
  public:
   segment_sender(const edge_context& edge, load_controller& load, delivery_stats& stats,
                  delivery_counter::listener on_delivery);
 
-  /// False if it gave no answer, because the lease has lapsed or names another variant, or it lacks_bands().
+  /// False if it gave no answer, because the lease has lapsed or names another variant, or it
+  /// needs_redrawing().
   bool send(const segment_request& request, const render::delivery& ready);
   /// For a stream whose segment has closed with the parts that it has sent.
   void end_stream(const segment_request& request);
