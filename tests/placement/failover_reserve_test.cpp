@@ -117,5 +117,9 @@ TEST(failover_reserve, forty_sites_of_stock_players_may_fill_two_thirds) {
   EXPECT_GT(filled_network(testing::test_map(40, 1, 1)).mean_share(), 0.66);
 }
 
+TEST(failover_reserve, large_sites_may_fill_as_much) {
+  EXPECT_GT(filled_network(testing::test_map(40, 25, 1)).mean_share(), 0.66);
+}
+
 }  // namespace
 }  // namespace touchline::placement

@@ -105,14 +105,14 @@ TEST(Layout, ALostSiteFallsEvenlyOnADozenOthers) {
     }
     EXPECT_EQ(by_site.size(), 12);
     for (const auto& [site, shards] : by_site) {
-      EXPECT_TRUE(shards == 8 || shards == 9);
+      EXPECT_TRUE(shards == 16 || shards == 17);
     }
   }
 }
 
 TEST(Layout, PeersDoNotGrowWithTheNetwork) {
   for (const std::uint32_t sites : {10, 20, 40, 80}) {
-    EXPECT_LE(max_peers(planned(sites, 25)), 16) << sites;
+    EXPECT_LE(max_peers(planned(sites, 25)), 4 * shard_layout::shards_per_machine) << sites;
   }
 }
 

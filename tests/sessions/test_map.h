@@ -49,9 +49,9 @@ inline cluster::cluster_map with_all_shards(cluster::cluster_map map) {
     const site_id site = map.nodes(static_cast<int>(home)).site();
     const auto earlier = std::count_if(map.nodes().begin(), map.nodes().begin() + home,
                                        [site](const auto& node) { return node.site() == site; });
-    for (std::size_t turn = 0; turn < layout.shards_per_machine(site); ++turn) {
+    for (std::size_t turn = 0; turn < sessions::shard_layout::shards_per_machine; ++turn) {
       const sessions::node_set replicas =
-          layout.replicas_for(home, (earlier * layout.shards_per_machine(site)) + turn);
+          layout.replicas_for(home, (earlier * sessions::shard_layout::shards_per_machine) + turn);
       shards.emplace_back().set_home(home);
       shards.back().set_term(1);
       shards.back().mutable_replicas()->Add(replicas.begin(), replicas.end());

@@ -87,7 +87,7 @@ shard_layout::shard_layout(const cluster::cluster_map& map)
     std::vector<place>& others = others_.emplace_back();
     for (const site_id other : sites) {
       others.push_back({other, assigned[other] / nearby});
-      assigned[other] += others.size() <= nearby ? shards_per_machine(other) * machines_[other].size() : 0;
+      assigned[other] += others.size() <= nearby ? stride(other) * machines_[other].size() : 0;
     }
   }
 }
@@ -123,8 +123,8 @@ bool shard_layout::is_whole(const cluster::shard_entry& entry) const {
          all.machines - running.machines <= shape_.replicas - shape_.running;
 }
 
-/// Small sites have more, so that even they scatter over many machines.
-std::size_t shard_layout::shards_per_machine(site_id site) const {
+/// It staggers the machines at which searches start. Any change would move every existing cluster's replicas.
+std::size_t shard_layout::stride(site_id site) const {
   return machines_.at(site).size() <= 4 ? 8 : 4;
 }
 
@@ -178,7 +178,7 @@ std::vector<shard_layout::place> shard_layout::places_for(node_id home, std::siz
   }
   const std::vector<node_id>& site_peers = machines_[home_site];
   const std::size_t after_home = std::ranges::find(site_peers, home) - site_peers.begin() + 1;
-  places.push_back({home_site, after_home + ordinal % shards_per_machine(home_site)});
+  places.push_back({home_site, after_home + ordinal % stride(home_site)});
   return places;
 }
 

@@ -3,8 +3,8 @@
 //
 // After its home, a shard's replicas lie in different sites among a dozen nearby. They are also its viewers'
 // fallbacks, so the first of them are assigned round-robin: a lost site lands evenly on those sites'
-// machines. A machine's shards share their replicas, each putting another first, so its rounds go to four
-// peers, not sixteen.
+// machines. Four of a machine's shards share their replicas, each putting another first, so their rounds go
+// to four peers, not sixteen.
 #pragma once
 
 #include <vector>
@@ -15,11 +15,13 @@ namespace touchline::sessions {
 
 class shard_layout {
  public:
+  /// Of a new machine. Its viewers have as many first fallbacks, which must keep room for them, but each four
+  /// cost it four more peers (journal/eight-fallbacks.md).
+  static constexpr std::size_t shards_per_machine = 8;
+
   /// The map must outlive this, and keep its nodes.
   explicit shard_layout(const cluster::cluster_map& map);
 
-  /// How many shards a machine of the site is home to.
-  [[nodiscard]] std::size_t shards_per_machine(site_id site) const;
   /// `ordinal` counts the shards whose homes are in the same site. Empty if too few machines are running to
   /// keep the shard as safely as the network's shape promises.
   [[nodiscard]] node_set replicas_for(node_id home, std::size_t ordinal) const;
@@ -44,6 +46,7 @@ class shard_layout {
   };
 
   static shape shape_of(const cluster::cluster_map& map);
+  [[nodiscard]] std::size_t stride(site_id site) const;
   [[nodiscard]] std::vector<place> places_for(node_id home, std::size_t ordinal) const;
   void add_machine(node_set& replicas, place where, cluster::node_state state) const;
   [[nodiscard]] const cluster::node_entry& node(node_id id) const { return map_.nodes(static_cast<int>(id)); }

@@ -52,7 +52,7 @@ std::vector<node_set> wanted_replicas(cluster::cluster_map& map, const shard_lay
     if (is_home[home] || node.role() != cluster::edge || node.state() != cluster::active) {
       continue;
     }
-    for (std::size_t made = 0; made < plan.shards_per_machine(node.site()); ++made) {
+    for (std::size_t made = 0; made < shard_layout::shards_per_machine; ++made) {
       const node_set replicas = plan.replicas_for(home, in_site[node.site()]);
       if (!replicas.empty()) {
         ++in_site[node.site()];
