@@ -7,6 +7,7 @@ from collections import Counter
 from typing import Iterator
 
 from .. import media
+from . import territories
 from .history import NEVER, Delivery, Finding, History, Match, Viewer
 from .impressions import Book
 
@@ -48,7 +49,7 @@ def _may_lack_ad(history: History, viewer: Viewer, copy: Delivery) -> bool:
     may_use_cdn = bool(where.parameter("cdn") or not where.parameter("wait"))
     return (
         copy.is_slate
-        or copy.follows_slate
+        or territories.may_be_held(viewer, copy)
         or copy.by_cdn
         or (may_use_cdn and copy.segment.overlay.get("plain", True) and viewer.was_sent_to_cdn(0, NEVER))
         or not history.is_calm(where.began - _FETCHED_MS, where.ended)

@@ -5,7 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Iterator
 
 from .. import media
-from .history import Delivery, Finding, History, Match
+from . import territories
+from .history import Delivery, Finding, History, Match, Viewer
 
 _COLOUR_TOLERANCE = 48  # Of 255. The sponsors' colours are at least 192 apart.
 _RESTART_MS = 2000
@@ -18,12 +19,12 @@ def judge(history: History) -> Iterator[Finding]:
         streams: dict[tuple[str, int], list[Delivery]] = defaultdict(list)
         for viewer in match.viewers:
             for delivery in (one for one in viewer.deliveries if one.exchange.role != "aside"):
-                streams[viewer.session, delivery.track].append(delivery)
+                streams[viewer.join.actor, delivery.track].append(delivery)
         with ThreadPoolExecutor(8) as pool:
             decoded = list(pool.map(_decode, streams.values()))
         plays: _Plays = {}
-        for deliveries, (frames, errors) in zip(streams.values(), decoded):
-            yield from _judge_stream(match, deliveries, frames, errors, plays)
+        for ((actor, _), deliveries), (frames, errors) in zip(streams.items(), decoded):
+            yield from _judge_stream(history.viewers[actor], deliveries, frames, errors, plays)
         yield from _judge_subjects(match, plays)
         yield from _judge_timeline(history, match)
 
@@ -33,12 +34,13 @@ def _decode(deliveries: list[Delivery]) -> tuple[list[media.Frame], str]:
 
 
 def _judge_stream(
-    match: Match,
+    viewer: Viewer,
     deliveries: list[Delivery],
     frames: list[media.Frame],
     errors: str,
     plays: _Plays,
 ) -> Iterator[Finding]:
+    match = viewer.match
     counts = [media.timing(delivery.segment.base)[1] for delivery in deliveries]
     if errors or len(frames) != sum(counts):
         yield Finding(
@@ -55,15 +57,15 @@ def _judge_stream(
         # After a segment's first part, a slate can only hold the picture still. It has no header once the
         # blackout is over, or when it stands in for the rest of an ad.
         is_still = delivery.part and len({frame.play for frame in frames[first - count - 1 : first]}) == 1
-        may_be_slate = (
+        may_be_slate = is_still and (
             delivery.is_slate
-            or delivery.follows_slate
+            or territories.may_be_held(viewer, delivery)
             or delivery.number in match.breaks
             and not delivery.ads
         )
         if delivery.is_slate and delivery.part and not is_still:
             yield Finding("pictures.subject", f"{delivery.exchange} is a slate that moves")
-        elif not (is_still and may_be_slate) and any(
+        elif not may_be_slate and any(
             plays.setdefault((subject, delivery.track, delivery.number, place + turn), frame.play)
             != frame.play
             for turn, frame in enumerate(own)

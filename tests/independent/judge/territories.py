@@ -45,6 +45,15 @@ def is_barred(match: Match, join: Exchange) -> bool:
     )
 
 
+def may_be_held(viewer: Viewer, copy: Delivery) -> bool:
+    """It is a later part of a segment that was open during a blackout, so it may hold the picture still."""
+    base = viewer.match.segments.get(copy.number)
+    return copy.follows_slate or any(
+        copy.part and base and one.asked <= copy.exchange.ended and base.sent <= one.lifted
+        for one in _blackouts(viewer.match, viewer.join.country)
+    )
+
+
 def judge(history: History) -> Iterator[Finding]:
     for viewer in history.viewers.values():
         blackouts = _blackouts(viewer.match, viewer.join.country)
