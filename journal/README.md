@@ -53,6 +53,7 @@ Each bug has [an entry of its own](bugs/README.md).
 | [send-path](send-path.md) | A socket is given what it has room for, by whichever thread is free | |
 | [cheaper-joins](cheaper-joins.md) | Joins in a surge, and handshakes in a storm | |
 | [cheaper-handshakes](cheaper-handshakes.md) | What a handshake must cost, and which storms fit | |
+| [pipelined-standbys](pipelined-standbys.md) | A standby's connection is used without an alarm | |
 | [eight-fallbacks](eight-fallbacks.md) | A lost edge's viewers land on eight edges, and not on four | |
 | [http2](http2.md) | HTTP/2 is a second transport under the same exchange | |
 | [hd-beside-other-servers](hd-beside-other-servers.md) | HD beside other servers, on an idle machine | |

@@ -58,3 +58,9 @@ The standby keeps that one open.
 | The same with HTTP/2 turned off | 3,131 ms | 2,801 ms |
 
 curl, h2load and GStreamer's libsoup were tried too. No Apple player was. A player that has only a shared URL with several addresses keeps a frozen edge's connection, but none played through a silent site that way in HTTP/1.1 either.
+
+## Expiry and `delivered` on a running edge
+
+`bench/scale/http2_streams.py` puts three sessions' requests for a 720p segment on one connection, and holds all three up by flow control. One session changes its sponsor, one cancels, and one waits.
+The first one's stream was reset 3.3 s after the change, and the connection stayed open. The third was still open after 8 s, and then came whole, as did the first one's new request.
+`delivered` had exactly those two, with the new sponsor for the second. This covers a stream whose end is unframed. The reset of a whole connection is tested only in `http2_test.cpp` and its neighbours.
