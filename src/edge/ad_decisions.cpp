@@ -70,6 +70,9 @@ ad_decisions::viewer* ad_decisions::find(const session_id& session, std::uint64_
 }
 
 void ad_decisions::follow(const session_request& request, const viewer_slot& slot, segment_number number) {
+  if (request.session.sponsors.allows_none()) {
+    return;
+  }
   const auto [entry, is_new] = viewers_.try_emplace(request.session.session);
   viewer& known = entry->second;
   if (is_new) {
