@@ -1,12 +1,8 @@
 #include "feed/map_shipping.h"
 
-#include <zstd.h>
-
-#include <memory>
-
 #include "cluster/map_check.h"
 #include "feed/packets.h"
-#include "util/assert.h"
+#include "feed/packing.h"
 #include "util/log.h"
 
 namespace touchline::feed {
@@ -14,33 +10,6 @@ namespace {
 
 /// More than etcd stores.
 constexpr std::size_t max_map_bytes = std::size_t{4} << 20;
-
-std::string make_patch(std::string_view before, std::string_view after) {
-  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
-  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_checksumFlag, 1);
-  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_enableLongDistanceMatching, 1);
-  ZSTD_CCtx_refPrefix(context.get(), before.data(), before.size());
-  std::string patch(ZSTD_compressBound(after.size()), '\0');
-  const std::size_t size =
-      ZSTD_compress2(context.get(), patch.data(), patch.size(), after.data(), after.size());
-  TOUCHLINE_ASSERT(ZSTD_isError(size) == 0);
-  patch.resize(size);
-  return patch;
-}
-
-/// Nothing if it was made from other bytes, as when another release writes the same map in another way.
-std::optional<std::string> apply_patch(std::string_view before, std::string_view patch) {
-  const std::uint64_t size = ZSTD_getFrameContentSize(patch.data(), patch.size());
-  if (size > max_map_bytes) {
-    return std::nullopt;
-  }
-  const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
-  ZSTD_DCtx_refPrefix(context.get(), before.data(), before.size());
-  std::string after(size, '\0');
-  return ZSTD_decompressDCtx(context.get(), after.data(), after.size(), patch.data(), patch.size()) == size
-             ? std::optional(std::move(after))
-             : std::nullopt;
-}
 
 }  // namespace
 
@@ -53,7 +22,7 @@ wire::packet map_differ::packet_for(const cluster::cluster_map& next) {
     update.set_map(bytes_);
   } else {
     update.mutable_changed_map()->set_from_epoch(from_epoch);
-    update.mutable_changed_map()->set_patch(make_patch(before, bytes_));
+    update.mutable_changed_map()->set_patch(pack(bytes_, before));
   }
   return packet;
 }
@@ -63,7 +32,7 @@ std::optional<cluster::cluster_map> newer_map_in(const wire::update& update, con
   if (update.map_epoch() > view.map().epoch()) {
     bytes = update.map();
   } else if (update.has_changed_map() && update.changed_map().from_epoch() == view.map().epoch()) {
-    bytes = apply_patch(view.map().SerializeAsString(), update.changed_map().patch());
+    bytes = unpack(update.changed_map().patch(), max_map_bytes, view.map().SerializeAsString());
   }
   if (!bytes) {
     return std::nullopt;
