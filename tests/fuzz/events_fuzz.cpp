@@ -3,6 +3,7 @@
 #include "overlay/descriptors.h"
 #include "overlay/input/catalogue.h"
 #include "overlay/input/event_register.h"
+#include "overlay/input/plain_frame.h"
 #include "overlay/match/match_tracker.h"
 #include "util/json.h"
 
@@ -12,6 +13,12 @@ void fuzz_one(std::string_view input) {
       "stats":["score","possession","distance","speed","radar","player:h9","figure:xg"]})")
                                   .choices;
 
+  if (const auto plain = overlay::parse_plain_frame(input);
+      plain && input.find('\n') == std::string_view::npos && input.size() < overlay::max_event_bytes / 2) {
+    // The last of a repeated key counts, and only the general reader takes this spelling.
+    require(plain ==
+            overlay::parse_event(std::string(input.substr(0, input.rfind('}'))) + R"(,"type":"Tracking"})"));
+  }
   overlay::parse_events(input, overlay::numbering::if_absent);
   overlay::match_tracker folded;
   overlay::event_batch batch = overlay::parse_with_glitches(input);

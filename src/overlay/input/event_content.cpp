@@ -89,17 +89,12 @@ class content_reader {
     if (x.is_null() && y.is_null() && (object.is_null() || object.is_object())) {
       return std::nullopt;
     }
-    const auto valid = [](const json& value) {
-      return value.is_number() && std::abs(value.get<double>()) <= max_coordinate_m;
-    };
-    if (!valid(x) || !valid(y)) {
+    std::optional<spot> at =
+        x.is_number() && y.is_number() ? spot_at(x.get<double>(), y.get<double>()) : std::nullopt;
+    if (!at) {
       fail(fmt::format(R"(a position needs "x" and "y": numbers of metres from the centre spot, up to {})",
                        max_coordinate_m));
-      return std::nullopt;
     }
-    spot at;
-    at.set_x_cm(static_cast<std::int32_t>(std::lround(x.get<double>() * 100)));
-    at.set_y_cm(static_cast<std::int32_t>(std::lround(y.get<double>() * 100)));
     return at;
   }
 
@@ -228,6 +223,16 @@ class content_reader {
 };
 
 }  // namespace
+
+std::optional<spot> spot_at(double x_m, double y_m) {
+  if (std::max(std::abs(x_m), std::abs(y_m)) > max_coordinate_m) {
+    return std::nullopt;
+  }
+  spot at;
+  at.set_x_cm(static_cast<std::int32_t>(std::lround(x_m * 100)));
+  at.set_y_cm(static_cast<std::int32_t>(std::lround(y_m * 100)));
+  return at;
+}
 
 event_content read_content(const json& object) {
   return content_reader().read(object);

@@ -35,6 +35,9 @@ struct event_content {
   bool is_glitch = false;    // the error is only in what a tracker measured
 };
 
+/// Nothing if it is too far from the centre spot.
+std::optional<spot> spot_at(double x_m, double y_m);
+
 event_content read_content(const util::json& object);
 
 }  // namespace touchline::overlay

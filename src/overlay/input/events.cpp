@@ -11,6 +11,7 @@
 #include "overlay/input/event_spelling.h"
 #include "overlay/input/event_time.h"
 #include "overlay/input/labels.h"
+#include "overlay/input/plain_frame.h"
 #include "util/json.h"
 
 namespace touchline::overlay {
@@ -19,8 +20,6 @@ namespace {
 using util::json;
 
 constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
-/// Up to here every JSON reader holds a whole number exactly.
-constexpr std::uint64_t max_exact_integer = std::uint64_t{1} << 53;
 
 /// Whole numbers lose their fraction, so that 4.0 and 4 are one value.
 void normalise_numbers(json& value) {
@@ -72,6 +71,12 @@ class batch_reader {
   std::string add(std::string_view line, std::size_t line_number) {
     if (line.size() > max_event_bytes) {
       return fmt::format("it is over {} bytes; put each event on a line of its own", max_event_bytes);
+    }
+    if (auto frame = seqs_ == numbering::required && !batch_.named ? parse_plain_frame(line) : std::nullopt) {
+      batch_.last_sound_frame = std::max(batch_.last_sound_frame, frame->seq);
+      batch_.events.push_back(*std::move(frame));
+      batch_.lines.push_back(line_number);
+      return {};
     }
     std::optional<json> object = util::parse_json(line);
     if (!object || !object->is_object()) {

@@ -17,6 +17,8 @@ namespace touchline::overlay {
 constexpr std::size_t max_event_bytes = std::size_t{64} << 10;
 constexpr std::size_t max_players_a_frame = 64;
 constexpr std::size_t max_supplied_figures = 64;
+/// Up to here every JSON reader holds a whole number exactly.
+constexpr std::uint64_t max_exact_integer = std::uint64_t{1} << 53;
 
 struct event {
   std::uint64_t seq = 0;

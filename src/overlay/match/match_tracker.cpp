@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "overlay/input/event_content.h"
+#include "overlay/input/plain_frame.h"
 #include "overlay/match/incidents.h"
 #include "overlay/match/match_clock.h"
 #include "overlay/match/movement.h"
@@ -115,7 +116,10 @@ std::optional<match_tracker> match_tracker::restore(std::string_view snapshot) {
 
 void match_tracker::apply(const event& next) {
   state_.set_feed_seq(next.seq);
-  event_content content = read_content(util::parse_json(next.canonical).value_or(nullptr));
+  event_content content{.frame = read_plain_frame(next.canonical)};
+  if (!content.frame) {
+    content = read_content(util::parse_json(next.canonical).value_or(nullptr));
+  }
   if (!content.error.empty()) {
     return;
   }
