@@ -21,7 +21,7 @@ class event_checkpointer {
   [[nodiscard]] event_checkpoint nearest(const match_metadata& match, std::uint64_t feed_seq) const;
 
  private:
-  void look_ahead();
+  void look_ahead(match_id id);
 
   const metadata_cache& feed_;
   offload worker_;

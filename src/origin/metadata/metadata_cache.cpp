@@ -366,7 +366,8 @@ void metadata_cache::settle() {
   std::vector<match_id> changed;
   std::vector<match_id> lacking_seals;
   std::vector<match_id> lacking_batches;
-  for (const match_id id : std::exchange(unsettled_, {})) {
+  const std::set<match_id> touched = std::exchange(unsettled_, {});
+  for (const match_id id : touched) {
     match_metadata& copy = matches_.at(id);
     if (copy.update_complete_head()) {
       changed.push_back(id);
@@ -392,7 +393,7 @@ void metadata_cache::settle() {
   for (const match_id id : changed) {
     std::ranges::for_each(watchers_, [id](const auto& on_change) { on_change(id); });
   }
-  std::ranges::for_each(on_progress_, [](const auto& handler) { handler(); });
+  std::ranges::for_each(on_progress_, [&touched](const auto& handler) { handler(touched); });
 }
 
 /// A restart lacks the seals of every match, and a scan of the heads can outrun the notices of many. So those

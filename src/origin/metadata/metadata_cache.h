@@ -69,8 +69,9 @@ class metadata_cache final : public feed::source {
   void refresh(std::vector<key_range> also, etcd::callback done);
   /// The same with nothing else to read. Callers that come together share one read, made after they came.
   void refresh_together(etcd::callback done);
-  /// Runs whenever a copy may have gained something.
-  void on_progress(std::function<void()> handler) { on_progress_.push_back(std::move(handler)); }
+  /// Runs whenever the cache may have gained something, with the matches whose copies may have.
+  using progress_handler = std::function<void(const std::set<match_id>&)>;
+  void on_progress(progress_handler handler) { on_progress_.push_back(std::move(handler)); }
 
  private:
   enum class gap : std::uint8_t { seals, batches, batch_blob };
@@ -122,7 +123,7 @@ class metadata_cache final : public feed::source {
   bool was_current_ = false;
 
   std::vector<std::function<void(match_id)>> watchers_;
-  std::vector<std::function<void()>> on_progress_;
+  std::vector<progress_handler> on_progress_;
   util::timer next_poll_;
   util::timer overloaded_here_{clock_};
   util::timer overloaded_elsewhere_{clock_};

@@ -21,7 +21,7 @@ publish_queue::publish_queue(publishing_context context)
       context_.feed.note_overload();
     }
   });
-  context_.feed.on_progress([this] { wake(); });
+  context_.feed.on_progress([this](const auto& /*matches*/) { wake(); });
 }
 
 void publish_queue::submit(submission job, operation::callback done) {
