@@ -1,4 +1,4 @@
-// One keep-alive HTTP/1.1 connection, lean enough to have one for each of a million viewers.
+// One keep-alive HTTP connection, lean enough to have one for each of a million viewers.
 #pragma once
 
 #include <functional>
@@ -45,6 +45,7 @@ struct client_request {
   std::string_view host;  // for `Host`, if the server is being reached under another name than its origin's
   /// If an answer is still awaited, this follows on the same connection, and that answer is dropped.
   bool pipelined = false;
+  bool http2 = false;     // the server is known to speak it, as one of gRPC does
 };
 
 /// Its views are valid during the callback only.

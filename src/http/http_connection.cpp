@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "http/http2_caller.h"
 #include "http/http_client.h"
 #include "http/http_reader.h"
+#include "io/alpn.h"
 #include "io/dialer.h"
 #include "io/stream.h"
 #include "io/tcp_info.h"
@@ -54,7 +56,7 @@ class http_connection::state final : public io::watcher {
       ++unwanted_answers_;
       loop_.cancel(deadline_);
       loop_.cancel(redial_);  // which would repeat only the first request
-    } else if (busy()) {
+    } else if (busy() || request.http2 != (http2_ != nullptr)) {
       close();
     }
     done_ = std::move(done);
@@ -66,11 +68,12 @@ class http_connection::state final : public io::watcher {
     uploading_ = request.chunked;
     chunks_.clear();
     deadline_ = loop_.after(request.timeout_ms, [this] { fail("timed out"); });
-    const std::string head = head_of(request);
+    const std::string head = request.http2 ? frames_of(request) : head_of(request);
+    const std::string_view body = request.http2 ? "" : request.body;
     if (stream_.is_open()) {
-      stream_.write({std::string_view(head), request.body});
+      stream_.write({std::string_view(head), body});
     } else {
-      connect(share(head + std::string(request.body)), first_redial_ms);
+      connect(share(head + std::string(body)), first_redial_ms);
     }
   }
 
@@ -95,6 +98,7 @@ class http_connection::state final : public io::watcher {
     dialer_.cancel();
     stream_.close();
     reader_ = {};
+    http2_.reset();
     input_.clear();
     unwanted_answers_ = 0;
   }
@@ -129,6 +133,15 @@ class http_connection::state final : public io::watcher {
                        request.target.empty() ? "/" : request.target,
                        request.host.empty() ? authority_of(origin_) : request.host, request.headers,
                        request.chunked ? "Transfer-Encoding: chunked\r\n" : length);
+  }
+
+  /// Those that the server's window has room for.
+  std::string frames_of(const client_request& request) {
+    if (!http2_) {
+      http2_ = std::make_unique<http2_caller>(options_.max_response_bytes);
+    }
+    http2_->send(request, origin_.starts_with("https") ? "https" : "http", authority_of(origin_));
+    return http2_->take_output();
   }
 
   void connect(const shared_bytes& request, millis redial_ms) {
@@ -173,7 +186,12 @@ class http_connection::state final : public io::watcher {
     if (!options_.tls_sessions) {
       options_.tls_sessions = make_tls_session_cache();
     }
-    return (options_.tls ? *options_.tls : system_trust()).connect(host, *options_.tls_sessions);
+    io::tls_session session =
+        (options_.tls ? *options_.tls : system_trust()).connect(host, *options_.tls_sessions);
+    if (http2_) {
+      io::ask_for_http2(session.get());
+    }
+    return session;
   }
 
   void on_ready(std::uint32_t events) override {
@@ -184,6 +202,10 @@ class http_connection::state final : public io::watcher {
     std::string_view input = stream_.read(loop_.read_buffer());
     if (stream_.has_input()) {
       stream_.revisit();
+    }
+    if (http2_) {
+      read_frames(input);
+      return;
     }
     if (!busy()) {
       if (!input.empty() || stream_.ended()) {
@@ -200,6 +222,30 @@ class http_connection::state final : public io::watcher {
       input = joined.append(input);
     }
     read_response(input);
+  }
+
+  void read_frames(std::string_view input) {
+    http_message response;
+    const read_outcome outcome = http2_->read(input, response);
+    if (const std::string output = http2_->take_output(); !output.empty()) {
+      stream_.write({std::string_view(output)});
+    }
+    if (!busy()) {
+      if (outcome != read_outcome::incomplete || stream_.ended() || !http2_->takes_requests()) {
+        close();
+      }
+    } else if (outcome == read_outcome::complete) {
+      finish(response, true);
+    } else if (outcome != read_outcome::incomplete) {
+      fail("the answer is not HTTP/2, or is broken off or too large");
+    } else if (stream_.ended()) {
+      fail_as_ended();
+    }
+  }
+
+  void fail_as_ended() {
+    const std::string failure = stream_.failure();
+    fail(failure.empty() ? "the server closed the connection" : failure);
   }
 
   void read_response(std::string_view input) {
@@ -224,8 +270,7 @@ class http_connection::state final : public io::watcher {
       input_ = input;
       give_piece(*piece);
     } else if (stream_.ended()) {
-      const std::string failure = stream_.failure();
-      fail(failure.empty() ? "the server closed the connection" : failure);
+      fail_as_ended();
     } else {
       input_ = input;
     }
@@ -279,9 +324,10 @@ class http_connection::state final : public io::watcher {
   io::dialer dialer_;
   io::stream stream_;
   http_reader<false> reader_;
-  std::string input_;                 // received, and not yet parsed
-  std::vector<shared_bytes> chunks_;  // of the request, in case it must dial again
-  unsigned unwanted_answers_ = 0;     // that come before the one that `done_` waits for
+  std::unique_ptr<http2_caller> http2_;  // in place of that, on a connection that speaks it
+  std::string input_;                    // received, and not yet parsed
+  std::vector<shared_bytes> chunks_;     // of the request, in case it must dial again
+  unsigned unwanted_answers_ = 0;        // that come before the one that `done_` waits for
   bool uploading_ = false;
   callback done_;
   std::shared_ptr<callback> on_piece_;

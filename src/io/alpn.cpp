@@ -41,6 +41,10 @@ void offer_http2(SSL* session) {
   SSL_set_ex_data(session, offer_index(), session);
 }
 
+void ask_for_http2(SSL* session) {
+  SSL_set_alpn_protos(session, protocols.data(), 1 + protocols.front());
+}
+
 bool chose_http2(const SSL* session) {
   const unsigned char* name = nullptr;
   unsigned size = 0;

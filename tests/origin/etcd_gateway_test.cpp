@@ -1,15 +1,18 @@
 // What etcd's members are sent while they are slow, frozen, not yet started, or electing a leader.
 #include "origin/etcd/etcd_gateway.h"
 
-#include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
 
 #include <set>
 
 #include "http/http_server.h"
+#include "http/https_fixture.h"
 #include "origin/etcd/checksum.h"
+#include "origin/etcd/etcd_wire.h"
+#include "origin/etcd_api.pb.h"
 #include "origin/records.pb.h"
 #include "support/io_harness.h"
+#include "support/scratch_folder.h"
 
 namespace touchline::origin {
 namespace {
@@ -18,8 +21,12 @@ using harness::run_until;
 
 /// Holds every request, unless it has been told how to answer.
 struct fake_member {
-  explicit fake_member(io::loop& loop)
-      : server(loop, {.listen = "127.0.0.1:0"},
+  fake_member(io::loop& loop, const std::string& certificate_file, const std::string& key_file)
+      : server(loop,
+               {.listen = "127.0.0.1:0",
+                .certificate_file = certificate_file,
+                .key_file = key_file,
+                .http2 = true},
                [this](const http::request& request, http::response_handle reply) {
                  bodies.emplace_back(request.body);
                  replies.push_back(reply);
@@ -32,19 +39,38 @@ struct fake_member {
   http::http_server server;
 };
 
-void succeed(http::response_handle reply, int term) {
-  reply.json(200, fmt::format(R"({{"header":{{"revision":"7","raft_term":"{}"}},"succeeded":true}})", term));
+void succeed(http::response_handle reply, int term, etcd_api::txn_response answer = {}) {
+  answer.set_succeeded(true);
+  answer.mutable_header()->set_revision(7);
+  answer.mutable_header()->set_raft_term(term);
+  const std::string message = answer.SerializeAsString();
+  reply.respond({.content_type = grpc_content_type,
+                 .body = std::string(4, '\0') + static_cast<char>(message.size()) + message});
+}
+
+void refuse(http::response_handle reply, std::string_view cause) {
+  reply.respond({.content_type = grpc_content_type,
+                 .headers = fmt::format("grpc-status: 14\r\ngrpc-message: {}\r\n", cause)});
+}
+
+etcd_api::request_op operation_of(std::string_view body) {
+  etcd_api::txn_request request;
+  EXPECT_TRUE(request.ParseFromString(std::string(body.substr(5))));
+  return request.success(0);
 }
 
 class EtcdGateway : public ::testing::Test {
  protected:
   EtcdGateway() {
+    const std::string certificate_file = folder.path() / "certificate.pem";
+    const std::string key_file = folder.path() / "key.pem";
+    http::write_self_signed(certificate_file, key_file);
     cluster::etcd_access access;
     for (int index = 0; index < 3; ++index) {
-      access.endpoints.push_back(
-          fmt::format("http://127.0.0.1:{}", members.emplace_back(loop).server.port()));
+      access.endpoints.push_back(fmt::format(
+          "https://localhost:{}", members.emplace_back(loop, certificate_file, key_file).server.port()));
     }
-    gateway.emplace(loop, access, http::http_client_options{});
+    gateway.emplace(loop, access, http::http_client_options{.tls = http::make_tls_client(certificate_file)});
   }
 
   void run(const transaction& work) {
@@ -59,6 +85,7 @@ class EtcdGateway : public ::testing::Test {
     return members[0].bodies.size() + members[1].bodies.size() + members[2].bodies.size();
   }
 
+  testing::scratch_folder folder;
   io::loop loop;
   std::deque<fake_member> members;
   std::vector<outcome> outcomes;
@@ -91,7 +118,7 @@ TEST_F(EtcdGateway, AFarMembersLateAnswerDoesNotKeepCallsFromTheOwnOne) {
   cluster::cluster_map map;
   map.set_origin_rtt_ms(200);
   gateway->set_timings(cluster::origin_timings(map));
-  members[0].answer = [](auto, http::response_handle reply) { reply.json(503, "{}"); };
+  members[0].answer = [](auto, http::response_handle reply) { refuse(reply, "etcdserver: no leader"); };
   members[1].answer = [](auto, auto reply) { succeed(reply, 2); };
   read();
   ASSERT_TRUE(ended(1));
@@ -107,9 +134,9 @@ TEST_F(EtcdGateway, AFarMembersLateAnswerDoesNotKeepCallsFromTheOwnOne) {
 TEST_F(EtcdGateway, AnErrorStaysWithItsOwnCall) {
   for (fake_member& each : members) {
     each.answer = [](std::string_view body, http::response_handle reply) {
-      if (body.find("request_range") != std::string_view::npos) {
-        reply.json(400, R"({"error":"required revision has been compacted"})");
-      } else if (body.find(absl::Base64Escape("1")) != std::string_view::npos) {
+      if (operation_of(body).has_range()) {
+        refuse(reply, "required revision has been compacted");
+      } else if (operation_of(body).put().key() == "1") {
         succeed(reply, 2);
       }
     };
@@ -126,9 +153,9 @@ TEST_F(EtcdGateway, AnErrorStaysWithItsOwnCall) {
 TEST_F(EtcdGateway, ACorruptValueIsReadFromAnotherMember) {
   const auto holding = [](const std::string& value) {
     return [value](std::string_view, http::response_handle reply) {
-      reply.json(200, fmt::format(R"({{"header":{{"revision":"7"}},"responses":[{{"response_range":)"
-                                  R"({{"kvs":[{{"key":"a2V5","value":"{}","mod_revision":"7"}}]}}}}]}})",
-                                  absl::Base64Escape(value)));
+      etcd_api::txn_response answer;
+      answer.add_responses()->mutable_range()->add_kvs()->set_value(value);
+      succeed(reply, 2, answer);
     };
   };
   const std::string stored = with_checksum("1-0");
@@ -171,7 +198,7 @@ TEST_F(EtcdGateway, AWriteThatTheOldLeaderTookIsSentAgainOnceAReadShowsAnElectio
   int term = 2;
   for (fake_member& each : members) {
     each.answer = [&term](std::string_view body, auto reply) {
-      if (term > 2 || body.find("request_put") == std::string_view::npos) {
+      if (term > 2 || !operation_of(body).has_put()) {
         succeed(reply, term);
       }
     };

@@ -31,10 +31,7 @@ millis wall_ms() {
 }  // namespace
 
 outcome etcd_enrolment::run(const transaction& work) const {
-  const std::string& prefix = settings_.etcd.prefix;
-  const http::fetched answer =
-      members_.post(url_, "/v3/kv/txn", json::parse(encode_transaction(work, prefix)), change_timeout_ms);
-  return answer.status == 200 ? decode_outcome(answer.body, prefix) : outcome{.error = "no answer"};
+  return members_.run(url_, work, settings_.etcd.prefix, change_timeout_ms);
 }
 
 std::string etcd_enrolment::await_turn() {

@@ -18,7 +18,17 @@ constexpr std::size_t max_open_requests = 8;
 constexpr std::size_t max_error_bytes = 200;
 /// What a member tells its waiting reads as soon as it knows of a new leader.
 constexpr std::string_view leader_changed = "etcdserver: leader changed";
-constexpr std::string_view json_header = "Content-Type: application/json\r\n";
+
+outcome outcome_of(const http::client_response& response, const std::string& prefix) {
+  if (response.status != 200) {
+    return {.error = response.status == 0
+                         ? std::string(response.error)
+                         : fmt::format("{} {}", response.status, response.body.substr(0, max_error_bytes))};
+  }
+  const std::string_view refusal = response.header("grpc-message");
+  return refusal.empty() ? decode_outcome(response.body, prefix)
+                         : outcome{.error = std::string(refusal.substr(0, max_error_bytes))};
+}
 
 }  // namespace
 
@@ -171,29 +181,25 @@ void etcd_gateway::send(std::uint64_t id, call& pending, std::unique_ptr<attempt
   const attempt_id which{id, pending.attempts++};
   attempts_[which] = std::move(copy);
   pending.pause.once(hedge_after_ms(pending), [this] { send_all_due(); });
-  http_.send(to.url,
-             {.verb = "POST",
-              .target = "/v3/kv/txn",
-              .headers = json_header,
-              .body = pending.body,
-              .timeout_ms = request_timeout_ms},
+  http_.send(to.url, transaction_request(pending.body, request_timeout_ms),
              [this, which, &to](const http::client_response& response) { on_response(which, to, response); });
 }
 
 void etcd_gateway::on_response(attempt_id which, member& from, const http::client_response& response) {
+  outcome result = outcome_of(response, prefix_);
   if (const auto ended = attempts_.extract(which);
-      ended && response.status == 200 && calls_.contains(which.first)) {
+      ended && result.answered() && calls_.contains(which.first)) {
     const millis took_ms = loop_.now_ms() - ended.mapped()->sent_ms - distance_ms(*calls_.at(which.first));
     usual_answer_ms_ += (static_cast<double>(std::max<millis>(took_ms, 0)) - usual_answer_ms_) / 8;
   }
   // Until a member has started, its port is closed or gives the member's own reports.
-  if (response.header("Content-Type").starts_with("application/json")) {
+  if (response.header("Content-Type").starts_with(grpc_content_type)) {
     from.down = false;
     from.redial.reset();
   } else {
     mark_down(from);
   }
-  if (response.status != 200 && response.body.find(leader_changed) != std::string_view::npos) {
+  if (result.error.find(leader_changed) != std::string::npos) {
     forget_writes_at(from);
   }
   const auto found = calls_.find(which.first);
@@ -201,12 +207,7 @@ void etcd_gateway::on_response(attempt_id which, member& from, const http::clien
     send_all_due();
     return;
   }
-  outcome result =
-      response.status == 200
-          ? decode_outcome(response.body, prefix_)
-          : outcome{.error = std::string(response.status == 0 ? response.error
-                                                              : response.body.substr(0, max_error_bytes))};
-  if (response.status == 200 && result.answered()) {
+  if (result.answered()) {
     // An answer to a first copy says nothing against a member that has been preferred since it was sent.
     if (!from.retired && (which.second > 0 || preferred_->down)) {
       preferred_ = &from;

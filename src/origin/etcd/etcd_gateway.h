@@ -1,4 +1,4 @@
-// The client of a real etcd, through its JSON gateway over mutual TLS. A slow etcd gets no more work, and no
+// The client of a real etcd, by gRPC over mutual TLS. A slow etcd gets no more work, and no
 // more handshakes, for being slow.
 //
 // - A member has only so many requests open. Further calls wait here, and one that times out here is never

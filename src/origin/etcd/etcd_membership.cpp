@@ -75,13 +75,19 @@ http::fetched etcd_membership::post(const std::string& url, std::string_view tar
       url, {.verb = "POST", .target = target, .body = util::dump(body), .timeout_ms = timeout_ms}, client_);
 }
 
+outcome etcd_membership::run(const std::string& url, const transaction& work, const std::string& prefix,
+                             millis timeout_ms) const {
+  return decode_outcome(
+      http::fetch(url, transaction_request(encode_transaction(work, prefix), timeout_ms), client_).body,
+      prefix);
+}
+
 member_report etcd_membership::probe(const cluster::etcd_member_address& other) const {
   // An etcd that has not had a quorum since it started answers on its peer port only.
   if (http::fetch(other.peer_url, {.target = "/version", .timeout_ms = timings_.member_probe_ms}, client_)
           .status != 0) {
-    const json linearizable_read = json::parse(encode_transaction({.reads = {{.first = "probe"}}}, ""));
     const bool has_quorum =
-        post(other.client_url, "/v3/kv/txn", linearizable_read, timings_.member_probe_ms).status == 200;
+        run(other.client_url, {.reads = {{.first = "probe"}}}, "", timings_.member_probe_ms).answered();
     return {other.name, has_quorum ? member_phase::working : member_phase::running};
   }
   if (!refuses_connections(other.peer_url, timings_.member_probe_ms)) {

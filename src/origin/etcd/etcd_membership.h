@@ -8,6 +8,7 @@
 #include "cluster/config/settings.h"
 #include "cluster/origin_timings.h"
 #include "http/http_client.h"
+#include "origin/etcd/etcd.h"
 #include "origin/etcd/etcd_startup.h"
 #include "origin/etcd/member_list.h"
 #include "util/json.h"
@@ -33,6 +34,8 @@ class etcd_membership {
   [[nodiscard]] std::optional<log_summary> log_of(const std::string& url) const;
 
   [[nodiscard]] member_report probe(const cluster::etcd_member_address& other) const;
+  [[nodiscard]] outcome run(const std::string& url, const transaction& work, const std::string& prefix,
+                            millis timeout_ms) const;
   [[nodiscard]] http::fetched post(const std::string& url, std::string_view target, const util::json& body,
                                    millis timeout_ms) const;
 

@@ -1,147 +1,126 @@
 #include "origin/etcd/etcd_wire.h"
 
-#include <absl/strings/escaping.h>
-#include <absl/strings/numbers.h>
+#include <arpa/inet.h>
+
+#include <array>
+#include <bit>
 
 #include "origin/etcd/checksum.h"
-#include "util/json.h"
+#include "origin/etcd_api.pb.h"
 
 namespace touchline::origin {
 namespace {
 
-using util::json;
+using operations = google::protobuf::RepeatedPtrField<etcd_api::request_op>;
 
-json encode_span(const key_range& range, const std::string& prefix) {
-  json span{{"key", absl::Base64Escape(prefix + range.first)}};
+constexpr std::size_t message_head_bytes = 5;
+
+/// Says that the message is not compressed, and how long it is.
+std::string message_head(std::size_t bytes) {
+  const auto length = std::bit_cast<std::array<char, 4>>(htonl(static_cast<std::uint32_t>(bytes)));
+  return std::string(1, '\0').append(length.data(), length.size());
+}
+
+void encode_span(etcd_api::span& span, const key_range& range, const std::string& prefix) {
+  span.set_key(prefix + range.first);
   if (!range.end.empty()) {
-    span["range_end"] = absl::Base64Escape(prefix + range.end);
+    span.set_range_end(prefix + range.end);
   }
-  return span;
 }
 
-void append_reads(json& operations, const std::vector<key_range>& reads, const std::string& prefix) {
+void append_reads(operations& list, const std::vector<key_range>& reads, const std::string& prefix) {
   for (const key_range& range : reads) {
-    json read = encode_span(range, prefix);
-    // etcd is slow to read JSON, so what is 0 is left out.
-    for (const auto& [name, value] :
-         {std::pair("limit", range.limit),
-          {"revision", range.as_of},
-          {"min_mod_revision", range.modified_after == 0 ? 0 : range.modified_after + 1}}) {
-      if (value != 0) {
-        read[name] = value;
+    etcd_api::span& read = *list.Add()->mutable_range();
+    encode_span(read, range, prefix);
+    read.set_limit(range.limit);
+    read.set_revision(range.as_of);
+    read.set_min_mod_revision(range.modified_after == 0 ? 0 : range.modified_after + 1);
+  }
+}
+
+etcd_api::txn_request encode(const transaction& work, const std::string& prefix) {
+  etcd_api::txn_request request;
+  for (const unchanged& condition : work.conditions) {
+    etcd_api::compare& test = *request.add_compares();
+    test.set_key(prefix + condition.key);
+    test.set_target(etcd_api::compare::modified);
+    test.set_mod_revision(condition.modified);
+  }
+  if (work.guard) {
+    etcd_api::compare& test = *request.add_compares();
+    test.set_key(prefix + work.guard->key);
+    test.set_target(etcd_api::compare::content);
+    test.set_value(work.guard->value);
+  }
+  for (const key_range& range : work.erases) {
+    encode_span(*request.add_success()->mutable_delete_range(), range, prefix);
+  }
+  if (work.logged) {  // erasing nothing leaves the revision alone
+    encode_span(*request.add_success()->mutable_delete_range(), {.first = "never-written"}, prefix);
+  }
+  for (const auto& [key, value] : work.puts) {
+    etcd_api::assignment& put = *request.add_success()->mutable_put();
+    put.set_key(prefix + key);
+    put.set_value(value);
+  }
+  for (const transaction& member : work.group) {
+    *request.add_success()->mutable_txn() = encode(member, prefix);
+  }
+  append_reads(*request.mutable_success(), work.reads, prefix);
+  if (!request.compares().empty()) {
+    append_reads(*request.mutable_failure(), work.reads, prefix);
+    append_reads(*request.mutable_failure(), work.reads_on_conflict, prefix);
+  }
+  return request;
+}
+
+outcome decode(etcd_api::txn_response& answer, const etcd_api::response_header& header,
+               const std::string& prefix) {
+  outcome result{.held = answer.succeeded(), .at = header.revision(), .term = header.raft_term()};
+  for (etcd_api::response_op& response : *answer.mutable_responses()) {
+    if (response.has_txn()) {
+      if (!result.group.emplace_back(decode(*response.mutable_txn(), header, prefix)).answered()) {
+        return std::move(result.group.back());
       }
-    }
-    operations.push_back({{"request_range", std::move(read)}});
-  }
-}
-
-revision decode_revision(const json& text) {
-  revision number = 0;
-  return absl::SimpleAtoi(text.get_ref<const std::string&>(), &number) ? number : 0;
-}
-
-/// The gateway leaves out a field that is empty.
-std::string decode_bytes(const json& holder, const char* name) {
-  std::string bytes;
-  if (const auto field = holder.find(name); field != holder.end()) {
-    absl::Base64Unescape(field->get_ref<const std::string&>(), &bytes);
-  }
-  return bytes;
-}
-
-std::vector<key_value> decode_range(const json& range, const std::string& prefix) {
-  std::vector<key_value> found;
-  if (range.contains("kvs")) {
-    for (const json& entry : range["kvs"]) {
-      found.push_back({.key = decode_bytes(entry, "key").erase(0, prefix.size()),
-                       .value = decode_bytes(entry, "value"),
-                       .modified = decode_revision(entry.at("mod_revision"))});
-    }
-  }
-  return found;
-}
-
-outcome verified(outcome result) {
-  for (std::vector<key_value>& range : result.reads) {
-    for (key_value& entry : range) {
-      std::optional<std::string> value = without_checksum(std::move(entry.value));
-      if (!value) {
-        return {.error = "its copy of " + entry.key + " is corrupt", .corrupt = true};
+    } else if (response.has_range()) {
+      std::vector<key_value>& found = result.reads.emplace_back();
+      for (etcd_api::entry& entry : *response.mutable_range()->mutable_kvs()) {
+        std::string& key = entry.mutable_key()->erase(0, prefix.size());
+        std::optional<std::string> value = without_checksum(std::move(*entry.mutable_value()));
+        if (!value) {
+          return {.error = "its copy of " + key + " is corrupt", .corrupt = true};
+        }
+        found.push_back({std::move(key), *std::move(value), entry.mod_revision()});
       }
-      entry.value = std::move(*value);
     }
   }
   return result;
 }
 
-json encode(const transaction& work, const std::string& prefix) {
-  json compare = json::array();
-  json success = json::array();
-  json failure = json::array();
-  for (const unchanged& condition : work.conditions) {
-    compare.push_back({{"key", absl::Base64Escape(prefix + condition.key)},
-                       {"target", "MOD"},
-                       {"mod_revision", condition.modified}});
-  }
-  if (work.guard) {
-    compare.push_back({{"key", absl::Base64Escape(prefix + work.guard->key)},
-                       {"target", "VALUE"},
-                       {"value", absl::Base64Escape(work.guard->value)}});
-  }
-  for (const key_range& range : work.erases) {
-    success.push_back({{"request_delete_range", encode_span(range, prefix)}});
-  }
-  if (work.logged) {  // erasing nothing leaves the revision alone
-    success.push_back({{"request_delete_range", encode_span({.first = "never-written"}, prefix)}});
-  }
-  for (const auto& [key, value] : work.puts) {
-    success.push_back(
-        {{"request_put", {{"key", absl::Base64Escape(prefix + key)}, {"value", absl::Base64Escape(value)}}}});
-  }
-  for (const transaction& member : work.group) {
-    success.push_back({{"request_txn", encode(member, prefix)}});
-  }
-  append_reads(success, work.reads, prefix);
-  if (!compare.empty()) {
-    append_reads(failure, work.reads, prefix);
-    append_reads(failure, work.reads_on_conflict, prefix);
-  }
-  return {{"compare", std::move(compare)}, {"success", std::move(success)}, {"failure", std::move(failure)}};
-}
-
-outcome with_responses(outcome result, const json& answer, const std::string& prefix) {
-  static const json none = json::array();
-  for (const json& response : answer.contains("responses") ? answer["responses"] : none) {
-    if (response.contains("response_range")) {
-      result.reads.push_back(decode_range(response["response_range"], prefix));
-    } else if (const auto member = response.find("response_txn"); member != response.end()) {
-      result.group.push_back(
-          with_responses({.held = member->value("succeeded", false), .at = result.at, .term = result.term},
-                         *member, prefix));
-      if (!result.group.back().answered()) {
-        return std::move(result.group.back());
-      }
-    }
-  }
-  return verified(std::move(result));
-}
-
 }  // namespace
 
 std::string encode_transaction(const transaction& work, const std::string& prefix) {
-  return util::dump(encode(work, prefix));
+  const std::string message = encode(work, prefix).SerializeAsString();
+  return message_head(message.size()) + message;
+}
+
+http::client_request transaction_request(std::string_view encoded, millis timeout_ms) {
+  return {.verb = "POST",
+          .target = "/etcdserverpb.KV/Txn",
+          .headers = "content-type: application/grpc\r\nte: trailers\r\n",
+          .body = encoded,
+          .timeout_ms = timeout_ms,
+          .http2 = true};
 }
 
 outcome decode_outcome(std::string_view body, const std::string& prefix) {
-  try {
-    const json answer = json::parse(body);
-    outcome result{.held = answer.value("succeeded", false),
-                   .at = decode_revision(answer.at("header").at("revision")),
-                   .term = decode_revision(answer.at("header").value("raft_term", json("0")))};
-    return with_responses(std::move(result), answer, prefix);
-  } catch (const json::exception& cause) {
-    return {.error = std::string("the answer is not etcd's: ") + cause.what()};
+  const std::string_view message = body.substr(std::min(body.size(), message_head_bytes));
+  etcd_api::txn_response answer;
+  if (!body.starts_with(message_head(message.size())) ||
+      !answer.ParseFromArray(message.data(), static_cast<int>(message.size())) || !answer.has_header()) {
+    return {.error = "the answer is not etcd's"};
   }
+  return decode(answer, answer.header(), prefix);
 }
 
 std::string peer_url_of(const util::json& member) {

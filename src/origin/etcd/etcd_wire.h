@@ -1,20 +1,25 @@
-// Transactions in the JSON of etcd's gateway, where bytes are base64 and 64-bit numbers are strings.
+// Transactions as calls of etcd's gRPC interface. Its JSON gateway would cost etcd more than the work itself
+// (journal/many-matches.md).
 #pragma once
 
 #include <string>
 #include <string_view>
 
+#include "http/http_client.h"
 #include "origin/etcd/etcd.h"
 #include "util/json.h"
 
 namespace touchline::origin {
 
-/// The body for POST /v3/kv/txn. `prefix` goes before every key.
+constexpr std::string_view grpc_content_type = "application/grpc";
+
+/// `prefix` goes before every key.
 std::string encode_transaction(const transaction& work, const std::string& prefix);
+http::client_request transaction_request(std::string_view encoded, millis timeout_ms);
 
 /// Takes `prefix` off again, and the values' checksums. A body that is not such an answer, or has a corrupt
-/// value, gives an outcome with an error.
-outcome decode_outcome(std::string_view body, const std::string& prefix);
+/// value, gives an outcome with an error. A call that etcd refuses has status 200, and no body.
+outcome decode_outcome(std::string_view body, const std::string& prefix = "");
 
 /// Of one of the "members" in the answer to a membership call.
 std::string peer_url_of(const util::json& member);

@@ -60,13 +60,14 @@ void member_monitor::ask_all() {
 /// The read is linearizable, so only a member that has caught up with a quorum answers it.
 void member_monitor::ask(const std::string& url) {
   const std::uint32_t keys = url == own_url_ && !own_folder_.empty() ? keys_at_start(own_folder_) : 0;
-  http_.send(url, {.verb = "POST", .target = "/v3/kv/txn", .body = read_, .timeout_ms = timeout_ms},
+  http_.send(url, transaction_request(read_, timeout_ms),
              [this, url, keys, sent_ms = clock_.running_ms()](const http::client_response& response) {
+               const bool answered = decode_outcome(response.body).answered();
                const auto listed = std::ranges::find(urls_, url);
                if (url == own_url_) {
-                 own_keys_.Set(response.status == 200 ? keys : 0);
+                 own_keys_.Set(answered ? keys : 0);
                }
-               if (response.status != 200 || listed == urls_.end()) {
+               if (!answered || listed == urls_.end()) {
                  return;
                }
                std::optional<millis>& answered_ms = members_.at(listed - urls_.begin()).answered_ms;

@@ -29,7 +29,8 @@ report_server::report_server(const cluster::node_settings& settings, member_repo
       server_(loop_,
               {.listen = settings.listen,
                .certificate_file = settings.etcd.certificate_file,
-               .key_file = settings.etcd.key_file},
+               .key_file = settings.etcd.key_file,
+               .http2 = true},
               std::bind_front(&report_server::handle, this)) {}
 
 report_server::~report_server() {

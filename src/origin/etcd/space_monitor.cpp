@@ -98,11 +98,12 @@ void space_monitor::clear_alarms(json alarms) {
 
 /// Only a write shows whether there is room now: if there is none, it raises the alarm again.
 void space_monitor::try_a_write() {
-  call(chosen_, "/v3/kv/txn", json::parse(encode_transaction({.puts = {{probe_key_, ""}}}, "")),
-       call_timeout_ms, [this](const json& written) {
-         set_full(written.is_null());
-         next_check_.once(full_ ? failed_recovery_pause_ms : check_period_ms, [this] { check(); });
-       });
+  http_.send(members_.at(chosen_ % members_.size()),
+             transaction_request(encode_transaction({.puts = {{probe_key_, ""}}}, ""), call_timeout_ms),
+             [this](const http::client_response& response) {
+               set_full(!decode_outcome(response.body).answered());
+               next_check_.once(full_ ? failed_recovery_pause_ms : check_period_ms, [this] { check(); });
+             });
 }
 
 void space_monitor::set_full(bool full) {

@@ -32,7 +32,7 @@ constexpr std::size_t max_match_summary_bytes = std::size_t{8} << 20;
 constexpr std::int64_t summary_records_a_read = 512;
 constexpr std::ptrdiff_t events_a_listing = 1000;
 
-/// etcd's JSON gateway is slow for each byte, and frames of tracking are much alike.
+/// Every member of etcd stores each byte twice, and frames of tracking are much alike.
 void pack_if_it_pays(stored_batch& batch) {
   if (const std::size_t bytes = batch.list().ByteSizeLong(); bytes <= max_packed_list_bytes) {
     if (std::string packed = feed::pack_message(batch.list());
