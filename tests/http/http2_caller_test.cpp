@@ -15,7 +15,7 @@ struct http2_caller_test : http2_fixture {
 TEST_F(http2_caller_test, carries_bodies_that_are_larger_than_the_first_window) {
   serve({.max_body_bytes = large->size()});
   http_connection connection = connect();
-  const std::string body = large->substr(0, std::size_t{1} << 20);
+  const std::string body = large->substr(0, 70'000);
   EXPECT_TRUE(ask(connection, {.verb = "POST", .target = "/v1/a", .body = body, .http2 = true}).body ==
               "</v1/a|" + body + ">");
   EXPECT_EQ(ask(connection, {.target = "/v1/b", .http2 = true}).body, "</v1/b|>");

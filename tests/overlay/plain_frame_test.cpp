@@ -1,6 +1,7 @@
 // The quick reader of tracking frames agrees with the general one, or leaves the line to it.
 #include "overlay/input/plain_frame.h"
 
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
@@ -68,8 +69,7 @@ TEST(PlainFrame, IsReadAsTheGeneralReaderWould) {
   int plain = 0;
   for (int count = 0; count < 5000; ++count) {
     const std::string line = writer.frame();
-    std::string respelt = line;
-    respelt[line.find("tracking")] = 'T';
+    const std::string respelt = absl::StrReplaceAll(line, {{"tracking", "Tracking"}});
     ASSERT_FALSE(parse_plain_frame(respelt));
     const event_batch quick = parse_with_glitches(line);
     const event_batch general = parse_with_glitches(respelt);
