@@ -1,5 +1,6 @@
 // One member's joins, at any site and in any order, against the limit on sessions.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <map>
 #include <random>
@@ -315,6 +316,18 @@ TEST_F(MemberLimit, WithAReplicaSilentASixthJoinEarnsEverySegmentThatComesOver3s
       world.heal();
     }
   }
+}
+
+// KNOWN ISSUE: a horizon is one for all of a shard's sessions, so it also covers those that nobody ever used.
+TEST_F(MemberLimit, WithAReplicaSilentAJoinThatTimedOutFiveTimesEarnsAtOnce) {
+  ASSERT_EQ(acknowledge(viewer, newest), outcome::confirmed);
+  cut_off_last_two();
+  admission_result last;
+  for (std::uint32_t joins = 0; joins <= limit; ++joins) {
+    last = join(home, {.session = {viewer.session.shard, 0, random()}, .match = match, .member = member});
+  }
+  ASSERT_EQ(last.ended.size(), 1U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(last.first_receipt, newest), "");
 }
 
 TEST_F(MemberLimit, WithAReplicaSilentASessionThatNeverAcknowledgedEarnsNothingThatTheSixthMay) {
