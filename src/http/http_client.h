@@ -45,7 +45,7 @@ struct client_request {
   std::string_view host;  // for `Host`, if the server is being reached under another name than its origin's
   /// If an answer is still awaited, this follows on the same connection, and that answer is dropped.
   bool pipelined = false;
-  bool http2 = false;     // the server is known to speak it, as one of gRPC does
+  bool http2 = false;  // the server is known to speak it, as one of gRPC does
 };
 
 /// Its views are valid during the callback only.

@@ -7,6 +7,7 @@
 #include "origin/archive/origin_archive.h"
 #include "origin/backup_routes.h"
 #include "origin/controller/cluster_routes.h"
+#include "origin/core_usage.h"
 #include "origin/encoder/status.h"
 #include "origin/etcd/etcd_store.h"
 #include "origin/ingest/publishing.h"
@@ -69,7 +70,8 @@ class node {
                      .check_feature = [this](cluster::feature wanted) { return status_.check(wanted); },
                      .content_keys = &content_keys_,
                      .ad_encoder = onto(ad_encoder_),
-                     .delivery = [this](match_id match) { return delivery_of(match); }}),
+                     .delivery = [this](match_id match) { return delivery_of(match); },
+                     .busy_share = [cores = core_usage()]() mutable { return cores.busy_share(); }}),
         archive_(context.loop, context.peers, publishing_,
                  {context.settings.data_dir,
                   open_bucket(context.settings.archive, context.settings.owner.cluster_id),

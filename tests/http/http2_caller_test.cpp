@@ -12,12 +12,14 @@ struct http2_caller_test : http2_fixture {
   }
 };
 
-TEST_F(http2_caller_test, carries_bodies_that_are_larger_than_the_first_window) {
+TEST_F(http2_caller_test, carries_bodies_beyond_the_first_window_and_takes_turns_with_http_1) {
   serve({.max_body_bytes = large->size()});
   http_connection connection = connect();
-  const std::string body = large->substr(0, 70'000);
+  const std::string body = large->substr(0, 100'000);
   EXPECT_TRUE(ask(connection, {.verb = "POST", .target = "/v1/a", .body = body, .http2 = true}).body ==
               "</v1/a|" + body + ">");
+  EXPECT_TRUE(ask(connection, {.target = "/v1/large", .timeout_ms = 20'000, .http2 = true}).body ==
+              "head" + *large);
   EXPECT_EQ(ask(connection, {.target = "/v1/b", .http2 = true}).body, "</v1/b|>");
   EXPECT_EQ(ask(connection, {.target = "/v1/c"}).body, "</v1/c|>");
   EXPECT_EQ(ask(connection, {.target = "/v1/d", .http2 = true}).body, "</v1/d|>");

@@ -202,6 +202,22 @@ TEST_P(ManyMatchesAtOnce, SendFewerBatchesEachAndHoldUpNoGoalNorAnotherMatch) {
   EXPECT_EQ(rig.create(0, "more").status, 201);
 }
 
+TEST_P(ManyMatchesAtOnce, AdmitOnlyAsManyMoreAsTheCoresHaveRoomFor) {
+  rig.busy_share = 1;
+  create(120);
+  rig.busy_share = 0.7;
+  play(3500);
+  int admitted = 0;
+  for (node_id offered = 0; offered < 60; ++offered) {
+    const publish_result answer = rig.create(offered % 3, fmt::format("more{}", offered));
+    admitted += answer.status == 201 ? 1 : 0;
+    EXPECT_TRUE(answer.status == 201 || answer.retry_after_ms == overload_lasts_ms) << answer.text;
+  }
+  EXPECT_EQ(admitted, 25) << "145 would use 85%";
+  rig.world.run_for(2000);
+  EXPECT_EQ(rig.create(0, "later").status, 201);
+}
+
 TEST_P(ManyMatchesAtOnce, PackTheirTrackingOnlyOnceEveryOriginCanReadThat) {
   const auto stored_bytes = [this](std::uint64_t first) {
     std::string lines;

@@ -108,7 +108,8 @@ class three_origins {
         publishing_workers{soon, soon, soon, soon, soon, soon},
         origin_services{.edges_retime = [this] { return edges_retime; },
                         .check_feature = [this](cluster::feature) { return feature_refusal; },
-                        .content_keys = made.content_keys.get()});
+                        .content_keys = made.content_keys.get(),
+                        .busy_share = [this] { return busy_share; }});
   }
   void kill(node_id id) {
     world[id].kill();
@@ -211,6 +212,7 @@ class three_origins {
   origin_layout layout;
   std::vector<machine> machines;
   bool edges_retime = true;
+  double busy_share = 0;
   cluster::feature_refusal feature_refusal;
   cluster::keys secrets{.wrapping_keys = {std::string(32, 'w')}};
   key_service_call key_service;

@@ -1,5 +1,7 @@
 #include "publishing/origin_client.h"
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -232,8 +234,12 @@ void origin_client::on_response(std::size_t index, const http::client_response& 
       !chunked_) {  // in an outage, a host's many publishers would fill its processor
     progress_timer_.every(silence_ms / 2, [this] { watch_progress(); });
   }
-  retry_timer_.once(std::min(rounds * pause_ms, request_.can_wait ? max_pause_ms : pause_ms),
-                    [this] { ask_next(); });
+  millis wait_ms = std::min(rounds * pause_ms, request_.can_wait ? max_pause_ms : pause_ms);
+  if (std::uint32_t seconds = 0; request_.heeds_retry_after && rounds > 0 &&
+                                 absl::SimpleAtoi(std::string(response.header("Retry-After")), &seconds)) {
+    wait_ms = std::clamp(millis{seconds} * 1000, wait_ms, max_silence_ms);
+  }
+  retry_timer_.once(wait_ms, [this] { ask_next(); });
 }
 
 void origin_client::stop_asking(std::size_t answered) {

@@ -42,6 +42,7 @@ struct origin_request {
   /// It is copied no sooner than answers have lately come, and repeated ever more slowly, so that it does not
   /// slow busy origins further.
   bool can_wait = false;
+  bool heeds_retry_after = false;  // once every origin has failed it
 };
 
 /// What a refusal's body says.

@@ -142,7 +142,7 @@ class publisher::state {
       package.set_withdrawn(true);
     }
     origin_request creation = request("PUT", "", overlay::catalogue_json(created));
-    creation.can_wait = true;
+    creation.can_wait = creation.heeds_retry_after = true;
     ask(
         video_line_, std::move(creation),
         [this](int status, const std::string&) { status == 201 ? put_packages(0) : find_our_place(); },

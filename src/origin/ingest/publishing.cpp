@@ -24,7 +24,8 @@ publishing::publishing(util::scheduler& clock, const cluster::cluster_clock& tim
       metadata_(clock, peers, view, store, blobs_),
       repair_(clock, local_store_, blobs_, [this] { return metadata_.needed_blobs(); }),
       checkpointer_(metadata_, workers.checkpoints),
-      queue_({clock, time, view, metadata_, blobs_, checkpointer_, workers.video, workers.events,
+      admission_(clock, metadata_, services.busy_share),
+      queue_({clock, time, view, metadata_, blobs_, checkpointer_, admission_, workers.video, workers.events,
               workers.verifier, std::move(services)}),
       staged_sealer_(queue_),
       retirement_timer_(clock) {

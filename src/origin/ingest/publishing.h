@@ -45,6 +45,7 @@ class publishing {
   metadata_cache metadata_;
   blob_repair repair_;
   event_checkpointer checkpointer_;
+  match_admission admission_;
   publish_queue queue_;
   staged_sealer staged_sealer_;
   abandonment_monitor abandonment_monitor_{queue_};

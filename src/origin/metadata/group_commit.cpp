@@ -73,7 +73,7 @@ group_commit::group_commit(util::scheduler& clock, sender send)
       census_(clock) {
   census_.every(1000, [this] {
     tracking_hold_ms_ = std::clamp<millis>(std::ssize(busy_matches_) - matches_never_held, 0, max_hold_ms);
-    busy_matches_.clear();
+    busy_count_ = std::exchange(busy_matches_, {}).size();
   });
 }
 

@@ -32,6 +32,8 @@ class group_commit {
   void run(match_id match, transaction work, etcd::callback done, millis round_trip_ms);
   /// Any origin has stored a batch of this match's events.
   void note_batch(match_id match) { busy_matches_.insert(match); }
+  /// Those that sent events in the last whole second.
+  [[nodiscard]] std::size_t busy_matches() const { return busy_count_; }
   [[nodiscard]] millis tracking_hold_ms() const { return tracking_hold_ms_; }
 
  private:
@@ -60,6 +62,7 @@ class group_commit {
   util::timer gathering_;
   util::timer tracking_due_;
   std::set<match_id> busy_matches_;  // in this second
+  std::size_t busy_count_ = 0;
   millis tracking_hold_ms_ = 0;
   util::timer census_;
 };

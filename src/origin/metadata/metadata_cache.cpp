@@ -19,8 +19,6 @@ constexpr std::int64_t heads_a_read = 128;
 constexpr std::size_t ranges_a_read = 100;
 /// More would time out in the gateway's queue after etcd had done their work, and keep polls waiting there.
 constexpr int max_open_fills = 4;
-/// Lateness comes and goes under a steady load, and a creation that is refused is soon repeated.
-constexpr millis overload_lasts_ms = 5000;
 /// Only an origin that cannot reach etcd gathers this many.
 constexpr std::size_t max_known_writes = 4096;
 

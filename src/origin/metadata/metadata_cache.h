@@ -23,6 +23,9 @@
 
 namespace touchline::origin {
 
+/// Lateness comes and goes under a steady load, and a creation that is refused is soon repeated.
+constexpr millis overload_lasts_ms = 5000;
+
 class metadata_cache final : public feed::source {
  public:
   metadata_cache(util::scheduler& clock, rpc::transport& peers, const cluster::map_view& view, etcd& store,
@@ -53,6 +56,7 @@ class metadata_cache final : public feed::source {
   /// Nothing unless it is current and knows every record.
   [[nodiscard]] std::optional<std::set<std::string>> needed_blobs() const;
 
+  [[nodiscard]] std::size_t busy_matches() const { return writes_.busy_matches(); }
   [[nodiscard]] millis tracking_hold_ms() const { return writes_.tracking_hold_ms(); }
   /// Many live matches are late at this origin. The others hear of that with its writes, since they share
   /// etcd.

@@ -23,6 +23,7 @@
 #include "model/match_freshness.h"
 #include "model/types.h"
 #include "origin/blobs/replicated_blob_store.h"
+#include "origin/ingest/queue/match_admission.h"
 #include "origin/metadata/event_checkpointer.h"
 #include "origin/metadata/metadata_cache.h"
 #include "origin/offload.h"
@@ -35,6 +36,7 @@ struct publish_result {
   std::string text;                       // JSON below 400; otherwise the cause and the mend
   std::optional<std::uint64_t> expected;  // with 307, the match's version
   int parts_kept = 0;                     // of a segment that got 409 because it has closed short
+  millis retry_after_ms = 1000;           // with 503
 };
 
 class key_supplier;
@@ -48,6 +50,7 @@ struct origin_services {
   std::function<packages::delivery_so_far(match_id)> delivery = [](match_id) {
     return packages::delivery_so_far{};
   };
+  std::function<double()> busy_share = [] { return 0.0; };  // as in core_usage.h
 };
 
 struct publishing_context {
@@ -57,6 +60,7 @@ struct publishing_context {
   metadata_cache& feed;
   replicated_blob_store& blobs;
   const event_checkpointer& checkpoints;
+  const match_admission& admission;
   offload video_worker;
   offload event_worker;
   offload verifier;

@@ -63,10 +63,13 @@ class creation final : public operation {
     if (choices_.rewind_s() != 0 && !may_use(cluster::feature::archive)) {
       return;
     }
-    if (context().feed.is_overloaded()) {
-      answer_if_fresh({503,
-                       "The origins are not keeping up with the matches that are live, so no more is "
-                       "created. End some, or give the origins more cores, and repeat it."});
+    if (const bool late = context().feed.is_overloaded(); late || !context().admission.has_room()) {
+      answer_if_fresh(
+          {.status = 503,
+           .text = fmt::format("The origins are {} with the matches that are live, so no more is created. "
+                               "End some, or give the origins more cores, and repeat it.",
+                               late ? "not keeping up" : "fully busy"),
+           .retry_after_ms = overload_lasts_ms});
       return;
     }
     const std::optional<match_id> free = context().feed.free_id();

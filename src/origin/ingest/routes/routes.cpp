@@ -321,8 +321,10 @@ operation::callback responder(const route& by, const http::request& request,
     } else if (result.parts_kept > 0) {
       reply.problem_with(result.status, result.text, {{"parts_kept", result.parts_kept}});
     } else {
-      reply.problem(result.status, result.text, result.status == 503 ? "Retry-After: 1\r\n" : "",
-                    result.expected);
+      reply.problem(
+          result.status, result.text,
+          result.status == 503 ? fmt::format("Retry-After: {}\r\n", result.retry_after_ms / 1000) : "",
+          result.expected);
     }
   };
 }
