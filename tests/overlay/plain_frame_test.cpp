@@ -32,8 +32,8 @@ class frame_writer {
   }
 
  private:
-  std::string usually(std::string usual, const std::vector<std::string>& odd) {
-    return random_() % 50 == 0 ? odd[random_() % odd.size()] : std::move(usual);
+  std::string usually(const std::string& usual, const std::vector<std::string>& odd) {
+    return random_() % 50 == 0 ? odd[random_() % odd.size()] : usual;
   }
 
   std::string number(double reach_m) {

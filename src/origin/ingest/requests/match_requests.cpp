@@ -1,4 +1,6 @@
 // The requests that change a match's video head without sealing anything.
+#include <fmt/format.h>
+
 #include "media/cenc/encrypted_input.h"
 #include "media/fmp4.h"
 #include "origin/encoder/identity.h"
