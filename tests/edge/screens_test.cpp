@@ -223,6 +223,18 @@ TEST_P(screens, one_may_replay_a_goal_again_and_again) {
   EXPECT_FALSE(was_refused());
 }
 
+TEST_P(screens, one_may_keep_seeking_back_as_it_goes_on) {
+  crowd.run_s(90);
+  segment_number turn = 0;
+  watch(120, [&](segment_number /*newest*/) {
+    for (const millis after_ms : {0, 1000}) {
+      world.at(world.now_ms() + after_ms, [this, number = (turn / 4) + (turn % 4)] { ask(1, number); });
+      ++turn;
+    }
+  });
+  EXPECT_FALSE(was_refused());
+}
+
 TEST_P(screens, one_may_try_the_same_segment_for_a_minute) {
   EXPECT_EQ(watch(60, [this](segment_number /*newest*/) { ask(1, 2); }), 1);
 }

@@ -20,6 +20,9 @@ struct shown_part {
 
 class parts_sent {
  public:
+  [[nodiscard]] bool has_sent(segment_number segment, int part) const {
+    return is_of(segment) && part <= newest_;
+  }
   /// Whether the player is sure to have this part's bands from the parts before it. Once it is not, it stays
   /// so for the rest of the segment, since a part that was sent may not have arrived. An ad's lead-in
   /// can be seen, so only one part has it, however often that is asked for.

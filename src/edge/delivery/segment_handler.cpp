@@ -156,6 +156,11 @@ void segment_handler::park(segment_request request) {
 void segment_handler::advance(id which) {
   segment_request& request = *held_.find(which);
   viewer_slot& viewer = *request.viewer;
+  if (request.part > 1 && !request.is_audio() &&
+      lifted_rules_.barred(request.match->info.id(), request.number, request.country, edge_.clock.now_ms()) &&
+      !request.earlier_parts().has_sent(request.number, request.part - 1)) {
+    request.viewer->last_slate = request.number;
+  }
   request.slate = request.needs_slate();
   request.ads = ads_for(request);
   if (edge_.sessions.ended(viewer.lease)) {

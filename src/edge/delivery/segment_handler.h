@@ -11,6 +11,7 @@
 #include "edge/ad_decisions.h"
 #include "edge/delivery/delivery_queue.h"
 #include "edge/delivery/early_requests.h"
+#include "edge/delivery/lifted_rules.h"
 #include "edge/delivery/segment_admission.h"
 #include "edge/delivery/segment_query.h"
 #include "edge/delivery/segment_sender.h"
@@ -111,6 +112,7 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   util::wait_list<segment_request> held_;
   util::wait_list<segment_request> draining_;  // streams whose last piece the socket has yet to take
   early_requests early_;
+  lifted_rules lifted_rules_;
   render::render_cache cache_;
   ad_decisions decisions_{edge_};
   segment_sender sender_;

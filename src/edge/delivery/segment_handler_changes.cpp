@@ -22,6 +22,7 @@ void segment_handler::on_session_changed(sessions::lease_id lease) {
 }
 
 void segment_handler::match_changed(const feed::match& match) {
+  lifted_rules_.match_changed(match, edge_.clock.now_ms());
   const std::size_t now_due = early_.release([&match](early_requests::wanted key) {
     return key.match == match.info.id() && match.has_come(key.number, key.part);
   });

@@ -180,6 +180,9 @@ void lease_table::send(round batch, std::function<void()> on_renewed) {
   request.set_records(std::move(batch.records));
   request.set_idle(std::move(batch.idle));
   batch.drawn.set_edge(self_);
+  if (!batch.drawn.draws().empty()) {
+    batch.drawn.set_segment_ms(static_cast<std::uint32_t>(segment_ms_(batch.match)));
+  }
   batch.drawn.set_serial(++draw_reports_);
   *request.mutable_drawn() = std::move(batch.drawn);
   request.set_query(wire::record_updates);

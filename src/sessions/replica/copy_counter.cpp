@@ -14,6 +14,8 @@ constexpr millis memory_ms = 12'000;
 constexpr millis streak_ms = 14'000;
 /// So that one segment which is tried again and again is no streak.
 constexpr std::uint32_t min_copied_segments = 3;
+/// One player that keeps seeking back takes most segments three times too, but plays only one at a time.
+constexpr double min_screens = 2.5;
 /// An edge that has reported no draw in three rounds has no share.
 constexpr millis edge_memory_ms = 3 * segment_period_ms;
 constexpr std::size_t max_segments = 256;
@@ -43,7 +45,7 @@ void copy_counter::observe(shard_id shard, const wire::batch& batch, wire::answe
   record_reader records(batch.records());
   for (std::uint32_t index = 0; (!draws.empty() || !streaks_.empty()) && records.next(); ++index) {
     for (; draws.size() >= 3 && draws[0] == index; draws = draws.subspan(3)) {
-      count(records.key(), report.edge(), draws[1], draws[2]);
+      count(records.key(), report, draws[1], draws[2]);
     }
     if (!streaks_.empty()) {
       name_if_suspected(records.key(), index, answer);
@@ -51,7 +53,8 @@ void copy_counter::observe(shard_id shard, const wire::batch& batch, wire::answe
   }
 }
 
-void copy_counter::count(const session_key& key, node_id edge, segment_number number, std::uint32_t copies) {
+void copy_counter::count(const session_key& key, const wire::draw_report& report, segment_number number,
+                         std::uint32_t copies) {
   auto& segments = recent_[key];
   const auto old = [this](const drawn_segment& each) { return is_old(each.second, now_ms_); };
   segments.erase(std::ranges::remove_if(segments, old).begin(), segments.end());
@@ -77,16 +80,25 @@ void copy_counter::count(const session_key& key, node_id edge, segment_number nu
   if (copied && (going.edges.empty() || now_ms_ - going.last_ms > memory_ms)) {
     going = {.since_ms = now_ms_};
   }
-  going.edges[edge] = now_ms_;
+  going.edges[report.edge()] = now_ms_;
+  going.drawn_ms += now_ms_ > going.since_ms ? millis{copies} * report.segment_ms() : 0;
   going.segments += before == 0 ? 1 : 0;
   if (!copied) {
     return;
   }
   going.last_ms = now_ms_;
   going.copied_segments += before < several_copies ? 1 : 0;
-  if (!going.shared && now_ms_ - going.since_ms >= streak_ms) {
-    going.shared = going.copied_segments >= std::max(going.segments / 2, min_copied_segments);
+  const millis watched_ms = now_ms_ - going.since_ms;
+  if (going.shared || watched_ms < streak_ms) {
+    return;
+  }
+  const bool copies_most = going.copied_segments >= std::max(going.segments / 2, min_copied_segments);
+  going.shared =
+      copies_most && static_cast<double>(going.drawn_ms) >= min_screens * static_cast<double>(watched_ms);
+  // Draws come a round or two late, so three screens can take longer to show in the rate.
+  if (!copies_most || watched_ms >= 2 * streak_ms) {
     going.since_ms = now_ms_;
+    going.drawn_ms = 0;
     going.segments = going.copied_segments = 0;
   }
 }

@@ -4,7 +4,8 @@
 // It counts copies of one segment, and not bytes. One screen may draw at any rate, to catch up or to rewind,
 // and from any number of edges. It may take a segment twice, for a hedge, and now and then more often. A
 // session is *suspected* from its first third copy, and edges then report only the copies that reach it
-// whole. It is *shared* only once it has gone on taking most of its segments three times or more.
+// whole. It is *shared* only once it has gone on taking most of its segments three times or more, and clearly
+// more video than two screens would play.
 //
 // It lives in memory, since a few rounds rebuild it. A round that is lost or late only lowers the count.
 #pragma once
@@ -39,6 +40,7 @@ class copy_counter {
     millis last_ms = 0;
     std::uint32_t segments = 0;
     std::uint32_t copied_segments = 0;  // those that reached a third copy
+    millis drawn_ms = 0;                // of video, in all copies
     bool shared = false;
     std::map<node_id, millis> edges;  // with when each last reported a draw
   };
@@ -47,7 +49,8 @@ class copy_counter {
     millis heard_ms = 0;
   };
 
-  void count(const session_key& key, node_id edge, segment_number number, std::uint32_t copies);
+  void count(const session_key& key, const wire::draw_report& report, segment_number number,
+             std::uint32_t copies);
   void name_if_suspected(const session_key& key, std::uint32_t index, wire::answer& answer);
   void forget_old();
 
