@@ -1,4 +1,4 @@
-// Clear Key for hls.js, in a protected match whose keys the cluster makes.
+// Clear Key for hls.js and dash.js, in a protected match whose keys the cluster makes.
 
 import { sleep } from "./routes.js";
 
@@ -7,6 +7,8 @@ const LICENCE_URL = "https://touchline.invalid/licence";
 
 /** Enough for the keys of every listed segment. */
 const MAX_KEPT = 150;
+
+const SITE_TIMEOUT_MS = 2600;
 
 /** @param {string} base64 */
 const toBase64Url = (base64) => base64.replace(/\+/g, "-").replace(/\//g, "_").replace(/=/g, "");
@@ -89,4 +91,35 @@ export function licensing(session, config) {
       xhr.open("GET", `data:application/json,${encodeURIComponent(await session.licence(request))}`);
     },
   };
+}
+
+/**
+ * Gets the key of each segment that a player appends. dash.js cannot, and has only those that its manifest names.
+ * @param {HTMLMediaElement} video
+ * @param {string[]} urls The session's.
+ */
+export function followKeys(video, urls) {
+  const asked = new Set();
+  video.addEventListener("emptied", () => asked.clear());
+  video.addEventListener("encrypted", ({ initDataType, initData }) => {
+    if (!video.mediaKeys || !initData) return;
+    const id = new Uint8Array(initData).join();
+    if (asked.has(id)) return;
+    asked.add(id);
+    const forget = () => asked.delete(id);
+    const keys = video.mediaKeys.createSession();
+    keys.addEventListener("message", async ({ message: body }) => {
+      for (const url of urls) {
+        try {
+          const signal = AbortSignal.timeout(SITE_TIMEOUT_MS);
+          const answer = await fetch(`${url}/licence`, { method: "POST", body, signal });
+          if (answer.ok) return await keys.update(await answer.arrayBuffer());
+        } catch {
+          // The next site has the same keys.
+        }
+      }
+      forget();
+    });
+    keys.generateRequest(initDataType, initData).catch(forget);
+  });
 }

@@ -238,6 +238,8 @@ class period_writer {
   void write_template(segments listed, std::uint32_t timescale, const std::string& init,
                       const std::string& media) {
     print("<SegmentTemplate{}{}", attribute("initialization", init), attribute("media", media));
+    // Shaka cannot seek past the suggested delay, and takes a new one only from a manifest that has this.
+    text_ += options_.lists_all && !list_of(0).ended ? " availabilityTimeOffset=\"0.001\"" : "";
     if (options_.counts_until) {
       print(" timescale=\"1\" startNumber=\"0\">\n<SegmentTimeline><S t=\"0\" d=\"{}\" r=\"{}\"/>",
             counted_segment_s, *options_.counts_until);

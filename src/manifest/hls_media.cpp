@@ -59,9 +59,14 @@ class playlist_writer {
     // Shaka takes an offset of 0 for none.
     text_ += list_.is_long ? "\n#EXT-X-START:TIME-OFFSET=0.001" : "";
     const listed_segment first = list_.segments.empty() ? listed_segment{} : list_.segments.front();
-    print("\n#EXT-X-MEDIA-SEQUENCE:{}\n#EXT-X-DISCONTINUITY-SEQUENCE:{}\n",
-          list_.skipped ? list_.skipped->first : first.number,
-          list_.skipped ? list_.skipped->discontinuities : first.discontinuities);
+    print("\n#EXT-X-MEDIA-SEQUENCE:{}\n", list_.skipped ? list_.skipped->first : first.number);
+    // Shaka gives parts the sequence of a playlist that states none, and shows no cues of another sequence.
+    // Apple's rules want it always stated.
+    if (!list_.for_script || !list_.part_target_ms ||
+        (!list_.segments.empty() && list_.segments.back().discontinuities != 0)) {
+      print("#EXT-X-DISCONTINUITY-SEQUENCE:{}\n",
+            list_.skipped ? list_.skipped->discontinuities : first.discontinuities);
+    }
     text_ += list_.content.of == list_content::type::key_frames ? "#EXT-X-I-FRAMES-ONLY\n" : "";
     if (list_.skipped) {
       print("#EXT-X-SKIP:SKIPPED-SEGMENTS={}\n{}", first.number - list_.skipped->first,

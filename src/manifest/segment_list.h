@@ -97,6 +97,7 @@ struct segment_list {
   std::optional<live_edge> edge;
   bool offers_keys = false;  // a session can fetch them. Otherwise only DRM systems have them.
   std::optional<coming_key> next_key;
+  bool for_script = false;  // the player is a page's script
   // These three are for long_list.h.
   bool is_long = false;
   bool can_skip = false;

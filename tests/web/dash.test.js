@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { test } from "node:test";
 import { loseSite, startPlayer } from "./dash_players.js";
-import { callOrigin } from "./publisher.js";
+import { callOrigin, createMatch, encode } from "./publisher.js";
 import { CATALOGUE, CUE_EVERY_S, record } from "./subtitled_match.js";
 import { assertConsecutive, eventually, knownIssue, run, startPatientCluster } from "./support.js";
 
@@ -20,6 +20,36 @@ function assertCuesInTime({ name }, cues, startsS) {
   }
   assert.ok(cues.at(-1).time > startsS.at(-1) + CUE_EVERY_S, `${name}'s subtitles stopped`);
 }
+
+test("dash.js and Shaka seek forward over more keys than a manifest names", async (t) => {
+  const cluster = await startPatientCluster(t, 1, "--no-feed");
+  const video = await encode(cluster, "cup", Array(180).fill(6));
+  const match = await createMatch(cluster, "cup", video, {
+    rewind_s: 3600,
+    protection: PROTECTED.protection,
+  });
+  match.timeMs -= 600_000;
+  await match.publish(180);
+  const start = async (name) => {
+    const joined = await cluster.join("cup");
+    const player = await startPlayer(t, cluster, name, { ...joined, manifest: `${joined.manifest}?start=3` });
+    await player.shows(0);
+    assert.ok((await player.log()).shown[0].segment < 30, `${name} did not start near segment 3`);
+    await player.page.waitForRequest(/behind=1$/);
+    await player.page.evaluate(() => (document.querySelector("video").currentTime += 6 * 140));
+    await player.shows(140);
+    const frames = () => document.querySelector("video").getVideoPlaybackQuality().totalVideoFrames;
+    await player.until(`(${frames})() > ${(await player.page.evaluate(frames)) + 10}`);
+    assert.deepEqual((await player.log()).errors, []);
+    return player;
+  };
+  const [{ joined }] = await Promise.all([start("dash.js"), start("Shaka")]);
+
+  await t.test("known issue: the manifest names every key for dash.js", async () => {
+    const [, request] = (await (await fetch(joined.manifest)).text()).match(/<touchline:pssh>(.*?)</);
+    knownIssue(() => assert.equal(JSON.parse(atob(request)).kids.length, 177));
+  });
+});
 
 test("DASH and subtitles", async (t) => {
   const cluster = await startPatientCluster(t, 3, "--no-feed");
@@ -46,15 +76,11 @@ test("DASH and subtitles", async (t) => {
   const encoder = ingest("cup", "--rungs", "240,180");
   ingest("locked", "--rungs", "240");
 
-  await t.test("in parts, hls.js shows subtitles", async (t) => {
+  await t.test("in parts, hls.js and Shaka show subtitles", async (t) => {
     const inParts = ingest("parts", "--rungs", "180", "--parts", "5");
     const start = async (name) => startPlayer(t, cluster, name, await join("parts", 2));
-    const [hls, shaka] = await Promise.all([start("hls.js"), start("Shaka with HLS")]);
-    await hls.until(() => window.log.cues.length >= 3);
-    await t.test("known issue: and so does Shaka", async () => {
-      const { cues } = await shaka.log();
-      knownIssue(() => assert.notDeepEqual(cues, []));
-    });
+    const players = await Promise.all([start("hls.js"), start("Shaka with HLS")]);
+    for (const player of players) await player.until(() => window.log.cues.length >= 3);
     inParts.kill("SIGTERM");
   });
 

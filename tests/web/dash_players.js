@@ -70,6 +70,7 @@ export async function startPlayer(t, cluster, name, joined) {
   await page.evaluate(keepRecord);
   await page.evaluate(`(async (joined, video) => {
     const { readTag } = await import("/ui/metadata.js");
+    const { followKeys } = await import("/ui/licences.js");
     ${code}
   })(${JSON.stringify(joined)}, document.querySelector("video"))`);
   const log = () => page.evaluate(() => window.log);

@@ -56,6 +56,7 @@ void long_playlists::get(const feed::match& match, form wanted, callback done) {
           manifest::segment_list list =
               wanted.delta ? manifest::list_changes(match, wanted.track, longer->seals.front()->sealed)
                            : manifest::list_all(*longer, wanted.track);
+          list.for_script = wanted.for_script;
           list.can_skip = manifest::can_skip(match);
           std::string printed = manifest::media_playlist(
               manifest::derived_list(std::move(list), wanted.content), wanted.alternative, wanted.keys);

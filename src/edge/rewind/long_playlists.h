@@ -24,6 +24,7 @@ class long_playlists {
     manifest::list_content content;
     bool alternative = false;
     manifest::key_tags keys = manifest::key_tags::identity;
+    bool for_script = false;
 
     auto operator<=>(const form&) const = default;
   };

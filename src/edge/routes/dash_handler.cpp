@@ -8,6 +8,7 @@
 #include "edge/rewind/long_playlists.h"
 #include "edge/routes/kept_request.h"
 #include "edge/routes/stock_players.h"
+#include "manifest/segment_list.h"
 #include "media/key_frame.h"
 #include "model/tracks.h"
 
@@ -191,6 +192,13 @@ void dash_handler::send(const session_request& request, const form& wanted, shar
     const millis listed =
         (body.facts.end_ms - body.facts.start_ms + (body.facts.segment_ms / 2)) / body.facts.segment_ms;
     session.behind = std::min<std::uint64_t>(number_in(request, "behind").value_or(listed), listed);
+    // The long delay only says where to start.
+    const viewer_slot* viewer = edge_.viewers.find(request.session.session);
+    if (const auto last = viewer != nullptr ? viewer->draws.last() : std::nullopt;
+        wanted.tracks && last &&
+        std::cmp_less_equal(*last + listed, newest(match) + manifest::usual_listed_segments)) {
+      session.behind = 1;
+    }
     session.query += fmt::format("&start={}&behind={}", *wanted.start, session.behind);
   }
   http::shared_text head(manifest::dash_head(body.facts, session));

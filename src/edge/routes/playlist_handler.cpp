@@ -127,6 +127,7 @@ void playlist_handler::live(const session_request& request, manifest::list_conte
       .keeps_init = player.keeps_init || shared,
       .alternative = request.http.parameter("alternative") == "1",
       .clear_key = player.needs_clear_key,
+      .for_script = player.in_page,
       .from = admin::parse_number(request.http.parameter("from").value_or("0")).value_or(0),
       .since = admin::parse_number(request.http.parameter("since").value_or("")),
       .delta = request.http.parameter("_HLS_skip") == "YES" || request.http.parameter("_HLS_skip") == "v2",
@@ -257,7 +258,7 @@ void playlist_handler::send(const http::response_handle& reply, const feed::matc
     long_playlists_.get(
         match,
         {*wanted.start, static_cast<segment_number>(std::min<std::uint64_t>(wanted.until, UINT32_MAX)),
-         wanted.delta, wanted.track, wanted.content, wanted.alternative, keys},
+         wanted.delta, wanted.track, wanted.content, wanted.alternative, keys, wanted.for_script},
         respond);
     return;
   }
@@ -268,10 +269,11 @@ void playlist_handler::send(const http::response_handle& reply, const feed::matc
   const std::size_t least = wanted.since ? count_from(*wanted.since) : 0;
   auto& text =
       playlists_[match.info.id()][{wanted.track, wanted.content, wanted.keeps_init, wanted.alternative,
-                                   wanted.clear_key, most, least, wanted.sources}];
+                                   wanted.clear_key, wanted.for_script, most, least, wanted.sources}];
   if (!text) {
-    text.emplace(manifest::media_playlist(
-        manifest::derived_list(list(match, wanted, most, least), wanted.content), wanted.alternative, keys));
+    manifest::segment_list listed = manifest::derived_list(list(match, wanted, most, least), wanted.content);
+    listed.for_script = wanted.for_script;
+    text.emplace(manifest::media_playlist(listed, wanted.alternative, keys));
   }
   respond(&*text);
 }

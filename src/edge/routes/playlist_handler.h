@@ -34,6 +34,7 @@ class playlist_handler {
     bool keeps_init = false;
     bool alternative = false;
     bool clear_key = false;
+    bool for_script = false;
     std::uint64_t from = 0;               // none before this one
     std::optional<std::uint64_t> since;   // all from this one, as far as they are kept
     std::optional<segment_number> start;  // of a long playlist
@@ -56,7 +57,7 @@ class playlist_handler {
   long_timelines timelines_{edge_.clock, edge_.feed};
   long_playlists long_playlists_{edge_.clock, timelines_};
   /// Every viewer of a match gets the same text, by its form and by its greatest and least length.
-  absl::flat_hash_map<match_id, std::map<std::tuple<track_id, manifest::list_content, bool, bool, bool,
+  absl::flat_hash_map<match_id, std::map<std::tuple<track_id, manifest::list_content, bool, bool, bool, bool,
                                                     std::size_t, std::size_t, listed_runs>,
                                          std::optional<http::shared_text>>>
       playlists_;
