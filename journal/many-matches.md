@@ -3,7 +3,7 @@
 ## The problem
 
 Each batch of events was one write to etcd. Four cores carried about 100 matches with tracking, and at 130 an outage of 10 s left the origins falling behind for good.
-The goal was 500 matches on those cores, and to catch up within 10 s. **500 keep time if the disk is fast, but only 200 catch up that soon.**
+The goal was 500 matches on those cores, and to catch up within 10 s. **500 keep time if the disk is fast, and [catch up in 9 to 12 s](#a-third-attempt).**
 
 ## What changed
 
@@ -60,7 +60,7 @@ In simulation, 100 idle matches add under a tenth to the traffic between replica
 
 ## A second attempt
 
-**The goal is still missed.** At 500 matches a profile gave etcd 37% of four cores, the loops of origins and edges 25%, the feeds 18%, and parsing each frame twice 17%.
+The goal was still missed. At 500 matches a profile gave etcd 37% of four cores, the loops of origins and edges 25%, the feeds 18%, and parsing each frame twice 17%.
 
 | Change | Why |
 |---|---|
@@ -86,6 +86,47 @@ At 900, over 500 refused feeds went on trying on the same cores. Their share of 
 
 The profile is now flat. Making up 12 s within 8 s needs the steady load near 2 cores, and it is 3.2. Two large steps are left, and both would be needed: etcd's gRPC in place of its gateway, and reading a frame once, with no tree of JSON.
 A match in these runs was under a minute old. An older one has ten times the seals for a restarted origin to read, and that was not timed.
+
+## A third attempt
+
+Both of those steps were built. Every run below had four Zen 5 cores of its own, which also ran the edges and the feeds, with the disks in memory. The host's other cores were full.
+
+| Change | Why | Gain |
+|---|---|---|
+| Transactions go to etcd by gRPC, over nghttp2 | The gateway parses JSON, and then calls etcd's gRPC itself | etcd took 1.33 cores for 376 matches, and then 0.68 for 500 |
+| A plain tracking frame is read by simdjson, with no tree of ours | Frames are nearly all of the events | The threads that parse and seal fell from 9.6% of the work to 3.5% |
+| Checkpoints are sought only in matches that changed | Every write walked all matches | Under 1%, by the profile |
+
+Each call still has a connection to itself. One shared connection would save handshakes, but after a partition every call would wait for that one's retransmission. gRPC's own library was not used, since it brings threads and a TLS stack of its own.
+A frame with any other field or spelling, or with a source and an id, still takes the general reader. `plain_frame_test.cpp` holds the two readers to the same bytes.
+
+| Code | Offered | Admitted | Furthest behind | Cores | Caught up after the origins' start |
+|---|---|---|---|---|---|
+| Before | 500 | 376 | 0.2 s | 3.3 | Over 25 s |
+| Those three changes | 500 | 500 | 0.0 s | 2.4 to 2.8 | 8.7, 9.8, 10.8 and 12.2 s |
+| The same | 900 | 865 | 1.1 s | 3.5 | No |
+| The same | 1,400 | 765 | 5.2 s | 3.9 | No |
+| Late origins hold tracking for up to 0.9 s, and refused feeds wait 5 s | 1,400 | 803 | 13.4 s | 3.7 | Not read |
+| **Admission by the cores' use,** and refused feeds wait 5 s | 1,400 | 562 | 0.3 s | 3.4 | 23.4 s |
+
+The last three runs of 500 also had one of the rules for admission, which had no match to keep out.
+
+**The wrong guess** was that a reserve could rescue origins that had admitted too many. Ten matches were late only some 6 s after requests had begun to wait, and by then 200 more had come in. Once answers took over 500 ms, publishers sent each segment to a second origin too.
+So the longer hold was removed. An origin now reads how busy its cores are, charges each match of the last 3 s what a live one costs, and stops at 85%. A container's quota does not show in that figure, so lateness still refuses too.
+
+**The 10 s are met only in the quicker runs.** The first 1.5 s pass before an origin answers, and the first match has caught up after about 4 s. From then on the cores are full. This is the profile of the quickest run:
+
+| Share of four cores | Steady | The 10 s from the origins' start |
+|---|---|---|
+| The loops of origins and edges | 28% | 32% |
+| etcd | 15% | 23% |
+| The 500 feeds | 12% | 15% |
+| Parsing and sealing | 2% | 5% |
+| Disks' threads | 2% | 3% |
+| Idle | 41% | 21% |
+
+No function of ours has over 1%. Edges take a quarter of a core, part of it in walking every match for each packet.
+One more change was tried too late to keep: a publisher that every origin has failed waits 3 s before it copies its backlog to a second one (`slow_answer_ms_ = max_patience_ms` in `origin_client::on_response`). In one pair it gave 10.0 s against 12.2.
 
 ## A ladder's tracks
 

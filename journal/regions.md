@@ -62,7 +62,8 @@ That left two splits in a row, in about one loss in seven. The tail is long: in 
 | **250, 350 and 450** | 431 | 851 ms | 5.6% | 5.0% | 0.7% | 3.4 s |
 
 So each region now has its own. The price is that one region's leader steps down after hearing nobody for 250 ms. At 80 ms the timeouts differ by one tick, which was not timed.
-Only a way to name the next leader would end the splits, and etcd 3.4 has none once the leader is gone.
+Only a way to name the next leader would end the splits, and etcd 3.4 has none once the leader is gone. An origin could hand its member Raft's own message for that, through the peer port. That was not built: the protocol is etcd's private one, and the message skips the pre-vote, so a member that was only cut off would depose a sound leader.
+`election_test.cpp` runs the model on the product's timeouts, as an expected failure. At 80 ms the model has 1.2% of elections take over 1.7 s, though the steps after an election are quicker there.
 
 ## The nearest origin
 
