@@ -59,6 +59,38 @@ A lower rendition needs its own initialisation segment, so a redirect cannot sta
 An edge now asks the CDN five times a second, and not once, so it stops redirecting within 0.4 s of a kill. `python3 -m one_name --behind cdn --faults cdn_killed` kills nginx three times, for 12 s each.
 In each of two runs, four of the five players skipped no frame. In the first, mpv twice skipped 12 s, perhaps for want of room on a link of 18 Mbit/s. In the second, at 27 Mbit/s, GStreamer's `playbin3` gave up at the first kill, after repeated failures to download one segment.
 
+A later run skipped nothing in six kills, but nginx's log showed that no player had ever been at the CDN. The test's crowd filled one edge, and only until its places lapsed, while the balancer spread the players over all three.
+The crowd now fills every edge and keeps watching, and nginx's log must show five players' worth of segments before each kill. So the earlier runs on this page may have had fewer players at the CDN than they say.
+
+An edge also asks again as soon as the CDN closes its connection, or fails once. By the timers, that shortens the time in which it redirects to a dead CDN from up to 400 ms to about 20. We did not play the stricter test without that change.
+
+## Segments that come together
+
+With full links and a CDN, a backlog was late. An edge shed only requests that had waited for their segment, and counted one segment for each viewer. It now counts every segment of the backlog, and may shed any request.
+The test is arithmetic alone for one who asked late, or a slow line on an idle link would cost its viewer the overlay.
+
+| `backlog-cdn`, once each on a busy host | Late | Longest wait | Answers with an overlay |
+|---|---|---|---|
+| Before | 988 | 5,648 ms | 9,672 |
+| After | 0 | 1,834 ms | 7,554 |
+
+With no CDN the work cannot fit. Joins fill 61% of a link in a cluster of three sites, which is 1.23 s for each segment. Three need 3.7 s, and all are due in 2. Keeping room for that would halve every link's audience.
+
+## How many keep their overlays
+
+Answers that point to the CDN were paced like playlists and 204s, which stop being charged once 350 ms of them have piled up. With 1,200 of them for each edge, the rest left at once and overflowed the shared queue. They now pass the send window as segments do.
+These are one run each of `full-network-cdn`, on ten idle cores. Neither had a late segment.
+
+| Pointing answers | Packets dropped | Joins over 1 s, before the fault and during it | Overlays at 6,000 viewers | At 9,000 | After a site's isolation |
+|---|---|---|---|---|---|
+| Partly paced | 63,018 | 4 and 4 | 2,550 | 1,830 | 1,400 |
+| **In the window** | 4,488 | 0 and 4 | 2,570 | 1,710 | 1,030 |
+
+So it costs overlays, and we kept it because refusals come last. The four joins during the fault fall in the same seconds of both runs. A rehearsal's viewer picks any edge to join at, the isolated one too, and waits 1 s for it, so they are probably those.
+
+The audience keeps 2,500 overlays until it passes 6,500. Beyond that the pointing answers take the room. One is about 0.9 KB on the wire, against 5.9 KB for a stand-in. So 2,500 segments and 6,500 pointers are 20.6 MB,
+and the playlists of 450 stock players, with 30 signed URLs each, are about 2 MB more. That is all of the 23 MB that a period may carry, with nothing for the handshakes of joins or of a lost site's viewers.
+
 ## Played again
 
 These are of f767c5f0, once each, on five cores of an EPYC VM whose other cores played other rehearsals. No answer was wrong, and the impressions were right. Lag is the load generator's worst.
@@ -75,7 +107,18 @@ In that `full-network-cdn`, a third of the 9,000 had their overlays near the end
 On 12 cores of its own, 22e062d6 had none late of 413,319, no failed fetch, four joins over 1 s and a lag of 36 ms. About 1,650 of the 9,000 kept their overlays, and 1,400 with the site isolated.
 
 `bench/cdn_cost.py` on 12 of those cores gave 272, 315 and 287 µs for 4 KB from the edge. With 4 KB from the CDN it gave 288, 260 and 242, which is 94 to 121% of the viewers a core.
-With 1.5 MB it gave **715, 308 and 723, which is 38%, 102% and 40%.** So two rounds of three missed the goal of 80%. They were not profiled.
+With 1.5 MB it gave **715, 308 and 723, which is 38%, 102% and 40%.** So two rounds of three missed the goal of 80%.
+
+The cause is the benchmark's one nginx process, which must send 9 Gbit/s. When it falls behind, viewers give it up and the edge sends their video. These are profiles of the edge's core, for 7 s each:
+
+| Video | Cores for nginx, the viewers and the origins | Failed at the CDN | Compositing | Event loop |
+|---|---|---|---|---|
+| 4 KB from the edge | 9 | | 12.7% | 4.2% |
+| 1.5 MB from the CDN | 9 | 0 | 9.9% | 6.6% |
+| 1.5 MB from the CDN | 2 | 623 | 31.9% | 19.5% |
+
+The last row is about 700 µs a viewer, as in the rounds that missed, and copies of video lead its profile. The rehearsal's nginx now uses `sendfile`, and the benchmark prints the CDN's failures.
+In the second row only about 1,280 of the 1,500 were watching, since the edge refused 306 joins during the ramp of 300 a second. We did not find out why.
 
 ## What all video by CDN costs an edge
 

@@ -67,10 +67,16 @@ These are 3,000 requests from 200 connections, through HAProxy 2.6 on a busy hos
 
 | Settings | An edge goes silent | An edge closes | Processor for a playlist | For 1.5 MB | Memory |
 |---|---|---|---|---|---|
-| As shipped | Half a segment | Half a segment | 0.06 ms | 1.1 ms | 21 MB |
+| Passing bytes on as they come | Half a segment | Half a segment | 0.06 ms | 1.1 ms | 21 MB |
 | Holding segments | All of it, after 1.05 s | Half a segment | 1.25 ms | 2.3 ms | 1.5 GB |
+| **A Lua service, as shipped** | All of it | All of it | 0.12 ms | 5.0 ms | 1.0 GB |
 
-It mends half of the fault at about 7 MB for each request under way, so it is not shipped. A large receive buffer already keeps the fault to the milliseconds that a segment takes to reach the balancer.
+The second row mends only half of the fault. So a Lua service fetches each answer with HAProxy's own HTTP client, through a second frontend that has the usual stick table and retries, and asks again if the body is short.
+A large segment costs nearly five times the processor that way. We did not profile that, and chose the right answer over the cheap one. The first row's memory leaves out the kernel's receive buffers of 4 MB, which are no longer needed.
+
+Resuming by `Range` cannot work, since another edge's bytes may differ: its overlay can be plain, or of newer choices. Varnish can hold and retry, but is one more program to run, and was not tried.
+
+`python3 -m one_name --faults cut_short` lets 10 KB of a site's next answer through, drops the rest and kills the site. With all three sites cut so, none of the five players skipped a frame of about 1,250.
 
 ## What remains
 
