@@ -68,4 +68,7 @@ redirected to a host that was not allowed. That host heard nothing. Four ads, fr
 ## How often a creative crosses to a site
 
 The aim is once. With the encoder stopped, a creative of 3.08 MB was uploaded to a cluster that had two working sites of three edges each, and a third site dead. The origins sent 12.3 MB and the edges sent each other 6.2 MB.
-So it crossed twice to each site, in that one run. Nothing has been tried against that.
+So it crossed twice to each site, because both of a site's relays asked an origin first.
+
+Having the standby always ask the other relay would add 330 ms to live video when that relay is frozen. So it does that only for creatives, for which nobody waits.
+In the same experiment, each site then took the creative's 4 pages from the origins, and passed 8 within itself.

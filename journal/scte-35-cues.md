@@ -31,6 +31,12 @@ Splices now wait in order of time, ends first, and only those at the head of the
 Starting at the first boundary after the cue would never cover play. But a 30 s break would then have 29 s left, and its 30 s ad would not fit. So a break starts at the nearest boundary and keeps its length.
 `ingest` could cut a segment at the cue instead. That was not tried: ads need segments of one length, and twins must cut alike even if one of them loses the cue's packet.
 
+## `emsg` in MP4 and DASH inputs
+
+FFmpeg skips these boxes, so their cues were lost with no message. An MP4 stream is now searched as it passes. That would not do for a file, where FFmpeg can jump from fragment to fragment, so a file's box headers are read apart from the demuxer.
+
+FFmpeg fetches DASH's segments itself. Fetching them again would double the download, and a manifest may not declare its boxes. So `ingest` watches FFmpeg's trace for the box, and `status` names the loss. A test fails if FFmpeg changes that line.
+
 ## Not done
 
-FFmpeg gives no packets of a stream of type 0x86 unless its programme has the `CUEI` descriptor, which the standard requires. `status` names that cause. FFmpeg also skips `emsg` in DASH and MP4 inputs, and there nothing is reported.
+FFmpeg gives no packets of a stream of type 0x86 unless its programme has the `CUEI` descriptor, which the standard requires. `status` names that cause.
