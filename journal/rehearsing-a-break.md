@@ -38,3 +38,21 @@ The median headline meets the goal, and seed 3 misses it at 10.5%. That run's wo
 An ad's segment is cheap, since it has no bands of the viewer's own. The slowest segments of a break are those in which viewers come back to the match. I did not profile why.
 
 Seed 2 gave 162 and 581 ms, and is left out because I overwrote the program's modules while it ran.
+
+## The profile
+
+Three more pairs were played with new seeds, the nodes on six cores and the viewers on four. The host's other cores were again busy. `perf` sampled the edges 299 times a second, for 32 s from 38 s after the command began.
+The first two pairs ran on b4db0f60, and the third on 9a4964af. No run had a violation or a late segment.
+
+| Seed | Headline, ms | Nodes' CPU, s | Edges' samples |
+|---|---|---|---|
+| 4401 | 154, 210 | 65.9, 70.9 | 3,786, 5,129 |
+| 4402 | 155, 536 | 65.0, 69.7 | 4,004, 5,245 |
+| 4403 | 155, 177 | 67.1, 67.7 | 4,882, 5,126 |
+
+Every pair meets the goal, though nothing was made faster. The control's 536 ms is unexplained. In seed 4401, the functions for ads had 0.8% of the samples.
+In the first two seeds, a segment's p99 fell from over 60 ms to about 25 as the break began, and rose again when the site was lost. So the earlier 10.5% was most likely the difference between two runs.
+
+## Cues through a lost site
+
+Nine matches took their breaks from nine kinds of cued source, on one cluster. The viewers' site and an origin were killed 1 s after the first ad was fetched. Every viewer's frames were right, into the ad and out of it.
