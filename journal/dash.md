@@ -30,6 +30,21 @@ Each fragment names its key in a `seig` group, and a segment's first has the `ps
 
 The last works because dash.js matches elements without their namespace. A key service's systems get no such element, since by its source dash.js reads their boxes from segments.
 
+Chromium takes 128 ids in a request, so dash.js stalled at the 129th key of a long manifest. It uses only the first element for a system, and never reloads a replay's manifest.
+
+| Option | Verdict |
+|---|---|
+| List the keys from where the session is playing | It does nothing for a replay. Not built. |
+| Answer with more keys than were asked for | It only moves the limit, and needs every page of the archive. Not built. |
+| A period for every 128 keys | A match is meant to be one period. Not built. |
+| **`followKeys`, which answers the video's `encrypted` events itself** | Chosen, since dash.js needs the manual's code anyway. Without it the limit stays. |
+
+## Starting far back
+
+DASH cannot say where to start, so a manifest with `start` suggests a long delay. Shaka takes the delay for the end of what it can seek to, and a seek of 400 s moved it about 10 s.
+It reads a new delay from a reload only if the manifest has an `availabilityTimeOffset`. So long manifests have one of 1 ms, and the delay goes back to the usual one once the session has fetched a segment near its start.
+Both players now seek 840 s forward.
+
 ## A lost site
 
 Shaka tries each `Location` and `BaseURL`. dash.js tries each `BaseURL`, but only the first `Location`, and by its source never reloads again once a reload has failed. So content steering

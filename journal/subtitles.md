@@ -26,4 +26,12 @@ Two wrong guesses came out with real encoders.
 ## Shaka and parts
 
 Shaka 5.3 fetches the subtitles of low-latency HLS and shows none. It holds cues until it has a timestamp offset for their discontinuity sequence, and it files the picture's offset under -1, which is
-the sequence that it leaves on every part. No playlist can change that.
+the sequence that it leaves on every part. We first concluded that no playlist could change that, which was wrong: -1 is also what Shaka gives a playlist with no `EXT-X-DISCONTINUITY-SEQUENCE`.
+So a page's script gets low-latency playlists without that tag while it would say 0. Other players keep it, as Apple's rules ask. After a change of format the tag is needed, and by Shaka's source the cues are then held for good.
+
+## IMSC, and a lost site
+
+IMSC files in two languages were uploaded beside live video, and the players' site was killed. dash.js, Shaka with DASH, hls.js and the player module showed every cue in the viewer's language, at its own time.
+
+Shaka with HLS moved its picture to the next site, but not its subtitles. It lists each site's subtitles as a track of its own, and keeps the one that it chose. A handler that chose the next track on `downloadfailed`
+brought them back with one cue lost, but that trial ended in an error that was not traced, so the manual does not have it.

@@ -35,7 +35,7 @@ The first run's 2,750 is an outlier that was not looked into. The tables add 751
 
 So an edge pays about 0.6 ms for each rendition and 3 µs for each combination, and nothing for a viewer's bytes. With 300 viewers who all differ, that is 1.5 ms of the 400 ms or so that a 2 s segment costs it: 0.4%.
 
-`experiments/band_slices/edge_cost.py` measures a whole edge, with up to 300 viewers of 1080p over HTTPS. On the same busy host, with a clear and an encrypted match running at once:
+The first try at a whole edge used `rehearse`, with up to 300 viewers of 1080p over HTTPS. On the same busy host, with a clear and an encrypted match running at once:
 
 | Pair | Clear: seconds in 12 s, answers in the run, joins refused | Encrypted |
 |---|---|---|
@@ -49,4 +49,15 @@ So an edge pays about 0.6 ms for each rendition and 3 µs for each combination, 
 For each answer the encrypted edge used 2% more on average, but single pairs range from 24% less to 28% more. So this neither shows nor rules out a cost of 5%, and it needs an idle machine.
 No answer was wrong. Segments were late in two runs, the clear one of pair 1 and the encrypted one of pair 5.
 
-The host was so busy that both edges often reached their processor's limit, and the encrypted one did so more often. The cause was not found. One guess is that each joiner's request for the key counts toward a viewer's cost.
+The encrypted edge refused more joins, and we guessed that each joiner's request for the key was to blame. On idle cores it still refused 168, and the clear one none. But the rehearsal's viewers decrypt
+as they read, which probably made their link look full. With viewers that decrypt nothing, both edges served all of theirs.
+
+`experiments/band_slices/edge_cost.py` has 240 such viewers, with 120 combinations of 1080p25 at 6 Mbit/s over HTTPS. The edge has one core of ten that were kept idle, on a host whose other cores were busy. These are its processor seconds in 20 s, in turn, on 4f68f35b:
+
+| Pair | Clear | Encrypted | Cost | Slowest answer with the new key |
+|---|---|---|---|---|
+| 1 | 2.044 | 2.004 | -2.0% | 26 ms |
+| 2 | 2.198 | 2.269 | 3.2% | 51 ms |
+| 3 | 2.219 | 2.251 | 1.4% | 41 ms |
+
+That is 1.0% in all, against a goal of 5%. Each encrypted run includes a rotation, at which all 240 ask at once for the key and two inits, as stock players do.

@@ -117,6 +117,7 @@ An entry that is not marked open may still end with a part that remains.
 | [late-replica-taken-for-a-lost-disk](late-replica-taken-for-a-lost-disk.md) | A replica that missed a shard's founding was taken for a lost disk |  |
 | [late-start-of-a-track](late-start-of-a-track.md) | Sound that started over 1.5 s from its picture was dropped for the whole match |  |
 | [leavers-looked-like-a-cut](leavers-looked-like-a-cut.md) | When two sites' last viewers left, a third refused joins as if it were cut off |  |
+| [lifted-blackout-garbled-a-segment](lifted-blackout-garbled-a-segment.md) | A lifted blackout garbled the rest of a segment |  |
 | [listed-segments-were-gone](listed-segments-were-gone.md) | A playlist listed segments that got 410 |  |
 | [listing-grew-without-bound](listing-grew-without-bound.md) | A season of kept matches stopped the feed, and then the whole cluster |  |
 | [live-dash-repeated-video](live-dash-repeated-video.md) | From live DASH, `touchline ingest` repeated video and showed goals early |  |
@@ -154,6 +155,7 @@ An entry that is not marked open may still end with a part that remains.
 | [older-preferences-after-newer](older-preferences-after-newer.md) | The player module showed older preferences after newer ones |  |
 | [one-busy-edge-said-no-site-had-room](one-busy-edge-said-no-site-had-room.md) | One edge in trouble told joiners that no site had room |  |
 | [one-glitch-held-up-the-feed](one-glitch-held-up-the-feed.md) | One glitched tracking frame held up the whole feed |  |
+| [one-player-looked-shared](one-player-looked-shared.md) | One player that retried or kept seeking back was taken for several screens |  |
 | [one-slow-burst-kept-joins-out](one-slow-burst-kept-joins-out.md) | One slow burst elsewhere made an edge with a full link say that no site had room |  |
 | [one-squeezed-site-held-back-the-others](one-squeezed-site-held-back-the-others.md) | One squeezed site holds back joins at sites that have room |  |
 | [one-stalled-host-stopped-every-join](one-stalled-host-stopped-every-join.md) | One stalled host made every edge refuse joins |  |
@@ -199,6 +201,7 @@ An entry that is not marked open may still end with a part that remains.
 | [renumbered-hls-source-hangs-ingest](renumbered-hls-source-hangs-ingest.md) | A live HLS source that numbers its segments anew hung ingest |  |
 | [repeated-add-did-not-wait](repeated-add-did-not-wait.md) | A repeated `add` exited with 0 before the machine served |  |
 | [replaced-logo-was-pruned](replaced-logo-was-pruned.md) | A replaced logo was deleted while kept segments still showed it |  |
+| [replacing-session-earned-nothing-by-rewinding](replacing-session-earned-nothing-by-rewinding.md) | A session that replaced another earned nothing by rewinding |  |
 | [replacing-session-waited-for-receipts](replacing-session-waited-for-receipts.md) | A session that replaced another could go over 3 s without a receipt |  |
 | [replay-assumed-segment-lengths](replay-assumed-segment-lengths.md) | `touchline feed --video` rounded or assumed its segments' lengths |  |
 | [replayed-goals-came-early](replayed-goals-came-early.md) | A replayed recording showed its goals before their picture |  |
