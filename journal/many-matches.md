@@ -109,7 +109,7 @@ A frame with any other field or spelling, or with a source and an id, still take
 | Late origins hold tracking for up to 0.9 s, and refused feeds wait 5 s | 1,400 | 803 | 13.4 s | 3.7 | Not read |
 | **Admission by the cores' use,** and refused feeds wait 5 s | 1,400 | 562 | 0.3 s | 3.4 | 23.4 s |
 
-The last three runs of 500 also had one of the rules for admission, which had no match to keep out.
+The last three runs of 500 also had one of the rules for admission, which had no match to keep out. Three more, of c98fb3fe with the rule that was kept, took 10.6, 12.0 and 9.2 s.
 
 **The wrong guess** was that a reserve could rescue origins that had admitted too many. Ten matches were late only some 6 s after requests had begun to wait, and by then 200 more had come in. Once answers took over 500 ms, publishers sent each segment to a second origin too.
 So the longer hold was removed. An origin now reads how busy its cores are, charges each match of the last 3 s what a live one costs, and stops at 85%. A container's quota does not show in that figure, so lateness still refuses too.

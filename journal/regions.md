@@ -85,6 +85,9 @@ which took 310 ms. It now asks the nearest.
 | From 0.5.0 by the changelog's steps, and on to three regions | Starved | No violation in 55,752 segments and 7,818 changes. |
 | The same with another seed, on later code | Starved | The first try [ended in mid-upgrade](bugs/restart-gave-up-at-one-unanswered-poll.md). After that fix nothing was lost or wrong. Seventeen answers were late, by up to 1.4 s, and the one that was traced fell in 4 s of the recorder's own stalls. |
 | With each region's own election timeout: 18 losses of three origins at 150 ms, and 18 of five at 80 ms | Starved, with the recorder up to 3.5 s late | Nothing lost or wrong. All five runs broke the limits on time: 130 late answers, and 24 confirmations of 2.0 to 5.1 s. In the three whose logs were read, a leader stepped down only when it was cut off. **None was run on cores of its own.** |
+| With gRPC, at c98fb3fe: twelve losses each of three origins at 80 ms, twice, and of five | Busy, but for one on its own cores | No violation |
+| The same code: twelve losses at 150 ms | Busy, and then starved | Nothing lost, and nothing late at a loss. Twenty seconds after a wipe, as its member rejoined, one confirmation took 3.2 s and seven answers were late. Another test was starting 1,000 edges on those cores, so the cause is not certain. |
+| The same code: from 0.5.0 by the changelog's steps, and on to three regions | The same, with a load of up to 1,300 | Nothing lost or wrong in 53,029 segments. 227 were late, and so were 22 confirmations of receipts. The six that were read fell within that other test. |
 
 A member that joins spends most of its 10 to 30 s between etcd's start and its first answer, while it replays the log. Why that is so slow at a distance was not found.
 
