@@ -199,6 +199,30 @@ TEST_P(starvation, compositing_that_has_lost_its_processor_is_given_up_before_th
   EXPECT_EQ(seen.late + seen.abandoned, 0);
 }
 
+TEST_P(starvation, composites_are_given_up_in_time_although_other_work_takes_its_share_of_a_starved_loop) {
+  fill(2000);
+  edge_costs costs = costs_at(8);
+  costs.render_ms = 4;
+  net.set_costs(costs);
+  // The next segment comes in 1 s. Others' work comes once the edge reads again, and takes half of the loop.
+  for (millis burst_ms = 1000; burst_ms < 8000; burst_ms += segment_period_ms) {
+    for (millis after_ms = answer_within_ms; after_ms < 1000; after_ms += 8) {
+      net.edges[0].host.after(burst_ms + after_ms, [this] { net.edges[0].spend(500); });
+    }
+  }
+  const auto seen = net.run_s(8);
+  EXPECT_EQ(seen.late + seen.abandoned, 0);
+}
+
+TEST_P(starvation, a_long_burst_costs_no_overlay_while_the_loop_has_its_processor) {
+  net.set_costs({.read_us = 100, .write_us = 100, .render_ms = 0.1, .overlay_us = 240});
+  fill(1900);
+  net.set_costs({.read_us = 100, .write_us = 320, .render_ms = 0.1, .overlay_us = 240});
+  const auto seen = net.run_s(10);
+  EXPECT_EQ(seen.plain + seen.late + seen.abandoned, 0);
+  EXPECT_GT(seen.longest_ms, 600);
+}
+
 /// Small batches take far longer to hand over than to render, so compositing looks slow on a sound host too.
 TEST_P(starvation, a_loop_that_is_idle_between_bursts_is_not_taken_to_have_lost_its_processor) {
   net.set_costs({.read_us = 100, .write_us = 90, .render_ms = 0.02, .handover_ms = 35});
@@ -242,10 +266,10 @@ TEST_P(starvation, a_lost_sites_viewers_are_not_turned_away_by_a_machine_that_is
   EXPECT_EQ(accepted, 750);
 }
 
-/// Reading and writing seven segments for everyone takes 2.2 s, though one a period takes 0.3.
+/// Reading and writing seven segments for everyone takes 2.6 s, though one a period takes 0.4.
 TEST_P(starvation, known_issue_a_long_stalls_backlog_is_late_on_slow_hosts) {
   fill(1200);
-  net.set_costs(costs_at(6));
+  net.set_costs(costs_at(7));
   ASSERT_EQ(net.run_s(6).late, 0);
   net.stalled = true;
   net.run_s(12);
@@ -262,6 +286,27 @@ TEST_P(starvation, a_long_stalls_backlog_is_on_time_if_the_loop_can_write_it) {
   net.run_s(12);
   net.stalled = false;
   EXPECT_EQ(net.run_s(10).late, 0);
+}
+
+TEST_P(starvation, a_backlog_waits_for_no_composite_if_only_plain_fits) {
+  fill(1200);
+  edge_costs costs = costs_at(5);
+  costs.render_ms = 4;
+  net.set_costs(costs);
+  net.run_s(6);
+  net.stalled = true;
+  net.run_s(12);
+  net.stalled = false;
+  EXPECT_EQ(net.run_s(10).late, 0);
+}
+
+TEST_P(starvation, a_backlog_keeps_its_overlays_on_sound_hosts) {
+  fill(1200);
+  net.stalled = true;
+  net.run_s(12);
+  net.stalled = false;
+  const auto seen = net.run_s(10);
+  EXPECT_EQ(seen.plain + seen.late, 0);
 }
 
 TEST_P(starvation, people_who_join_and_do_not_watch_keep_nobody_out) {

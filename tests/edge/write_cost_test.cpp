@@ -10,7 +10,7 @@ constexpr std::uint32_t viewers = 10'000;
 /// Slices of 2 ms, as the delivery queue writes them.
 void write_for(write_cost& cost, millis span_ms, std::uint32_t responses_a_slice) {
   for (millis done_ms = 0; done_ms < span_ms; done_ms += 2) {
-    cost.record(responses_a_slice, 2, viewers);
+    cost.record(responses_a_slice, 2, 2, viewers);
   }
 }
 
@@ -25,7 +25,7 @@ TEST(write_cost, a_loss_of_the_processor_shows_long_before_half_the_viewers_are_
 TEST(write_cost, one_stall_is_not_taken_for_that) {
   write_cost cost;
   write_for(cost, 1000, 200);
-  cost.record(1, 50, viewers);
+  cost.record(1, 50, 0, viewers);
   write_for(cost, 50, 200);
   EXPECT_LT(cost.time_for_ms(viewers), 150);
 }
@@ -34,7 +34,7 @@ TEST(write_cost, nor_are_stalls_in_a_few_lone_writes) {
   write_cost cost;
   write_for(cost, 1000, 200);
   for (int stalls = 0; stalls < 3; ++stalls) {
-    cost.record(1, 50, viewers);
+    cost.record(1, 50, 0, viewers);
   }
   EXPECT_LT(cost.time_for_ms(viewers), 450);
 }

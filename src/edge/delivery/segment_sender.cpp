@@ -8,6 +8,7 @@
 #include "edge/delivery/response_expiry.h"
 #include "manifest/segment_list.h"
 #include "media/boxes.h"
+#include "edge/load/backlog.h"
 #include "overlay/input/catalogue.h"
 
 namespace touchline::edge {
@@ -192,7 +193,7 @@ void segment_sender::send_video(const segment_request& request, const render::de
     responses_.add_header(response, "Touchline-Pause", pause_ms);
   }
   // In a backlog everyone is behind, and the first to be answered must not take all of it before the rest.
-  if (response.read_next_promptly && viewer.place.movable && backlog_of(*request.match, now_ms) > 0) {
+  if (response.read_next_promptly && viewer.place.movable && backlog_of(*request.match, now_ms - (2 * segment_period_ms)) > 0) {
     response.read_next_promptly = false;
   }
   const bool pointed = point_to_cdn(response, request, ready, seal);
@@ -299,7 +300,7 @@ void segment_sender::send_nothing_yet(const http::response_handle& reply, const 
 }
 
 void segment_sender::add_load(http::response& response, const feed::match& match, segment_number wanted) {
-  const millis delay_ms = load_.delay_ms(backlog_of(match, edge_.clock.now_ms()));
+  const millis delay_ms = load_.delay_ms(match);
   if (delay_ms <= on_time_ms || match.seals.empty()) {
     return;
   }

@@ -1,7 +1,6 @@
 #include "edge/load/load_controller.h"
 
-#include <numeric>
-
+#include "edge/load/backlog.h"
 #include "edge/load/capacity.h"
 #include "util/assert.h"
 #include "util/log.h"
@@ -16,10 +15,10 @@ constexpr millis backlog_ms = 100;
 /// Joins wait while writing to those who have joined, and not yet asked for a segment, would take longer.
 constexpr millis arrivals_ms = 12;
 
-/// After such a period, a rise in the cost of writes is not taken for a passing one.
-bool was_slow(millis measured_ms) {
-  return measured_ms > tune::plain_only_above_ms();
-}
+/// After the base, by when a player with the usual `wait` must have some answer. The simplest soon leaves.
+constexpr millis answer_by_ms = on_time_ms + answer_within_ms;
+/// In a long burst the other classes of work get their minimum shares, which come to half of the loop.
+constexpr millis shared_loop_factor = 2;
 
 double stock_share_of(const viewer_table& viewers) {
   double connected = 0;
@@ -45,10 +44,18 @@ load_controller::load_controller(util::scheduler& clock, const cluster::map_view
       processor_(link, viewers),
       network_(clock, view, link, viewers, renditions, share_) {}
 
-void load_controller::burst_began() {
-  if (!was_slow(measured_ms_)) {
-    processor_.burst_began();
+void load_controller::match_changed(const feed::match& match) {
+  network_.match_changed(match);
+  const std::size_t segments = backlog_of(match, clock_.now_ms() - (segment_period_ms / 2));
+  const auto audience = viewers_.by_match().find(match.info.id());
+  if (segments > 0 && audience != viewers_.by_match().end()) {
+    backlog_ = segments * audience->second;
+    backlog_due_ms_ = match.seals.back()->arrived_local_ms + promised_ms;
   }
+}
+
+void load_controller::burst_began() {
+  processor_.burst_began();
   burst_began_ms_ = clock_.running_ms();
   burst_began_processor_ms_ = link_.processor_ms();
 }
@@ -56,7 +63,7 @@ void load_controller::burst_began() {
 void load_controller::wrote(std::uint32_t responses, millis elapsed_ms, double processor_ms) {
   write_ms_ += elapsed_ms;
   processor_.wrote(responses, elapsed_ms, processor_ms);
-  if (plain_only()) {
+  if (plain_only() && time_to_write_ms(viewers_.watching()) > tune::join_wait_ms()) {
     limit_backlog();
   }
 }
@@ -73,18 +80,13 @@ void load_controller::segment_sent(millis duration_ms, std::optional<millis> wai
   processor_.segment_sent(duration_ms, plain);
   network_.segment_sent(duration_ms);
   if (wait_ms) {
-    ++waits_.at(static_cast<std::size_t>(std::min(*wait_ms, promised_ms) / bucket_ms));
+    waits_.add(*wait_ms);
     sending_plain_until_ms_ = plain ? clock_.now_ms() + lasts_ms : sending_plain_until_ms_;
   }
 }
 
 placement::pressure load_controller::end_period(double compositing_ms) {
-  // Requests that outlasted a long freeze say nothing of the load, and would make players patient for
-  // seconds.
-  measured_ms_ = was_frozen_ ? 0 : slowest_percent_ms();
-  const millis stalled_ms = clock_.now_ms() - clock_.running_ms();
-  was_frozen_ = stalled_ms - std::exchange(stalled_ms_, stalled_ms) > segment_period_ms;
-  waits_ = {};
+  measured_ms_ = waits_.end_period();
   reserve_.update();
   const double stock_share = stock_share_of(viewers_);
   const double sound_share = std::min(std::exchange(sounds_, 0) / std::max(viewers_.watching(), 1U), 1.0);
@@ -146,7 +148,7 @@ room load_controller::room() const {
 }
 
 bool load_controller::more_than_fit() const {
-  return processor_.viewer_ms() * viewers_.watching() > segment_period_ms ||
+  return processor_.viewers_ms() > segment_period_ms ||
          time_to_carry_ms(viewers_.watching_here()) > segment_period_ms;
 }
 
@@ -194,10 +196,14 @@ millis load_controller::burst_ms() const {
          queue_ms();
 }
 
-millis load_controller::delay_ms(std::size_t backlog) const {
+millis load_controller::delay_ms() const {
+  return std::max({measured_ms_ + queue_ms(), burst_ms(), network_.full_download_ms()});
+}
+
+millis load_controller::delay_ms(const feed::match& match) const {
   // Only the first segment's requests were read before it came.
-  const millis bursts_ms = burst_ms() * static_cast<millis>(1 + (2 * backlog));
-  return std::max({measured_ms_ + queue_ms(), bursts_ms, network_.full_download_ms()});
+  const std::size_t backlog = backlog_of(match, clock_.now_ms() - (2 * segment_period_ms));
+  return std::max(delay_ms(), backlog == 0 ? 0 : burst_ms() * static_cast<millis>(1 + (2 * backlog)));
 }
 
 millis load_controller::patience_ms(millis base_ms, millis usual_ms) const {
@@ -231,7 +237,7 @@ millis load_controller::plain_lead_ms(std::size_t responses, double slowdown) co
       write_ms, std::lround(static_cast<double>(responses) * processor_.write_ms() * slowdown));
   // To wait longer, the loop would have to send each viewer a 204, and read its next request, as well.
   const bool can_answer_twice = 3 * slowed_ms <= answer_within_ms;
-  return slowed_ms + (can_answer_twice ? 0 : tune::render_deadline_ms() - on_time_ms - answer_within_ms);
+  return can_answer_twice ? slowed_ms : (shared_loop_factor * slowed_ms) + tune::render_deadline_ms() - answer_by_ms;
 }
 
 bool load_controller::short_of_processor() const {
@@ -243,24 +249,21 @@ bool load_controller::overloaded() const {
 }
 
 bool load_controller::plain_only() const {
-  const millis write_ms =
-      was_slow(measured_ms_) ? time_to_write_ms(viewers_.watching()) : processor_.time_to_write_burst_ms();
-  // Callers take whatever time is left, and plain segments would only make room for more of them.
-  const bool mostly_viewers = 2 * processor_.viewer_ms() * viewers_.watching() > segment_period_ms;
-  return plain_helps() && (write_ms > tune::plain_only_above_ms() || (mostly_viewers && saturated()));
+  // A plain segment takes as long to write. All that it can take off a burst is the time for which the loop
+  // waits for a processor, which compositing may be using.
+  const bool no_time_to_composite =
+      shared_loop_factor * processor_.denied_ms() > answer_by_ms - (on_time_ms / 2);
+  return processor_.plain_saves_time() && (no_time_to_composite || over_budget());
+}
+
+bool load_controller::over_budget() const {
+  const double backlog_ms = backlog_ > 0 && clock_.now_ms() < backlog_due_ms_ ? static_cast<double>(backlog_) * processor_.segment_ms() : 0;
+  return processor_.viewers_ms() + (shared_loop_factor * backlog_ms) >
+         tune::saturated_above() * segment_period_ms;
 }
 
 bool load_controller::saturated() const {
   return busy_.share(segment_period_ms) > tune::saturated_above();
-}
-
-millis load_controller::slowest_percent_ms() const {
-  std::uint32_t forgiven = std::reduce(waits_.begin(), waits_.end()) / 100;
-  std::size_t bucket = waits_.size() - 1;
-  for (; bucket > 0 && waits_.at(bucket) <= forgiven; --bucket) {
-    forgiven -= waits_.at(bucket);
-  }
-  return static_cast<millis>(bucket) * bucket_ms;
 }
 
 void load_controller::report() {

@@ -9,8 +9,7 @@
 // Compositing never lowers the limit, since plain segments relieve it.
 #pragma once
 
-#include <array>
-
+#include "edge/load/delay_meter.h"
 #include "edge/load/link_budget.h"
 #include "edge/load/processor_budget.h"
 #include "model/load_state.h"
@@ -33,7 +32,7 @@ class load_controller {
 
   /// Viewers whose video does not fit the link can get it elsewhere, so only the processor limits joins.
   void admit_without_video(bool allowed) { admits_without_video_ = allowed; }
-  void match_changed(const feed::match& match) { network_.match_changed(match); }
+  void match_changed(const feed::match& match);
   /// As link_budget::set_others_room().
   void set_others_link_room(std::int64_t viewers, std::uint32_t on_full_links) {
     network_.set_others_room(viewers, on_full_links);
@@ -49,7 +48,7 @@ class load_controller {
   /// A viewer has been sent sound that is apart from its video.
   void sound_sent() { ++sounds_; }
   /// A viewer who is behind has had no video by the end of its `wait`.
-  void left_behind() { ++waits_.back(); }
+  void left_behind() { waits_.add(promised_ms); }
   /// Once a segment period, in which other threads composited for that long.
   placement::pressure end_period(double compositing_ms = 0);
 
@@ -89,8 +88,9 @@ class load_controller {
   // What operators and players are told.
   [[nodiscard]] load_state state() const;
   [[nodiscard]] shortage short_of() const;
-  /// With a `backlog`, for a match of which that many more segments have come at once.
-  [[nodiscard]] millis delay_ms(std::size_t backlog = 0) const;
+  [[nodiscard]] millis delay_ms() const;
+  /// It is longer for a match of which several segments have come at once.
+  [[nodiscard]] millis delay_ms(const feed::match& match) const;
   /// The delay that the loop and the network alone would give.
   [[nodiscard]] millis burst_ms() const;
   /// How long a player should wait for a segment whose base comes, or came, at that time.
@@ -124,17 +124,16 @@ class load_controller {
   [[nodiscard]] bool plain_only() const;
 
  private:
-  static constexpr millis bucket_ms = 10;
-
   /// The loop has hardly been idle for a whole period. A burst alone can fill any shorter span.
   [[nodiscard]] bool saturated() const;
+  /// The work that is due leaves the loop no slack.
+  [[nodiscard]] bool over_budget() const;
   /// For want of processor. Its viewers then look cheaper than they are, so joins stop.
   [[nodiscard]] bool loses_overlays() const;
   [[nodiscard]] std::uint32_t processor_limit() const;
   /// With the sessions whose video comes from elsewhere.
   [[nodiscard]] std::uint32_t link_limit() const;
   [[nodiscard]] bool more_than_fit() const;
-  [[nodiscard]] millis slowest_percent_ms() const;
   void limit_backlog();
   void report();
 
@@ -152,11 +151,9 @@ class load_controller {
   // Of the period under way.
   millis write_ms_ = 0;
   double sounds_ = 0;
-  std::array<std::uint32_t, (promised_ms / bucket_ms) + 1> waits_{};
+  delay_meter waits_{clock_};
   // As of the last.
   millis measured_ms_ = 0;
-  millis stalled_ms_ = clock_.now_ms() - clock_.running_ms();
-  bool was_frozen_ = false;
   double handshakes_each_ = 0;  // that its viewers would need if they were displaced
   bool was_overfull_ = false;
   load_state reported_ = load_state::on_time;
@@ -165,6 +162,8 @@ class load_controller {
   double burst_began_processor_ms_ = 0;
   millis sending_plain_until_ms_ = 0;
   millis backlog_limited_ms_ = 0;
+  std::size_t backlog_ = 0;  // responses, for the segments that came with another
+  millis backlog_due_ms_ = 0;
 
   prometheus::Gauge& state_gauge_ = util::gauge("touchline_load_state", "0 on time, 1 slow, 2 full.");
   prometheus::Gauge& shortage_gauge_ =

@@ -48,10 +48,11 @@ processor_budget::reading processor_budget::read() const {
 void processor_budget::wrote(std::uint32_t responses, millis elapsed_ms, double processor_ms) {
   period_.responses += responses;
   period_.processor_ms += processor_ms;
-  writes_.record(responses, elapsed_ms, viewers_.watching());
+  writes_.record(responses, elapsed_ms, processor_ms, viewers_.watching());
 }
 
 void processor_budget::segment_sent(millis duration_ms, bool plain) {
+  ++period_.segments;
   period_.video_ms += static_cast<double>(duration_ms);
   period_.some_plain = period_.some_plain || plain;
 }
@@ -88,6 +89,9 @@ void processor_budget::end_period(double compositing_ms) {
     viewers_alone_ = viewers_with_peers_ = {};
     return;
   }
+  if (seen.segments > viewers / 2) {
+    segments_.add(own.elapsed_ms + seen.writers_ms, seen.segments, kept_a_period);
+  }
   viewers_alone_.add(own.elapsed_ms + seen.writers_ms, viewers, kept_a_period);
   viewers_with_peers_.add((own.elapsed_ms * with_peers) + seen.writers_ms, viewers, kept_a_period);
 }
@@ -100,6 +104,10 @@ double processor_budget::at_least_a_write(const cost& of_viewers) const {
 
 double processor_budget::viewer_ms() const {
   return at_least_a_write(viewers_with_peers_);
+}
+
+double processor_budget::viewers_ms() const {
+  return viewer_ms() * viewers_.watching();
 }
 
 std::uint32_t processor_budget::limit(double share, double handshakes_each) const {

@@ -41,7 +41,12 @@ class processor_budget {
   [[nodiscard]] millis time_to_write_ms(std::size_t responses) const {
     return writes_.time_for_ms(responses);
   }
-  [[nodiscard]] millis time_to_write_burst_ms() const { return writes_.burst_ms(viewers_.watching()); }
+  /// As write_cost::denied_ms().
+  [[nodiscard]] millis denied_ms() const { return writes_.denied_ms(viewers_.watching()); }
+  /// What its viewers need of the loop in a period.
+  [[nodiscard]] double viewers_ms() const;
+  /// For reading and answering one more request for a segment. A stalled encoder does not change it.
+  [[nodiscard]] double segment_ms() const { return segments_.each_ms(); }
   [[nodiscard]] int responses_in(millis span_ms) const { return writes_.responses_in(span_ms); }
   /// Of processor, for one response.
   [[nodiscard]] double write_ms() const { return write_ms_; }
@@ -54,6 +59,7 @@ class processor_budget {
     double responses = 0;
     double processor_ms = 0;
     double writers_ms = 0;
+    double segments = 0;
     double video_ms = 0;
     bool some_plain = false;
   };
@@ -97,6 +103,7 @@ class processor_budget {
   double besides_writing_ms_ = 0;  // with its overlay
   cost viewers_alone_;
   cost viewers_with_peers_;
+  cost segments_;
   cost handshakes_;
 };
 

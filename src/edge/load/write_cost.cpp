@@ -17,13 +17,14 @@ constexpr double steep_rise = 3;
 
 }  // namespace
 
-void write_cost::record(std::uint32_t responses, millis elapsed_ms, std::uint32_t viewers) {
+void write_cost::record(std::uint32_t responses, millis elapsed_ms, double processor_ms, std::uint32_t viewers) {
   for (sum* each : {&remembered_, &latest_, &burst_}) {
     each->responses += responses;
     each->ms += static_cast<double>(elapsed_ms);
+    each->denied_ms += static_cast<double>(elapsed_ms) - processor_ms;
   }
   if (const double most = std::max(min_responses_remembered, viewers / 2.0); remembered_.responses > most) {
-    remembered_ = {most, remembered_.ms * most / remembered_.responses};
+    remembered_ = remembered_.scaled_to(most);
   }
   if (latest_.ms < latest_span_ms || latest_.responses < min_latest_responses) {
     return;
@@ -42,15 +43,15 @@ millis write_cost::time_for_ms(std::size_t responses) const {
 
 void write_cost::begin_burst(std::uint32_t viewers) {
   if (2 * burst_.responses > viewers) {
-    remembered_.ms = std::min(remembered_.ms, remembered_.responses * burst_.ms / burst_.responses);
+    remembered_ = std::ranges::min(remembered_, burst_.scaled_to(remembered_.responses), {}, &sum::ms);
     before_latest_ = remembered_;
     burst_ = latest_ = {};
   }
 }
 
-millis write_cost::burst_ms(std::uint32_t viewers) const {
-  const auto unwritten = static_cast<std::size_t>(std::max(viewers - burst_.responses, 0.0));
-  return std::min(time_for_ms(viewers), static_cast<millis>(burst_.ms) + time_for_ms(unwritten));
+millis write_cost::denied_ms(std::uint32_t viewers) const {
+  const sum unwritten = remembered_.scaled_to(std::max(viewers - burst_.responses, 0.0));
+  return std::lround(std::min(remembered_.scaled_to(viewers).denied_ms, burst_.denied_ms + unwritten.denied_ms));
 }
 
 int write_cost::responses_in(millis span_ms) const {

@@ -13,8 +13,8 @@ namespace touchline::edge {
 
 class write_cost {
  public:
-  /// That many responses took that long, on a machine with that many viewers.
-  void record(std::uint32_t responses, millis elapsed_ms, std::uint32_t viewers);
+  /// That many responses took that long, and that much of it on a processor, at an edge with that many viewers.
+  void record(std::uint32_t responses, millis elapsed_ms, double processor_ms, std::uint32_t viewers);
   /// A segment has come. It ends the last burst, if most of the viewers have been written to since that
   /// began.
   void begin_burst(std::uint32_t viewers);
@@ -22,14 +22,20 @@ class write_cost {
   void fade() { remembered_.ms /= 2; }
 
   [[nodiscard]] millis time_for_ms(std::size_t responses) const;
-  /// For the current or the last burst. What has been written of it counts as it was timed.
-  [[nodiscard]] millis burst_ms(std::uint32_t viewers) const;
+  /// For how much of the current or the last burst the loop has responses to write, and no processor. What has
+  /// been written counts as it was timed.
+  [[nodiscard]] millis denied_ms(std::uint32_t viewers) const;
   [[nodiscard]] int responses_in(millis span_ms) const;
 
  private:
   struct sum {
     double responses = 0;
     double ms = 0;
+    double denied_ms = 0;  // of those
+
+    [[nodiscard]] sum scaled_to(double count) const {
+      return {count, ms * count / responses, denied_ms * count / responses};
+    }
   };
 
   sum remembered_{.responses = 500};  // it starts with some that cost nothing, so that a few set no limit
