@@ -8,6 +8,9 @@
 namespace touchline::cluster {
 namespace {
 
+/// A peer's timeout is at least this many times the lateness of this machine's own timers.
+constexpr double timeout_per_lag = 8;
+
 // The messages of the health channel. Part of the wire format.
 constexpr std::string_view keepalive = "k";
 constexpr std::string_view keepalive_overloaded = "o";
@@ -107,9 +110,8 @@ bool peer_health::overloaded(node_id peer) const {
 }
 
 millis peer_health::timeout_ms() const {
-  return std::max(
-      tune::peer_timeout_ms(),
-      std::min(static_cast<millis>(own_lag_ms_ * tune::timeout_per_lag()), tune::max_peer_timeout_ms()));
+  return std::max(tune::peer_timeout_ms(),
+                  std::min(static_cast<millis>(own_lag_ms_ * timeout_per_lag), tune::max_peer_timeout_ms()));
 }
 
 void peer_health::tick() {

@@ -1,10 +1,11 @@
-// Every number that decides what an edge does under load. Limits that only bound memory stay with their
-// queues.
+// The numbers that decide what an edge does under load, and that an experiment may set. Limits that only
+// bound memory, and details of one algorithm, are constants beside their code.
 #pragma once
 
 #include <cstddef>
 
 #include "model/types.h"
+#include "util/running_clock.h"
 #include "util/tunable.h"
 
 namespace touchline {
@@ -32,9 +33,6 @@ inline duration abandoned_after_ms(
 inline duration late_track_ms(
     {"late_track_ms", 1500, "ms", 100, 20'000,
      "One track of a ladder may hold back the others this long. It covers one retry by a proxy."});
-inline duration backlog_step_ms(
-    {"backlog_step_ms", 250, "ms", 0, 1000,
-     "What each later segment of a backlog takes off that deadline, since viewers fetch them in turn."});
 inline duration min_render_ms(
     {"min_render_ms", on_time_ms / 2.0, "ms", 60, 2000,
      "The least that a composite is waited for, by a viewer who asks near its deadline."});
@@ -44,9 +42,6 @@ inline duration old_render_ms(
 inline duration old_work_ms({"old_work_ms", 250, "ms", 0, 2000,
                              "Work on old segments that may be queued. They share few composites, so a crowd "
                              "could stay behind for good."});
-inline duration wait_grace_ms({"wait_grace_ms", answer_within_ms - 100, "ms", 0, answer_within_ms,
-                               "A segment that exists is waited for this long past `wait`, since a 204 costs "
-                               "as much and serves nobody."});
 inline duration lease_timeout_ms(
     {"lease_timeout_ms", 400, "ms", 50, 2000,
      "A viewer whose replicas have not answered in this time is redirected, if it can be."});
@@ -58,83 +53,39 @@ inline ratio batch_ms({"batch_ms", 3, "ms", 0.1, 100,
 inline count batches_ahead({"batches_ahead", 5, "batches", 2, 100,
                             "Live work that a thread may hold if the machine has more cores than threads. It "
                             "then works on while the loop writes or waits for a core."});
-inline count refusals_to_double({"refusals_to_double", 16, "segments", 1, 1000,
-                                 "A combination refused this often in a row counts double, so that the same "
-                                 "viewers do not always get plain."});
-inline ratio spare_share({"spare_share", 0.2, "of a thread", 0.01, 1,
-                          "For sessions over their quota, which is two new composites a segment."});
-inline duration request_ahead_every_ms({"request_ahead_every_ms", segment_period_ms / 4.0, "ms", 0, 2000,
-                                        "Requests for a segment that is still to come are gathered for this "
-                                        "long before they go to their owners."});
 inline duration review_every_ms({"review_every_ms", 25, "ms", 1, 200,
                                  "How often a burst's deadlines and late peers are looked at, and its small "
                                  "composites are sent to site peers."});
 inline util::tunable<std::size_t> cache_mib(
     {"cache_mib", 256, "MiB", 1, 65'536, "Composites and their sources. The least recently used go first."});
-inline duration cache_age_ms(
-    {"cache_age_ms", 6 * segment_period_ms, "ms", 1000, 300'000,
-     "An unused segment's composites are kept this long. Stock players run three to five segments behind."});
-inline count viewers_to_keep_copy(
-    {"viewers_to_keep_copy", 8, "viewers", 1, 1'000'000,
-     "A peer's composite with fewer viewers here is dropped once they have it."});
 inline ratio sharing_mbit_s({"sharing_mbit_s", 1000, "Mbit/s", 1, 1e9,
                              "A composite is rendered on every machine that wants it if sending it at this "
                              "speed would take longer."});
-inline ratio min_sharing_ms(
-    {"min_sharing_ms", 0.2, "ms", 0, 100,
-     "One that would be sent in less than this is always shared, whatever it costs to render."});
 
 // Peers.
 inline duration peer_timeout_ms({"peer_timeout_ms", on_time_ms / 2.0, "ms", 30, 2000,
                                  "A site peer that owes composites and is silent for this long is a suspect; "
                                  "one that is late is hedged."});
-inline ratio timeout_per_lag(
-    {"timeout_per_lag", 8, "times", 0, 100,
-     "That timeout is at least this many times the lateness of this machine's own timers."});
 inline duration max_peer_timeout_ms(
     {"max_peer_timeout_ms", 700, "ms", 30, 5000,
-     "The most that it grows to, and the longest that a silent peer is taken to be merely busy."});
-inline duration probe_every_ms({"probe_every_ms", 500, "ms", 100, 10'000, "How often a suspect is probed."});
+     "The most that this grows to, and the longest that a silent peer is taken to be merely busy."});
 inline duration keepalive_every_ms({"keepalive_every_ms", 100, "ms", 10, 1000,
                                     "How often a machine tells its viewers' fallbacks that it is alive."});
-inline duration takeover_after_ms(
-    {"takeover_after_ms", 250, "ms", 50, 2000,
-     "A fallback tells a hedging viewer to stay until it has had no keepalive for this long."});
 inline ratio alarm_after_gaps(
     {"alarm_after_gaps", 1.7, "times", 1.1, 1000,
      "A fallback tells standby requests that a machine is silent after this many of its usual gaps."});
 inline ratio hedge_share({"hedge_share", 0.1, "of all work", 0, 1,
                           "The budget for rendering a late peer's work again."});
-inline ratio hedge_burst({"hedge_burst", 100, "composites", 0, 100'000,
-                          "How much of that budget can be saved up."});
-inline ratio max_slowdown_to_hedge({"max_slowdown_to_hedge", 2, "times", 1, 100,
-                                    "A machine this slow shares its cores, and a hedge would take them from "
-                                    "the peer that it is waiting for."});
 inline count steal_from_peers({"steal_from_peers", 3, "machines", 0, 100,
                                "A machine that has finished its share of a burst offers to help this many."});
-inline ratio steal_ms(
-    {"steal_ms", 8, "ms", 1, 100,
-     "The most work that each of them hands over at once. A shorter burst makes no offers."});
 inline ratio outlier_ratio(
     {"outlier_ratio", 4, "times", 1.5, 1000,
      "A machine this much slower than its site's median is ejected from compositing."});
-inline ratio max_ejected_share({"max_ejected_share", 0.1, "of a site", 0, 0.5,
-                                "The most that are ejected at once, but at least one."});
 inline duration slowdown_prior_ms(
     {"slowdown_prior_ms", 20, "ms", 1, 1000,
      "Added to both elapsed and processor time, so that one interruption of a short burst ejects nobody."});
-inline duration estimate_life_ms(
-    {"estimate_life_ms", 5 * segment_period_ms, "ms", 1000, 600'000,
-     "How long a measured cost, slowdown or lag is believed. An ejected machine is then tried again."});
 
 // Overload.
-inline duration max_patience_ms(
-    {"max_patience_ms", 4 * segment_period_ms, "ms", 0, 10'000,
-     "The wait that is suggested to viewers who will be served from what is spare."});
-inline duration plain_only_above_ms(
-    {"plain_only_above_ms", 550, "ms", answer_within_ms, 2000,
-     "A machine that takes longer than this to write to all its viewers sends "
-     "only plain. The simplest player leaves at 800."});
 inline ratio saturated_above(
     {"saturated_above", 0.9, "of the time", 0.1, 2,
      "A loop that has been busier than this for a segment period is not catching up."});
@@ -150,10 +101,9 @@ inline ratio max_loop_fill({"max_loop_fill", 0.7, "of the time", 0.1, 10,
                             "The same for the event loop. The rest is for hedges, catching up and joins."});
 inline ratio lower_rendition_above({"lower_rendition_above", 0.85, "of the link", 0.1, 10,
                                     "A ladder's top rung is withdrawn when the link is this full."});
-inline ratio raise_rendition_below({"raise_rendition_below", 0.75, "of the link", 0.05, 10,
-                                    "It comes back once the link would be less full than this with it."});
-inline duration raise_rendition_after_ms({"raise_rendition_after_ms", 20'000, "ms", 2000, 600'000,
-                                          "That must have been so for this long."});
+inline duration raise_rendition_after_ms(
+    {"raise_rendition_after_ms", 20'000, "ms", 2000, 600'000,
+     "It comes back once the link has had room for it, and a tenth more, for this long."});
 
 // Placement.
 inline duration search_hedge_ms({"search_hedge_ms", 80, "ms", 10, 1000,
@@ -161,9 +111,6 @@ inline duration search_hedge_ms({"search_hedge_ms", 80, "ms", 10, 1000,
                                  "gets half as long again, and its round trip."});
 inline duration search_deadline_ms({"search_deadline_ms", 1500, "ms", 100, 10'000,
                                     "The longest search for a place."});
-inline ratio reserve_factor(
-    {"reserve_factor", 2, "times", 1, 10,
-     "Displaced viewers may fill a machine to this many times its join limit before they are redirected."});
 inline duration dwell_ms(
     {"dwell_ms", 30'000, "ms", 2000, 600'000,
      "A viewer stays this long between optional moves, none goes home this soon after a fault, and an empty "
@@ -171,14 +118,54 @@ inline duration dwell_ms(
 inline ratio shed_share(
     {"shed_share", 0.02, "of viewers a second", 0, 1,
      "The rate at which a late machine gives viewers up. Twice this share of its capacity may go home."});
-inline duration avoid_site_ms(
-    {"avoid_site_ms", 900'000, "ms", 0, 86'400'000,
-     "A viewer who could not hear a healthy site is not sent back there for this long."});
 
 // Clocks.
 inline duration clock_step_hold_ms({"clock_step_hold_ms", 61 * 60'000, "ms", 0, 86'400'000,
                                     "A step forward of cluster time closes no match for this long, which is "
                                     "as long as a bill takes to settle."});
+
+// These follow from the promise, the segment period or a number above, so they cannot be set apart.
+
+/// A segment that exists is waited for this long past `wait`, since a 204 costs as much and serves nobody.
+constexpr millis wait_grace_ms() {
+  return answer_within_ms - (2 * util::running_clock::max_turn_ms);
+}
+/// What each later segment of a backlog takes off the deadline, since viewers fetch them in turn.
+constexpr millis backlog_step_ms() {
+  return segment_period_ms / 8;
+}
+/// Requests for a segment that is still to come are gathered for this long before they go to their owners.
+constexpr millis request_ahead_every_ms() {
+  return segment_period_ms / 4;
+}
+/// An unused segment's composites are kept this long. Stock players run three to five segments behind.
+constexpr millis cache_age_ms() {
+  return 6 * segment_period_ms;
+}
+/// How long a measured cost, slowdown or lag is believed. An ejected machine is then tried again.
+constexpr millis estimate_life_ms() {
+  return 5 * segment_period_ms;
+}
+/// The wait that is suggested to viewers who will be served from what is spare.
+constexpr millis max_patience_ms() {
+  return 4 * segment_period_ms;
+}
+/// How often a suspect is probed.
+inline millis probe_every_ms() {
+  return 5 * keepalive_every_ms();
+}
+/// A fallback tells a hedging viewer to stay until it has had no keepalive for this long.
+inline millis takeover_after_ms() {
+  return 5 * keepalive_every_ms() / 2;
+}
+/// How many composites of the budget for hedges can be saved up.
+inline double hedge_burst() {
+  return 1000 * hedge_share();
+}
+/// A withdrawn rung comes back once the link would be less full than this with it.
+inline double raise_rendition_below() {
+  return lower_rendition_above() - 0.1;
+}
 
 }  // namespace tune
 }  // namespace touchline

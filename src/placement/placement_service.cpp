@@ -13,6 +13,9 @@
 namespace touchline::placement {
 namespace {
 
+/// Displaced viewers may fill a machine to this many times its join limit before they are redirected.
+constexpr double reserve_factor = 2;
+
 constexpr int min_retry_s = 2;
 constexpr int min_retry_spread_s = 6;
 constexpr int max_retry_spread_s = 28;
@@ -93,7 +96,7 @@ class bounded_placement final : public placement_service {
     const bool leaving = state == cluster::draining || state == cluster::removed;
     if (leaving) {
       to = failover_.successor(session.session, avoids);
-    } else if (!redirected && machine_.viewer_count() >= tune::reserve_factor() * limit()) {
+    } else if (!redirected && machine_.viewer_count() >= reserve_factor * limit()) {
       to = failover_.overflow(session.session, avoids, need::slot);
     }
     // A stock player brings every part back here, and only the same request coming back is a loop.

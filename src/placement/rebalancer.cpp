@@ -11,6 +11,9 @@
 namespace touchline::placement {
 namespace {
 
+/// A viewer who could not hear a healthy site is not sent back there for this long.
+constexpr millis avoid_site_ms = 900'000;
+
 constexpr millis tick_ms = 200;
 /// Arrivals over the bound are gathered for only this long: they should be gone before the next burst.
 constexpr millis wave_ms = 30;
@@ -252,7 +255,7 @@ bool rebalancer::may_return(const viewer_slot& viewer, bool over_share) const {
 }
 
 std::optional<site_id> rebalancer::avoided(const viewer_slot& viewer) const {
-  return clock_.now_ms() - viewer.since_ms < tune::avoid_site_ms() ? viewer.avoids : std::nullopt;
+  return clock_.now_ms() - viewer.since_ms < avoid_site_ms ? viewer.avoids : std::nullopt;
 }
 
 bool rebalancer::has_dwelt(const viewer_slot& viewer) const {

@@ -10,6 +10,9 @@
 namespace touchline::render {
 namespace {
 
+/// The most of a site that is ejected at once, but at least one machine.
+constexpr double max_ejected_share = 0.1;
+
 constexpr std::uint32_t max_threads = 256;
 
 }  // namespace
@@ -98,7 +101,7 @@ void owner_table::eject_outliers() {
   std::ranges::sort(ranked, std::greater{});
   // When many are slow the cause is common to them, and moving their work only adds to it.
   const auto max_ejected = std::max<std::size_t>(
-      1, static_cast<std::size_t>(static_cast<double>(ranked.size()) * tune::max_ejected_share()));
+      1, static_cast<std::size_t>(static_cast<double>(ranked.size()) * max_ejected_share));
   const std::vector<node_id> before = std::exchange(ejected_, {});
   for (std::size_t place = 0; place < std::min(max_ejected, ranked.size() / 2); ++place) {
     const auto [slowdown, machine] = ranked[place];

@@ -8,6 +8,12 @@
 #include "util/log.h"
 
 namespace touchline::render {
+namespace {
+
+/// A peer's composite with fewer viewers here is dropped once they have it.
+constexpr std::uint32_t viewers_to_keep_copy = 8;
+
+}  // namespace
 
 render_cache::render_cache(const render_context& context, delivery_sink& viewers)
     : clock_(context.clock),
@@ -348,7 +354,7 @@ void render_cache::complete(const object_key& key, object& wanted, buffer_chain 
     return;
   }
   // Its owner keeps a copy for latecomers, so another is worth its memory only if many watch it here.
-  if (!spliced(key.source) && (worth_keeping || waiters.size() >= tune::viewers_to_keep_copy())) {
+  if (!spliced(key.source) && (worth_keeping || waiters.size() >= viewers_to_keep_copy)) {
     store_.charge(from, size_of(body));
     wanted = {.body = body};
   } else {

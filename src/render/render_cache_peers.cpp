@@ -11,6 +11,12 @@
 namespace touchline::render {
 namespace {
 
+/// A machine this slow shares its cores, and a hedge would take them from the peer that it is waiting for.
+constexpr double max_slowdown_to_hedge = 2;
+
+/// A composite that would be sent in less than this is always shared, whatever it costs to render.
+constexpr double min_sharing_ms = 0.2;
+
 // A peer may be this many segments ahead of this machine before its requests are turned down.
 constexpr segment_number max_segments_ahead = 8;
 
@@ -145,7 +151,7 @@ bool render_cache::worth_sharing(const source_key& key) const {
   const double render_ms = scheduler_.cost_ms(key);
   return key.boxes_only || bytes == source_bytes_.end() || !owners_.usable(self_) ||
          static_cast<double>(bytes->second) * 8 / (tune::sharing_mbit_s() * 1000) <=
-             std::max(render_ms, tune::min_sharing_ms());
+             std::max(render_ms, min_sharing_ms);
 }
 
 void render_cache::review_soon() {
@@ -226,7 +232,7 @@ void render_cache::fail_over(const object_key& key, source& from, object& wanted
 
 /// On shared cores the time would be taken from the peers that it was meant to help.
 bool render_cache::has_time_to_spare() const {
-  return scheduler_.idle() && slowdown() < tune::max_slowdown_to_hedge() && !viewers_.overloaded();
+  return scheduler_.idle() && slowdown() < max_slowdown_to_hedge && !viewers_.overloaded();
 }
 
 /// Owners render the most watched first, so this machine starts from the other end.

@@ -6,9 +6,15 @@
 #include "render/render_cache.h"
 
 namespace touchline::render {
+namespace {
+
+/// The most work that a peer hands over at once. A shorter burst makes no offers.
+constexpr double steal_ms = 8;
+
+}  // namespace
 
 void render_cache::offer_help_soon() {
-  if (!offer_timer_.pending() && scheduler_.idle() && scheduler_.burst_cpu_ms() >= tune::steal_ms()) {
+  if (!offer_timer_.pending() && scheduler_.idle() && scheduler_.burst_cpu_ms() >= steal_ms) {
     offer_timer_.once(0, [this] { offer_help(); });
   }
 }
@@ -52,7 +58,7 @@ void render_cache::on_idle(node_id from) {
     }
   });
   // This machine and each of those that may offer get an equal share.
-  double left_ms = std::min(tune::steal_ms(), kept_ms / (tune::steal_from_peers() + 1));
+  double left_ms = std::min(steal_ms, kept_ms / (tune::steal_from_peers() + 1));
   for (const auto& [key, its] : kept | std::views::reverse) {
     if (!its.worth_stealing || its.cost_ms == 0 || its.cost_ms > left_ms) {
       break;

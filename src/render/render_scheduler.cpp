@@ -8,6 +8,12 @@
 namespace touchline::render {
 namespace {
 
+/// Of a thread, for sessions over their quota, which is two new composites a segment.
+constexpr double spare_share = 0.2;
+
+/// A combination refused this often in a row counts double, so that the same viewers do not always get plain.
+constexpr std::uint32_t refusals_to_double = 16;
+
 constexpr std::size_t max_batch_jobs = 64;
 constexpr std::size_t batches_a_thread = 2;  // one running and one waiting, so that a thread never idles
 // The least of these is believed: a process's first composite loads a library, and any one can be
@@ -36,7 +42,7 @@ render_scheduler::render_scheduler(util::scheduler& clock, executor run, std::ui
 render_scheduler::rank render_scheduler::submit(job work, deadline due, std::uint32_t viewers) {
   const auto refused = refusals_.find({work.key.source.match, work.key.variant});
   const std::int64_t weight =
-      viewers * (tune::refusals_to_double() + (refused == refusals_.end() ? 0 : refused->second));
+      viewers * (refusals_to_double + (refused == refusals_.end() ? 0 : refused->second));
   const rank place{viewers == 0 ? urgency::spare : due.kind, due.at_ms, -weight, ++serial_};
   queue_.emplace(place, std::move(work));
   return place;
@@ -194,7 +200,7 @@ void render_scheduler::finish(const std::shared_ptr<batch>& done, double cpu_ms)
   measure(*done, cpu_ms);
   std::erase(running_, done);
   if (done->kind == urgency::spare) {
-    spare_from_ms_ = clock_.now_ms() + 1 + static_cast<millis>(cpu_ms / tune::spare_share() - cpu_ms);
+    spare_from_ms_ = clock_.now_ms() + 1 + static_cast<millis>(cpu_ms / spare_share - cpu_ms);
   }
   if (!yields_to_writes()) {
     start_batches();

@@ -14,7 +14,7 @@ struct delay_meter : ::testing::Test {
     }
   }
 
-  fake_world world{1, 1};
+  fake_world world{1};
   edge::delay_meter meter{world[0]};
 };
 
@@ -28,8 +28,9 @@ TEST_F(delay_meter, one_viewer_in_a_hundred_is_forgiven) {
 }
 
 TEST_F(delay_meter, a_wait_counts_from_the_end_of_a_freeze) {
-  world.freeze(0, 5000);
+  world[0].pause();
   world.run_for(5000);
+  world[0].resume();
   EXPECT_EQ(meter.end_period(), 0);
   world.run_for(100);
   add(100, 5100);

@@ -23,10 +23,10 @@ The processor's costs are those of one EPYC core that sends across a network. Fo
 touchline_viewer_cost_seconds and touchline_handshake_cost_seconds from a busy edge.
 docs/overload.md has the arithmetic.)";
 
-/// What a viewer takes of the event loop in a segment period, over HTTPS. They give the highest cost that was
-/// timed across a network (journal/hd-and-dense-edges-over-a-network.md). Loopback costs about half as much.
+/// What a viewer takes of the event loop in a segment period, over HTTPS. They give the cost at which edges
+/// filled across a network (journal/the-whole-final.md). Loopback costs a third to a half as much.
 constexpr double usual_viewer_ms = 0.1;
-constexpr double usual_ms_a_megabyte = 1;
+constexpr double usual_ms_a_megabyte = 1.6;
 
 struct plan_options {
   edge::sizing_inputs inputs{.stock_share = 1, .handshake_ms = 0.7};

@@ -6,9 +6,9 @@
 #include "edge/delivery/last_part.h"
 #include "edge/delivery/request_pause.h"
 #include "edge/delivery/response_expiry.h"
+#include "edge/load/backlog.h"
 #include "manifest/segment_list.h"
 #include "media/boxes.h"
-#include "edge/load/backlog.h"
 #include "overlay/input/catalogue.h"
 
 namespace touchline::edge {
@@ -193,7 +193,8 @@ void segment_sender::send_video(const segment_request& request, const render::de
     responses_.add_header(response, "Touchline-Pause", pause_ms);
   }
   // In a backlog everyone is behind, and the first to be answered must not take all of it before the rest.
-  if (response.read_next_promptly && viewer.place.movable && backlog_of(*request.match, now_ms - (2 * segment_period_ms)) > 0) {
+  if (response.read_next_promptly && viewer.place.movable &&
+      backlog_of(*request.match, now_ms - (2 * segment_period_ms)) > 0) {
     response.read_next_promptly = false;
   }
   const bool pointed = point_to_cdn(response, request, ready, seal);

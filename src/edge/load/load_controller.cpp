@@ -237,7 +237,8 @@ millis load_controller::plain_lead_ms(std::size_t responses, double slowdown) co
       write_ms, std::lround(static_cast<double>(responses) * processor_.write_ms() * slowdown));
   // To wait longer, the loop would have to send each viewer a 204, and read its next request, as well.
   const bool can_answer_twice = 3 * slowed_ms <= answer_within_ms;
-  return can_answer_twice ? slowed_ms : (shared_loop_factor * slowed_ms) + tune::render_deadline_ms() - answer_by_ms;
+  return can_answer_twice ? slowed_ms
+                          : (shared_loop_factor * slowed_ms) + tune::render_deadline_ms() - answer_by_ms;
 }
 
 bool load_controller::short_of_processor() const {
@@ -257,7 +258,9 @@ bool load_controller::plain_only() const {
 }
 
 bool load_controller::over_budget() const {
-  const double backlog_ms = backlog_ > 0 && clock_.now_ms() < backlog_due_ms_ ? static_cast<double>(backlog_) * processor_.segment_ms() : 0;
+  const double backlog_ms = backlog_ > 0 && clock_.now_ms() < backlog_due_ms_
+                                ? static_cast<double>(backlog_) * processor_.segment_ms()
+                                : 0;
   return processor_.viewers_ms() + (shared_loop_factor * backlog_ms) >
          tune::saturated_above() * segment_period_ms;
 }

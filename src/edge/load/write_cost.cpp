@@ -17,7 +17,8 @@ constexpr double steep_rise = 3;
 
 }  // namespace
 
-void write_cost::record(std::uint32_t responses, millis elapsed_ms, double processor_ms, std::uint32_t viewers) {
+void write_cost::record(std::uint32_t responses, millis elapsed_ms, double processor_ms,
+                        std::uint32_t viewers) {
   for (sum* each : {&remembered_, &latest_, &burst_}) {
     each->responses += responses;
     each->ms += static_cast<double>(elapsed_ms);
@@ -51,7 +52,8 @@ void write_cost::begin_burst(std::uint32_t viewers) {
 
 millis write_cost::denied_ms(std::uint32_t viewers) const {
   const sum unwritten = remembered_.scaled_to(std::max(viewers - burst_.responses, 0.0));
-  return std::lround(std::min(remembered_.scaled_to(viewers).denied_ms, burst_.denied_ms + unwritten.denied_ms));
+  return std::lround(
+      std::min(remembered_.scaled_to(viewers).denied_ms, burst_.denied_ms + unwritten.denied_ms));
 }
 
 int write_cost::responses_in(millis span_ms) const {

@@ -13,7 +13,8 @@ namespace touchline::edge {
 
 class write_cost {
  public:
-  /// That many responses took that long, and that much of it on a processor, at an edge with that many viewers.
+  /// That many responses took that long, and that much of it on a processor, at an edge with that many
+  /// viewers.
   void record(std::uint32_t responses, millis elapsed_ms, double processor_ms, std::uint32_t viewers);
   /// A segment has come. It ends the last burst, if most of the viewers have been written to since that
   /// began.
@@ -22,8 +23,8 @@ class write_cost {
   void fade() { remembered_.ms /= 2; }
 
   [[nodiscard]] millis time_for_ms(std::size_t responses) const;
-  /// For how much of the current or the last burst the loop has responses to write, and no processor. What has
-  /// been written counts as it was timed.
+  /// For how much of the current or the last burst the loop has responses to write, and no processor. What
+  /// has been written counts as it was timed.
   [[nodiscard]] millis denied_ms(std::uint32_t viewers) const;
   [[nodiscard]] int responses_in(millis span_ms) const;
 
