@@ -38,7 +38,7 @@ class delivery_sink {
   virtual void deliver(const object_key& key, delivery ready) = 0;
   /// How long before their deadline composites must be given up, for everyone who waits to be answered in
   /// time. `slowdown` is that of this machine's compositing.
-  [[nodiscard]] virtual millis plain_lead_ms(double slowdown) const = 0;
+  virtual millis plain_lead_ms(double slowdown) = 0;
   /// While it is, old segments are not rendered.
   [[nodiscard]] virtual bool overloaded() const = 0;
 };

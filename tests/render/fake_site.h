@@ -63,7 +63,7 @@ class fake_machine final : public cluster::gossip, public delivery_sink {
           who, answered{key.source.sequence, key.variant, ready.body, !ready.variant, host_.now_ms()});
     }
   }
-  [[nodiscard]] millis plain_lead_ms(double /*slowdown*/) const override { return time_to_write_ms; }
+  millis plain_lead_ms(double /*slowdown*/) override { return time_to_write_ms; }
   [[nodiscard]] bool overloaded() const override { return false; }
 
  private:

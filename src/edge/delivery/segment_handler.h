@@ -69,7 +69,7 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   void send(id which, const render::delivery& ready);
 
   // segment_handler_deadlines.cpp: requests whose `wait`, or whose time for a lease, has run out.
-  [[nodiscard]] millis plain_lead_ms(double slowdown) const override;
+  millis plain_lead_ms(double slowdown) override;
   [[nodiscard]] answer_deadlines deadlines() const;
   [[nodiscard]] bool worth_a_204(const segment_request& request) const;
   void on_deadline(id which);

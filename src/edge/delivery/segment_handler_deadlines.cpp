@@ -21,10 +21,16 @@ bool most_replicas_are_quiet(const edge_context& edge, shard_id shard) {
 
 }  // namespace
 
-millis segment_handler::plain_lead_ms(double slowdown) const {
+millis segment_handler::plain_lead_ms(double slowdown) {
   // Plain responses would only queue behind those that are ready, so those are no reason to give up sooner.
   const std::size_t waiting = held_.size() - early_.count();
-  return load_.plain_lead_ms(waiting - std::min(waiting, queue_.ready()), slowdown);
+  return load_.plain_lead_ms(waiting - std::min(waiting, queue_.ready()), slowdown, [this] {
+    const millis soon_ms = edge_.clock.now_ms() + on_time_ms;
+    return static_cast<std::size_t>(std::ranges::count_if(held_.all(), [this, soon_ms](id which) {
+      const segment_request& request = *held_.find(which);
+      return request.wait_ends_ms <= soon_ms && request.now == step::await_object && request.segment_exists();
+    }));
+  });
 }
 
 answer_deadlines segment_handler::deadlines() const {

@@ -15,8 +15,6 @@ constexpr millis backlog_ms = 100;
 /// Joins wait while writing to those who have joined, and not yet asked for a segment, would take longer.
 constexpr millis arrivals_ms = 12;
 
-/// After the base, by when a player with the usual `wait` must have some answer. The simplest soon leaves.
-constexpr millis answer_by_ms = on_time_ms + answer_within_ms;
 /// In a long burst the other classes of work get their minimum shares, which come to half of the loop.
 constexpr millis shared_loop_factor = 2;
 
@@ -220,25 +218,30 @@ millis load_controller::extra_silence_ms() const {
   return std::min(std::max(loop_ms, 3 * queue_ms()), tune::max_peer_timeout_ms());
 }
 
-millis load_controller::plain_lead_ms(std::size_t responses, double slowdown) const {
+millis load_controller::plain_lead_ms(std::size_t responses, double slowdown,
+                                      absl::FunctionRef<std::size_t()> impatient) const {
   const millis write_ms = time_to_write_ms(responses);
+  if (plain_only()) {
+    return tune::render_deadline_ms();
+  }
   if (slowdown < tune::outlier_ratio() || !processor_.plain_saves_time()) {
     return write_ms;
   }
-  // Compositing shows that the processor has been taken before any write does. But its batches also wait for
-  // a loop that is busy, so the loop must have gone without the processor too.
+  // Compositing shows that the processor has been taken, where writes do not: a loop that waits for
+  // composites sleeps through the loss. But batches also wait for a loop that is busy, so the loop must have
+  // gone without the processor too.
   const auto prior_ms = static_cast<double>(tune::slowdown_prior_ms());
   slowdown = std::min(slowdown, (static_cast<double>(clock_.running_ms() - burst_began_ms_) + prior_ms) /
                                     (link_.processor_ms() - burst_began_processor_ms_ + prior_ms));
   if (slowdown < tune::outlier_ratio()) {
     return write_ms;
   }
-  const millis slowed_ms = std::max<millis>(
-      write_ms, std::lround(static_cast<double>(responses) * processor_.write_ms() * slowdown));
-  // To wait longer, the loop would have to send each viewer a 204, and read its next request, as well.
-  const bool can_answer_twice = 3 * slowed_ms <= answer_within_ms;
-  return can_answer_twice ? slowed_ms
-                          : (shared_loop_factor * slowed_ms) + tune::render_deadline_ms() - answer_by_ms;
+  const auto slowed_ms = [&](std::size_t count) {
+    return shared_loop_factor * std::lround(static_cast<double>(count) * processor_.write_ms() * slowdown);
+  };
+  // To wait longer, the loop would have to send each of them a 204, and read its next request, as well.
+  const bool can_answer_twice = 3 * slowed_ms(impatient()) <= answer_within_ms;
+  return can_answer_twice ? std::max(write_ms, slowed_ms(responses)) : tune::render_deadline_ms();
 }
 
 bool load_controller::short_of_processor() const {
@@ -251,9 +254,10 @@ bool load_controller::overloaded() const {
 
 bool load_controller::plain_only() const {
   // A plain segment takes as long to write. All that it can take off a burst is the time for which the loop
-  // waits for a processor, which compositing may be using.
+  // waits for a processor, which compositing may be using. Composites have half of the usual `wait`, and
+  // everyone must be answered soon after its end.
   const bool no_time_to_composite =
-      shared_loop_factor * processor_.denied_ms() > answer_by_ms - (on_time_ms / 2);
+      shared_loop_factor * processor_.denied_ms() > (on_time_ms / 2) + answer_within_ms;
   return processor_.plain_saves_time() && (no_time_to_composite || over_budget());
 }
 

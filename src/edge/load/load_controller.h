@@ -9,6 +9,8 @@
 // Compositing never lowers the limit, since plain segments relieve it.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "edge/load/delay_meter.h"
 #include "edge/load/link_budget.h"
 #include "edge/load/processor_budget.h"
@@ -107,8 +109,9 @@ class load_controller {
   }
   [[nodiscard]] millis queue_ms() const { return link_.window().queue_ms(); }
   /// How long before their deadline composites are given up, if that many wait and compositing seems that
-  /// many times slower than it should be.
-  [[nodiscard]] millis plain_lead_ms(std::size_t responses, double slowdown) const;
+  /// many times slower than it should be. `impatient` counts those whose `wait` is about to end.
+  [[nodiscard]] millis plain_lead_ms(std::size_t responses, double slowdown,
+                                     absl::FunctionRef<std::size_t()> impatient) const;
   /// Writing alone takes so long that the loop can afford nothing optional.
   [[nodiscard]] bool short_of_processor() const;
   /// Writing a burst takes longer than a new connection can wait. Most of a large segment is written after
