@@ -39,6 +39,28 @@ TEST_P(loop_capacity, hd_that_takes_a_third_of_the_loop_keeps_its_overlays) {
   EXPECT_EQ(seen.joins_failed, 0);
 }
 
+TEST_P(loop_capacity, a_dear_first_composite_for_a_few_viewers_does_not_make_plain_hd_seem_cheaper) {
+  simulated_network net({.sites = 3, .machines = 1, .seed = GetParam()});
+  net.set_costs(hd_costs);
+  net.start_match(1);
+  edge::processor_budget budget(net.edges[0], net.edges[0].core.context().viewers);
+  const auto end_period = [&budget](double compositing_ms) {
+    budget.wrote(1, 1, 1);
+    budget.segment_sent(segment_period_ms, true);
+    budget.end_period(compositing_ms);
+  };
+  net.join(1, 30, 1000);
+  net.run_s(2);
+  end_period(100);
+  ASSERT_TRUE(budget.plain_saves_time());
+  net.join(1, 1500, 8000);
+  for (int period = 0; period < 6; ++period) {
+    net.run_s(2);
+    end_period(0);
+  }
+  EXPECT_FALSE(budget.plain_saves_time());
+}
+
 TEST_P(loop_capacity, a_lost_sites_viewers_keep_out_no_joiner_who_fitted_before) {
   simulated_crowd crowd({.sites = 3, .seed = GetParam(), .all_shards = true});
   crowd.servers.set_costs({.write_us = 2000, .render_ms = 0.01});

@@ -82,9 +82,16 @@ void processor_budget::end_period(double compositing_ms) {
   const io::class_time own = spent.of(viewers_work);
   const double timed_ms = own.processor_ms + spent.of(callers_work).processor_ms;
   const double with_peers = timed_ms > 0 ? spent.processor_ms / timed_ms : 1;
-  writing_ms_ = spent.of({priority::writes}).processor_ms / viewers;
-  const double besides_ms = (((own.processor_ms * with_peers) + compositing_ms) / viewers) - writing_ms_;
-  besides_writing_ms_ = seen.some_plain ? std::max(besides_writing_ms_, besides_ms) : besides_ms;
+  const double writing_ms = spent.of({priority::writes}).processor_ms;
+  const double besides_ms = (own.processor_ms * with_peers) + compositing_ms - writing_ms;
+  // Plain segments hide what overlays cost, so that is remembered. Much of it is the same for any audience,
+  // so a smaller one's is not scaled up.
+  const double remembered_ms =
+      seen.some_plain ? std::min(besides_writing_.ms, besides_writing_.each_ms() * viewers) : 0;
+  if (besides_ms >= remembered_ms) {
+    besides_writing_ = {besides_ms, viewers};
+  }
+  plain_saves_time_ = std::max(besides_ms, remembered_ms) > writing_ms;
   if (viewers < min_viewers) {
     viewers_alone_ = viewers_with_peers_ = {};
     return;

@@ -52,7 +52,7 @@ class processor_budget {
   [[nodiscard]] double write_ms() const { return write_ms_; }
   /// A plain segment takes as long to write as any other. So it is worth sending only while writing is the
   /// smaller part of what a viewer costs, as it is not with real video.
-  [[nodiscard]] bool plain_saves_time() const { return besides_writing_ms_ > writing_ms_; }
+  [[nodiscard]] bool plain_saves_time() const { return plain_saves_time_; }
 
  private:
   struct period {
@@ -98,9 +98,8 @@ class processor_budget {
   reading period_began_;
   std::uint32_t served_ = 0;
   double write_ms_ = 0;
-  // These two are for one viewer and period.
-  double writing_ms_ = 0;
-  double besides_writing_ms_ = 0;  // with its overlay
+  cost besides_writing_;  // with their overlays
+  bool plain_saves_time_ = false;
   cost viewers_alone_;
   cost viewers_with_peers_;
   cost segments_;
