@@ -260,8 +260,7 @@ TEST_P(starvation, a_lost_sites_viewers_are_not_turned_away_by_a_machine_that_is
   net.run_s(6);
   int accepted = 0;
   for (int viewer = 0; viewer < 750; ++viewer) {
-    net.edges[0].enqueue(
-        input::new_connection, [&accepted] { ++accepted; }, [] { return false; });
+    net.edges[0].enqueue(input::new_connection, [&accepted] { ++accepted; }, [] { return false; });
   }
   net.run_s(4);
   EXPECT_EQ(accepted, 750);

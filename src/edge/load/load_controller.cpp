@@ -17,6 +17,8 @@ constexpr millis arrivals_ms = 12;
 
 /// In a long burst the other classes of work get their minimum shares, which come to half of the loop.
 constexpr millis shared_loop_factor = 2;
+/// So few are written to one by one, and what that costs says nothing of a burst.
+constexpr std::size_t few_viewers = 250;
 
 double stock_share_of(const viewer_table& viewers) {
   double connected = 0;
@@ -239,8 +241,10 @@ millis load_controller::plain_lead_ms(std::size_t responses, double slowdown,
   const auto slowed_ms = [&](std::size_t count) {
     return shared_loop_factor * std::lround(static_cast<double>(count) * processor_.write_ms() * slowdown);
   };
-  // To wait longer, the loop would have to send each of them a 204, and read its next request, as well.
-  const bool can_answer_twice = 3 * slowed_ms(impatient()) <= answer_within_ms;
+  // To wait longer, the loop would have to send each of them a 204, and read its next request, as well. The
+  // 204s begin late, since the timed cost of a write does not yet show the loss.
+  const std::size_t count = impatient();
+  const bool can_answer_twice = count < few_viewers || 3 * slowed_ms(count) <= answer_within_ms / 2;
   return can_answer_twice ? std::max(write_ms, slowed_ms(responses)) : tune::render_deadline_ms();
 }
 
