@@ -1,4 +1,4 @@
-"""Viewers who keep their edges' links full."""
+"""Viewers who keep every edge's link full."""
 import threading
 import time
 from collections import Counter
@@ -6,6 +6,7 @@ from contextlib import ExitStack
 from urllib.parse import urlsplit
 
 from encoder.rig import Rig
+from independent.cluster import Node
 
 _SPARE = 12  # at each edge, who take any room that appears
 _SETTLED_S = 14  # an edge's limit rises as it learns the video's mean rate
@@ -19,17 +20,16 @@ class Crowd(ExitStack):
         self._overflowed: dict[str, bool] = {}  # by session
         settled = time.monotonic() + _SETTLED_S
         while time.monotonic() < settled:
-            at_cdn: Counter[str] = Counter()
-            for session, there in self._overflowed.copy().items():
-                at_cdn[urlsplit(session).netloc] += there
-            if min(at_cdn.values(), default=0) < _SPARE:
-                self._join(match)
+            at_cdn = Counter(urlsplit(each).port for each, there in self._overflowed.copy().items() if there)
+            edge = min(rig.cluster.edges, key=lambda each: at_cdn[each.port])
+            if at_cdn[edge.port] < _SPARE:
+                self._join(match, edge)
                 settled = time.monotonic() + _SETTLED_S
             time.sleep(0.01)
 
-    def _join(self, match: str) -> None:
+    def _join(self, match: str, edge: Node) -> None:
         assert len(self._overflowed) < 1000, "the links do not fill"
-        joined = self._rig.join(match, self._rig.cluster.edges[0], f"crowd-{len(self._overflowed)}")
+        joined = self._rig.join(match, edge, f"crowd-{len(self._overflowed)}")
         session, number = joined["urls"][0], joined["next_segment"]
         self._fetch(session, number - 1)
         threading.Thread(target=self._watch, args=(session, number), daemon=True).start()
