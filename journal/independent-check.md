@@ -781,4 +781,43 @@ Eight smaller runs followed, on five sites of one edge, with nothing excused for
 |---|---|
 | `contract` 46222, `overflow` 46223, `viewers` 46225, `members` 46227, `parts` 46228 | Passed |
 | `sites` 46224, and `regions` at 80 ms, 46226 | **Failed:** 37 and 26 segments were late, all while the record shows a busy host |
-| `contract` 46221 | **Failed by the check's own mistake,** with four `ads.missing`. A blackout was lifted in the middle of a break's segment, whose last parts were rightly still a slate. That rule has yet to be mended. |
+| `contract` 46221 | **Failed by the check's own mistake,** with four `ads.missing`. A blackout was lifted in the middle of a break's segment, whose last parts were rightly still a slate. The next section mends that rule. |
+
+## A second reader's review of the excuses
+
+A checker who had written neither the product nor this check read every excuse for matches with a rights contract. Most were wider than their cause.
+
+| Excuse | What it hid | Now |
+|---|---|---|
+| A proxy's 502 "stands for an edge's silence, which the rules about time judge" | Those rules do not time stock players, so the CDN could have failed them with no fault at all. | It needs a fault. |
+| A failed CDN was an outage. | It excused every viewer and the publishers, although the manual says that nobody else is hurt. | It excuses only viewers who were sent there in the last 30 s. |
+| Any stock player could get the plain match in a break. | A stock player that never got an ad | The viewer must have used the CDN. |
+| The match's tone was always right. | An ad with the match's sound | It breaks `ads.missing`. |
+| A needless slate was slow from the rule's lifting on. | One outage excused all the slates after it. | Only an outage near that request does. |
+| A slate with no header | Nothing, since the picture must be still | It stays. The four `ads.missing` of seed 46221 fit this case, by the edge's code and by a new run. Their record had been deleted. |
+
+The narrower rules added no finding to a record of 61,824 exchanges on 6f53dc09. That record's CDN faults were still marked as outages. The report now counts what it excuses by rule.
+
+### What new cases found
+
+| Case | On 6f53dc09 | Fixed by |
+|---|---|---|
+| Viewers of parts change edge at 40% of their parts, while a blackout comes and goes (seed 50104) | 13 findings. Only the edge that had sent a slate knew to go on with it, so another's parts were garbled, and an ad that was mostly slate earned. | c643d19c |
+| A rewinding viewer in a match's first minute, where its jumps overlap (seed 50103) | One player, asking for one segment a second, got 429 62 times. | c643d19c |
+| A member joins 15 times, and rewinds in each session (seed 50105) | Four segments that nobody had watched had no receipt, as was known. | 4f68f35b |
+
+Two fixes changed what is right, so the judge allows two more things. An ad's part may start with frames that are too brief to be seen. A segment that was open during a viewer's blackout may hold its picture, even if its first part was the match.
+
+Before 48cd885f, HAProxy once closed a native player's connection with no answer, as the edge that held its playlist request was killed (seed 50201).
+
+### Tests that others changed
+
+| Test | Verdict |
+|---|---|
+| `failover_reserve`, 0.88 on five sites | Accepted. The values were 0.888 and 0.889. That bound limits waste, and the one on overfilling is unchanged. |
+| `send_window`'s rate from pairs, within 5 of 20 Mbit/s | It passed by its seeds. In 60 seeds with no jitter, six read 0, 23, 31, 32, 41 and 42. It now has an expected failure. |
+| `send_window`'s known issue, from seed 36 to 14 | Accepted, now that 36 is among the seeds that must pass. Seeds 14 and 42 of 60 fail, where one did. |
+| `events_fuzz` | **Still weaker.** An event that has a source need only be valid JSON, and is not parsed again. |
+| `starvation`'s known issue, from six times the cost to seven | **It leaves a gap.** The test that must pass has five times, so nothing holds the gain at six. |
+| `layout`'s peers, from 16 to 32 | Accepted, as the stated cost of eight shards a machine |
+| `handshake_storm`, `patience`, `screens`, `ad_failover`, `etcd_gateway`, `one_name` and `test_balancers` | As strict as they were, or stricter |
