@@ -91,6 +91,10 @@ So it costs overlays, and we kept it because refusals come last. The four joins 
 The audience keeps 2,500 overlays until it passes 6,500. Beyond that the pointing answers take the room. One is about 0.9 KB on the wire, against 5.9 KB for a stand-in. So 2,500 segments and 6,500 pointers are 20.6 MB,
 and the playlists of 450 stock players, with 30 signed URLs each, are about 2 MB more. That is all of the 23 MB that a period may carry, with nothing for the handshakes of joins or of a lost site's viewers.
 
+Two runs on busy cores, whose load generators fell 230 ms behind, kept only 1,200 and 1,450 overlays at 9,000 viewers. One had a late segment, and eight slow joins before the fault.
+With segments of 45 KB and 1,200 viewers, about 330 kept their overlays however many more came, and none was late. After the isolation 230 did.
+With no CDN that link, whose rate was not stated, admitted about 470 and had 486 late segments. Before these changes it had 400. All three ran on busy cores.
+
 ## Played again
 
 These are of f767c5f0, once each, on five cores of an EPYC VM whose other cores played other rehearsals. No answer was wrong, and the impressions were right. Lag is the load generator's worst.
@@ -119,6 +123,9 @@ The cause is the benchmark's one nginx process, which must send 9 Gbit/s. When i
 
 The last row is about 700 µs a viewer, as in the rounds that missed, and copies of video lead its profile. The rehearsal's nginx now uses `sendfile`, and the benchmark prints the CDN's failures.
 In the second row only about 1,280 of the 1,500 were watching, since the edge refused 306 joins during the ramp of 300 a second. We did not find out why.
+
+On ten idle cores, 78edd2f5 then gave 198, 193 and 232 µs for 4 KB from the edge, and 188, 255 and 250 for 1.5 MB from the CDN, which failed nobody. That is **105%, 76% and 93%** of the viewers a core.
+With 4 KB from the CDN it gave 198, 267 and 287, so the video's size no longer matters, and the rounds differ more than the rows do. One of those had 76 refused joins.
 
 ## What all video by CDN costs an edge
 
