@@ -253,7 +253,7 @@ An entry that is not marked open may still end with a part that remains.
 | [slow-replicas-cost-the-preferences](slow-replicas-cost-the-preferences.md) | Replicas that were only slow were taken for an outage |  |
 | [slow-upload-sent-three-times](slow-upload-sent-three-times.md) | `touchline ingest` sent each slow upload to all three origins, and lost video on an uplink with room |  |
 | [slowed-edge-went-on-compositing](slowed-edge-went-on-compositing.md) | An edge that lost its processor went on compositing while its viewers gave up |  |
-| [slowed-edges-are-still-late](slowed-edges-are-still-late.md) | Edges that lose most of their processor are sometimes late, where plain would fit | Open |
+| [slowed-edges-are-still-late](slowed-edges-are-still-late.md) | Edges that lose most of their processor were sometimes late, where plain would fit | |
 | [small-faults-of-commands](small-faults-of-commands.md) | Small faults of the commands |  |
 | [small-faults-of-the-pages](small-faults-of-the-pages.md) | Five small faults of the watch page and the control room |  |
 | [small-leads-in-players-and-playlists](small-leads-in-players-and-playlists.md) | Leads in the player module, the playlists and `ingest` |  |

@@ -1,6 +1,6 @@
-# Slowed edges are still late now and then
+# Slowed edges were still late now and then
 
-Open. Three edges have 2,000 viewers each, with the simplest player, and then keep only a tenth of their cores for 16 s. Plain video fits in that. At 7b7c7f18, the first run had 450 late segments.
+Three edges have 2,000 viewers each, with the simplest player, and then keep only a tenth of their cores for 16 s. Plain video fits in that. At 7b7c7f18, the first run had 450 late segments.
 
 I took it for a regression, since [seven changes](plain-with-time-to-spare.md) had just made edges slower to send plain video. Each got a switch, and up to six runs played at once on 32 cores, at first beside other tests.
 
@@ -15,4 +15,4 @@ I took it for a regression, since [seven changes](plain-with-time-to-spare.md) h
 | With all seven switched off | 4 of 15 | 27 to 797 |
 
 The first six runs with everything off were clean, as were eight of the old build's first nine, which seemed to prove it. More runs did not bear that out: the old build is late too, and no switch cures it.
-The changes may make it more frequent, at 22 of 43 against 10 of 36, but the builds did not meet the same load on the host. Nothing was reverted, and the cause is not known.
+The changes may make it more frequent, at 22 of 43 against 10 of 36, but the builds did not meet the same load on the host. Nothing was reverted, and a trace later showed [the causes, which are mended](../plain-by-deadline.md).
