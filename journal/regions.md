@@ -88,6 +88,7 @@ which took 310 ms. It now asks the nearest.
 | With gRPC, at c98fb3fe: twelve losses each of three origins at 80 ms, twice, and of five | Busy, but for one on its own cores | No violation |
 | The same code: twelve losses at 150 ms | Busy, and then starved | Nothing lost, and nothing late at a loss. Twenty seconds after a wipe, as its member rejoined, one confirmation took 3.2 s and seven answers were late. Another test was starting 1,000 edges on those cores, so the cause is not certain. |
 | The same code: from 0.5.0 by the changelog's steps, and on to three regions | The same, with a load of up to 1,300 | Nothing lost or wrong in 53,029 segments. 227 were late, and so were 22 confirmations of receipts. The six that were read fell within that other test. |
+| The same code and seed | Busy | No violation in 52,185 segments and 7,427 changes. No viewer waited over 201 ms. |
 
 A member that joins spends most of its 10 to 30 s between etcd's start and its first answer, while it replays the log. Why that is so slow at a distance was not found.
 
