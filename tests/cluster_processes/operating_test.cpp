@@ -197,9 +197,23 @@ TEST(Operating, AnEdgeThatStartsDuringAPauseDoesNotBlameItsLinks) {
 }
 
 TEST(Operating, EveryMetricInTheAlertRulesExists) {
-  const running_cluster cluster(1, 1);
+  const running_cluster cluster(1, 1, 1);
   cluster.create_match("cup");
   cluster.publish_segment("cup", 0, "video");
+  // Three metrics of a match exist only once it is in trouble. This one's archive has nowhere to go.
+  for (const char* origin : {"origin0", "origin1", "origin2"}) {
+    const std::filesystem::path archive =
+        std::filesystem::path(cluster.file().node(origin).data_dir) / "archive-1";
+    std::filesystem::remove_all(archive);
+    std::filesystem::create_symlink("/dev/null", archive);
+  }
+  util::json catalogue = util::json::parse(small_catalogue);
+  catalogue["rewind_s"] = 600;
+  cluster.create_match("derby", catalogue.dump());
+  for (segment_number number = 0; number < 40; ++number) {
+    cluster.publish_segment("derby", number, "video");
+  }
+  ASSERT_EQ(http("POST", cluster.url("origin0") + "/v1/matches/cup/events", "wrong", "{}").status, 401);
   std::istringstream rules(util::read_file(TOUCHLINE_SOURCE_DIR "/packaging/alerts.yml"));
   std::set<std::string> missing;
   for (std::string word; rules >> word;) {
@@ -214,6 +228,7 @@ TEST(Operating, EveryMetricInTheAlertRulesExists) {
   const running_cluster cached({.sites = 1, .machines = 1, .cdn = {.url = cluster.url("s0-m0")}});
   const std::string authorization = fmt::format("Authorization: Bearer {}\r\n", secure.file().operator_token);
   eventually([&] {
+    http("POST", cluster.url("s0-m0") + "/v1/matches/cup/sessions", cluster.member_token(), usual_choice);
     const std::string text =
         cluster.operate("s0-m0", "/metrics").body + cached.operate("s0-m0", "/metrics").body +
         cluster.operate("origin0", "/metrics").body +
