@@ -8,8 +8,7 @@ namespace touchline::testing {
 namespace {
 
 struct own_lines : ::testing::TestWithParam<std::uint64_t> {
-  void add(
-      int count, const std::function<void(simulated_tcp&)>& vary = [](simulated_tcp&) {}) {
+  void add(int count, const std::function<void(simulated_tcp&)>& vary = [](simulated_tcp&) {}) {
     for (int added = 0; added < count; ++added) {
       vary(link.add_client());
     }

@@ -280,7 +280,7 @@ TEST_P(starvation, known_issue_a_long_stalls_backlog_is_late_on_slow_hosts) {
 
 TEST_P(starvation, a_long_stalls_backlog_is_on_time_if_the_loop_can_write_it) {
   fill(1200);
-  net.set_costs(costs_at(5));
+  net.set_costs(costs_at(6));
   net.run_s(6);
   net.stalled = true;
   net.run_s(12);

@@ -4,6 +4,7 @@
 
 #include "edge/access.h"
 #include "edge/delivery/availability.h"
+#include "edge/load/backlog.h"
 #include "edge/load/load_controller.h"
 #include "edge/routes/player_quirks.h"
 #include "model/tracks.h"
@@ -137,7 +138,8 @@ bool cdn_overflow::shed(viewer_slot& viewer, cdn_use use, const feed::match& mat
     return false;
   }
   // Segments that come together are all due within the time that one has.
-  const std::size_t due = viewers_.watching_here() * (1 + backlog_of(match, clock_.now_ms()));
+  const std::size_t due =
+      viewers_.watching_here() * (1 + backlog_of(match, clock_.now_ms() - (2 * segment_period_ms)));
   if (static_cast<double>(std::max(queued_ms, load_.time_to_carry_ms(due))) <=
       tune::max_link_fill() * segment_period_ms) {
     return false;

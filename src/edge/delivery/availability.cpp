@@ -54,19 +54,6 @@ millis default_hold_ms(const feed::match& match) {
   return std::min(3 * longest_ms, max_hold_ms);
 }
 
-std::size_t backlog_of(const feed::match& match, millis now_ms) {
-  std::size_t count = 0;
-  for (std::size_t end = match.seals.size(); end > 1; --end) {
-    const feed::held_seal& held = *match.seals[end - 1];
-    if (now_ms - held.arrived_local_ms >= 2 * segment_period_ms) {
-      break;
-    }
-    const millis gap_ms = held.arrived_local_ms - match.seals[end - 2]->arrived_local_ms;
-    count += 2 * gap_ms < held.sealed.duration_ms() ? 1 : 0;
-  }
-  return count;
-}
-
 void refuse(const http::response_handle& reply, availability why, const feed::match& match) {
   switch (why) {
     case availability::too_far_ahead:

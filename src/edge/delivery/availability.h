@@ -48,9 +48,6 @@ inline bool comes_in_parts(const feed::match& match, std::uint64_t number) {
 /// from 6 s to 25 s.
 millis default_hold_ms(const feed::match& match);
 
-/// How many segments have lately come hard behind the one before, as an encoder's do after a stall.
-std::size_t backlog_of(const feed::match& match, millis now_ms);
-
 /// Answers a request for a segment that is neither present nor coming.
 void refuse(const http::response_handle& reply, availability why, const feed::match& match);
 
