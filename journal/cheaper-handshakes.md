@@ -8,7 +8,7 @@ After [the first attempt](cheaper-joins.md), a join cost no less, and handshakes
 |---|---|
 | 12,000 joins an edge in 20 s on two cores, with none refused and first segments within 1 s | Met on loopback, but for one refusal in one run of three. Missed across a network. |
 | `big-site-lost`: none late, and a wait under 1 s | Met in one run, in which 35,247 of 40,000 were admitted |
-| `all-reconnect`: none late | **Missed:** 1,077 to 1,674 |
+| `all-reconnect`: none late | Missed here, with 1,077 to 1,674, and [met later](pipelined-standbys.md) |
 | A site lost just after those 12,000 joins: none late | **Missed,** narrowly on loopback |
 | Half of 0.5.0's CPU for a join | **Missed:** it is the same |
 
@@ -92,9 +92,25 @@ The quicker pace costs CPU during the surge, which an edge that is over half bus
 
 Viewers with no standby yet, and those for whom an edge has no file, still need a handshake that admission does not count. Counting it would stop a rush at about 4,900 viewers a core.
 
+With only four cores for the viewers, which were then full, one more seed had 5,069 late at 6f53dc09, 4,588 with [pipelined standbys](pipelined-standbys.md), and 5,149 at c98fb3fe.
+So pipelining changes nothing here, and these runs cannot tell the edges' share from the viewers'. In the last one's storm, passes over the viewers were the largest function, at 5% of the servers' time.
+
 ## A join's CPU
 
 `bench/viewer_cost.py --viewers 2000 --seconds 6` on Zen 5, in turn, gave 1,498, 1,575 and 1,529 µs for 0.5.0, and 1,542, 1,572 and 1,506 µs now. So the cheaper handshakes only pay for what has been added since.
 
 A join's two cold handshakes are [about a third of it](cheaper-joins.md#where-the-time-goes). Even at their floor, a join would cost about 1,200 µs. The rest is the member's record at three replicas, flushes, sockets and wake-ups, with no large part.
 Halving it would mean giving up the standby or the record.
+
+The same command on Zen 3, in turn, on seeds 9511 to 9513:
+
+| µs | 0.5.0 | b957b47f |
+|---|---|---|
+| A join | 1,670; 1,508; 1,549 | 1,618; 1,415; 1,567 |
+| A viewer's period | 88; 79; 90 | 103; 95; 119 |
+| A viewer's share of the burst | 38; 36; 39 | 43; 44; 45 |
+
+A watching viewer thus costs more than in 0.5.0. We did not trace that to any one of the features added since.
+
+`perf` on the servers' cores during the joins, at c98fb3fe on Zen 5, gave OpenSSL 30%, the kernel 19%, our own code 19%, libc 15% and etcd 6%. It includes the origins and those who were already watching.
+Our largest function, which merges the ledger, had 0.6%. The floor is 210 µs of arithmetic for the two handshakes. One run was discarded, since a thousand other processes had stalled the host's disk.

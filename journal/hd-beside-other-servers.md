@@ -72,3 +72,43 @@ Each cell gives the headline and the median in ms, and then for 1080p the µs a 
 - In parts, the product stayed within 300 ms with 2.5 times an audience at which h2o did not, and four times one at which nginx did not. That is different work, since they send whole segments.
 
 The audiences were fixed, so no server's limit was found. Four cores, slow lines, 2,000 viewers of 1080p a core and the lean server in parts were not played again.
+
+## One core and four, with and without lines
+
+These are all the runs of b957b47f, on a VM of 32 Zen 3 vCPUs, with `touchline_bench --trials 0 --hd` and seeds 9511 to 9513. h2o had TLS 1.3, and nginx writes of 256 KB.
+**The four rows ran at once,** on 4, 4, 12 and 12 cores, to save time. The first row is dearer and more scattered than it was alone, above. Its encoder, origins and viewers shared three cores. Figures are µs a MB.
+
+| 300 viewers a core | Product | Lean | h2o | nginx |
+|---|---|---|---|---|
+| One core | 1,149; 1,301; 1,259 | 968; 891; 821 | 1,202; 1,248; 1,210 | 1,726; 1,567; 1,585 |
+| One, with lines of 50 Mbit/s | 3,412; 3,501; 3,406 | 2,815; 2,708; 2,647 | 2,943; 2,806; 2,609 | 4,406; 4,137; 4,167 |
+| Their faults | 21 late; 32 late; 259 admitted | None | 10 late; none; none | 361; 395; 224 late |
+| Four cores | 1,024; 1,040; 1,059 | 889; 959; 933 | 1,230; 1,134; 1,217 | 1,873; 1,800; 2,029 |
+| Four, with lines | 2,689; 3,180; 2,838 | 2,786; 2,614; 2,885 | 2,864; 2,662; 2,744 | 4,002; 4,086; 3,895 |
+| Their faults | 4,005; 1,832; 2,230 plain | None | None; 6; 19 late | 614; 354; 465 late |
+
+| Offered more than fit, with `--seconds 14` | Zen 3, b957b47f, seeds 9512 and 9513 | Zen 5, one run each |
+|---|---|---|
+| One core, 2,000 | 823 and 941 admitted, with none late or plain, in 171 and 169 MiB | Every segment was plain at 11218af0. With a54fd3ca's fix, none was, and 1,461 were admitted on busy cores. |
+| Four cores, 5,000 | **5,636 and 3,619 plain,** in 249 and 243 MiB | 4,567 admitted at 11218af0, with none late or plain, in 295 MiB |
+
+The plain segments on four cores were not traced. They may be new, or only show on the slower processor.
+
+### Where the rest goes
+
+This is `perf` on one Zen 5 core for 8 s, with 300 viewers on loopback, at 6f53dc09. The trials gave 646 and 500 µs a MB. Figures are samples, at 2,000 a second.
+
+| | Product | Lean |
+|---|---|---|
+| The kernel, under the serving thread | 1,448 | 1,360 |
+| The cipher | 396 | 414 |
+| Drawing, encoding and placing bands | About 280 | 0 |
+| The loop's own code and libc | 268 | 68 |
+| All, with the disk's thread and stray processes | 2,591 | 1,891 |
+
+- **Sending is at its floor.** The kernel and the cipher together are 4% above the lean server's.
+- **Bands alone are the 15%.** They take about 35 ms a segment, which a larger audience shares. That is why four cores meet the goal and one does not.
+- **The loop has nothing large left.** No function of ours on it had over 0.3% of the samples.
+- **With lines, the kernel has four fifths** of the time. The lean server's cost trebles too.
+- **2,000 viewers do not fit a Zen 3 core.** At the lean server's 890 µs a MB they need 2.7 s of each 2 s. On Zen 5 they need 1.5 s, and admission stops at 1.4.
+- **Four Zen 5 cores were 54% busy** with 4,567 viewers, which is about 3.1 times one core's, on different builds. The write threads' kernel and cipher were 82% of that time, and the loop about 10%.

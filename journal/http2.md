@@ -41,6 +41,7 @@ Now a round is what the socket has room for, up to 256 KB.
 | Fixed rounds | An idle EPYC without it | 846, 659 | 908, 811 |
 | Rounds by the socket's room | The first host | 521, 590 | 542, 441 |
 | The same, at d99511a4 | An idle EPYC without AVX-512, starved in the third run | 889, 736, 1,120 | 849, 777, 1,315 |
+| The same, at c98fb3fe | The first host, whose other cores were very busy | 513, 473, 453 | 450, 480, 425 |
 
 With 2,000 clients that each ask once a second, a connection took 14 KB of the edge's memory in HTTP/1.1, and 27 KB in HTTP/2.
 

@@ -50,3 +50,17 @@ This is `perf` on the four cores, for 3.5 s of the second row's storm.
 | Compositing | 3% |
 
 The floor for a cold handshake is [105 µs of arithmetic](cheaper-handshakes.md#the-floor) on this processor, or 0.4 s for 4,000. So the harsher case might fit with a TLS library that was near that floor.
+
+## At full size
+
+These are all the runs of b957b47f, on an idle VM of 32 Zen 3 vCPUs, with the nodes' disks in memory. Ten edges of one thread and the origins had ten cores, and 40,000 viewers had the other 22.
+
+| Scenario | Seed | Admitted before the fault | Late | Plain | Headline, ms | Connections in 5 s |
+|---|---|---|---|---|---|---|
+| `all-reconnect` | 9511 | 39,999 | 0 | 15 | 186 | 25,878 |
+| | 9512 | 39,017 | 0 | 11 | 183 | 30,897 |
+| | 9513 | 37,438 | 0 | 0 | 171 | 30,603 |
+| `big-site-lost` | 9511 | **32,721** | 0 | 0 | 122 | 18,183 |
+
+`big-site-lost`'s displaced viewers waited at most 283 ms. It admitted fewer than [an earlier run's 35,247](cheaper-handshakes.md), on another VM, and we cannot say whether the code or the host made the difference.
+Five sites keep room for the loss of two. To admit all, a core must serve 6,667 viewers and make 1,600 handshakes within 1.8 s. At about 0.5 ms each, those handshakes are nearly half of that.
