@@ -40,3 +40,8 @@ Reading hls.js's encoder also showed that version 2 puts numbers in lists, as in
 The goal was 3% of an edge. One edge with one thread served 4 KB segments over plain HTTP to 3,000 viewers, who all sent the module's CMCD. That is the case in which the share is largest.
 In 40 s of `perf record`, reading CMCD took 1.2% of the edge's samples, the viewers' histories and the counts by match took 1.4%, and the access log took under 0.01%.
 This is one profile on a busy host. It counts each function's own samples, so it leaves out their share of `malloc`, and includes the search for other query parameters.
+
+## Alerts for refusals name their matches
+
+Adding a `match` label to the existing counters of joins and publishing would have changed series that operators already query, and a publisher chooses the name in its path, so their number would have had no bound.
+Refusals have counters of their own instead. Each exists only once its match has had a refusal, and a node keeps those of the last 100 matches. The alert's query also takes a counter that is under a minute old, because `increase` misses the first refusal.

@@ -290,6 +290,7 @@ An entry that is not marked open may still end with a part that remains.
 | [twin-far-ahead-lost-segments](twin-far-ahead-lost-segments.md) | A twin that ran far ahead lost segments |  |
 | [twins-by-a-black-frame](twins-by-a-black-frame.md) | A black frame made twins of two sources |  |
 | [two-clocks-closed-a-match](two-clocks-closed-a-match.md) | Two wrong clocks made a bill final, and later receipts were confirmed and never counted |  |
+| [two-functions-of-one-name](two-functions-of-one-name.md) | Two functions of one name counted a backlog |  |
 | [two-restarts-or-restores](two-restarts-or-restores.md) | Two `restart`s stopped two origins, and two `restore`s lost files |  |
 | [unchanged-write-lost-to-an-older-one](unchanged-write-lost-to-an-older-one.md) | A confirmed write that changed nothing was undone by an older, abandoned one |  |
 | [undecodable-picture-stops-publishing](undecodable-picture-stops-publishing.md) | A picture that did not decode stopped all publishing, and lost the sound |  |
