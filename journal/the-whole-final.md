@@ -20,7 +20,8 @@ It grows to a quarter if the small final is clean, to find what needs sites of 2
 A third asks whether the quarter is clean after its own two fixes, and how fast a starved host's window must be kept.
 A fourth tries [a change for stolen time](bugs/stolen-time.md) on every other edge. It needs 90 VMs, since only two or three of those lose half of their time.
 A fifth asks all three questions of 7b7c7f18, beginning the third at a quarter. It goes on to the whole only if the quarter keeps every promise.
-The last asks them of the final code, in the same way. That code [measures a starved host's delay](bugs/stolen-time.md#measuring-the-delay) and [has eight fallbacks](eight-fallbacks.md). Only real hypervisors can show whether the first works.
+A sixth asked them of later code, but its records were lost before they were written up, so nothing is claimed from it.
+The last asks them of the final code. It begins the third with the small final, on the VMs of the first two, and grows only while the runs are clean. That code [measures a starved host's delay](bugs/stolen-time.md#measuring-the-delay) and [has eight fallbacks](eight-fallbacks.md). Only real hypervisors can show whether the first works.
 
 ## The machines
 
