@@ -3,12 +3,14 @@ import http.server
 import os
 import signal
 import threading
+import time
 import unittest
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
 from encoder.rig import until
+from independent.cluster import jwt
 from takeover.players import frames_in
 from takeover.rig import PlainRig
 
@@ -41,6 +43,14 @@ class AdServer(http.server.BaseHTTPRequestHandler):
 
     def log_message(self, format: str, *args: Any) -> None:
         pass
+
+
+def join_without_ads(match: Match) -> Any:
+    cluster = match.rig.cluster
+    token = jwt({"sub": "ad-free", "exp": int(time.time()) + 3600, "sponsors": []}, cluster.member_secret)
+    url = f"{cluster.edges[0].url}{match.path}/sessions"
+    choices = {"language": "en", "stats": "score", "sponsor": None}
+    return until(lambda: match.rig.request("POST", url, choices, token), lambda got: got.status == 201).json()
 
 
 class Breaks(unittest.TestCase):
@@ -110,11 +120,19 @@ class Breaks(unittest.TestCase):
         self.addCleanup(server.shutdown)
         vast = {"url": f"http://127.0.0.1:{server.server_port}/vast?[SESSION]", "requests_per_s": 30}
         self.assertEqual(match.ask("PUT", "/ads", {"vast": vast}).status, 200)
-        viewer = Viewer(match, "ann")
+        ad_free, viewer = join_without_ads(match), Viewer(match, "ann")
+
+        def watch_without_ads(number: int) -> bytes:
+            url = f"{ad_free['urls'][0]}/{number}.m4s"
+            return until(lambda: match.rig.request("GET", url), lambda got: got.status == 200).body
+
+        # An edge asks about its viewers in order, so the ad-free member's turn would come before Ann's.
         for number in range(viewer.next, viewer.next + 3):
+            watch_without_ads(number)
             viewer.ask("GET", f"/{number}.m4s")
         first = match.ask("POST", "/breaks", {"duration_s": 8}).json()["first_segment"]
         viewer.watch(first)
+        self.assertNotIn(b'"ads":', watch_without_ads(first))
         os.kill(
             next(e.pid for e in match.rig.cluster.edges if viewer.urls[0].startswith(e.url)), signal.SIGKILL
         )
@@ -123,3 +141,4 @@ class Breaks(unittest.TestCase):
         self.assertEqual(frames_in(viewer.video), [*AD_FRAMES["cola"], *AD_FRAMES["boots"]])
         self.assertEqual(AdServer.heard.count(f"/vast?{viewer.session}"), 1)
         until(lambda: AdServer.heard.count(f"/complete/boots?{viewer.session}") == 2)
+        self.assertNotIn(f"/vast?{ad_free['session']}", AdServer.heard)
