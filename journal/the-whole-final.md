@@ -70,3 +70,9 @@ A viewer cost 2.0 to 3.1 ms, so `touchline plan` with its default of 1.63 ms ove
 
 **12,000 an edge.** No segment was late before the silence. The lost site's 25,668 viewers then made 2,382 segments late within 3 s. Nearly all the plain segments came after that, when whole edges went plain for a segment at a time.
 Nine of the ten edges were already out of files before the fault. No higher limit was tried.
+
+## Release 0.6.0
+
+These are single runs of 59b23d5a, on Zen 5 VMs.
+
+**The small final was clean.** None of its 5,540,080 segments was late and 493 were plain, so the good share was 99.991%. The headline was 211 ms, and 5,536,947 impressions were exact.
