@@ -76,3 +76,6 @@ Nine of the ten edges were already out of files before the fault. No higher limi
 These are single runs of 59b23d5a, on Zen 5 VMs.
 
 **The small final was clean.** None of its 5,540,080 segments was late and 493 were plain, so the good share was 99.991%. The headline was 211 ms, and 5,536,947 impressions were exact.
+
+**HD in parts had none late,** with 2,890 admitted on five cores. Whole segments had 12 late of 54,156, and their control none.
+**Edges of 12,000 viewers had 491 late** and 7,751 plain of 4.9 million, and their control none.
