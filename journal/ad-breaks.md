@@ -54,13 +54,16 @@ A break uses a decision only if it is dated before the break's start, so every e
 - An ad with no sound was accepted and never shown, because a clip with no samples got no page. A broadcast file with a stream for each channel lost its right one. Both are fixed.
 - In parts, an edge that has just restarted lacks the creatives, and answers a later part with the match, after another edge sent the ad's first parts. The rest of that segment is garbled.
   It could refuse instead. But it cannot know what the other edge sent, and if no edge had the creative, the refusals would make live video wait for an ad. It now sends a slate for the rest of the segment, which needs no earlier part.
-  The other direction stays open: an edge that has the ad cannot know that the first parts showed the match. A slate after every change of edge would spoil the common case to mend a rare one.
+  In the other direction, an edge that has the ad cannot know that the first parts showed the match, so it sends [a lead-in](bugs/ad-garbled-after-a-change-of-edge.md).
 - [Watching a break again changed its counts](bugs/rewatching-a-break-changed-its-counts.md).
 
 ## In real players
 
 In `python3 -m ad_breaks`, hls.js, Shaka and GStreamer each showed all 200 frames of two ads in order, with none skipped on the way in or out, while their site was killed. The ads' sound was within 0.17 s of their picture,
 measured in blocks of 0.1 s. hls.js and Shaka did the same in an encrypted match whose key changed every 6 s. Each was run once. [Breaks under load](rehearsing-a-break.md) have an entry of their own.
+
+In a later run beside compilers, Shaka jumped 85 frames in parts, and hls.js's encrypted sound was 0.55 s off. So 59b23d5a was played on twelve cores of its own, once each in whole segments, in parts and encrypted.
+Every player showed all 200 frames in order, with the sound within 0.16 s. GStreamer was left out of the encrypted match. The two failures were not traced to a cause.
 
 Nine public VAST samples were served to a running cluster, with their hosts replaced by local ones. The six that lead to an ad gave that ad. The three empty ones gave the house ad, as did a server that was slow, broken or
 redirected to a host that was not allowed. That host heard nothing. Four ads, from quiet brown noise to a loud tone, came out at -21.7 or -21.8 LUFS beside the match's -21.7.

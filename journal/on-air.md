@@ -46,3 +46,7 @@ A model that had not seen the code installed the package, followed the README an
 
 Variants of a catalogue, settings, line-ups, a theme and events, as other programs save them, were read or refused with the cause. The StatsBomb converter silently passed over an empty file of line-ups,
 and ids that were saved as `3445.0`. It now refuses the first and reads the second.
+
+The package of 59b23d5a then played the runbook's practice cluster three times, with a site and a region lost each time. Real Prometheus answered all 15 of the dashboard's queries, and its alerts for a silent supplier,
+stalled video and refused publishing named their matches. In two of the runs, fifty edges joined in 5 and 8 s, and were gone again in about two minutes. A restore gave the same totals each time.
+After those two restores, `touchline status` went on failing for over 40 s, while `up` had also started the fifty removed edges. The one that was watched to the end took under a minute. The cause was not traced.

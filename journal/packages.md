@@ -66,6 +66,7 @@ An ad break looked like a fall in yield, and the goal was then passed by up to 1
 So they are left out of the offers, and not out of the plan.
 
 `scenarios/packages.toml` played 2,000 viewers on real processes, and lost a site and an origin. Both goals ended within 2%, and no turn, cap or weight was found wrong.
+It did the same on 59b23d5a. With `--density 0.3`, the judge reported one goal at 11,117 of 12,000. That option shrinks the audience and not the goals, and the second package is chosen by about a quarter of the viewers, who had 42,600 turns in all.
 
 ## What it costs
 

@@ -53,6 +53,22 @@ The first two pairs ran on b4db0f60, and the third on 9a4964af. No run had a vio
 Every pair meets the goal, though nothing was made faster. The control's 536 ms is unexplained. In seed 4401, the functions for ads had 0.8% of the samples.
 In the first two seeds, a segment's p99 fell from over 60 ms to about 25 as the break began, and rose again when the site was lost. So the earlier 10.5% was most likely the difference between two runs.
 
+## Four more pairs
+
+These ran on 59b23d5a, on twelve cores of their own, while the host's other twenty did other work. The first pair ran in turn, with the nodes on seven cores and the viewers on five.
+Its runs differed so much that the others ran side by side, to meet the same host at the same time. Each then had four cores for the nodes and two for the viewers, and they swapped cores after each seed.
+No run had a violation or a late segment.
+
+| Seed | Headline, ms | Nodes' CPU, s |
+|---|---|---|
+| 4451 | **684**, 97 | 68.8, 63.2 |
+| 4452 | 330, 326 | 77.7, 76.3 |
+| 4453 | 408, 583 | 73.5, 71.4 |
+| 4454 | 539, 720 | 76.9, 75.6 |
+
+Three pairs meet the goal, and seed 4451 misses it sevenfold. In that run several edges slowed down together one segment before the site was killed, and the viewers' own loops lagged by up to 135 ms, against 27 in its control.
+That suggests the host, but the run was not profiled.
+
 ## Cues through a lost site
 
 Nine matches took their breaks from nine kinds of cued source, on one cluster. The viewers' site and an origin were killed 1 s after the first ad was fetched. Every viewer's frames were right, into the ad and out of it.

@@ -32,6 +32,7 @@ The changes were not timed one by one.
 4. The plot took its figures from `by=stretch`, which reads whole partitions in one turn of an edge's loop. At 160 million runs an edge that timed out. The pages now carry those sums.
 
 On 12 idle cores, with the data in memory, a million sessions took 14.7, 12.2 and 12.0 s before the bill, and 13.0, 13.8 and 13.4 s from it. The bill took 57 s.
+On 59b23d5a, with 20 cores that were busy with other work, they took 23.7, 14.4 and 13.2 s, and then 15.3, 14.1 and 15.4 s. That bill took 78 s.
 
 `by=stretch` and `delivered` paused an edge for 0.35 s for each 100,000 sessions, and timed out at a million. Keeping sums by stretch as receipts merge would have made every receipt pay for a rare read.
 So replicas now answer them in pages of 50,000 runs, or one bucket. At a million sessions `by=stretch` takes 2.4 s, and the longest that another request waited meanwhile was 67 ms.

@@ -70,7 +70,7 @@ An entry that is not marked open may still end with a part that remains.
 | [erasures-stop-backups](erasures-stop-backups.md) | Erasures made a slow backup fail |  |
 | [export-to-a-full-disk](export-to-a-full-disk.md) | An export to a full disk exited 0 |  |
 | [failover-changed-an-ad](failover-changed-an-ad.md) | A failover changed an ad half way |  |
-| [ad-garbled-after-a-change-of-edge](ad-garbled-after-a-change-of-edge.md) | An ad was garbled after a change of edge |  |
+| [ad-garbled-after-a-change-of-edge](ad-garbled-after-a-change-of-edge.md) | An ad was garbled after a change of edge | Partly open |
 | [ad-server-heard-of-ad-free-members](ad-server-heard-of-ad-free-members.md) | An ad server was asked about ad-free members |  |
 | [creative-refused-for-an-odd-segment](creative-refused-for-an-odd-segment.md) | One odd segment had creatives refused |  |
 | [failed-poll-ended-the-match](failed-poll-ended-the-match.md) | One failed poll of a live playlist ended the match for good |  |

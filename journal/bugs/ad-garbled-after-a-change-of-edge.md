@@ -15,3 +15,4 @@ Now only the first part from the new edge has one. With the match in the first p
 
 So the price is one old frame when a viewer of parts changes edge inside an ad's segment, even if both edges have the ad. Safari has not been tried.
 By reading, one case remains: the part with the lead-in is lost, the player gets that part from the edge that lacks the ad, and it returns for the next part. No run has shown it.
+The edge cannot tell a lost part from one that arrived, and a lead-in for every part has the price above. `ad_failover.known_issue_a_lost_lead_in_is_not_made_good_in_the_next_part` is the expected failure. It checks the edge's decision, and decodes nothing.
