@@ -106,7 +106,8 @@ class Balancers(unittest.TestCase):
 
     def test_the_balancer_of_up(self) -> None:
         rig = self.enterContext(PlayingRig("--sites=5"))
-        master = rig.request("GET", rig.enter("browser")["playlist"], headers={"Accept-Encoding": "gzip"})
+        playlist = rig.enter("browser")["playlist"]
+        master = until(lambda: rig.request("GET", playlist, headers={"Accept-Encoding": "gzip"}), is_ok)
         self.assertEqual((master.headers["Content-Encoding"], master.body[:2]), ("gzip", b"\x1f\x8b"))
         self.survive_each_loss(rig, self.settled_player(rig))
 

@@ -45,6 +45,17 @@ class Overflow(unittest.TestCase):
     def segment(self, session: str, number: int, cdn: str = "1") -> Response:
         return until(lambda: self.rig.get(f"{session}/{number}.m4s?wait=3000&cdn={cdn}"), is_ok)
 
+    def take_the_room_left(self) -> list[str]:
+        """An edge revises its limit once a period, so stock players may still fit just after a crowd."""
+        sessions: list[str] = []
+
+        def newest_for_another() -> str:
+            sessions.append(self.rig.enter(f"stock-{len(sessions)}")["urls"][0])
+            return listed(self.rig.get(sessions[-1] + "/live.m3u8"))[-1]
+
+        until(newest_for_another, lambda name: name.startswith(self.rig.spare_url))
+        return sessions
+
     def test_those_who_do_not_fit_get_plain_video_there_until_they_do(self) -> None:
         self.start("overflow", 1)  # which carries about 25 viewers of stand-in segments
         sessions, answers = [], []
@@ -58,6 +69,7 @@ class Overflow(unittest.TestCase):
         self.assertNotIn("receipt", viewer_box(answers[-1]))
         self.check_signed_url(answers[-1].headers["Touchline-Video"])
 
+        sessions = self.take_the_room_left() + sessions
         self.check_revocation_during_a_held_reload()
 
         stock = self.rig.enter("television")["urls"][0] + "/live.m3u8"
@@ -76,20 +88,21 @@ class Overflow(unittest.TestCase):
         for index in range(80):
             crowd.append(self.rig.enter(f"member-{index}")["urls"][0])
             self.segment(crowd[-1], self.newest(crowd[0]))
+        crowd += self.take_the_room_left()
         shared = self.rig.enter("television")["playlist"].removesuffix("master.m3u8")
         self.assertFalse(shared.startswith(self.edge.url))
 
-        def ask_twice() -> tuple[int, int]:
-            names = listed(self.rig.get(shared + "live.m3u8"))
-            self.assertEqual([name for name in names if "/" in name], [])
-            coming = f"{shared}{int(Path(names[-1]).stem) + 1}.m4s"
-            first = self.rig.get(coming)
-            if first.status == 307:
-                self.assertIn(b'"plain":true', self.rig.get(first.headers["Location"]).body)
-            return first.status, self.rig.get(coming).status
+        names = listed(self.rig.get(shared + "live.m3u8"))
+        coming = f"{shared}{int(Path(names[-1]).stem) + 1}.m4s"
+        first = self.rig.get(coming)
+        self.assertEqual(first.status, 307)
+        self.assertIn(b'"plain":true', self.rig.get(first.headers["Location"]).body)
+        names += listed(self.rig.get(shared + "live.m3u8"))
+        self.assertEqual([name for name in names if "/" in name], [])
 
-        # The link has no room to spare until the crowd's joins are some seconds old.
-        until(ask_twice, lambda statuses: statuses == (307, 200))
+        for each in crowd:
+            self.rig.request("DELETE", each)
+        self.assertEqual(self.rig.get(coming).status, 200)
 
     def check_revocation_during_a_held_reload(self) -> None:
         joined = self.rig.enter("pirate")
