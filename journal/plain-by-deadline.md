@@ -60,7 +60,7 @@ It is now remembered as a total, and is not scaled up. A simulation tests that. 
 There are 45 tunables, down from 66, and the aim was 35. One went with its rule. Ten now follow from the promise, the period or another tunable. Ten became constants beside their code, which hides them and removes nothing.
 Twelve of those that remain belong to the send window.
 
-`plan` now assumes 2.55 ms for a viewer of 1080p. It predicts 328 a core where [a real network admitted 328 and 355](../docs/performance.md#hd-video). The default was fitted to those runs, so they do not test it.
+`plan` now assumes 2.55 ms for a viewer of 1080p. It predicts 328 a core where [a real network admitted 328 and 355](the-whole-final.md#on-zen-3). The default was fitted to those runs, so they do not test it.
 
 ## Beside the last release
 

@@ -51,10 +51,19 @@ The first had the full size's `capacity` of 1,500, with which six sites cannot h
 **Where a dense edge's loop goes.** Two edges were sampled for the 4 s after the silence. The kernel had 21 to 25%, `malloc` and `free` 13 to 14%, libcrypto 12 to 13%, and merging the ledger 3 to 5%. Nothing else stood out.
 [Other allocators gained little](roofline.md) before, and were not tried again.
 
-## The final code
+## On Zen 3
 
-[The performance page](../docs/performance.md#across-a-network) has every run of 7b7c7f18, each of which was played once. The 77 VMs that we looked at were Zen 3, where the first borrowing had Zen 5, so the figures cannot be compared with those above.
-The quarter came first and had late video, so **the whole final was not played.** The small final was played afterwards, to find the smallest size that fails.
+Each of these runs of 7b7c7f18 was played once. The 77 VMs that we looked at were Zen 3, where the first borrowing had Zen 5, so the figures cannot be compared with those above.
+The quarter came first and had late video, so the whole final was not played. The small final was played afterwards, to find the smallest size that fails.
+
+| Run | Result | Its control |
+|---|---|---|
+| HD in five parts, no rate stated | 1,774 admitted; none late; 415 ms | |
+| The same, with 4,000 Mbit/s stated | 1,641 admitted; none late; 401 ms | |
+| HD, whole, 1,500 viewers | 47 late; 1,612 ms | 22 late; 1,798 ms |
+| The small final | None late; 99.9999%; 265 ms | |
+| The quarter | 1,196 late; 3,003 plain; 99.978%; 569 ms | 3,452 late; 497 ms |
+| 12,000 an edge | 3,542 joins refused or over 1 s; 2,382 late; 400,000 plain; 91.5% | 222,454 late |
 
 **The quarter.** Nothing was late in the first 140 s, where the run before had 427. All 1,196 late segments came 3 to 9 s after the silence began. Of the 691 that were printed, 601 came from the three edges of one VM, which lost 42% of its time in those 10 s.
 Their windows fell from 5 or 7 MB to under 0.6 MB in the two that we read. So [allowing for stolen time](bugs/stolen-time.md) is not enough when the VM's own work rises too.
@@ -71,11 +80,35 @@ A viewer cost 2.0 to 3.1 ms, so `touchline plan` with its default of 1.63 ms ove
 **12,000 an edge.** No segment was late before the silence. The lost site's 25,668 viewers then made 2,382 segments late within 3 s. Nearly all the plain segments came after that, when whole edges went plain for a segment at a time.
 Nine of the ten edges were already out of files before the fault. No higher limit was tried.
 
-## Release 0.6.0
+## The final code
 
-These are single runs of 59b23d5a, on Zen 5 VMs.
+[The performance page](../docs/performance.md#across-a-network) has every run of 59b23d5a, each of which was played once. All 94 VMs were Zen 5, so the gains over the section above may be the machines' and not the code's.
+The small final was clean, so the quarter followed. That was not, so **the whole final was not played.** There was no time or room to repeat [the match of two hours](full-length-match.md).
+In the small final, the quarter, the dense run and two of the HD runs, `perf` sampled two VMs at 299 Hz for 5 s at a time.
 
-**The small final was clean.** None of its 5,540,080 segments was late and 493 were plain, so the good share was 99.991%. The headline was 211 ms, and 5,536,947 impressions were exact.
+**The quarter.** Nothing was late or plain in the first 140 s. The edges counted 6,620 plain segments after that.
 
-**HD in parts had none late,** with 2,890 admitted on five cores. Whole segments had 12 late of 54,156, and their control none.
-**Edges of 12,000 viewers had 491 late** and 7,751 plain of 4.9 million, and their control none.
+| Plain segments | Where | What the records show |
+|---|---|---|
+| 3,380 | Two edges of one VM, from 152 to 164 s | They were full, with 1,800 viewers each, and the VM lost 46% of its time. Their delay was at most 0.5 s in the readings that we looked at, and nothing was late there. A VM that lost 42% had made 601 late before [its delay was measured](bugs/stolen-time.md#measuring-the-delay). |
+| 2,947 | Three edges of another, nearly all within 6 s of the silence | Its loops had been 57 to 60% busy, where another VM's were 26 to 31% with as many viewers. They reached 89 to 96%, and the delay 1.35 s. Only 10% of its time was counted as stolen, and we do not know why it was slow. |
+| 148 | One edge, at the silence | Not traced |
+| 145 | The silent sites, as they returned | |
+
+The one late segment took 2,484 ms. Its stock player gave up on that slow VM after 0.8 s. Its next two choices were in the two silent sites, which cost 0.8 s each. So two lost sites leave a stock player no time for a slow edge as well.
+**The quarter has no useful profile,** because the two VMs that we had chosen to sample were in a silent site.
+
+The control's 3,382 late segments never came: no answer that did come took over 1.3 s. It had 3,452 on Zen 3, so we suspect the lean server or its players, and not the machines. That was not traced.
+
+**HD in parts.** With no rate stated, a viewer cost 1.3 to 1.5 ms at four edges and 2.2 ms at the fifth. They admitted 581 to 655, and 397. The two that were sampled spent 0.47 of a core in their loops.
+The kernel had 50 to 52% of that, our own code 18 to 19% and the cipher 15 to 17%. The tunnel took another half of a core. The 41 plain segments came as the silent site returned.
+
+**Whole HD segments.** All 12 late segments came from one edge, three of them before the fault. Its VM was losing 47 to 51% of its time, and repeated 8,500 to 11,400 packets in each 10 s.
+That VM lost 1 to 6% during the control's run, so the control was not tried as hard. Nothing was late at the site's return.
+
+**12,000 an edge.** In the rush only one edge refused joins, 1,351 of them, and it sent 2,769 of the 2,773 plain segments. Its VM was losing over half of its time. The other loops were 76 to 99% busy as the rush ended.
+Just before the silence, eight edges were at the 19,600 connections that their files allow, and only 71,000 standbys were held for 120,000 viewers. No higher limit was tried.
+Then 25,783 viewers were displaced, and six of the eight surviving loops reached 98% or more. The late segments that were printed were displaced viewers'.
+
+Two of those loops were sampled from 1 to 6 s after the silence. Our own code had 40 to 41%, the kernel 24 to 27%, libc 14 to 17% and libcrypto 10%. No function had over 8%.
+Their VMs were 45% idle, and the threads for handshakes took only 0.2 of a core. So the limit is the edge's one loop, and more cores would not help.

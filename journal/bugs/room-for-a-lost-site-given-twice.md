@@ -24,4 +24,4 @@ The displaced viewers already filled that 15%. But the limit on joins leaves the
 In a simulation of five full sites, the death let 60 more join the 265 who were watching. The test in `stated_link_test.cpp` allows 13.
 
 **What it does not explain.** The first runs also had one late segment with no crowd. That case had two when it was played again, at 59 s, on a VM that lost 34% of its time to its host just then.
-With the fix it had [44 at one edge, 7 s after the return](../the-whole-final.md#the-final-code), which we could not trace.
+With the fix it had [44 at one edge, 7 s after the return](../the-whole-final.md#on-zen-3), which we could not trace.

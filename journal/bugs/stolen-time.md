@@ -31,7 +31,7 @@ It is one run, and the last two rows are of a few VMs. In the run before, with n
 
 ## Measuring the delay
 
-The allowance was not the whole cure. [The next quarter](../the-whole-final.md#the-final-code) had 1,196 late segments, most of them on one VM, while a lost site's viewers arrived.
+The allowance was not the whole cure. [The next quarter](../the-whole-final.md#on-zen-3) had 1,196 late segments, most of them on one VM, while a lost site's viewers arrived.
 That VM had been losing 23% of its time, which allows 45 ms. It then lost 42%, and its round trips reached 265 ms. One of its edges sent 513 segments in 2 s to 1,000 viewers, which is half of the least pace.
 
 `host_delay_test.cpp` plays that VM: three edges, each stopped for 40% of the time, with a delay that wanders and a TCP that repeats whatever is 230 ms late. It showed three causes.
