@@ -108,7 +108,7 @@ That VM lost 1 to 6% during the control's run, so the control was not tried as h
 
 **12,000 an edge.** In the rush only one edge refused joins, 1,351 of them, and it sent 2,769 of the 2,773 plain segments. Its VM was losing over half of its time. The other loops were 76 to 99% busy as the rush ended.
 Just before the silence, eight edges were at the 19,600 connections that their files allow, and only 71,000 standbys were held for 120,000 viewers. No higher limit was tried.
-Then 25,783 viewers were displaced, and six of the eight surviving loops reached 98% or more. The late segments that were printed were displaced viewers'.
+Then 25,783 viewers were displaced, and six of the eight surviving loops reached 98% or more. Of the 347 late segments that were printed, 346 name the silent site as the viewer's last.
 
 Two of those loops were sampled from 1 to 6 s after the silence. Our own code had 40 to 41%, the kernel 24 to 27%, libc 14 to 17% and libcrypto 10%. No function had over 8%.
-Their VMs were 45% idle, and the threads for handshakes took only 0.2 of a core. So the limit is the edge's one loop, and more cores would not help.
+Their VMs were 45% idle, and the threads for handshakes took only 0.2 of a core. So the limit is the edge's one loop, and not its VM's cores.
