@@ -57,6 +57,7 @@ and refused the rest. Those fell up to 6.1, 1.7 and 1.5 s behind, so refusals be
 At 500 there is no processor time left to catch up with. etcd takes 1.3 cores for 200 matches and 1.5 for 500, so fewer and larger writes should save most. Each frame is also still parsed twice.
 
 In simulation, 100 idle matches add under a tenth to the traffic between replicas beside one that is watched. Each still sends the origins a row every 8 s.
+Three real edges sent 5.7 KB/s for the ledger with one idle match, and 6.0 KB/s with 100. Each match had one impression. The feed that they received grew from 9 to 59 KB/s.
 
 ## A second attempt
 
@@ -110,6 +111,9 @@ A frame with any other field or spelling, or with a source and an id, still take
 | **Admission by the cores' use,** and refused feeds wait 5 s | 1,400 | 562 | 0.3 s | 3.4 | 23.4 s |
 
 The last three runs of 500 also had one of the rules for admission, which had no match to keep out. Three more, of c98fb3fe with the rule that was kept, took 10.6, 12.0 and 9.2 s.
+
+Three runs of 59b23d5a went side by side, each on four cores, while the host's load was 40 to 60. All 500 kept time, and caught up in 13.2, 16.9 and 18.0 s. Before the outage, origins took 1.1 cores, etcd 0.9, the feeds 0.55 and edges 0.2.
+Why they were slower was not found. The load then rose to over 130. Of 1,400 matches only 181 were admitted, and those kept time. Beside that run, release 0.5.0 fell 2.3 s behind with 130 matches, and did not catch up.
 
 **The wrong guess** was that a reserve could rescue origins that had admitted too many. Ten matches were late only some 6 s after requests had begun to wait, and by then 200 more had come in. Once answers took over 500 ms, publishers sent each segment to a second origin too.
 So the longer hold was removed. An origin now reads how busy its cores are, charges each match of the last 3 s what a live one costs, and stops at 85%. A container's quota does not show in that figure, so lateness still refuses too.

@@ -89,6 +89,9 @@ which took 310 ms. It now asks the nearest.
 | The same code: twelve losses at 150 ms | Busy, and then starved | Nothing lost, and nothing late at a loss. Twenty seconds after a wipe, as its member rejoined, one confirmation took 3.2 s and seven answers were late. Another test was starting 1,000 edges on those cores, so the cause is not certain. |
 | The same code: from 0.5.0 by the changelog's steps, and on to three regions | The same, with a load of up to 1,300 | Nothing lost or wrong in 53,029 segments. 227 were late, and so were 22 confirmations of receipts. The six that were read fell within that other test. |
 | The same code and seed | Busy | No violation in 52,185 segments and 7,427 changes. No viewer waited over 201 ms. |
+| At 59b23d5a, with 150 viewers: twelve losses each of three origins and of five, at 80 ms | Busy | No violation. The slowest confirmation took 1.4 s. |
+| The same code: twelve losses at 150 ms | Busy | Nothing lost, and no viewer waited over 1.2 s for a confirmed segment. **The run failed,** since in two losses confirmations took 2.1 and 2.4 s. That fits a [split election](#elections), but etcd's logs did not show the votes. |
+| The same code: from 0.5.0 by the changelog's steps, and on to three regions | Busy, and at times starved | **The run failed.** Four of 101,115 segments were late, and the three that were read took 2.9 s while the cores were full. The recorder also ran out of time before it had read all 1,778 sessions' impressions, as it still asks origins that were removed. So the final sum was not checked. Nothing that was read was lost or wrong. |
 
 A member that joins spends most of its 10 to 30 s between etcd's start and its first answer, while it replays the log. Why that is so slow at a distance was not found.
 

@@ -60,6 +60,22 @@ skipped 0.5 to 0.8 s of frames that it had been sent. Its log has clock resets a
 Two real `ingest`s then sent to origins in different regions. Each region in turn was killed, frozen, cut off and wiped, and its encoder was killed or frozen with it. There were three runs on a busy host: in parts at 80 and 150 ms, and whole at 150 ms.
 Viewers got each of 12,475 frames once, with no discontinuity. The encoders' own packets were not delayed. Two later runs, whole at 150 ms and in parts at 80 ms, gave each of 6,475 frames once.
 
+At 59b23d5a, two ffmpegs with timestamps from 1970 sent to two origins, and the live one was killed. With equal settings, two runs had each of 800 frames once, no discontinuity, and at most 2.4 s between segments.
+With different values of `-crf`, which x264 writes into its parameter sets, two runs also had each frame once, but with a discontinuity and 4.5 s between segments.
+
+## A slow takeover at 150 ms
+
+At 59b23d5a, two `ingest`s sent one rendition and two commentaries. Four times, one was killed or frozen together with its region. The host had a load of about 40 on 20 cores.
+
+| Origins apart | Segments | Frames, each once and with no discontinuity | A viewer's longest wait between segments |
+|---|---|---|---|
+| 80 ms | In parts | 3,725 | 2.9 s |
+| 150 ms | Whole | 5,075 | **18.3 s** |
+
+At 150 ms the first takeover came 8.2 s after the kill, although the origin was current again after 2.3 s. In between, that origin was still refusing the standby's old segments, which another origin had refused about 10 s earlier.
+Later, the third origin refused segments over 30 s after they were made. So it seems that `ingest` copies slow uploads to further origins, and that these take them more slowly than they come, since each track takes its turn at a far leader.
+That is a reading of the logs, and was not tested. The wait of 18.3 s was not traced. The bug is open, and has no test.
+
 ## What is left
 
 - If [both have a hole within one segment](bugs/silence-beat-a-twins-sound.md), viewers get one of the holes.
