@@ -3,7 +3,7 @@
 ## The problem
 
 Each batch of events was one write to etcd. Four cores carried about 100 matches with tracking, and at 130 an outage of 10 s left the origins falling behind for good.
-The goal was 500 matches on those cores, and to catch up within 10 s. **500 keep time if the disk is fast, and [catch up in 9 to 12 s](#a-third-attempt).**
+The goal was 500 matches on those cores, and to catch up within 10 s. **500 keep time if the disk is fast, and [catch up in 9 to 18 s](#a-third-attempt).**
 
 ## What changed
 
