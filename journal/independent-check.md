@@ -821,3 +821,39 @@ Before 48cd885f, HAProxy once closed a native player's connection with no answer
 | `starvation`'s known issue, from six times the cost to seven | **It leaves a gap.** The test that must pass has five times, so nothing holds the gain at six. |
 | `layout`'s peers, from 16 to 32 | Accepted, as the stated cost of eight shards a machine |
 | `handshake_storm`, `patience`, `screens`, `ad_failover`, `etcd_gateway`, `one_name` and `test_balancers` | As strict as they were, or stricter |
+
+## On 59b23d5a
+
+A model that wrote none of the product ran the check with new seeds, partitions and wrong clocks, and with nothing excused for a busy host. The data was in memory, and
+other work shared the 20 cores. Each cluster had five sites of one edge, but for seed 61731, which had six sites of two. No seed was run twice.
+
+| Suite and seed | Faults | Exchanges | Result |
+|---|---|---|---|
+| `contract` 61701 | 9 | 33,966 | Passed. It decrypted 9,200 segments, of which 468 came from the CDN, 2,089 were rewound and 1,579 were ads. |
+| `sites` 61703 | 15 | 146,197 | Passed |
+| `members` 61732 | 7 | 43,312 | Passed |
+| `parts` 61734 | 12 | 55,144 | Passed |
+| `regions` at 80 ms, 61702 | 12 | 94,667 | **Failed:** four segments took up to 3.3 s. The record shows full cores and a late recorder throughout that wait. |
+| `regions` at 80 ms, 61721 | 12 | 112,416 | **Failed:** 358 segments took up to 10.6 s, five had no preferences, and one upload took 3.3 s. |
+| `sites` 61731 | 16 | 154,304 | **Failed:** 32 requests timed out during an encoder's stall. |
+
+These 640,006 exchanges had no wrong bytes, events, choices, numbers or totals. All 400 violations are of rules about time. The last two runs failed while the host's load was 85 to 128.
+That is the likely cause, but no run on idle cores followed, so **these runs do not show that video stays on time when a region is lost.**
+
+Two more runs were stopped before their ends, and were not judged.
+
+- In `rights`, seed 61711, an edge never came back from a freeze. Its peers' connections were reset 7 s into the freeze, within a second or so of the checker ending the shell that had started the run.
+  That may have killed it, but the cause is not proved. The case then wiped two more sites of the five, which is beyond the model, and the cluster gave plain video and 503 until it was stopped.
+- `relocate --by-changelog` from 0.5.0, seed 61722, got through the upgrade and the move to three regions, and ran out of time after its last fault had begun.
+
+The suites `viewers`, `origins`, `ladders`, `overflow`, `overload` and `quotas` were not run. So overload, full links with a CDN, the limit on screens and steps of clocks were not judged here,
+nor was anything that [the list of promises](../tests/independent/PROMISES.md) leaves out.
+
+**The newest changes to the origins.** A script sent 6,425 events with awkward numbers and ids, while each member of etcd was frozen and then killed. It sent each batch once in a form for the
+plain frame's reader and once in a form for the general reader, and then sent a rival. Every repeat got 200 and every rival 409, and a viewer saw all 18 goals.
+
+**The manual.** Before reading the product's code, the checker put the README's quick start and the runbook's practice into a script, with a program that was already built, and ffmpeg in place of ffplay. It left out the rehearsal, territories, a silent supplier, a full network and the hour's wait.
+Only `touchline delete` stopped it, since the totals were not final. The runbook now says how to finish a practice, and how to bring a region back.
+
+**A changed test.** In `one_name`, the first request under the shared URL must now get 307 at once, which is stricter. The repeated request gets its 200 only after the crowd has left, where the crowd used to stay.
+That is what the manual promises, but a viewer who had simply been brought back from the CDN would pass too. The review was by reading only.
