@@ -92,7 +92,7 @@ These are all the runs of b957b47f, on a VM of 32 Zen 3 vCPUs, with `touchline_b
 | One core, 2,000 | 823 and 941 admitted, with none late or plain, in 171 and 169 MiB | Every segment was plain at 11218af0. With a54fd3ca's fix, none was, and 1,461 were admitted on busy cores. |
 | Four cores, 5,000 | **5,636 and 3,619 plain,** in 249 and 243 MiB | 4,567 admitted at 11218af0, with none late or plain, in 295 MiB |
 
-The plain segments on four cores were not traced. They may be new, or only show on the slower processor.
+The plain segments on four cores were not traced. [Reading the code suggests a cause](#why-four-threads-may-send-plain).
 
 ### Where the rest goes
 
@@ -112,3 +112,16 @@ This is `perf` on one Zen 5 core for 8 s, with 300 viewers on loopback, at 6f53d
 - **With lines, the kernel has four fifths** of the time. The lean server's cost trebles too.
 - **2,000 viewers do not fit a Zen 3 core.** At the lean server's 890 µs a MB they need 2.7 s of each 2 s. On Zen 5 they need 1.5 s, and admission stops at 1.4.
 - **Four Zen 5 cores were 54% busy** with 4,567 viewers, which is about 3.1 times one core's, on different builds. The write threads' kernel and cipher were 82% of that time, and the loop about 10%.
+
+### Why four threads may send plain
+
+This comes from reading 6f3f297e. No run or simulation has tested it, and nothing was changed.
+
+An edge sends only plain if that saves time and its loop is short of time. `processor_budget::end_period` decides the first by comparing the loop's own time for writes with the rest of what viewers cost, compositing included.
+With write threads, the loop only hands a response over. The cipher and the kernel run on those threads, and their time is left out of the comparison. So writing HD looks like the smaller part, and plain seems to save time.
+The loop's wait for those threads does count in what a viewer costs. Busy write threads can therefore put the edge over its budget, and it then gives up overlays, which does not relieve them.
+
+That fits the table, where one thread sent nothing plain at b957b47f. The fix of the doubled `backlog_of` does not touch the comparison, so we expect that the bug remains.
+The simulations cannot show it, since the simulated edge's write threads are never busy. The change to try is to count those threads' time as writing, and then to check that 4 KB segments still go plain when that helps.
+
+The late segments of one core with lines were not traced either. At 3,400 µs a MB, 300 viewers need about 1.5 s of each 2 s, which leaves little for their handshakes.
