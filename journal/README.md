@@ -27,6 +27,7 @@ Each bug has [an entry of its own](bugs/README.md).
 | [known-capacity](known-capacity.md) | Admission by arithmetic | |
 | [room-for-arrivals](room-for-arrivals.md) | How much room a lost site's viewers need, and what cannot fit | |
 | [plain-by-deadline](plain-by-deadline.md) | Plain video by what it saves, and by the viewers' own deadlines | |
+| [load-beside-the-last-release](load-beside-the-last-release.md) | The load scenarios beside the last release | |
 | [cdn](cdn.md) | A CDN for those who do not fit | |
 | [least-pace](least-pace.md) | The send window never paces video under its need on a guess | |
 | [link-budget](link-budget.md) | What else a link's budget must count | |

@@ -47,7 +47,7 @@ With 100 ms, or 150, a simulated slow machine gave up overlays that its peers wo
 | 0.5.0 | 9511 | 2,534 | 1,105 | 45,411 |
 | bc052079 | 9511 | **6,515** | 6,515 | 104,145 |
 
-**The last pair is worse than 0.5.0, and was not played again.** The rule did act, since 99% of the backlog went out plain. From second 18 the servers used 42 s of processor, where they used 52 to 58 s in the three other runs that we looked at.
+**The last pair is worse than 0.5.0.** [Later code did better on that seed](load-beside-the-last-release.md). The rule did act, since 99% of the backlog went out plain. From second 18 the servers used 42 s of processor, where they used 52 to 58 s in the three other runs that we looked at.
 So they may have been slowed further, but we have not shown that. The price of the rule is clear in every run: a slow edge's backlog has no overlays, where 0.5.0 kept over a third of them.
 
 ## Lasting plain with HD
