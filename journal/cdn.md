@@ -127,6 +127,34 @@ In the second row only about 1,280 of the 1,500 were watching, since the edge re
 On ten idle cores, 78edd2f5 then gave 198, 193 and 232 µs for 4 KB from the edge, and 188, 255 and 250 for 1.5 MB from the CDN, which failed nobody. That is **105%, 76% and 93%** of the viewers a core.
 With 4 KB from the CDN it gave 198, 267 and 287, so the video's size no longer matters, and the rounds differ more than the rows do. One of those had 76 refused joins.
 
+## Played on 59b23d5a
+
+Each ran once, while the host's load average was between 5 and 31. Only the first two rehearsals and the benchmark had 12 cores to themselves. No rehearsal had a wrong answer, and each bill was exact.
+
+| Scenario | Late | Joins counted as refused | Pulls and objects | Lag |
+|---|---|---|---|---|
+| `full-network-cdn` | 0 of 413,325 | **13**, and all 9,000 viewers got in. The slowest join took 2.4 s. | 68 for 61 | 201 ms |
+| `squeeze-cdn` | **36** of 432,957, in the first and milder squeeze | 1 | 76 for 76 | 391 ms |
+| `cdn-fails` | 0, and 204 stranded | 2 | 180 for 122 | 45 ms |
+| `all-by-cdn` | 0 of 96,665 | 0 | 60 for 36 | 527 ms |
+| `one-name` | 0 of 188,647 | 2 | | 27 ms |
+
+`bench/cdn_cost.py` gave 260, 273 and 273 µs for 4 KB from the edge, and 247, 263 and 273 for 1.5 MB from the CDN. That is **105%, 104% and 100%** of the viewers a core.
+The last had 176 refused joins and 5% fewer answers, which flatters it. A row with 4 KB from the CDN had 554 refused. We did not find out why.
+
+| Real players behind | Fault | Frames skipped |
+|---|---|---|
+| HAProxy | Killed, and killed in mid-answer | None |
+| HAProxy | Silent | ffplay dropped four single frames. |
+| HAProxy | Drained, while the host was busiest | Each dropped 1 to 21, in runs of up to six. None stood still for over 0.35 s. |
+| Several addresses | Killed, and drained | None |
+| `touchline up` | Killed | None |
+| nginx, with full links | None | ffplay dropped four single frames. |
+| nginx, with full links | nginx killed three times | Each dropped 3 to 13, in runs of up to eight. **VLC lost its sound, and had none for the remaining minute.** |
+| nginx | The crowd left | None, and all five came back to the edges. |
+
+No player lost a segment of video or repeated a frame. The short runs look like players that were short of time, but we did not repeat them on idle cores.
+
 ## What all video by CDN costs an edge
 
 `bench/cdn_cost.py` reads the busy time of one edge's own core, with 1,500 viewers over HTTP and 4,800 combinations at cost 1,000. The rows took turns, while the host's other cores were compiling.
