@@ -80,7 +80,12 @@ class Overflow(unittest.TestCase):
             self.rig.request("DELETE", each)
         after = until(lambda: listed(self.rig.get(stock)), lambda names: "/" not in names[-1])
         self.assertEqual(after[: len(before)], before)
-        self.assertIn("receipt", viewer_box(self.segment(sessions[-1], self.newest(sessions[-1]) + 1)))
+        # One who was sent to the CDN because the link was behind stays there for 10 s.
+        until(
+            lambda: viewer_box(self.segment(sessions[-1], self.newest(sessions[-1]) + 1)),
+            lambda box: "receipt" in box,
+            timeout_s=14,
+        )
 
     def test_under_a_shared_url_segments_are_redirected_until_the_cdn_fails_the_player(self) -> None:
         self.start("overflow", 1, balancer="")
