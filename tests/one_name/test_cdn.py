@@ -108,6 +108,8 @@ class Overflow(unittest.TestCase):
         for each in crowd:
             self.rig.request("DELETE", each)
         self.assertEqual(self.rig.get(coming).status, 200)
+        # One who had come back only because there is room would stay.
+        self.assertEqual(self.rig.get(f"{shared}{int(Path(coming).stem) + 1}.m4s").status, 307)
 
     def check_revocation_during_a_held_reload(self) -> None:
         joined = self.rig.enter("pirate")
