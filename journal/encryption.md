@@ -52,3 +52,8 @@ may come back. Origins pass on what they last heard, so one that restarts while 
 
 It needs no key here. Three things had to learn of it: codecs are read through `frma`, `saio` is mended when a `tfdt` box grows, and sound is not cut or padded. Key tags come from the encoder's playlist, and from `pssh` boxes until that
 arrives, since an encoder sends a segment before the playlist that lists it.
+
+## Each route, on 59b23d5a
+
+With a site killed and keys rotating, a `metadata` match's video was fetched live, from the archive, as a live and an archived I-frame, from the shared route, and through nginx as the CDN.
+With the key, ffmpeg decoded the source's frames from each. Without it, it decoded none of them. `scenarios/encrypted.toml` passed on seed 7742, with no late segment among 5,554.

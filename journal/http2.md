@@ -65,3 +65,38 @@ curl, h2load and GStreamer's libsoup were tried too. No Apple player was. A play
 `bench/scale/http2_streams.py` puts three sessions' requests for a 720p segment on one connection, and holds all three up by flow control. One session changes its sponsor, one cancels, and one waits.
 The first one's stream was reset 3.3 s after the change, and the connection stayed open. The third was still open after 8 s, and then came whole, as did the first one's new request.
 `delivered` had exactly those two, with the new sponsor for the second. This covers a stream whose end is unframed. The reset of a whole connection is tested only in `http2_test.cpp` and its neighbours.
+
+The same script passed again on 59b23d5a, with the same times.
+
+## Did HTTP/1.1 lose speed?
+
+A viewer of 4 KB segments [had been measured](cheaper-handshakes.md#a-joins-cpu) at 17 to 31% more processor time than in 0.5.0, and we put that down to the features added since. The profiles do not bear that out.
+
+These are the edges' µs for a viewer in each 2 s, from `bench/viewer_cost.py --viewers 2000 --cores 10`, in turn. The host was a Zen 5 with a load average of 14 to 49 on 32 cores.
+
+| Seconds after the last join | Seeds | 0.5.0 | 59b23d5a | Change |
+|---|---|---|---|---|
+| 6 to 22, as the script has it, and to 30 in the first pair | 7700 to 7702 | 121, 132, 110 | 176, 196, 129 | +45%, +48%, +17% |
+| 6 to 12 | 7711 to 7713 | 112, 97, 76 | 116, 89, 79 | +4%, -8%, +4% |
+| **28 to 48, in the same runs** | 7711 to 7713 | 116, 103, 75 | 107, 93, 80 | **-8%, -9%, +7%** |
+
+Browsers shared the cores during both runs of 7700, and during the new code's runs of 7702 and 7713. To repeat the last row, set `SETTLING_S` to 28 and give `--seconds 20`.
+
+The first pair was profiled. OpenSSL's libraries had 4.5% of the old code's samples and 16% of the new code's, nearly all within five seconds. So handshakes were still being made while the script took everyone to be only watching.
+They were probably standbys, which a busy edge puts off for 15 s. The script then charges them to watching and not to the join, and in the first row it did give joins of 1,227 to 1,511 µs, against 0.5.0's 1,777 to 1,893. The earlier runs were not profiled, so we cannot be sure that they had this cause.
+
+`perf record -e cpu-clock` then took the next 10 s of each run in the last row. These are the means of three, in the same unit:
+
+| Where | 0.5.0 | 59b23d5a |
+|---|---|---|
+| The kernel | 40.6 | 38.7 |
+| Counting copies, for [one screen](one-screen.md) | 0 | 1.5 |
+| The playback monitor and the census of viewers | 0 | 1.2 |
+| Expiry and `delivered` | 2.3 | 2.3 |
+| The rest of our code, with the HTTP server | 30.0 | 27.8 |
+| libc | 12.0 | 10.7 |
+| Cryptography | 7.3 | 6.6 |
+| Other libraries | 8.1 | 8.0 |
+| All | 100.3 | 96.8 |
+
+So the new features that the profile can name cost about 3%, and the whole is level within this host's noise, which is about a tenth. A viewer's share of the burst was 32, 26 and 25 µs, against 35, 34 and 23. An edge took 9 MiB more, of about 85.

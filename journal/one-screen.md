@@ -40,6 +40,7 @@ one number until they get it would have ended that hold, so any third copy renew
 | Simulated, 60 clients on five edges | 60 screens' worth, for about 16 s | 1.0 to 1.2, and the same after a replica's site fell silent |
 | Simulated, 3 clients on one edge or on three | 3, for about 22 s | 1.1 |
 | `tests/rights`, 30 clients on five real edges, one of them killed | 30 | 1.27, and 1.15 in a second run |
+| The same on 59b23d5a | 30 | 1.04, and 1.19 in four parts |
 
 A draw costs a replica 150 to 230 ns and 4 bytes of its round, with 25,000 sessions and cold caches on a busy machine. With five replicas that is about 1 µs for each segment
 sent. The edge adds a few comparisons on a slot that it has in hand.

@@ -57,3 +57,6 @@ during an upgrade. Origins therefore tell edges which features no node lacks, an
 
 The watch page hid the picture after 1.9 s, and played on through the loss of its own site. HAProxy's headers of both versions, with extensions and under HTTPS, gave the right
 countries. A first run without bands failed before any rule was set: the test reads frame numbers between black margins, which only a picture with bands has.
+
+Both runs passed again on 59b23d5a. The slate was on the four players' screens after 3.1 to 7.7 s, and after 1.9 to 7.7 s in parts. curl also watched from two countries under HTTPS, by both versions of HAProxy's header and by
+`country_header`, while a site was killed. Those outside the territory got their first slate 1.6 s after the command, and nothing else until the lifting. The others got none.

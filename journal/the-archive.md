@@ -74,3 +74,16 @@ bytes, 64 MiB for playlists' seals and about 32 MiB for recalled ones, and empty
 - A replay's join always said to start at segment 0. A checking model found that a match which is longer than its `rewind_s` then answers 410. The join now looks up the first segment.
 - I left replay bills out of the list of open matches, so that rotating `session_key` would not wait a month. `touchline revoke` searches the same list, and so missed their sessions, as the same model found. Now only the rotation leaves them out.
 - I first found goals among the incidents that each seal lists. A feed can delete a goal with no retraction, so the marks now come from the tracker's whole state.
+
+## Played again on 59b23d5a
+
+Each ran once, on a Zen 5 host with a load average of 12 to 38 on 32 cores.
+
+| Run | Result |
+|---|---|
+| `scenarios/rewind.toml`, on four cores | First picture after 1,230 jumps: p99 86 ms, worst 133. None of 649,195 segments was late or plain, and all 645,571 impressions were counted. Live viewers' p99 was 115 to 136 ms in the 20 s before the jump, and 90 to 112 in the 12 s after it. |
+| `tests/replay`: three hours | The whole playlist is 14,665 bytes in gzip, a delta update 344, and the live playlist 433. At a reload every 2 s, those are 1.0%, 0.02% and 0.03% of 6 Mbit/s. |
+| The same run's memory, after one, two and three hours | An origin had 10.6, 11.8 and 12.2 MiB. Beyond its caches, an edge had 3.9, 4.3 and 4.6 MiB. Serving every segment brought it to 78 MiB in all, as before. |
+| `tests/replay --weed --encrypted --segments 900`, with SeaweedFS 4.18 | The replay was whole with an origin and a site killed, and deleting it emptied the bucket. |
+| Each origin on a tmpfs of 100 MiB, filled until 9 MiB were free, for 228 segments | Every segment could be had, and all were archived once there was room. |
+| The same for 400 segments | 96 got 410, and the playlist had 96 gaps. The newest and the archived ones were served, and no upload took over 29 ms. |

@@ -48,3 +48,5 @@ with a value that outranks it. Edges write no profile until every node reports t
 | 360p, blurred, with noise, at CRF 33 | 35 of 35 |
 
 Each was named alone, and its member was then shut out. The first 30 s of each clip had 10 or 11 marked segments, and were called too little.
+
+Both runs gave the same results on 59b23d5a.
