@@ -42,6 +42,10 @@ Now a round is what the socket has room for, up to 256 KB.
 | Rounds by the socket's room | The first host | 521, 590 | 542, 441 |
 | The same, at d99511a4 | An idle EPYC without AVX-512, starved in the third run | 889, 736, 1,120 | 849, 777, 1,315 |
 | The same, at c98fb3fe | The first host, whose other cores were very busy | 513, 473, 453 | 450, 480, 425 |
+| The same, at 59b23d5a | A Zen 5, whose other cores were busy | 350, 307, 403 | 366, 390, 383 |
+| Six more pairs, since those three disagreed | The same | 418, 445, 455, 387, 494, 473 | 471, 476, 504, 465, 516, 572 |
+
+Over the nine pairs at 59b23d5a, HTTP/2 cost 11% more, against a goal of at most 15%. Single pairs ranged from 5% less to 27% more, and three were over the goal.
 
 With 2,000 clients that each ask once a second, a connection took 14 KB of the edge's memory in HTTP/1.1, and 27 KB in HTTP/2.
 
@@ -82,7 +86,7 @@ These are the edges' µs for a viewer in each 2 s, from `bench/viewer_cost.py --
 
 Browsers shared the cores during both runs of 7700, and during the new code's runs of 7702 and 7713. To repeat the last row, set `SETTLING_S` to 28 and give `--seconds 20`.
 
-The first pair was profiled. OpenSSL's libraries had 4.5% of the old code's samples and 16% of the new code's, nearly all within five seconds. So handshakes were still being made while the script took everyone to be only watching.
+The first pair was profiled. OpenSSL's libraries had 4.5% of the old code's samples and 16% of the new code's, four fifths of them within five seconds. So handshakes were still being made while the script took everyone to be only watching.
 They were probably standbys, which a busy edge puts off for 15 s. The script then charges them to watching and not to the join, and in the first row it did give joins of 1,227 to 1,511 µs, against 0.5.0's 1,777 to 1,893. The earlier runs were not profiled, so we cannot be sure that they had this cause.
 
 `perf record -e cpu-clock` then took the next 10 s of each run in the last row. These are the means of three, in the same unit:

@@ -61,3 +61,5 @@ as they read, which probably made their link look full. With viewers that decryp
 | 3 | 2.219 | 2.251 | 1.4% | 41 ms |
 
 That is 1.0% in all, against a goal of 5%. Each encrypted run includes a rotation, at which all 240 ask at once for the key and two inits, as stock players do.
+
+On 59b23d5a, again on a busy host, the clear match took 1.947, 1.898 and 2.005 s, and the encrypted one 2.050, 1.719 and 2.051. That is 5.3% more, 9.4% less and 2.3% more, or 0.5% less in all. No new key took over 35 ms.
