@@ -132,7 +132,7 @@ def relocate(options: argparse.Namespace) -> bool:
     options.records = [folder / "record.jsonl.gz"]
     relocation.record_it(options, folder)
     passed = judge(options)
-    if passed:
+    if passed and not options.keep:
         shutil.rmtree(folder)
     return passed
 
@@ -215,6 +215,8 @@ def _parser() -> argparse.ArgumentParser:
         action="store_true",
         help="upgrade by its steps, instead of killing each node in turn",
     )
+    command.add_argument("--faketime", metavar="LIBRARY", help="libfaketimeMT.so.1, to reach the final bills")
+    command.add_argument("--keep", action="store_true", help="keep the record and the logs of a pass too")
 
     command = commands.add_parser("record", parents=[load], help="record a cluster that others break")
     command.set_defaults(command=record_only)

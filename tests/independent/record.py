@@ -11,6 +11,7 @@ from typing import IO, Any, Iterable
 from urllib.parse import parse_qs, urlsplit
 
 Json = Any
+BILLER = "biller"  # The actor who reads final bills, once the nodes' clocks have skipped an hour.
 _EPOCH_S = time.time() - time.monotonic()
 
 

@@ -7,7 +7,7 @@ from typing import Callable
 from ..cluster import Cluster, Node
 from ..record import Spell, now_ms
 from ..recorder import lineups, recording
-from . import launch
+from . import billing, launch
 from .driver import Driver, names
 from .machines import Machines, until_healthy
 from .network import Network
@@ -114,8 +114,10 @@ def record_it(options: argparse.Namespace, folder: Path) -> None:
         cluster = Cluster(folder)
     network = Network(cluster)
     machines = Machines(folder, network)
+    matches: list[str] = []
 
     async def move(day: recording.MatchDay) -> None:
+        matches.extend(day.matches)
         await _Operator(Driver(day, machines), options).play()
         for name in machines.crashed():
             day.stage.sink(Spell("crash", f"{name} ended by itself", now_ms(), now_ms()))
@@ -123,6 +125,9 @@ def record_it(options: argparse.Namespace, folder: Path) -> None:
     async def record() -> None:
         await asyncio.wait_for(until_healthy(cluster), 120)
         await recording.record(cluster, options.records[0], options.seed, viewers, move)
+        if options.faketime:
+            options.records.append(folder / "bills.jsonl.gz")
+            await billing.record(cluster, machines, matches, options.faketime, options.records[-1])
 
     try:
         with network.distance(options.origin_rtt_ms):

@@ -5,7 +5,7 @@ from collections import defaultdict
 from dataclasses import dataclass, field, replace
 
 from .. import cenc, media, segment
-from ..record import Entry, Exchange, Json, Spell
+from ..record import BILLER, Entry, Exchange, Json, Spell
 
 NEVER = 1 << 62
 SEGMENT_MS = 2000
@@ -264,6 +264,7 @@ class History:
 
     def _add_to_match(self, exchange: Exchange, name: str, route: str) -> None:
         match = self.matches.setdefault(name, Match(name))
+        route = "bill" if exchange.actor == BILLER else route
         match.requests["segments" if route.startswith("segments/") else route].append(exchange)
         if route == "sessions":
             self.joins[exchange.path, exchange.member or exchange.actor].append(exchange)

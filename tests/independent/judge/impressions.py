@@ -93,7 +93,7 @@ def judge(history: History) -> Iterator[Finding]:
         for session, book in books.items():
             yield from book.findings
             for reading in (r for r in match.requests[f"impressions/{session}"] if r.ok):
-                yield from _judge_runs(reading, book, reading.began >= closed)
+                yield from judge_runs(reading, book, reading.began >= closed)
         yield from _judge_closing(match, list(books), closing, closed)
 
 
@@ -125,7 +125,7 @@ def counted_in(reading: Exchange) -> list[tuple[int, str]]:
     ]
 
 
-def _judge_runs(reading: Exchange, book: Book, closed: bool) -> Iterator[Finding]:
+def judge_runs(reading: Exchange, book: Book, closed: bool) -> Iterator[Finding]:
     counted = dict(counted_in(reading))
     if len(counted) != len(counted_in(reading)):
         yield Finding("impressions.twice", f"{reading} has runs that overlap: {reading.body}")

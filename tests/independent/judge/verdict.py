@@ -6,7 +6,7 @@ from typing import Iterator
 from ..record import Spell
 from . import clocks, deliveries, erasing, impressions, joins, late_writes, members, overlays, overload
 from . import parts, pictures, preferences, publishing, renditions, sequence, sponsors, standby, timeliness
-from . import ads, encryption, extras, listings, packages, screens, territories
+from . import ads, bills, encryption, extras, listings, packages, screens, territories
 from .history import NEVER, Finding, History
 
 _RULES = (
@@ -35,6 +35,7 @@ _RULES = (
     packages,
     listings,
     extras,
+    bills,
 )
 _AFTER_OUTAGE_MS = 5000  # The longest that a player backs off, and a little more.
 _AFTER_BUSY_HOST_MS = 4000  # A lease that ran out meanwhile is renewed by then.

@@ -121,6 +121,31 @@ class Planted(Planting):
         self.record.totals.status = 503
         self.finds("impressions.never_closed")
 
+    def test_the_final_bill(self) -> None:
+        bill = totals(3_800_000, aurora=4, kestrel=1) | {"final": True}
+        stretch = bill | {"first": 0, "last": 149}
+        ann = {"session": "ann"} | self.record.runs.json()
+        honest = {
+            "": bill,
+            "?by=stretch": bill | {"stretches": [stretch]},
+            "?by=session": {"sessions": [ann]},
+        }
+        for query, answer, *rules in (
+            ("", bill),
+            ("", bill | {"final": False}, "bills.not_final"),
+            ("", bill | totals(0, aurora=5), "bills.sum"),
+            ("", bill | {"total": 6}, "bills.sum"),
+            ("?by=stretch", bill | {"stretches": []}, "bills.sum"),
+            ("?by=stretch", bill | {"stretches": [stretch | {"first": 1}]}, "bills.sum"),
+            ("?by=session", {"sessions": [ann, ann | {"session": "bob"}]}, "bills.sessions"),
+            ("?by=session", {"sessions": []}, "bills.sessions", "bills.sum"),
+            ("?by=session", {"sessions": [ann, ann]}, "bills.sessions", "bills.sum"),
+        ):
+            for asked, body in (honest | {str(query): answer}).items():
+                url = f"{MATCH}/impressions{asked}"
+                self.record.add("operator", "GET", url, 40_000, 200, body=body).actor = record.BILLER
+            self.finds(*map(str, rules))
+
     def test_a_sessions_count(self) -> None:
         for rule, spans in (
             ("lost", [(0, 3, "aurora")]),
