@@ -857,3 +857,76 @@ Only `touchline delete` stopped it, since the totals were not final. The runbook
 
 **A changed test.** In `one_name`, the first request under the shared URL must now get 307 at once, which is stricter. The repeated request gets its 200 only after the crowd has left, where the crowd used to stay.
 That is what the manual promises, but a viewer who had simply been brought back from the CDN would pass too. The review was by reading only.
+
+## On 59b23d5a again, with cores of its own
+
+Another model that wrote none of the product played what the runs above had failed or left out. Each run had three or four cores to itself, its data on a disk, a new seed, and no excuse for a busy host.
+Other work shared the disk and used 22 other cores of that virtual machine. From the fifth run on, stolen time was sampled: it averaged 0.5%, and reached 15% during `quotas`. The first four suites below had wrong clocks.
+
+| Suite and seed | Exchanges | Result |
+|---|---|---|
+| `regions` at 80 ms, 72111 and 72113 | 189,812 | Passed. In 24 losses of a region with two sites, the longest wait was 1,910 ms. |
+| `sites` on six sites of two, 72105 and 72112 | 297,812 | Passed, with no time-out in the encoder's stall |
+| `rights`, 72101 and 72103 | 112,710 | Passed. Every frozen edge came back. |
+| `overflow`, 72102 | 28,081 | **Failed:** one playlist changed 14 entries. |
+| `overflow`, 72104 | 31,010 | **Failed:** two segments took 2.9 and 3.0 s. |
+| `overload`, 72121 | 51,885 | **Failed** 15 times, all about time |
+| `overload`, 72125 | 54,205 | **Failed** the squeeze's two rules |
+| `quotas`, 72123 | 57,719 | **Failed** 7 times, all about time |
+| `relocate --by-changelog` from 0.5.0, 72122 and 72124 | 401,466 | **Failed by the check's own slowness,** with three `impressions.never_closed` each. The longest wait was 792 ms, and the final bills were exact. |
+
+Six of the 13 runs passed. None of the 1.22 million exchanges had wrong bytes, events, choices, numbers or totals. The 400 violations of the runs above did not come back, which supports the busy host as their cause.
+Seeds 72101 to 72104 were started twice, because a missing file of settings stopped them before any viewer had joined.
+
+### A frozen CDN hurts other viewers
+
+In 72104 the CDN had been frozen for 10 s when several stock players began to catch up at one edge, up to eight segments each. They took that edge from 1.1 Mbit/s to all of its 4.
+Two viewers who were getting their video from that edge waited behind them. The manual said that nobody else is hurt.
+By reading, the edge counts a viewer who comes back as one viewer, whatever its backlog, and sends its sound without looking for room. **Open.**
+
+### A playlist changes after an absence
+
+In 72102 a stock player left a frozen edge, and came back after 47 s. The edge now listed old segments under its own URLs, where it had listed the CDN's. The player had already passed those segments.
+An edge remembers what it has listed only while the viewer has a slot, which ends after 30 s without a request. The manual gave no such limit. **Open.**
+
+### Overload
+
+| Seed | Late on the starved core, of 1,900 | Live players on a link for about 303 | Late in the crowd, and not excused | Answers that began late in the crowd, where 1% may | On time in the squeeze, where 266 must be | Answers that began late in it |
+|---|---|---|---|---|---|---|
+| 72121 | 0 | 196 | **8** | **1.5%** | **57** | **7.0%** |
+| 72125 | 0 | 199 | 0 | 0.3% | **71** | **4.5%** |
+| 72123, `quotas` | 0 | 246 | **2** | **2.2%** | **52** | **15%** |
+
+The squeeze is a known issue, but only 14 to 19% of the segments that fit were on time. [Earlier runs](#the-crowds-failure-mended) had 21 to 38%, on another machine. No older release was played beside these.
+That a shaper on the host lets joins take 81% of the link is known too.
+
+Four of the late segments in 72121 took up to 4.0 s, at an edge that had only 13 live players. `Touchline-Age` shows that the edge held them, and the link carried only 7 of its 28 Mbit/s for half a second of that wait.
+That looks like (34), which was thought to be mended. The other four fell due just before the squeeze, which then overtook them. Why answers began late in the crowd is not known: only 30 of 137 time-outs were near a sign of a busy host. **Open.**
+
+**A sudden crowd still makes video late.** In a rehearsal, 4,800 people came within 3 s to three HTTPS edges that had 600 viewers and a tenth of a core each. Three runs of one seed had 0, **36** and **11** late segments,
+the last of them 38 s after the crowd began. The viewers' own loop was at most 40 ms behind. [It has been seen before](least-pace.md#what-remains), and these runs were not traced. **Open.**
+
+### The final bill after an upgrade
+
+The check had never read a final bill, since that takes 61 minutes. `relocate` now restarts the nodes with their clocks that far ahead. All eight nodes gave final bills of 94,758 impressions in one run and 89,123 in the other.
+Those are exactly the impressions that viewers had acknowledged and had confirmed, by session, segment, sponsor and stretch. The matches had no ads.
+
+The check itself went wrong in three ways:
+
+- The new step crashed on a page's cursor in both runs. Once mended, it read the bills from the same disks, after one more restart, and the same records were judged. So the mended command has not been run from end to end.
+- The new rule first compared the bill with the operator's closing readings, which were incomplete. That gave 72 false findings a run. It now compares the bill with each viewer's own receipts.
+- The operator has 90 s for its closing readings. Across regions each takes about 345 ms, and it still tries the origins that were removed, so it read only about 1,500 of 1,700 to 1,800 sessions.
+  That limit was left as it is, so `relocate --by-changelog` with 300 viewers still fails on `impressions.never_closed`. **Open.**
+
+### The latest changes to tests
+
+The review was by reading. `one_name` was then run once, and passed.
+
+| Commit | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| b86e515d, the first master playlist | Yes. The wait for a match's first segment can end in 503. | Yes for compression, which is its subject. It retries after any error, where 503 would do. |
+| b86e515d, filling the link | Yes. The manual does not say at which instant a link counts as full. | **Weaker in one way:** only a time-out of 40 s bounds how many stock players the edge may still take. The bound for apps is unchanged. |
+| b86e515d and 422851c5, a repeated request | Yes. It wanted 200 on a full link, and the manual promises that only if there is room. | Yes, together. The last assertion holds the edge to one more redirect on an empty link, which the manual does not promise. |
+| 7e6212a4, the overlay's return | Yes. A viewer can stay at the CDN for 10 s, and viewers come back gradually. | As strict as the manual: 14 s is that stay and two segments. |
+| e516ac5d, an ad-free member | No, but it lacked this case. | Stricter |
+| 32566dd7, Shaka's first seek | No. It found a real stall. | Its assertions are unchanged, and it runs the manual's new code. Nothing forces the race. |
