@@ -880,7 +880,7 @@ Seeds 72101 to 72104 were started twice, because a missing file of settings stop
 
 ### A frozen CDN hurts other viewers
 
-In 72104 the CDN had been frozen for 10 s when several stock players began to catch up at one edge, up to eight segments each. They took that edge from 1.1 Mbit/s to all of its 4.
+In 72104 the CDN woke from a freeze of 10 s. Several stock players who had been stuck there then caught up from one edge, by up to eight segments each. They took that edge from 1.1 Mbit/s to all of its 4.
 Two viewers who were getting their video from that edge waited behind them. The manual said that nobody else is hurt.
 By reading, the edge counts a viewer who comes back as one viewer, whatever its backlog, and sends its sound without looking for room. **Open.**
 
@@ -904,7 +904,7 @@ Four of the late segments in 72121 took up to 4.0 s, at an edge that had only 13
 That looks like (34), which was thought to be mended. The other four fell due just before the squeeze, which then overtook them. Why answers began late in the crowd is not known: only 30 of 137 time-outs were near a sign of a busy host. **Open.**
 
 **A sudden crowd still makes video late.** In a rehearsal, 4,800 people came within 3 s to three HTTPS edges that had 600 viewers and a tenth of a core each. Three runs of one seed had 0, **36** and **11** late segments,
-the last of them 38 s after the crowd began. The viewers' own loop was at most 40 ms behind. [It has been seen before](least-pace.md#what-remains), and these runs were not traced. **Open.**
+the last of them 38 s after the crowd began. The viewers' own loop was at most 40 ms behind. [It has been seen before](least-pace.md#beside-the-last-release), and these runs were not traced. **Open.**
 
 ### The final bill after an upgrade
 
