@@ -3,7 +3,7 @@
 ## The problem
 
 Each batch of events was one write to etcd. Four cores carried about 100 matches with tracking, and at 130 an outage of 10 s left the origins falling behind for good.
-The goal was 500 matches on those cores, and to catch up within 10 s. **500 keep time if the disk is fast, and [catch up in 9 to 18 s](#a-third-attempt).**
+The goal was 500 matches on those cores, and to catch up within 10 s. **500 keep time if the disk is fast, and [catch up in 8 to 10 s](#a-third-attempt), or in up to 18 s on a busy host.**
 
 ## What changed
 
@@ -114,6 +114,16 @@ The last three runs of 500 also had one of the rules for admission, which had no
 
 Three runs of 59b23d5a went side by side, each on four cores, while the host's load was 40 to 60. All 500 kept time, and caught up in 13.2, 16.9 and 18.0 s. Before the outage, origins took 1.1 cores, etcd 0.9, the feeds 0.55 and edges 0.2.
 Why they were slower was not found. The load then rose to over 130. Of 1,400 matches only 181 were admitted, and those kept time. Beside that run, release 0.5.0 fell 2.3 s behind with 130 matches, and did not catch up.
+
+Seven more runs of that code went one after another on the same four cores. The results followed the load on the rest of the host, which had 32 virtual cores. Those may share real ones, and other work was not barred from the four.
+
+| The host's load | Admitted of 500 | Cores used | Caught up after the origins' start |
+|---|---|---|---|
+| 16 to 20 | 500 in each of three runs | 2.3 to 2.6 | 9.1, 9.7 and 8.0 s |
+| Rising from 13 to 54 | 308, 414, 478 and 445 | 3.0 | 6.8, 12.3, 13.8 and 15.7 s |
+
+The run of 15.7 s was profiled for 9 s from the origins' start. etcd took 37%, the loops of origins and edges 34%, the feeds 19%, parsing and sealing 4%, and disks' threads 2%, while 5% was idle. The largest function of ours, `match_metadata::awaited_batch`, had 1.5%.
+With the lower load, 682 of 1,400 matches were admitted. They fell at most 0.3 s behind, and caught up in 22 s. The first collapse was also played again, with 130 matches on a real disk and with 500 in memory. Both were back at real time in the second quarter of a minute.
 
 **The wrong guess** was that a reserve could rescue origins that had admitted too many. Ten matches were late only some 6 s after requests had begun to wait, and by then 200 more had come in. Once answers took over 500 ms, publishers sent each segment to a second origin too.
 So the longer hold was removed. An origin now reads how busy its cores are, charges each match of the last 3 s what a live one costs, and stops at 85%. A container's quota does not show in that figure, so lateness still refuses too.

@@ -92,6 +92,9 @@ which took 310 ms. It now asks the nearest.
 | At 59b23d5a, with 150 viewers: twelve losses each of three origins and of five, at 80 ms | Busy | No violation. The slowest confirmation took 1.4 s. |
 | The same code: twelve losses at 150 ms | Busy | Nothing lost, and no viewer waited over 1.2 s for a confirmed segment. **The run failed,** since in two losses confirmations took 2.1 and 2.4 s. That fits a [split election](#elections), but etcd's logs did not show the votes. |
 | The same code: from 0.5.0 by the changelog's steps, and on to three regions | Busy, and at times starved | **The run failed.** Four of 101,115 segments were late, and the three that were read took 2.9 s while the cores were full. The recorder also ran out of time before it had read all 1,778 sessions' impressions, as it still asks origins that were removed. So the final sum was not checked. Nothing that was read was lost or wrong. |
+| The same code: twelve losses at 150 ms, with a new seed | Starved: four cores also ran a compiler and two other runs | **The run failed.** 118 segments, 31 confirmations of receipts and 15 of segments were late, and six plain segments lacked their viewers' choices. Nothing was lost. |
+| The same seed | Four cores of its own | No violation. The slowest confirmation took 1.8 s, and no viewer waited over 1.4 s for a confirmed segment. Twelve losses are too few to rule out a split election. |
+| The same code: from 0.5.0 by the changelog's steps, and on to three regions at 80 ms | The same starved cores, for the first minutes | **The run failed.** Of 108,052 segments 921 were late, as were 131 confirmations of receipts and five of segments. From the third edge's upgrade on, no viewer waited over 0.5 s during any step. The recorder was changed to ask only current nodes, and the final sum of 99,604 impressions was exact. |
 
 A member that joins spends most of its 10 to 30 s between etcd's start and its first answer, while it replays the log. Why that is so slow at a distance was not found.
 

@@ -72,10 +72,31 @@ At 59b23d5a, two `ingest`s sent one rendition and two commentaries. Four times, 
 | 80 ms | In parts | 3,725 | 2.9 s |
 | 150 ms | Whole | 5,075 | **18.3 s** |
 
-At 150 ms the first takeover came 8.2 s after the kill, although the origin was current again after 2.3 s. In between, that origin was still refusing the standby's old segments, which another origin had refused about 10 s earlier.
-Later, the third origin refused segments over 30 s after they were made. So it seems that `ingest` copies slow uploads to further origins, and that these take them more slowly than they come, since each track takes its turn at a far leader.
-That is a reading of the logs, and was not tested. The wait of 18.3 s was not traced. The bug is open, and has no test.
+At 150 ms the first takeover came 8.2 s after the kill, although the origin was current again after 2.3 s.
 
+**The wrong guess** was that the busy host had caused it. In later runs each encoder stood in a region, with its own packets delayed too, and the live one's region was killed, frozen, cut off and wiped in turn.
+Each figure below is one run's longest wait between segments, which is 2 s when all is well. The runs shared four or eight cores with other runs, and the first two of 59b23d5a were on a saturated host. "The change" is described below.
+
+| Origins apart | Tracks | Segments | 59b23d5a | With the change |
+|---|---|---|---|---|
+| 150 ms | 3 | Whole | 15.4, 22.3 and 13.1 s | 5.1, 4.9 and 3.7 s |
+| 150 ms | 3 | In parts | 12.8 and 5.4 s | 6.8 s, and **74 frames were lost** |
+| 150 ms | 5 | Whole | 13.8 s, and it ended 19 s behind | 13.0 s, and it ended 35 s behind |
+| 80 ms | 3 | Whole | 4.1 s | |
+| 80 ms | 3 | In parts | 3.8 s | |
+| 80 ms | 5 | Whole | 13.2 s | |
+
+The nine runs of 59b23d5a gave each of 37,465 frames once. Two of them, both at 150 ms, logged a discontinuity. The logs show two causes.
+
+1. **Each track of each encoder costs a write to the match's head,** even a standby's segment that viewers have already had. Those writes take turns, 155 ms apart beside etcd's leader and twice that elsewhere.
+   Two encoders of five tracks thus need at least 1.55 s of every 2 s. A standby that has fallen behind catches up slowly, and cannot take over until it has.
+2. **`ingest` copies an upload to the next origin after 500 ms,** which at that distance is usual. It hangs up once one origin has answered, but the others still write their copies.
+   At 150 ms, a file's last refusal came a median of 9 to 30 s after its first. A takeover through such an origin waits behind those copies.
+
+The change made an origin drop an upload from an encoder that sends in order, if that has hung up (`segment().in_order() && client_gone()`, just before `keep` in `segment_upload::update`).
+That median fell to 0.3 or 0.4 s. **It was not kept.** It leaves the first cause, so five tracks were no better. Its one run in parts also lost three parts of a segment twice, each time with a discontinuity.
+That may be the [known gap](#parts) when encoders change places twice in a row, but the change was not ruled out.
+A cure needs one write for all of a segment's tracks, and none for a segment that viewers have had. That has not been built. The bug is open, and has no test.
 ## What is left
 
 - If [both have a hole within one segment](bugs/silence-beat-a-twins-sound.md), viewers get one of the holes.
