@@ -900,8 +900,8 @@ An edge remembers what it has listed only while the viewer has a slot, which end
 The squeeze is a known issue, but only 14 to 19% of the segments that fit were on time. [Earlier runs](#the-crowds-failure-mended) had 21 to 38%, on another machine. No older release was played beside these.
 That a shaper on the host lets joins take 81% of the link is known too.
 
-Four of the late segments in 72121 took up to 4.0 s, at an edge that had only 13 live players. `Touchline-Age` shows that the edge held them, and the link carried only 7 of its 28 Mbit/s for half a second of that wait.
-That looks like (34), which was thought to be mended. The other four fell due just before the squeeze, which then overtook them. Why answers began late in the crowd is not known: only 30 of 137 time-outs were near a sign of a busy host. **Open.**
+Five of the late segments in 72121 took up to 4.0 s, at an edge that had only 13 live players. `Touchline-Age` shows that the edge held them, and the link carried only 7 of its 28 Mbit/s for half a second of that wait.
+That looks like (34), which was thought to be mended. The other three fell due 2.7 s before the squeeze, which then overtook them. Why answers began late in the crowd is not known: only 30 of 137 time-outs were near a sign of a busy host. **Open.**
 
 **A sudden crowd still makes video late.** In a rehearsal, 4,800 people came within 3 s to three HTTPS edges that had 600 viewers and a tenth of a core each. Three runs of one seed had 0, **36** and **11** late segments,
 the last of them 38 s after the crowd began. The viewers' own loop was at most 40 ms behind. [It has been seen before](least-pace.md#beside-the-last-release), and these runs were not traced. **Open.**
