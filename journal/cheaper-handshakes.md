@@ -110,7 +110,7 @@ The same command on Zen 3, in turn, on seeds 9511 to 9513:
 | A viewer's period | 88; 79; 90 | 103; 95; 119 |
 | A viewer's share of the burst | 38; 36; 39 | 43; 44; 45 |
 
-A watching viewer thus costs more than in 0.5.0. We did not trace that to any one of the features added since.
+A watching viewer thus costs more than in 0.5.0. [A later profile](http2.md#did-http11-lose-speed) found handshakes still running in that window, and no difference beyond noise once they had ended.
 
 `perf` on the servers' cores during the joins, at c98fb3fe on Zen 5, gave OpenSSL 30%, the kernel 19%, our own code 19%, libc 15% and etcd 6%. It includes the origins and those who were already watching.
 Our largest function, which merges the ledger, had 0.6%. The floor is 210 µs of arithmetic for the two handshakes. One run was discarded, since a thousand other processes had stalled the host's disk.
