@@ -95,6 +95,7 @@ which took 310 ms. It now asks the nearest.
 | The same code: twelve losses at 150 ms, with a new seed | Starved: four cores also ran a compiler and two other runs | **The run failed.** 118 segments, 31 confirmations of receipts and 15 of segments were late, and six plain segments lacked their viewers' choices. Nothing was lost. |
 | The same seed | Four cores of its own | No violation. The slowest confirmation took 1.8 s, and no viewer waited over 1.4 s for a confirmed segment. Twelve losses are too few to rule out a split election. |
 | The same code: from 0.5.0 by the changelog's steps, and on to three regions at 80 ms | The same starved cores, for the first minutes | **The run failed.** Of 108,052 segments 921 were late, as were 131 confirmations of receipts and five of segments. From the third edge's upgrade on, no viewer waited over 0.5 s during any step. The recorder was changed to ask only current nodes, and the final sum of 99,604 impressions was exact. |
+| The same seed | Starved for the first two minutes, by four other clusters on its cores | **The run failed.** Of 108,935 segments 286 were late. Viewers waited up to 10 s while the origins were upgraded in those minutes, and at most 0.2 s during any later step. The final sum of 100,067 impressions was exact. So the origins' own upgrade has not been seen on time on this code. |
 
 A member that joins spends most of its 10 to 30 s between etcd's start and its first answer, while it replays the log. Why that is so slow at a distance was not found.
 
