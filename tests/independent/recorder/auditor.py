@@ -15,10 +15,9 @@ class Auditor:
         self._stage, self._matches = stage, matches
         self._client = stage.client("operator", "operator")
         self._dice = stage.dice("operator")
-        self._nodes = stage.cluster.edges + stage.cluster.origins
 
     async def watch(self, sessions: list[Session]) -> None:
-        await asyncio.gather(*(self._watch_at(node, sessions) for node in self._nodes))
+        await asyncio.gather(*(self._watch_at(node, sessions) for node in self._nodes()))
 
     async def close_books(self, sessions: list[Session]) -> None:
         """Call it once nobody acknowledges any more."""
@@ -30,6 +29,10 @@ class Auditor:
                 await asyncio.sleep(0.5)
         await asyncio.gather(*(self._read_each(sessions[first::_READERS]) for first in range(_READERS)))
         await asyncio.sleep(3)  # Every node is read once more.
+
+    def _nodes(self) -> list[Node]:
+        """Origins can be added and removed during a recording."""
+        return self._stage.cluster.edges + self._stage.cluster.origins
 
     async def _read_each(self, sessions: list[Session]) -> None:
         for session in sessions:
@@ -45,7 +48,7 @@ class Auditor:
                 await self._read(node, f"{session.match}/impressions/{session.id}")
 
     async def _read_anywhere(self, path: str) -> Exchange:
-        while not (answer := await self._read(self._dice.choice(self._nodes), path, 3000)).ok:
+        while not (answer := await self._read(self._dice.choice(self._nodes()), path, 3000)).ok:
             await asyncio.sleep(0.2)
         return answer
 
