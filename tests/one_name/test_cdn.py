@@ -19,10 +19,10 @@ from .nginx import start_nginx
 from .rig import MATCH, PlayingRig, is_ok, listed
 
 
-def viewer_box(answer: Response) -> Any:
+def viewer_box(answer: Response) -> dict[str, Any]:
     found = re.search(rb"touchline.viewer\0(\{.*\})", answer.body[: int.from_bytes(answer.body[:4])])
     assert found, answer
-    return json.loads(found[1])
+    return dict(json.loads(found[1]))
 
 
 class Overflow(unittest.TestCase):
