@@ -915,8 +915,8 @@ The check itself went wrong in three ways:
 
 - The new step crashed on a page's cursor in both runs. Once mended, it read the bills from the same disks, after one more restart, and the same records were judged. So the mended command has not been run from end to end.
 - The new rule first compared the bill with the operator's closing readings, which were incomplete. That gave 72 false findings a run. It now compares the bill with each viewer's own receipts.
-- The operator has 90 s for its closing readings. Across regions each takes about 345 ms, and it still tries the origins that were removed, so it read only about 1,500 of 1,700 to 1,800 sessions.
-  That limit was left as it is, so `relocate --by-changelog` with 300 viewers still fails on `impressions.never_closed`. **Open.**
+- The operator has 90 s for its closing readings. Across regions each takes about 345 ms, and it also tried the origins that had been removed, so it read only about 1,500 of 1,700 to 1,800 sessions.
+  That limit was left as it is. The operator now skips removed origins, and [two later runs](regions.md) reached their final sums.
 
 ### The latest changes to tests
 
