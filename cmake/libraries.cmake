@@ -3,6 +3,13 @@ file(MAKE_DIRECTORY ${CMAKE_BINARY_DIR}/generated)
 
 include_directories(SYSTEM ${CMAKE_BINARY_DIR}/generated)
 
+# In a header, so that tests which do not include it compile alike in every checkout, and can share a compiler cache.
+file(CONFIGURE OUTPUT generated/build_paths.h @ONLY CONTENT [[
+#pragma once
+#define TOUCHLINE_SOURCE_DIR "@CMAKE_SOURCE_DIR@"
+#define TOUCHLINE_PROGRAM "@CMAKE_BINARY_DIR@/touchline"
+]])
+
 # Thin archives name their objects, where ordinary ones copy them. No library is installed.
 set(CMAKE_CXX_ARCHIVE_CREATE "<CMAKE_AR> qc --thin <TARGET> <LINK_FLAGS> <OBJECTS>")
 
@@ -25,8 +32,6 @@ function(touchline_tests name)
   endif()
   add_executable(${name}_tests ${sources})
   target_include_directories(${name}_tests PRIVATE tests)
-  target_compile_definitions(${name}_tests PRIVATE TOUCHLINE_SOURCE_DIR="${CMAKE_SOURCE_DIR}"
-                                                   TOUCHLINE_PROGRAM="${CMAKE_BINARY_DIR}/touchline")
   target_link_libraries(${name}_tests PRIVATE touchline_all GTest::gmock_main ${rapidcheck})
   target_precompile_headers(${name}_tests REUSE_FROM test_headers)
   if(ARGC EQUAL 1)

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "build_paths.h"
 #include "model/territories.h"
 #include "support/fake_world.h"
 #include "support/scratch_folder.h"

@@ -4,6 +4,7 @@
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
+#include "build_paths.h"
 #include "cluster/config/keys.h"
 #include "cluster/config/settings_file.h"
 #include "support/scratch_folder.h"

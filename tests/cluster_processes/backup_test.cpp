@@ -5,6 +5,7 @@
 #include <future>
 #include <ranges>
 
+#include "build_paths.h"
 #include "cluster/saved_revocations.h"
 #include "faults/disks.h"
 #include "support/earn_impression.h"

@@ -4,6 +4,7 @@
 #include <csignal>
 #include <list>
 
+#include "build_paths.h"
 #include "cluster/config/certificates.h"
 #include "cluster/config/settings_file.h"
 #include "support/program.h"

@@ -1,6 +1,7 @@
 #include <csignal>
 #include <future>
 
+#include "build_paths.h"
 #include "ctl/child_process.h"
 #include "ctl/rolling_restart.h"
 #include "support/live_match.h"

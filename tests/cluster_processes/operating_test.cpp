@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <future>
+#include "build_paths.h"
 #include "ctl/operator_client.h"
 #include "http/http_server.h"
 #include "support/io_harness.h"

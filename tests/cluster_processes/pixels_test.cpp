@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "build_paths.h"
 #include "media/fmp4.h"
 #include "pixels/real_video.h"
 #include "support/program.h"

@@ -6,6 +6,7 @@
 #include <map>
 #include <numeric>
 
+#include "build_paths.h"
 #include "ctl/child_process.h"
 #include "support/running_cluster.h"
 #include "util/files.h"

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <sys/file.h>
 
+#include "build_paths.h"
 #include "ctl/child_process.h"
 #include "io/socket.h"
 #include "support/program.h"

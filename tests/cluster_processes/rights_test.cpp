@@ -1,6 +1,7 @@
 // Territories and screens, as the operator and a client see them.
 #include <gmock/gmock.h>
 
+#include "build_paths.h"
 #include "media/slate.h"
 #include "support/ffmpeg.h"
 #include "support/jwt.h"

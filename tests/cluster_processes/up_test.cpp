@@ -5,6 +5,7 @@
 #include <fstream>
 #include <list>
 
+#include "build_paths.h"
 #include "cluster/config/host_keys.h"
 #include "ctl/process_restart.h"
 #include "support/program.h"

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "build_paths.h"
 #include "manifest/hls.h"
 #include "manifest/long_list.h"
 #include "manifest/targets.h"

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
+#include "build_paths.h"
 #include "util/files.h"
 
 namespace touchline::media {

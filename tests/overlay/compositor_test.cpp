@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "build_paths.h"
 #include "media/boxes.h"
 #include "overlay/folded_match.h"
 #include "util/bytes.h"

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "build_paths.h"
 #include "publishing/folder_video.h"
 #include "publishing/pitch_video.h"
 #include "publishing/recorded_events.h"

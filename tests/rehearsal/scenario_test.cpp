@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "build_paths.h"
 #include "rehearsal/coordinator/targets.h"
 #include "rehearsal/report/report_text.h"
 #include "rehearsal/run.h"

@@ -1,6 +1,7 @@
 // Runs the touchline program as a user would.
 #pragma once
 
+#include "build_paths.h"
 #include "ctl/child_process.h"
 #include "support/scratch_folder.h"
 #include "util/files.h"

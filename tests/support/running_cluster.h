@@ -9,6 +9,7 @@
 #include <chrono>
 #include <thread>
 
+#include "build_paths.h"
 #include "http/http_client.h"
 #include "local/local_cluster.h"
 #include "model/types.h"
