@@ -28,7 +28,7 @@ enable_testing()
 # The server, and the operator's commands. Each library names all that it uses.
 touchline_library(src/util fmt::fmt spdlog::spdlog nlohmann_json::nlohmann_json absl::strings absl::time
                   absl::flat_hash_map absl::flat_hash_set absl::node_hash_map absl::btree absl::inlined_vector
-                  OpenSSL::Crypto PkgConfig::sodium PkgConfig::xxhash ${prometheus_core} ${CMAKE_DL_LIBS})
+                  ICU::uc OpenSSL::Crypto PkgConfig::sodium PkgConfig::xxhash ${prometheus_core} ${CMAKE_DL_LIBS})
 touchline_library(src/io util Threads::Threads Boost::headers OpenSSL::SSL)
 set(test_shards_of_congestion 2)
 touchline_library(src/congestion io)

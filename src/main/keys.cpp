@@ -1,5 +1,4 @@
 // keys and rotate: giving each host its own keys, and replacing a secret while the cluster runs.
-#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <map>
@@ -13,7 +12,7 @@
 #include "http/http_client.h"
 #include "main/cluster_option.h"
 #include "main/command.h"
-#include "util/files.h"
+#include "util/text_file.h"
 
 namespace touchline::cli {
 namespace {
@@ -100,11 +99,7 @@ int run_rotate(rotate_options options) {
         options.request.secret == ctl::https_authority) {
       throw std::runtime_error("--value-file goes with the step 'start', for a token or a key");
     }
-    options.request.value = util::read_file(options.value_file);
-    absl::StripTrailingAsciiWhitespace(&options.request.value);
-    if (options.request.value.empty()) {
-      throw std::runtime_error(options.value_file.string() + " is empty");
-    }
+    options.request.value = util::read_line(options.value_file);
   }
   ctl::rotate(ctl::cluster_json_at(options.cluster), options.request);
   print_what_follows(options.request);

@@ -3,6 +3,7 @@
 
 #include "backup/revocation_copy.h"
 #include "cluster/saved_revocations.h"
+#include "ctl/member_list.h"
 #include "ctl/operator_client.h"
 #include "ctl/rotation_checks.h"
 #include "main/cluster_option.h"
@@ -84,25 +85,6 @@ void describe_member(const ctl::cluster_file& cluster, const revoke_options& opt
   }
 }
 
-/// One to a line. Blank lines, and space around a `sub`, are left out.
-std::vector<std::string> read_subs(const std::filesystem::path& file) {
-  const std::string text = util::read_file(file);
-  std::vector<std::string> subs;
-  for (const absl::string_view line : absl::StrSplit(absl::StripPrefix(text, "\xEF\xBB\xBF"),
-                                                     absl::ByAnyChar("\r\n"), absl::SkipWhitespace())) {
-    const std::string& sub = subs.emplace_back(absl::StripAsciiWhitespace(line));
-    if (std::ranges::any_of(sub, absl::ascii_iscntrl) || util::parse_json(util::dump(sub)) != sub) {
-      throw std::runtime_error(fmt::format(
-          "{} must be UTF-8 text with one `sub` on each line, but entry {} is not. Nothing was changed",
-          file.string(), subs.size()));
-    }
-  }
-  if (subs.empty()) {
-    throw std::runtime_error(file.string() + " names no member. Put one `sub` on each line");
-  }
-  return subs;
-}
-
 util::json send_change(const ctl::cluster_file& cluster, const revoke_options& options,
                        const util::json& body) {
   const util::json map = ctl::request_cluster(cluster, "GET", "/v1/cluster");
@@ -124,7 +106,8 @@ void keep_a_copy(const ctl::cluster_file& cluster, const revoke_options& options
 }
 
 int change_listed_members(const ctl::cluster_file& cluster, const revoke_options& options) {
-  const std::vector<std::string> subs = read_subs(options.members_file);
+  const std::vector<std::string> subs =
+      ctl::parse_member_list(util::read_file(options.members_file), options.members_file.string());
   std::size_t were_revoked = 0;
   for (auto next = subs.begin(); next != subs.end();) {
     const auto end = std::ranges::next(next, cluster::max_page_entries, subs.end());

@@ -1,12 +1,11 @@
 #include "main/destination.h"
 
-#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include "ctl/cluster_file.h"
-#include "util/files.h"
 #include "util/json.h"
 #include "util/log.h"
+#include "util/text_file.h"
 
 namespace touchline::cli {
 namespace {
@@ -21,15 +20,6 @@ std::string token_in_cluster_file(const fs::path& file) {
 
 std::vector<std::string> origins_in_cluster_file(const fs::path& file) {
   return ctl::read_cluster_file(file).urls(ctl::process_role::origin);
-}
-
-std::string token_in_text_file(const fs::path& file) {
-  std::string token = util::read_file(file);
-  absl::StripAsciiWhitespace(&token);
-  if (token.empty()) {
-    throw std::runtime_error(file.string() + " is empty");
-  }
-  return token;
 }
 
 std::shared_ptr<io::tls_client> authority_in(const fs::path& file) {
@@ -84,7 +74,7 @@ destination destination::resolved() const {
     found.operator_token = file.operator_token;
     found.ca_file = ca_file.empty() ? file.ca_file : ca_file;
   } else if (!publisher_token_file.empty()) {
-    token = follow(publisher_token_file, token_in_text_file);
+    token = follow(publisher_token_file, util::read_line);
   } else if (!publisher_token.empty()) {
     token = [fixed = publisher_token] { return fixed; };
   }

@@ -1,11 +1,10 @@
 #include "origin/keys/key_service.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/str_split.h>
+#include <algorithm>
 
 #include "auth/downloader.h"
-#include "util/files.h"
 #include "util/modules.h"
+#include "util/text_file.h"
 
 namespace touchline::origin {
 
@@ -18,9 +17,8 @@ key_service_call key_service_over_http(const cluster::key_service_settings& sett
                                    .headers = {"Content-Type: application/xml", "X-Speke-Version: 2.0"},
                                    .certificate_file = settings.certificate_file,
                                    .key_file = settings.key_file};
-    const std::string own = settings.headers_file.empty() ? "" : util::read_file(settings.headers_file);
-    for (const absl::string_view line : absl::StrSplit(own, '\n', absl::SkipWhitespace())) {
-      request.headers.emplace_back(absl::StripAsciiWhitespace(line));
+    if (!settings.headers_file.empty()) {
+      std::ranges::copy(util::read_lines(settings.headers_file), std::back_inserter(request.headers));
     }
     return loaded.download(request);
   };
