@@ -1,8 +1,11 @@
 #include "cluster/data_folder.h"
 
 #include <absl/strings/numbers.h>
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 
+#include <algorithm>
 #include <vector>
 
 #include "util/files.h"
@@ -38,7 +41,15 @@ std::vector<std::string> labels_in(const fs::path& folder, std::string_view mark
   return labels;
 }
 
-std::vector<fs::path> data_in(const fs::path& folder) {
+/// A mount point, or a link to a folder.
+bool is_volume(const fs::path& entry) {
+  struct statx status{};
+  ::statx(AT_FDCWD, entry.c_str(), 0, STATX_TYPE, &status);
+  return S_ISDIR(status.stx_mode) &&
+         (fs::is_symlink(entry) || (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0);
+}
+
+std::vector<fs::path> entries_in(const fs::path& folder) {
   std::vector<fs::path> found;
   for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
     const std::string name = entry.path().filename();
@@ -50,31 +61,83 @@ std::vector<fs::path> data_in(const fs::path& folder) {
   return found;
 }
 
-void move_data(const fs::path& from, const fs::path& to) {
-  for (const fs::path& file : data_in(from)) {
-    fs::create_directories(to);
-    fs::rename(file, to / file.filename());
+std::vector<fs::path> volumes_in(const fs::path& folder) {
+  std::vector<fs::path> found = entries_in(folder);
+  std::erase_if(found, std::not_fn(is_volume));
+  return found;
+}
+
+bool has_data(const fs::path& folder) {
+  return std::ranges::any_of(entries_in(folder),
+                             [](const fs::path& entry) { return !is_volume(entry) || has_data(entry); });
+}
+
+/// A folder that was set aside before its volume was mounted must be copied there.
+void move_entry(const fs::path& from, const fs::path& to) {
+  try {
+    fs::rename(from, to);
+    return;
+  } catch (const fs::filesystem_error& error) {
+    if (error.code() != std::errc::cross_device_link) {
+      throw;
+    }
   }
+  if (fs::is_directory(from)) {
+    fs::create_directory(to);
+    util::flush_folder(to.parent_path());
+    for (const fs::path& entry : entries_in(from)) {
+      move_entry(entry, to / entry.filename());
+    }
+  } else {
+    util::write_file(to, util::read_file(from));
+  }
+  fs::remove(from);
+}
+
+/// Volumes stay where they are.
+void move_data(const fs::path& from, const fs::path& to) {
+  for (const fs::path& entry : entries_in(from)) {
+    if (!is_volume(entry)) {
+      fs::create_directories(to);
+      move_entry(entry, to / entry.filename());
+    }
+  }
+}
+
+void take_back(const fs::path& returning, const fs::path& to) {
+  if (!fs::exists(returning)) {
+    return;
+  }
+  log::info("data that was set aside is in use again", {{"folder", returning.string()}});
+  for (const fs::path& entry : entries_in(returning)) {
+    const fs::path place = to / entry.filename();
+    is_volume(place) && !is_volume(entry) ? take_back(entry, place) : move_entry(entry, place);
+  }
+  fs::remove(returning);
 }
 
 /// Each step can be repeated: the old mark goes only when its files have, and the new one comes last.
 void finish_move(const fs::path& folder, const std::string& next) {
   if (const std::vector<std::string> previous = labels_in(folder, owner_mark); !previous.empty()) {
     const bool claimable = previous.size() == 1 && !previous.front().ends_with(store_text(no_store));
-    const fs::path destination = folder / set_aside / (claimable ? previous.front() : unclaimable_label());
-    if (!data_in(folder).empty()) {
-      log::warn("data of another cluster or store is set aside", {{"folder", destination.string()}});
+    const fs::path aside = fs::path(set_aside) / (claimable ? previous.front() : unclaimable_label());
+    if (has_data(folder)) {
+      log::warn("data of another cluster or store is set aside", {{"folder", (folder / aside).string()}});
     }
-    move_data(folder, destination);
+    move_data(folder, folder / aside);
+    for (const fs::path& volume : volumes_in(folder)) {
+      move_data(volume, volume / aside);
+      util::flush_folder(volume);  // the marks are on another disk, whose writes could otherwise come first
+    }
     for (const std::string& label : previous) {
       fs::remove(folder / (owner_mark + label));
     }
   }
-  if (const fs::path returning = folder / set_aside / next; fs::exists(returning)) {
-    log::info("data that was set aside is in use again", {{"folder", returning.string()}});
-    move_data(returning, folder);
-    fs::remove(returning);
+  for (const fs::path& volume : volumes_in(folder)) {
+    take_back(volume / set_aside / next, volume);
+    util::flush_folder(volume);
   }
+  take_back(folder / set_aside / next, folder);
   fs::rename(folder / (next_owner_mark + next), folder / (owner_mark + next));
 }
 
@@ -94,7 +157,7 @@ data_owner open_data_folder(const fs::path& folder, const std::string& cluster_i
   if (labels.empty()) {
     const data_owner writer =
         owner.predates_store_ids() ? data_owner{cluster_id, unnamed_store} : data_owner{"unknown"};
-    labels.push_back((data_in(folder).empty() ? owner : writer).label());
+    labels.push_back((has_data(folder) ? writer : owner).label());
     util::write_file(folder / (owner_mark + labels.front()), "");
   }
   // Two marks mean that one folder has been copied over another.
@@ -164,16 +227,34 @@ std::vector<fs::path> places_of(const fs::path& folder, const std::string& clust
 
 void add_set_aside(const fs::path& folder, const data_owner& owner,
                    const std::function<void(const fs::path&)>& write) {
-  const fs::path draft = folder / set_aside / "draft";
-  fs::remove_all(draft);
-  fs::create_directories(draft);
+  const fs::path draft = fs::path(set_aside) / "draft";
+  const fs::path aside = fs::path(set_aside) / owner.label();
+  const std::vector<fs::path> volumes = volumes_in(folder);
+  const auto discard = [&] {
+    fs::remove_all(folder / draft);
+    std::ranges::for_each(volumes, [&](const fs::path& volume) { fs::remove_all(volume / draft); });
+  };
+  discard();
+  fs::create_directories(folder / draft);
   try {
-    write(draft);
+    for (const fs::path& volume : volumes) {
+      fs::create_directories(volume / draft);
+      fs::create_directory_symlink(fs::absolute(volume / draft), folder / draft / volume.filename());
+    }
+    write(folder / draft);
   } catch (const std::exception&) {
-    fs::remove_all(draft);
+    discard();
     throw;
   }
-  fs::rename(draft, folder / set_aside / owner.label());
+  for (const fs::path& volume : volumes) {
+    fs::remove(folder / draft / volume.filename());
+    if (fs::exists(volume / aside)) {  // from an attempt that died before the last rename
+      fs::rename(volume / aside, volume / set_aside / unclaimable_label());
+    }
+    fs::rename(volume / draft, volume / aside);
+    util::flush_folder(volume / set_aside);
+  }
+  fs::rename(folder / draft, folder / aside);
 }
 
 }  // namespace touchline::cluster

@@ -1,6 +1,9 @@
 // Keeps a node's data folder to one owner. An empty file, `owner.CLUSTER.STORE`, names it.
 // Another owner's files move to `set-aside/CLUSTER.STORE/`, and come back if that owner does. Nothing is
 // deleted, and a move that a crash cut short is finished at the next start.
+//
+// A folder in it may be a *volume*: a mounted disk, or a link to one. That stays in place, and has a
+// `set-aside` of its own, so its files never leave their disk.
 #pragma once
 
 #include <filesystem>

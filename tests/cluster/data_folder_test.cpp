@@ -86,6 +86,36 @@ TEST_F(data_folder, a_move_that_a_crash_cut_short_is_finished) {
   EXPECT_EQ(copies_kept(), 1);
 }
 
+TEST_F(data_folder, a_volume_stays_in_place_and_keeps_each_stores_files_on_its_own_disk) {
+  const testing::scratch_folder disk;
+  fs::create_directory_symlink(disk.path(), dir / "archive");
+  open_data_folder(dir, ours);
+  reassign_data_folder(dir, {ours, 1});
+  ASSERT_TRUE(fs::is_symlink(dir / "archive"));
+  util::write_file(disk.path() / "video", "first");
+
+  const auto restore = [](const fs::path& to) { util::write_file(to / "archive/video", "restored"); };
+  add_set_aside(dir, {ours, 2}, restore);
+  EXPECT_EQ(util::read_file(disk.path() / "video"), "first");
+  EXPECT_TRUE(fs::is_empty(*place_of(dir, {ours, 2}))) << "the data disk may have no room for it";
+  reassign_data_folder(dir, {ours, 2});
+  EXPECT_EQ(util::read_file(disk.path() / "video"), "restored");
+  reassign_data_folder(dir, {ours, 1});
+  EXPECT_EQ(util::read_file(disk.path() / "video"), "first");
+}
+
+TEST_F(data_folder, what_was_set_aside_before_a_volume_came_returns_to_it) {
+  open_data_folder(dir, ours);
+  reassign_data_folder(dir, {ours, 1});
+  fs::create_directory(dir / "archive");
+  util::write_file(dir / "archive/video", "first");
+  reassign_data_folder(dir, {ours, 2});
+  const testing::scratch_folder disk;
+  fs::create_directory_symlink(disk.path(), dir / "archive");
+  reassign_data_folder(dir, {ours, 1});
+  EXPECT_EQ(util::read_file(disk.path() / "video"), "first");
+}
+
 TEST(store_follower, leaves_its_store_only_for_one_that_most_origins_name) {
   cluster_map roster;
   for (const node_role role : {origin, origin, origin, edge, edge}) {
