@@ -104,11 +104,11 @@ function(touchline_program name folder)
   target_precompile_headers(${name} REUSE_FROM common_headers)
 endfunction()
 
-# touchline_module(NAME LIBRARY USES...) builds src/NAME into touchline-NAME.so, which LIBRARY loads on first use.
+# touchline_module(NAME LIBRARY USES...) builds src/NAME into touchline-NAME-RELEASE.so, which LIBRARY loads on first use.
 function(touchline_module name library)
   file(GLOB sources CONFIGURE_DEPENDS src/${name}/*.cpp)
   add_library(touchline-${name} MODULE ${sources})
-  set_target_properties(touchline-${name} PROPERTIES PREFIX "" CXX_VISIBILITY_PRESET hidden
+  set_target_properties(touchline-${name} PROPERTIES PREFIX "" SUFFIX -${PROJECT_VERSION}.so CXX_VISIBILITY_PRESET hidden
                         LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
   target_include_directories(touchline-${name} PRIVATE src)
   target_link_libraries(touchline-${name} PRIVATE ${ARGN})

@@ -1,5 +1,6 @@
 # `cmake --install`, and a .deb through `cpack`. The pages are inside the program.
-install(TARGETS touchline touchline-tools touchline-transcoder DESTINATION bin)
+install(TARGETS touchline touchline-tools DESTINATION bin)
+install(TARGETS touchline-transcoder DESTINATION lib/touchline)
 install(DIRECTORY scenarios DESTINATION share/touchline)
 install(FILES packaging/alerts.yml packaging/grafana.json packaging/haproxy.cfg packaging/haproxy.lua
               packaging/nginx-publishing.conf DESTINATION share/touchline)
@@ -30,5 +31,6 @@ set(CPACK_DEBIAN_PACKAGE_DEPENDS
 # Only origin hosts need etcd, and Debian starts a server of its own as it installs it.
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server")
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "ffmpeg, nftables")
-set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_SOURCE_DIR}/packaging/postinst ${CMAKE_SOURCE_DIR}/packaging/prerm)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA preinst postinst prerm postrm)
+list(TRANSFORM CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA PREPEND ${CMAKE_SOURCE_DIR}/packaging/)
 include(CPack)

@@ -103,7 +103,7 @@ double seconds(const timeval& time) {
 
 child_process::child_process(const child_options& options) {
   std::vector<std::string> words = options.argv;
-  const auto program = find_program(words.at(0));
+  const auto program = options.program.empty() ? find_program(words.at(0)) : options.program;
   if (!program) {
     throw std::runtime_error(fmt::format("the program '{}' was not found; install it", words[0]));
   }

@@ -20,6 +20,7 @@ struct child_options {
   std::optional<gid_t> group;     // needs root
   /// Ours, which become its 0, 1, 2 and so on. If there are any, there are at least three, and no `log`.
   std::vector<int> descriptors;
+  std::filesystem::path program;  // if it is set, the first of `argv` is only what `ps` shows
 };
 
 class child_process {

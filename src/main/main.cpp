@@ -6,6 +6,7 @@
 
 #include "main/command.h"
 #include "model/tunables.h"
+#include "util/modules.h"
 
 namespace {
 
@@ -39,6 +40,7 @@ int main(int argc, char** argv) {
     if (sodium_init() < 0 || std::signal(SIGPIPE, SIG_IGN) == SIG_ERR) {
       throw std::runtime_error("the process could not be set up");
     }
+    touchline::util::hold_release_files();
     if (const char* assignments = secure_getenv("TOUCHLINE_TUNABLES")) {
       touchline::util::set_tunables(assignments);
     }

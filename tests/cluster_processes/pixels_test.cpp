@@ -105,6 +105,36 @@ TEST(pixels, a_segment_delivered_without_a_receipt_counts_once_in_a_figure_of_it
   EXPECT_THAT(util::read_file(cluster.dir() / "final-aurora.html"), HasSubstr("data:image/jpeg;base64,/9j/"));
 }
 
+TEST(pixels, an_edge_draws_with_the_modules_that_it_started_with) {
+  namespace fs = std::filesystem;
+  running_cluster cluster(1, 1);
+  const scratch_folder prefix;
+  const fs::path modules = prefix.path() / "lib/touchline";
+  fs::create_directories(modules);
+  fs::create_directories(prefix.path() / "bin");
+  fs::copy(TOUCHLINE_PROGRAM, prefix.path() / "bin");
+  for (const fs::path& built : fs::directory_iterator(fs::path(TOUCHLINE_PROGRAM).parent_path())) {
+    if (built.extension() == ".so") {
+      fs::copy(built, modules);
+    }
+  }
+  cluster.kill("s0-m0");
+  std::vector<std::string> words = cluster.file().node("s0-m0").argv;
+  words.front() = prefix.path() / "bin/touchline";
+  const ctl::child_process installed({words, prefix.path() / "log"});
+  ASSERT_TRUE(eventually([&] { return http("GET", cluster.url("s0-m0") + "/healthz").status == 200; }));
+  fs::remove_all(modules);
+
+  cluster.create_match("final", catalogue);
+  const hls_output base = encode_hls(pixels::moving_picture(25, 2) + " " + pixels::base_arguments(360));
+  ASSERT_EQ(
+      cluster.ask_origins("PUT", "/v1/matches/final/init", cluster.file().publisher_token, base.init).status,
+      201);
+  cluster.publish_segment("final", 0, base.segments.at(0));
+  const std::string session = cluster.join("s0-m0", "final")["urls"][0];
+  EXPECT_TRUE(eventually([&] { return !receipt_in(http("GET", session + "/0.m4s").body).empty(); }));
+}
+
 TEST(pixels, an_edge_that_cannot_draw_says_so_sends_plain_video_and_passes_its_viewers_on) {
   namespace fs = std::filesystem;
   running_cluster cluster(3, 1);
@@ -140,8 +170,11 @@ TEST(pixels, an_edge_that_cannot_draw_says_so_sends_plain_video_and_passes_its_v
               pixels::samples_in(base.init + base.segments.at(0), "640:288:0:0"));
   EXPECT_TRUE(eventually([&] { return http("GET", session + "/1.m4s?wait=100").status == 307; }));
 
-  fs::create_symlink(fs::path(TOUCHLINE_PROGRAM).replace_filename("touchline-painter.so"),
-                     bare.path() / "touchline-painter.so");
+  for (const fs::path& built : fs::directory_iterator(fs::path(TOUCHLINE_PROGRAM).parent_path())) {
+    if (built.filename().string().starts_with("touchline-painter")) {
+      fs::create_symlink(built, bare.path() / built.filename());
+    }
+  }
   EXPECT_TRUE(eventually([&] { return health().status == 200; }));
 }
 

@@ -5,14 +5,17 @@
 
 #include <csignal>
 
+#include "util/modules.h"
+
 namespace touchline::ingest {
 
 transcoder::transcoder(io::loop& owner, const transcoding_job& job, transcoder_observer observer)
     : observer_(std::move(observer)) {
   channel reports;
-  process_ = std::make_unique<ctl::child_process>(ctl::child_options{
-      .argv = {ctl::tools_program().replace_filename("touchline-transcoder"), to_argument(job)},
-      .descriptors = {STDIN_FILENO, reports.writing.get(), STDERR_FILENO}});
+  process_ = std::make_unique<ctl::child_process>(
+      ctl::child_options{.argv = {"touchline-transcoder", to_argument(job)},
+                         .descriptors = {STDIN_FILENO, reports.writing.get(), STDERR_FILENO},
+                         .program = util::release_file("transcoder")});
   output_ = std::make_unique<descriptor_reader>(owner, std::move(reports.reading),
                                                 [this](std::string_view bytes) { on_output(bytes); });
 }

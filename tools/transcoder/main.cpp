@@ -1,6 +1,7 @@
 // `touchline-transcoder`, which `touchline ingest` runs: see ingest/transcoding.h. SIGTERM closes the input.
 // SIGUSR1 says that another encoder is live, and SIGUSR2 that this one is.
 #include <fmt/core.h>
+#include <sys/prctl.h>
 
 #include <atomic>
 #include <csignal>
@@ -38,6 +39,7 @@ void send(transcoding_report report) {
 }  // namespace touchline::ingest
 
 int main(int argc, char** argv) {
+  prctl(PR_SET_NAME, argv[0]);  // it was started by a descriptor, whose number would be its name
   try {
     const auto note_role = [](int signal) { touchline::ingest::standing_by = signal == SIGUSR1; };
     if (std::signal(SIGTERM, [](int) { touchline::ingest::stopping = true; }) == SIG_ERR ||
