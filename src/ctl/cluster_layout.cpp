@@ -6,8 +6,8 @@
 #include <limits>
 
 #include "cluster/config/host_certificates.h"
-#include "cluster/config/host_keys.h"
 #include "cluster/config/keys.h"
+#include "cluster/config/removed_nodes.h"
 #include "ctl/child_process.h"
 #include "http/http_client.h"
 #include "util/files.h"

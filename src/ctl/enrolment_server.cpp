@@ -5,9 +5,12 @@
 #include "cluster/config/host_certificates.h"
 #include "cluster/config/host_keys.h"
 #include "cluster/config/keys.h"
+#include "cluster/config/removed_nodes.h"
 #include "ctl/cluster_layout.h"
 #include "ctl/host_plan.h"
+#include "ctl/joining_names.h"
 #include "ctl/maintenance.h"
+#include "ctl/rotation_checks.h"
 #include "util/bytes.h"
 #include "util/files.h"
 #include "util/log.h"
@@ -28,7 +31,7 @@ fs::path owner_file(const cluster::settings_file& file, const cluster::node_sect
 
 /// Appends an edge to the settings, unless this host's newest is the asker's already.
 cluster::settings_file settings_with_edge(const fs::path& path, const std::string& site,
-                                          const util::json& asked, const name_list& removed) {
+                                          const util::json& asked) {
   const std::string host = asked.at("host");
   const std::string owner = asked.at("public_key");
   std::string text = util::read_file(path);
@@ -37,8 +40,8 @@ cluster::settings_file settings_with_edge(const fs::path& path, const std::strin
     throw std::invalid_argument(fmt::format("the cluster has no site '{}'", site));
   }
   bool has_edge = false;
-  for (const cluster::node_section& node : file.nodes) {
-    if (node.host == host && std::ranges::count(removed, node.name) == 0) {
+  for (const cluster::node_section& node : cluster::nodes_in_service(file)) {
+    if (node.host == host) {
       if (!fs::exists(owner_file(file, node)) || util::read_file(owner_file(file, node)) != owner) {
         throw std::invalid_argument(fmt::format(
             "{} already runs {}; if that is gone, run 'touchline remove {}'", host, node.name, node.name));
@@ -56,6 +59,7 @@ cluster::settings_file settings_with_edge(const fs::path& path, const std::strin
   file.nodes.back().public_url = asked.at("public_url");
   text += to_toml(file.nodes.back());
   file = cluster::parse_settings_file(text, path);
+  require_own_names(file);
   cluster::issue_host_certificates(file);
   fs::create_directories(file.resolve("enrolled"));
   util::write_file(owner_file(file, file.nodes.back()), owner);
@@ -113,8 +117,9 @@ enrolment_server::answer enrolment_server::join(const enrolment_token& token, co
   const cluster_file known = read_cluster_file(cluster_json_);
   const util::file_lock lock = cluster::lock_keys(known.settings_file);
   maintenance running(known, {});
-  const cluster::settings_file file =
-      settings_with_edge(known.settings_file, site, asked, running.machines_in_state("removed"));
+  fs::create_directories(cluster::host_keys_folder({.path = known.settings_file}));  // `up` makes none
+  note_removed_nodes(known);
+  const cluster::settings_file file = settings_with_edge(known.settings_file, site, asked);
   const cluster::node_section& edge =
       *std::ranges::find(file.nodes.rbegin(), file.nodes.rend(), asked.at("host").get<std::string>(),
                          &cluster::node_section::host);

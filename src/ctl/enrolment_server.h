@@ -1,7 +1,7 @@
 // Runs in the operator's folder, and does for each host that asks what `init --add`, `add` and `remove` do.
 //
 // Invariant: a token to join gets only the keys of an edge that was made for its holder. A host that already
-// runs any other node is refused.
+// runs any other node is refused, and so is one that asks for another's name.
 #pragma once
 
 #include <filesystem>

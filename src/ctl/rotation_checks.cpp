@@ -8,7 +8,7 @@
 #include <span>
 #include <thread>
 
-#include "cluster/config/host_keys.h"
+#include "cluster/config/removed_nodes.h"
 #include "cluster/config/secrets.h"
 #include "ctl/cluster_layout.h"
 #include "ctl/operator_client.h"

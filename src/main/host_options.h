@@ -8,6 +8,7 @@
 #include <array>
 #include <climits>
 
+#include "cluster/config/removed_nodes.h"
 #include "ctl/child_process.h"
 #include "ctl/cluster_layout.h"
 
@@ -35,8 +36,11 @@ struct host_options {
 
   /// Throws if there are none. Without --host, a cluster that is all on loopback is all on this host.
   [[nodiscard]] std::vector<ctl::node_record> nodes() const {
-    std::vector<ctl::node_record> found =
-        ctl::describe(cluster::read_settings_file(settings), ctl::server_program(), data_dir).nodes;
+    const cluster::settings_file file = cluster::read_settings_file(settings);
+    std::vector<ctl::node_record> found = ctl::describe(file, ctl::server_program(), data_dir).nodes;
+    for (const std::string& removed : cluster::removed_from_host(file)) {
+      std::erase_if(found, [&](const auto& node) { return node.name == removed; });
+    }
     if (host.empty() && std::ranges::all_of(found, cluster::is_loopback, &ctl::node_record::host)) {
       return found;
     }

@@ -7,6 +7,7 @@
 
 #include "build_paths.h"
 #include "cluster/config/host_keys.h"
+#include "cluster/config/removed_nodes.h"
 #include "ctl/process_restart.h"
 #include "support/program.h"
 #include "support/running_cluster.h"

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/config/certificates.h"
+#include "cluster/config/removed_nodes.h"
 #include "http/http_client.h"
 #include "util/files.h"
 
@@ -35,14 +36,15 @@ bool some_node_uses_own_authority(const settings_file& file) {
 }
 
 /// The host's own, those in the public URLs of its nodes and, if it has an edge, those in the shared URLs.
-std::vector<std::string> names_of(const settings_file& file, const std::string& host) {
+std::vector<std::string> names_of(const settings_file& file, const std::vector<node_section>& nodes,
+                                  const std::string& host) {
   std::vector<std::string> names{host};
   const auto add = [&names](const std::string& name) {
     if (std::ranges::count(names, name) == 0) {
       names.push_back(name);
     }
   };
-  for (const node_section& node : file.nodes) {
+  for (const node_section& node : nodes) {
     if (node.host != host || !uses_own_authority(file, node)) {
       continue;
     }
@@ -57,10 +59,12 @@ std::vector<std::string> names_of(const settings_file& file, const std::string& 
   return names;
 }
 
-bool names_all(const std::string& certificate_file, const std::vector<std::string>& names) {
-  return std::filesystem::exists(certificate_file) &&
-         std::ranges::all_of(names, [&](const std::string& name) {
-           return names_host(util::read_file(certificate_file), name);
+/// Of all the names that its host has ever had, it has just the wanted ones.
+bool fits(const std::string& certificate_file, const std::vector<std::string>& wanted,
+          const std::vector<std::string>& ever) {
+  return std::filesystem::exists(certificate_file) && std::ranges::all_of(ever, [&](const std::string& name) {
+           return names_host(util::read_file(certificate_file), name) ==
+                  (std::ranges::count(wanted, name) > 0 || name == "localhost" || name == "127.0.0.1");
          });
 }
 
@@ -105,13 +109,15 @@ void write_authorities_for_commands(const settings_file& file) {
 }
 
 void issue_host_certificates(const settings_file& file, existing certificates) {
+  const std::vector<node_section> in_service = nodes_in_service(file);
   for (const node_section& node : file.nodes) {
     if (!uses_own_authority(file, node)) {
       continue;
     }
     const certificate_paths paths = certificate_of(file, node);
-    const std::vector<std::string> names = names_of(file, node.host);
-    if (certificates == existing::replace || !names_all(paths.certificate_file, names)) {
+    const std::vector<std::string> names = names_of(file, in_service, node.host);
+    if (certificates == existing::replace ||
+        !fits(paths.certificate_file, names, names_of(file, file.nodes, node.host))) {
       const certified_key issued = issue_certificate(open_authority(file), names);
       util::write_file(paths.key_file, issued.key);
       util::write_file(paths.certificate_file, issued.certificate);

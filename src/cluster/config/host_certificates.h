@@ -31,7 +31,7 @@ certificate_paths own_authority(const settings_file& file);
 enum class existing : std::uint8_t { keep, replace };
 
 /// Issues the certificates that `https` calls for, and first makes the authority if there is none. One that
-/// lacks a name of its host is never kept.
+/// lacks a name of its host, or has that of a removed node, is never kept.
 void issue_host_certificates(const settings_file& file, existing certificates = existing::keep);
 
 }  // namespace touchline::cluster

@@ -3,31 +3,18 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <fstream>
 #include <map>
 #include <set>
 
 #include "cluster/config/host_certificates.h"
 #include "cluster/config/keys.h"
+#include "cluster/config/removed_nodes.h"
 #include "util/files.h"
 
 namespace touchline::cluster {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr const char* removed_nodes_file = "removed-nodes";
-
-using names_and_hosts = std::set<std::pair<std::string, std::string>>;
-
-names_and_hosts read_removed_nodes(const settings_file& file) {
-  std::ifstream listed(file.resolve(removed_nodes_file));
-  names_and_hosts removed;
-  for (std::string name, host; listed >> name >> host;) {
-    removed.emplace(name, host);
-  }
-  return removed;
-}
 
 struct host_needs {
   std::vector<node_id> nodes;
@@ -38,11 +25,13 @@ struct host_needs {
 
 std::map<std::string, host_needs> needs_by_host(const settings_file& file, const fs::path& keys_dir) {
   const etcd_access etcd = own_etcd_files(keys_dir);
-  const names_and_hosts removed = read_removed_nodes(file);
   std::map<std::string, host_needs> hosts;
   for (const node_section& node : file.nodes) {
+    hosts.try_emplace(node.host);
+  }
+  for (const node_section& node : nodes_in_service(file)) {
     host_needs& needs = hosts[node.host];
-    needs.in_use |= !removed.contains({node.name, node.host}) && !file.is_removed(node);
+    needs.in_use = true;
     if (node.role != process_role::etcd) {
       const certificate_paths https = certificate_of(file, node);
       needs.nodes.push_back(node.id);
@@ -70,34 +59,6 @@ fs::path host_keys_folder(const settings_file& file) {
   return file.resolve("hosts");
 }
 
-void add_removed_nodes(const settings_file& file, const std::vector<std::string>& names) {
-  if (names.empty() || !fs::exists(host_keys_folder(file))) {
-    return;
-  }
-  names_and_hosts removed = read_removed_nodes(file);
-  for (const node_section& node : file.nodes) {
-    if (std::ranges::count(names, node.name) > 0) {
-      removed.emplace(node.name, node.host);
-    }
-  }
-  std::string lines;
-  for (const auto& [name, host] : removed) {
-    lines += fmt::format("{} {}\n", name, host);
-  }
-  util::write_file(file.resolve(removed_nodes_file), lines);
-}
-
-std::vector<std::string> removed_nodes(const settings_file& file) {
-  const names_and_hosts removed = read_removed_nodes(file);
-  std::vector<std::string> names;
-  for (const node_section& node : file.nodes) {
-    if (removed.contains({node.name, node.host})) {
-      names.push_back(node.name);
-    }
-  }
-  return names;
-}
-
 std::vector<std::string> write_host_keys(const settings_file& file, std::string_view only_host) {
   const fs::path keys_dir = file.resolve(file.keys_dir);
   const secrets_file secrets = read_operators_secrets(keys_dir);
@@ -109,13 +70,27 @@ std::vector<std::string> write_host_keys(const settings_file& file, std::string_
     }
     const fs::path folder = host_keys_folder(file) / host / "keys";
     make_keys_folder(folder);
+    std::set<fs::path> wanted{secrets_file::path_in(folder)};
+    const auto give = [&](const fs::path& name, std::string_view bytes) {
+      util::write_file(*wanted.insert(folder / name).first, bytes);
+    };
     for (const fs::path& each : needs.files) {
       // The settings may also name files elsewhere, which are the operator's to provide.
       if (each.parent_path() == keys_dir && fs::exists(each)) {
-        util::write_file(folder / each.filename(), util::read_file(each));
+        give(each.filename(), util::read_file(each));
       }
     }
+    // Once it exists it stays, even empty, since copying a folder deletes nothing at the host.
+    if (const std::string lines = removed_lines_of(file, host);
+        !lines.empty() || fs::exists(folder / removed_nodes_file)) {
+      give(removed_nodes_file, lines);
+    }
     secrets.for_host(folder, needs.nodes, needs.has_edge).write();
+    for (const fs::path& each : fs::directory_iterator(folder)) {
+      if (!wanted.contains(each) && fs::exists(keys_dir / each.filename())) {
+        fs::remove(each);  // it was copied for a node that has gone
+      }
+    }
   }
   return left_out;
 }

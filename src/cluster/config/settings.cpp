@@ -10,6 +10,7 @@
 
 #include "cluster/config/host_certificates.h"
 #include "cluster/config/keys.h"
+#include "cluster/config/removed_nodes.h"
 #include "cluster/config/settings_file.h"
 #include "io/socket.h"
 #include "util/cores.h"
@@ -55,23 +56,26 @@ etcd_access access_for(const settings_file& file, const node_section& self) {
   return access;
 }
 
-std::size_t edges_beside(const node_section& self, std::span<const node_section> among) {
+std::size_t edges_beside(const settings_file& file, const node_section& self,
+                         std::span<const node_section> among) {
+  const std::vector<std::string> gone = removed_from_host(file);
   const bool local = is_loopback(self.host);
   return std::ranges::count_if(among, [&](const node_section& node) {
-    return node.role == process_role::edge && (node.host == self.host || (local && is_loopback(node.host)));
+    return node.role == process_role::edge && (node.host == self.host || (local && is_loopback(node.host))) &&
+           std::ranges::count(gone, node.name) == 0;
   });
 }
 
 double share_of_cores(const settings_file& file, const node_section& self) {
-  return usable_cores() / std::max(1.0, static_cast<double>(edges_beside(self, file.nodes)));
+  return usable_cores() / std::max(1.0, static_cast<double>(edges_beside(file, self, file.nodes)));
 }
 
 /// A host's edges take its cores in turn, and go round again if they are more.
 std::vector<int> cores_of(const settings_file& file, const node_section& edge) {
   const std::vector<int> allowed = util::allowed_cores();
-  const std::size_t edges = std::max<std::size_t>(edges_beside(edge, file.nodes), 1);
+  const std::size_t edges = std::max<std::size_t>(edges_beside(file, edge, file.nodes), 1);
   const std::size_t each = std::max<std::size_t>(allowed.size() / edges, 1);
-  const std::size_t first = edges_beside(edge, {file.nodes.data(), &edge}) * each % allowed.size();
+  const std::size_t first = edges_beside(file, edge, {file.nodes.data(), &edge}) * each % allowed.size();
   const auto own = std::span(allowed).subspan(first, each);
   return {own.begin(), own.end()};
 }
@@ -144,7 +148,7 @@ node_settings settings_for(const settings_file& file, const std::string& node_na
       site != file.sites.end()) {
     settings.site_link_mbit_s = site->link_mbit_s;
   }
-  settings.edges_on_host = std::max<std::uint32_t>(edges_beside(node, file.nodes), 1);
+  settings.edges_on_host = std::max<std::uint32_t>(edges_beside(file, node, file.nodes), 1);
   settings.burst_mbit_s = or_else(node.burst_mbit_s, file.burst_mbit_s);
   settings.access_log_one_in = file.access_log_one_in;
   settings.emulate_distance = file.emulate_distance;
