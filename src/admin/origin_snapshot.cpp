@@ -45,6 +45,17 @@ void list_silent_feeds(const std::vector<match_figures>& figures, millis now_ms,
   }
 }
 
+void list_barred(const cluster::cluster_map& map, json& problems) {
+  for (const cluster::node_entry& node : map.nodes()) {
+    if (node.barred()) {
+      problems.push_back(fmt::format(
+          "{0} is shut out, since it was removed before, but its shards still need it. If that lasts and you "
+          "trust its host, start it from the backup and run 'touchline undrain {0}'",
+          node.name()));
+    }
+  }
+}
+
 }  // namespace
 
 void origin_status::list_cuts(json& problems) const {
@@ -251,6 +262,7 @@ json origin_status::snapshot() const {
     problems.push_back(fmt::format("{} machines lack the feed", machines.without_feed()));
   }
   list_cuts(problems);
+  list_barred(view_.map(), problems);
   list_silent_feeds(figures, shown_time_ms(), problems);
   if (const std::vector<std::string> stale = stale_totals(figures); !stale.empty()) {
     const std::string whose =

@@ -151,17 +151,14 @@ void origin_status::tick() {
   if (const std::optional<millis> now_ms = time_.now_ms()) {
     own.set_sent_ms(*now_ms);
   }
-  if (const auto common = common_features()) {
-    own.set_common_features(*common);
+  if (view_.map().epoch() != 0) {
+    own.set_common_features(cluster::common_features(view_.map()));
   }
   sites_.announce(cluster::topic::keys, own.SerializeAsString());
   own.set_unready(!facts_.problem().empty());
   own.set_problem(own_problem());
   own.set_keys_generation(facts_.keys.generation);
-  own.set_features(features_of(view_.self()));
-  for (node_id id = 0; view_.knows(id); ++id) {
-    own.add_features_by_node(features_of(id));
-  }
+  own.set_features(cluster::own_features(facts_.keys));
   add_relaying(own);
   facts_.report_to_origins(own.SerializeAsString());
   edges_cut_.Set(own.cut_from_size());
@@ -251,21 +248,16 @@ const status_report* origin_status::recent_report(node_id node) const {
              : nullptr;
 }
 
-cluster::feature_set origin_status::features_of(node_id node) const {
-  if (node == view_.self()) {
-    return cluster::own_features(facts_.keys);
-  }
-  if (const auto found = reports_.find(node); found != reports_.end()) {
-    return found->second.report.features();
-  }
-  cluster::feature_set features = 0;
-  for (const node_id origin : view_.origins()) {
-    const status_report* report = recent_report(origin);
-    if (report != nullptr && std::cmp_less(node, report->features_by_node_size())) {
-      features |= report->features_by_node(static_cast<int>(node));
+feature_reports origin_status::reported_features() const {
+  return [this](node_id node) -> feature_report {
+    if (node == view_.self()) {
+      return {cluster::own_features(facts_.keys)};
     }
-  }
-  return features;
+    const auto found = reports_.find(node);
+    return found != reports_.end()
+               ? feature_report{found->second.report.features(), clock_.running_ms() - found->second.at_ms}
+               : feature_report{std::nullopt, clock_.running_ms() - started_ms_};
+  };
 }
 
 std::vector<shared_session> origin_status::shared_sessions() const {
@@ -276,41 +268,6 @@ std::vector<shared_session> origin_status::shared_sessions() const {
     }
   }
   return most_shared(std::move(all));
-}
-
-std::optional<cluster::feature_set> origin_status::common_features() const {
-  cluster::feature_set common = features_of(view_.self());
-  for (node_id id = 0; view_.knows(id); ++id) {
-    if (view_.node(id).state() == cluster::removed) {
-      continue;
-    }
-    if (features_of(id) != 0 || reports_.contains(id)) {
-      common &= features_of(id);
-    } else if (!listened_long_enough()) {
-      return std::nullopt;
-    }
-  }
-  return common;
-}
-
-cluster::feature_refusal origin_status::check(cluster::feature wanted) const {
-  std::vector<std::string_view> lacking;
-  bool all_heard = true;
-  for (node_id id = 0; view_.knows(id); ++id) {
-    if (view_.node(id).state() != cluster::removed && (features_of(id) & cluster::bit_of(wanted)) == 0) {
-      lacking.emplace_back(view_.node(id).name());
-      all_heard = all_heard && (id == view_.self() || reports_.contains(id));
-    }
-  }
-  if (lacking.empty()) {
-    return {};
-  }
-  return {
-      all_heard ? 409 : 503,
-      fmt::format("This needs a release that {}{} not reported. Upgrade each node and copy its host's keys "
-                  "folder to it again, or remove the node.",
-                  lacking.front(),
-                  lacking.size() == 1 ? " has" : fmt::format(" and {} more have", lacking.size() - 1))};
 }
 
 packages::goal_audiences origin_status::audiences_of(match_id match) const {

@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "admin/feature_floor.h"
 #include "admin/machine_summary.h"
 #include "admin/match_gauges.h"
 #include "admin/match_status.h"
@@ -55,17 +56,13 @@ class origin_status {
   [[nodiscard]] util::json snapshot() const;
   /// It has every node's report, or has waited long enough for them.
   [[nodiscard]] bool ready() const;
-  /// No edge last reported a release that serves only the bases' own timestamps. A silent one may come back.
-  [[nodiscard]] bool edges_retime() const {
-    return std::ranges::none_of(reports_, [this](const auto& each) {
-      const cluster::node_entry& node = view_.node(each.first);
-      return node.role() != cluster::origin && node.state() != cluster::removed &&
-             !each.second.report.retimes();
-    });
+  /// Edges retime from release 0.6.0 on, which is also the first to report any feature.
+  [[nodiscard]] bool edges_retime() const { return cluster::common_features(view_.map()) != 0; }
+  [[nodiscard]] cluster::feature_refusal check(cluster::feature wanted) const {
+    return check_feature(view_.map(), reported_features(), wanted);
   }
-  /// Refuses unless every node that has not been removed last reported the feature. A silent one may come
-  /// back.
-  [[nodiscard]] cluster::feature_refusal check(cluster::feature wanted) const;
+  /// As in feature_floor.h.
+  bool raise_floor(cluster::cluster_map& next) const { return admin::raise_floor(next, reported_features()); }
   [[nodiscard]] bool missed_a_rotation() const { return required_.missed(); }
   [[nodiscard]] const required_keys& required() const { return required_; }
   /// What this origin's keys require of other nodes.
@@ -112,10 +109,7 @@ class origin_status {
   [[nodiscard]] bool behind() const;
   [[nodiscard]] bool listened_long_enough() const;
   [[nodiscard]] const status_report* recent_report(node_id node) const;
-  /// As it last reported them here, or else to another origin.
-  [[nodiscard]] cluster::feature_set features_of(node_id node) const;
-  /// Those that no node is known to lack. Nothing while some may be about to report.
-  [[nodiscard]] std::optional<cluster::feature_set> common_features() const;
+  [[nodiscard]] feature_reports reported_features() const;
   [[nodiscard]] std::vector<shared_session> shared_sessions() const;
   [[nodiscard]] machine_status status_of(node_id edge) const;
   [[nodiscard]] util::json describe_site(site_id id, const network_facts& known,

@@ -10,6 +10,7 @@
 #include "admin/audience_routes.h"
 #include "admin/impression_routes.h"
 #include "admin/required_keys.h"
+#include "cluster/features.h"
 #include "model/session_text.h"
 #include "overlay/descriptors.h"
 #include "overlay/input/catalogue.h"
@@ -265,9 +266,18 @@ std::optional<member_id> routes::operators_member(const http::request& request,
   return member;
 }
 
+bool routes::may_look_up_viewers(const http::response_handle& reply) const {
+  const bool understood = cluster::all_nodes_have(node_.view.map(), cluster::feature::sponsorship);
+  if (!understood) {
+    reply.problem(409, "Looking up viewers needs release 0.6.0 or later on every node. Finish the upgrade.");
+  }
+  return understood;
+}
+
 void routes::find_session(const http::request& request, const path_parts& path,
                           const http::response_handle& reply) {
-  if (const std::optional<session_id> session = operators_session(request, path, reply)) {
+  if (const std::optional<session_id> session = operators_session(request, path, reply);
+      session && may_look_up_viewers(reply)) {
     node_.with_match(path[2], freshness::since_request, reply,
                      [this, reply, session](const model::match_info& match) {
                        serve_session(accounts_, match, *session, reply);
@@ -277,7 +287,8 @@ void routes::find_session(const http::request& request, const path_parts& path,
 
 void routes::find_member(const http::request& request, std::string_view match_name,
                          const http::response_handle& reply) {
-  if (const std::optional<member_id> member = operators_member(request, reply)) {
+  if (const std::optional<member_id> member = operators_member(request, reply);
+      member && may_look_up_viewers(reply)) {
     node_.with_match(match_name, freshness::since_request, reply,
                      [this, reply, member](const model::match_info& match) {
                        serve_member(accounts_, match, *member, reply);
@@ -331,7 +342,7 @@ void routes::impressions(const http::request& request, const path_parts& path,
                          const http::response_handle& reply) {
   if (const auto query = read_impression_query(request, path.size() == 5 ? path[4] : "", reply)) {
     if (query->wants == impression_query::subject::audience &&
-        !authorise(request, reply, secrets_.operator_token, "operator")) {
+        (!authorise(request, reply, secrets_.operator_token, "operator") || !may_look_up_viewers(reply))) {
       return;
     }
     node_.with_match(path[2], freshness::dated, reply, [this, reply, query](const model::match_info& match) {

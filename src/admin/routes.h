@@ -10,6 +10,7 @@
 #include "auth/sign_in.h"
 #include "cluster/cluster_clock.h"
 #include "cluster/config/settings.h"
+#include "cluster/map_view.h"
 #include "http/http_server.h"
 #include "model/match.pb.h"
 #include "model/match_freshness.h"
@@ -45,6 +46,7 @@ struct node_facts {
   /// Why it is not healthy, and the mend. Empty once it has caught up and serves.
   std::function<std::string()> problem;
   const cluster::cluster_clock& time;
+  const cluster::map_view& view;
   /// Calls back, now or shortly, with the match. If there is none it answers 404 or 503 itself instead.
   std::function<void(std::string_view name, freshness needed, http::response_handle,
                      std::function<void(const model::match_info&)>)>
@@ -78,6 +80,8 @@ class routes {
                                                             const http::response_handle& reply) const;
   [[nodiscard]] std::optional<member_id> operators_member(const http::request& request,
                                                           const http::response_handle& reply) const;
+  /// A replica of release 0.5.0 does not know these questions. If not, it has answered the request.
+  [[nodiscard]] bool may_look_up_viewers(const http::response_handle& reply) const;
   void find_session(const http::request& request, const path_parts& path, const http::response_handle& reply);
   void find_member(const http::request& request, std::string_view match_name,
                    const http::response_handle& reply);

@@ -7,6 +7,7 @@
 #include "admin/shared_sessions.h"
 #include "admin/status.pb.h"
 #include "admin/wait_histogram.h"
+#include "cluster/features.h"
 #include "util/metrics.h"
 
 namespace touchline::admin {
@@ -126,7 +127,6 @@ struct edge_status::state {
     // An origin that has yet to be upgraded says nothing of keys that were never rotated.
     if (readings.back().figures.current_for_ms > 3 * status_period_ms) {
       required.renew({}, std::nullopt);
-      common_features = common_features.value_or(0);
     }
     message.set_problem(required.missed() ? std::string(retired_keys_problem)
                                           : problem_of(readings.back().figures));
@@ -144,9 +144,6 @@ struct edge_status::state {
 
   void on_keys(node_id from, const status_report& said) {
     const bool by_edge = said.has_keys_generation();  // which origins do not announce
-    if (said.has_common_features()) {
-      common_features = said.common_features();
-    }
     required.hear(from, said, by_edge ? required_keys::source::edge : required_keys::source::mesh);
     if (const edge_figures now = figures(); !by_edge || !now.cut_off) {
       required.renew(said, now.cluster_ms);
@@ -171,7 +168,6 @@ struct edge_status::state {
   required_keys required{clock, keys};
   prometheus::Gauge& has_problem =
       util::gauge("touchline_edge_problem", "1 while the status lists this machine as unhealthy.");
-  std::optional<cluster::feature_set> common_features;
   util::timer reporting{clock};
   wait_histogram waits;
   std::deque<reading> readings;
@@ -202,11 +198,6 @@ void edge_status::record_wait(millis wait_ms) {
 
 const required_keys& edge_status::required() const {
   return state_->required;
-}
-
-std::optional<bool> edge_status::all_nodes_have(cluster::feature wanted) const {
-  const std::optional<cluster::feature_set> common = state_->common_features;
-  return common ? std::optional((*common & cluster::bit_of(wanted)) != 0) : std::nullopt;
 }
 
 std::string edge_status::keys_note() const {

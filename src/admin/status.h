@@ -10,7 +10,6 @@
 #include <optional>
 
 #include "admin/required_keys.h"
-#include "cluster/features.h"
 #include "cluster/gossip.h"
 #include "http/http_server.h"
 #include "model/load_state.h"
@@ -63,8 +62,6 @@ class edge_status {
   void record_wait(millis wait_ms);
   [[nodiscard]] bool missed_a_rotation() const { return required().missed(); }
   [[nodiscard]] const required_keys& required() const;
-  /// False if some node is known to lack it. Nothing until the origins have had time to say.
-  [[nodiscard]] std::optional<bool> all_nodes_have(cluster::feature wanted) const;
   /// What this edge says of its keys to another that lacks the feed.
   [[nodiscard]] std::string keys_note() const;
   /// GET /v1/status, after the operator's token has been checked. It may hold the request for a few seconds.

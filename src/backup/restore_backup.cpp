@@ -8,6 +8,8 @@
 #include "backup/archive_contents.h"
 #include "backup/store_contents.h"
 #include "cluster/data_folder.h"
+#include "cluster/features.h"
+#include "cluster/lasting_decisions.h"
 #include "cluster/map_check.h"
 #include "cluster/saved_revocations.h"
 #include "ctl/progress.h"
@@ -36,6 +38,7 @@ constexpr std::chrono::seconds probe_timeout{1};
 struct store_contents {
   origin::stored_keys keys;
   std::set<std::string> blobs;
+  std::function<bool(member_id, match_id)> erased_since;
 };
 
 void require_stopped(const cluster::node_settings& node) {
@@ -91,6 +94,32 @@ void take_origins(cluster::cluster_map& map, const cluster::cluster_map& roster)
   }
 }
 
+/// With no later list, anybody may have been.
+std::function<bool(member_id, match_id)> erased_since(
+    const origin::stored_keys& keys, const std::optional<cluster::revocation_backup>& later) {
+  if (!later) {
+    return [](member_id, match_id) { return true; };
+  }
+  const cluster::cluster_map then = map_in(keys);
+  cluster::revocation_pages pages_then;
+  for (const cluster::page_id id : then.revocation_pages()) {
+    pages_then.add(share(keys.at(origin::page_key(id))));
+  }
+  cluster::cluster_map now;
+  *now.mutable_revocations() = later->entries;
+  cluster::revocation_pages pages_now;
+  for (const auto& [id, bytes] : later->pages) {
+    pages_now.add(bytes);
+  }
+  return [=](member_id member, match_id match) {
+    const auto is_later = [&](member_id key) {
+      return cluster::standing_of(now, pages_now, key).value_or(cluster::member_standing()).changed_ms >
+             cluster::standing_of(then, pages_then, key).value_or(cluster::member_standing()).changed_ms;
+    };
+    return is_later(cluster::erasure_key(member)) || is_later(cluster::erasure_key(member, match));
+  };
+}
+
 store_contents read_store(const backup_folder& from, const cluster::cluster_map& roster,
                           missing_blobs policy) {
   store_contents store{.keys = origin::read_keys(from.keys())};
@@ -100,6 +129,7 @@ store_contents read_store(const backup_folder& from, const cluster::cluster_map&
   drop_missing_pages(map, store.keys, policy);
   take_origins(map, roster);
   cluster::await_revocations(map);
+  map.set_feature_floor(cluster::keyless_features);  // as in any new store
   store.keys[origin::map_key] = map.SerializeAsString();
 
   if (const auto lacking = replicas_lacking(map, [&](auto& edge) { return fs::exists(from.edge(edge)); });
@@ -157,7 +187,7 @@ void write_data(const backup_folder& from, const store_contents& store, const cl
     copy_ledger(from.edge(node.name), to / "ledger.db");
     store::sqlite_file ledger(to / "ledger.db");
     ledger.set_owner(owner.label());
-    sessions::forget_members(ledger, next_segments_in(store.keys));
+    sessions::forget_members(ledger, next_segments_in(store.keys), store.erased_since);
   }
   util::write_file(to / unstarted_mark, "");
 }
@@ -208,7 +238,8 @@ bool restore_backup(const fs::path& folder, const std::vector<cluster::node_sett
           "{} has run from this backup before; add --attempt {} on every host", node.name, attempt + 1));
     }
   }
-  const store_contents store = read_store(from, nodes.front().roster, policy);
+  store_contents store = read_store(from, nodes.front().roster, policy);
+  store.erased_since = erased_since(store.keys, later);
   for (const cluster::node_settings* node : unwritten) {
     cluster::add_set_aside(node->data_dir, owner,
                            [&](const fs::path& to) { write_data(from, store, owner, *node, to, shown); });

@@ -1,5 +1,7 @@
 #include "backup/revocation_copy.h"
 
+#include <fmt/format.h>
+
 #include "backup/store_contents.h"
 #include "cluster/saved_revocations.h"
 #include "ctl/operator_client.h"
@@ -25,6 +27,8 @@ void fetch_pages(const ctl::cluster_file& cluster, const cluster::cluster_map& m
   }
 }
 
+namespace {
+
 void copy_revocations(const ctl::cluster_file& cluster, const std::filesystem::path& file) {
   const util::json answer = ctl::request_cluster(cluster, "GET", "/v1/backup/keys/map");
   const cluster::cluster_map map = map_in(origin::decode_keys(answer.at("keys").get<origin::stored_keys>()));
@@ -42,6 +46,18 @@ void copy_revocations(const ctl::cluster_file& cluster, const std::filesystem::p
     all.entries = cluster::missing_from({}, paged, all.entries);
   }
   cluster::write_revocations(file, all);
+}
+
+}  // namespace
+
+void keep_revocations(const std::filesystem::path& cluster) {
+  const std::filesystem::path file = ctl::cluster_json_at(cluster).parent_path() / cluster::revocations_file;
+  try {
+    copy_revocations(ctl::origins_of(ctl::read_cluster_file(cluster)), file);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "Only the cluster's disks have this, since {} could not be updated: {}\n",
+               file.string(), error.what());
+  }
 }
 
 }  // namespace touchline::backup

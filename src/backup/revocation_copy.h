@@ -11,8 +11,8 @@ namespace touchline::backup {
 /// Adds the pages that the map names, and that `pages` lacks. Throws if no origin gives one.
 void fetch_pages(const ctl::cluster_file& cluster, const cluster::cluster_map& map, cluster::page_map& pages);
 
-/// Adds the cluster's revocations to those in the file, so that they outlive every disk of the cluster.
-/// Throws.
-void copy_revocations(const ctl::cluster_file& cluster, const std::filesystem::path& file);
+/// Adds the cluster's revocations, erasures and removals to the list beside its cluster.json, so that they
+/// outlive every disk of the cluster. It only warns if it fails.
+void keep_revocations(const std::filesystem::path& cluster);
 
 }  // namespace touchline::backup

@@ -1,13 +1,15 @@
-// What a node of an earlier release would misread. Each node reports the features that it has, and origins
-// refuse a request that would use one until every node has it.
+// What a node of an earlier release would misread, and the *floor*: the features that every node must have.
+//
+// The cluster map stores the floor, and it only rises. Nothing uses a feature until the floor has it, and the
+// mesh gives no link to a node whose release is below the floor. So a node that is silent decides nothing.
 #pragma once
 
 #include <cstdint>
 #include <functional>
-#include <optional>
 #include <string>
 
 #include "cluster/config/secrets.h"
+#include "cluster/map.pb.h"
 
 namespace touchline::cluster {
 
@@ -24,7 +26,10 @@ enum class feature : std::uint8_t {
   sponsorship = 7,  // packages, choosing no sponsor, marks, and viewers' profiles in the ledger
   looks = 8,
   named_events = 9,
-  count,  // stays last
+  stated_features = 10,  // its hello on the mesh says which features it has
+  unknown_countries = 11,
+  archive_folders = 12,  // a match's folder in the bucket has a random name
+  count,                 // stays last
 };
 
 /// One bit for each feature.
@@ -34,9 +39,27 @@ constexpr feature_set bit_of(feature one) {
   return feature_set{1} << static_cast<unsigned>(one);
 }
 
-/// Those of this release, less any that needs a secret which this node lacks.
+constexpr feature_set release_features = bit_of(feature::count) - 1;
+/// Those of 0.6.0, the last release that neither states its features in a hello nor stores a floor.
+constexpr feature_set unstated_features = bit_of(feature::stated_features) - 1;
+/// Those of this release that need no secret.
+constexpr feature_set keyless_features = release_features & ~bit_of(feature::protection);
+
 inline feature_set own_features(const keys& secrets) {
-  return (bit_of(feature::count) - 1) & ~(secrets.wrapping_keys.empty() ? bit_of(feature::protection) : 0);
+  return secrets.wrapping_keys.empty() ? keyless_features : release_features;
+}
+
+inline bool is_in_floor(const cluster_map& map, feature wanted) {
+  return (map.feature_floor() & bit_of(wanted)) != 0;
+}
+
+/// The floor. Until an upgrade has stored the first, whatever worked in 0.6.0 goes on working.
+inline feature_set common_features(const cluster_map& map) {
+  return map.has_feature_floor() ? map.feature_floor() : unstated_features;
+}
+
+inline bool all_nodes_have(const cluster_map& map, feature wanted) {
+  return (common_features(map) & bit_of(wanted)) != 0;
 }
 
 struct feature_refusal {
@@ -47,7 +70,5 @@ struct feature_refusal {
 };
 
 using feature_check = std::function<feature_refusal(feature)>;
-/// At an edge: whether every node has the feature. Nothing until the origins have had time to say.
-using feature_survey = std::function<std::optional<bool>(feature)>;
 
 }  // namespace touchline::cluster

@@ -3,7 +3,8 @@
 namespace touchline::cluster {
 
 bool is_admitted(const map_view& view, node_id peer) {
-  return peer == view.self() || !view.knows(peer) || view.node(peer).state() != removed;
+  return peer == view.self() || !view.knows(peer) ||
+         (view.node(peer).state() != removed && !view.node(peer).barred());
 }
 
 bool may_send(const map_view& view, node_id peer, rpc::channel on) {

@@ -6,7 +6,8 @@
 
 namespace touchline::cluster {
 
-/// False for a machine that has been removed. One that the map does not list yet may be newer than the map.
+/// False for a machine that has been removed, in this store or an earlier one. One that the map does not list
+/// yet may be newer than the map.
 bool is_admitted(const map_view& view, node_id peer);
 
 bool may_send(const map_view& view, node_id peer, rpc::channel on);

@@ -83,6 +83,9 @@ util::json to_json(const cluster_map& map) {
                      {"state", node_state_Name(node.state())},
                      {"silent", node.state() == dead || node.silent()},
                      {"shards", shards.at(nodes.size())}});
+    if (node.barred()) {
+      nodes.back()["barred"] = true;
+    }
     if (!node.region().empty()) {
       nodes.back()["region"] = node.region();
     }

@@ -28,6 +28,8 @@ auto* entry_of(auto& list, member_id member) {
   return found != list.end() && found->member() == member ? &*found : nullptr;
 }
 
+}  // namespace
+
 std::optional<member_standing> standing_of(const cluster_map& map, const revocation_pages& pages,
                                            member_id member) {
   const std::optional<member_standing> paged = pages.standing_of(member);
@@ -36,11 +38,20 @@ std::optional<member_standing> standing_of(const cluster_map& map, const revocat
                                                                                 : paged;
 }
 
-}  // namespace
-
 bool is_revoked(const cluster_map& map, const revocation_pages& pages, member_id member) {
   const std::optional<member_standing> standing = standing_of(map, pages, member);
   return standing && standing->revoked;
+}
+
+revocation_list next_entry(const cluster_map& map, const revocation_pages& pages, member_id member,
+                           bool revoked, millis now_ms) {
+  revocation_list one;
+  revocation& entry = *one.Add();
+  entry.set_member(member);
+  entry.set_lifted(!revoked);
+  entry.set_changed_ms(
+      std::max(now_ms, standing_of(map, pages, member).value_or(member_standing()).changed_ms + 1));
+  return one;
 }
 
 revoked_session revocation_of(match_id match, const session_id& session) {

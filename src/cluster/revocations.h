@@ -20,6 +20,12 @@ namespace touchline::cluster {
 constexpr int max_map_entries = 25'000;
 constexpr int max_revoked_sessions = 5000;
 
+std::optional<member_standing> standing_of(const cluster_map& map, const revocation_pages& pages,
+                                           member_id member);
+/// A list of one entry, which is later than the member's last.
+revocation_list next_entry(const cluster_map& map, const revocation_pages& pages, member_id member,
+                           bool revoked, millis now_ms);
+
 bool is_revoked(const cluster_map& map, const revocation_pages& pages, member_id member);
 /// Only the map can show that a member of a page has been let back in. A node that has none serves nobody.
 inline bool is_revoked(const map_view& view, member_id member) {

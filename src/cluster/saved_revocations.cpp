@@ -205,6 +205,12 @@ void saved_revocations::save() {
   save_({known_, view_.pages().held()});
 }
 
+void saved_revocations::add(const revocation_list& entries) {
+  merge_revocations(known_, entries, 0);
+  save();
+  follow_map();
+}
+
 void saved_revocations::hear(node_id from, const revocation_list& entries,
                              const google::protobuf::RepeatedField<page_id>& pages) {
   if (!merge_revocations(known_, entries, 0).empty()) {

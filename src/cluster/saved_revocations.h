@@ -55,6 +55,8 @@ class saved_revocations {
   [[nodiscard]] const revocation_list& unlisted() const { return unlisted_; }
   /// The pages that the map does not name.
   [[nodiscard]] const std::vector<page_id>& unlisted_pages() const { return unlisted_pages_; }
+  /// Takes entries that begin at this node. They are unlisted until the origins have put them in the map.
+  void add(const revocation_list& entries);
   /// Takes what is unlisted at another node, which must have a map.
   void hear(node_id from, const revocation_list& entries,
             const google::protobuf::RepeatedField<page_id>& pages = {});

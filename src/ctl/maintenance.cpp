@@ -280,7 +280,13 @@ void maintenance::undo_drain(const name_list& names) {
 
 void maintenance::put_back(const name_list& names, std::optional<std::uint64_t> after) {
   const name_list returning = machines(names);
-  await_health(returning);
+  name_list linked;  // one that is barred can become healthy only once it has been released
+  for (const util::json& entry : entries(returning)) {
+    if (!entry.value("barred", false)) {
+      linked.push_back(entry.at("name"));
+    }
+  }
+  await_health(linked);
   send_command(names, "undrain", after);
   await_service(returning);
 }

@@ -5,9 +5,20 @@
 #include "cluster/revocations.h"
 
 namespace touchline::edge {
+namespace {
+
+bool long_unconfirmed(const edge_context& edge) {
+  return edge.feed.confirmed_ms() < edge.clock.now_ms() - sessions::lease_ms;
+}
+
+}  // namespace
 
 bool may_have_missed_rule(const edge_context& edge) {
-  return edge.outage.cut_off() && edge.feed.confirmed_ms() < edge.clock.now_ms() - sessions::lease_ms;
+  return (edge.outage.cut_off() && long_unconfirmed(edge)) || may_have_missed_revocation(edge);
+}
+
+bool may_have_missed_revocation(const edge_context& edge) {
+  return edge.view.newest_epoch() > edge.view.map().epoch() && long_unconfirmed(edge);
 }
 
 bool is_revoked(const edge_context& edge, const session_claims& session) {

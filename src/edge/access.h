@@ -19,6 +19,10 @@ inline bool is_blacked_out(const feed::match& match, country_code country) {
 /// the video that it holds. While no edge has the feed, no rule can be made.
 bool may_have_missed_rule(const edge_context& edge);
 
+/// Likewise while a newer map has long waited for its pages of revocations. The feed goes on meanwhile, so
+/// the edge would judge new video, playlists and keys by an old map.
+bool may_have_missed_revocation(const edge_context& edge);
+
 /// By the cluster map: the session, or its member. A request that has been held must ask again.
 bool is_revoked(const edge_context& edge, const session_claims& session);
 

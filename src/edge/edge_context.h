@@ -38,7 +38,10 @@ struct edge_context {
   rendition_cap& renditions;
   screen_limit& screens;
   cdn_overflow& cdn;
-  const cluster::feature_survey& all_nodes_have;
+
+  [[nodiscard]] bool all_nodes_have(cluster::feature wanted) const {
+    return cluster::all_nodes_have(view.map(), wanted);
+  }
 };
 
 /// A request under a session's URL whose token has been checked.

@@ -121,15 +121,14 @@ class node final : viewer_link {
                .painter = &compositor_.painter(),
                .shared_urls = context.settings.shared_urls,
                .cdn = context.settings.cdn,
-               .cdn_secret = [&secrets = context.settings.secrets] { return secrets.cdn_secret; },
-               .all_nodes_have = [this](cluster::feature wanted) { return status_.all_nodes_have(wanted); }}),
+               .cdn_secret = [&secrets = context.settings.secrets] { return secrets.cdn_secret; }}),
         playlists_(edge_),
         joins_(edge_, context.settings.sign_in.max_sessions, &playlists_.timelines()),
         sessions_(edge_),
         backups_(context, *feed_, *session_store_),
         sign_in_(context),
         operations_(context.settings.secrets, sign_in_, session_store_->impressions(), facts(context.time)),
-        territories_(edge_, context.settings.geo, status_),
+        territories_(edge_, context.settings.geo),
         router_(
             edge_, sign_in_,
             {core_.segments(), core_.standbys(), playlists_, joins_, sessions_, operations_, territories_}) {
@@ -225,6 +224,7 @@ class node final : viewer_link {
   admin::node_facts facts(const cluster::cluster_clock& time) {
     return {.problem = [this] { return problem(); },
             .time = time,
+            .view = edge_.view,
             .with_match =
                 [this](std::string_view name, freshness needed, http::response_handle reply,
                        std::function<void(const model::match_info&)> found) {

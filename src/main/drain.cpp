@@ -1,6 +1,7 @@
 // drain, undrain and remove: taking machines and sites out of service, and putting them back.
 #include <fmt/format.h>
 
+#include "backup/revocation_copy.h"
 #include "main/maintenance_options.h"
 
 namespace touchline::cli {
@@ -43,6 +44,7 @@ int remove(const maintenance_options& options, const ctl::name_list& names) {
     (std::ranges::count(all_origins, name) > 0 ? origins : others).push_back(name);
   }
   const std::uint64_t viewers = others.empty() ? 0 : cluster.remove(others);
+  backup::keep_revocations(options.cluster);
   for (const std::string& origin : origins) {
     cluster.remove_origin(origin, options.cluster);
   }

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "backup/revocation_copy.h"
 #include "ctl/operator_client.h"
 #include "main/cluster_option.h"
 #include "main/command.h"
@@ -14,6 +15,10 @@ struct erase_options {
 
 int run(const erase_options& options) {
   const ctl::cluster_file cluster = ctl::origins_of(ctl::read_cluster_file(options.cluster));
+  const util::json epoch = ctl::request_cluster(cluster, "GET", "/v1/cluster").at("epoch");
+  ctl::request_cluster(cluster, "POST", "/v1/cluster/members/erase?after=" + epoch.dump(),
+                       util::dump({{"sub", options.member}}));
+  backup::keep_revocations(options.cluster);
   const util::json matches = ctl::request_cluster(cluster, "GET", "/v1/matches").at("matches");
   std::size_t ended = 0;
   for (const util::json& match : matches) {

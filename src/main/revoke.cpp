@@ -2,7 +2,6 @@
 #include <fmt/format.h>
 
 #include "backup/revocation_copy.h"
-#include "cluster/saved_revocations.h"
 #include "ctl/member_list.h"
 #include "ctl/operator_client.h"
 #include "ctl/rotation_checks.h"
@@ -94,17 +93,6 @@ util::json send_change(const ctl::cluster_file& cluster, const revoke_options& o
                               util::dump(body));
 }
 
-void keep_a_copy(const ctl::cluster_file& cluster, const revoke_options& options) {
-  const std::filesystem::path file =
-      ctl::cluster_json_at(options.cluster).parent_path() / cluster::revocations_file;
-  try {
-    backup::copy_revocations(cluster, file);
-  } catch (const std::exception& error) {
-    fmt::print(stderr, "Only the cluster's disks have this, since {} could not be updated: {}\n",
-               file.string(), error.what());
-  }
-}
-
 int change_listed_members(const ctl::cluster_file& cluster, const revoke_options& options) {
   const std::vector<std::string> subs =
       ctl::parse_member_list(util::read_file(options.members_file), options.members_file.string());
@@ -122,7 +110,7 @@ int change_listed_members(const ctl::cluster_file& cluster, const revoke_options
     }
     next = end;
   }
-  keep_a_copy(cluster, options);
+  backup::keep_revocations(options.cluster);
   fmt::print("{} members, from {} to {}, {}. {} had been revoked before.\n", subs.size(),
              util::dump(subs.front()), util::dump(subs.back()),
              options.undo ? "may watch" : "can no longer join or watch", were_revoked);
@@ -133,7 +121,7 @@ int change_member(const ctl::cluster_file& cluster, const revoke_options& option
   const util::json answer = send_change(
       cluster, options,
       options.member.empty() ? util::json{{"id", options.member_id}} : util::json{{"sub", options.member}});
-  keep_a_copy(cluster, options);
+  backup::keep_revocations(options.cluster);
   if (!options.undo) {
     fmt::print("The member can no longer join or watch.\n");
     if (!options.member.empty()) {

@@ -11,6 +11,7 @@ struct rights_options {
   match_options match;
   std::vector<std::string> allowed;
   std::vector<std::string> denied;
+  bool allows_unknown = false;
   bool everywhere = false;
 };
 
@@ -19,8 +20,11 @@ std::string in_words(const util::json& rule) {
   if (countries.empty()) {
     return rule.contains("allow") ? "nowhere" : "everywhere";
   }
-  return fmt::format("{} in {}", rule.contains("allow") ? "only" : "everywhere but",
-                     fmt::join(countries, ", "));
+  if (rule.contains("allow")) {
+    return fmt::format("only in {}", fmt::join(countries, ", "));
+  }
+  return fmt::format("everywhere but in {}. Viewers whose country is not known are {}",
+                     fmt::join(countries, ", "), rule.contains("unknown") ? "let in" : "kept out");
 }
 
 int run(const rights_options& options) {
@@ -30,6 +34,9 @@ int run(const rights_options& options) {
   } else {
     const bool allows = !options.allowed.empty();
     rule[allows ? "allow" : "deny"] = allows ? options.allowed : options.denied;
+    if (options.allows_unknown) {
+      rule["unknown"] = "allow";
+    }
     rule = options.match.change("PUT", "/rights", util::dump(rule));
   }
   fmt::print("{} may be watched {}.\n", options.match.name, in_words(rule));
@@ -47,6 +54,8 @@ action declare(CLI::App& app) {
                           ->delimiter(',')
                           ->allow_extra_args(false)
                           ->excludes(allow);
+  app.add_flag("--allow-unknown", options->allows_unknown, "Also let in viewers whose country is not known")
+      ->needs(deny);
   app.add_flag("--everywhere", options->everywhere, "Lift the rule")->excludes(allow, deny);
   app.footer(R"(Each rule replaces the last. With no option, it prints the rule in force.
 

@@ -32,12 +32,22 @@ std::optional<country_code> parse_country(std::string_view text) {
 }
 
 bool admits(const territories& rule, country_code country) {
+  if (!country.known() && rule.denies_unknown()) {
+    return false;
+  }
   return rule.allow() == std::ranges::binary_search(rule.countries(), country.text());
 }
 
 std::variant<territories, std::string> parse_territories(std::string_view body) {
   constexpr std::size_t max_shown_bytes = 40;
-  const util::json object = util::parse_json(body).value_or(nullptr);
+  util::json object = util::parse_json(body).value_or(nullptr);
+  const bool admits_unknown = object.contains("unknown");
+  if (admits_unknown) {
+    if (object["unknown"] != "allow" || !object.contains("deny")) {
+      return R"("unknown" can only be "allow", beside a "deny" list. Leave it out to keep those viewers out.)";
+    }
+    object.erase("unknown");
+  }
   if (!object.is_object() || object.size() != 1 || !object.front().is_array() ||
       !(object.contains("allow") || object.contains("deny"))) {
     return R"(Send one list of countries: {"allow": ["GB", "IE"]}, or {"deny": ["US"]}.)";
@@ -55,12 +65,16 @@ std::variant<territories, std::string> parse_territories(std::string_view body) 
   territories rule;
   rule.set_allow(object.contains("allow"));
   rule.mutable_countries()->Add(countries.begin(), countries.end());
+  rule.set_denies_unknown(!rule.allow() && !countries.empty() && !admits_unknown);
   return rule;
 }
 
 util::json to_json(const territories& rule) {
   util::json object;
   object[rule.allow() ? "allow" : "deny"] = std::vector(rule.countries().begin(), rule.countries().end());
+  if (restricts(rule) && admits(rule, {})) {
+    object["unknown"] = "allow";
+  }
   return object;
 }
 

@@ -19,10 +19,11 @@ inline bool restricts(const territories& rule) {
   return rule.allow() || !rule.countries().empty();
 }
 
-/// A country that is not known is on no list: `allow` keeps it out, and `deny` lets it in.
+/// A country that is not known is kept out, unless a `deny` rule says otherwise.
 bool admits(const territories& rule, country_code country);
 
-/// From `{"allow": ["GB", "IE"]}` or `{"deny": […]}`. Otherwise the cause and the mend.
+/// From `{"allow": ["GB", "IE"]}` or `{"deny": […]}`, which may have `"unknown": "allow"`. Otherwise the
+/// cause and the mend.
 std::variant<territories, std::string> parse_territories(std::string_view body);
 util::json to_json(const territories& rule);
 

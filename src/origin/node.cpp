@@ -85,7 +85,11 @@ class node {
         status_(context.loop, context.time, context.view, shipper_, status_facts(context.settings.secrets)),
         key_state_(context.loop, context.view.self(), etcd_, status_),
         map_(
-            context, etcd_, shipper_, [this](cluster::cluster_map& next) { return ledger_->revise(next); },
+            context, etcd_, shipper_,
+            [this](cluster::cluster_map& next) {
+              const bool raised = status_.raise_floor(next);
+              return ledger_->revise(next) || raised;
+            },
             [this](shard_id shard, node_id machine) { return ledger_->is_intact(shard, machine); },
             [this](cluster::feature wanted) { return status_.check(wanted); }),
         publishing_routes_(context.settings.secrets, publishing_.requests()),
@@ -148,6 +152,7 @@ class node {
     return {
         .problem = [this] { return problem(); },
         .time = time_,
+        .view = view_,
         .with_match = [this](std::string_view name, freshness needed, http::response_handle reply,
                              const match_user& use) { with_match(std::string(name), needed, reply, use); },
         .matches_age_ms = [this] { return publishing_.feed().age_ms(); },

@@ -16,6 +16,7 @@ constexpr millis backoff_step_ms = 200;
 constexpr millis max_backoff_ms = 1000;
 constexpr millis max_waiting_ms = 2000;
 constexpr millis max_idle_ms = 60'000;
+constexpr const char* outdated = "its release is older than the cluster's; upgrade it";
 
 void drop(std::shared_ptr<mesh_connection>& connection) {
   if (connection) {
@@ -36,6 +37,9 @@ mesh_link::mesh_link(mesh_context& mesh, node_id peer, lane on)
 
 bool mesh_link::send(channel on, std::initializer_list<std::string_view> parts) {
   last_used_ms_ = mesh_.owner.now_ms();
+  if (open_ && is_outdated(peer_hello_)) {
+    fail(outdated, backoff_ms());
+  }
   const std::size_t size = total_size(parts);
   if (size > max_frame_bytes || queued_bytes(on) >= max_queued_bytes(lane_)) {
     mesh_metrics::dropped(peer_, size > max_frame_bytes ? "too_large" : "queue_full");
@@ -185,19 +189,31 @@ void mesh_link::send_hello(mesh_connection& to) {
                    .to = peer_,
                    .incarnation = mesh_.incarnation,
                    .serial = ++mesh_.hellos_sent,
-                   .store = mesh_.options.store};
+                   .store = mesh_.options.store,
+                   .features = mesh_.options.features};
   to.send(hello_kind, {ours.bytes()});
 }
 
-bool mesh_link::in_same_store(const hello& theirs) const {
+std::string mesh_link::refusal_of(const hello& theirs) const {
+  if (is_outdated(theirs)) {
+    log::warn("peer refused", {{"peer", peer_}, {"cause", outdated}});
+    return outdated;
+  }
   mesh_.options.on_hello(peer_, theirs.store);
-  return theirs.store == mesh_.options.store;
+  return theirs.store == mesh_.options.store ? "" : "it is in another store, or in none yet";
+}
+
+bool mesh_link::is_outdated(const hello& theirs) const {
+  const std::uint64_t features = theirs.features != 0 ? +theirs.features : mesh_.options.unstated_features;
+  return (mesh_.options.required_features() & ~features) != 0;
 }
 
 bool mesh_link::adopt(const std::shared_ptr<mesh_connection>& connection, const hello& theirs,
                       const std::string& mesh_key_id) {
-  if (!in_same_store(theirs)) {
-    send_hello(*connection);  // so that the peer learns ours
+  if (!refusal_of(theirs).empty()) {
+    if (!is_outdated(theirs)) {
+      send_hello(*connection);  // so that the peer learns our store
+    }
     return false;
   }
   const bool abandoned = theirs.incarnation == peer_hello_.incarnation && theirs.serial < peer_hello_.serial;
@@ -233,12 +249,13 @@ void mesh_link::establish(std::shared_ptr<mesh_connection> connection, const hel
 
 void mesh_link::on_frame(mesh_connection& from, std::uint8_t kind, std::string_view bytes) {
   if (&from == attempt_.get()) {
-    if (const auto theirs = hello::parse(kind, bytes, mesh_.options.self); theirs && in_same_store(*theirs)) {
+    const auto theirs = hello::parse(kind, bytes, mesh_.options.self);
+    const std::string refusal = theirs ? refusal_of(*theirs) : "it answered with the wrong hello";
+    if (theirs && refusal.empty()) {
       open_key_id_ = attempt_key_id_;
       establish(std::exchange(attempt_, nullptr), *theirs);
     } else {
-      fail(theirs ? "it is in another store, or in none yet" : "it answered with the wrong hello",
-           backoff_ms());
+      fail(refusal, backoff_ms());
     }
   } else if (kind != goodbye_kind) {
     last_used_ms_ = mesh_.owner.now_ms();

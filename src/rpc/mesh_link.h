@@ -67,7 +67,9 @@ class mesh_link final : public mesh_connection::observer {
   void wait_for_slow_peer();
   void mark_unreachable(const std::string& cause);
   void send_hello(mesh_connection& to);
-  [[nodiscard]] bool in_same_store(const hello& theirs) const;
+  /// Empty if the two nodes may exchange messages.
+  [[nodiscard]] std::string refusal_of(const hello& theirs) const;
+  [[nodiscard]] bool is_outdated(const hello& theirs) const;
   void establish(std::shared_ptr<mesh_connection> connection, const hello& theirs);
   void fail(const std::string& cause, millis retry_ms);
   [[nodiscard]] millis backoff_ms() const;

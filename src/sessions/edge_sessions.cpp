@@ -39,7 +39,7 @@ class edge_sessions_impl final : public edge_sessions {
         random_(context.random),
         replicas_(closing_final_matches(context), shards_, channel_, quorum_, *disk_, limits),
         reporter_(replicas_, context.view, context.time, gossip, context.highest_match),
-        accounts_(context, quorum_, reporter_.totals()),
+        accounts_(context, quorum_, reporter_.totals(), revocations_),
         timer_(context.clock) {
     metrics();
     replicas_.presence().ask_locally(std::bind_front(&lease_table::last_fetch_of, &leases_));
@@ -172,8 +172,8 @@ class edge_sessions_impl final : public edge_sessions {
   std::mt19937_64 random_;
   replica_server replicas_;
   totals_reporter reporter_;
-  accounts_reader accounts_;
   cluster::saved_revocations revocations_{context_.view, context_.revocations};
+  accounts_reader accounts_;
   util::timer timer_;
 };
 

@@ -43,7 +43,7 @@ class origin_sessions_impl final : public origin_sessions {
         channel_(context.clock, context.peers, shards_, context.random),
         quorum_(context.clock, channel_, shards_),
         aggregator_([this](const cluster::loss& loss) { on_loss(loss); }),
-        accounts_(context, quorum_, aggregator_.totals()),
+        accounts_(context, quorum_, aggregator_.totals(), revocations_),
         timer_(context.clock) {
     broadcaster_.on_report(cluster::topic::sessions,
                            [this](node_id from, std::string_view bytes) { on_report(from, bytes); });
@@ -240,11 +240,11 @@ class origin_sessions_impl final : public origin_sessions {
   rpc_channel channel_;
   quorum_client quorum_;
   totals_aggregator aggregator_;
+  cluster::saved_revocations revocations_{context_.view, context_.revocations};
   accounts_reader accounts_;
   handover_planner planner_;
   match_census census_;
   std::map<node_id, disk_report> disks_;
-  cluster::saved_revocations revocations_{context_.view, context_.revocations};
   std::optional<millis> collecting_until_ms_;  // an edge has pages of revocations that its map lacks
   loss_list noticed_;                          // by this origin
   std::set<match_id> erased_;

@@ -128,41 +128,88 @@ TEST_F(Status, SaysWhenTheOriginsAreFurtherApartThanTheSettingsSay) {
   EXPECT_TRUE(says_so());
 }
 
-TEST_F(Status, KnowsWhileAnEdgeThatCannotRetimeMayServe) {
-  run_with_all(2);
+class FeatureFloor : public Status {
+ protected:
+  FeatureFloor() {
+    origin_keys.wrapping_keys = edge_keys.wrapping_keys = {"key"};
+    for (auto& [id, report] : others) {
+      report.set_features(cluster::release_features);
+    }
+  }
+
+  void govern(int seconds) {
+    run_with_all(seconds);
+    cluster::cluster_map next = view.map();
+    next.set_epoch(next.epoch() + 1);
+    if (origin.raise_floor(next)) {
+      view.adopt(next);
+    }
+  }
+  [[nodiscard]] cluster::feature_refusal refusal() const {
+    return origin.check(cluster::feature::protection);
+  }
+};
+
+TEST_F(FeatureFloor, KnowsWhileAnEdgeThatCannotRetimeMayServe) {
+  others[1].clear_features();
+  govern(2);
   EXPECT_FALSE(origin.edges_retime());
-  others[1].set_retimes(true);
-  run_with_all(1);
-  EXPECT_TRUE(origin.edges_retime());
-  others[1].set_retimes(false);
-  run_with_all(1);
   others.erase(1);
-  run_with_all(10);
+  govern(10);
   change_state(1, cluster::dead);
+  govern(1);
   EXPECT_FALSE(origin.edges_retime()) << "it may only be frozen";
   change_state(1, cluster::removed);
+  govern(1);
   EXPECT_TRUE(origin.edges_retime());
 }
 
-TEST_F(Status, RefusesAFeatureUntilEveryNodeHasReportedIt) {
-  const auto refusal = [this] { return origin.check(cluster::feature::protection); };
-  origin_keys.wrapping_keys = edge_keys.wrapping_keys = {"key"};
+TEST_F(FeatureFloor, RefusesAFeatureUntilEveryNodeHasReportedIt) {
+  govern(0);
   EXPECT_EQ(refusal().status, 503);
-  run_with_all(2);
+  others[3].clear_features();
+  govern(2);
   EXPECT_EQ(refusal().status, 409);
-  for (auto& [id, report] : others) {
-    report.set_features(bit_of(cluster::feature::protection));
-  }
+  others[3].set_features(cluster::release_features);
   run_with_all(1);
+  EXPECT_EQ(refusal().status, 503) << "until the floor is stored, an older node could still come in";
+  govern(1);
   EXPECT_FALSE(refusal()) << refusal().text;
 
   edge_keys.wrapping_keys.clear();
-  run_with_all(2);
-  EXPECT_THAT(refusal().text, ::testing::HasSubstr(view.node(0).name() + " has not"));
+  govern(2);
+  EXPECT_THAT(refusal().text, HasSubstr(view.node(0).name() + " has not"));
   change_state(0, cluster::dead);
   EXPECT_TRUE(refusal()) << "it may only be frozen";
   change_state(0, cluster::removed);
   EXPECT_FALSE(refusal());
+  EXPECT_EQ(view.map().feature_floor(), cluster::release_features);
+}
+
+TEST_F(FeatureFloor, AnOriginThatHasHeardNobodyGoesByTheStoredFloor) {
+  cluster::cluster_map stored = view.map();
+  stored.set_epoch(1);
+  stored.set_feature_floor(cluster::release_features);
+  view.adopt(stored);
+  EXPECT_FALSE(refusal()) << refusal().text;
+}
+
+TEST_F(FeatureFloor, RisesWithoutADeadEdgeOrASilentOrigin) {
+  others.clear();
+  govern(25);
+  EXPECT_TRUE(refusal());
+  change_state(1, cluster::dead);
+  govern(1);
+  EXPECT_FALSE(refusal()) << refusal().text;
+}
+
+TEST_F(FeatureFloor, StandsStillWhileMostEdgesAreAway) {
+  link.connected = false;
+  others.erase(1);
+  change_state(0, cluster::dead);
+  change_state(1, cluster::dead);
+  govern(25);
+  EXPECT_FALSE(view.map().has_feature_floor());
 }
 
 TEST_F(Status, ShowsLoadSpillAndWaitsOfTheLastFourSeconds) {

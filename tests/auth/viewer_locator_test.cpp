@@ -96,14 +96,19 @@ TEST(territories, keep_an_unknown_country_out_only_by_an_allow_list) {
   EXPECT_FALSE(admits(R"({"allow": ["IE", "GB"]})", ""));
   EXPECT_FALSE(admits(R"({"allow": []})", "GB"));
   EXPECT_FALSE(admits(R"({"deny": ["US", "GB"]})", "GB"));
-  EXPECT_TRUE(admits(R"({"deny": ["US"]})", ""));
+  EXPECT_FALSE(admits(R"({"deny": ["US"]})", ""));
+  EXPECT_TRUE(admits(R"({"deny": ["US"]})", "GB"));
+  EXPECT_TRUE(admits(R"({"deny": ["US"], "unknown": "allow"})", ""));
+  EXPECT_FALSE(admits(R"({"deny": ["US"], "unknown": "allow"})", "US"));
+  EXPECT_TRUE(admits(R"({"deny": []})", ""));
   EXPECT_TRUE(admits(R"({"deny": []})", "US"));
 }
 
 TEST(territories, that_could_be_misread_are_refused) {
-  for (const char* body :
-       {R"({"allow": ["UK"]})", R"({"deny": ["GBR"]})", R"({"deny": [44]})", R"({"deny": "GB"})",
-        R"({"allow": ["GB"], "deny": ["US"]})", R"({"block": []})", "{}", "[[]]", ""}) {
+  for (const char* body : {R"({"allow": ["UK"]})", R"({"deny": ["GBR"]})", R"({"deny": [44]})",
+                           R"({"deny": "GB"})", R"({"allow": ["GB"], "deny": ["US"]})", R"({"block": []})",
+                           R"({"allow": ["GB"], "unknown": "allow"})",
+                           R"({"deny": ["US"], "unknown": false})", "{}", "[[]]", ""}) {
     EXPECT_TRUE(std::holds_alternative<std::string>(model::parse_territories(body))) << body;
   }
 }

@@ -109,6 +109,42 @@ TEST_F(backups, one_taken_with_a_site_down_brings_back_totals_and_video_after_ev
   EXPECT_THAT(restore().output, HasSubstr("s1-m0.db is damaged"));
 }
 
+TEST_F(backups, forget_only_the_members_who_were_erased_since_unless_there_is_no_list) {
+  earn_an_impression(cluster);
+  const auto has_sessions = [&](const std::string& member, bool expected) {
+    return eventually([&] {
+      const answer found = http("POST", cluster.url("origin0") + "/v1/matches/final/members/find",
+                                cluster.file().operator_token, util::dump({{"sub", member}}));
+      return found.status == 200 && found.json()["sessions"].empty() != expected;
+    });
+  };
+  for (const char* member : {"alice", "bob"}) {
+    ASSERT_TRUE(eventually([&] {
+      const answer joined = http("POST", cluster.url("s0-m0") + "/v1/matches/final/sessions",
+                                 ctl::mint_member_token(cluster.file().member_secret, member), usual_choice);
+      return joined.status == 201 &&
+             http("GET", joined.json()["urls"][0].get<std::string>() + "/0.m4s").status == 200;
+    }));
+  }
+  ASSERT_TRUE(has_sessions("alice", true) && has_sessions("bob", true));
+  ASSERT_EQ(back_up().status, 0);
+  ASSERT_EQ(run_program({"erase", "--cluster", cluster.dir(), "--member", "alice"}).status, 0);
+  stop_every_node();
+  ASSERT_EQ(restore().status, 0);
+  start_every_node();
+  EXPECT_TRUE(has_sessions("bob", true));
+  EXPECT_TRUE(has_sessions("alice", false));
+
+  stop_every_node();
+  std::filesystem::remove(cluster.dir() / cluster::revocations_file);
+  for (const ctl::node_record& node : cluster.file().nodes) {
+    ASSERT_EQ(faults::wipe_disk(node.data_dir), "");
+  }
+  ASSERT_EQ(restore().status, 0);
+  start_every_node();
+  EXPECT_TRUE(has_sessions("alice", false));
+}
+
 class later_revocations : public backups {
  protected:
   /// After the backup, alice is revoked and erased, and bob is let back in.
@@ -127,7 +163,7 @@ class later_revocations : public backups {
     ASSERT_TRUE(eventually([&] {
       const auto saved =
           cluster::read_revocations(cluster.file().node(survivor).data_dir + "/revocations.list");
-      return saved && saved->entries.size() == 2;
+      return saved && saved->entries.size() == 4;  // with alice's erasure, from the match and from all
     }));
     stop_every_node();
   }

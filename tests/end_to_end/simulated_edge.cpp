@@ -1,3 +1,4 @@
+#include "admin/status.h"
 #include "edge/delivery/delivery_core.h"
 #include "edge/routes/match_lookup.h"
 #include "edge/routes/router.h"
@@ -40,7 +41,7 @@ class whole_edge final : public simulated_node, edge::viewer_link {
         sessions_(edge_),
         sign_in_(context),
         operations_(context.settings.secrets, sign_in_, store_->impressions(), facts()),
-        territories_(edge_, context.settings.geo, status_),
+        territories_(edge_, context.settings.geo),
         router_(
             edge_, sign_in_,
             {core_.segments(), core_.standbys(), playlists_, joins_, sessions_, operations_, territories_}) {
@@ -70,6 +71,7 @@ class whole_edge final : public simulated_node, edge::viewer_link {
 
   admin::node_facts facts() {
     return {.time = edge_.time,
+            .view = edge_.view,
             .with_match =
                 [this](std::string_view name, freshness needed, http::response_handle reply,
                        std::function<void(const model::match_info&)> found) {

@@ -42,7 +42,11 @@ class simulated_origin final : public simulated_node {
         status_(host_, context.time, context.view, shipper_, facts(context.settings.secrets)),
         controller_(
             host_, store, context.view, std::bind_front(&simulated_origin::silence_ms, this),
-            [this](cluster::cluster_map& next) { return ledger_->revise(next); }, [] { return true; }),
+            [this](cluster::cluster_map& next) {
+              const bool raised = status_.raise_floor(next);
+              return ledger_->revise(next) || raised;
+            },
+            [] { return true; }),
         routes_(context.settings.secrets, publishing_.requests()) {}
 
   void handle(const http::request& request, const http::response_handle& reply) override {

@@ -347,6 +347,31 @@ TEST_F(Accounts, AnErasedMembersSessionsSoonLeaveEveryDisk) {
       << "for an edge that cannot reach the replicas";
 }
 
+TEST_F(Accounts, AProfileThatIsStoredAfterAnErasureNamesNobodyButALaterJoinDoes) {
+  ASSERT_EQ(await<sessions::admission_result>([&](const auto& done) {
+              at(home).admit(
+                  {.match = match, .member = 7, .session = viewer.session, .max_sessions = 5, .layout = {1}},
+                  done);
+            }).status,
+            sessions::admission_status::admitted);
+  sessions::accounts& accounts = at(home).impressions();
+  ASSERT_EQ(await<std::optional<std::size_t>>(
+                [&](const auto& done) { accounts.erase_member(match, {1}, 7, 1, done); }),
+            1);
+  const session_id ended_earlier{0, 1, 3};
+  const session_id later{0, static_cast<std::uint32_t>(cluster.map().epoch()), 4};
+  for (const session_id& each : {viewer.session, ended_earlier, later}) {
+    repair_brings_batch(sessions::batch_of(match, each, {.control = sessions::control_ref({.viewer = {7}})}));
+    const auto profile = await<std::optional<sessions::viewer_profile>>(
+        [&](const auto& done) { accounts.viewer_of(match, each, done); });
+    EXPECT_EQ(profile.value().known_member(), each == later ? 7 : 0);
+  }
+  const auto found = await<std::optional<std::vector<sessions::audience_entry>>>(
+      [&](const auto& done) { accounts.sessions_of(match, 7, done); });
+  ASSERT_EQ(found.value().size(), 1);
+  EXPECT_EQ(found.value().front().session, later);
+}
+
 TEST_F(Accounts, ASecondLossOfDisksIsReportedThoughNothingElseHasChangedTheMap) {
   for (const match_id played : {match, match + 1, match + 2}) {
     origin(0).set_played({played});

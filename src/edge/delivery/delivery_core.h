@@ -31,7 +31,6 @@ struct delivery_context {
   std::vector<std::string> shared_urls;
   cluster::cdn_settings cdn;
   std::function<std::string()> cdn_secret;
-  cluster::feature_survey all_nodes_have = [](cluster::feature) { return true; };
 };
 
 class delivery_core final : placement::viewer_host {
@@ -90,7 +89,6 @@ class delivery_core final : placement::viewer_host {
   util::scheduler& clock_;
   const feed::outage_monitor& outage_;
   std::function<bool()> takes_viewers_;
-  cluster::feature_survey all_nodes_have_;
   const render::painter_check* painter_;
   cluster::peer_health health_;
   session_urls urls_;

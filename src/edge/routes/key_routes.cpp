@@ -1,6 +1,7 @@
 #include "edge/routes/key_routes.h"
 
 #include "edge/rewind/recall.h"
+#include "edge/routes/join_handler.h"
 #include "edge/routes/match_lookup.h"
 #include "model/key_schedule.h"
 #include "util/bytes.h"
@@ -32,6 +33,14 @@ std::optional<std::string> key_or_refusal(const edge_context& edge, const sessio
   if (!model::makes_own_keys(request.match.info.choices())) {
     request.reply.problem(
         404, "This cluster gives out no keys for this match. Use those that its playlists name.");
+    return std::nullopt;
+  }
+  if (is_revoked(edge, request.session)) {  // the request may have waited for the archive
+    refuse_ended(request.reply);
+    return std::nullopt;
+  }
+  if (may_have_missed_rule(edge)) {
+    refuse_not_current(request.reply);
     return std::nullopt;
   }
   const model::content_key* wrapped = find_or_refuse(edge, request, id);

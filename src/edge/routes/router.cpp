@@ -157,7 +157,7 @@ void router::of_session(const http::request& request, std::string_view rest, htt
   // The token proves that the match and the shard exist, so if they are not known here this node is behind.
   const feed::match* match = edge_.feed.find(session->match);
   if (match == nullptr || std::cmp_greater_equal(session->session.shard, edge_.view.map().shards_size()) ||
-      writes_blindly(request, edge_.feed)) {
+      writes_blindly(request, edge_.feed) || may_have_missed_revocation(edge_)) {
     refuse_not_current(reply);
     return;
   }
@@ -182,7 +182,7 @@ void router::check_and_dispatch(const session_request& request, std::string_view
     dispatch(request, resource);
   } else {
     gate_.pass(request, [this, resource = std::string(resource)](const session_request& passed) {
-      dispatch(passed, resource);
+      is_revoked(edge_, passed.session) ? refuse_ended(passed.reply) : dispatch(passed, resource);
     });
   }
 }

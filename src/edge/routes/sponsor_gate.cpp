@@ -6,19 +6,17 @@ namespace touchline::edge {
 namespace {
 
 bool authorise_none(const edge_context& edge, bool entitled, const http::response_handle& reply) {
-  const std::optional<bool> understood = edge.all_nodes_have(cluster::feature::sponsorship);
+  const bool understood = edge.all_nodes_have(cluster::feature::sponsorship);
   if (!entitled) {
     reply.problem(
         403,
         "Only a member whose token has \"sponsors\": [] may watch this match with no sponsor. Choose one.");
   } else if (!understood) {
-    refuse_not_current(reply);
-  } else if (!*understood) {
     reply.problem(
         503, "Watching with no sponsor needs release 0.6.0 on every node, and some have not reported it.",
         "Retry-After: 1\r\n");
   }
-  return entitled && understood == true;
+  return entitled && understood;
 }
 
 }  // namespace

@@ -9,9 +9,6 @@ void territory_gate::pass(const feed::match& match, auth::member member, country
                           const http::response_handle& reply,
                           const std::function<void(const auth::member&)>& next, bool confirmed) {
   const country_code country = member.country.known() ? member.country : located;
-  // An older node would refuse a URL that names a country. There is none once a match has had a rule.
-  const std::optional<bool> url_may_name_it =
-      match.info.choices().has_rights() ? true : status_.all_nodes_have(cluster::feature::territories);
   if (member.unreadable_country && model::restricts(match.info.choices().rights())) {
     reply.problem(401,
                   "The member token's 'country' is not two letters of ISO 3166-1, such as \"GB\", and this "
@@ -24,11 +21,11 @@ void territory_gate::pass(const feed::match& match, auth::member member, country
     await_confirmation(edge_.clock, edge_.feed, [=, this, &match](bool came) {
       came ? pass(match, member, located, reply, next, true) : refuse_not_current(reply);
     });
-  } else if (member.country.known() && !url_may_name_it) {
-    refuse_not_current(reply);
   } else {
-    member.country = url_may_name_it == true ? member.country : country_code{};
-    member.located = url_may_name_it == true && !member.country.known() ? located : country_code{};
+    member.located = member.country.known() ? country_code{} : located;
+    if (!edge_.all_nodes_have(cluster::feature::territories)) {  // an older one would refuse the URL
+      member.country = member.located = {};
+    }
     next(member);
   }
 }

@@ -1,18 +1,17 @@
 // Finds the country of each request, and keeps those who are blacked out (access.h) from joining.
 #pragma once
 
-#include "admin/status.h"
 #include "auth/member_token.h"
 #include "auth/viewer_locator.h"
 #include "edge/edge_context.h"
+#include "util/metrics.h"
 
 namespace touchline::edge {
 
 class territory_gate {
  public:
-  territory_gate(const edge_context& edge, const cluster::geo_settings& settings,
-                 const admin::edge_status& status)
-      : edge_(edge), status_(status), locator_(edge.clock, settings) {}
+  territory_gate(const edge_context& edge, const cluster::geo_settings& settings)
+      : edge_(edge), locator_(edge.clock, settings) {}
 
   [[nodiscard]] country_code country_of(const http::request& request, country_code claimed = {}) const {
     return locator_.country_of(request, claimed);
@@ -25,7 +24,6 @@ class territory_gate {
 
  private:
   edge_context edge_;
-  const admin::edge_status& status_;
   auth::viewer_locator locator_;
   prometheus::Counter& refused_ = util::counter(
       "touchline_blackout_joins_total", "Joins that were refused from outside a match's territories.");

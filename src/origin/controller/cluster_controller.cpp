@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "cluster/features.h"
 #include "cluster/map_check.h"
 #include "cluster/saved_revocations.h"
 #include "origin/controller/origin_edits.h"
@@ -135,6 +136,9 @@ bool cluster_controller::page_is_due() const {
 
 void cluster_controller::propose(transaction& work) {
   cluster::cluster_map next = view_.map();
+  if (next.epoch() == 0) {
+    next.set_feature_floor(cluster::keyless_features);
+  }
   for (const cluster::page_id id : view_.pages().unnamed_by(next)) {
     next.add_revocation_pages(id);
   }

@@ -7,11 +7,13 @@
 
 #include "admin/routes.h"
 #include "auth/member_token.h"
+#include "cluster/lasting_decisions.h"
 #include "cluster/map_json.h"
 #include "cluster/revocations.h"
 #include "http/http_client.h"
 #include "model/session_text.h"
 #include "origin/controller/cluster_controller.h"
+#include "origin/controller/earlier_removals.h"
 #include "origin/controller/origin_edits.h"
 #include "origin/write_order.h"
 #include "sessions/model/shard_layout.h"
@@ -98,8 +100,13 @@ class cluster_routes::state {
         sites_(sites),
         is_intact_(std::move(is_intact)),
         check_feature_(std::move(check_feature)),
-        controller_(node.loop, store, node.view, std::bind_front(&state::silence_ms, this), std::move(revise),
-                    [this] { return !check_feature_(cluster::feature::revocation_pages); }) {}
+        controller_(
+            node.loop, store, node.view, std::bind_front(&state::silence_ms, this),
+            [this, revise = std::move(revise)](cluster::cluster_map& next) {
+              const bool revised = revise(next);
+              return keep_removals(next, node_.view, is_intact_, node_.time.now_ms().value_or(0)) || revised;
+            },
+            [this] { return !check_feature_(cluster::feature::revocation_pages); }) {}
 
   void handle(const http::request& request, std::string_view path, const http::response_handle& reply) {
     const cluster::keys& secrets = node_.settings.secrets;
@@ -120,6 +127,8 @@ class cluster_routes::state {
     } else if (request.verb == http::method::post &&
                (path == "/members/revoke" || path == "/members/restore")) {
       revise_members(request, path == "/members/revoke", reply);
+    } else if (request.verb == http::method::post && path == "/members/erase") {
+      list_erasure(request, reply);
     } else if (cluster_controller::edit command =
                    parse_command(path, is_intact_, std::bind_front(&state::silence_ms, this));
                command && request.verb == http::method::post) {
@@ -127,7 +136,7 @@ class cluster_routes::state {
     } else {
       reply.problem(404,
                     "There is no such route. Use GET /v1/cluster, PUT /v1/cluster/roster, POST "
-                    "/v1/cluster/members/{revoke|restore}, or POST "
+                    "/v1/cluster/members/{revoke|restore|erase}, or POST "
                     "/v1/cluster/{machines|sites}/NAME/{drain|undrain|remove}.");
     }
   }
@@ -208,6 +217,22 @@ class cluster_routes::state {
               apply_revocation(map, pages, members, revoked, follows, node_.time.now_ms().value_or(0)));
         },
         request, reply, details);
+  }
+
+  void list_erasure(const http::request& request, const http::response_handle& reply) {
+    const std::vector<member_id> members =
+        members_named_in(util::parse_json(request.body).value_or(nullptr), node_.settings.owner.cluster_id);
+    if (members.size() != 1) {
+      reply.problem(400, R"(The body must name the member as their tokens do, {"sub": "alice"}.)");
+      return;
+    }
+    submit(
+        [this, key = cluster::erasure_key(members.front())](cluster::cluster_map& map,
+                                                            std::uint64_t follows) {
+          return explained(apply_revocation(map, node_.view.pages(), {&key, 1}, true, follows,
+                                            node_.time.now_ms().value_or(0)));
+        },
+        request, reply);
   }
 
   /// A map that is full of revocations stays full while they cannot be moved to pages.

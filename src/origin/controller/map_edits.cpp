@@ -181,6 +181,9 @@ std::optional<map_refusal> apply_command(cluster::cluster_map& map, map_command 
   for (const int id : ids) {
     cluster::node_entry& node = *map.mutable_nodes(id);
     set_condition(node, state_after(command, node), cluster::is_absent(node));
+    if (command == map_command::remove || (command == map_command::undrain && scope == map_scope::machine)) {
+      node.clear_barred();
+    }
     command == map_command::drain_for_restart ? node.set_restart_epoch(map.epoch() + 1)
                                               : node.set_command_epoch(map.epoch() + 1);
   }
@@ -250,7 +253,7 @@ void update_liveness(cluster::cluster_map& map, const silence_of& silence_ms, mi
       continue;
     }
     const std::optional<millis> silent_ms = silence_ms(static_cast<node_id>(id));
-    if (silent_ms && *silent_ms <= returned_within_ms) {
+    if (!node.barred() && silent_ms && *silent_ms <= returned_within_ms) {
       set_condition(node, node.state(), false);
       node.clear_unstarted();
     } else if (std::min(silent_ms.value_or(watched_ms), watched_ms) >= cluster::dead_after_ms) {

@@ -9,13 +9,17 @@ namespace {
 
 using action = store::edit::action;
 
-void remove_open_sessions(partition& contents, segment_number next_segment) {
+void forget_in(partition& contents, segment_number next_segment,
+               const std::function<bool(member_id)>& is_erased) {
   const std::string held = contents.pack_all();
   std::string removals;
   for (record_reader reader(held); reader.next();) {
     if (const std::optional<member_update>& member = reader.member(); member && !member->added.open.empty()) {
       pack_member(removals, reader.key(), {.first_unclaimed = next_segment, .erased = member->added.erased},
                   member->added.open);
+    } else if (const member_id viewer = reader.value().control->viewer.known_member();
+               viewer != 0 && is_erased(viewer)) {
+      pack(removals, reader.key(), record{.control = control_ref({.viewer = {erased_member}})});
     }
   }
   contents.merge(removals);
@@ -23,7 +27,8 @@ void remove_open_sessions(partition& contents, segment_number next_segment) {
 
 }  // namespace
 
-void forget_members(store::sqlite_file& ledger, const std::map<match_id, segment_number>& next_segments) {
+void forget_members(store::sqlite_file& ledger, const std::map<match_id, segment_number>& next_segments,
+                    const std::function<bool(member_id, match_id)>& is_erased) {
   std::map<partition_id, std::vector<std::string>> logs;
   for (const store::item& each : ledger.read(disk_keys::make(disk_keys::snapshot), store::fetch::keys)) {
     logs.try_emplace(disk_keys::partition_of(each.key));
@@ -41,7 +46,8 @@ void forget_members(store::sqlite_file& ledger, const std::map<match_id, segment
     for (const std::string& records : log) {
       contents.merge(records);
     }
-    remove_open_sessions(contents, next_segments.contains(match) ? next_segments.at(match) : 0);
+    forget_in(contents, next_segments.contains(match) ? next_segments.at(match) : 0,
+              [&, id = match](member_id member) { return is_erased(member, id); });
     wire::summary brief = contents.summary();
     brief.clear_buckets();
     ledger.commit(std::vector<store::edit>{

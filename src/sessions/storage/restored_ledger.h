@@ -1,7 +1,8 @@
-// Makes a backup's copy of a ledger forget whose its sessions were, so that a restore undoes no erasure.
-// A restored store refuses every earlier session URL, so nothing needs to know.
+// Makes a backup's copy of a ledger forget which sessions its members had open, since a restored store
+// refuses every earlier session URL, and whose the sessions of erased members were.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "model/types.h"
@@ -11,6 +12,7 @@ namespace touchline::sessions {
 
 /// `next_segments` has each match's first unpublished segment. A member who had sessions earns nothing before
 /// that one, which keeps the limit on sessions. Throws.
-void forget_members(store::sqlite_file& ledger, const std::map<match_id, segment_number>& next_segments);
+void forget_members(store::sqlite_file& ledger, const std::map<match_id, segment_number>& next_segments,
+                    const std::function<bool(member_id, match_id)>& is_erased);
 
 }  // namespace touchline::sessions

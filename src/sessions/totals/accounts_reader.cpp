@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include "cluster/revocations.h"
+#include "cluster/features.h"
+#include "cluster/lasting_decisions.h"
 #include "sessions/client/join_lookup.h"
 #include "sessions/client/member_erasure.h"
 #include "sessions/client/member_record.h"
@@ -12,6 +13,13 @@
 #include "sessions/totals/session_export.h"
 
 namespace touchline::sessions {
+namespace {
+
+/// For an edge's report to reach the origins, and their next map to come back, a few times over.
+constexpr millis max_listing_ms = 4000;
+constexpr millis listing_poll_ms = 50;
+
+}  // namespace
 
 std::optional<totals> accounts_reader::totals_of(match_id match) const {
   const std::optional<millis> now_ms = time_.earliest_ms();
@@ -60,32 +68,83 @@ void accounts_reader::find_member(match_id match, member_layout layout, member_i
 
 void accounts_reader::erase_member(match_id match, member_layout layout, member_id member, millis now_ms,
                                    erasure_callback done) {
+  const auto ended = std::make_shared<std::vector<session_id>>();
+  const auto list = [=, this](std::optional<std::size_t> forgotten) {
+    if (forgotten.value_or(0) == 0) {
+      done(forgotten);
+      return;
+    }
+    const cluster::revocation_list erasure =
+        cluster::next_entry(view_.map(), view_.pages(), cluster::erasure_key(member, match), true, now_ms);
+    lasting_.add(erasure);
+    await_listing(erasure, clock_.now_ms() + max_listing_ms,
+                  [=](bool listed) { done(listed ? std::optional(ended->size()) : std::nullopt); });
+  };
   erase_member_record(
       quorum_, match, address_of(member, layout.or_present(view_.map().shards_size())), now_ms,
-      [this, match](session_id ended) { note_revoked(cluster::revocation_of(match, ended)); },
-      [this, match, member, done = std::move(done)](std::optional<std::size_t> ended) {
-        if (!ended) {
-          done(ended);
-          return;
+      [this, match, ended](session_id session) {
+        ended->push_back(session);
+        note_revoked(cluster::revocation_of(match, session));
+      },
+      [=, this](std::optional<std::size_t> count) {
+        if (count && cluster::all_nodes_have(view_.map(), cluster::feature::sponsorship)) {
+          forget_member(quorum_, shard_count({}), match, member, *ended, list);
+        } else {
+          done(count);
         }
-        forget_member(quorum_, shard_count({}), match, member,
-                      [done, ended](bool stored) { done(stored ? ended : std::nullopt); });
       });
+}
+
+void accounts_reader::await_listing(cluster::revocation_list entries, millis until_ms,
+                                    std::function<void(bool)> done) {
+  entries = cluster::missing_from(view_.map(), view_.pages(), entries);
+  if (entries.empty() || clock_.now_ms() >= until_ms) {
+    done(entries.empty());
+  } else {
+    clock_.after(listing_poll_ms,
+                 [=, this, done = std::move(done)] { await_listing(entries, until_ms, done); });
+  }
+}
+
+viewer_profile accounts_reader::unless_erased(viewer_profile viewer, match_id match,
+                                              session_id session) const {
+  if (cluster::is_erased(view_, viewer.member, match, session)) {
+    viewer.member = erased_member;
+  }
+  return viewer;
 }
 
 void accounts_reader::audience_of(match_id match, bill_id bill, const audience_query& query,
                                   std::uint64_t cursor,
                                   std::function<void(std::optional<audience_page>)> done) {
-  read_audience_page(quorum_, shard_count(bill), match, bill.number, query, cursor, std::move(done));
+  read_audience_page(quorum_, shard_count(bill), match, bill.number, query, cursor,
+                     [this, match, done = std::move(done)](std::optional<audience_page> page) {
+                       if (page) {
+                         for (audience_entry& each : page->sessions) {
+                           each.viewer = unless_erased(each.viewer, match, each.session);
+                         }
+                       }
+                       done(std::move(page));
+                     });
 }
 
 void accounts_reader::viewer_of(match_id match, session_id session,
                                 std::function<void(std::optional<viewer_profile>)> done) {
-  read_viewer(quorum_, match, session, std::move(done));
+  read_viewer(quorum_, match, session, [this, match, session, done = std::move(done)](const auto& viewer) {
+    done(viewer ? std::optional(unless_erased(*viewer, match, session)) : std::nullopt);
+  });
 }
 
 void accounts_reader::sessions_of(match_id match, member_id member, audience_callback done) {
-  survey_member(quorum_, shard_count({}), match, member, std::move(done));
+  survey_member(quorum_, shard_count({}), match, member,
+                [this, match, member, done = std::move(done)](auto found) {
+                  if (found) {
+                    std::erase_if(*found, [&](const audience_entry& each) {
+                      return cluster::is_erased(view_, member, match, each.session);
+                    });
+                  }
+                  done(std::move(found));
+                });
 }
 
 void accounts_reader::stretches_of(match_id match, bill_id bill,

@@ -9,8 +9,14 @@ namespace touchline::sessions {
 
 class accounts_reader final : public accounts {
  public:
-  accounts_reader(const session_context& context, quorum_client& quorum, const monotonic_totals& counted)
-      : view_(context.view), time_(context.time), quorum_(quorum), counted_(counted) {}
+  accounts_reader(const session_context& context, quorum_client& quorum, const monotonic_totals& counted,
+                  cluster::saved_revocations& lasting)
+      : clock_(context.clock),
+        view_(context.view),
+        time_(context.time),
+        quorum_(quorum),
+        counted_(counted),
+        lasting_(lasting) {}
 
   [[nodiscard]] std::optional<totals> totals_of(match_id match) const override;
   [[nodiscard]] std::optional<std::uint64_t> lost(match_id match,
@@ -43,10 +49,17 @@ class accounts_reader final : public accounts {
   [[nodiscard]] std::uint32_t shard_count(bill_id bill) const;
 
  private:
+  /// `done` says whether the map has come to have the entries in time.
+  void await_listing(cluster::revocation_list entries, millis until_ms, std::function<void(bool)> done);
+  /// A profile can reach the replicas after its member's erasure, or come back with a backup.
+  [[nodiscard]] viewer_profile unless_erased(viewer_profile viewer, match_id match, session_id session) const;
+
+  util::scheduler& clock_;
   const cluster::map_view& view_;
   const cluster::cluster_clock& time_;
   quorum_client& quorum_;
   const monotonic_totals& counted_;
+  cluster::saved_revocations& lasting_;
   std::map<std::uint64_t, cluster::revoked_session> unlisted_;
 };
 

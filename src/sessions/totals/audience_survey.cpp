@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <numeric>
+#include <set>
 
 #include "sessions/client/batches.h"
 #include "sessions/model/audience_codec.h"
@@ -81,6 +82,23 @@ void survey_shard(quorum_client& quorum, match_id match, member_id member, std::
                      });
 }
 
+void forget_sessions(quorum_client& quorum, match_id match, const std::set<session_id>& sessions,
+                     const erasure_callback& done) {
+  std::map<shard_id, wire::batch> batches;
+  for (const session_id& each : sessions) {
+    pack(*batches[each.shard].mutable_records(), session_key::of(each),
+         record{.control = control_ref({.viewer = {erased_member}})});
+  }
+  const auto finish_shard = when_all(batches.size(), [done, count = sessions.size()](bool stored) {
+    done(stored ? std::optional(count) : std::nullopt);
+  });
+  for (auto& [shard, batch] : batches) {
+    batch.set_match(match);
+    batch.set_flush(wire::flush_now);
+    quorum.call(shard, std::move(batch), {.on_stored = finish_shard});
+  }
+}
+
 }  // namespace
 
 void read_audience_page(quorum_client& quorum, std::size_t shard_count, match_id match, std::uint32_t bill,
@@ -127,24 +145,18 @@ void survey_member(quorum_client& quorum, std::uint32_t shard_count, match_id ma
 }
 
 void forget_member(quorum_client& quorum, std::uint32_t shard_count, match_id match, member_id member,
-                   std::function<void(bool)> done) {
+                   const std::vector<session_id>& known, erasure_callback done) {
   survey_member(quorum, shard_count, match, member,
-                [&quorum, match, done = std::move(done)](const auto& found) {
-                  if (!found || found->empty()) {
-                    done(found.has_value());
+                [&quorum, match, known, done = std::move(done)](const auto& found) {
+                  if (!found) {
+                    done(std::nullopt);
                     return;
                   }
-                  std::map<shard_id, wire::batch> batches;
+                  std::set<session_id> sessions(known.begin(), known.end());
                   for (const audience_entry& each : *found) {
-                    pack(*batches[each.session.shard].mutable_records(), session_key::of(each.session),
-                         record{.control = control_ref({.viewer = {erased_member}})});
+                    sessions.insert(each.session);
                   }
-                  const auto finish_shard = when_all(batches.size(), done);
-                  for (auto& [shard, batch] : batches) {
-                    batch.set_match(match);
-                    batch.set_flush(wire::flush_now);
-                    quorum.call(shard, std::move(batch), {.on_stored = finish_shard});
-                  }
+                  sessions.empty() ? done(0) : forget_sessions(quorum, match, sessions, done);
                 });
 }
 

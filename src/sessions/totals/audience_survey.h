@@ -2,7 +2,7 @@
 #pragma once
 
 #include "sessions/client/quorum_client.h"
-#include "sessions/model/audience.h"
+#include "sessions/session_store.h"
 
 namespace touchline::sessions {
 
@@ -14,8 +14,10 @@ void read_viewer(quorum_client& quorum, match_id match, session_id session,
 void survey_member(quorum_client& quorum, std::uint32_t shard_count, match_id match, member_id member,
                    audience_callback done);
 
-/// Takes the member's id out of all their sessions. False if some of that was not stored.
+/// Takes the member's id out of all their sessions.
+/// The `known` sessions are the member's even if they have no profile yet. `done` gets the number of
+/// sessions.
 void forget_member(quorum_client& quorum, std::uint32_t shard_count, match_id match, member_id member,
-                   std::function<void(bool)> done);
+                   const std::vector<session_id>& known, erasure_callback done);
 
 }  // namespace touchline::sessions

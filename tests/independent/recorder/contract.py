@@ -40,7 +40,7 @@ async def operate(stage: Stage, match: str, method: str, route: str, body: Json 
 
 
 async def set_blackout(stage: Stage, match: str, on: bool) -> None:
-    await operate(stage, match, "PUT", "rights", {"deny": ["US"] if on else []})
+    await operate(stage, match, "PUT", "rights", {"deny": ["US"] if on else [], "unknown": "allow"})
 
 
 class _Contract(Publisher):

@@ -1,0 +1,33 @@
+# Erasures and removals last as revocations do
+
+## The problem
+
+A restore takes the map and the ledgers back in time. It [brought back erased members](bugs/restore-brought-profiles-back.md) and [removed edges](bugs/removed-edge-served-again.md).
+Revocations already survived, on every node's disk and in the operator's folder.
+
+## Options
+
+All but the chosen ones were judged by reading.
+
+| Option | Verdict |
+|---|---|
+| Forget every member at each restore | Reports would lose their reach, and `trace` its names. It is now done only on a host that has no list. |
+| Mark removed edges in the settings | The origins' hosts have old settings after `recover empty`, and 0.6.0 refuses the mark. |
+| Give erasures and removals lists of their own | Each needs pages, reports, files and a merge, and a node of 0.6.0 would drop them. |
+| **Enter them in the list of revocations, under hashes that are no member's** | Chosen. No format changes. |
+
+An erased member may join again. A session's id has the epoch of its join, so an erasure covers the sessions from before the epoch of its entry. Readers apply that, since a profile can
+reach the replicas at any time. The bytes are overwritten by the erasure itself, and by a restore.
+
+An edge cannot simply be removed again, since the backup may have its only copy of an impression. So it is barred from the mesh at once, and removed under the same check as any edge.
+
+## What it costs
+
+- An erasure waits for the map in each match that the member had joined, which takes up to a second.
+- An erasure takes one entry, and one more for each such match. A removal takes one.
+
+## What remains
+
+- A page keeps the epochs of the store that made it. After a restore, an erased member who joins again can stay unnamed until the new store's epoch has passed that one.
+- The late profile of a session that ended just before the erasure stays in the ledger, although no answer names its member. Erasing again overwrites it.
+- A removed edge has links for the first second or two of a new store, until the origins have read the lists. Nobody can join in that time.

@@ -1,0 +1,29 @@
+#include "cluster/lasting_decisions.h"
+
+#include <fmt/format.h>
+
+#include "util/bytes.h"
+
+namespace touchline::cluster {
+
+member_id erasure_key(member_id member) {
+  return util::stable_hash(fmt::format("erased {}", member));
+}
+
+member_id erasure_key(member_id member, match_id match) {
+  return util::stable_hash(fmt::format("erased {} from {}", member, match));
+}
+
+bool is_erased(const map_view& view, member_id member, match_id match, const session_id& session) {
+  const auto covers = [&](member_id key) {
+    const std::optional<member_standing> erasure = standing_of(view.map(), view.pages(), key);
+    return erasure && session.join_epoch < erasure->epoch;
+  };
+  return covers(erasure_key(member)) || covers(erasure_key(member, match));
+}
+
+member_id removal_key(const node_entry& edge) {
+  return util::stable_hash(fmt::format("removed {} at {}", edge.name(), edge.peer_address()));
+}
+
+}  // namespace touchline::cluster

@@ -1,0 +1,40 @@
+#include "origin/controller/earlier_removals.h"
+
+#include "cluster/lasting_decisions.h"
+
+namespace touchline::origin {
+
+bool keep_removals(cluster::cluster_map& next, const cluster::map_view& view, const intact_test& is_intact,
+                   millis now_ms) {
+  bool changed = false;
+  std::vector<std::string> barred;
+  for (node_id id = 0; std::cmp_less(id, next.nodes_size()); ++id) {
+    cluster::node_entry& node = *next.mutable_nodes(static_cast<int>(id));
+    if (node.role() != cluster::edge) {
+      continue;
+    }
+    const member_id key = cluster::removal_key(node);
+    const bool listed = cluster::is_revoked(next, view.pages(), key);
+    const bool removed = node.state() == cluster::removed;
+    const bool released = view.knows(id) && view.node(id).barred() && !node.barred();
+    if (removed ? !listed : released) {
+      cluster::merge_revocations(*next.mutable_revocations(),
+                                 cluster::next_entry(next, view.pages(), key, removed, now_ms), next.epoch());
+      changed = true;
+    } else if (!removed && listed != node.barred()) {
+      node.set_barred(listed);
+      node.set_state(cluster::dead);
+      node.clear_silent();
+      changed = true;
+    } else if (!removed && listed) {
+      barred.push_back(node.name());
+    }
+  }
+  // Only now, since none of them may count as a copy for another.
+  for (const std::string& name : barred) {
+    changed |= !apply_command(next, map_command::remove, map_scope::machine, name, next.epoch(), is_intact);
+  }
+  return changed;
+}
+
+}  // namespace touchline::origin
