@@ -194,6 +194,13 @@ groups:
         annotations:
           summary: "Segments of {{ $labels.match }} are not reaching the archive, and will be lost to rewinding. Check the origins' disks or the bucket."
 
+      - alert: TouchlineArchiveFailing
+        expr: max(touchline_archive_problems) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The archive is short of copies, or its bucket cannot be used. 'touchline status' gives the cause."
+
       - alert: TouchlineDiskFailing
         expr: >
           touchline_ledger_disk_behind == 1 or increase(touchline_origin_disk_failures_total[5m]) > 0

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "admin/origin_status.h"
 #include "admin/shared_sessions.h"
@@ -216,6 +217,17 @@ std::vector<std::string> origin_status::unready_nodes() const {
   return urls;
 }
 
+void origin_status::list_video_problems(json& problems) const {
+  const std::vector<std::string> own = facts_.video_problems();
+  std::set<std::string> all(own.begin(), own.end());
+  for (const node_id id : view_.origins()) {
+    if (const status_report* report = recent_report(id)) {
+      all.insert(report->video_problems().begin(), report->video_problems().end());
+    }
+  }
+  std::ranges::copy(all, std::back_inserter(problems));
+}
+
 /// An origin that has no cluster time says so in the snapshot, and decides nothing by this.
 millis origin_status::shown_time_ms() const {
   return time_.now_ms().value_or(clock_.wall_ms());
@@ -263,6 +275,7 @@ json origin_status::snapshot() const {
   }
   list_cuts(problems);
   list_barred(view_.map(), problems);
+  list_video_problems(problems);
   list_silent_feeds(figures, shown_time_ms(), problems);
   if (const std::vector<std::string> stale = stale_totals(figures); !stale.empty()) {
     const std::string whose =

@@ -157,6 +157,9 @@ void origin_status::tick() {
   sites_.announce(cluster::topic::keys, own.SerializeAsString());
   own.set_unready(!facts_.problem().empty());
   own.set_problem(own_problem());
+  for (std::string& problem : facts_.video_problems()) {
+    own.add_video_problems(std::move(problem));
+  }
   own.set_keys_generation(facts_.keys.generation);
   own.set_features(cluster::own_features(facts_.keys));
   add_relaying(own);

@@ -42,6 +42,8 @@ struct origin_facts {
   std::function<void(std::string bytes)> report_to_origins;
   /// As measured, to the farthest other origin.
   std::function<millis()> round_trip_ms = [] { return 0; };
+  /// With stored video. They leave the origin's state alone, since the mend may be to restart or replace it.
+  std::function<std::vector<std::string>()> video_problems = [] { return std::vector<std::string>(); };
 };
 
 class origin_status {
@@ -100,6 +102,7 @@ class origin_status {
   void add_relaying(status_report& own) const;
   [[nodiscard]] std::vector<node_id> cut_from() const;
   void list_cuts(util::json& problems) const;
+  void list_video_problems(util::json& problems) const;
   void renew_keys_by_edges();
   void tick();
   [[nodiscard]] std::vector<match_figures> matches_with_audiences() const;

@@ -21,11 +21,18 @@ struct download_request {
   std::size_t max_bytes = std::size_t{1} << 20;
 };
 
+struct download_answer {
+  long status = 0;
+  std::string body;
+};
+
 class downloader {
  public:
   virtual ~downloader() = default;
-  /// Blocks, and throws the cause of a failure.
+  /// Blocks, and throws the cause of a failure. Any status but 2xx is one.
   [[nodiscard]] virtual std::string download(const download_request& asked) const = 0;
+  /// The same, but it gives the answer whatever its status.
+  [[nodiscard]] virtual download_answer exchange(const download_request& asked) const = 0;
 };
 
 }  // namespace touchline::auth

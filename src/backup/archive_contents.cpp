@@ -1,5 +1,6 @@
 #include "backup/archive_contents.h"
 
+#include "model/replay.h"
 #include "origin/archive/archive_store.h"
 
 namespace touchline::backup {
@@ -7,28 +8,39 @@ namespace {
 
 namespace archive = feed::archive;
 
-std::map<std::string, origin::video_head> archived_heads_in(const origin::stored_keys& keys) {
+std::map<std::string, origin::video_head> heads_in(const origin::stored_keys& keys) {
   std::map<std::string, origin::video_head> heads;
   for (const auto& [key, value] : keys) {
     const auto parsed = origin::parse_key(key);
-    if (origin::video_head head; parsed && parsed->kind == origin::record::video_head &&
-                                 head.ParseFromString(value) && !head.archive().index_hash().empty()) {
+    if (origin::video_head head;
+        parsed && parsed->kind == origin::record::video_head && head.ParseFromString(value)) {
       heads[key] = std::move(head);
     }
   }
   return heads;
 }
 
+std::map<std::string, origin::video_head> archived_heads_in(const origin::stored_keys& keys) {
+  auto heads = heads_in(keys);
+  std::erase_if(heads, [](const auto& each) { return each.second.archive().index_hash().empty(); });
+  return heads;
+}
+
 }  // namespace
 
-std::set<std::string> archived_blobs_named_in(
-    const origin::stored_keys& keys, const backup_folder& folder,
-    const std::function<void(const std::vector<std::string>&)>& fetch) {
-  std::set<std::string> names;
-  const auto for_each_held = [&](const std::vector<archive::item>& blobs, const auto& visit) {
+archived_blobs archived_blobs_named_in(const origin::stored_keys& keys, const backup_folder& folder,
+                                       const std::function<void(const std::vector<std::string>&)>& fetch) {
+  /// An index or a page, and the segments that it stands for.
+  struct listing {
+    archive::item at;
+    segment_number first = 0;
+    segment_number next = 0;
+  };
+  archived_blobs found;
+  const auto for_each_held = [&](const std::vector<listing>& listings, const auto& visit) {
     std::vector<std::string> absent;
-    for (const archive::item& blob : blobs) {
-      if (const std::string& name = *names.insert(origin::shelf_path(blob)).first;
+    for (const listing& each : listings) {
+      if (const std::string& name = *found.names.insert(origin::shelf_path(each.at)).first;
           !exists(folder.blobs() / name)) {
         absent.push_back(name);
       }
@@ -36,32 +48,37 @@ std::set<std::string> archived_blobs_named_in(
     if (fetch) {
       fetch(absent);
     }
-    for (const archive::item& blob : blobs) {
-      if (const shared_bytes bytes = origin::disk_shelf(folder.blobs(), {}).get(blob)) {
-        visit(blob, *bytes);
+    for (const listing& each : listings) {
+      if (const shared_bytes bytes =
+              origin::read_checked(folder.blobs() / origin::shelf_path(each.at), each.at.hash())) {
+        visit(each, *bytes);
+      } else {
+        found.unlisted_segments += each.next - each.first;
       }
     }
   };
-  std::vector<archive::item> indexes;
+  std::vector<listing> indexes;
   for (const auto& [key, head] : archived_heads_in(keys)) {
-    indexes.push_back(origin::index_of(head));
+    indexes.push_back({origin::index_of(head), head.archive().first(), head.archive().next()});
   }
-  std::vector<archive::item> pages;
-  for_each_held(indexes, [&](const archive::item& at, const std::string& bytes) {
+  std::vector<listing> pages;
+  for_each_held(indexes, [&](const listing& whole, const std::string& bytes) {
     archive::index index;
     index.ParseFromString(bytes);
     for (const archive::index_entry& entry : index.pages()) {
-      if (!entry.in_bucket()) {
-        pages.push_back(archive::item_at(at.match(), entry.page(), entry.hash()));
+      if (const segment_number first = entry.page() * feed::page_segments;
+          !entry.in_bucket() && first >= whole.first) {
+        pages.push_back({archive::item_at(whole.at.match(), entry.page(), entry.hash()), first,
+                         std::min(first + feed::page_segments, whole.next)});
       }
     }
   });
-  for_each_held(pages, [&](const archive::item& at, const std::string& bytes) {
+  for_each_held(pages, [&](const listing& page, const std::string& bytes) {
     for (const std::string& hash : archive::blobs_named(archive::unpack(bytes).value_or(archive::page()))) {
-      names.insert(origin::shelf_path(archive::item_at(at.match(), at.page(), hash)));
+      found.names.insert(origin::shelf_path(archive::item_at(page.at.match(), page.at.page(), hash)));
     }
   });
-  return names;
+  return found;
 }
 
 void forget_archives(origin::stored_keys& keys) {
@@ -69,6 +86,26 @@ void forget_archives(origin::stored_keys& keys) {
     head.clear_archive();
     keys[key] = head.SerializeAsString();
   }
+}
+
+void settle_bucket(origin::stored_keys& keys, const cluster::cluster_map& before,
+                   const cluster::cluster_map& after, bucket_claim claim) {
+  const bool takes_its_place = std::ranges::any_of(before.nodes(), [&](const cluster::node_entry& node) {
+    return node.role() == cluster::origin && node.state() != cluster::removed &&
+           std::ranges::count(after.nodes(), node.peer_address(), &cluster::node_entry::peer_address) > 0;
+  });
+  for (auto& [key, head] : heads_in(keys)) {
+    if (model::has_archive(head.info()) || head.has_archive()) {
+      head.set_shares_archive_folder(claim != bucket_claim::sole &&
+                                     (head.shares_archive_folder() || !takes_its_place));
+      keys[key] = head.SerializeAsString();
+    }
+  }
+}
+
+bool shares_bucket(const origin::stored_keys& keys) {
+  return std::ranges::any_of(heads_in(keys),
+                             [](const auto& each) { return each.second.shares_archive_folder(); });
 }
 
 }  // namespace touchline::backup

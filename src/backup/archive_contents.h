@@ -7,17 +7,28 @@
 #include <vector>
 
 #include "backup/backup_folder.h"
+#include "cluster/map.pb.h"
 #include "origin/etcd/store_loader.h"
 
 namespace touchline::backup {
 
-/// As MATCH/PAGE/HASH. The keys name indexes, which name pages, which name blobs, so `fetch` is given
-/// those indexes and pages that the folder lacks. What they name is left out if it still lacks them.
-std::set<std::string> archived_blobs_named_in(
+struct archived_blobs {
+  std::set<std::string> names;        // as MATCH/PAGE/HASH
+  std::size_t unlisted_segments = 0;  // the folder lacks the index or the page that names them
+};
+
+/// The keys name indexes, which name pages, which name blobs, so `fetch` is given those indexes and pages
+/// that the folder lacks.
+archived_blobs archived_blobs_named_in(
     const origin::stored_keys& keys, const backup_folder& folder,
     const std::function<void(const std::vector<std::string>&)>& fetch = {});
 
 /// Changes the keys to say that nothing has been archived.
 void forget_archives(origin::stored_keys& keys);
+/// For a restore from `before` to `after`. If no origin keeps its address, the first cluster may be running
+/// still, so the keys are changed to say that the second must delete none of their video from the bucket.
+void settle_bucket(origin::stored_keys& keys, const cluster::cluster_map& before,
+                   const cluster::cluster_map& after, bucket_claim claim);
+bool shares_bucket(const origin::stored_keys& keys);
 
 }  // namespace touchline::backup

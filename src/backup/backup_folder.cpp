@@ -18,10 +18,32 @@ std::string checksum_of(const fs::path& file) {
   return util::to_hex(util::sha256(util::read_file(file)));
 }
 
+bool is_intact(const fs::path& file, const std::string& checksum) {
+  try {
+    return checksum_of(file) == checksum;
+  } catch (const std::system_error& failure) {
+    if (failure.code() == std::errc::permission_denied) {
+      throw;
+    }
+    return false;
+  }
+}
+
 }  // namespace
 
 bool backup_folder::has_blob(const std::string& hash) const {
-  return fs::exists(blobs() / hash) && checksum_of(blobs() / hash) == fs::path(hash).filename();
+  return is_intact(blobs() / hash, fs::path(hash).filename());
+}
+
+std::set<std::string> backup_folder::intact_edges() const {
+  const nlohmann::json manifest = nlohmann::json::parse(util::read_file(path / manifest_name));
+  std::set<std::string> names;
+  for (const auto& [name, checksum] : manifest.at("files").items()) {
+    if (const fs::path file = path / name; file == edge(file.stem()) && is_intact(file, checksum)) {
+      names.insert(file.stem());
+    }
+  }
+  return names;
 }
 
 void backup_folder::write_manifest(const cluster::data_owner& restored) const {
@@ -40,7 +62,7 @@ void backup_folder::write_manifest(const cluster::data_owner& restored) const {
   util::flush_folder(path);
 }
 
-cluster::data_owner backup_folder::verify() const {
+cluster::data_owner backup_folder::verify(missing_blobs policy) const {
   std::error_code unreadable;
   const bool finished = fs::exists(path / manifest_name, unreadable);
   if (unreadable) {
@@ -58,8 +80,11 @@ cluster::data_owner backup_folder::verify() const {
     throw std::runtime_error("a later release made this backup; restore it with that release");
   }
   for (const auto& [name, checksum] : manifest.at("files").items()) {
-    if (checksum != checksum_of(path / name)) {
-      throw std::runtime_error(fmt::format("{} is damaged; copy the backup again", (path / name).string()));
+    const bool is_vital = path / name == keys();
+    if ((is_vital || policy == missing_blobs::refuse) && !is_intact(path / name, checksum)) {
+      throw std::runtime_error(fmt::format("{} is {}; copy the backup again{}", (path / name).string(),
+                                           fs::exists(path / name) ? "damaged" : "missing",
+                                           is_vital ? "" : ", or add --partial to restore the rest"));
     }
   }
   for (const fs::directory_entry& entry : fs::directory_iterator(edges(), unreadable)) {

@@ -8,6 +8,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <string>
 
 #include "cluster/data_owner.h"
@@ -15,6 +16,8 @@
 namespace touchline::backup {
 
 enum class missing_blobs : std::uint8_t { refuse, accept };
+/// `sole` is the operator's word that the cluster which made the backup is gone.
+enum class bucket_claim : std::uint8_t { none, sole };
 
 struct backup_folder {
   std::filesystem::path path;
@@ -31,8 +34,11 @@ struct backup_folder {
 
   /// Lists every file that is there now. Throws.
   void write_manifest(const cluster::data_owner& restored) const;
-  /// Gives that owner, having checked every file. Throws, naming the cause.
-  [[nodiscard]] cluster::data_owner verify() const;
+  /// Gives that owner, having checked every file. Throws, naming the cause. With `accept`, it leaves blobs
+  /// and edges to has_blob() and intact_edges().
+  [[nodiscard]] cluster::data_owner verify(missing_blobs policy = missing_blobs::refuse) const;
+  /// Their names.
+  [[nodiscard]] std::set<std::string> intact_edges() const;
 };
 
 }  // namespace touchline::backup

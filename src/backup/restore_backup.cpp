@@ -34,11 +34,12 @@ namespace fs = std::filesystem;
 constexpr const char* unstarted_mark = "restored";
 constexpr std::chrono::seconds probe_timeout{1};
 
-/// What the origins are given.
+/// What the nodes are given.
 struct store_contents {
   origin::stored_keys keys;
   std::set<std::string> blobs;
   std::function<bool(member_id, match_id)> erased_since;
+  std::set<std::string> edges;  // whose ledgers are intact
 };
 
 void require_stopped(const cluster::node_settings& node) {
@@ -120,27 +121,30 @@ std::function<bool(member_id, match_id)> erased_since(
   };
 }
 
-store_contents read_store(const backup_folder& from, const cluster::cluster_map& roster,
-                          missing_blobs policy) {
-  store_contents store{.keys = origin::read_keys(from.keys())};
+store_contents read_store(const backup_folder& from, const cluster::cluster_map& roster, missing_blobs policy,
+                          bucket_claim claim) {
+  store_contents store{.keys = origin::read_keys(from.keys()), .edges = from.intact_edges()};
   cluster::cluster_map map = map_in(store.keys);
   require_same_nodes(map, roster);
   cluster::readdress(map, roster);
+  settle_bucket(store.keys, map_in(store.keys), map, claim);
   drop_missing_pages(map, store.keys, policy);
   take_origins(map, roster);
   cluster::await_revocations(map);
   map.set_feature_floor(cluster::keyless_features);  // as in any new store
   store.keys[origin::map_key] = map.SerializeAsString();
 
-  if (const auto lacking = replicas_lacking(map, [&](auto& edge) { return fs::exists(from.edge(edge)); });
+  if (const auto lacking = replicas_lacking(map, [&](auto& edge) { return store.edges.contains(edge); });
       !lacking.empty()) {
     throw std::runtime_error(
         fmt::format("the backup lacks most replicas of a shard ({}); use another", fmt::join(lacking, ", ")));
   }
   store.blobs = blobs_named_in(store.keys);
-  store.blobs.merge(archived_blobs_named_in(store.keys, from));
-  const std::size_t named = store.blobs.size();
-  const std::size_t missing = std::erase_if(store.blobs, [&](auto& hash) { return !from.has_blob(hash); });
+  archived_blobs archived = archived_blobs_named_in(store.keys, from);
+  store.blobs.merge(archived.names);
+  const std::size_t named = store.blobs.size() + archived.unlisted_segments;
+  const std::size_t missing = archived.unlisted_segments +
+                              std::erase_if(store.blobs, [&](auto& hash) { return !from.has_blob(hash); });
   if (missing > 0 && policy == missing_blobs::refuse) {
     throw std::runtime_error(
         fmt::format("the backup lacks {} of the {} segments, logos and batches of events that it names. Use "
@@ -182,7 +186,7 @@ void write_data(const backup_folder& from, const store_contents& store, const cl
       copy_durably(from.blobs() / hash,
                    to / (fs::path(hash).has_parent_path() ? origin::archive_folder : "blobs-1") / hash);
     }
-  } else if (fs::exists(from.edge(node.name))) {
+  } else if (store.edges.contains(node.name)) {
     shown.report("Restoring the sessions and impressions of " + node.name);
     copy_ledger(from.edge(node.name), to / "ledger.db");
     store::sqlite_file ledger(to / "ledger.db");
@@ -208,10 +212,10 @@ void switch_over(const cluster::node_settings& node, const cluster::data_owner& 
 
 bool restore_backup(const fs::path& folder, const std::vector<cluster::node_settings>& nodes,
                     std::uint32_t attempt, missing_blobs policy,
-                    std::optional<cluster::revocation_backup> operators_list) {
+                    std::optional<cluster::revocation_backup> operators_list, bucket_claim claim) {
   const backup_folder from{folder};
   ctl::progress shown;
-  cluster::data_owner owner = from.verify();
+  cluster::data_owner owner = from.verify(policy);
   owner.store = util::stable_hash(owner.store, attempt);
   std::vector<const cluster::node_settings*> unwritten;
   std::list<util::file_lock> locks;
@@ -238,8 +242,15 @@ bool restore_backup(const fs::path& folder, const std::vector<cluster::node_sett
           "{} has run from this backup before; add --attempt {} on every host", node.name, attempt + 1));
     }
   }
-  store_contents store = read_store(from, nodes.front().roster, policy);
+  store_contents store = read_store(from, nodes.front().roster, policy, claim);
   store.erased_since = erased_since(store.keys, later);
+  if (!nodes.front().archive.url.empty() && shares_bucket(store.keys)) {
+    log::warn(
+        "the cluster that made this backup may still be running, so this one will delete none of those "
+        "matches' video from the bucket",
+        {{"mend",
+          "if that cluster is gone, restore again on every host with --take-bucket and the next --attempt"}});
+  }
   for (const cluster::node_settings* node : unwritten) {
     cluster::add_set_aside(node->data_dir, owner,
                            [&](const fs::path& to) { write_data(from, store, owner, *node, to, shown); });

@@ -22,7 +22,7 @@ namespace touchline::backup {
 /// had a list.
 bool restore_backup(const std::filesystem::path& folder, const std::vector<cluster::node_settings>& nodes,
                     std::uint32_t attempt, missing_blobs policy,
-                    std::optional<cluster::revocation_backup> operators_list);
+                    std::optional<cluster::revocation_backup> operators_list, bucket_claim claim);
 
 /// A node calls this before it uses its data. The attempt that restored it cannot be repeated from then on.
 void note_start(const std::filesystem::path& data_dir);

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <map>
 
+#include "model/replay.h"
+#include "model/seal_blobs.h"
+#include "origin/archive/shelf.h"
 #include "origin/etcd/store_locator.h"
 #include "origin/metadata/match_metadata.h"
 #include "sessions/model/quorum.h"
@@ -79,6 +82,24 @@ std::set<std::string> blobs_named_in(const origin::stored_keys& keys) {
     names.insert(util::to_hex(hash));
   }
   return names;
+}
+
+std::map<std::string, sealed_blob> sealed_blobs_in(const origin::stored_keys& keys) {
+  namespace archive = feed::archive;
+  std::map<std::string, sealed_blob> found;
+  for (const auto& [id, match] : matches_in(keys)) {
+    const origin::video_head& head = match.video();
+    for (segment_number number = head.first(); number < head.next() && match.seal(number); ++number) {
+      const model::seal& sealed = match.seal(number)->sealed();
+      for (const std::string& hash : model::blobs_named(sealed)) {
+        found[util::to_hex(hash)] = {
+            sealed.sealed_ms(), model::has_archive(head.info())
+                                    ? origin::shelf_path(archive::item_at(id, archive::page_of(number), hash))
+                                    : ""};
+      }
+    }
+  }
+  return found;
 }
 
 std::vector<std::string> replicas_lacking(const cluster::cluster_map& map,

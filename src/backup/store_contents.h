@@ -28,6 +28,12 @@ std::vector<key_gap> batches_missing_from(const origin::stored_keys& keys);
 void erase_dropped_batches(origin::stored_keys& keys);
 /// Hashes in hex.
 std::set<std::string> blobs_named_in(const origin::stored_keys& keys);
+struct sealed_blob {
+  millis sealed_ms = 0;       // of the last seal that names it, with which it leaves the live store
+  std::string archived_name;  // empty if its match has no archive
+};
+/// Those of them that seals name.
+std::map<std::string, sealed_blob> sealed_blobs_in(const origin::stored_keys& keys);
 
 /// The replicas without a copy, of a shard that lacks a majority of copies. Empty if no shard does.
 std::vector<std::string> replicas_lacking(const cluster::cluster_map& map,

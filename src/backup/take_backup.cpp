@@ -12,13 +12,15 @@
 
 #include "backup/archive_contents.h"
 #include "backup/backup_folder.h"
+#include "backup/blob_copier.h"
+#include "backup/in_parallel.h"
 #include "backup/revocation_copy.h"
 #include "backup/store_contents.h"
 #include "ctl/operator_client.h"
 #include "ctl/progress.h"
+#include "http/patient_fetch.h"
 #include "origin/etcd/store_locator.h"
 #include "origin/metadata/record_keys.h"
-#include "util/bytes.h"
 #include "util/file_lock.h"
 #include "util/files.h"
 
@@ -32,10 +34,9 @@ constexpr int max_attempts = 10;
 /// Each takes several round trips, and a silent one a whole time-out.
 constexpr std::size_t max_edges_at_once = 32;
 constexpr std::chrono::seconds attempt_gap{2};
-constexpr std::size_t max_blobs_at_once = 16;
 /// Half of what an origin asks of one etcd member at once, so that its own reads need not wait.
 constexpr std::size_t max_ranges_at_once = 4;
-constexpr millis transfer_timeout_ms = 20'000;
+constexpr millis max_silence_ms = 20'000;
 
 struct store_dump {
   std::string cluster_id;
@@ -44,20 +45,6 @@ struct store_dump {
   /// That of the first page, once there is one. If unset, each page is as of its own time.
   std::optional<origin::revision> as_of = 0;
 };
-
-/// Runs `task` for each index below `count`, on that many threads.
-void in_parallel(std::size_t count, std::size_t threads, const std::function<void(std::size_t)>& task) {
-  std::atomic<std::size_t> next = 0;
-  std::vector<std::future<void>> workers(threads);
-  for (std::future<void>& worker : workers) {
-    worker = std::async(std::launch::async, [&] {
-      for (std::size_t index = next++; index < count; index = next++) {
-        task(index);
-      }
-    });
-  }
-  std::ranges::for_each(workers, &std::future<void>::get);
-}
 
 std::string cause_of(const http::fetched& failure) {
   const json problem = util::parse_json(failure.body).value_or(nullptr);
@@ -131,7 +118,7 @@ class copier {
  private:
   [[nodiscard]] http::fetched call(const std::string& url, std::string_view verb,
                                    const std::string& target) const {
-    return http::fetch(url, {verb, target, authorization_, {}, transfer_timeout_ms}, client_);
+    return http::fetch_while_arriving(url, {verb, target, authorization_, {}, max_silence_ms}, client_);
   }
 
   /// The first 200, or else what each origin said. The origin that gives it is asked first next time.
@@ -246,6 +233,9 @@ class copier {
     if (copy.at("store") != store) {
       return "it is in another store";
     }
+    if (const std::string answerer = copy.value("node", node.name()); answerer != node.name()) {
+      return fmt::format("{} answers at its public_url", answerer);
+    }
     std::string bytes;
     while (bytes.size() < copy.at("bytes")) {
       const http::fetched piece =
@@ -260,85 +250,25 @@ class copier {
     return "";
   }
 
-  /// Why it failed. Empty if it did not.
-  std::string copy_blob(const std::string& hash) {
-    const http::fetched blob = ask_origins("/v1/backup/blobs/" + hash);
-    if (blob.status != 200) {
-      return blob.body;
-    }
-    if (util::to_hex(util::sha256(blob.body)) != fs::path(hash).filename()) {
-      return " it was altered on the way";
-    }
-    fs::create_directories((to_.blobs() / hash).parent_path());
-    util::write_file(to_.blobs() / hash, blob.body);
-    return "";
-  }
-
-  /// Why each that could not be copied failed, by hash.
-  std::map<std::string, std::string> copy_blobs(const std::vector<std::string>& hashes) {
-    std::vector<std::string> causes(hashes.size());
-    in_parallel(hashes.size(), max_blobs_at_once, [&](std::size_t index) {
-      progress_.report(fmt::format("Copying video and events: file {} of {}", index + 1, hashes.size()));
-      causes[index] = copy_blob(hashes[index]);
-    });
-    std::map<std::string, std::string> failures;
-    for (std::size_t index = 0; index < hashes.size(); ++index) {
-      if (!causes[index].empty()) {
-        failures[hashes[index]] = causes[index];
-      }
-    }
-    return failures;
-  }
-
-  /// Copies the archives' indexes and then their pages, as far as it can, and gives all that those name.
-  std::set<std::string> copy_archived_pages(const origin::stored_keys& keys) {
-    return archived_blobs_named_in(keys, to_,
-                                   [this](const std::vector<std::string>& absent) { copy_blobs(absent); });
-  }
-
   /// Gives the matches' keys, having copied every blob that they name. A live match's oldest segments pass
   /// out of retention meanwhile. Only newer keys can show that, and those are then the ones to keep. So each
   /// round copies what was published during the last.
   origin::stored_keys copy_feed(const store_dump& heads, backup_gaps& gaps) {
     // There can be more batches than could be read while etcd keeps one revision, so they go first.
     origin::stored_keys keys = read_batches(heads, std::nullopt);
-    std::map<std::string, std::string> failures;
-    std::set<std::string> lost;
-    for (int round = 0; round < max_attempts; ++round) {
+    blob_copier blobs(
+        to_, policy_, [this](const std::string& name) { return ask_origins("/v1/backup/blobs/" + name); },
+        progress_);
+    std::optional<std::size_t> lacking;
+    while (!lacking) {
       keys = dump_feed(heads.store, std::move(keys));
       if (old_video_ == archives::leave_out) {
         forget_archives(keys);
       }
-      std::set<std::string> named = blobs_named_in(keys);
-      named.merge(copy_archived_pages(keys));
-      for (const auto& [hash, cause] : failures) {
-        if (named.contains(hash) && policy_ == missing_blobs::refuse) {
-          throw std::runtime_error(
-              fmt::format("no backup was made, because no origin could supply {}, a segment, logo or batch "
-                          "of events that "
-                          "the store names:{}\nBring the origins back. If it is lost for good, add --partial",
-                          hash, cause));
-        }
-        if (named.contains(hash)) {
-          lost.insert(hash);
-        }
-      }
-      const auto is_absent = [this](const std::string& hash) { return !fs::exists(to_.blobs() / hash); };
-      std::vector<std::string> wanted;
-      std::ranges::copy_if(named, std::back_inserter(wanted),
-                           [&](const std::string& hash) { return is_absent(hash) && !lost.contains(hash); });
-      // Live video goes first, since it expires soonest.
-      std::ranges::stable_partition(
-          wanted, [](const std::string& name) { return !fs::path(name).has_parent_path(); });
-      if (failures = copy_blobs(wanted); failures.empty()) {
-        gaps.blobs = std::ranges::count_if(named, is_absent);
-        return keys;
-      }
+      lacking = blobs.copy_round(keys);
     }
-    throw std::runtime_error(
-        "no backup was made, because live matches publish video faster than it comes over this link. Run "
-        "this "
-        "nearer the origins, or between matches");
+    gaps.blobs = *lacking;
+    return keys;
   }
 
   ctl::cluster_file cluster_;

@@ -170,6 +170,7 @@ std::vector<std::string> lacking_archive(const cluster_file& cluster,
   return failing(cluster, origins, [&, client = client_options_for(cluster)](const node_record& node) {
     const http::fetched metrics = metrics_at(cluster, node.url, client);
     return metrics.status == 200 &&
+           value_of("touchline_origin_missing_files", metrics.body).value_or(0) == 0 &&
            value_of("touchline_archive_missing_pages", metrics.body).value_or(0) == 0;
   });
 }

@@ -24,9 +24,18 @@ std::size_t append_to(char* bytes, std::size_t /*size*/, std::size_t count, void
 class curl_downloader final : public downloader {
  public:
   [[nodiscard]] std::string download(const download_request& asked) const override;
+  [[nodiscard]] download_answer exchange(const download_request& asked) const override;
 };
 
 std::string curl_downloader::download(const download_request& asked) const {
+  download_answer answer = exchange(asked);
+  if (answer.status >= 300) {  // a file has none
+    throw std::runtime_error("The requested URL returned error: " + std::to_string(answer.status));
+  }
+  return std::move(answer.body);
+}
+
+download_answer curl_downloader::exchange(const download_request& asked) const {
   // A bucket is asked many times a second, so its handle stays, with its connection.
   using handle = std::shared_ptr<CURL>;
   thread_local handle kept;
@@ -45,7 +54,6 @@ std::string curl_downloader::download(const download_request& asked) const {
                    asked.body.empty() && asked.s3_region.empty() ? 1L : 0L);
   curl_easy_setopt(request.get(), CURLOPT_MAXREDIRS, max_redirects);
   curl_easy_setopt(request.get(), CURLOPT_REDIR_PROTOCOLS_STR, "https");
-  curl_easy_setopt(request.get(), CURLOPT_FAILONERROR, 1L);
   curl_easy_setopt(request.get(), CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(request.get(), CURLOPT_TIMEOUT_MS, asked.timeout_ms);
   curl_easy_setopt(request.get(), CURLOPT_ERRORBUFFER, cause.data());
@@ -73,7 +81,9 @@ std::string curl_downloader::download(const download_request& asked) const {
   if (const CURLcode result = curl_easy_perform(request.get()); result != CURLE_OK) {
     throw std::runtime_error(cause.front() == '\0' ? curl_easy_strerror(result) : cause.data());
   }
-  return std::move(document.text);
+  download_answer answer{.body = std::move(document.text)};
+  curl_easy_getinfo(request.get(), CURLINFO_RESPONSE_CODE, &answer.status);
+  return answer;
 }
 
 }  // namespace

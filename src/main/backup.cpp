@@ -20,6 +20,7 @@ struct backup_options {
   std::uint32_t attempt = 1;
   bool partial = false;
   bool no_archive = false;
+  bool take_bucket = false;
 
   [[nodiscard]] backup::missing_blobs policy() const {
     return partial ? backup::missing_blobs::accept : backup::missing_blobs::refuse;
@@ -79,8 +80,9 @@ int restore(const backup_options& options) {
   for (const ctl::node_record& node : options.here.nodes()) {
     nodes.push_back(cluster::load_node_settings(options.here.settings, node.name, options.here.data_dir));
   }
-  const bool had_revocations = backup::restore_backup(options.folder, nodes, options.attempt,
-                                                      options.policy(), operators_revocations(options));
+  const bool had_revocations = backup::restore_backup(
+      options.folder, nodes, options.attempt, options.policy(), operators_revocations(options),
+      options.take_bucket ? backup::bucket_claim::sole : backup::bucket_claim::none);
   require_etcd_certificate(cluster::read_settings_file(options.here.settings), nodes);
   for (const cluster::node_settings& node : nodes) {
     fmt::print("Restored {}\n", node.data_dir.string());
@@ -121,7 +123,9 @@ action declare_restore(CLI::App& app) {
   app.add_option("--attempt", options->attempt,
                  "Counts the restores from this backup; the same on every host (1)");
   app.add_flag("--partial", options->partial,
-               "Go on without segments, logos or events that the backup lacks");
+               "Go on without segments, logos or events that are missing or damaged in the backup");
+  app.add_flag("--take-bucket", options->take_bucket,
+               "On new hosts: the old cluster is gone, so its video in the bucket may be deleted");
   app.footer(R"(Stop the whole cluster, and run this on every host. What the nodes held is set aside.
 
 Examples:

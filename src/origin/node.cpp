@@ -60,6 +60,8 @@ class node {
         ad_encoder_(context.loop, 1, "ad-encoder"),
         archive_readers_(context.loop, archive_threads, "archive-reader"),
         archive_writers_(context.loop, archive_threads, "archive-writer"),
+        archive_uploaders_(context.loop, context.settings.archive.url.empty() ? 0 : 2 * archive_threads,
+                           "uploader"),
         etcd_(context, named, change_store),
         content_keys_(context.loop, secrets_, onto(key_fetchers_),
                       key_service_over_http(context.settings.key_service)),
@@ -75,7 +77,8 @@ class node {
         archive_(context.loop, context.peers, publishing_,
                  {context.settings.data_dir,
                   open_bucket(context.settings.archive, context.settings.owner.cluster_id),
-                  context.settings.archive.mbit_s, onto(archive_readers_), onto(archive_writers_)}),
+                  context.settings.archive.mbit_s, onto(archive_readers_), onto(archive_writers_),
+                  onto(archive_uploaders_)}),
         shipper_(context, publishing_.feed()),
         ledger_(sessions::make_origin_sessions(context, shipper_)),
         lost_(context.loop, context.time, publishing_.feed(), [this] { return ledger_->highest_match(); }),
@@ -143,6 +146,9 @@ class node {
       return "This origin is catching up, or etcd does not answer it. Use another, or wait.";
     }
     // Whoever restarts machines in turn takes health for leave to stop the next.
+    if (!archive_.has_caught_up()) {
+      return "This origin is checking or fetching the archive. Stop no other origin machine.";
+    }
     return etcd_.own_member_is_joining()
                ? "This machine's etcd member has yet to join the others. Stop no other origin machine."
                : "";
@@ -185,7 +191,18 @@ class node {
                 [this](std::string bytes) {
                   shipper_.report_to_origins(cluster::topic::status, std::move(bytes));
                 },
-            .round_trip_ms = [this] { return shipper_.origin_round_trip_ms(); }};
+            .round_trip_ms = [this] { return shipper_.origin_round_trip_ms(); },
+            .video_problems = [this] { return video_problems(); }};
+  }
+
+  [[nodiscard]] std::vector<std::string> video_problems() const {
+    std::vector<std::string> found = archive_.problems();
+    if (const lack_counts& files = publishing_.lacking_files();
+        files[lack::lost] + files[lack::out_of_reach] > 0) {
+      found.push_back(fmt::format("no origin in reach has {} files of recent video",
+                                  files[lack::lost] + files[lack::out_of_reach]));
+    }
+    return found;
   }
 
   std::vector<admin::match_figures> match_figures() {
@@ -229,6 +246,7 @@ class node {
   io::workers ad_encoder_;
   io::workers archive_readers_;
   io::workers archive_writers_;
+  io::workers archive_uploaders_;
   etcd_store etcd_;
   key_supplier content_keys_;
   publishing publishing_;

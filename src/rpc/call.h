@@ -12,6 +12,7 @@
 #include <limits>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -38,6 +39,9 @@ struct call_options {
   millis retry_ms = 0;
   millis timeout_ms = 0;
   std::size_t expected_reply_bytes = 0;
+  /// For large replies. While bytes arrive on this channel from a peer that has yet to reply, no other peer
+  /// is asked, and the time-out starts again: another copy would only slow the first.
+  std::optional<channel> replies_on;
 };
 
 /// Destroying it ends the call.
@@ -57,9 +61,14 @@ class call {
   /// To that many peers that have not had it. False if there is none.
   bool send_to_new_peers(std::size_t count);
   void retry();
+  void start_deadline();
+  [[nodiscard]] bool is_reply_arriving() const;
 
+  const util::scheduler& clock_;
   transport& network_;
   call_options options_;
+  std::function<void()> on_timeout_;
+  millis began_ms_ = clock_.now_ms();
   std::map<node_id, peer_call> sent_;
   std::set<node_id> replied_;
   util::timer retry_timer_;

@@ -69,6 +69,11 @@ class mesh final : public transport, public mesh_connection::observer {
     return std::ranges::any_of(links_, [on](const auto& entry) { return entry.second.receiving(on); });
   }
 
+  [[nodiscard]] bool receiving_from(node_id peer, channel on) const override {
+    const auto found = links_.find({peer, lane_of(on)});
+    return found != links_.end() && found->second.receiving(on);
+  }
+
   [[nodiscard]] std::uint64_t losses(node_id peer) const override {
     const auto found = context_.losses.find(peer);
     return found == context_.losses.end() ? 0 : found->second;

@@ -46,6 +46,8 @@ class transport {
   [[nodiscard]] virtual bool backlogged(node_id peer, channel on) const { return queued_bytes(peer, on) > 0; }
   /// Part of a message on this channel has come from some peer, and the rest is still arriving.
   [[nodiscard]] virtual bool receiving(channel /*on*/) const { return false; }
+  /// The same, from that peer.
+  [[nodiscard]] virtual bool receiving_from(node_id /*peer*/, channel on) const { return receiving(on); }
   /// Changes whenever a message to or from the peer may have been lost.
   [[nodiscard]] virtual std::uint64_t losses(node_id peer) const = 0;
   retry_budget& retry_budget_of(node_id peer) { return retry_budgets_[peer]; }

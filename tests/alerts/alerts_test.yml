@@ -281,6 +281,7 @@ tests:
       - { series: 'touchline_publish_requests_total{node="origin0", route="events", status="422"}', values: 0x9 1x10 }
       - { series: 'touchline_match_publishing_refused_total{node="origin0", match="derby"}', values: _x10 1x10 }
       - { series: 'touchline_match_publishing_refused_total{node="origin0", match="final"}', values: 4x20 }
+      - { series: 'touchline_archive_problems{node="origin0"}', values: 1x20 }
       - { series: 'touchline_archive_waiting_segments{node="origin0", match="final"}', values: 100x20 }
       - { series: 'touchline_archive_waiting_segments{node="origin0", match="derby"}', values: 64x20 }
     alert_rule_test:
@@ -298,6 +299,12 @@ tests:
             exp_annotations:
               matches: "derby "
               summary: "Origins answer 422 to events. Their logs give the cause."
+      - alertname: TouchlineArchiveFailing
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "The archive is short of copies, or its bucket cannot be used. 'touchline status' gives the cause."
       - alertname: TouchlineArchiveBehind
         eval_time: 2m
         exp_alerts:

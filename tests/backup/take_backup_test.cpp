@@ -5,7 +5,9 @@
 
 #include <future>
 
+#include "backup/archive_contents.h"
 #include "backup/store_contents.h"
+#include "feed/archive/page.h"
 #include "http/http_server.h"
 #include "origin/etcd/store_locator.h"
 #include "origin/metadata/record_keys.h"
@@ -33,7 +35,8 @@ class ScriptedBackup : public ::testing::Test {
   void answer(const http::request& request, const http::response_handle& reply) {
     if (request.verb == http::method::post) {
       ledger = head.has_final_totals() ? "with the bill" : "without it";
-      reply.json(201, util::dump({{"store", "1"}, {"copy", "1"}, {"bytes", ledger.size()}}));
+      reply.json(201,
+                 util::dump({{"store", "1"}, {"node", "edge"}, {"copy", "1"}, {"bytes", ledger.size()}}));
       after_copying_edge();
     } else if (request.path.starts_with("/v1/backup/keys/")) {
       send_page(request, reply);
@@ -64,6 +67,21 @@ class ScriptedBackup : public ::testing::Test {
       keys[next->first] = util::to_base64url(next->second);
     }
     reply.json(200, util::dump({{"cluster", "c"}, {"store", "1"}, {"revision", revision}, {"keys", keys}}));
+  }
+
+  /// Gives the match an archive of one segment, which the live store has too. Its blobs are by hash.
+  std::map<std::string, std::string> archive_a_segment() {
+    feed::archive::page seals;
+    seals.add_seals()->set_base_hash(util::sha256("video"));
+    const std::string page = feed::archive::pack(seals);
+    feed::archive::index pages;
+    feed::archive::append(pages, util::sha256(page), seals);
+    const std::string index = pages.SerializeAsString();
+    head.mutable_info()->set_id(1);
+    head.mutable_archive()->set_next(1);
+    head.mutable_archive()->set_index_hash(util::sha256(index));
+    head.mutable_encoders()->add_staged()->set_hash(util::sha256("video"));
+    return {{util::sha256("video"), "video"}, {util::sha256(page), page}, {util::sha256(index), index}};
   }
 
   void back_up() {
@@ -153,6 +171,60 @@ TEST_F(ScriptedBackup, BlobsAreFetchedSeveralAtOnce) {
   };
   back_up();
   EXPECT_TRUE(to.has_blob(util::to_hex(util::sha256("h"))));
+}
+
+TEST_F(ScriptedBackup, AnIndexThatComesLateIsStillFollowedAndNoBlobComesTwice) {
+  const auto blobs = archive_a_segment();
+  std::map<std::string, int> requests;
+  on_blob = [&](const std::string& hash, const http::response_handle& reply) {
+    const bool fails = ++requests[hash] == 1 && hash == head.archive().index_hash();
+    fails ? reply.problem(503, "Not now.") : reply.json(200, blobs.at(hash));
+  };
+  back_up();
+  const archived_blobs archived = archived_blobs_named_in(origin::read_keys(to.keys()), to);
+  EXPECT_EQ(
+      std::ranges::count_if(archived.names, [this](const std::string& name) { return to.has_blob(name); }),
+      3);
+  EXPECT_EQ(requests[util::sha256("video")], 1);
+}
+
+TEST_F(ScriptedBackup, APartialRestoreDoesWithoutDamagedFiles) {
+  on_blob = [blobs = archive_a_segment()](const std::string& hash, const http::response_handle& reply) {
+    reply.json(200, blobs.at(hash));
+  };
+  back_up();
+  EXPECT_THAT(to.intact_edges(), ::testing::ElementsAre("edge"));
+  std::filesystem::remove(to.blobs() / util::to_hex(util::sha256("video")));
+  util::write_file(to.blobs() / "1/000000000" / util::to_hex(head.archive().index_hash()), "rot");
+  util::write_file(to.edge("edge"), "rot");
+  EXPECT_THROW(static_cast<void>(to.verify()), std::runtime_error);
+  EXPECT_EQ(to.verify(missing_blobs::accept).cluster_id, "c");
+  EXPECT_THAT(to.intact_edges(), ::testing::IsEmpty());
+  EXPECT_EQ(archived_blobs_named_in(origin::read_keys(to.keys()), to).unlisted_segments, 1);
+  util::write_file(to.keys(), "rot");
+  EXPECT_THROW(static_cast<void>(to.verify(missing_blobs::accept)), std::runtime_error);
+}
+
+TEST_F(ScriptedBackup, ACopyOnOtherHostsSharesTheBucketUntilItTakesIt) {
+  head.mutable_info()->mutable_choices()->set_rewind_s(600);
+  origin::stored_keys keys{{origin::key_of(origin::record::video_head, 1), head.SerializeAsString()}};
+  map.mutable_nodes(0)->set_role(cluster::origin);
+  cluster::cluster_map moved = map;
+  moved.mutable_nodes(0)->set_peer_address("elsewhere:7000");
+  settle_bucket(keys, map, map, bucket_claim::none);
+  EXPECT_FALSE(shares_bucket(keys));
+  settle_bucket(keys, map, moved, bucket_claim::none);
+  settle_bucket(keys, moved, moved, bucket_claim::none);
+  EXPECT_TRUE(shares_bucket(keys));
+  settle_bucket(keys, map, moved, bucket_claim::sole);
+  EXPECT_FALSE(shares_bucket(keys));
+}
+
+TEST_F(ScriptedBackup, OneEdgeIsNotTakenForAnother) {
+  *map.add_nodes() = map.nodes(0);
+  map.mutable_nodes(1)->set_name("twin");
+  back_up();
+  EXPECT_THAT(to.intact_edges(), ::testing::ElementsAre("edge"));
 }
 
 TEST_F(ScriptedBackup, OneThatCannotKeepUpWithTheVideoSaysSo) {

@@ -85,7 +85,12 @@ class fake_world {
       const std::int64_t busy_us = link == link_free_us_.end() ? 0 : link->second - local_us();
       return static_cast<std::size_t>(std::max<std::int64_t>(busy_us, 0) * world_.network.link_mbit_s / 8);
     }
-    [[nodiscard]] bool receiving(rpc::channel on) const override { return arriving_.contains(on); }
+    [[nodiscard]] bool receiving(rpc::channel on) const override {
+      return std::ranges::any_of(arriving_, [on](const auto& each) { return each.second == on; });
+    }
+    [[nodiscard]] bool receiving_from(node_id peer, rpc::channel on) const override {
+      return arriving_.contains({peer, on});
+    }
     [[nodiscard]] std::uint64_t losses(node_id peer) const override {
       return world_.losses_[std::minmax(id_, peer)] + world_[peer].life_;
     }
@@ -249,7 +254,7 @@ class fake_world {
     std::map<rpc::channel, receiver> receivers_;
     std::map<rpc::channel, std::function<void(node_id)>> drain_handlers_;
     std::map<std::pair<node_id, rpc::lane>, std::int64_t> link_free_us_;
-    std::multiset<rpc::channel> arriving_;
+    std::multiset<std::pair<node_id, rpc::channel>> arriving_;
     std::array<std::deque<waiting_task>, util::priority_count> backlog_;
     std::array<util::lag_meter, util::priority_count> lags_;
     util::priority_arbiter arbiter_;
@@ -345,8 +350,8 @@ class fake_world {
       const millis arrived_ms = arrival_ms(from, to, on, left_ms);
       if (network.link_mbit_s > 0) {
         at(arrived_ms - (std::ssize(bytes) * 8 / network.link_mbit_s / 1000),
-           [&target, on] { target.arriving_.insert(on); });
-        at(arrived_ms, [&target, on] { target.arriving_.erase(target.arriving_.find(on)); });
+           [&target, from, on] { target.arriving_.emplace(from, on); });
+        at(arrived_ms, [&target, from, on] { target.arriving_.erase(target.arriving_.find({from, on})); });
       }
       at(arrived_ms, deliver);
     }

@@ -58,6 +58,7 @@ void backup_routes::make_copy(const http::response_handle& reply) {
       return;
     }
     reply.json(201, util::dump({{"copy", copy_id_},
+                                {"node", settings_.name},
                                 {"bytes", static_cast<std::uint64_t>(copy_.tellg())},
                                 {"store", cluster::store_text(settings_.owner.store)}}));
   });

@@ -27,7 +27,7 @@ void archive_link::ask(const archive::request& asked, std::vector<node_id> nodes
     return;
   }
   if (nodes.empty() || ids_.size() >= max_calls) {
-    done(archive::failed, nullptr);
+    done(nodes.empty() ? archive::lacking : archive::failed, nullptr);
     return;
   }
   const auto [id, added] = calls_.add();
@@ -44,8 +44,11 @@ void archive_link::ask(const archive::request& asked, std::vector<node_id> nodes
                         .request = packet.SerializeAsString(),
                         .peers = [nodes = std::move(nodes)] { return nodes; },
                         .retry_ms = retry_ms,
-                        .timeout_ms = timeout_ms},
-      [this, id = id] { finish(id, archive::failed, nullptr); });
+                        .timeout_ms = timeout_ms,
+                        .replies_on = rpc::channel::archive_bulk},
+      [this, id = id] {
+        finish(id, rest_are_out_of_reach(*calls_.find(id)) ? archive::unsupplied : archive::failed, nullptr);
+      });
 }
 
 void archive_link::on_request(node_id from, const archive::packet& packet) {
@@ -71,16 +74,23 @@ void archive_link::on_answer(node_id from, archive::packet& packet) {
   if (open == nullptr || !open->call->replied(from)) {
     return;
   }
+  open->all_lack = open->all_lack && packet.result() == archive::lacking;
   if (packet.result() == archive::absent) {
     finish(packet.call(), archive::absent, nullptr);
   } else if (packet.result() == archive::found &&
              (open->hash.empty() || util::sha256(packet.body()) == open->hash)) {
     finish(packet.call(), archive::found, share(std::move(*packet.mutable_body())));
-  } else if (open->call->outstanding().empty()) {
-    finish(packet.call(), archive::failed, nullptr);
+  } else if (rest_are_out_of_reach(*open)) {
+    const bool all_lack = open->all_lack && open->call->outstanding().empty();
+    finish(packet.call(), all_lack ? archive::lacking : archive::unsupplied, nullptr);
   } else {
     open->call->hedge();
   }
+}
+
+bool archive_link::rest_are_out_of_reach(const open_call& open) const {
+  return std::ranges::all_of(open.call->outstanding(),
+                             [this](node_id node) { return peers_.unreachable(node); });
 }
 
 void archive_link::finish(std::uint64_t id, archive::outcome result, const shared_bytes& bytes) {

@@ -34,8 +34,10 @@ class archive_link {
     std::string hash;  // that the answer must have, if it is known
     std::vector<callback> waiting;
     std::optional<rpc::call> call;
+    bool all_lack = true;  // of those that have answered
   };
 
+  [[nodiscard]] bool rest_are_out_of_reach(const open_call& open) const;
   void on_request(node_id from, const archive::packet& packet);
   void on_answer(node_id from, archive::packet& packet);
   void finish(std::uint64_t id, archive::outcome result, const shared_bytes& bytes);

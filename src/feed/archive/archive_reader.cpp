@@ -97,6 +97,8 @@ void archive_reader::read(const archive::item& wanted, bool for_site_peer, archi
             [this, key, done = std::move(done)](archive::outcome result, const shared_bytes& bytes) {
               if (bytes) {
                 bytes_.put(key, bytes, bytes->size());
+              } else if (result != archive::absent) {
+                result = archive::failed;
               }
               failures_.Increment(result == archive::failed ? 1 : 0);
               done(result, bytes);

@@ -1,5 +1,6 @@
 #include "feed/archive/page.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "feed/packing.h"
@@ -39,6 +40,30 @@ std::optional<page> unpack(std::string_view bytes) {
     }
   }
   return parsed;
+}
+
+item place_of(const page& seals) {
+  return item_at(seals.seals(0).match(), page_of(seals.seals(0).number()));
+}
+
+index_entry& append(index& to, const std::string& hash, const page& seals) {
+  std::set<std::string> names;
+  for (const model::seal& sealed : seals.seals()) {
+    names.merge(names_in(sealed));
+  }
+  for (index_entry& each : *to.mutable_pages()) {
+    auto& own = *each.mutable_names();
+    own.erase(
+        std::remove_if(own.begin(), own.end(), [&](const std::string& name) { return names.contains(name); }),
+        own.end());
+  }
+  const model::seal& last = *seals.seals().rbegin();
+  index_entry& added = *to.add_pages();
+  added.set_page(page_of(last.number()));
+  added.set_hash(hash);
+  added.set_end_ms(last.played_ms() + last.duration_ms());
+  added.mutable_names()->Assign(names.begin(), names.end());
+  return added;
 }
 
 std::set<std::string> blobs_named(const page& seals) {

@@ -20,6 +20,9 @@ item item_at(match_id match, page_number page, std::string hash = {});
 std::string pack(const page& seals);
 /// Nothing unless it holds consecutive seals from the start of a page.
 std::optional<page> unpack(std::string_view bytes);
+item place_of(const page& seals);
+/// Adds the page that has this hash. Earlier entries give up the names that it has.
+index_entry& append(index& to, const std::string& hash, const page& seals);
 
 /// The hash of every blob that its seals name.
 std::set<std::string> blobs_named(const page& seals);

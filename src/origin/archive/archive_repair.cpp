@@ -1,129 +1,64 @@
 #include "origin/archive/archive_repair.h"
 
-#include <algorithm>
-#include <ranges>
-
-#include "util/log.h"
-
 namespace touchline::origin {
 namespace {
 
-constexpr millis idle_ms = 500;
-constexpr millis retry_ms = 5000;
+constexpr millis stock_period_ms = 500;
 
-page_number end_of(const archive_state& archived) {
-  return archive::page_of(archived.next() + feed::page_segments - 1);
+std::size_t missing_from(const shelf_state& disk) {
+  return disk.pages.missing() + disk.unread;
 }
 
 }  // namespace
 
-archive_repair::archive_repair(const archive_context& context, archive_store& store)
-    : context_(context), store_(store), timer_(context.clock, util::priority::upkeep) {
-  missing_pages_.Set(1);  // until it knows which matches there are
-  store_.on_damage([this](const archive::item& blob) {
-    page_number& whole_before = progress_[blob.match()].whole_before;
-    whole_before = std::min(whole_before, blob.page());
+archive_repair::archive_repair(const archive_context& context, archive_store& store, index_writer& indexes)
+    : context_(context),
+      disk_(context, store, place::disk),
+      rebuilder_(context, store, indexes),
+      timer_(context.clock, util::priority::upkeep) {
+  if (context.bucket) {
+    bucket_.emplace(context, store, place::bucket);
+  }
+  store.on_doubt([this](place where, const archive::item& blob) {
+    (where == place::disk ? disk_ : *bucket_).doubt(blob);
   });
-  timer_.once(idle_ms, [this] { step(); });
-}
-
-std::size_t archive_repair::missing_pages(const video_head& head) const {
-  const auto known = progress_.find(head.info().id());
-  const page_number first = std::max(archive::page_of(head.archive().first()),
-                                     known != progress_.end() ? known->second.whole_before : 0);
-  return end_of(head.archive()) - std::min(first, end_of(head.archive()));
+  missing_pages_.Set(1);  // until it knows which matches there are
+  timer_.every(stock_period_ms, [this] { take_stock(); });
 }
 
 std::size_t archive_repair::missing_pages() const {
-  std::size_t count = 0;
-  for (const auto& [id, match] : context_.feed.matches()) {
-    count += missing_pages(match.video());
-  }
-  return count;
+  return missing_from(disk_.state()) + (context_.feed.current() ? 0 : 1);
 }
 
-void archive_repair::step() {
-  if (context_.feed.current()) {
-    missing_pages_.Set(static_cast<double>(missing_pages()));
-  }
-  for (const auto& [id, match] : context_.feed.matches() | std::views::reverse) {
-    const video_head& head = match.video();
-    if (!head.has_archive() || context_.clock.now_ms() < progress_[id].retry_ms) {
-      continue;
-    }
-    const next_step done = [this, id = id, name = head.info().name()](const std::string& error) {
-      if (!error.empty()) {
-        progress_[id].retry_ms = context_.clock.now_ms() + retry_ms;
-        log::warn("this origin's archive could not be brought up to date",
-                  {{"match", name}, {"cause", error}});
-      }
-      timer_.once(0, [this] { step(); });
-    };
-    const page_number first_kept =
-        head.info().deleted() ? all_pages : archive::page_of(head.archive().first());
-    if (first_kept > progress_[id].erased_before && !store_.is_writing(id)) {
-      erase_before(id, first_kept, done);
-      return;
-    }
-    if (missing_pages(head) > 0) {
-      store_.read_index(head, [this, head, done](const archive_store::shared_index& index) {
-        index ? check_page(head, *index, done) : done("its index could not be read");
-      });
-      return;
-    }
-  }
-  timer_.once(idle_ms, [this] { step(); });
+bool archive_repair::has_caught_up() const {
+  caught_up_ = caught_up_ || (context_.feed.current() && disk_.state().pages[lack::pending] == 0);
+  return caught_up_;
 }
 
-void archive_repair::check_page(const video_head& head, const archive::index& index, const next_step& done) {
-  progress& made = progress_[head.info().id()];
-  const auto entry = std::ranges::find_if(index.pages(), [&](const archive::index_entry& each) {
-    return each.page() >= made.whole_before && !each.in_bucket();
-  });
-  if (entry == index.pages().end()) {
-    made.whole_before = end_of(head.archive());
-    done({});
-    return;
+void archive_repair::take_stock() {
+  shelf_state disk = disk_.state();
+  shelf_state bucket = bucket_ ? bucket_->state() : shelf_state();
+  missing_pages_.Set(static_cast<double>(missing_pages()));
+  lost_pages_.Set(static_cast<double>(disk.pages[lack::lost] + bucket.pages[lack::lost]));
+  for (const match_id match : disk.without_index) {
+    rebuilder_.rebuild(context_.feed.matches().at(match).video());
   }
-  const archive::item page = archive::item_at(head.info().id(), entry->page(), entry->hash());
-  const auto written = [&made, from = made.whole_before, page, done](const std::string& error) {
-    if (error.empty() && made.whole_before == from) {
-      made.whole_before = page.page() + 1;
-    }
-    done(error);
-  };
-  const auto write_with = [this, page, written](const blob& own_index) {
-    store_.read(page, [=, this](archive::outcome /*result*/, const shared_bytes& bytes) {
-      bytes ? store_.write_to_disk({page.hash(), bytes}, own_index, written)
-            : written("no origin in reach has " + shelf_path(page));
-    });
-  };
-  if (const archive::item newest = index_of(head); newest.page() == page.page()) {
-    store_.read(newest, [=](archive::outcome /*result*/, const shared_bytes& bytes) {
-      bytes ? write_with({newest.hash(), bytes}) : written("its index could not be read");
-    });
-  } else {
-    write_with({});
+  problems_.clear();
+  const std::string& self = context_.view.node(context_.view.self()).name();
+  if (disk.overdue > 0) {
+    problems_.push_back(
+        fmt::format("{} cannot mend {} pages of its archive: {}", self, disk.overdue, disk.cause));
   }
-}
-
-void archive_repair::erase_before(match_id match, page_number first_kept, const next_step& done) {
-  compute(
-      context_.writers,
-      [disk = context_.disk, bucket = context_.bucket, match, first_kept] {
-        return error_of([&] {
-          disk->erase_before(match, first_kept);
-          if (bucket) {
-            bucket->erase_before(match, first_kept);
-          }
-        });
-      },
-      [this, match, first_kept, done](const std::string& error) {
-        if (error.empty()) {
-          progress_[match].erased_before = first_kept;
-        }
-        done(error);
-      });
+  if (bucket.overdue > 0) {
+    problems_.push_back(fmt::format("{} cannot check or trim the archive's bucket: {}", self, bucket.cause));
+  }
+  if (disk.with_losses.merge(bucket.with_losses); !disk.with_losses.empty()) {
+    const std::size_t others = disk.with_losses.size() - 1;
+    problems_.push_back(fmt::format(
+        "some of the archive of {}{} is lost; copy its files back from a backup, or delete the match",
+        context_.feed.matches().at(*disk.with_losses.begin()).video().info().name(),
+        others == 0 ? "" : fmt::format(" and {} more", others)));
+  }
 }
 
 }  // namespace touchline::origin

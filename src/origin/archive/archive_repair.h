@@ -1,38 +1,37 @@
-// Brings this origin's archive in line with the matches' heads. It fetches the pages that its disk lacks, as
-// after a wipe or on a new machine, and deletes what has been trimmed or deleted. It does one thing at a
-// time.
+// Keeps this origin's disk and the bucket in line with the matches' heads, and says how far they are from it.
 #pragma once
 
-#include "origin/archive/archive_store.h"
+#include "origin/archive/index_rebuilder.h"
+#include "origin/archive/shelf_repair.h"
 
 namespace touchline::origin {
 
 class archive_repair {
  public:
-  archive_repair(const archive_context& context, archive_store& store);
+  archive_repair(const archive_context& context, archive_store& store, index_writer& indexes);
 
-  /// Those that are not known to be whole on this disk, or in the bucket.
+  /// Those that belong on this disk, and have not been read back whole, bar any files that are lost.
   [[nodiscard]] std::size_t missing_pages() const;
+  /// Since the start, there has been a time when the disk had every file that could be had.
+  [[nodiscard]] bool has_caught_up() const;
+  /// For the status.
+  [[nodiscard]] const std::vector<std::string>& problems() const { return problems_; }
 
  private:
-  struct progress {
-    page_number whole_before = 0;
-    page_number erased_before = 0;
-    millis retry_ms = 0;
-  };
-  using next_step = std::function<void(const std::string& error)>;
-
-  [[nodiscard]] std::size_t missing_pages(const video_head& head) const;
-  void step();
-  void check_page(const video_head& head, const archive::index& index, const next_step& done);
-  void erase_before(match_id match, page_number first_kept, const next_step& done);
+  void take_stock();
 
   const archive_context& context_;
-  archive_store& store_;
-  std::map<match_id, progress> progress_;
+  shelf_repair disk_;
+  std::optional<shelf_repair> bucket_;
+  index_rebuilder rebuilder_;
+  mutable bool caught_up_ = false;
+  std::vector<std::string> problems_;
   util::timer timer_;
   prometheus::Gauge& missing_pages_ = util::gauge(
       "touchline_archive_missing_pages", "Archived pages that this origin has yet to check or fetch");
+  prometheus::Gauge& lost_pages_ =
+      util::gauge("touchline_archive_lost_pages",
+                  "Archived pages with a file that is on no origin's disk and not in the bucket");
 };
 
 }  // namespace touchline::origin

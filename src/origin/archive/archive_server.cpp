@@ -21,13 +21,12 @@ archive_server::archive_server(const archive_context& context, archive_store& st
 void archive_server::serve(node_id from, const archive::request& asked, archive_store::read_callback done) {
   const bool for_origin = context_.view.knows(from) && context_.view.node(from).role() == cluster::origin;
   if (asked.has_given() && for_origin) {
-    store_.write_to_disk(blob::of(asked.given().page()), blob::of(asked.given().index()),
-                         [done = std::move(done)](const std::string& error) {
-                           if (!error.empty()) {
-                             log::error("this origin could not archive a page", {{"cause", error}});
-                           }
-                           done(error.empty() ? archive::found : archive::failed, nullptr);
-                         });
+    store_.deposit(asked.given(), [done = std::move(done)](const std::string& error) {
+      if (!error.empty()) {
+        log::error("this origin could not archive a page", {{"cause", error}});
+      }
+      done(error.empty() ? archive::found : archive::failed, nullptr);
+    });
     return;
   }
   // A page is small, and a viewer needs it before anything else.
@@ -47,7 +46,8 @@ void archive_server::start_reads() {
   while (!waiting_.empty() && reading_ < max_reads && kilobytes_.available(now_ms) > 0) {
     const waiting_read next = std::move(waiting_.front());
     waiting_.pop_front();
-    if (now_ms - next.asked_ms > feed::archive_link::timeout_ms / 2) {
+    // An origin asks for only a few at a time, and waits for as long as bytes arrive.
+    if (!next.for_origin && now_ms - next.asked_ms > feed::archive_link::timeout_ms / 2) {
       unserved_.Increment();
       next.done(archive::failed, nullptr);
       continue;

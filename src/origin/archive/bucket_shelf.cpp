@@ -1,12 +1,13 @@
 #include "origin/archive/bucket_shelf.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
+
+#include <thread>
 
 #include "auth/downloader.h"
 #include "media/xml.h"
-#include "util/files.h"
 #include "util/modules.h"
+#include "util/text_file.h"
 
 namespace touchline::origin {
 namespace {
@@ -17,6 +18,37 @@ constexpr long read_timeout_ms = 5000;
 constexpr long write_timeout_ms = 30'000;
 /// That of a message between nodes.
 constexpr std::size_t max_object_bytes = std::size_t{16} << 20;
+/// S3 turns a few requests away in ordinary use, and asks that they be repeated.
+constexpr int max_repeats = 2;
+constexpr std::chrono::milliseconds first_pause{50};
+
+bool may_pass(long status) {
+  return status == 307 || status == 429 || status / 100 == 5;
+}
+
+/// S3's own name for a failure. Empty if it gave none.
+std::string error_code_in(const std::string& body) {
+  std::string code;
+  error_of([&] {
+    const xml::document failure = xml::parse(body);
+    code = xml::content(xml::last_child(xmlDocGetRootElement(failure.get()), "Code")).substr(0, 64);
+  });
+  return code;
+}
+
+std::string body_of(auth::download_answer answer) {
+  if (answer.status / 100 != 2) {
+    const std::string code = error_code_in(answer.body);
+    throw std::runtime_error(
+        fmt::format("the bucket answered {}{}{}", answer.status, code.empty() ? "" : " ", code));
+  }
+  return std::move(answer.body);
+}
+
+/// With its slash.
+std::string folder_above(const std::string& name) {
+  return name.substr(0, name.rfind('/', name.size() - 2) + 1);
+}
 
 class bucket_shelf final : public shelf {
  public:
@@ -24,50 +56,113 @@ class bucket_shelf final : public shelf {
       : settings_(std::move(settings)), root_(cluster_id + "/") {}
 
   [[nodiscard]] shared_bytes get(const archive::item& blob) const override {
-    return share(call("GET", "/" + root_ + shelf_path(blob)));
+    auth::download_answer answer = call("GET", root_ + bucket_path(blob));
+    return answer.status == 404 && error_code_in(answer.body) != "NoSuchBucket"
+               ? nullptr
+               : share(body_of(std::move(answer)));
+  }
+
+  [[nodiscard]] std::set<std::string> list(const archive::item& page) const override {
+    const std::string folder = folder_of(page, page.page());
+    std::set<std::string> hashes;
+    visit_objects(folder, [&](const std::string& name, bool is_empty) {
+      if (auto hash = util::from_hex(name.substr(folder.size())); hash && !is_empty) {
+        hashes.insert(*std::move(hash));
+      }
+      return true;
+    });
+    return hashes;
   }
 
   void put(const archive::item& blob, std::string_view bytes) const override {
-    static_cast<void>(call("PUT", "/" + root_ + shelf_path(blob), bytes));
+    body_of(call("PUT", root_ + bucket_path(blob), bytes));
   }
 
-  void erase_before(match_id match, page_number first_kept) const override {
-    const std::string folder = fmt::format("{}{}/", root_, match);
-    const std::string end = root_ + shelf_path(archive::item_at(match, first_kept));
-    for (bool more = true; more;) {
-      // libcurl 7.88 signs the query as it is given, so it must be in order and escaped.
-      const xml::document listing =
-          xml::parse(call("GET", "/?list-type=2&prefix=" + absl::StrReplaceAll(folder, {{"/", "%2F"}})));
-      xmlNode* result = xmlDocGetRootElement(listing.get());
-      if (!xml::is_named(result, "ListBucketResult")) {
-        throw std::runtime_error(settings_.url + " does not list its objects as a bucket does");
+  void erase_pages(const archive::item& first, page_number end) const override {
+    const std::string from = folder_of(first, first.page());
+    std::string failure;
+    visit_objects(folder_above(from), [&, until = folder_of(first, end)](const std::string& name,
+                                                                         bool /*is_empty*/) {
+      if (name >= from && name < until) {
+        auth::download_answer answer = call("DELETE", name);
+        failure = std::max(failure, error_of([&] { body_of(std::move(answer)); }));  // the rest need not wait
       }
-      for (xmlNode* object : xml::children(result, "Contents")) {
-        const std::string name = xml::content(xml::last_child(object, "Key"));
-        if (!name.starts_with(folder) || name >= end) {
-          return;
-        }
-        static_cast<void>(call("DELETE", "/" + name));
-      }
-      more = xml::content(xml::last_child(result, "IsTruncated")) == "true";
+      return name < until;
+    });
+    if (!failure.empty()) {
+      throw std::runtime_error(failure);
     }
   }
 
  private:
-  [[nodiscard]] std::string call(const char* method, const std::string& target,
-                                 std::string_view body = {}) const {
+  [[nodiscard]] std::string folder_of(archive::item match, page_number page) const {
+    match.set_page(page);
+    match.clear_hash();
+    return root_ + bucket_path(match);
+  }
+
+  /// In the order of their names, for as long as `visit` gives true.
+  void visit_objects(const std::string& folder,
+                     const std::function<bool(const std::string& name, bool is_empty)>& visit) const {
+    std::string after;
+    for (bool more = true; more;) {
+      // libcurl 7.88 signs the query as it is given, so it must be in order and escaped.
+      const std::string query =
+          "?list-type=2&prefix=" + folder + (after.empty() ? "" : "&start-after=" + after);
+      const xml::document listing =
+          xml::parse(body_of(call("GET", absl::StrReplaceAll(query, {{"/", "%2F"}}))));
+      xmlNode* result = xmlDocGetRootElement(listing.get());
+      const auto require = [this](bool holds) {
+        if (!holds) {
+          throw std::runtime_error(settings_.url + " does not list its objects as a bucket does");
+        }
+      };
+      require(xml::is_named(result, "ListBucketResult"));
+      const std::string began_after = after;
+      for (xmlNode* object : xml::children(result, "Contents")) {
+        after = xml::content(xml::last_child(object, "Key"));
+        require(after.starts_with(folder));
+        if (!visit(after, xml::content(xml::last_child(object, "Size")) == "0")) {
+          return;
+        }
+      }
+      more = xml::content(xml::last_child(result, "IsTruncated")) == "true";
+      require(!more || after > began_after);
+    }
+  }
+
+  /// It is read for each request, so that a new key needs no restart.
+  [[nodiscard]] std::string credentials() const {
+    std::string line = util::read_line(settings_.credentials_file);
+    const std::size_t colon = line.find(':');
+    if (colon == 0 || colon == std::string::npos || colon + 1 == line.size() ||
+        line.find_first_of(" \t") != std::string::npos) {
+      throw std::runtime_error(fmt::format("{} must hold ACCESS_KEY:SECRET, with no spaces",
+                                           std::string(settings_.credentials_file)));
+    }
+    return line;
+  }
+
+  [[nodiscard]] auth::download_answer call(const char* method, const std::string& target,
+                                           std::string_view body = {}) const {
     static const auto& loaded = util::load_module<auth::downloader>("downloader", "url under [archive]");
-    return loaded.download({.url = settings_.url + target,
-                            .ca_file = settings_.ca_file,
-                            .body = std::string(body),
-                            .headers = {"Content-Type: application/octet-stream",
-                                        "x-amz-content-sha256: " + util::to_hex(util::sha256(body))},
-                            .method = method,
-                            .s3_region = settings_.region,
-                            .s3_credentials = std::string(
-                                absl::StripAsciiWhitespace(util::read_file(settings_.credentials_file))),
-                            .timeout_ms = body.empty() ? read_timeout_ms : write_timeout_ms,
-                            .max_bytes = max_object_bytes});
+    const auth::download_request request{
+        .url = settings_.url + "/" + target,
+        .ca_file = settings_.ca_file,
+        .body = std::string(body),
+        .headers = {"Content-Type: application/octet-stream",
+                    "x-amz-content-sha256: " + util::to_hex(util::sha256(body))},
+        .method = method,
+        .s3_region = settings_.region,
+        .s3_credentials = credentials(),
+        .timeout_ms = body.empty() ? read_timeout_ms : write_timeout_ms,
+        .max_bytes = max_object_bytes};
+    auth::download_answer answer = loaded.exchange(request);
+    for (int repeat = 0; repeat < max_repeats && may_pass(answer.status); ++repeat) {
+      std::this_thread::sleep_for(first_pause * (1 << repeat));
+      answer = loaded.exchange(request);
+    }
+    return answer;
   }
 
   cluster::archive_settings settings_;

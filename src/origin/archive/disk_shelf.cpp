@@ -3,7 +3,9 @@
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
+#include <map>
 
+#include "origin/blobs/local_blob_store.h"
 #include "util/files.h"
 
 namespace touchline::origin {
@@ -35,7 +37,47 @@ shared_bytes disk_shelf::get(const archive::item& blob) const {
   return fs::exists(file) ? share(util::read_file(file)) : nullptr;
 }
 
+fs::path disk_shelf::folder_of(const archive::item& page) const {
+  return (folder_ / shelf_path(page)).parent_path();
+}
+
+void disk_shelf::make_folder(const archive::item& page) const {
+  if (const fs::path folder = folder_of(page); fs::create_directories(folder)) {
+    for (const fs::path& each : {folder.parent_path(), folder_, folder_.parent_path()}) {
+      util::flush_folder(each);
+    }
+  }
+}
+
+std::set<std::string> disk_shelf::list(const archive::item& page) const {
+  const fs::path folder = folder_of(page);
+  std::set<std::string> hashes = hashes_in(folder);
+  std::erase_if(hashes, [&](const std::string& hash) {
+    std::error_code failed;
+    return fs::file_size(folder / util::to_hex(hash), failed) == 0 || failed;
+  });
+  return hashes;
+}
+
+std::set<std::string> disk_shelf::prepare(const archive::item& page, std::set<std::string> hashes) const {
+  make_folder(page);
+  require_room();
+  const fs::path folder = folder_of(page);
+  std::erase_if(hashes, [&](const std::string& hash) {
+    const std::string name = util::to_hex(hash);
+    if (!read_checked(live_folder_ / name, hash)) {
+      return false;
+    }
+    std::error_code refused;  // as when the archive has a disk of its own
+    fs::create_hard_link(live_folder_ / name, folder / name, refused);
+    return !refused;
+  });
+  util::flush_folder(folder);
+  return hashes;
+}
+
 void disk_shelf::put(const archive::item& blob, std::string_view bytes) const {
+  make_folder(blob);
   util::write_file(folder_ / shelf_path(blob), bytes);
 }
 
@@ -43,39 +85,16 @@ void disk_shelf::erase(const archive::item& blob) const {
   fs::remove(folder_ / shelf_path(blob));
 }
 
-void disk_shelf::erase_before(match_id match, page_number first_kept) const {
-  const fs::path pages = folder_ / std::to_string(match);
+void disk_shelf::erase_pages(const archive::item& first, page_number end) const {
+  const fs::path pages = folder_of(first).parent_path();
   for (const page_number page : numbers_in(pages)) {
-    if (page < first_kept) {
-      fs::remove_all(folder_ / shelf_path(archive::item_at(match, page)));
+    if (page >= first.page() && page < end) {
+      fs::remove_all(folder_of(archive::item_at(first.match(), page)));
     }
   }
-  if (first_kept == all_pages) {
+  if (end == all_pages) {
     fs::remove_all(pages);
   }
-}
-
-std::vector<std::string> disk_shelf::link(const archive::item& page, const std::set<std::string>& hashes,
-                                          const std::set<std::string>& intact) const {
-  const fs::path folder = (folder_ / shelf_path(page)).parent_path();
-  std::vector<std::string> lacking;
-  std::ranges::copy_if(hashes, std::back_inserter(lacking),
-                       [&](const std::string& hash) { return !fs::exists(folder / util::to_hex(hash)); });
-  if (!lacking.empty()) {
-    fs::create_directories(folder);
-    require_room();
-  }
-  std::erase_if(lacking, [&](const std::string& hash) {
-    std::error_code refused;  // as when the archive has a disk of its own
-    if (intact.contains(hash)) {
-      fs::create_hard_link(live_folder_ / util::to_hex(hash), folder / util::to_hex(hash), refused);
-    }
-    return intact.contains(hash) && !refused;
-  });
-  for (const fs::path& each : {folder, folder.parent_path(), folder_, folder_.parent_path()}) {
-    util::flush_folder(each);
-  }
-  return lacking;
 }
 
 // While the archive takes nothing, the live store keeps each segment for twice as long.
@@ -85,10 +104,17 @@ void disk_shelf::require_room() const {
   if (space.available >= reserved + (space.capacity - space.free)) {
     return;  // the live store is no larger than all that is in use
   }
+  std::map<fs::file_time_type, std::uintmax_t, std::greater<>> bytes_by_time;
   std::error_code gone;
   for (const fs::directory_entry& entry : fs::directory_iterator(live_folder_, gone)) {
-    const std::uintmax_t size = entry.file_size(gone);
-    reserved += gone ? 0 : size;
+    if (const std::uintmax_t size = entry.file_size(gone); !gone) {
+      bytes_by_time[entry.last_write_time(gone)] += size;
+    }
+  }
+  // Older files are those that wait for the archive. They are the growth that the room is kept for.
+  for (const auto& [written, size] : bytes_by_time) {
+    reserved +=
+        written + std::chrono::milliseconds(feed::retention_ms) >= bytes_by_time.begin()->first ? size : 0;
   }
   if (space.available < reserved) {
     throw std::runtime_error(fmt::format("the disk has {} MiB free, and {} MiB are kept for live video",

@@ -4,8 +4,6 @@
 
 #include <filesystem>
 #include <functional>
-#include <set>
-#include <vector>
 
 #include "origin/archive/shelf.h"
 
@@ -21,16 +19,18 @@ class disk_shelf final : public shelf {
   disk_shelf(std::filesystem::path folder, std::filesystem::path live_folder, space_query space = {});
 
   [[nodiscard]] shared_bytes get(const archive::item& blob) const override;
+  [[nodiscard]] std::set<std::string> list(const archive::item& page) const override;
+  /// Links those that are intact in the live store. Throws if the disk is short of room.
+  [[nodiscard]] std::set<std::string> prepare(const archive::item& page,
+                                              std::set<std::string> hashes) const override;
   void put(const archive::item& blob, std::string_view bytes) const override;
-  void erase_before(match_id match, page_number first_kept) const override;
+  void erase_pages(const archive::item& first, page_number end) const override;
 
-  /// Gives a page those of its blobs that are `intact` in the live store, without copying them, and names the
-  /// ones that it still lacks. Throws if it lacks any and the disk is short of room.
-  [[nodiscard]] std::vector<std::string> link(const archive::item& page, const std::set<std::string>& hashes,
-                                              const std::set<std::string>& intact) const;
   void erase(const archive::item& blob) const;
 
  private:
+  [[nodiscard]] std::filesystem::path folder_of(const archive::item& page) const;
+  void make_folder(const archive::item& page) const;
   void require_room() const;
 
   std::filesystem::path folder_;

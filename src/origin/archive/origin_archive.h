@@ -15,6 +15,7 @@ struct archive_options {
   std::uint32_t mbit_s = 0;
   offload readers;
   offload writers;
+  offload uploaders;
   disk_shelf::space_query space;  // if it is empty, the file system is asked
 };
 
@@ -32,22 +33,44 @@ class origin_archive {
                                               options.space),
                  options.bucket,
                  options.readers,
-                 options.writers},
+                 options.writers,
+                 options.uploaders},
         server_(context_, store_, options.mbit_s),
-        archiver_(context_, store_, live.requests()),
-        bills_(live.requests()) {}
+        indexes_(context_, store_, live.requests()),
+        bills_(live.requests()),
+        timer_(clock, util::priority::upkeep) {
+    timer_.every(1000, [this] { problem_count_.Set(static_cast<double>(problems().size())); });
+  }
 
   [[nodiscard]] archive_store& store() { return store_; }
   [[nodiscard]] std::size_t missing_pages() const { return repair_.missing_pages(); }
+  [[nodiscard]] bool has_caught_up() const { return repair_.has_caught_up(); }
+  /// For the status.
+  [[nodiscard]] std::vector<std::string> problems() const {
+    std::vector<std::string> found = repair_.problems();
+    for (const auto& [work, error] : {std::pair("add to the archive", archiver_.lasting_error()),
+                                      std::pair("use the archive's bucket", mover_.lasting_error())}) {
+      if (!error.empty()) {
+        found.push_back(
+            fmt::format("{} cannot {}: {}", context_.view.node(context_.view.self()).name(), work, error));
+      }
+    }
+    return found;
+  }
 
  private:
   feed::archive_link link_;
   archive_context context_;
   archive_store store_{context_};
   archive_server server_;
-  archiver archiver_;
-  archive_repair repair_{context_, store_};
+  index_writer indexes_;
+  archiver archiver_{context_, store_, indexes_};
+  bucket_mover mover_{context_, store_, indexes_};
+  archive_repair repair_{context_, store_, indexes_};
   replay_bills bills_;
+  util::timer timer_;
+  prometheus::Gauge& problem_count_ = util::gauge(
+      "touchline_archive_problems", "Troubles with the archive that this origin lists in the status");
 };
 
 }  // namespace touchline::origin

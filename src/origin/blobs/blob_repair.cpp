@@ -10,20 +10,20 @@ constexpr millis sweep_period_ms = 1000;
 /// A sweep takes about a microsecond for each, so this keeps sweeps to a hundredth of the loop.
 constexpr millis blobs_swept_a_ms = 10;
 constexpr millis first_sweep_retry_ms = 10;
-constexpr std::size_t max_in_flight = 4;
 
 }  // namespace
 
 blob_repair::blob_repair(util::scheduler& clock, local_blob_store& local_store, replicated_blob_store& store,
                          needed_blobs_query wanted)
     : local_store_(local_store), store_(store), wanted_(std::move(wanted)), next_step_(clock) {
+  missing_files_.Set(1);  // until it knows which are needed
   next_step_.once(0, [this] { sweep(); });
 }
 
 void blob_repair::sweep() {
   const auto wanted = wanted_();
   if (!wanted) {
-    next_step_.once(swept_once_ ? sweep_period_ms : first_sweep_retry_ms, [this] { sweep(); });
+    next_step_.once(caught_up_ ? sweep_period_ms : first_sweep_retry_ms, [this] { sweep(); });
     return;
   }
   pause_ms_ = std::max(sweep_period_ms, std::ssize(*wanted) / blobs_swept_a_ms);
@@ -38,38 +38,45 @@ void blob_repair::sweep() {
 }
 
 void blob_repair::fetch_more() {
-  if (to_fetch_.empty() && in_flight_ == 0) {
-    swept_once_ = true;
-    next_step_.once(pause_ms_, [this] { sweep(); });
+  if (to_fetch_.empty() && window_.is_idle()) {
+    lacking_ = std::exchange(swept_, {});
+    caught_up_ = caught_up_ || lacking_[lack::pending] == 0;
+    missing_files_.Set(static_cast<double>(lacking_.missing()));
+    lost_files_.Set(static_cast<double>(lacking_[lack::lost]));
+    next_step_.once(pause_ms_, [this] { local_store_.audit([this] { sweep(); }); });
   }
-  while (!to_fetch_.empty() && in_flight_ < max_in_flight) {
+  while (!to_fetch_.empty() && window_.try_begin()) {
     const std::string hash = std::move(to_fetch_.back());
     to_fetch_.pop_back();
-    ++in_flight_;
-    store_.read(hash, [this, hash](const shared_bytes& bytes) { on_read(hash, bytes); });
+    store_.search(hash, std::bind_front(&blob_repair::on_read, this, hash));
   }
 }
 
-void blob_repair::on_read(const std::string& hash, const shared_bytes& bytes) {
+void blob_repair::on_read(const std::string& hash, const shared_bytes& bytes, lack why) {
   if (!bytes) {
-    log::warn("no origin in reach has a needed segment", {{"hash", util::to_hex(hash)}});
+    log::warn("no origin supplied a needed segment", {{"hash", util::to_hex(hash)}});
+    one_done(why);
+    return;
   }
-  if (!bytes || local_store_.on_disk(hash)) {
-    one_done();
+  window_.note_size(bytes->size());
+  if (local_store_.on_disk(hash)) {
+    one_done(lack::none);
     return;
   }
   local_store_.write({hash, bytes}, [this](const std::string& error) {
     if (error.empty()) {
       repairs_.Increment();
     } else {
-      to_fetch_.clear();  // the disk would refuse these too
+      swept_[lack::refused] += std::exchange(to_fetch_, {}).size();  // the disk would refuse these too
     }
-    one_done();
+    one_done(error.empty() ? lack::none : lack::refused);
   });
 }
 
-void blob_repair::one_done() {
-  --in_flight_;
+void blob_repair::one_done(lack why) {
+  window_.end();
+  ++swept_[why];
+  missing_files_.Decrement(why == lack::none ? 1 : 0);
   next_step_.once(0, [this] { fetch_more(); });
 }
 

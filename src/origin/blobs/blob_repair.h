@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "origin/blobs/replicated_blob_store.h"
+#include "rpc/fetch_window.h"
 #include "util/metrics.h"
 
 namespace touchline::origin {
@@ -21,25 +22,31 @@ class blob_repair {
   blob_repair(util::scheduler& clock, local_blob_store& local_store, replicated_blob_store& store,
               needed_blobs_query wanted);
 
-  /// Every needed blob has been tried for at least once since the start.
-  [[nodiscard]] bool swept_once() const { return swept_once_; }
+  /// Since the start, there has been a time when it had every needed blob that could be had.
+  [[nodiscard]] bool has_caught_up() const { return caught_up_; }
+  /// As the last sweep left them.
+  [[nodiscard]] const lack_counts& lacking() const { return lacking_; }
 
  private:
   void sweep();
   void fetch_more();
-  void on_read(const std::string& hash, const shared_bytes& bytes);
-  void one_done();
+  void on_read(const std::string& hash, const shared_bytes& bytes, lack why);
+  void one_done(lack why);
 
   local_blob_store& local_store_;
   replicated_blob_store& store_;
   needed_blobs_query wanted_;
   millis pause_ms_ = 0;  // after the present sweep
   std::vector<std::string> to_fetch_;
-  std::size_t in_flight_ = 0;
-  bool swept_once_ = false;
+  rpc::fetch_window window_{repair_window_bytes};
+  lack_counts swept_;  // so far
+  lack_counts lacking_;
+  bool caught_up_ = false;
   util::timer next_step_;
-  prometheus::Gauge& missing_files_ =
-      util::gauge("touchline_origin_missing_files", "Needed segments that are not on this origin's disk");
+  prometheus::Gauge& missing_files_ = util::gauge(
+      "touchline_origin_missing_files", "Needed segments that this origin has yet to check or fetch");
+  prometheus::Gauge& lost_files_ =
+      util::gauge("touchline_origin_lost_files", "Needed segments that every origin lacks");
   prometheus::Counter& repairs_ = util::counter("touchline_origin_repairs_total",
                                                 "Segments that this origin lacked and has stored again");
 };

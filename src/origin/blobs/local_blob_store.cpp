@@ -43,6 +43,8 @@ std::string try_disk(const fs::path& path, std::string_view bytes) {
   return error;
 }
 
+}  // namespace
+
 shared_bytes read_checked(const fs::path& path, const std::string& hash) {
   try {
     std::string bytes = util::read_file(path);
@@ -52,7 +54,16 @@ shared_bytes read_checked(const fs::path& path, const std::string& hash) {
   }
 }
 
-}  // namespace
+std::set<std::string> hashes_in(const fs::path& folder) {
+  std::set<std::string> hashes;
+  std::error_code failed;
+  for (fs::directory_iterator entry(folder, failed), end; entry != end; entry.increment(failed)) {
+    if (auto hash = util::from_hex(entry->path().filename().string())) {
+      hashes.insert(*std::move(hash));
+    }
+  }
+  return hashes;
+}
 
 blob blob::of(std::string content) {
   std::string hash = util::sha256(content);
@@ -153,6 +164,10 @@ void local_blob_store::read(const std::string& hash, read_callback done) {
     done(cached == cache_.end() ? nullptr : cached->second);
     return;
   }
+  read_from_disk(hash, std::move(done));
+}
+
+void local_blob_store::read_from_disk(const std::string& hash, read_callback done) {
   compute(
       reader_, [path = path_of(hash), hash] { return read_checked(path, hash); },
       [this, hash, done = std::move(done)](const shared_bytes& bytes) {
@@ -182,6 +197,22 @@ void local_blob_store::remember(const blob& item) {
 bool local_blob_store::on_disk(const std::string& hash) const {
   const auto stored = files_.find(hash);
   return stored != files_.end() && stored->second.valid;
+}
+
+void local_blob_store::audit(std::function<void()> done) {
+  if (!files_.empty()) {
+    const auto next = files_.upper_bound(last_audited_);
+    last_audited_ = (next == files_.end() ? files_.begin() : next)->first;
+    read_from_disk(last_audited_, [](const shared_bytes& /*bytes*/) {});
+  }
+  compute(
+      reader_, [folder = folder_] { return hashes_in(folder); },
+      [this, began_ms = clock_.now_ms(), done = std::move(done)](const std::set<std::string>& listed) {
+        for (auto& [hash, stored] : files_) {
+          stored.valid = stored.valid && (stored.written_ms >= began_ms || listed.contains(hash));
+        }
+        done();
+      });
 }
 
 void local_blob_store::prune(const std::set<std::string>& wanted) {

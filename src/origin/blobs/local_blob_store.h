@@ -23,6 +23,11 @@ struct blob {
   static blob of(std::string content);
 };
 
+/// Null unless the file can be read, and has that hash.
+shared_bytes read_checked(const std::filesystem::path& path, const std::string& hash);
+/// Those that name files there, as far as it can be read.
+std::set<std::string> hashes_in(const std::filesystem::path& folder);
+
 class local_blob_store {
  public:
   /// Empty once the bytes are flushed; otherwise why they are not.
@@ -43,6 +48,8 @@ class local_blob_store {
   [[nodiscard]] bool failing() const { return failing_; }
   /// Deletes the files that are not wanted, sparing any that a publisher may be about to seal.
   void prune(const std::set<std::string>& wanted);
+  /// Ceases to count the files that have gone, and checks one more by its hash.
+  void audit(std::function<void()> done);
 
  private:
   struct file {
@@ -52,6 +59,7 @@ class local_blob_store {
 
   [[nodiscard]] std::filesystem::path path_of(const std::string& hash) const;
   void list_files();
+  void read_from_disk(const std::string& hash, read_callback done);
   /// Those that came during one flush share the next.
   void flush_next();
   void on_written(const blob& item, const std::string& error);
@@ -62,6 +70,7 @@ class local_blob_store {
   offload writer_;
   offload reader_;
   std::map<std::string, file> files_;
+  std::string last_audited_;
   std::map<std::string, std::vector<write_callback>> writing_;
   std::size_t writing_bytes_ = 0;
   std::deque<blob> unflushed_;  // those of `writing_` that the writer has yet to get

@@ -65,16 +65,30 @@ void replicated_blob_store::secure(const blob& item, local_blob_store::write_cal
 }
 
 void replicated_blob_store::read(const std::string& hash, local_blob_store::read_callback done) {
-  local_store_.read(hash, [this, hash, done = std::move(done)](const shared_bytes& own) {
+  search(hash, rpc::all_peers,
+         [done = std::move(done)](const shared_bytes& bytes, lack /*why*/) { done(bytes); });
+}
+
+void replicated_blob_store::search(const std::string& hash, std::size_t fanout, search_callback done) {
+  local_store_.read(hash, [this, hash, fanout, done = std::move(done)](const shared_bytes& own) {
     if (own || other_origins().empty()) {
-      done(own);
+      done(own, own ? lack::none : lack::lost);
     } else {
-      read_from_others(hash, done);
+      read_from_others(hash, fanout, done);
     }
   });
 }
 
-void replicated_blob_store::read_from_others(const std::string& hash, local_blob_store::read_callback done) {
+lack replicated_blob_store::lack_of(const pending_read& read) const {
+  const std::vector<node_id> silent = read.call->outstanding();
+  if (!std::ranges::all_of(silent, [this](node_id other) { return peers_.unreachable(other); })) {
+    return lack::pending;
+  }
+  return silent.empty() ? lack::lost : lack::out_of_reach;
+}
+
+void replicated_blob_store::read_from_others(const std::string& hash, std::size_t fanout,
+                                             search_callback done) {
   const auto [id, read] = reads_.add();
   blob_message request;
   request.set_request(id);
@@ -82,8 +96,13 @@ void replicated_blob_store::read_from_others(const std::string& hash, local_blob
   request.set_hash(hash);
   read.hash = hash;
   read.done = std::move(done);
-  read.call.emplace(clock_, peers_, call_for(request, read_timeout_ms),
-                    [this, id = id] { reads_.take(id)->done(nullptr); });
+  rpc::call_options options = call_for(request, read_timeout_ms);
+  options.fanout = fanout;
+  options.replies_on = bulk;
+  read.call.emplace(clock_, peers_, std::move(options), [this, id = id] {
+    const std::unique_ptr<pending_read> ended = reads_.take(id);
+    ended->done(nullptr, lack_of(*ended));
+  });
 }
 
 void replicated_blob_store::on_message(node_id from, blob_message& message) {
@@ -144,10 +163,11 @@ void replicated_blob_store::on_found(std::uint64_t id, node_id from, std::string
   const blob item = blob::of(std::move(content));
   if (item.hash == read->hash) {
     local_store_.remember(item);
-    reads_.take(id)->done(item.bytes);
-  } else if (std::ranges::all_of(read->call->outstanding(),
-                                 [this](node_id other) { return peers_.unreachable(other); })) {
-    reads_.take(id)->done(nullptr);
+    reads_.take(id)->done(item.bytes, lack::none);
+  } else if (const lack why = lack_of(*read); why != lack::pending) {
+    reads_.take(id)->done(nullptr, why);
+  } else {
+    read->call->hedge();
   }
 }
 

@@ -31,9 +31,11 @@ class publishing {
 
   [[nodiscard]] metadata_cache& feed() { return metadata_; }
   [[nodiscard]] publish_queue& requests() { return queue_; }
-  [[nodiscard]] const local_blob_store& own_blobs() const { return local_store_; }
-  /// It knows the feed as it is now, and has checked or fetched its own copy of every segment.
-  [[nodiscard]] bool healthy() const { return metadata_.current() && repair_.swept_once(); }
+  [[nodiscard]] local_blob_store& own_blobs() { return local_store_; }
+  /// It knows the feed as it is now, and has checked or fetched its own copy of every segment that can be
+  /// had.
+  [[nodiscard]] bool healthy() const { return metadata_.current() && repair_.has_caught_up(); }
+  [[nodiscard]] const lack_counts& lacking_files() const { return repair_.lacking(); }
   [[nodiscard]] bool disk_failing() const { return local_store_.failing(); }
 
  private:

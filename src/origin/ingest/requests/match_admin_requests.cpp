@@ -82,6 +82,8 @@ class deletion final : public operation {
     tombstone.set_next(match.video().next());
     if (model::has_archive(match.video().info())) {
       tombstone.mutable_archive();  // so that every origin deletes its files
+      tombstone.set_archive_folder(match.video().archive_folder());
+      tombstone.set_shares_archive_folder(match.video().shares_archive_folder());
     }
     transaction work = retire(match, std::move(tombstone));
     work.erases.push_back(

@@ -95,6 +95,9 @@ class creation final : public operation {
     if (!context().services.check_feature(cluster::feature::member_shards)) {
       head.mutable_info()->set_member_shards(layout.member_shards);
     }
+    if (choices_.rewind_s() != 0 && !context().services.check_feature(cluster::feature::archive_folders)) {
+      head.set_archive_folder(signature());
+    }
     *head.mutable_info()->mutable_choices() = choices_;
     if (first_key_) {
       *head.mutable_keys()->mutable_current() = *first_key_;
