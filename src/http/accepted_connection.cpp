@@ -32,6 +32,12 @@ bool accepted_connection::account_for(std::size_t held_bytes, bool blocked) {
   return held_bytes <= held_before || server_.buffered_bytes <= server_.options.max_buffered_bytes;
 }
 
+void accepted_connection::for_each_shared(io::buffer_visitor visit) const {
+  if (blocked_ && !lent_) {
+    stream_.for_each_shared(visit);
+  }
+}
+
 void accepted_connection::set_standby(bool is_standby) {
   standby_hook::unlink();
   if (is_standby) {

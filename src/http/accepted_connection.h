@@ -40,6 +40,9 @@ class accepted_connection : public io::watcher,
   virtual void sweep(millis now_ms, millis running_ms) = 0;
   /// Closes a standby at once.
   virtual void give_up_place() = 0;
+  virtual void reset() = 0;
+  /// Of its unsent responses, unless a write thread has them.
+  virtual void for_each_shared(io::buffer_visitor visit) const;
 
   /// For write_threads. The first can run on one of them, and the second runs on the loop.
   void write_queued();

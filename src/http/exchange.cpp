@@ -99,6 +99,9 @@ void exchange::cancel() {
 }
 
 void exchange::follow(const std::function<void()>& on_delivered, const std::function<millis()>& expires_ms) {
+  if (expires_ms && !may_expire()) {
+    sending_before_ = io::sending_time_of(fd());
+  }
   deliveries_.add(on_delivered, expires_ms);
   if (expires_ms) {
     time_expiry();
@@ -151,7 +154,7 @@ void exchange::enforce_expiry() {
     return;
   }
   // A player that reads only as it plays has as good as buffered the rest, and may be unable to ask again.
-  if (io::reader_sets_pace(fd()) || (finish_once_begun_ && has_begun_to_arrive())) {
+  if (io::sending_time_of(fd()).reader_set_pace_since(sending_before_) || (finish_once_begun_ && has_begun_to_arrive())) {
     deliveries_.waive_expiry();
     return;
   }

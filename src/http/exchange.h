@@ -15,6 +15,7 @@
 #include "http/delivery_watch.h"
 #include "http/response_handle.h"
 #include "http/transport.h"
+#include "io/tcp_info.h"
 #include "util/scheduler.h"
 
 namespace touchline::http {
@@ -114,6 +115,7 @@ class exchange final : public responder, public body_writer::target, public exch
   std::uint64_t serial_ = 0;
   std::uint64_t wire_start_ = 0;
   millis last_copy_due_ms_ = 0;  // 0 until it has expired
+  io::sending_time sending_before_;  // its oldest piece that may expire
   std::uint32_t viewer_ = 0;
   traffic_class traffic_ = traffic_class::other;
   state state_ = state::ended;

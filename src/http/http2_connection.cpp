@@ -322,6 +322,15 @@ bool http2_connection::account_for_buffers() {
          request_bytes <= max_held_bytes;
 }
 
+void http2_connection::for_each_shared(io::buffer_visitor visit) const {
+  accepted_connection::for_each_shared(visit);
+  if (blocked_) {
+    for (const http2_stream& each : streams()) {
+      each.unframed().for_each_shared(visit);
+    }
+  }
+}
+
 bool http2_connection::is_done() const {
   // Whole requests of a client that has left are still handled.
   return resetting_ || closing_ || (stream_.ended() && next_request() == nullptr);

@@ -27,6 +27,8 @@ class http2_connection final : public accepted_connection {
   void take_over(accepted_connection& from, const arrival_tracker& handshake, std::string_view input);
   void sweep(millis now_ms, millis running_ms) override;
   void give_up_place() override;
+  void reset() override;
+  void for_each_shared(io::buffer_visitor visit) const override;
   void give_back_resumed(bool written) override;
 
   // For its streams.
@@ -41,7 +43,6 @@ class http2_connection final : public accepted_connection {
   void note_response(const http2_stream& on, const response& start);
   /// The stream has a new piece, after a head of that size.
   void send(const http2_stream& on, const exchange& from, std::size_t head_bytes);
-  void reset();
   /// Decides what happens next, after anything has changed.
   void settle();
 

@@ -272,6 +272,10 @@ void http2_session::respond(const http2_stream& on, int status, std::string_view
       nghttp2_submit_response(session_.get(), on.id(), list.data(), list.size(), has_body ? &body : nullptr));
 }
 
+bool http2_session::has_window(const http2_stream& which) const {
+  return nghttp2_session_get_stream_remote_window_size(session_.get(), which.id()) > 0;
+}
+
 void http2_session::resume(const http2_stream& which) {
   nghttp2_session_resume_data(session_.get(), which.id());  // it fails if the stream had not paused yet
 }

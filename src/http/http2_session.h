@@ -35,6 +35,8 @@ class http2_session {
   std::size_t frame(std::size_t up_to_bytes);
   /// That call stopped for lack of room.
   [[nodiscard]] bool has_more() const { return paused_; }
+  /// The client's flow control of that stream would let more of it be sent.
+  [[nodiscard]] bool has_window(const http2_stream& which) const;
 
   /// `fields` are whole lines, as in HTTP/1.1. `Connection: close` becomes a GOAWAY.
   void respond(const http2_stream& on, int status, std::string_view fields, bool has_body);

@@ -185,7 +185,12 @@ void http2_stream::starts_at(std::uint64_t wire_bytes) {
 }
 
 void http2_stream::frame(std::size_t bytes, io::stream& into) {
-  waiting_since_ms_ += time_earned_ms(bytes);
+  // Those that only wait their turn behind it are read no more slowly than it is.
+  for (http2_stream& each : connection_.session().streams()) {
+    if (&each == this || (!each.unframed_.empty() && connection_.session().has_window(each))) {
+      each.waiting_since_ms_ += time_earned_ms(bytes);
+    }
+  }
   while (bytes > 0) {
     const std::string_view part = unframed_.front().substr(0, bytes);
     into.hold({unframed_.front_buffer(), part});

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "http/pinned_buffers.h"
 #include "http/proxied_callers.h"
 #include "http/server_connection.h"
 #include "io/alpn.h"
@@ -119,21 +120,48 @@ struct http_server::state {
     context.date_line = format_date_line(given_ms.value_or(context.owner.wall_ms()));
   }
 
+  void for_each_connection(const auto& visit) {
+    for (server_connection& connection : connections) {
+      visit(connection);
+    }
+    for (const auto& connection : context.http2_connections) {
+      visit(*connection);
+    }
+  }
+
+  /// Resets the connections that pin most, until the rest fit, and gives what those pin. A buffer becomes
+  /// pinned when a cache drops it, long after it was written, so no write could be refused instead.
+  std::size_t limit_pinned_buffers() {
+    pinned_buffers census;
+    for_each_connection([&](accepted_connection& each) {
+      each.for_each_shared([&](const shared_bytes& buffer) { census.add(each, buffer); });
+    });
+    const std::vector<pinned_buffers::holder> holders = census.holders();
+    std::size_t total = 0;
+    for (const pinned_buffers::holder& each : holders) {
+      total += each.bytes;
+    }
+    for (const auto& [connection, bytes] : holders) {
+      if (context.buffered_bytes + total > context.options.max_buffered_bytes) {
+        count_refusal(refusal::out_of_buffers);
+        connection->reset();
+        total -= bytes;
+      }
+    }
+    return total;
+  }
+
   /// One pass over the connections costs less than a timer for each request.
   void sweep() {
     update_date();
     const millis now_ms = context.owner.now_ms();
     const millis running_ms = context.owner.running_ms();
-    for (server_connection& connection : connections) {
-      connection.sweep(now_ms, running_ms);
-    }
-    for (const auto& connection : context.http2_connections) {
-      connection->sweep(now_ms, running_ms);
-    }
+    for_each_connection([&](accepted_connection& each) { each.sweep(now_ms, running_ms); });
+    const std::size_t pinned_bytes = limit_pinned_buffers();
     proxied.sweep();
     const congestion::download_stats drained = context.window.downloads();
     connections_gauge.Set(static_cast<double>(context.open_connections));
-    buffered_gauge.Set(static_cast<double>(context.buffered_bytes));
+    buffered_gauge.Set(static_cast<double>(context.buffered_bytes + pinned_bytes));
     unsent_gauge.Set(static_cast<double>(drained.unacknowledged_bytes));
     window_gauge.Set(context.window.window_bytes());
     drain_gauge.Set(static_cast<double>(drained.median_ms) / 1000);

@@ -39,6 +39,7 @@ class server_connection final : public accepted_connection, public transport {
   void open(io::unique_fd socket, io::tls_session session, millis connected_after_ms,
             const io::ip_address& peer);
   void sweep(millis now_ms, millis running_ms) override;
+  void reset() override;
   void give_up_place() override;
 
   [[nodiscard]] const io::stream& stream() const override { return stream_; }
@@ -128,7 +129,6 @@ class server_connection final : public accepted_connection, public transport {
   /// True if a write thread is to fill the socket, which has room again.
   bool lend_to_resume(std::uint32_t events);
   void note_written();
-  void reset();
 
   http_reader<true> reader_;
   std::string input_;  // received, and not yet parsed

@@ -292,6 +292,13 @@ std::size_t stream::copied_bytes() const {
          tls_->unencrypted().copied_bytes();
 }
 
+void stream::for_each_shared(buffer_visitor visit) const {
+  wire_.for_each_shared(visit);
+  if (tls_) {
+    tls_->unencrypted().for_each_shared(visit);
+  }
+}
+
 output_mark stream::mark() const {
   output_mark end{.data_bytes = tls_ ? tls_->encrypted_bytes() + tls_->unencrypted().size() : wire_bytes()};
   locate(end);

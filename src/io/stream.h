@@ -99,6 +99,7 @@ class stream {
   [[nodiscard]] std::size_t queued_bytes() const;
   /// The memory that the queue holds, apart from shared buffers and one batch of their ciphertext.
   [[nodiscard]] std::size_t copied_bytes() const;
+  void for_each_shared(buffer_visitor visit) const;
 
   /// The end of all that has been written. It stays unknown if some of that may have been dropped.
   [[nodiscard]] output_mark mark() const;

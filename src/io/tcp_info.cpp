@@ -37,9 +37,9 @@ bool is_backlogged(int fd) {
   return info.tcpi_notsent_bytes > 0 || info.tcpi_lost > 0 || info.tcpi_retransmits > 0;
 }
 
-bool reader_sets_pace(int fd) {
+sending_time sending_time_of(int fd) {
   const tcp_info info = info_of(fd);
-  return 2 * info.tcpi_rwnd_limited > info.tcpi_busy_time;
+  return {.busy_us = info.tcpi_busy_time, .not_reading_us = info.tcpi_rwnd_limited};
 }
 
 millis round_trip_bound_ms(int fd) {

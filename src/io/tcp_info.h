@@ -15,8 +15,16 @@ bool is_connecting(int fd);
 bool peer_has_closed(int fd);
 /// It holds bytes that it could not send yet, or that it is sending again.
 bool is_backlogged(int fd);
-/// For most of the time in which it has had bytes to send, the peer's program has not been taking them.
-bool reader_sets_pace(int fd);
+/// Both are since the connection began.
+struct sending_time {
+  std::uint64_t busy_us = 0;         // it had bytes to send
+  std::uint64_t not_reading_us = 0;  // and the peer's program was not taking them
+
+  [[nodiscard]] bool reader_set_pace_since(const sending_time& start) const {
+    return 2 * (not_reading_us - start.not_reading_us) > busy_us - start.busy_us;
+  }
+};
+sending_time sending_time_of(int fd);
 /// The kernel's estimate of the round trip, and four times its variation (RFC 6298), rounded up.
 millis round_trip_bound_ms(int fd);
 /// What is left of that since the kernel last sent data, whether new or repeated.

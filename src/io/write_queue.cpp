@@ -51,6 +51,14 @@ void write_queue::consume(std::size_t bytes) {
   pieces_.erase(pieces_.begin(), first_kept);
 }
 
+void write_queue::for_each_shared(buffer_visitor visit) const {
+  for (const piece& each : pieces_) {
+    if (each.shared) {
+      visit(each.shared);
+    }
+  }
+}
+
 std::size_t write_queue::copied_bytes() const {
   std::size_t total = 0;
   for (const piece& each : pieces_) {

@@ -2,6 +2,7 @@
 // An empty queue holds no memory.
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <sys/uio.h>
 
 #include <span>
@@ -26,6 +27,9 @@ struct write_piece {
   const shared_bytes* shared = nullptr;
 };
 
+/// It is given the queue's own reference, once for each piece.
+using buffer_visitor = absl::FunctionRef<void(const shared_bytes&)>;
+
 class write_queue {
  public:
   /// Pieces are joined up to the size of one TLS record.
@@ -46,8 +50,9 @@ class write_queue {
   [[nodiscard]] bool empty() const { return size_ == 0; }
   [[nodiscard]] std::size_t piece_count() const { return pieces_.size(); }
   [[nodiscard]] std::size_t size() const { return size_; }
-  /// The memory that only this queue keeps alive.
+  /// Of the pieces that are not shared.
   [[nodiscard]] std::size_t copied_bytes() const;
+  void for_each_shared(buffer_visitor visit) const;
 
  private:
   struct piece {

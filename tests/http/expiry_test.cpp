@@ -137,5 +137,17 @@ TEST_F(expiry, a_client_that_reads_at_its_own_pace_gets_all_of_it) {
   EXPECT_TRUE(client.receive_all().ends_with("the end"));
 }
 
+TEST_F(expiry, but_a_pause_during_an_earlier_response_excuses_nothing) {
+  raw_client client = ask_with("");
+  const std::array chain{share("the first")};
+  held.back().respond({.tail = large, .chain = chain});
+  harness::run_for(events, 1500);
+  client.receive_until("the first");
+  client.send("GET /v1/hold HTTP/1.1\r\nHost: a\r\n\r\n");
+  ASSERT_TRUE(holds(2));
+  let_expire(client, 100);
+  EXPECT_FALSE(arrives(client));
+}
+
 }  // namespace
 }  // namespace touchline::http

@@ -58,6 +58,40 @@ TEST_F(http2_limits, no_more_streams_are_held_than_were_offered) {
   EXPECT_EQ(held.size(), http2_session::max_streams);
 }
 
+TEST_F(http2_limits, streams_that_are_never_read_cannot_keep_buffers_without_bound) {
+  serve({.max_buffered_bytes = 4 << 20});
+  http2_client client(events, address, 0);
+  std::weak_ptr<const std::string> last;
+  for (int n = 0; n < 3; ++n) {
+    hold(client);
+    const shared_bytes segment = share(std::string(1'500'000, 'x'));
+    held.back().respond({.tail = segment});
+    last = segment;
+  }
+  EXPECT_TRUE(client.is_dropped());
+  EXPECT_TRUE(last.expired());
+}
+
+TEST_F(http2_limits, an_answer_that_waits_its_turn_is_no_slow_reader) {
+  serve({.write_timeout_ms = 2000});
+  http2_client client(events, address, 1 << 18);
+  const int waiting = hold(client);
+  std::vector<int> ahead;
+  for (int n = 0; n < 90; ++n) {
+    ahead.push_back(hold(client));
+  }
+  const shared_bytes segment = share(large->substr(0, 250'000));
+  for (const response_handle& each : held | std::views::drop(1)) {
+    each.respond({.tail = segment, .traffic = traffic_class::video});
+  }
+  held.front().respond({.tail = segment});
+  for (const int each : ahead) {
+    client.await(each);
+    pass(40);
+  }
+  EXPECT_EQ(client.await(waiting).body.size(), segment->size());
+}
+
 TEST_F(http2_limits, requests_that_are_reset_at_once_end_the_connection_and_hardly_reach_the_handler) {
   expect_flood("", [](int n) {
     return http2_client::frame(NGHTTP2_HEADERS, 5, (2 * n) + 1, held_request) +

@@ -92,6 +92,27 @@ TEST_F(HttpLimits, BoundsAllBuffersTogetherAndRecovers) {
   EXPECT_THAT(client_that_sent(unfinished + "x").receive_all().substr(0, 20), StartsWith("HTTP/1.1 200"));
 }
 
+TEST_F(HttpLimits, ASharedBufferCountsOnceOnlyUnsentResponsesKeepItAlive) {
+  start({.max_buffered_bytes = 20 << 20});
+  const double before = refusals("out_of_buffers");
+  const auto client_of = [this](const shared_bytes& buffer) {
+    auto client = client_that_sent("GET /v1/hold HTTP/1.0\r\n\r\n");
+    EXPECT_TRUE(holds(held.size() + 1));
+    held.back().respond({.tail = buffer});
+    return client;
+  };
+  const shared_bytes cached = share(std::string(24 << 20, 'x'));
+  std::array modest{client_of(cached), client_of(large), client_of(large)};
+  auto greedy = client_of(share(std::string(16 << 20, 'x')));
+  large = nullptr;
+  ASSERT_TRUE(run_until(events, [&] { return refusals("out_of_buffers") > before; }));
+  EXPECT_LT(greedy.receive_all().size(), 16 << 20);
+  for (raw_client& each : modest) {
+    EXPECT_GT(each.receive_all().size(), 12 << 20);
+  }
+  EXPECT_EQ(refusals("out_of_buffers"), before + 1);
+}
+
 TEST_F(HttpLimits, RefusesConnectionsBeyondItsLimitUntilOneCloses) {
   start({.max_connections = 1});
   auto first = client_that_sent("GET /v1/hold HTTP/1.1\r\nHost: a\r\n\r\n");
