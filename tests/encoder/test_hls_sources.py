@@ -115,21 +115,60 @@ class Recordings(HlsCase):
                 self.play(name)
                 self.assertEqual(frame_counts(self.media()), counts(50))
 
+    def serve_over_tls(self, handler: Any) -> str:
+        tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        tls.load_cert_chain(self.rig.folder / "certificate.pem", self.rig.folder / "key.pem")
+
+        class Secure(handler):  # type: ignore[misc]
+            def __init__(self, request: Any, *rest: Any, **named: Any) -> None:
+                with contextlib.suppress(OSError), tls.wrap_socket(request, server_side=True) as secure:
+                    super().__init__(secure, *rest, **named)
+
+        return self.serve_folder(Secure, threads=True).replace("http://127.0.0.1", "https://localhost")
+
+    def test_a_server_that_is_not_trusted_is_asked_for_nothing(self) -> None:
+        self.package("a.m3u8", "-t 2 -hls_time 1")
+        self.make("a.mpd", f"{PICTURE} -t 2 {H264} -f dash")
+        asked = []
+
+        class Stranger(Quiet):
+            def do_GET(self) -> None:
+                asked.append(self.path)
+                super().do_GET()
+
+        class Redirecting(Quiet):
+            def do_GET(self) -> None:
+                self.send_response(302)
+                self.send_header("Location", stranger + self.path)
+                self.end_headers()
+
+        stranger, plain = self.serve_over_tls(Stranger), self.serve_folder(Quiet, threads=True)
+        for name, old, new in (
+            ("m3u8", "\na", f"\n{stranger}/a"),
+            ("mpd", "<Period", f"<BaseURL>{stranger}/</BaseURL><Period"),
+        ):
+            (self.folder / f"b.{name}").write_text((self.folder / f"a.{name}").read_text().replace(old, new))
+        for url, advice in (
+            (stranger + "/a0.ts", "ca_file"),
+            (stranger + "/a.m3u8", "ca_file"),
+            (self.serve_folder(Redirecting) + "/a0.ts", "ca_file"),
+            (plain + "/b.m3u8", "certificate"),
+            (plain + "/b.mpd", "tls_verify=0"),
+        ):
+            with self.subTest(url):
+                self.expect_exit(self.ingest(url, "--input-option=rw_timeout=2000000"), 2, advice)
+                self.assertEqual(asked, [])
+        self.play(plain + "/b.mpd", "--input-option=tls_verify=0")
+        self.assertEqual(frame_counts(self.media()), counts(50))
+
     def test_one_connection_brings_every_segment_with_the_inputs_options(self) -> None:
         self.package("a.m3u8", "-t 4 -hls_time 1")
-        certificate = self.rig.folder / "certificate.pem"
-        tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-        tls.load_cert_chain(certificate, self.rig.folder / "key.pem")
         basic = "Basic " + base64.b64encode(b"ann@club:word").decode()
         wanted = {"Authorization": basic, "X-Key": "1", "User-Agent": "club", "Cookie": "a=b"}
         ports = set()
 
         class Server(Quiet):
             protocol_version = "HTTP/1.1"
-
-            def __init__(self, request: Any, *rest: Any, **named: Any) -> None:
-                with contextlib.suppress(OSError), tls.wrap_socket(request, server_side=True) as secure:
-                    super().__init__(secure, *rest, **named)
 
             def do_GET(self) -> None:
                 is_known = all(self.headers[name] == value for name, value in wanted.items())
@@ -144,15 +183,13 @@ class Recordings(HlsCase):
                 self.end_headers()
                 self.wfile.write(body)
 
-        url = self.serve_folder(Server, threads=True).replace(
-            "http://127.0.0.1", "https://ann@club:word@localhost"
-        )
+        url = self.serve_over_tls(Server).replace("//", "//ann@club:word@")
         options = (
             "headers=X-Key: 1",
             "user_agent=club",
             "cookies=a=b; path=/",
             "tls_verify=1",
-            f"ca_file={certificate}",
+            f"ca_file={self.rig.folder}/certificate.pem",
         )
         self.play(url + "/a.m3u8", *(f"--input-option={each}" for each in options))
         self.assertEqual(frame_counts(self.media()), counts(100))

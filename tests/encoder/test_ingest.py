@@ -168,7 +168,7 @@ class Inputs(Case):
     def test_rtmp_from_the_caller_with_the_stream_key(self) -> None:
         port = reserve_ports()
         url = f"rtmp://127.0.0.1:{port}/live/secret-key"
-        process = self.ingest(url, "--listen", "--end")
+        process = self.ingest(url, "--listen", "--end-on-hang-up")
         until(lambda: is_bound(port, "tcp"))
         self.enterContext(socket.create_connection(("127.0.0.1", port)))  # it never says anything
         for wrong in (url[:-1], url + "s", url.rsplit("/", 1)[0]):
@@ -185,7 +185,7 @@ class Inputs(Case):
     def test_rtmp_with_a_query_and_no_time_limit(self) -> None:
         port = reserve_ports()
         url = f"rtmp://127.0.0.1:{port}/live/key"
-        process = self.ingest(url, "--listen", "--end", "--input-option=rw_timeout=0")
+        process = self.ingest(url, "--listen", "--end-on-hang-up", "--input-option=rw_timeout=0")
         until(lambda: is_bound(port, "tcp"))
         camera = Camera(f"ffmpeg -v fatal {FROM_CAMERA} -t 2 {CODECS} -f flv {url}?x=1", 2)
         self.expect_exit(process, 0)
@@ -262,7 +262,7 @@ class Faults(Case):
         self.expect_no_early_own_time(init, segments, first_camera, second_camera)
 
     def test_every_frame_outlives_a_frozen_origin_and_a_killed_one(self) -> None:
-        process, camera = self.ingest_live(20, "--end")
+        process, camera = self.ingest_live(20, "--end-on-hang-up")
         until(self.published)
         with frozen(self.rig.cluster.origins[0]):
             time.sleep(5)

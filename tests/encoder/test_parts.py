@@ -132,7 +132,7 @@ class Stall(PatientCase):
 
 def outlive_two_origins(case: Case) -> tuple[Camera, str, list[int]]:
     """One is frozen in mid-segment, and another killed. Gives the playlist and the frames that were shown."""
-    process, camera = case.ingest_live(24, "--end", f"--parts={PARTS}")
+    process, camera = case.ingest_live(24, "--end-on-hang-up", f"--parts={PARTS}")
     await_open_segment(case)
     with frozen(case.rig.cluster.origins[0]):
         time.sleep(4)

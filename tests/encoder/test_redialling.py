@@ -3,6 +3,7 @@ import signal
 import socket
 import subprocess
 import time
+from pathlib import Path
 from typing import Any
 
 from independent.faults.launch import reserve_ports
@@ -76,7 +77,7 @@ class Redialling(SourceCase):
                 self.new_match()
                 port = reserve_ports()
                 url = f"{scheme}://127.0.0.1:{port}/live/key"
-                process = self.ingest(url, "--listen", "--end")
+                process = self.ingest(url, "--listen", "--end-on-hang-up")
                 until(lambda: is_bound(port, "tcp"))
                 caller = self.sender(f"{container} {url}", 600, "-re")
                 until(self.published)
@@ -84,13 +85,39 @@ class Redialling(SourceCase):
                 until(lambda: self.sender(f"{container} {url}", 2).wait(60) == 0)
                 self.expect_one_run_that_ends_with(process, 50)
 
+    def test_a_sender_that_hangs_up_does_not_end_the_match(self) -> None:
+        stream = ffmpeg(f"{PICTURE} -t 8 {H264} {TS}")
+        source = self.enterContext(Source())
+        process = self.ingest(source.url, "--end", "--input-option=t=16")
+        for _ in range(2):
+            source.send(stream)
+            source.close_call()
+        self.expect_one_run_that_ends_with(process, 400)
+        self.assertIn(b"ENDLIST", self.get(self.session + "/live.m3u8"))
+
+    def test_nor_does_a_live_pipe_that_closes(self) -> None:
+        command = f"ffmpeg -nostdin -v fatal -re {PICTURE} -t 12 {H264} {TS} -"
+        sender = self.enterContext(subprocess.Popen(command.split(), stdout=subprocess.PIPE))
+        self.expect_exit(self.ingest("-", "--end", stdin=sender.stdout), 2, "The match stays open")
+        self.assertNotIn(b"ENDLIST", self.get(self.session + "/live.m3u8"))
+
+    def test_a_port_that_anyone_could_use_is_refused(self) -> None:
+        self.expect_exit(self.ingest(f"rtmp://0.0.0.0:{reserve_ports()}/live/", "--listen"), 2, "stream key")
+
+    def test_datagrams_for_loopback_are_taken_only_there(self) -> None:
+        for scheme in ("udp", "rtp"):
+            port = reserve_ports()
+            self.ingest(f"{scheme}://127.0.0.1:{port}")
+            until(lambda: is_bound(port, "udp"))
+            self.assertIn(f" 0100007F:{port:04X} ", Path("/proc/net/udp").read_text())
+
     def test_a_lost_srt_link_is_not_the_end(self) -> None:
         port = reserve_ports()
         url = f"srt://127.0.0.1:{port}"
         output = f"{TS} {url}?mode=listener"
         source = self.sender(output, 600, "-re")
         until(lambda: is_bound(port, "udp"))
-        process = self.ingest(url, "--end")
+        process = self.ingest(url, "--end-on-hang-up")
         until(self.published)
         source.kill()
         until(lambda: "connection is lost" in self.log(process))
@@ -109,7 +136,7 @@ class Redialling(SourceCase):
             ),
             self.ingest(f"udp://127.0.0.1:{reserve_ports()}"),
             self.ingest("-", stdin=subprocess.PIPE),
-            self.ingest(source.url, "--end"),
+            self.ingest(source.url, "--end-on-hang-up"),
         ]
         source.send(ffmpeg(f"{PICTURE} -t 8 {H264} {TS}"))
         until(lambda: self.published() == 4)

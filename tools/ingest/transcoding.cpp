@@ -14,6 +14,7 @@ std::string to_argument(const transcoding_job& job) {
   wire::job message;
   message.set_url(job.input.url);
   message.set_listen(job.input.listen);
+  message.set_needs_marked_end(job.input.needs_marked_end);
   message.mutable_input_options()->Add(job.input.ffmpeg.begin(), job.input.ffmpeg.end());
   for (const rung& each : job.ladder.rungs) {
     wire::job::rung& added = *message.add_rungs();
@@ -39,7 +40,7 @@ transcoding_job from_argument(std::string_view argument) {
   }
   transcoding_job job{.input = {message.url(),
                                 message.listen(),
-                                {message.input_options().begin(), message.input_options().end()}},
+                                {message.input_options().begin(), message.input_options().end()}, message.needs_marked_end()},
                       .ladder = {.languages = {message.languages().begin(), message.languages().end()},
                                  .segment_s = message.segment_s(),
                                  .pixels = message.pixels(),

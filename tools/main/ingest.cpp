@@ -3,6 +3,7 @@
 
 #include <csignal>
 
+#include "ingest/callers.h"
 #include "ingest/transcoder.h"
 #include "ingest/uploader.h"
 #include "main/command.h"
@@ -31,6 +32,7 @@ struct ingest_options {
   ingest::ladder_options ladder;
   std::vector<std::string> rungs;
   std::optional<millis> delay_ms;
+  bool any_caller = false;
   bool end_match = false;
 };
 
@@ -82,6 +84,12 @@ bool publish(const ingest_options& options, const destination& to, const ingest:
 }
 
 int run(const ingest_options& options) {
+  if (!options.any_caller && ingest::takes_any_caller(options.input)) {
+    throw std::runtime_error(fmt::format(
+        "anyone who reaches {} would be on air. Give RTMP a stream key (/live/KEY), SRT a ?passphrase=, RIST a "
+        "?secret=, or UDP its ?sources=. If only the source can reach the port, add --any-caller",
+        options.input.shown()));
+  }
   const destination to = options.to.resolved();
   if (publish(options, to, choose_ladder(options, to)) && options.end_match) {
     to.call("POST", "/end");
@@ -97,6 +105,7 @@ action declare(CLI::App& app) {
                  "A file, or a URL that ffmpeg can read: srt://, rtmp://, udp://")
       ->required();
   app.add_flag("--listen", options->input.listen, "Wait at the input's address for the source to connect");
+  app.add_flag("--any-caller", options->any_caller, "Put whoever reaches the input's port on air, with no key");
   app.add_option("--input-option", options->input.ffmpeg, "NAME=VALUE, for the demuxer: stream_loop=-1");
   app.add_option("--rungs", options->rungs, "Heights, each perhaps with its kbit/s: 1080,720:2500,360")
       ->delimiter(',');
@@ -123,7 +132,11 @@ action declare(CLI::App& app) {
   app.add_option("--delay-ms", options->delay_ms,
                  "From the camera to this host (1000 for a live input, else 0)")
       ->check(CLI::Range(0, 600'000));
-  app.add_flag("--end", options->end_match, "End the match when the input ends");
+  auto* end = app.add_flag_callback(
+      "--end", [options] { options->end_match = options->input.needs_marked_end = true; },
+      "End the match at the end of a recording or playlist. A live source that hangs up is dialled again");
+  app.add_flag("--end-on-hang-up", options->end_match,
+               "Likewise, and when a live source hangs up, as it also does if it is killed")->excludes(end);
   app.footer(examples);
   return [options] { return run(*options); };
 }

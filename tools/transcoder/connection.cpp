@@ -62,12 +62,24 @@ bool connection::on_wait() {
 }
 
 void connection::check(int result) const {
-  if (const input_options& input = settings_.input; result < 0) {
-    throw std::runtime_error(fmt::format("ffmpeg cannot read {}: {}.{}", input.shown(), av::describe(result),
-                                         input.is_always_live() && !input.listen
-                                             ? " Is the source running? If it calls us, add --listen."
-                                             : ""));
+  if (result < 0) {
+    throw std::runtime_error(
+        fmt::format("ffmpeg cannot read {}: {}.{}", settings_.input.shown(), av::describe(result), advice(result)));
   }
+}
+
+const char* connection::advice(int error) const {
+  const input_options& input = settings_.input;
+  const std::string scheme = input.scheme();
+  if (settings_.verifies_tls && (scheme == "rtsps" || (format_ != nullptr && is("dash")))) {
+    return " FFmpeg cannot check the certificates of RTSPS, or of DASH's segments, so over TLS those need "
+           "--input-option tls_verify=0.";
+  }
+  if (settings_.verifies_tls && error == AVERROR(EIO) && (scheme.starts_with("http") || scheme == "rtmps" || scheme == "tls")) {
+    return " If its certificate was refused, name its authority with --input-option ca_file=FILE, or take any "
+           "with tls_verify=0.";
+  }
+  return input.is_always_live() && !input.listen ? " Is the source running? If it calls us, add --listen." : "";
 }
 
 void connection::open() {
@@ -104,14 +116,19 @@ void connection::open_bytes() {
         "--listen can check a stream key only with rtmp://. Put a TLS proxy before that");
   }
   AVIOContext* opened = nullptr;
+  options_.set("tls_verify", settings_.verifies_tls ? "1" : "0");  // whatever the scheme, for a redirect
   check(avio_open2(&opened, settings_.location.c_str(), AVIO_FLAG_READ, &interrupt_, options_.get()));
   bytes_.reset(opened);
+  av_dict_set(options_.get(), "tls_verify", nullptr, 0);
 }
 
 av::input connection::demux() {
   if (is("dash")) {  // its segments come by connections of FFmpeg's own, which inherit this one's options
     can_die_unnoticed_ = false;
     av_opt_set_int(bytes(), "rw_timeout", settings_.max_silence_us, AV_OPT_SEARCH_CHILDREN);
+  }
+  if (settings_.verifies_tls) {  // FFmpeg checks no certificate on a connection that a demuxer makes
+    options_.set("protocol_blacklist", "tls");
   }
   AVFormatContext* opened = avformat_alloc_context();
   opened->pb = is("mov") ? cue_boxes_.emplace(*bytes()).stream() : bytes();

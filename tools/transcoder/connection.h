@@ -49,6 +49,7 @@ class connection {
  private:
   void open_bytes();
   void check(int result) const;
+  [[nodiscard]] const char* advice(int error) const;
   bool on_wait();
 
   const read_settings& settings_;

@@ -159,6 +159,15 @@ bool dialler::has_ended() {
               {{"cause", av::describe(call_->source->cause())}});
     return false;
   }
+  const bool has_hung_up = !call_->line.is("hls") && !call_->line.is_file() && observer_.is_live();
+  if (has_hung_up && settings_.input.needs_marked_end) {
+    const char* advice = "The match stays open. If it is over, run `touchline end`, or use --end-on-hang-up";
+    if (!may_redial()) {
+      throw std::runtime_error(fmt::format("the live input has closed, as if it had been killed. {}", advice));
+    }
+    log::warn("the source has hung up, and is dialled again", {{"advice", advice}});
+    return false;
+  }
   log::info("the input has ended");
   return true;
 }

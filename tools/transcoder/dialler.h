@@ -1,4 +1,4 @@
-// Keeps a live input on air for as long as the source has not hung up. A connection that breaks is made
+// Keeps a live input on air for as long as the source has not ended. A connection that breaks is made
 // again. One that falls silent may be dead or only paused, and nothing tells which. So it is kept while a
 // second is tried, and whichever brings video first goes on.
 #pragma once

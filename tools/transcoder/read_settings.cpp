@@ -10,6 +10,8 @@ extern "C" {
 
 #include <filesystem>
 
+#include "ingest/callers.h"
+
 namespace touchline::ingest {
 namespace {
 
@@ -50,6 +52,9 @@ int apply(const std::string& name, const std::string& value, read_settings& sett
   if (name == "live_start_index") {
     return read_number(settings.live_start_index);
   }
+  if (name == "tls_verify") {
+    return absl::SimpleAtob(value, &settings.verifies_tls) ? 0 : AVERROR(EINVAL);
+  }
   if (name == "rw_timeout") {
     return read_number(settings.max_silence_us);
   }
@@ -62,6 +67,11 @@ int apply(const std::string& name, const std::string& value, read_settings& sett
 read_settings read_settings::of(const input_options& input) {
   avdevice_register_all();
   read_settings settings{input, location_of(input), {{"analyzeduration", std::to_string(max_probe_us)}}};
+  settings.verifies_tls = !input.listen;
+  // FFmpeg would take datagrams at every address, whichever the URL names.
+  if (const std::string host = loopback_host(input); !host.empty() && input.is_datagrams()) {
+    settings.library_options["localaddr"] = host;
+  }
   for (const std::string& option : input.ffmpeg) {
     const std::pair<std::string, std::string> fields = absl::StrSplit(option, absl::MaxSplits('=', 1));
     av::check(apply(fields.first, fields.second, settings), "read --input-option " + option);

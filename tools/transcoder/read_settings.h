@@ -23,6 +23,7 @@ struct read_settings {
   std::optional<std::int64_t> length_us;  // t
   std::int64_t loops = 0;                 // stream_loop, which is negative for ever
   std::int64_t live_start_index = -3;
+  bool verifies_tls = true;  // tls_verify
   /// rw_timeout: how long a peer may be silent before it is doubted. It is a little over the longest pause
   /// that is filled.
   std::int64_t max_silence_us = max_hole_us + 2'000'000;

@@ -97,8 +97,7 @@ web_client::web_client(const read_settings& settings) : settings_(settings) {
   std::map<std::string, std::string> options = settings.library_options;
   const char* proxy = secure_getenv("http_proxy");
   options.insert({{"user_agent", LIBAVFORMAT_IDENT},
-                  {"http_proxy", proxy == nullptr ? "" : proxy},
-                  {"tls_verify", "0"}});
+                  {"http_proxy", proxy == nullptr ? "" : proxy}});
   for (const auto& [name, option] : text_options) {
     if (options.contains(name)) {
       curl_easy_setopt(handle, option, options[name].c_str());
@@ -107,7 +106,7 @@ web_client::web_client(const read_settings& settings) : settings_(settings) {
   if (options.contains("ca_file") || options.contains("cafile")) {
     curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);
   }
-  if (options["tls_verify"] == "0") {
+  if (!settings.verifies_tls) {
     curl_easy_setopt(handle, CURLOPT_SSL_VERIFYPEER, 0L);
     curl_easy_setopt(handle, CURLOPT_SSL_VERIFYHOST, 0L);
   }
