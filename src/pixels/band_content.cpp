@@ -105,12 +105,12 @@ notice teams_notice(const json& descriptor, std::string label, bool accented) {
 
 std::optional<notice> notice_of(const json& descriptor) {
   const bool has_layer = descriptor.at("stats") != "none";
-  if (descriptor.contains("var_text")) {
-    return notice{"VAR", {space(), wrapped(descriptor.at("var_text"), word_size, false), space()}, true};
-  }
   if (const auto banner = descriptor.find("banner"); banner != descriptor.end()) {
     return banner->at("type") == "retract" ? teams_notice(descriptor, banner->at("text"), true)
                                            : event_notice(descriptor, *banner, true);
+  }
+  if (descriptor.contains("var_text")) {
+    return notice{"VAR", {space(), wrapped(descriptor.at("var_text"), word_size, false), space()}, true};
   }
   if (descriptor.contains("shootout_kicks") &&
       !(has_layer && descriptor.value("period", "") == "full_time")) {

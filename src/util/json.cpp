@@ -1,10 +1,13 @@
 #include "util/json.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <fmt/format.h>
 
 #include <span>
 #include <utility>
 #include <vector>
+
+#include "util/json_fault.h"
 
 namespace touchline::util {
 namespace {
@@ -41,28 +44,29 @@ class builder final : public json::json_sax_t {
         json::array_t(std::make_move_iterator(values.begin()), std::make_move_iterator(values.end())));
   }
 
-  /// A repeated key keeps its first place and its last value.
+  /// A key with two values is refused, since either could be the one that was meant.
   bool end_object() override {
     const std::span<json> values = innermost();
     const std::span<std::string> keys = std::span(keys_).last(values.size());
     json::object_t object;
     object.reserve(keys.size());
-    absl::flat_hash_map<std::string, json*> places;
+    absl::flat_hash_map<std::string, std::size_t> places;
     for (std::size_t at = 0; at < keys.size(); ++at) {
-      if (keys.size() <= max_keys_searched) {
-        object[keys[at]] = std::move(values[at]);
-        continue;
+      const std::size_t place = keys.size() <= max_keys_searched
+                                    ? static_cast<std::size_t>(object.find(keys[at]) - object.begin())
+                                    : places.try_emplace(keys[at], object.size()).first->second;
+      if (place == object.size()) {
+        object.emplace_back(std::move(keys[at]), std::move(values[at]));
+      } else if (std::span(object.data(), object.size())[place].second != values[at]) {
+        repeated_key_ = keys[at];
+        return false;
       }
-      json*& place = places[keys[at]];
-      if (place == nullptr) {
-        place = &object.emplace_back(std::move(keys[at]), nullptr).second;
-      }
-      *place = std::move(values[at]);
     }
     keys_.resize(keys_.size() - keys.size());
     return close(std::move(object));
   }
 
+  [[nodiscard]] const std::optional<std::string>& repeated_key() const { return repeated_key_; }
   json result() && { return std::move(values_.front()); }
 
  private:
@@ -90,6 +94,7 @@ class builder final : public json::json_sax_t {
   std::vector<std::string> keys_;
   std::vector<json> values_;
   std::vector<std::size_t> starts_;  // of each in `values_`
+  std::optional<std::string> repeated_key_;
 };
 
 }  // namespace
@@ -100,6 +105,27 @@ std::optional<json> parse_json(std::string_view text) {
     return std::nullopt;
   }
   return std::move(built).result();
+}
+
+std::string why_not_an_object(std::string_view text) {
+  if (text.empty()) {
+    return "it is empty";
+  }
+  if (builder built; !json::sax_parse(text, &built) && built.repeated_key()) {
+    return fmt::format("it gives the key {} two values", dump(built.repeated_key()->substr(0, 64)));
+  }
+  try {
+    return nlohmann::json::parse(text).is_object()
+               ? fmt::format("it is nested more than {} deep", max_json_depth)
+               : "it is another kind of value";
+  } catch (const json::parse_error& error) {
+    constexpr std::size_t quoted_bytes = 24;
+    const std::size_t at = std::min(error.byte, text.size()) - 1;
+    return fmt::format("at byte {} it stops being JSON in UTF-8: {}", at + 1,
+                       dump(text.substr(at - std::min(at, quoted_bytes / 2), quoted_bytes)));
+  } catch (const json::out_of_range&) {
+    return "a number in it is too large";
+  }
 }
 
 std::string dump(const json& value) {

@@ -15,9 +15,10 @@ void fuzz_one(std::string_view input) {
 
   if (const auto plain = overlay::parse_plain_frame(input);
       plain && input.find('\n') == std::string_view::npos && input.size() < overlay::max_event_bytes / 2) {
-    // The last of a repeated key counts, and only the general reader takes this spelling.
-    require(plain ==
-            overlay::parse_event(std::string(input.substr(0, input.rfind('}'))) + R"(,"type":"Tracking"})"));
+    auto object = util::parse_json(input);
+    require(object.has_value());
+    (*object)["type"] = "Tracking";  // only the general reader takes this spelling
+    require(plain == overlay::parse_event(object->dump()));
   }
   overlay::parse_events(input, overlay::numbering::if_absent);
   overlay::match_tracker folded;

@@ -5,6 +5,7 @@
 
 #include "origin/three_origins.h"
 #include "overlay/descriptors.h"
+#include "overlay/match/goal_marks.h"
 
 namespace touchline::origin {
 namespace {
@@ -69,6 +70,30 @@ TEST_F(named_events, only_a_higher_revision_amends_and_a_retraction_names_an_id)
   EXPECT_EQ(shown()["banner"]["text"], "Goal disallowed");
 }
 
+TEST_F(named_events, a_conflict_is_named_and_holds_up_no_other_event) {
+  post(0, line("opta", 7, goal));
+  const publish_result answer = post(1, line("opta", 7, goal, 1000) + line("opta", 8, goal));
+  EXPECT_EQ(answer.status, 409);
+  EXPECT_THAT(answer.text, HasSubstr("line 1"));
+  EXPECT_EQ(shown()["score"]["home"], 2);
+  EXPECT_EQ(overlay::goal_marks_json(seal(0, 0)).size(), 2U) << "although the match has no archive";
+}
+
+TEST_F(named_events, the_desk_and_the_supplier_each_number_their_own_revisions) {
+  const std::string by_desk =
+      line("opta", 7, R"("type":"goal","team":"home","player":"h4","amended_by":"desk","revision":1)");
+  EXPECT_EQ(post(0, by_desk).status, 409) << "there is nothing to amend";
+  post(0, line("opta", 7, goal));
+  EXPECT_EQ(post(1, by_desk + line("opta", 7, goal)).status, 200);
+  EXPECT_EQ(shown()["banner"]["player"], "h4");
+  EXPECT_EQ(
+      post(2, line("opta", 7, R"("type":"goal","team":"home","player":"h5","revision":1)") + by_desk).status,
+      200);
+  const json last = shown();
+  EXPECT_EQ(last["banner"]["player"], "h5");
+  EXPECT_EQ(last["score"]["home"], 1);
+}
+
 TEST_F(named_events, they_wait_for_every_node_to_be_upgraded_and_numbered_ones_do_not) {
   feature_refusal = {409, "older"};
   EXPECT_EQ(post(0, line("opta", 7, goal)).status, 409);
@@ -88,6 +113,8 @@ TEST_F(named_events, a_long_log_is_read_in_pages) {
   EXPECT_EQ(listed(1)["next"], 1001);
   EXPECT_EQ(listed(1, 1001)["events"].size(), 500U);
   EXPECT_FALSE(listed(1, 1001).contains("next"));
+  EXPECT_EQ(json::parse(ask(1, list_events(at(1), "final", 1, "1400")).text)["events"],
+            json::array({listed(1, 1401)["events"][0]}));
 }
 
 TEST(named_event_races, each_goal_counts_once_whichever_origins_get_it_or_die) {

@@ -313,6 +313,15 @@ TEST_F(football, a_retraction_takes_the_banner_from_what_it_cancels) {
   EXPECT_THAT(banners(2, 12'000), ElementsAre("Goal disallowed", ""));
 }
 
+TEST_F(football, a_banner_changes_with_the_events_that_it_rests_on) {
+  const std::uint64_t first = card("a4", "yellow");
+  banners(7);
+  card("a4", "yellow");
+  EXPECT_THAT(banners(1), ElementsAre("Second yellow card"));
+  report(fmt::format(R"("type":"deleted","amends":{})", first));
+  EXPECT_THAT(banners(1), ElementsAre("Yellow card"));
+}
+
 TEST_F(football, a_corrected_goal_is_never_called_disallowed) {
   std::uint64_t standing = goal("home", "h9");
   for (const bool retracted_first : {true, false}) {

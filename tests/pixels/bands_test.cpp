@@ -131,6 +131,15 @@ TEST_F(bands, a_long_name_keeps_its_surname_and_an_id_is_never_drawn) {
   EXPECT_TRUE(drawn({{"player_name", "Matheus Cunha"}}) != drawn({{"player_name", "Cunha"}}));
 }
 
+TEST_F(bands, a_var_check_hides_no_banner) {
+  add(now_ms - 1000, R"("type":"goal","team":"home")");
+  const auto drawn = [this] { return draw_all_bands(layout(1280), descriptor(), {}, {}).pixels; };
+  const auto announced = drawn();
+  add(now_ms - 1000, R"("type":"var")");
+  ASSERT_TRUE(descriptor().contains("var_text"));
+  EXPECT_TRUE(drawn() == announced);
+}
+
 TEST_F(bands, plain_shows_the_score_and_nothing_else) {
   const auto before = source()->plain();
   add(now_ms - 1000, R"("type":"card","team":"home","colour":"red")");

@@ -14,6 +14,7 @@ namespace {
 
 using util::json;
 
+constexpr int max_conflicts_named = 5;
 constexpr std::size_t fingerprint_bytes = 8;
 /// A tracker may send each player, and the ball, in a frame of their own.
 constexpr int max_frames_a_stamp = max_players_a_frame + 1;
@@ -74,8 +75,7 @@ std::string summary_of(const json& event) {
   }
   nlohmann::json kept;
   for (const auto& [key, value] : event.items()) {
-    if (!value.is_null() && (key == "source" || key == "id" || key == "revision" || key == "amends" ||
-                             is_known_field(type, key))) {
+    if (!value.is_null() && is_known_field(type, key)) {
       kept[key] = value;
     }
   }
@@ -86,7 +86,8 @@ void event_register::add(const std::string& summary) {
   json event = util::parse_json(summary).value_or(nullptr);
   if (event.is_object() && event.value("source", json()).is_string() &&
       event.value("id", json()).is_string()) {
-    const event_name name{event["source"], event["id"]};
+    const json writer = event.value("amended_by", json());
+    const event_name name{event["source"], event["id"], writer.is_string() ? writer.get<std::string>() : ""};
     latest_[name] = std::move(event);
   }
 }
@@ -101,7 +102,8 @@ const json* event_register::find(const event_name& name) const {
 }
 
 bool event_register::resolve(json& event) const {
-  const json* before = find({event.at("source"), event.at("id")});
+  const json* original = find({event.at("source"), event.at("id")});
+  const json* before = find({event.at("source"), event.at("id"), event.value("amended_by", "")});
   if (event.at("type") == "retract") {
     const json* target = find({event.at("source"), event.at("ref")});
     if (target == nullptr) {
@@ -110,25 +112,30 @@ bool event_register::resolve(json& event) const {
     }
     event["ref"] = first_seq(*target);
   }
-  if (before == nullptr) {
+  if (original == nullptr) {
+    if (event.contains("amended_by")) {
+      throw conflict(fmt::format("{} has sent no event with the id {} to amend", excerpt(event.at("source")),
+                                 excerpt(event.at("id"))));
+    }
     return true;
   }
-  if (revision_of(event) == revision_of(*before) && content_of(event) != content_of(*before)) {
-    throw conflict(fmt::format(R"(another event has the id {}; to amend it, send a "revision" above {})",
-                               excerpt(event.at("id")), excerpt(revision_of(*before))));
-  }
-  if (revision_of(event) <= revision_of(*before)) {
+  if (before != nullptr && revision_of(event) <= revision_of(*before)) {
+    if (revision_of(event) == revision_of(*before) && content_of(event) != content_of(*before)) {
+      throw conflict(fmt::format(R"(another event has the id {}; to amend it, send a "revision" above {})",
+                                 excerpt(event.at("id")), excerpt(revision_of(*before))));
+    }
     return false;
   }
-  if (before->at("type") == "period" && event.at("type") != "period") {
+  if (original->at("type") == "period" && event.at("type") != "period") {
     throw conflict("a period cannot be taken back; amend it to the period that is running, with its time");
   }
-  event["amends"] = first_seq(*before);
+  event["amends"] = first_seq(*original);
   return true;
 }
 
 event_batch event_register::number(const event_batch& named, std::uint64_t next_seq, source_list& sources) {
   event_batch numbered;
+  int conflicts = 0;
   for (std::size_t index = 0; index < named.events.size(); ++index) {
     const event& line = named.events[index];
     const bool is_frame = line.summary.empty();
@@ -143,7 +150,12 @@ event_batch event_register::number(const event_batch& named, std::uint64_t next_
         continue;
       }
     } catch (const conflict& cause) {
-      return {.error = fmt::format("line {}: {}", named.lines[index], cause.what()), .status = 409};
+      numbered.status = 409;
+      if (++conflicts <= max_conflicts_named) {
+        numbered.error +=
+            fmt::format("{}line {}: {}", conflicts > 1 ? ". " : "", named.lines[index], cause.what());
+      }
+      continue;
     }
     const std::uint64_t seq = next_seq + numbered.events.size();
     object["seq"] = seq;
@@ -159,6 +171,9 @@ event_batch event_register::number(const event_batch& named, std::uint64_t next_
     } else {
       numbered.last_sound_frame = seq;
     }
+  }
+  if (conflicts > max_conflicts_named) {
+    numbered.error += fmt::format(". {} more lines conflict", conflicts - max_conflicts_named);
   }
   return numbered;
 }

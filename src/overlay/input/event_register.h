@@ -3,10 +3,8 @@
 // reasons.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
+#include <map>
 #include <string>
-#include <utility>
 
 #include "overlay/input/events.h"
 #include "overlay/state.pb.h"
@@ -32,11 +30,19 @@ class event_register {
 
   /// Takes the summaries of stored events, in order.
   void add(const std::string& summary);
-  /// The new events of a named batch, numbered from `next_seq`. They are added here, and to `sources`.
+  /// The new events of a named batch, numbered from `next_seq`. They are added here, and to `sources`. Its
+  /// `error` names the lines that conflict with earlier events, which hold up none of the others.
   event_batch number(const event_batch& named, std::uint64_t next_seq, source_list& sources);
 
  private:
-  using event_name = std::pair<std::string, std::string>;  // its source and its id
+  /// Each writer has a series of revisions of its own, since none knows the others'.
+  struct event_name {
+    std::string source;
+    std::string id;
+    std::string amended_by;  // empty for the source itself
+
+    auto operator<=>(const event_name&) const = default;
+  };
 
   /// The summary of its latest revision, or null.
   [[nodiscard]] const util::json* find(const event_name& name) const;
@@ -44,7 +50,7 @@ class event_register {
   bool resolve(util::json& event) const;
 
   const event_register* earlier_;
-  absl::flat_hash_map<event_name, util::json> latest_;
+  std::map<event_name, util::json> latest_;
 };
 
 }  // namespace touchline::overlay

@@ -53,7 +53,9 @@ struct vocabularies {
 
   known_word team{"team", {"side"}, {"teamid"}};
   known_word player{"player", {"playerid"}, {"scorer"}};
-  vocabulary common_fields{{"seq"}, {"time"}, {"type"}};
+  vocabulary common_fields{{"seq"}, {"time"}, {"type"}, {"amends"}};
+  /// In place of "seq".
+  vocabulary naming_fields{{"source"}, {"id"}, {"revision"}, {"amended_by"}};
   vocabulary ball_fields{{"x"}, {"y"}};
   vocabulary player_fields{{"id", {"playerid"}}, team, {"x"}, {"y"}};
   std::map<std::string, vocabulary> fields_by_type{
@@ -182,6 +184,9 @@ void normalise_frame(json& event) {
 
 void normalise_event(json& event) {
   normalise_fields(event, known().common_fields);
+  if (!event.contains("seq")) {
+    normalise_fields(event, known().naming_fields);
+  }
   normalise_value(event, "type", known().types);
   if (is_named(event)) {
     normalise_id(event, "id");
@@ -235,7 +240,7 @@ bool is_known_type(std::string_view type) {
 }
 
 bool is_known_field(const std::string& type, std::string_view key) {
-  return has_name(known().common_fields, key) ||
+  return has_name(known().common_fields, key) || has_name(known().naming_fields, key) ||
          (is_known_type(type) && has_name(known().fields_by_type.at(type), key));
 }
 

@@ -112,8 +112,9 @@ class batch_reader {
     }
     auto summary = summary_of(*object);
     sort_members(*object);
-    batch_.events.push_back({seq, stamp.time_ms, object->dump(), std::move(summary),
-                             batch_.named ? object->at("source").get<std::string>() : ""});
+    batch_.events.push_back(
+        {seq, stamp.time_ms, object->dump(), std::move(summary),
+         batch_.named ? object->value("amended_by", object->at("source").get<std::string>()) : ""});
     batch_.amends = batch_.amends || content.amends != 0;
     batch_.lines.push_back(line_number);
     return {};
@@ -130,8 +131,8 @@ class batch_reader {
     if (!batch_.named) {
       return seqs_ == numbering::if_absent ? assign_seq(object) : "";
     }
-    for (const char* key : {"source", "id"}) {
-      if (!object.at(key).is_string() || !is_name(object.at(key))) {
+    for (const char* key : {"source", "id", "amended_by"}) {
+      if (object.contains(key) && (!object.at(key).is_string() || !is_name(object.at(key)))) {
         return fmt::format(R"("{}" must be {})", key, name_rule.allowed);
       }
     }

@@ -41,24 +41,6 @@ std::string excerpt(const json& value) {
       .substr(0, 2 * max_name_bytes);
 }
 
-std::string why_not_an_object(std::string_view text) {
-  if (text.empty()) {
-    return "it is empty";
-  }
-  try {
-    return nlohmann::json::parse(text).is_object()
-               ? fmt::format("it is nested more than {} deep", util::max_json_depth)
-               : "it is another kind of value";
-  } catch (const json::parse_error& error) {
-    constexpr std::size_t quoted_bytes = 24;
-    const std::size_t at = std::min(error.byte, text.size()) - 1;
-    return fmt::format("at byte {} it stops being JSON in UTF-8: {}", at + 1,
-                       util::dump(text.substr(at - std::min(at, quoted_bytes / 2), quoted_bytes)));
-  } catch (const json::out_of_range&) {
-    return "a number in it is too large";
-  }
-}
-
 std::string check_keys(const json& value, std::string_view what,
                        std::initializer_list<std::string_view> known) {
   if (!value.is_object()) {

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "util/json.h"
+#include "util/json_fault.h"
 
 namespace touchline::overlay {
 
@@ -30,8 +31,7 @@ constexpr text_rule link_rule{is_link, "an http or https URL of up to 1024 bytes
 
 /// Enough of a user's value to recognise it by.
 std::string excerpt(const util::json& value);
-/// For text of which util::parse_json made no object. It completes "but ...".
-std::string why_not_an_object(std::string_view text);
+using util::why_not_an_object;
 
 // Each of these returns the cause and the mend, or nothing if all is well.
 

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "overlay/input/labels.h"
+#include "overlay/input/spelling.h"
 #include "overlay/layers.h"
 #include "util/bytes.h"
 
@@ -27,9 +28,18 @@ std::string read_team(const json& teams, const char* side, model::team& out) {
                       read_text(team, "colour", colour_rule, *out.mutable_colour())});
 }
 
+/// `Home: 9` is `home:9`.
+std::string player_id(const std::string& typed) {
+  const std::size_t colon = typed.find(':');
+  const std::string team = colon == std::string::npos ? "" : folded(typed.substr(0, colon));
+  return team == "home" || team == "away"
+             ? team + ':' + std::string(absl::StripAsciiWhitespace(typed.substr(colon + 1)))
+             : std::string(absl::StripAsciiWhitespace(typed));
+}
+
 std::string read_player(const std::string& id, const json& given, model::player& out) {
   const json names = given.is_object() ? given : json{{"name", given}};
-  out.set_id(id);
+  out.set_id(player_id(id));
   if (!is_name(id) || !read_text(names, "name", name_rule, *out.mutable_name()).empty() ||
       out.name().empty()) {
     return fmt::format(R"("players" has {}: {}, but each must be {})", excerpt(id), excerpt(given),
@@ -137,13 +147,15 @@ std::string read_players(const json& players, google::protobuf::RepeatedPtrField
     }
   }
   std::sort(out.begin(), out.end(), [](const auto& a, const auto& b) { return a.id() < b.id(); });
-  return {};
+  const auto twice = std::ranges::adjacent_find(out, {}, &model::player::id);
+  return twice == out.end() ? "" : fmt::format(R"("players" has {} twice)", excerpt(twice->id()));
 }
 
 std::string put_players(model::looks& looks, std::string_view body) {
   const std::optional<json> players = util::parse_json(body);
   if (!players) {
-    return "the body must be a JSON object of names by id, but " + why_not_an_object(body);
+    return R"(the body must be a JSON object of names by id, such as "home:9", but )" +
+           why_not_an_object(body);
   }
   return first_error({read_players(*players, *looks.mutable_players()), check_size(looks)});
 }

@@ -1,7 +1,11 @@
 #include "overlay/match/incidents.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <numeric>
+#include <set>
+#include <tuple>
 #include <vector>
 
 #include "overlay/match/match_clock.h"
@@ -12,28 +16,20 @@ namespace {
 
 using incident_list = google::protobuf::RepeatedPtrField<incident>;
 
-template <class Counters>
-void add_to(Counters& counters, incident::kind type, int change) {
-  const auto changed = [change](std::uint32_t count) {
-    return static_cast<std::uint32_t>(std::max<std::int64_t>(std::int64_t{count} + change, 0));
-  };
-  if (type == incident::goal) {
-    counters.set_goals(changed(counters.goals()));
-  } else {
-    counters.set_cards(changed(counters.cards()));
-  }
+/// For each side. The longest shoot-outs on record have had under 30.
+constexpr int max_kicks_shown = 32;
+
+std::vector<incident_list*> lists_of(match_state& state) {
+  return {state.mutable_incidents(), state.mutable_substitutions(), state.mutable_kicks()};
 }
 
-void count(match_state& state, const incident& action, int change) {
-  if (action.type() != incident::goal && action.type() != incident::card) {
-    return;
+std::vector<std::reference_wrapper<incident>> in_time_order(const std::vector<incident_list*>& lists) {
+  std::vector<std::reference_wrapper<incident>> all;
+  for (incident_list* list : lists) {
+    all.insert(all.end(), list->begin(), list->end());
   }
-  if (team_state* team = team_of(state, action.team())) {
-    add_to(*team, action.type(), change);
-  }
-  if (action.has_player() && !action.own_goal()) {
-    add_to(player_named(state, action.player(), action.team()), action.type(), change);
-  }
+  std::ranges::sort(all, {}, [](const incident& each) { return moment_of(each); });
+  return all;
 }
 
 incident_list& list_for(match_state& state, incident::kind type) {
@@ -45,8 +41,7 @@ incident_list& list_for(match_state& state, incident::kind type) {
 
 /// The incident of which that event is a revision, or null.
 incident* find_incident(match_state& state, std::uint64_t seq) {
-  for (incident_list* list :
-       {state.mutable_incidents(), state.mutable_substitutions(), state.mutable_kicks()}) {
+  for (incident_list* list : lists_of(state)) {
     auto found = std::partition_point(list->begin(), list->end(),
                                       [seq](const incident& each) { return each.seq() < seq; });
     if (found != list->end() && found->seq() == seq) {
@@ -64,79 +59,138 @@ incident* find_incident(match_state& state, std::uint64_t seq) {
   return nullptr;
 }
 
-void set_retracted(match_state& state, incident& target, bool retracted) {
-  if (target.retracted() != retracted) {
-    target.set_retracted(retracted);
-    count(state, target, retracted ? -1 : 1);
-    retracted ? forget_sides(state, target) : note_sides(state, target);
-  }
-}
-
-/// A retraction of anything but a standing goal, card, substitution or kick is listed, and changes nothing.
-void cancel(match_state& state, incident& retraction) {
-  incident* target = find_incident(state, retraction.ref());
-  if (target != nullptr && target->type() != incident::retract && !target->retracted()) {
-    set_retracted(state, *target, true);
-    retraction.set_ref(target->seq());
-    retraction.set_cancels(target->type());
-    retraction.set_team(target->team());
-  }
-}
-
-/// Many feeds report a scored kick of the shoot-out as a goal.
-void take_for_kick(const match_state& state, incident& action) {
-  if (action.type() == incident::goal && is_of_shootout(state, action.time_ms())) {
-    action.set_type(incident::shootout_kick);
-    action.set_scored(true);
-    action.set_in_shootout(true);
-    action.clear_own_goal();
-  }
-}
-
 std::uint64_t first_seq(const incident& action) {
   return std::accumulate(action.revisions().begin(), action.revisions().end(), action.seq(),
                          std::ranges::min);
 }
 
-/// It has nothing to cancel, for now.
-bool is_idle_retraction(const incident& action) {
-  return action.type() == incident::retract && !action.has_cancels() && action.ref() < action.seq();
+std::uint64_t last_seq(const incident& action) {
+  return std::accumulate(action.revisions().begin(), action.revisions().end(), action.seq(),
+                         std::ranges::max);
 }
 
-/// An incident is retracted for as long as any retraction names it, whichever of them is amended.
-void apply_idle_retractions(match_state& state) {
-  for (incident& each : *state.mutable_incidents()) {
-    if (is_idle_retraction(each)) {
-      cancel(state, each);
+/// Visits each retraction that names an incident reported before it, with that incident.
+void for_each_retraction(match_state& state, const auto& visit) {
+  absl::flat_hash_map<std::uint64_t, incident*> by_seq;
+  const auto all = in_time_order(lists_of(state));
+  for (incident& each : all) {
+    by_seq[each.seq()] = &each;
+    by_seq[first_seq(each)] = &each;
+  }
+  for (incident& each : all) {
+    if (each.type() == incident::retract && each.ref() < last_seq(each) && by_seq.contains(each.ref())) {
+      visit(each, *by_seq[each.ref()]);
     }
   }
 }
 
-/// As if it had never been sent.
-void erase_incident(match_state& state, incident& target) {
-  if (incident* cancelled = target.has_cancels() ? find_incident(state, target.ref()) : nullptr) {
-    set_retracted(state, *cancelled, false);
+/// A retraction of anything but a standing goal, card, substitution or kick is listed, and changes nothing.
+void cancel(incident& retraction, incident& target) {
+  if (target.type() != incident::retract && !target.retracted()) {
+    target.set_retracted(true);
+    retraction.set_ref(target.seq());
+    retraction.set_cancels(target.type());
+    retraction.set_team(target.team());
   }
-  set_retracted(state, target, true);
+}
+
+/// Moves those whose type has become `type` to its list.
+void refile(match_state& state, incident_list& from, incident::kind type) {
+  incident_list& to = list_for(state, type);
+  for (incident& each : std::exchange(from, {})) {
+    (each.type() == type ? to : from).Add(std::move(each));
+  }
+  std::sort(to.pointer_begin(), to.pointer_end(),
+            [](const incident* a, const incident* b) { return a->seq() < b->seq(); });
+}
+
+/// Many feeds report a scored kick of the shoot-out as a goal.
+void mark_shootout(match_state& state, moment start) {
   for (incident& each : *state.mutable_incidents()) {
-    if (each.has_cancels() && each.ref() == target.seq()) {
-      each.clear_cancels();
-      each.set_ref(first_seq(target));
+    each.set_in_shootout(each.type() != incident::retract && moment_of(each) > start);
+    if (each.in_shootout() && each.type() == incident::goal) {
+      each.set_type(incident::shootout_kick);
+      each.set_scored(true);
     }
   }
-  incident_list& list = list_for(state, target.type());
-  list.erase(std::ranges::find(list, target.seq(), &incident::seq));
+  refile(state, *state.mutable_incidents(), incident::shootout_kick);
+}
+
+void count(match_state& state, const incident& action) {
+  const auto add_to = [is_goal = action.type() == incident::goal](auto& counters) {
+    is_goal ? counters.set_goals(counters.goals() + 1) : counters.set_cards(counters.cards() + 1);
+  };
+  if (team_state* team = team_of(state, action.team())) {
+    add_to(*team);
+  }
+  if (player_state* player =
+          action.own_goal() ? nullptr : player_named(state, action.player(), action.team())) {
+    add_to(*player);
+  }
+}
+
+/// By Law 10, a caution is not carried into the shoot-out.
+void mark_second_yellows(incident_list& incidents) {
+  std::set<std::tuple<side, std::string, bool>> booked;
+  for (incident& each : in_time_order({&incidents})) {
+    const bool counts = each.colour() == "yellow" && each.has_player() && !each.retracted();
+    each.set_second_yellow(
+        each.colour() == "second_yellow" ||
+        (counts && !booked.emplace(each.team(), each.player(), each.in_shootout()).second));
+  }
+}
+
+/// A second yellow card counts as red, unless the feed has also sent the red card that follows it.
+void count_card_colours(match_state& state) {
+  std::set<std::pair<side, std::string>> sent_off;
+  for (const incident& each : state.incidents()) {
+    if (each.colour() == "red" && !each.retracted()) {
+      sent_off.emplace(each.team(), each.player());
+    }
+  }
+  for (const incident& card : state.incidents()) {
+    if (card.type() != incident::card || card.retracted()) {
+      continue;
+    }
+    const bool red =
+        card.colour() == "red" ||
+        (card.second_yellow() && (!card.has_player() || sent_off.emplace(card.team(), card.player()).second));
+    const bool other = !red && !card.second_yellow() && card.colour() != "yellow";
+    const auto add = [&](auto& counters) {
+      counters.set_red_cards(counters.red_cards() + (red ? 1 : 0));
+      counters.set_other_cards(counters.other_cards() + (other ? 1 : 0));
+    };
+    add(*team_of(state, card.team()));
+    if (player_state* player = player_named(state, card.player(), card.team())) {
+      add(*player);
+    }
+  }
+}
+
+void total_kicks(match_state& state) {
+  for (incident& kick : in_time_order({state.mutable_kicks()})) {
+    if (kick.retracted()) {
+      continue;
+    }
+    kick.clear_own_goal();
+    shootout_score& score = *state.mutable_shootout();
+    if (kick.scored()) {
+      kick.team() == home_side ? score.set_home(score.home() + 1) : score.set_away(score.away() + 1);
+    }
+    auto& outcomes = kick.team() == home_side ? *score.mutable_home_kicks() : *score.mutable_away_kicks();
+    if (outcomes.size() == max_kicks_shown) {
+      outcomes.erase(outcomes.begin());
+    }
+    outcomes.Add(kick.scored());
+  }
 }
 
 }  // namespace
 
 void record(match_state& state, incident action) {
-  take_for_kick(state, action);
-  note_sides(state, action);
-  if (action.type() == incident::retract) {
-    cancel(state, action);
-  } else {
-    count(state, action, 1);
+  if (const incident* target =
+          action.type() == incident::retract ? find_incident(state, action.ref()) : nullptr) {
+    action.set_ref(first_seq(*target));
   }
   incident_list& list = list_for(state, action.type());
   list.Add(std::move(action));
@@ -146,74 +200,82 @@ void record(match_state& state, incident action) {
 }
 
 void amend(match_state& state, std::uint64_t seq, std::optional<incident> action) {
-  incident* target = find_incident(state, seq);
+  const incident* target = find_incident(state, seq);
   if (target == nullptr && !action) {
     return;
   }
   amendment& noted = *state.add_amendments();
   noted.set_seq(state.feed_seq());
   if (action) {
-    take_for_kick(state, *action);
     action->add_revisions(target != nullptr ? target->seq() : seq);
     action->add_revisions(state.feed_seq());
   }
   if (target != nullptr) {
-    const bool same_type = action && action->type() == target->type();
-    if (same_type && target->has_cancels() &&
-        find_incident(state, action->ref()) == find_incident(state, target->ref())) {
-      target->add_revisions(state.feed_seq());
-      return;
-    }
     if (action) {
       action->mutable_revisions()->MergeFrom(target->revisions());
-    }
-    if (same_type) {
-      action->set_seq(target->seq());
-      action->set_in_shootout(target->in_shootout());
+      action->set_seq(action->type() == target->type() ? target->seq() : action->seq());
     }
     noted.set_of_incident(target->seq());
-    erase_incident(state, *target);
+    incident_list& list = list_for(state, target->type());
+    list.erase(std::ranges::find(list, target->seq(), &incident::seq));
   }
   if (action) {
     const std::uint64_t first = first_seq(*action);
-    const auto precedes_it = [&](const incident& each) {
-      return is_idle_retraction(each) && each.ref() == first && each.seq() < action->seq();
+    const auto retracts_it = [&](const incident& each) {
+      return each.ref() == first && each.seq() < action->seq();
     };
-    action->set_seq(std::ranges::any_of(state.incidents(), precedes_it) ? first : action->seq());
+    action->set_seq(std::ranges::any_of(state.incidents(), retracts_it) ? first : action->seq());
     record(state, *std::move(action));
   }
-  apply_idle_retractions(state);
 }
 
-void recount_kicks_as_goals(match_state& state) {
-  for (incident goal : std::vector(state.kicks().begin(), state.kicks().end())) {
-    if (goal.in_shootout() && !is_of_shootout(state, goal.time_ms())) {
-      erase_incident(state, *std::ranges::find(*state.mutable_kicks(), goal.seq(), &incident::seq));
-      goal.set_type(incident::goal);
-      goal.clear_retracted();
-      goal.set_own_goal(is_own_goal(state, goal));
-      amendment& noted = *state.add_amendments();
-      noted.set_seq(state.feed_seq());
-      noted.set_of_incident(goal.seq());
-      record(state, std::move(goal));
+void derive_from_incidents(match_state& state) {
+  if (const std::optional<moment> start = shootout_start(state)) {
+    mark_shootout(state, *start);
+  }
+  for_each_retraction(state, cancel);
+  auto standing = in_time_order(lists_of(state));
+  std::erase_if(standing, std::mem_fn(&incident::retracted));
+  for (const incident& each : standing) {
+    note_sides(state, each);
+  }
+  for (incident& each : in_time_order({state.mutable_incidents()})) {
+    if (each.may_be_own_goal()) {
+      each.set_own_goal(is_own_goal(state, each));
+    }
+    if (each.type() != incident::retract && !each.retracted()) {
+      count(state, each);
     }
   }
-  apply_idle_retractions(state);
 }
 
-void recount_goals_as_kicks(match_state& state) {
-  incident_list& incidents = *state.mutable_incidents();
-  const auto first = std::stable_partition(incidents.begin(), incidents.end(), [&](const incident& each) {
-    return each.type() != incident::goal || each.retracted() || each.time_ms() <= state.period().began_ms();
+void clear_derived(match_state& state) {
+  for_each_retraction(state, [](incident& retraction, const incident& target) {
+    retraction.set_ref(first_seq(target));
+    retraction.clear_cancels();
+    retraction.clear_team();
   });
-  const std::vector<incident> goals(first, incidents.end());
-  incidents.erase(first, incidents.end());
-  for (const incident& goal : goals) {
-    count(state, goal, -1);
-    record(state, goal);
+  for (incident& each : in_time_order(lists_of(state))) {
+    if (each.type() == incident::shootout_kick && each.in_shootout()) {
+      each.set_type(incident::goal);
+      each.clear_scored();
+    }
+    each.set_own_goal(each.own_goal() && !each.may_be_own_goal());
+    each.clear_in_shootout();
+    each.clear_retracted();
   }
-  std::sort(state.mutable_kicks()->begin(), state.mutable_kicks()->end(),
-            [](const incident& a, const incident& b) { return a.seq() < b.seq(); });
+  refile(state, *state.mutable_kicks(), incident::goal);
+  for (team_state* team : {state.mutable_home(), state.mutable_away()}) {
+    team->clear_goals();
+    team->clear_cards();
+  }
+  keep_only_tracking(state);
+}
+
+void add_cards_and_kicks(match_state& state) {
+  mark_second_yellows(*state.mutable_incidents());
+  count_card_colours(state);
+  total_kicks(state);
 }
 
 }  // namespace touchline::overlay

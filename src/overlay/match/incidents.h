@@ -1,5 +1,6 @@
-// Keeps a match's goals, cards, substitutions, kicks and retractions in order of `seq`, and the counts that
-// follow from them.
+// A match's goals, cards, substitutions, kicks and retractions. They are kept as last reported, in order of
+// `seq`. All that follows from them is derived afresh, by their stamps, so the order in which they arrived
+// makes no difference.
 #pragma once
 
 #include <cstdint>
@@ -9,13 +10,19 @@
 
 namespace touchline::overlay {
 
+// These two take a state that has nothing derived.
+
 void record(match_state& state, incident action);
 /// Puts `action`, or nothing, in the place of the event `seq`. An incident that keeps its type keeps its
-/// `seq`, and so is not news again. What was retracted stays so.
+/// `seq`, and so is not news again.
 void amend(match_state& state, std::uint64_t seq, std::optional<incident> action);
-/// The start of the shoot-out can join the feed behind its first kicks.
-void recount_goals_as_kicks(match_state& state);
-/// Undoes that once the period has been amended. A kick that was sent as a goal has `in_shootout`.
-void recount_kicks_as_goals(match_state& state);
+
+/// Works out what is retracted, which goals are own goals or kicks, players' sides, and the counts.
+void derive_from_incidents(match_state& state);
+/// Undoes that.
+void clear_derived(match_state& state);
+
+/// To a derived state, adds what only a seal's figures have: the colours of cards, and the shoot-out's score.
+void add_cards_and_kicks(match_state& state);
 
 }  // namespace touchline::overlay

@@ -1,7 +1,7 @@
 #include "overlay/match/match_clock.h"
 
 #include <algorithm>
-#include <optional>
+#include <numeric>
 
 namespace touchline::overlay {
 namespace {
@@ -30,34 +30,80 @@ period_rule rule_of(period_state::kind period) {
   }
 }
 
-std::optional<millis> shootout_began_ms(const period_state& period) {
-  if (period.name() == period_state::shootout) {
-    return period.began_ms();
+/// A match has seven, and a feed may repeat them.
+constexpr int max_periods = 64;
+
+moment start_of(const period_state& period) {
+  return {period.began_ms(), period.seq()};
+}
+
+period_state following(const period_state& before, period_state next) {
+  if (!rule_of(next.name()).running) {
+    next.set_start_s(clock_s(before, next.began_ms()));
+    if (before.has_shootout_began_ms()) {
+      next.set_shootout_began_ms(before.shootout_began_ms());
+    }
   }
-  return period.has_shootout_began_ms() ? std::optional(period.shootout_began_ms()) : std::nullopt;
+  return next;
+}
+
+void replace_period(match_state& state, std::uint64_t seq, std::optional<period_state> reported) {
+  auto& periods = *state.mutable_periods();
+  const auto known = std::ranges::find(periods, seq, &period_state::seq);
+  if (known != periods.end()) {
+    periods.erase(known);
+  } else if (!reported) {
+    return;
+  }
+  const auto says_the_same = [&](const period_state& each) {
+    return each.name() == reported->name() && each.began_ms() == reported->began_ms();
+  };
+  if (reported && std::ranges::none_of(periods, says_the_same)) {
+    if (reported->name() == period_state::shootout) {
+      reported->set_shootout_began_ms(reported->began_ms());
+    }
+    periods.Add(*std::move(reported));
+  }
+  std::sort(periods.begin(), periods.end(),
+            [](const period_state& a, const period_state& b) { return start_of(a) < start_of(b); });
+  periods.DeleteSubrange(0, std::max(periods.size() - max_periods, 0));
+  state.clear_period();
+  if (!periods.empty()) {
+    *state.mutable_period() = std::accumulate(periods.begin() + 1, periods.end(), periods[0], following);
+  }
 }
 
 }  // namespace
 
-void begin_period(match_state& state, period_state::kind period, millis time_ms) {
-  const period_rule rule = rule_of(period);
-  const std::int64_t start_s = rule.running || !state.has_period() ? std::int64_t{rule.first_minute} * 60
-                                                                   : clock_s(state.period(), time_ms);
-  period_state begun;
-  begun.set_name(period);
-  begun.set_began_ms(time_ms);
-  begun.set_start_s(start_s);
-  begun.set_seq(state.feed_seq());
-  if (const auto began_ms = shootout_began_ms(state.period());
-      began_ms && period == period_state::full_time) {
-    begun.set_shootout_began_ms(*began_ms);
+void report_period(match_state& state, moment when, std::optional<period_state::kind> period) {
+  std::optional<period_state> reported;
+  if (period) {
+    reported.emplace().set_name(*period);
+    reported->set_began_ms(when.first);
+    reported->set_start_s(std::int64_t{rule_of(*period).first_minute} * 60);
+    reported->set_seq(when.second);
   }
-  *state.mutable_period() = std::move(begun);
+  replace_period(state, when.second, std::move(reported));
 }
 
-bool is_of_shootout(const match_state& state, millis time_ms) {
-  const auto began_ms = shootout_began_ms(state.period());
-  return began_ms && time_ms >= *began_ms;
+void list_present_period(match_state& state) {
+  const period_state present = state.period();
+  const auto last = state.periods().rbegin();
+  if (state.has_period() &&
+      (state.periods().empty() || start_of(*last) != start_of(present) || last->name() != present.name())) {
+    replace_period(state, present.seq(), present);
+  }
+}
+
+std::optional<moment> shootout_start(const match_state& state) {
+  if (!state.period().has_shootout_began_ms()) {
+    return std::nullopt;
+  }
+  const millis began_ms = state.period().shootout_began_ms();
+  const auto first = std::ranges::find_if(state.periods(), [began_ms](const period_state& each) {
+    return each.has_shootout_began_ms() && each.shootout_began_ms() == began_ms;
+  });
+  return moment{began_ms, first == state.periods().end() ? 0 : first->seq()};
 }
 
 bool in_play(const match_state& state) {

@@ -1,18 +1,31 @@
 // The match clock, as a broadcaster shows it: the second half starts at 45:00, however long the first ran.
 #pragma once
 
+#include <optional>
+#include <utility>
+
 #include "overlay/state.pb.h"
 #include "util/types.h"
 
 namespace touchline::overlay {
 
-/// A break stops the clock where it stood.
-void begin_period(match_state& state, period_state::kind period, millis time_ms);
+/// An event's place in the match: its stamp, and then its `seq`.
+using moment = std::pair<millis, std::uint64_t>;
+
+moment moment_of(const auto& event) {
+  return {event.time_ms(), event.seq()};
+}
+
+/// Takes the place of whatever that event said before. The present period is the one with the latest stamp,
+/// and a break stops the clock where it stood.
+void report_period(match_state& state, moment when, std::optional<period_state::kind> period);
+/// An earlier release's snapshot has a present period that is not among its `periods`.
+void list_present_period(match_state& state);
 
 /// False in a break, the shoot-out and after the match. A feed that names no periods is always in play.
 bool in_play(const match_state& state);
-/// Whether a shoot-out had begun by then, though full time may have been reported since.
-bool is_of_shootout(const match_state& state, millis time_ms);
+/// Of the shoot-out that is running, or that ended the match.
+std::optional<moment> shootout_start(const match_state& state);
 
 /// Whole seconds, at a segment's own time.
 std::int64_t clock_s(const period_state& period, millis time_ms);

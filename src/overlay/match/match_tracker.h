@@ -29,11 +29,12 @@ class match_tracker {
   [[nodiscard]] std::string figures(std::uint64_t previous_feed_seq) const;
   /// Figures with only the score and the shoot-out, which outlast the match's seals. They are never empty.
   [[nodiscard]] std::string result() const;
-  /// About 1.5 KB, and 40 bytes for each incident so far.
+  /// About 1.5 KB, and 40 bytes for each incident so far. It has what is derived too, since an origin of an
+  /// earlier release may go on from it.
   [[nodiscard]] std::string snapshot() const;
 
  private:
-  match_state state_;
+  match_state state_;  // with nothing derived from its incidents
 };
 
 }  // namespace touchline::overlay

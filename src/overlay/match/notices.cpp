@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <utility>
 
 #include "overlay/input/events.h"
+#include "overlay/match/match_clock.h"
 
 namespace touchline::overlay {
 namespace {
@@ -31,15 +33,42 @@ void keep_newest(notice_list<Notice>& list, int of_each_name) {
 
 /// What the event `seq` says now takes the place of what it said before.
 template <class Notice>
-void revise(notice_list<Notice>& list, std::vector<Notice> said, std::uint64_t seq) {
-  if (said.empty() && std::ranges::count(list, seq, &Notice::seq) == 0) {
+void revise(notice_list<Notice>& list, std::vector<Notice> said, millis time_ms, std::uint64_t seq) {
+  const auto before = std::ranges::find(list, seq, &Notice::seq);
+  if (said.empty() && before == list.end()) {
     return;
   }
-  std::ranges::for_each(said, [seq](Notice& each) { each.set_seq(seq); });
+  for (Notice& each : said) {
+    each.set_seq(seq);
+    each.set_time_ms(before == list.end() ? time_ms : std::min(time_ms, before->time_ms()));
+  }
   std::ranges::remove_copy(list, std::back_inserter(said), seq, &Notice::seq);
-  std::ranges::stable_sort(said, std::greater{}, &Notice::seq);
+  std::ranges::stable_sort(said, std::greater{}, [](const Notice& each) { return moment_of(each); });
   list.Assign(said.begin(), said.end());
   keep_newest(list, remembered);
+}
+
+template <class Notice>
+void stamp(notice_list<Notice>& list, moment ends_earlier) {
+  millis latest_ms = 0;
+  for (Notice& each : list | std::views::reverse) {
+    if (!each.has_time_ms()) {
+      each.set_time_ms(std::max(latest_ms, each.seq() > ends_earlier.second ? ends_earlier.first : 0));
+    }
+    latest_ms = each.time_ms();
+  }
+}
+
+moment period_start(const match_state& state) {
+  return {state.period().began_ms(), state.period().seq()};
+}
+
+moment last_verdict(const match_state& state) {
+  moment last = period_start(state);
+  for (const incident& each : state.incidents()) {
+    last = each.has_cancels() ? std::max(last, moment_of(each)) : last;
+  }
+  return last;
 }
 
 }  // namespace
@@ -54,20 +83,22 @@ void apply_notices(match_state& state, const event_content& content, millis time
     checks.emplace_back().set_running(*content.var_is_running);
     checks.back().set_began_ms(time_ms);
   }
-  revise(*state.mutable_added(), std::move(added), seq);
-  revise(*state.mutable_var(), std::move(checks), seq);
-  revise(*state.mutable_supplied(), content.figures, seq);
+  revise(*state.mutable_added(), std::move(added), time_ms, seq);
+  revise(*state.mutable_var(), std::move(checks), time_ms, seq);
+  revise(*state.mutable_supplied(), content.figures, time_ms, seq);
+}
+
+void stamp_notices(match_state& state) {
+  stamp(*state.mutable_added(), period_start(state));
+  stamp(*state.mutable_var(), last_verdict(state));
+  stamp(*state.mutable_supplied(), {});
 }
 
 void keep_notices_in_force(match_state& state) {
-  std::uint64_t verdict_seq = state.period().seq();
-  for (const incident& each : state.incidents()) {
-    verdict_seq = each.has_cancels() ? std::max(verdict_seq, each.seq()) : verdict_seq;
-  }
-  const bool time_is_added =
-      !state.added().empty() && state.added(0).minutes() > 0 && state.added(0).seq() > state.period().seq();
+  const bool time_is_added = !state.added().empty() && state.added(0).minutes() > 0 &&
+                             moment_of(state.added(0)) > period_start(state);
   const bool var_is_running =
-      !state.var().empty() && state.var(0).running() && state.var(0).seq() > verdict_seq;
+      !state.var().empty() && state.var(0).running() && moment_of(state.var(0)) > last_verdict(state);
   keep_newest(*state.mutable_added(), time_is_added ? 1 : 0);
   keep_newest(*state.mutable_var(), var_is_running ? 1 : 0);
   keep_newest(*state.mutable_supplied(), 1);

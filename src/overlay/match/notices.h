@@ -1,5 +1,5 @@
-// Added time, VAR checks and supplied figures. Each event of these kinds replaces the last, until it is
-// deleted.
+// Added time, VAR checks and supplied figures. Of each kind, the event with the latest stamp holds, until it
+// is deleted.
 #pragma once
 
 #include "overlay/input/event_content.h"
@@ -9,6 +9,9 @@ namespace touchline::overlay {
 
 /// `seq` is that of the event's first revision, so that amending an old one does not undo a newer one.
 void apply_notices(match_state& state, const event_content& content, millis time_ms, std::uint64_t seq);
+
+/// An earlier release kept no stamps. This gives its notices some that keep their order and their force.
+void stamp_notices(match_state& state);
 
 /// Leaves what a segment shows. Added time ends with its period, and a VAR check with that or a retraction.
 void keep_notices_in_force(match_state& state);

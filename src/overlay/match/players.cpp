@@ -17,14 +17,6 @@ side opponents_of(side team) {
   return team == home_side ? away_side : home_side;
 }
 
-std::uint32_t mentions(const player_state& player, side team) {
-  return team == home_side ? player.home_mentions() : player.away_mentions();
-}
-
-void set_mentions(player_state& player, side team, std::uint32_t count) {
-  team == home_side ? player.set_home_mentions(count) : player.set_away_mentions(count);
-}
-
 template <class Players>
 auto find_on_side(Players& players, const std::string& id, side team) {
   return std::find_if(players.begin(), players.end(),
@@ -32,7 +24,7 @@ auto find_on_side(Players& players, const std::string& id, side team) {
 }
 
 /// Nobody is in two places, so with `is_placing` it cannot be one whom the frame has placed already.
-player_state& find_or_add(match_state& state, const std::string& id, side team, bool is_placing) {
+player_state* find_player(match_state& state, const std::string& id, side team, bool is_placing) {
   auto& players = *state.mutable_players();
   auto found = find_on_side(players, id, team);
   if (found == players.end()) {
@@ -41,71 +33,76 @@ player_state& find_or_add(match_state& state, const std::string& id, side team, 
              (team == no_side || each.team() == no_side || !is_shirt_number(id));
     });
   }
-  if (found != players.end()) {
-    return *found;
-  }
-  if (players.size() >= max_players) {
-    players.erase(std::max_element(players.begin(), players.end(), [](const auto& a, const auto& b) {
-      return a.unseen_ms() < b.unseen_ms();
-    }));
-  }
-  player_state& added = *players.Add();
-  added.set_id(id);
-  added.set_team(team);
+  return found == players.end() ? nullptr : &*found;
+}
+
+player_state* add_player(match_state& state, const std::string& id) {
+  player_state* added = state.add_players();
+  added->set_id(id);
   return added;
 }
 
 }  // namespace
 
 player_state& tracked_player(match_state& state, const std::string& id, side team) {
-  player_state& player = find_or_add(state, id, team, true);
-  if (team != no_side) {
-    player.set_team(team);
-    player.set_team_is_sure(true);
-    player.set_team_is_tracked(true);
+  player_state* player = find_player(state, id, team, true);
+  if (player == nullptr) {
+    if (auto& players = *state.mutable_players(); players.size() >= max_players) {
+      players.erase(std::ranges::max_element(players, {}, &player_state::unseen_ms));
+    }
+    player = add_player(state, id);
   }
-  return player;
+  if (team != no_side) {
+    player->set_team(team);
+    player->set_team_is_sure(true);
+    player->set_team_is_tracked(true);
+  }
+  return *player;
 }
 
-player_state& player_named(match_state& state, const std::string& id, side team) {
-  player_state& player = find_or_add(state, id, team, false);
-  if (player.team() == no_side && !player.has_at()) {  // as if he were new
-    player.set_team(team);
+player_state* player_named(match_state& state, const std::string& id, side team) {
+  player_state* player = find_player(state, id, team, false);
+  if (player == nullptr) {
+    if (id.empty() || state.players_size() >= 2 * max_players) {
+      return nullptr;
+    }
+    player = add_player(state, id);
+    player->set_only_named(true);
+  }
+  if (player->team() == no_side && !player->has_at()) {
+    player->set_team(team);
   }
   return player;
 }
 
 void note_sides(match_state& state, const incident& action) {
   for (const std::string& id : {action.player(), action.off(), action.on()}) {
-    if (id.empty() || action.type() == incident::goal) {
-      continue;
-    }
-    player_state& player = player_named(state, id, action.team());
-    set_mentions(player, action.team(), mentions(player, action.team()) + 1);
-    if (!player.team_is_sure()) {
-      player.set_team(action.team());
-      player.set_team_is_sure(!is_shirt_number(id));
+    player_state* player = action.type() == incident::goal ? nullptr : player_named(state, id, action.team());
+    if (player != nullptr && !player->team_is_sure()) {
+      player->set_team(action.team());
+      player->set_team_is_sure(!is_shirt_number(id));
     }
   }
 }
 
-void forget_sides(match_state& state, const incident& action) {
-  for (const std::string& id : {action.player(), action.off(), action.on()}) {
-    if (id.empty() || action.type() == incident::goal) {
+void keep_only_tracking(match_state& state) {
+  for (player_state& player : std::exchange(*state.mutable_players(), {})) {
+    if (player.only_named() && !player.has_at()) {
       continue;
     }
-    player_state& player = player_named(state, id, action.team());
-    set_mentions(player, action.team(), std::max(mentions(player, action.team()), 1U) - 1);
-    if (player.team_is_tracked() || mentions(player, player.team()) > 0) {
-      continue;
-    }
-    if (const side other = opponents_of(player.team()); mentions(player, other) > 0) {
-      player.set_team(other);
-    } else {
+    if (!player.team_is_tracked()) {
+      player.clear_team();
       player.clear_team_is_sure();
-      player.set_team(player.goals() > 0 ? player.team() : no_side);
     }
+    player.clear_only_named();
+    player.clear_goals();
+    player.clear_cards();
+    state.mutable_players()->Add(std::move(player));
   }
+}
+
+bool may_be_own_goal(const match_state& state, const incident& goal) {
+  return !is_shirt_number(goal.player()) || is_own_goal(state, goal);
 }
 
 bool is_own_goal(const match_state& state, const incident& goal) {

@@ -8,17 +8,20 @@
 
 namespace touchline::overlay {
 
-// These two add the player if need be. When there are too many, the one unseen for longest makes room.
-
-/// The player whom the newest frame places next. `team` may be no_side.
+/// The player whom the newest frame places next, added if need be. When there are too many, the one unseen
+/// for longest makes room. `team` may be no_side.
 player_state& tracked_player(match_state& state, const std::string& id, side team);
-/// The player whom an event names.
-player_state& player_named(match_state& state, const std::string& id, side team);
+/// The player whom an incident names, added if need be. Null for no id, or if there are too many.
+player_state* player_named(match_state& state, const std::string& id, side team);
 
 /// Learns the sides of an incident's players from it. A goal tells nothing, since it may be an own goal.
 void note_sides(match_state& state, const incident& action);
-/// Undoes that for an incident that has been retracted.
-void forget_sides(match_state& state, const incident& action);
+/// Forgets all that incidents have said of players.
+void keep_only_tracking(match_state& state);
+
+/// As it is reported. Only the tracking until then can tell of a shirt number, since the scorer may have left
+/// the pitch before a tracker that starts later sees him.
+bool may_be_own_goal(const match_state& state, const incident& goal);
 /// Whether the scorer is known to play against the side that the goal counts for.
 bool is_own_goal(const match_state& state, const incident& goal);
 /// The side of an incident's players.

@@ -70,17 +70,21 @@ void queue_banners(match_state& state, millis time_ms, const match_state& previo
                    std::uint64_t previous_feed_seq) {
   std::vector<incident> queue(previous.banners().begin(), previous.banners().end());
   const std::uint64_t on_screen = queue.empty() ? 0 : queue.front().seq();
-  std::set<std::uint64_t> amended;
+  std::set<std::uint64_t> queued;
+  std::ranges::transform(queue, std::inserter(queued, queued.end()), &incident::seq);
   for (const amendment& each : state.amendments()) {
-    if (std::erase_if(queue, [&](const incident& queued) { return queued.seq() == each.of_incident(); }) >
-        0) {
-      amended.insert(each.of_incident());
-    }
+    std::erase_if(queue, [&](const incident& old) { return old.seq() == each.of_incident(); });
   }
+  // One that is queued is taken as it now stands, since other events can change what it amounts to.
   for (const auto* list : {&state.incidents(), &state.substitutions(), &state.kicks()}) {
-    std::copy_if(list->begin(), list->end(), std::back_inserter(queue), [&](const incident& each) {
-      return each.seq() > previous_feed_seq || amended.contains(each.seq());
-    });
+    for (const incident& each : *list) {
+      if (queued.contains(each.seq())) {
+        std::erase_if(queue, [&](const incident& old) { return old.seq() == each.seq(); });
+      }
+      if (queued.contains(each.seq()) || each.seq() > previous_feed_seq) {
+        queue.push_back(each);
+      }
+    }
   }
   std::set<std::uint64_t> retracted;
   for (const incident& each : state.incidents()) {

@@ -68,8 +68,11 @@ class event_operation : public operation {
 
 class event_listing final : public event_operation {
  public:
-  event_listing(const publishing_context& context, std::string name, std::uint64_t from)
-      : event_operation(context, std::move(name)), from_(from) {}
+  event_listing(const publishing_context& context, std::string name, std::uint64_t from,
+                const std::optional<std::string>& id)
+      : event_operation(context, std::move(name)),
+        from_(from),
+        member_(id ? R"("id":)" + util::dump(*id) : "") {}
 
  private:
   [[nodiscard]] freshness needs() const override { return freshness::since_request; }
@@ -79,10 +82,13 @@ class event_listing final : public event_operation {
       answer({410, "The match ended over an hour ago, and its events are no longer kept."});
     } else if (has_summaries(match)) {
       const std::vector<event_summary>& all = match.summaries().all();
-      const auto first = std::ranges::lower_bound(all, from_, {}, &event_summary::seq);
-      const auto end = first + std::min(all.end() - first, events_a_listing);
+      auto end = std::ranges::lower_bound(all, from_, {}, &event_summary::seq);
       std::vector<std::string_view> texts;
-      std::transform(first, end, std::back_inserter(texts), std::mem_fn(&event_summary::text));
+      for (; end != all.end() && std::ssize(texts) < events_a_listing; ++end) {
+        if (end->text().find(member_) != std::string::npos) {
+          texts.emplace_back(end->text());
+        }
+      }
       answer({200, fmt::format(R"({{"stored_through":{},"events":[{}]{}{}}})", match.stored_through(),
                                fmt::join(texts, ","),
                                end == all.end() ? "" : fmt::format(R"(,"next":{})", end->seq()),
@@ -91,6 +97,7 @@ class event_listing final : public event_operation {
   }
 
   std::uint64_t from_;
+  std::string member_;  // that a summary must have, as it is spelled there
 };
 
 class event_post final : public event_operation {
@@ -138,11 +145,7 @@ class event_post final : public event_operation {
     const overlay::event_batch numbered =
         overlay::event_register(&match.summaries().names())
             .number(parsed_, match.stored_through() + 1, *head.mutable_sources());
-    if (numbered.error.empty()) {
-      append(match, numbered, std::move(head));
-    } else {
-      answer_if_fresh({numbered.status, numbered.error});
-    }
+    append(match, numbered, std::move(head));
   }
 
   bool parse() {
@@ -196,6 +199,9 @@ class event_post final : public event_operation {
   }
 
   [[nodiscard]] publish_result stored(const overlay::event_batch& batch, std::uint64_t through) const {
+    if (!batch.error.empty()) {
+      return {batch.status, batch.error + ". The batch's other events are stored."};
+    }
     util::json body{{"stored_through", through}};
     if (parsed_.named) {
       body["repeats"] = parsed_.events.size() - batch.events.size();
@@ -372,8 +378,9 @@ submission post_events(const publish_queue& at, std::string name, std::string js
           lane::events, size};
 }
 
-submission list_events(const publish_queue& at, std::string name, std::uint64_t from) {
-  return {std::make_shared<event_listing>(at.context(), std::move(name), from), lane::lookup};
+submission list_events(const publish_queue& at, std::string name, std::uint64_t from,
+                       const std::optional<std::string>& id) {
+  return {std::make_shared<event_listing>(at.context(), std::move(name), from, id), lane::lookup};
 }
 
 }  // namespace touchline::origin

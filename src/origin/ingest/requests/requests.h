@@ -25,7 +25,8 @@ submission retire_match(const publish_queue& at, const model::match_info& match)
 submission post_events(const publish_queue& at, std::string name, std::string json_lines,
                        millis min_time_ms = 0);
 /// A page of the summaries from that `seq` on.
-submission list_events(const publish_queue& at, std::string name, std::uint64_t from);
+submission list_events(const publish_queue& at, std::string name, std::uint64_t from,
+                       const std::optional<std::string>& id = {});
 
 /// `for_segment` is the first segment that it is for, if the publisher says.
 submission put_init(const publish_queue& at, std::string name, std::string bytes,

@@ -99,7 +99,7 @@ parsed_request read_event_listing(const publish_queue& at, const http::request& 
   if (!from) {
     return publish_result{400, "`from` is the seq of the first event to list."};
   }
-  return list_events(at, match_of(path), *from);
+  return list_events(at, match_of(path), *from, request.parameter("id"));
 }
 
 parsed_request read_looks(const publish_queue& at, const http::request& request, const path_parts& path) {

@@ -231,9 +231,10 @@ transaction seal_next(const match_metadata& match, video_head head, const seal_f
   if (!head.has_open()) {  // the first part fixes what a segment shows
     sealed.set_figures(overlay::timed_figures(applied.figures, sealed.time_ms(), head.previous().banners(),
                                               head.previous().feed_seq()));
-    if (model::has_archive(head.info())) {
-      overlay::add_goal_marks(sealed, applied.snapshot, head.previous().banners());
-    }
+    overlay::add_goal_marks(sealed, applied.snapshot, head.previous().banners(), [&](segment_number number) {
+      const auto kept = match.seal(number);
+      return kept ? &kept->sealed() : nullptr;
+    });
   }
   fix_showing(match, facts, head, sealed);
   if (!facts.segment.opens && head.encoders().has_subtitles()) {
