@@ -49,16 +49,31 @@ export function soundControllerFor(Hls) {
 }
 
 /**
- * The commentary nearest to this language, or else the encoder's first. It is never an audio description.
+ * The track in this language, or else in another region or script of it.
  * @param {import('hls.js').MediaPlaylist[]} tracks
  * @param {string} lang
  */
-export function commentaryFor(tracks, lang) {
+export function nearestTrack(tracks, lang) {
+  const subtags = (tag = "") => `${tag.toLowerCase().replaceAll("_", "-")}-`;
+  const exact = tracks.find((each) => subtags(each.lang) === subtags(lang));
+  for (let shared = subtags(lang); shared && !exact; shared = shared.replace(/[^-]*-$/, "")) {
+    const near = tracks.find((each) => subtags(each.lang).startsWith(shared));
+    if (near) return near;
+  }
+  return exact;
+}
+
+/**
+ * The commentary nearest to this language. It is never an audio description.
+ * @param {import('hls.js').MediaPlaylist[]} tracks
+ * @param {string} lang
+ * @param {string} [fallback] The name of the one for a language that has none. Without it, the encoder's first.
+ */
+export function commentaryFor(tracks, lang, fallback) {
   const ordinary = tracks.filter((each) => !each.characteristics?.includes("public.accessibility."));
-  const primary = (tag = "") => tag.toLowerCase().split(/[-_]/)[0];
   return (
-    ordinary.find((each) => each.lang?.toLowerCase() === lang.toLowerCase()) ??
-    ordinary.find((each) => primary(each.lang) === primary(lang)) ??
+    nearestTrack(ordinary, lang) ??
+    ordinary.find((each) => fallback && each.name === fallback) ??
     ordinary.sort((a, b) => a.url.localeCompare(b.url, "en", { numeric: true })).at(0)
   );
 }
@@ -67,10 +82,11 @@ export function commentaryFor(tracks, lang) {
  * @param {import('hls.js').default} hls
  * @param {import('./buffered.js').BufferedSegments} buffered
  * @param {string} lang
+ * @param {string} [fallback]
  */
-export function changeCommentary(hls, buffered, lang) {
+export function changeCommentary(hls, buffered, lang, fallback) {
   const before = hls.audioTrack;
-  const chosen = commentaryFor(hls.audioTracks, lang);
+  const chosen = commentaryFor(hls.audioTracks, lang, fallback);
   if (chosen) hls.setAudioOption(chosen);
   if (hls.audioTrack !== before) buffered.replaceSound();
 }

@@ -10,10 +10,12 @@
 import { estimatorOf } from "./adaptation.js";
 import { BufferedSegments } from "./buffered.js";
 import { PlaybackReport } from "./cmcd.js";
-import { changeCommentary, soundControllerFor } from "./commentary.js";
+import { changeCommentary, nearestTrack, soundControllerFor } from "./commentary.js";
 import { licensing } from "./licences.js";
 import { hasEnded } from "./playlist.js";
 import { Refusal, sleep } from "./routes.js";
+import { Gap } from "./session.js";
+import { Subtitles } from "./subtitles.js";
 
 export { Session, join } from "./session.js";
 
@@ -32,6 +34,8 @@ const CATCH_UP_RATE = 1.1;
 /** The states of hls.js from asking for a segment until that is in the buffer. */
 const IN_FLIGHT = ["FRAG_LOADING", "PARSING", "PARSED"];
 const POLL_MS = 20;
+/** A browser may stall with this much in its buffer. */
+const UNPLAYED_S = 0.5;
 /** A short buffer may hold up the next live segment for this many refetches, which leaves that a ninth of the line. */
 const REFETCHES_FIRST = 4;
 
@@ -76,6 +80,18 @@ async function afterBacklog(hls, session, signal) {
   };
   const limit = performance.now() + REFETCHES_FIRST * session.refetchS * 1000;
   while (hls.hasEnoughToStart && isShort() && performance.now() < limit) await sleep(POLL_MS, signal);
+}
+
+/**
+ * Resolves once the viewer has played what lies before the gap.
+ * @param {Gap} gap
+ * @param {import('hls.js').default} hls
+ * @param {import('./session.js').Session} session
+ * @param {AbortSignal} signal
+ */
+async function atGap({ last }, hls, session, signal) {
+  const hasMore = () => (session.playing ?? -1) < last || (hls.mainForwardBufferInfo?.len ?? 0) > UNPLAYED_S;
+  while (last >= 0 && hasMore()) await sleep(POLL_MS, signal);
 }
 
 /**
@@ -179,13 +195,16 @@ function loaderFor(get, onRefusal) {
  * duration of its place, and cannot tell a stall from a pause.
  * @param {HTMLMediaElement} video
  * @param {import('hls.js').default} hls
+ * @param {import('./session.js').Session} session
  * @param {AbortSignal} signal
  */
-function catchUpAfterStalls(video, hls, signal) {
+function catchUpAfterStalls(video, hls, session, signal) {
   let stalled = false;
-  video.addEventListener("waiting", () => (stalled ||= !video.seeking), { signal });
-  video.addEventListener("pause", () => (stalled = false), { signal });
-  video.addEventListener("seeking", () => (stalled = false), { signal });
+  video.addEventListener("waiting", () => (stalled ||= !video.seeking && session.liveEdge !== undefined), {
+    signal,
+  });
+  for (const event of ["pause", "seeking", "emptied"])
+    video.addEventListener(event, () => (stalled = false), { signal });
   const setRate = () => {
     const playlist = hls.latestLevelDetails;
     const usualS = (SEGMENTS_BEHIND + 1) * (playlist?.averagetargetduration ?? Infinity);
@@ -256,7 +275,14 @@ export function play({ Hls, video, session, onSegment, onError, maxHeight = Infi
     abrController,
     ...licensing(session, config),
     loader: loaderFor(
-      (path, signal) => read(hls, session, path, signal),
+      (path, signal) =>
+        read(hls, session, path, signal).catch(async (error) => {
+          if (error instanceof Gap) {
+            await atGap(error, hls, session, signal);
+            await seek(error.next, true); // which ends this load
+          }
+          throw error;
+        }),
       (refused) => (refusal = refused),
     ),
   });
@@ -270,19 +296,30 @@ export function play({ Hls, video, session, onSegment, onError, maxHeight = Infi
     if (hls.latestLevelDetails?.live === false) session.flush(); // no segment request is left to carry it
   };
   const isVisible = watchVisibility(video, acknowledgeIfVisible, stopped.signal);
-  catchUpAfterStalls(video, hls, stopped.signal);
+  catchUpAfterStalls(video, hls, session, stopped.signal);
   session.report = new PlaybackReport(video, () => hls.mainForwardBufferInfo?.len ?? 0, stopped.signal);
 
+  let hasPlayed = false;
+  /** Since the last seek. */
   let started = false;
   /** @type {string | undefined} Of the commentary, if that is known. */
   let language = buffered.preferences?.language;
+  const subtitles = new Subtitles(Hls, hls);
+  const followLanguage = async (/** @type {string} */ wanted) => {
+    const lacksIt = [hls.audioTracks, hls.subtitleTracks].some(
+      (tracks) => tracks.length > 0 && !nearestTrack(tracks, wanted),
+    );
+    if (nearestTrack(hls.audioTracks, wanted)) changeCommentary(hls, buffered, wanted);
+    subtitles.follow(wanted);
+    const defaults = lacksIt && (await session.defaults().catch(() => null)); // playing says why
+    if (!defaults || language !== wanted || !started) return;
+    changeCommentary(hls, buffered, wanted, defaults.commentary);
+    subtitles.follow(wanted, defaults.subtitles);
+  };
   const followPreferences = () => {
     // Until the first picture there is no playhead to load from, and the master may be of either language.
     const wanted = started ? buffered.preferences?.language : undefined;
-    if (wanted && wanted !== language) {
-      changeCommentary(hls, buffered, wanted);
-      if (hls.subtitleTrack >= 0) hls.setSubtitleOption({ lang: wanted.split("-")[0], forced: false });
-    }
+    if (wanted && wanted !== language) followLanguage(wanted);
     language = wanted;
     if (started) buffered.replaceStale();
   };
@@ -298,7 +335,7 @@ export function play({ Hls, video, session, onSegment, onError, maxHeight = Infi
   };
   session.events.addEventListener("playlist", setLatency, { once: true, signal: stopped.signal });
   hls.on(Hls.Events.FRAG_CHANGED, (_, { frag }) => {
-    started = true;
+    started = hasPlayed = true;
     session.playing = Number(frag.sn);
     const metadata = buffered.metadataOf(session.playing);
     acknowledgeIfVisible();
@@ -312,22 +349,33 @@ export function play({ Hls, video, session, onSegment, onError, maxHeight = Infi
   hls.loadSource(`${BASE}master.m3u8`);
   hls.attachMedia(video);
   let seeks = 0;
+  /**
+   * @param {number} segment
+   * @param {boolean} pastGap No earlier segment will do.
+   */
+  async function seek(segment, pastGap = false) {
+    const own = ++seeks;
+    const { first, newest } = await session.timeline();
+    if (own !== seeks || stopped.signal.aborted) return;
+    const paused = video.paused && !video.ended;
+    const commentary = hls.audioTracks[hls.audioTrack];
+    if (commentary) hls.setAudioOption(commentary); // hls.js keeps only a choice that is made this way
+    subtitles.keep();
+    hls.stopLoad();
+    started = false;
+    session.seek(Math.max(pastGap ? segment : Math.min(segment, newest + 1 - SEGMENTS_BEHIND), first));
+    hls.loadSource(`${BASE}master.m3u8?${own}`); // with another URL it empties its buffers
+    if (paused && hasPlayed) video.pause();
+    else video.play().catch(() => {});
+  }
   return {
     hls,
+    subtitles,
     /**
-     * Plays from that segment, or the nearest that the viewer may have.
-     * @param {number} segment Without it, from the live edge.
+     * Goes to that segment, or the nearest that the viewer may have. A paused viewer stays paused.
+     * @param {number} segment Without it, to the live edge.
      */
-    async seek(segment = Infinity) {
-      const own = ++seeks;
-      const { first, newest } = await session.timeline();
-      if (own !== seeks || stopped.signal.aborted) return;
-      hls.stopLoad();
-      started = false;
-      session.seek(Math.max(Math.min(segment, newest + 1 - SEGMENTS_BEHIND), first));
-      hls.loadSource(`${BASE}master.m3u8?${own}`); // with another URL it empties its buffers
-      video.play().catch(() => {});
-    },
+    seek: (segment = Infinity) => seek(segment),
     /** Stops playing and leaves the match. */
     stop() {
       stopped.abort();

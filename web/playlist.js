@@ -52,6 +52,9 @@ function entriesOf(text, rendition = 0) {
   return entries;
 }
 
+/** @param {Entry} entry */
+const isPlayable = ({ tags }) => !tags.includes("#EXT-X-GAP");
+
 /** @param {string} text A media playlist. */
 export const hasEnded = (text) => text.includes(END);
 
@@ -60,6 +63,14 @@ export const hasEnded = (text) => text.includes(END);
  * @param {number} segment
  */
 export const reaches = (text, segment) => (entriesOf(text).at(-1)?.number ?? -1) >= segment || hasEnded(text);
+
+/**
+ * The first segment from that one on that is not a gap, if there is one.
+ * @param {string} text An edge's media playlist.
+ * @param {number} segment
+ */
+export const firstPlayable = (text, segment) =>
+  entriesOf(text).find((entry) => entry.number >= segment && isPlayable(entry))?.number;
 
 /**
  * One track's playlist, merged by number from those of any edges. A segment keeps the name and the init with which
@@ -77,6 +88,10 @@ export class MediaPlaylist {
 
   get newest() {
     return this.#entries.at(-1)?.number ?? -1;
+  }
+
+  get newestPlayable() {
+    return this.#entries.filter(isPlayable).at(-1)?.number ?? -1;
   }
 
   get newestTooOldToRefetch() {
@@ -157,6 +172,16 @@ export const asSubtitles = (text) =>
  * @param {string} text
  */
 export const urlsIn = (text) => text.match(/^http\S+\/v1\/s\/[^/]+(?=\/live\.m3u8)/gm) ?? [];
+
+/**
+ * The names of the tracks that it marks as the defaults.
+ * @param {string} text An edge's master playlist.
+ */
+export function defaultsIn(text) {
+  const nameOf = (/** @type {string} */ type) =>
+    text.match(new RegExp(`^#EXT-X-MEDIA:TYPE=${type}(?=.*,DEFAULT=YES).*?,NAME="(.*?)"`, "m"))?.[1];
+  return { commentary: nameOf("AUDIO"), subtitles: nameOf("SUBTITLES") };
+}
 
 /**
  * The renditions that can take the first one's place with no change of decoder or sound, from the top.

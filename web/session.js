@@ -7,7 +7,16 @@ import { Cdn } from "./cdn.js";
 import { HedgedReader } from "./hedging.js";
 import { Licences } from "./licences.js";
 import { readStream, versionShownBy } from "./metadata.js";
-import { MediaPlaylist, asSubtitles, ladderOf, reaches, topRenditionOf, urlsIn } from "./playlist.js";
+import {
+  MediaPlaylist,
+  asSubtitles,
+  defaultsIn,
+  firstPlayable,
+  ladderOf,
+  reaches,
+  topRenditionOf,
+  urlsIn,
+} from "./playlist.js";
 import { Refusal, Routes, attempt, concatenate, jsonOf, problemOf, sleep, textOf } from "./routes.js";
 import { SEGMENT_MS, Timeouts } from "./timeouts.js";
 
@@ -19,7 +28,7 @@ import { SEGMENT_MS, Timeouts } from "./timeouts.js";
  * @typedef {Choices & {version: number}} Preferences
  * @typedef {{session: string, next_segment: number, urls: string[], sites?: string[], preferences: Preferences,
  *   standby_after_ms?: number, cdn?: true, replay?: true}} Joined
- * @typedef {Joined & {receipts?: [number, string][], sender?: string, attempt?: number}} Saved
+ * @typedef {Joined & {receipts?: [number, string][], confirmed?: number[], sender?: string, attempt?: number}} Saved
  * @typedef {{segment: number, team?: 'home' | 'away'}} Goal
  * @typedef {{first: number, newest: number, segment_ms: number, ended: boolean, goals: Goal[]}} Timeline
  * @typedef {{url: string, site: string | null, node: string | null}} Server
@@ -86,6 +95,19 @@ export async function join({ edge, match, token, choices, signal, onWait }) {
     const seconds = Number(answer?.headers.get("Retry-After")) || 1 + 4 * Math.random();
     onWait?.(seconds, answer?.headers.get("Touchline-Load") === "full");
     await sleep(seconds * 1000, signal);
+  }
+}
+
+/** Old video does not go on from what has been listed: it has a gap there, or has left the match's window. */
+export class Gap extends Error {
+  /**
+   * @param {number} last The segment before it, or -1 if none is listed.
+   * @param {number} next Where to seek once that has played.
+   */
+  constructor(last, next) {
+    super(`The video goes on at segment ${next}.`);
+    this.last = last;
+    this.next = next;
   }
 }
 
@@ -164,6 +186,8 @@ export class Session {
     this.#newest = joined.next_segment - 1;
     if (joined.replay) this.#start = joined.next_segment;
     this.#receipts = new Map(joined.receipts);
+    /** The segments whose impressions the service has confirmed. */
+    this.confirmed = new Set(joined.confirmed);
     this.#sender = joined.sender ?? newSender();
     this.#attempt = joined.attempt ?? 0;
     this.#postReceiptsLater();
@@ -182,6 +206,7 @@ export class Session {
       preferences: this.preferences,
       ...(this.#cdn.exists && { cdn: true }),
       receipts: [...this.#receipts],
+      confirmed: [...this.confirmed],
       sender: this.#sender,
       attempt: this.#attempt,
     };
@@ -190,6 +215,11 @@ export class Session {
   /** The match may not be shown in this country: from when a slate arrives, until the last has been played. */
   get blackedOut() {
     return (this.playing ?? 0) <= this.#lastSlate;
+  }
+
+  /** The match's newest segment. It is not known while the viewer has gone back. */
+  get liveEdge() {
+    return this.#start === undefined ? this.#newest : undefined;
   }
 
   /** The mean length of the listed segments. NaN if there are none. */
@@ -223,9 +253,14 @@ export class Session {
     return topRenditionOf(text);
   }
 
+  /** The commentary and the subtitles that a player would start with, in the viewer's present language. */
+  async defaults() {
+    return defaultsIn(await this.#readMaster(this.#left.signal));
+  }
+
   /**
    * The playlist, once it lists a segment that the last one did not, or has ended, or a slow machine has
-   * long held that segment back.
+   * long held that segment back. Like master(), it throws a Gap if there is no such segment to list.
    * @param {AbortSignal} signal
    */
   async nextPlaylist(signal) {
@@ -234,6 +269,7 @@ export class Session {
     const usable = (/** @type {Answer} */ got) => got.status !== 200 || reaches(textOf(got), least);
     const isFirst = playlist.newest < 0;
     const answer = await this.#readPlaylist(0, least, signal, usable);
+    if (this.#start !== undefined && playlist.oldest > this.#newest + 1) throw new Gap(-1, playlist.oldest);
     // A player that must skip anyway may go on from the oldest that is listed.
     if (playlist.oldest > this.#newest + 1 && !playlist.ended) playlist.keepNewest(SEGMENTS_IN_USE + 1);
     // A player begins a playlist that has ended at its start, which a resumed session has played.
@@ -382,6 +418,7 @@ export class Session {
    * @param {string} receipt
    */
   acknowledge(segment, receipt) {
+    if (this.confirmed.has(segment)) return;
     this.#receipts.set(segment, receipt);
     this.#postReceiptsLater();
   }
@@ -449,9 +486,21 @@ export class Session {
     }
     if (segment.status === 200) this.#hold(number, segment);
     else if (segment.status !== 410) insist(segment);
+    else if (this.#start !== undefined) await this.#lookPast(number, signal);
     // Only a segment that was waited for has no age.
     if (segment.status === 200 && !segment.headers.has("Touchline-Age")) this.#start = undefined;
     return segment.status === 200;
+  }
+
+  /**
+   * Throws a Gap, unless the match ends before that segment.
+   * @param {number} gone
+   * @param {AbortSignal} signal
+   */
+  async #lookPast(gone, signal) {
+    const rest = insist(await this.#read(`/live.m3u8?movable=1&start=${gone}`, signal));
+    const next = firstPlayable(textOf(rest), gone + 1);
+    if (next !== undefined) throw new Gap(this.#playlistOf(0).newestPlayable, next);
   }
 
   /**
@@ -653,7 +702,9 @@ export class Session {
   /** @param {number[]} segments */
   #confirm(segments) {
     for (const segment of segments) {
-      if (this.#receipts.delete(segment)) this.onConfirmed(segment);
+      if (!this.#receipts.delete(segment)) continue;
+      this.confirmed.add(segment);
+      this.onConfirmed(segment);
     }
   }
 

@@ -14,8 +14,6 @@ const duration = (seconds) =>
 
 /** @param {HTMLVideoElement} video */
 function connectButtons(video) {
-  const togglePause = () => (video.paused ? video.play().catch(() => {}) : video.pause());
-  byId("pause").addEventListener("click", togglePause);
   byId("sound").addEventListener("click", () => (video.muted = !video.muted));
   byId("full-screen").hidden = !document.fullscreenEnabled;
   byId("full-screen").addEventListener("click", () =>
@@ -42,18 +40,22 @@ export class Controls {
 
   /**
    * @param {HTMLVideoElement} video
-   * @param {import('hls.js').default} hls
+   * @param {ReturnType<typeof import('./player.js').play>} player
    * @param {import('./session.js').Session} session
    */
-  constructor(video, hls, session) {
+  constructor(video, { hls, subtitles }, session) {
     this.#session = session;
     this.#video = video;
     this.#hls = hls;
     connectButtons(video);
+    byId("pause").addEventListener("click", () => {
+      if (video.ended && this.seekBar) this.seekBar.goTo(0);
+      else if (video.paused) video.play().catch(() => {});
+      else video.pause();
+    });
     byId("subtitles").addEventListener("click", () => {
-      const lang = session.preferences?.language.split("-")[0];
-      if (hls.subtitleTrack >= 0) hls.subtitleTrack = -1;
-      else if (!hls.setSubtitleOption({ lang, forced: false })) hls.subtitleTrack = 0;
+      subtitles.declined = hls.subtitleTrack >= 0;
+      subtitles.follow(session.preferences.language, hls.subtitleTracks[0]?.name);
     });
     byId("live").addEventListener("click", () => {
       if (this.seekBar?.behindS) this.seekBar.goTo();

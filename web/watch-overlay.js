@@ -191,7 +191,7 @@ export class OverlayView {
    * @param {Overlay} overlay
    * @param {MatchEvent[]} events
    */
-  #bannerEvents({ segment, time }, events) {
+  #bannerEvents({ segment, time, banner }, events) {
     const continuous = this.#previousSegment === segment - 1;
     this.#previousSegment = segment;
     const began = (/** @type {MatchEvent} */ event) => {
@@ -201,6 +201,8 @@ export class OverlayView {
     };
     const from = new Map(events.map((event) => [event.seq, began(event)]));
     const banners = events
+      // Only the origins know whether a retraction has cancelled anything.
+      .filter(({ seq, type }) => type !== "retract" || seq === banner?.seq || from.get(seq) !== null)
       .filter(({ seq }) => time - (from.get(seq) ?? time) < BANNER_MS)
       .sort((a, b) => Number(b.type === "goal") - Number(a.type === "goal"))
       .slice(0, MAX_BANNERS);

@@ -46,7 +46,8 @@ export class SeekBar {
       if (value) this.goTo(Number(value) - this.#segmentsIn(BEFORE_GOAL_MS));
     });
     byId("from-start").addEventListener("click", () => this.goTo(0));
-    byId("catch-up").addEventListener("click", () => {
+    byId("catch-up").addEventListener("click", async () => {
+      await this.#refresh();
       this.#recap = this.#timeline?.goals.map(({ segment }) => segment) ?? [];
       this.#playNextGoal();
     });
@@ -80,6 +81,10 @@ export class SeekBar {
     const isNews = segment === this.#furthest && JSON.stringify(score) !== this.#score;
     if (!isNews && performance.now() - this.#readAt < REFRESH_MS) return;
     if (isNews) this.#score = JSON.stringify(score);
+    await this.#refresh();
+  }
+
+  async #refresh() {
     const timeline = await this.#session.timeline().catch(() => null);
     if (timeline) [this.#timeline, this.#readAt] = [timeline, performance.now()];
     this.#show();
@@ -102,6 +107,7 @@ export class SeekBar {
 
   get #newest() {
     const { newest = 0, ended = true } = this.#timeline ?? {};
+    if (this.#session.liveEdge !== undefined) return Math.max(newest, this.#session.liveEdge);
     return newest + (ended ? 0 : this.#segmentsIn(Math.min(performance.now() - this.#readAt, REFRESH_MS)));
   }
 

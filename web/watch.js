@@ -1,7 +1,7 @@
 // The watch page. Its link is watch.html#match=NAME&token=JWT: a fragment, so that no server's log sees it.
 
 import { Session, join, play } from "./player.js";
-import { Refusal } from "./routes.js";
+import { Refusal, sleep } from "./routes.js";
 import { chosen, fillPickers, sameChoices, withSponsorsOf } from "./watch-choices.js";
 import { Controls } from "./watch-controls.js";
 import { byId, element, notify } from "./watch-dom.js";
@@ -18,7 +18,7 @@ import { SeekBar } from "./watch-timeline.js";
  * @property {boolean} [unsaved] They have not been confirmed.
  * @property {ConstructorParameters<typeof Session>[0]} [session] None, if the page is to join afresh.
  * @property {Match} [match]
- * @property {number[]} [confirmed] Segment numbers.
+ * @property {boolean} [subtitlesDeclined]
  * @property {import('./metadata.js').Overlay} [result] The last overlay, if the match was watched to its end.
  * @property {number} [from] The segment from which a new session is to play the replay.
  * @property {string} [closed] Why the service has refused the session, if it has.
@@ -28,6 +28,8 @@ const { Hls } = /** @type {{Hls: typeof import('hls.js').default}} */ (/** @type
 
 const SAVED = "Saved. It shows once the buffered video has played.";
 const NO_SPONSOR = "Your choices will show again once the match has a sponsor that your membership allows.";
+
+const BLACKOUT_RETRY_MS = 15000;
 
 /** Another link is another viewing. */
 const STORAGE_KEY = `touchline${location.hash}`;
@@ -77,7 +79,7 @@ class Viewing {
   #link;
   #match;
   #session;
-  #confirmed;
+  #subtitles;
   #view = new OverlayView();
   /** What the viewer has picked. The sponsor's picker shows its stand-in while that one is withdrawn. */
   #choices;
@@ -104,7 +106,6 @@ class Viewing {
     this.#link = link;
     this.#match = match;
     this.#session = session;
-    this.#confirmed = new Set(saved?.confirmed);
     this.#choices = saved?.session ? saved.choices : chosen();
     this.#showDelivery();
 
@@ -119,7 +120,9 @@ class Viewing {
         this.#fail(error, Boolean(saved?.session));
       },
     });
-    const controls = new Controls(video, player.hls, session);
+    this.#subtitles = player.subtitles;
+    this.#subtitles.declined = saved?.subtitlesDeclined ?? false;
+    const controls = new Controls(video, player, session);
     if (match.rewind_s) controls.seekBar = this.#seekBar = new SeekBar(session, player.seek);
     session.onConnection = (connected) => (controls.connected = connected);
     session.onLoad = (load) => (controls.load = load);
@@ -156,7 +159,7 @@ class Viewing {
       choices: this.#choices,
       unsaved: this.#unsaved,
       match: this.#match,
-      confirmed: [...this.#confirmed],
+      subtitlesDeclined: this.#subtitles.declined,
       result: this.#finished ? this.#overlay : undefined,
       closed: this.#closed,
     });
@@ -168,12 +171,9 @@ class Viewing {
   }
 
   #showDelivery() {
-    const showCount = () => (byId("impressions").textContent = String(this.#confirmed.size));
+    const showCount = () => (byId("impressions").textContent = String(this.#session.confirmed.size));
     showCount();
-    this.#session.onConfirmed = (segment) => {
-      this.#confirmed.add(segment);
-      showCount();
-    };
+    this.#session.onConfirmed = showCount;
     this.#session.onServer = ({ url, site, node }) => {
       this.#view.edge = url;
       byId("site").textContent = site ?? "–";
@@ -274,7 +274,7 @@ class Viewing {
     this.#disableChoices();
     this.#save();
     await this.#refreshMatch();
-    if (this.#match.ended) notify(ENDED);
+    if (this.#match.ended && !(refused && error.status === 403 && this.#seekBar)) notify(ENDED);
     else if (refused) offerToJoin(error.message, () => this.#joinAfresh());
     else notify(`This match has no picture that this browser can play. (${error.message})`);
   }
@@ -300,11 +300,26 @@ function showEnd(match, saved, choices) {
   if (saved) save({ ...saved, match });
   if (saved?.result) new OverlayView().show({ ...saved.result, compositor: undefined, sponsor: undefined });
   else if (match.score) showScore({ ...match, score: match.score });
-  byId("impressions").textContent = String(saved?.confirmed?.length ?? "–");
+  byId("impressions").textContent = String(saved?.session?.confirmed?.length ?? "–");
   if (!match.rewind_s) return notify(ENDED);
   fillPickers(match, choices);
   const onclick = () => joinAfresh(chosen(), 0);
   return notify(ENDED, Object.assign(element("button", "", "Watch the replay"), { type: "button", onclick }));
+}
+
+/**
+ * Waits for a blackout to be lifted.
+ * @param {Parameters<typeof join>[0]} options
+ */
+async function joinOnceAllowed(options) {
+  for (; ; await sleep(BLACKOUT_RETRY_MS * (0.5 + Math.random()))) {
+    try {
+      return await join(options);
+    } catch (error) {
+      if (!(error instanceof Refusal && error.blackout)) throw error;
+      notify(error.message);
+    }
+  }
 }
 
 async function watch() {
@@ -332,11 +347,16 @@ async function watch() {
     notify(
       `${full ? "The network is full" : "Cannot join just now"}. Trying again in ${Math.ceil(seconds)} s.`,
     );
-  const session = resumed ?? (await join({ edge: location.origin, ...link, choices: chosen(), onWait }));
+  const session =
+    resumed ?? (await joinOnceAllowed({ edge: location.origin, ...link, choices: chosen(), onWait }));
   if (saved?.from !== undefined) session.seek(saved.from);
   return new Viewing(link, match, session, saved);
 }
 
 addEventListener("hashchange", () => location.reload());
 addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
-watch().catch((error) => notify(explain(error)));
+watch().catch((error) =>
+  error instanceof Refusal && error.status === 403 && withStorage((storage) => storage.getItem(STORAGE_KEY))
+    ? offerToJoin(error.message, () => location.reload())
+    : notify(explain(error)),
+);

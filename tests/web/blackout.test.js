@@ -28,7 +28,6 @@ test("a blackout hides the match, says why, earns nothing and ends", async (t) =
   const late = await page.context().browser().newPage();
   await late.goto(cluster.watchLink);
   await late.waitForSelector('#notice:text("cannot tell which you are in")');
-  await late.close();
 
   await shows("slate");
   const [segment, earned] = [await page.textContent("#segment"), await page.textContent("#impressions")];
@@ -44,4 +43,5 @@ test("a blackout hides the match, says why, earns nothing and ends", async (t) =
   await page.waitForSelector("#video", { state: "visible" });
   await shows("pitch");
   await eventually("a receipt", async () => (await page.textContent("#impressions")) !== earned);
+  await late.waitForFunction(() => document.getElementById("video").played.length > 0);
 });

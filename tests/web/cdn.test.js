@@ -28,6 +28,8 @@ test("the module plays from the CDN with its own overlay, through a lost site an
   };
 
   await eventually("video from the CDN", () => fromCdn >= 3);
+  await fetch(`${joined.urls[0]}/live.m3u8`); // as a stock player would that is given the same session
+  await playOn(5);
   const lost = cluster.edges.find(({ url }) => joined.urls[0].startsWith(url));
   process.kill(lost.pid, "SIGKILL");
   const before = fromCdn;

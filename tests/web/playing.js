@@ -13,12 +13,12 @@ export async function startPlaying(t, cluster, match, choices = CHOICES, prepare
       const video = document.querySelector("video");
       const [session, played, confirmed] = [await join(options), [], []];
       session.onConfirmed = (segment) => confirmed.push(segment);
-      const { hls } = play({ Hls, video, session, onSegment: ({ overlay }) => played.push(overlay) });
-      const heard = [];
+      const player = play({ Hls, video, session, onSegment: ({ overlay }) => played.push(overlay) });
+      const [{ hls }, heard] = [player, []];
       hls.on(Hls.Events.FRAG_BUFFERED, (_, { frag }) => {
         if (frag.type === "audio") heard.push(hls.audioTracks[frag.level].lang);
       });
-      Object.assign(window, { session, video, hls, played, confirmed, heard });
+      Object.assign(window, { session, video, player, hls, played, confirmed, heard });
     },
     { edge: cluster.edges[0].url, match, token: cluster.token, choices },
   );

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { commentaryFor } from "../../web/commentary.js";
-import { MediaPlaylist, topRenditionOf, urlsIn } from "../../web/playlist.js";
+import { MediaPlaylist, topRenditionOf, urlsIn, defaultsIn } from "../../web/playlist.js";
 
 /** Thirty segments of 2 s, with a discontinuity before every 50th. */
 function listing(first) {
@@ -59,4 +59,8 @@ test("a change of language never turns to an audio description", () => {
   ];
   const heard = ["pt-br", "pt", "es"].map((lang) => commentaryFor(tracks, lang).lang);
   assert.deepEqual(heard, ["pt-BR", "pt-PT", "en"]);
+  const scripts = ["es", "zh-Hans", "zh-Hant"].map((lang, at) => ({ lang, name: lang, url: String(at) }));
+  assert.equal(commentaryFor(scripts, "zh-Hant-TW").lang, "zh-Hant");
+  const master = '#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="zh-Hans",DEFAULT=YES\n';
+  assert.equal(commentaryFor(scripts, "de", defaultsIn(master).commentary).lang, "zh-Hans");
 });

@@ -127,8 +127,22 @@ test("a match that can be rewound", async (t) => {
     await reloaded;
     await showsSegment(late, 100, 110);
 
+    await late.locator("#position").fill(String(SEGMENTS - 2));
+    await late.waitForFunction(() => document.querySelector("video").ended);
+    await late.click("#pause");
+    await showsSegment(late, 0, 1);
+
     const files = ["init.mp4", ...video.lengths.map((_, number) => `${number}.m4s`)];
     const original = `concat:${files.map((name) => join(cluster.dir, "cup", name)).join("|")}`;
     assert.deepEqual(await frameHashes((await cluster.join("cup")).playlist), await frameHashes(original));
+
+    const { sub } = JSON.parse(Buffer.from(cluster.token.split(".")[1], "base64url"));
+    await cluster.command("revoke", "--member", sub);
+    await Promise.all([late.waitForEvent("load"), late.getByText("Watch here").click()]);
+    await late.getByText("Watch here").waitFor();
+    await cluster.command("revoke", "--member", sub, "--undo");
+    await eventually("a join", () => cluster.join("cup"));
+    await late.getByText("Watch here").click();
+    await showsSegment(late, 0, 100);
   });
 });

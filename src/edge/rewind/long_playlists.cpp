@@ -49,7 +49,7 @@ void long_playlists::get(const feed::match& match, form wanted, callback done) {
     return;
   }
   timelines_.read(
-      match, wanted.track, wanted.start, wanted.delta ? 0 : wanted.until,
+      match, wanted.track, {wanted.start, wanted.delta ? 0 : wanted.until, wanted.until != UINT32_MAX},
       [this, &match, wanted, now](const feed::match* longer) {
         std::shared_ptr<http::shared_text> text;
         if (longer != nullptr) {

@@ -27,17 +27,17 @@ void strip(model::seal& sealed) {
   google::protobuf::RepeatedPtrField<model::part>().Swap(sealed.mutable_parts());
 }
 
-bool may_be_first(const feed::match& match, track_id track, const model::seal& sealed) {
+bool may_be_first(const feed::match& match, track_id track, const model::seal& sealed,
+                  std::uint64_t margin_ms) {
   if (!model::has_archive(match.info)) {
     millis behind_ms = 0;
     for (const auto& later :
          match.seals | std::views::reverse | std::views::take(match.next() - 1 - sealed.number())) {
       behind_ms += later->sealed.duration_ms();
     }
-    return model::has_track(sealed, track) && behind_ms + unlisted_ms <= feed::retention_ms;
+    return model::has_track(sealed, track) && behind_ms + margin_ms <= feed::retention_ms;
   }
-  const std::uint64_t listed_ms =
-      model::rewind_ms(match.info) - (match.info.ended_ms() == 0 ? unlisted_ms : 0);
+  const std::uint64_t listed_ms = model::rewind_ms(match.info) - (match.info.ended_ms() == 0 ? margin_ms : 0);
   return model::has_track(sealed, track) && sealed.played_ms() + listed_ms >= match.newest_seal().played_ms();
 }
 
@@ -86,12 +86,12 @@ long_timelines::long_timelines(util::scheduler& clock, feed::follower& feed)
   sweep_.every(idle_ms / 10, [this] { outlines_.drop_unused_for(idle_ms); });
 }
 
-void long_timelines::read(const feed::match& match, track_id track, segment_number start,
-                          segment_number until, callback done) {
+void long_timelines::read(const feed::match& match, track_id track, extent wanted, callback done) {
   const segment_number oldest = model::has_archive(match.info) ? match.newest_seal().first_archived()
                                                                : match.seals.front()->sealed.number();
-  start = std::min(std::max(start, oldest), match.next() - 1);
-  enqueue(std::make_shared<reading>(reading{match, track, start, until, std::move(done)}));
+  const segment_number start = std::min(std::max(wanted.start, oldest), match.next() - 1);
+  enqueue(std::make_shared<reading>(
+      reading{match, track, start, wanted.until, wanted.is_playing ? 0 : unlisted_ms, std::move(done)}));
 }
 
 void long_timelines::enqueue(std::shared_ptr<reading> job) {
@@ -134,7 +134,7 @@ bool long_timelines::advance(const std::shared_ptr<reading>& job) {
       if (!job->seals.empty() && job->seals.back()->sealed.number() + 2 != job->next) {
         fill_hole(job->seals, held->sealed);
       }
-      if (!job->seals.empty() || may_be_first(job->match, job->track, held->sealed)) {
+      if (!job->seals.empty() || may_be_first(job->match, job->track, held->sealed, job->margin_ms)) {
         job->seals.push_back(held);
       }
     }

@@ -17,10 +17,16 @@ class long_timelines {
 
   long_timelines(util::scheduler& clock, feed::follower& feed);
 
+  struct extent {
+    segment_number start = 0;
+    segment_number until = 0;
+    /// Its player is at `start` already, and so needs no time to get there before it leaves the window.
+    bool is_playing = false;
+  };
+
   /// The match must have a seal. The timeline begins at `start`, or at the nearest segment that
   /// has the track and that viewers may have. It ends at `until` or at the newest, but always has one seal.
-  void read(const feed::match& match, track_id track, segment_number start, segment_number until,
-            callback done);
+  void read(const feed::match& match, track_id track, extent wanted, callback done);
 
  private:
   using page_key = std::pair<match_id, feed::page_number>;
@@ -30,6 +36,7 @@ class long_timelines {
     track_id track;
     segment_number next;
     segment_number until;
+    std::uint64_t margin_ms;
     callback done;
     std::deque<std::shared_ptr<const feed::held_seal>> seals;
     std::map<feed::page_number, shared_bytes> fetched;  // null for a page that the archive lacks

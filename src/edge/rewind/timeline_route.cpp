@@ -12,7 +12,7 @@ void serve_timeline(long_timelines& timelines, const session_request& request) {
                           "Retry-After: 1\r\n");
     return;
   }
-  timelines.read(request.match, 0, 0, 0,
+  timelines.read(request.match, 0, {},
                  [reply = request.reply, &match = request.match](const feed::match* oldest) {
                    if (oldest == nullptr) {
                      refuse(reply, availability::archived, match);

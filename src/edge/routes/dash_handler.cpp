@@ -158,7 +158,7 @@ void dash_handler::with_body(const feed::match& match, const form& wanted, body_
     }
   };
   if (wanted.start) {
-    timelines_.read(match, 0, *wanted.start, UINT32_MAX, write);
+    timelines_.read(match, 0, {*wanted.start, UINT32_MAX}, write);
   } else {
     write(&match);
   }

@@ -57,7 +57,8 @@ listed_runs playlist_handler::sources_for(const session_id& session, cdn_use use
     return {{0, video_source::lowest}};
   }
   viewer_slot* viewer = edge_.viewers.find(session);
-  if (viewer == nullptr || !viewer->uses_playlist || edge_.sessions.ended(viewer->lease)) {
+  if (use == cdn_use::by_header || viewer == nullptr || !viewer->uses_playlist ||
+      edge_.sessions.ended(viewer->lease)) {
     return {};
   }
   // Parts are not cached.
