@@ -154,7 +154,8 @@ void exchange::enforce_expiry() {
     return;
   }
   // A player that reads only as it plays has as good as buffered the rest, and may be unable to ask again.
-  if (io::sending_time_of(fd()).reader_set_pace_since(sending_before_) || (finish_once_begun_ && has_begun_to_arrive())) {
+  if (io::sending_time_of(fd()).reader_set_pace_since(sending_before_) ||
+      (finish_once_begun_ && has_begun_to_arrive())) {
     deliveries_.waive_expiry();
     return;
   }

@@ -114,7 +114,7 @@ class exchange final : public responder, public body_writer::target, public exch
   std::span<const std::byte> transport_memory_;
   std::uint64_t serial_ = 0;
   std::uint64_t wire_start_ = 0;
-  millis last_copy_due_ms_ = 0;  // 0 until it has expired
+  millis last_copy_due_ms_ = 0;      // 0 until it has expired
   io::sending_time sending_before_;  // its oldest piece that may expire
   std::uint32_t viewer_ = 0;
   traffic_class traffic_ = traffic_class::other;

@@ -195,8 +195,15 @@ struct http2_session::callbacks {
       nghttp2_session_callbacks_set_on_frame_send_callback(made, on_frame_sent);
       return made;
     }();
+    static const nghttp2_option* const options = [] {
+      nghttp2_option* made = nullptr;
+      require_memory(nghttp2_option_new(&made));
+      // spend() limits resets, and nghttp2's own limit is far lower.
+      nghttp2_option_set_stream_reset_rate_limit(made, UINT32_MAX, UINT32_MAX);
+      return made;
+    }();
     nghttp2_session* made = nullptr;
-    require_memory(nghttp2_session_server_new(&made, table, &self));
+    require_memory(nghttp2_session_server_new2(&made, table, &self, options));
     return made;
   }
 };

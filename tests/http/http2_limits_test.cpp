@@ -100,7 +100,22 @@ TEST_F(http2_limits, requests_that_are_reset_at_once_end_the_connection_and_hard
   EXPECT_LT(held.size(), 5);
 }
 
-TEST_F(http2_limits, so_do_floods_of_other_frames) {
+TEST_F(http2_limits, resets_within_the_allowance_do_not) {
+  http2_client client(events, address);
+  for (int round = 0; round < 30; ++round) {
+    for (int n = 0; n < 45; ++n) {
+      const int id = (2 * ((45 * round) + n)) + 1;
+      client.send_raw(http2_client::frame(NGHTTP2_HEADERS, 5, id, held_request));
+      client.cancel(id);
+    }
+    pass(150);
+  }
+  const std::size_t before = held.size();
+  client.send_raw(http2_client::frame(NGHTTP2_HEADERS, 5, 9999, held_request));
+  EXPECT_TRUE(holds(before + 1));
+}
+
+TEST_F(http2_limits, floods_of_other_frames_do) {
   expect_flood("", [](int) { return http2_client::frame(NGHTTP2_PING, 0, 0, "12345678"); });
   expect_flood("", [](int) { return http2_client::frame(NGHTTP2_SETTINGS, 0, 0, ""); });
   expect_flood(http2_client::frame(NGHTTP2_HEADERS, 4, 1, held_request),
