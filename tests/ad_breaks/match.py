@@ -2,12 +2,14 @@
 import itertools
 import re
 import subprocess
+import time
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 from urllib.parse import urljoin
 
 from encoder.rig import CATALOGUE, Response, until
+from independent.cluster import jwt
 from takeover.processes import start
 from takeover.rig import PlainRig
 from takeover.source import FRAMES_PER_S, TONES_HZ, broadcast, numbered_frames
@@ -35,6 +37,15 @@ class Match:
                 method, urljoin(url, answer.headers["Location"]), body, token, timeout_s=200
             )
         return answer
+
+    def join_without_ads(self) -> Any:
+        cluster = self.rig.cluster
+        token = jwt({"sub": "ad-free", "exp": int(time.time()) + 3600, "sponsors": []}, cluster.member_secret)
+        url = f"{cluster.edges[0].url}{self.path}/sessions"
+        choices = {"language": "en", "stats": "score", "sponsor": None}
+        return until(
+            lambda: self.rig.request("POST", url, choices, token), lambda got: got.status == 201
+        ).json()
 
     def upload_ads(self) -> None:
         """Returns once every edge that runs has them."""

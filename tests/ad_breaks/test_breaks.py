@@ -10,7 +10,6 @@ from pathlib import Path
 from typing import Any
 
 from encoder.rig import until
-from independent.cluster import jwt
 from takeover.players import frames_in
 from takeover.rig import PlainRig
 
@@ -43,14 +42,6 @@ class AdServer(http.server.BaseHTTPRequestHandler):
 
     def log_message(self, format: str, *args: Any) -> None:
         pass
-
-
-def join_without_ads(match: Match) -> Any:
-    cluster = match.rig.cluster
-    token = jwt({"sub": "ad-free", "exp": int(time.time()) + 3600, "sponsors": []}, cluster.member_secret)
-    url = f"{cluster.edges[0].url}{match.path}/sessions"
-    choices = {"language": "en", "stats": "score", "sponsor": None}
-    return until(lambda: match.rig.request("POST", url, choices, token), lambda got: got.status == 201).json()
 
 
 class Breaks(unittest.TestCase):
@@ -120,7 +111,7 @@ class Breaks(unittest.TestCase):
         self.addCleanup(server.shutdown)
         vast = {"url": f"http://127.0.0.1:{server.server_port}/vast?[SESSION]", "requests_per_s": 30}
         self.assertEqual(match.ask("PUT", "/ads", {"vast": vast}).status, 200)
-        ad_free, viewer = join_without_ads(match), Viewer(match, "ann")
+        ad_free, viewer = match.join_without_ads(), Viewer(match, "ann")
 
         def watch_without_ads(number: int) -> bytes:
             url = f"{ad_free['urls'][0]}/{number}.m4s"

@@ -6,7 +6,7 @@ a connection leads to. Packets are dropped on arrival, so that the sender sees s
 import socket
 import subprocess
 import sys
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from itertools import permutations
 from pathlib import Path
 from typing import Iterable, Iterator, Literal
@@ -39,6 +39,18 @@ def _set(members: Iterable[int]) -> str:
 
 def _ports(nodes: list[Node]) -> str:
     return _set(port for node in nodes for port in (node.port, node.port + 1))
+
+
+@contextmanager
+def own_links(sites: list[list[Node]], kbit_s: int) -> Iterator[None]:
+    """Caps what each site sends to its clients."""
+    _tc("qdisc add dev lo root handle 1: htb")
+    for n, site in enumerate(sites, 1):
+        _tc(f"class add dev lo parent 1: classid 1:{n} htb rate {kbit_s}kbit")
+        for edge in site:
+            _tc(f"filter add dev lo parent 1: protocol ip u32 match ip sport {edge.port} 0xffff flowid 1:{n}")
+    yield
+    _tc("qdisc del dev lo root")
 
 
 class Network:
@@ -107,15 +119,8 @@ class Network:
     def heal(self) -> None:
         _nft("flush chain ip check cuts")
 
-    @contextmanager
-    def capped(self, site: list[Node], kbit_s: int) -> Iterator[None]:
-        """Caps what the site sends to its clients."""
-        _tc("qdisc add dev lo root handle 1: htb")
-        _tc(f"class add dev lo parent 1: classid 1:1 htb rate {kbit_s}kbit")
-        for edge in site:
-            _tc(f"filter add dev lo parent 1: protocol ip u32 match ip sport {edge.port} 0xffff flowid 1:1")
-        yield
-        _tc("qdisc del dev lo root")
+    def capped(self, site: list[Node], kbit_s: int) -> AbstractContextManager[None]:
+        return own_links([site], kbit_s)
 
     @contextmanager
     def shared_queue(self, edges: list[Node], mbit_s: float, side: Side) -> Iterator[None]:
