@@ -38,7 +38,9 @@ class SourceCase(PatientCase):
 
     def start(self, *options: str, scheme: str = "tcp") -> tuple[Source, Any]:
         source = self.enterContext(Source(scheme))
-        return source, self.ingest(source.url, "--end-on-hang-up", "--input-option=rw_timeout=120000000", *options)
+        return source, self.ingest(
+            source.url, "--end-on-hang-up", "--input-option=rw_timeout=120000000", *options
+        )
 
     def publish(self, stream: bytes, *options: str) -> str:
         """Returns the log."""

@@ -40,7 +40,8 @@ transcoding_job from_argument(std::string_view argument) {
   }
   transcoding_job job{.input = {message.url(),
                                 message.listen(),
-                                {message.input_options().begin(), message.input_options().end()}, message.needs_marked_end()},
+                                {message.input_options().begin(), message.input_options().end()},
+                                message.needs_marked_end()},
                       .ladder = {.languages = {message.languages().begin(), message.languages().end()},
                                  .segment_s = message.segment_s(),
                                  .pixels = message.pixels(),

@@ -85,10 +85,11 @@ bool publish(const ingest_options& options, const destination& to, const ingest:
 
 int run(const ingest_options& options) {
   if (!options.any_caller && ingest::takes_any_caller(options.input)) {
-    throw std::runtime_error(fmt::format(
-        "anyone who reaches {} would be on air. Give RTMP a stream key (/live/KEY), SRT a ?passphrase=, RIST a "
-        "?secret=, or UDP its ?sources=. If only the source can reach the port, add --any-caller",
-        options.input.shown()));
+    throw std::runtime_error(
+        fmt::format("anyone who reaches {} would be on air. Give RTMP a stream key (/live/KEY), SRT a "
+                    "?passphrase=, RIST a "
+                    "?secret=, or UDP its ?sources=. If only the source can reach the port, add --any-caller",
+                    options.input.shown()));
   }
   const destination to = options.to.resolved();
   if (publish(options, to, choose_ladder(options, to)) && options.end_match) {
@@ -105,7 +106,8 @@ action declare(CLI::App& app) {
                  "A file, or a URL that ffmpeg can read: srt://, rtmp://, udp://")
       ->required();
   app.add_flag("--listen", options->input.listen, "Wait at the input's address for the source to connect");
-  app.add_flag("--any-caller", options->any_caller, "Put whoever reaches the input's port on air, with no key");
+  app.add_flag("--any-caller", options->any_caller,
+               "Put whoever reaches the input's port on air, with no key");
   app.add_option("--input-option", options->input.ffmpeg, "NAME=VALUE, for the demuxer: stream_loop=-1");
   app.add_option("--rungs", options->rungs, "Heights, each perhaps with its kbit/s: 1080,720:2500,360")
       ->delimiter(',');
@@ -136,7 +138,8 @@ action declare(CLI::App& app) {
       "--end", [options] { options->end_match = options->input.needs_marked_end = true; },
       "End the match at the end of a recording or playlist. A live source that hangs up is dialled again");
   app.add_flag("--end-on-hang-up", options->end_match,
-               "Likewise, and when a live source hangs up, as it also does if it is killed")->excludes(end);
+               "Likewise, and when a live source hangs up, as it also does if it is killed")
+      ->excludes(end);
   app.footer(examples);
   return [options] { return run(*options); };
 }

@@ -63,8 +63,8 @@ bool connection::on_wait() {
 
 void connection::check(int result) const {
   if (result < 0) {
-    throw std::runtime_error(
-        fmt::format("ffmpeg cannot read {}: {}.{}", settings_.input.shown(), av::describe(result), advice(result)));
+    throw std::runtime_error(fmt::format("ffmpeg cannot read {}: {}.{}", settings_.input.shown(),
+                                         av::describe(result), advice(result)));
   }
 }
 
@@ -75,11 +75,14 @@ const char* connection::advice(int error) const {
     return " FFmpeg cannot check the certificates of RTSPS, or of DASH's segments, so over TLS those need "
            "--input-option tls_verify=0.";
   }
-  if (settings_.verifies_tls && error == AVERROR(EIO) && (scheme.starts_with("http") || scheme == "rtmps" || scheme == "tls")) {
-    return " If its certificate was refused, name its authority with --input-option ca_file=FILE, or take any "
+  if (settings_.verifies_tls && error == AVERROR(EIO) &&
+      (scheme.starts_with("http") || scheme == "rtmps" || scheme == "tls")) {
+    return " If its certificate was refused, name its authority with --input-option ca_file=FILE, or take "
+           "any "
            "with tls_verify=0.";
   }
-  return input.is_always_live() && !input.listen ? " Is the source running? If it calls us, add --listen." : "";
+  return input.is_always_live() && !input.listen ? " Is the source running? If it calls us, add --listen."
+                                                 : "";
 }
 
 void connection::open() {

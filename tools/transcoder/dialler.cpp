@@ -163,7 +163,8 @@ bool dialler::has_ended() {
   if (has_hung_up && settings_.input.needs_marked_end) {
     const char* advice = "The match stays open. If it is over, run `touchline end`, or use --end-on-hang-up";
     if (!may_redial()) {
-      throw std::runtime_error(fmt::format("the live input has closed, as if it had been killed. {}", advice));
+      throw std::runtime_error(
+          fmt::format("the live input has closed, as if it had been killed. {}", advice));
     }
     log::warn("the source has hung up, and is dialled again", {{"advice", advice}});
     return false;

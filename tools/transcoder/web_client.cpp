@@ -96,8 +96,7 @@ web_client::web_client(const read_settings& settings) : settings_(settings) {
   CURL* handle = handle_.get();
   std::map<std::string, std::string> options = settings.library_options;
   const char* proxy = secure_getenv("http_proxy");
-  options.insert({{"user_agent", LIBAVFORMAT_IDENT},
-                  {"http_proxy", proxy == nullptr ? "" : proxy}});
+  options.insert({{"user_agent", LIBAVFORMAT_IDENT}, {"http_proxy", proxy == nullptr ? "" : proxy}});
   for (const auto& [name, option] : text_options) {
     if (options.contains(name)) {
       curl_easy_setopt(handle, option, options[name].c_str());
