@@ -267,7 +267,7 @@ TEST_F(later_revocations, by_the_thousand_outlive_a_restore_on_one_edges_disk_an
   start_every_node();
   std::string subs = "\xEF\xBB\xBF";
   for (int member = 0; member < 32'000; ++member) {
-    subs += fmt::format("lapsed {}\r\n", member);
+    subs += fmt::format("\"lapsed {}\"\r\n", member);
   }
   const std::string file = cluster.dir() / "lapsed.txt";
   util::write_file(file, subs + "\r\n");
