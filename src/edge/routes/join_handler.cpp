@@ -199,7 +199,7 @@ void join_handler::conclude(pending_join join, const sessions::admission_result&
     join.claims.joined =
         model::has_archive(match->info) && !model::is_replay(match->info) ? newest(*match) : 0;
     if (model::is_replay(match->info) && !match->seals.empty()) {
-      timelines_->read(*match, 0, 0, 0, [this, join, match](const feed::match* oldest) {
+      timelines_->read(*match, 0, {}, [this, join, match](const feed::match* oldest) {
         welcome(join, *match, oldest != nullptr ? newest(*oldest) : match->newest_seal().first_archived());
       });
     } else {
