@@ -3,7 +3,6 @@ import http.server
 import os
 import signal
 import threading
-import time
 import unittest
 from contextlib import ExitStack
 from pathlib import Path

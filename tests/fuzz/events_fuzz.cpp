@@ -15,7 +15,7 @@ void fuzz_one(std::string_view input) {
 
   if (const auto plain = overlay::parse_plain_frame(input);
       plain && input.find('\n') == std::string_view::npos && input.size() < overlay::max_event_bytes / 2) {
-    auto object = util::parse_json(input);
+    auto object = touchline::util::parse_json(input);
     require(object.has_value());
     (*object)["type"] = "Tracking";  // only the general reader takes this spelling
     require(plain == overlay::parse_event(object->dump()));

@@ -1,4 +1,6 @@
 // What one client of HTTP/2 may take of a server.
+#include <ranges>
+
 #include "http/http2_client.h"
 #include "http/http2_session.h"
 

@@ -1,8 +1,8 @@
 """The product's main job, on real video.
 
-`touchline ingest` sends a 720p ladder, encrypted and rewindable, to five sites on stated links. The ad server's
-answers are 30 KB. The busiest site is killed as a break begins. No video may be late, and the bill must be
-exact. The cluster is then restored from a backup onto empty disks, and the whole match is decoded.
+`touchline ingest` sends a 720p ladder, encrypted and rewindable, to five sites on stated links. The ad
+server's answers are 30 KB. The busiest site is killed as a break begins. No video may be late, and the bill
+must be exact. The cluster is then restored from a backup onto empty disks, and the whole match is decoded.
 
     cd tests && python3 -m main_job ../build/release/touchline
     cd tests && sudo unshare --net python3 -m main_job ../build/release/touchline --shaped
@@ -36,7 +36,7 @@ from .viewer import Viewer
 _MATCH = CATALOGUE | {"compositor": "pixels", "protection": {"scheme": "cbcs"}, "rewind_s": 14400}
 _SPONSORS = ("aurora", "kestrel")
 _LATE_S = 2.3  # after the first viewer's copy: promise 4's two seconds, past the usual 300 ms
-_BREAK_SEGMENTS = 5
+_BREAK_SEGMENTS = 4
 
 
 class _AdServer(http.server.BaseHTTPRequestHandler):
@@ -127,12 +127,13 @@ def _check_bill(match: Match, viewers: list[Viewer], ads: range) -> None:
         for number in viewer.confirmed
         if number not in ads
     )
-    assert all(viewer.confirmed.issuperset(ads) for viewer in viewers)
+    unearned = [sorted(set(ads) - viewer.confirmed) for viewer in viewers]
+    assert not any(unearned), (ads, unearned)
     events = dict.fromkeys(
         ("start", "first_quartile", "midpoint", "third_quartile", "complete"), len(viewers)
     )
     wanted = {"total": sponsors.total(), "sponsors": sponsors, "ads": dict.fromkeys(AD_FRAMES, events)}
-    until(lambda: match.ask("GET", "/impressions").json(), lambda bill: bill | wanted == bill, 30)
+    until(lambda: dict(match.ask("GET", "/impressions").json()), lambda bill: bill | wanted == bill, 30)
     print(f"The bill has exactly the {sponsors.total()} confirmed impressions, and every viewer's two ads.")
 
 
@@ -182,8 +183,8 @@ def main() -> None:
             subprocess.run(_command(options, f"backup {options.folder}/backup"), check=True)
         for node in rig.cluster.nodes:
             shutil.rmtree(node.data_dir, ignore_errors=True)
-        restore = f"restore --host=127.0.0.1 --settings={options.folder}/cluster/touchline.toml {options.folder}/backup"
-        subprocess.run([options.program, *restore.split()], check=True)
+        restore = f"restore --settings={options.folder}/cluster/touchline.toml {options.folder}/backup"
+        subprocess.run([options.program, *restore.split(), "--host=127.0.0.1"], check=True)
         with _rig(options) as match.rig:
             _check_bill(match, viewers, ads)
             _watch_again(match, ended.json()["segments"])

@@ -150,7 +150,11 @@ TEST(Events, AppliedAheadGiveTheSameFiguresAsAppliedInOrder) {
     ASSERT_EQ(rig.put(1, number, static_cast<millis>(shown)).status, 201);
     const auto sealed = rig.seal(1, number++);
     figures = overlay::timed_figures(model.figures(before), sealed.time_ms(), figures, before);
-    EXPECT_EQ(sealed.figures(), figures);
+    overlay::match_state unmarked;
+    ASSERT_TRUE(unmarked.ParseFromString(sealed.figures()));
+    EXPECT_EQ(unmarked.goal_marks_size(), shown / 97);
+    unmarked.clear_goal_marks();
+    EXPECT_EQ(unmarked.SerializeAsString(), figures);
   }
 }
 

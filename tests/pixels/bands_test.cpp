@@ -205,6 +205,7 @@ TEST_F(bands, a_fresh_goal_outranks_a_later_card_until_it_is_retracted) {
 }
 
 TEST_F(bands, nothing_of_an_earlier_period_lingers_and_a_shootout_shows_its_misses) {
+  add(now_ms - 1'000'000, R"("type":"period","period":"first_half","amends":1)");
   add(now_ms - 900'000, R"("type":"card","team":"home","player":"h9","colour":"red")");
   add(now_ms - 800'000,
       fmt::format(R"("type":"retract","ref":{})", add(now_ms - 850'000, R"("type":"goal","team":"home")")));

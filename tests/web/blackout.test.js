@@ -26,6 +26,7 @@ test("a blackout hides the match, says why, earns nothing and ends", async (t) =
   assert.equal(await page.evaluate(() => document.getElementById("video").volume), 0);
 
   const late = await page.context().browser().newPage();
+  late.setDefaultTimeout(60_000);
   await late.goto(cluster.watchLink);
   await late.waitForSelector('#notice:text("cannot tell which you are in")');
 

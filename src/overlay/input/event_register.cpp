@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <span>
 #include <stdexcept>
 
 #include "overlay/input/event_spelling.h"
@@ -14,7 +15,6 @@ namespace {
 
 using util::json;
 
-constexpr int max_conflicts_named = 5;
 constexpr std::size_t fingerprint_bytes = 8;
 /// A tracker may send each player, and the ball, in a frame of their own.
 constexpr int max_frames_a_stamp = max_players_a_frame + 1;
@@ -52,6 +52,17 @@ bool take_frame(event_source& source, const event& frame) {
   }
   source.add_frames(std::move(fingerprint));
   return true;
+}
+
+void report(std::span<const std::string> conflicts, event_batch& into) {
+  constexpr std::size_t max_named = 5;
+  if (!conflicts.empty()) {
+    into.status = 409;
+    into.error = fmt::to_string(fmt::join(conflicts.first(std::min(conflicts.size(), max_named)), ". "));
+  }
+  if (conflicts.size() > max_named) {
+    into.error += fmt::format(". {} more lines conflict", conflicts.size() - max_named);
+  }
 }
 
 }  // namespace
@@ -135,7 +146,7 @@ bool event_register::resolve(json& event) const {
 
 event_batch event_register::number(const event_batch& named, std::uint64_t next_seq, source_list& sources) {
   event_batch numbered;
-  int conflicts = 0;
+  std::vector<std::string> conflicts;
   for (std::size_t index = 0; index < named.events.size(); ++index) {
     const event& line = named.events[index];
     const bool is_frame = line.summary.empty();
@@ -150,11 +161,7 @@ event_batch event_register::number(const event_batch& named, std::uint64_t next_
         continue;
       }
     } catch (const conflict& cause) {
-      numbered.status = 409;
-      if (++conflicts <= max_conflicts_named) {
-        numbered.error +=
-            fmt::format("{}line {}: {}", conflicts > 1 ? ". " : "", named.lines[index], cause.what());
-      }
+      conflicts.push_back(fmt::format("line {}: {}", named.lines[index], cause.what()));
       continue;
     }
     const std::uint64_t seq = next_seq + numbered.events.size();
@@ -172,9 +179,7 @@ event_batch event_register::number(const event_batch& named, std::uint64_t next_
       numbered.last_sound_frame = seq;
     }
   }
-  if (conflicts > max_conflicts_named) {
-    numbered.error += fmt::format(". {} more lines conflict", conflicts - max_conflicts_named);
-  }
+  report(conflicts, numbered);
   return numbered;
 }
 
