@@ -93,10 +93,10 @@ The nine runs of 59b23d5a gave each of 37,465 frames once. Two of them, both at 
 2. **`ingest` copies an upload to the next origin after 500 ms,** which at that distance is usual. It hangs up once one origin has answered, but the others still write their copies.
    At 150 ms, a file's last refusal came a median of 9 to 30 s after its first. A takeover through such an origin waits behind those copies.
 
-[The change](../experiments/regions/drop_abandoned_uploads.patch) made an origin drop an upload from an encoder that sends in order, if that has hung up (`segment().in_order() && client_gone()`, just before `keep` in `segment_upload::update`).
+The change made an origin drop an upload from an encoder that sends in order, if that has hung up (`segment().in_order() && client_gone()`, just before `keep` in `segment_upload::update`).
 That median fell to 0.3 or 0.4 s. **It was not kept.** It leaves the first cause, so five tracks were no better. Its one run in parts also lost three parts of a segment twice, each time with a discontinuity.
 That may be the [known gap](#parts) when encoders change places twice in a row, but the change was not ruled out.
-A cure needs one write for all of a segment's tracks, and none for a segment that viewers have had. That has not been built. The bug is open, and has no test, but `experiments/regions/twins.py` plays it.
+A cure needs one write for all of a segment's tracks, and none for a segment that viewers have had. [The first of those was enough](one-write-for-a-ladder.md).
 
 ## What is left
 

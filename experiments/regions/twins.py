@@ -4,7 +4,7 @@ From tests/, as root:
     unshare --net env PYTHONPATH=. python3 ../experiments/regions/twins.py PROGRAM RTT_MS FOLDER [OPTIONS]
 The region is killed, frozen, cut off and wiped in turn. Each encoder stands in a region, and is as far from
 the others as its origin is. It fails if a viewer loses a frame, or waits over 4 s between segments.
-The options are for both encoders.
+The options are for both encoders, which send two renditions and 14 commentaries.
 """
 import asyncio
 import os
@@ -31,6 +31,7 @@ from takeover.rig import PlainRig
 from takeover.source import broadcast
 
 FEEDS = ["udp://127.0.0.1:9001", "udp://127.0.0.1:9002"]
+LANGUAGES = "en,es,de,fr,it,pt,nl,sv,da,fi,pl,cs,tr,el"
 CALM_S = 20
 LOST_S = 10
 MAX_WAIT_S = 4
@@ -62,9 +63,9 @@ class Regions(PlainRig):
         origins = self.cluster.origins[index:] + self.cluster.origins[:index]
         command = (
             f"{self.program} ingest --match {match.rsplit('/', 1)[1]} --input {FEEDS[index]} --layout fit "
-            f"--languages en,es {' '.join(f'--origin {each.url}' for each in origins)}"
+            f"--languages {LANGUAGES} {' '.join(f'--origin {each.url}' for each in origins)}"
         )
-        rungs = [] if "--rungs" in self.options else ["--rungs", "240"]
+        rungs = [] if "--rungs" in self.options else ["--rungs", "240,180"]
         log = self.enter_context(self.log_of(index).open("ab"))
         self.encoders[index] = start(
             self,
@@ -121,7 +122,7 @@ def play(rig: Regions) -> bool:
     rig.await_health()
     match = rig.create_match(CATALOGUE | {"languages": ["en", "es"], "compositor": "pixels"})
     rig.encode(match, 0)
-    broadcast(rig, 240, FEEDS)
+    broadcast(rig, 240, FEEDS, [500] + [0] * LANGUAGES.count(","))  # silence is cheap to encode
     viewer = TimedViewer(rig, match)
     watching = threading.Thread(target=viewer.watch, args=(900,), daemon=True)
     watching.start()

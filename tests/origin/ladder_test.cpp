@@ -284,6 +284,25 @@ TEST_F(Ladder, SoDoesARestartOfOneSegment) {
   EXPECT_EQ(play(), expected);
 }
 
+TEST_F(Ladder, ARepeatOfOneTracksFirstSegmentIsNotTakenForTheNextTracks) {
+  main = {.streams = "HM", .stagger_ms = 1600, .master_lateness_ms = 1600};
+  main.lateness_ms = [](char name, int number) { return name == 'M' && number > 0 ? -1600 : 0; };
+  encode(main, 10);
+  upload_at(2500, [this](const publish_queue& at) { return upload_of(at, main, 0, 0); });
+  EXPECT_EQ(play(), whole("HM", 4));
+}
+
+TEST_F(Ladder, TheFirstSealWaitsWhileTracksKeepStarting) {
+  main = {.streams = "HMES", .stagger_ms = 1100, .master_lateness_ms = 3300};
+  main.lateness_ms = [this](char name, int number) {
+    const millis together_ms =
+        (number == 1 ? 1500 : 0) - (1100 * static_cast<millis>(main.streams.find(name)));
+    return number == 0 ? 0 : together_ms;
+  };
+  encode(main, 10);
+  EXPECT_EQ(play(), whole("HMES", 4));
+}
+
 TEST_F(Ladder, NeedsNoMasterPlaylistAndPutsVideoFirst) {
   encode({.streams = "EHL", .has_master = false}, 10);
   EXPECT_EQ(play(), whole("HLE", 4));

@@ -1,5 +1,6 @@
 """A live feed for two encoders. Each frame shows its number, and each commentary is a tone of its own."""
 from contextlib import ExitStack
+from typing import Iterable
 
 from .processes import start
 
@@ -19,8 +20,10 @@ def numbered_frames(height: int, first: int = 0) -> str:
     )
 
 
-def broadcast(stack: ExitStack, height: int, urls: list[str]) -> None:
-    tones = ";".join(f"sine={hz}:r=48000[out{n}]" for n, hz in enumerate(TONES_HZ.values(), 1))
+def broadcast(
+    stack: ExitStack, height: int, urls: list[str], tones_hz: Iterable[int] = TONES_HZ.values()
+) -> None:
+    tones = ";".join(f"sine={hz}:r=48000[out{n}]" for n, hz in enumerate(tones_hz, 1))
     graph = f"{numbered_frames(height)}[out0];{tones}"
     codecs = f"-c:v libx264 -preset ultrafast -tune zerolatency -g {FRAMES_PER_S} -b:v 3M -c:a aac"
     outputs = "|".join(f"[f=mpegts:onfail=ignore]{url}?pkt_size=1316" for url in urls)

@@ -237,32 +237,33 @@ class publisher::state {
 
   void put_segment() {
     tell(observer_.segment_sending, next_segment_, own_time_ms_, segment_due_ms() <= backlog_until_ms_);
-    std::vector<encoder_file>& files = segment_->files;
-    if (files.empty() || next_segment_ == first_segment_) {
-      put_file(0);
-      return;
-    }
-    const auto others = std::ranges::stable_partition(files, &encoder_file::media);
-    put_tracks(static_cast<std::size_t>(others.begin() - files.begin()));
+    std::ranges::stable_sort(segment_->files, {}, &encoder_file::kind);
+    put_files(0);
   }
 
-  /// Together, as `touchline ingest` sends all but its first.
-  void put_tracks(std::size_t count) {
-    std::vector<origin_request> puts;
-    for (encoder_file& file : std::span(segment_->files).first(count)) {
-      puts.push_back(file_request(std::move(file)));
+  /// Those of one kind go together, as `touchline ingest` sends them. A 409 is for a track that came too
+  /// late, and was replaced.
+  void put_files(std::size_t next) {
+    std::vector<encoder_file>& files = segment_->files;
+    if (next == files.size()) {
+      under_hls() && segment_->name.empty() ? segment_stored() : put_bytes();
+      return;
     }
-    video_line_.send_together(
-        std::move(puts), [this, count](const std::vector<origin_client::answer>& answers) {
-          for (const auto& [status, body] : answers) {
-            if (stage_ != stage::over && status / 100 != 2 && status != 409) {
-              refused(fmt::format("a track of segment {}", next_segment_), status, body);
-            }
-          }
-          if (stage_ != stage::over) {
-            put_file(count);
-          }
-        });
+    std::vector<origin_request> puts;
+    for (const file_kind kind = files[next].kind; next < files.size() && files[next].kind == kind; ++next) {
+      puts.push_back(file_request(std::move(files[next])));
+    }
+    video_line_.send_together(std::move(puts),
+                              [this, next](const std::vector<origin_client::answer>& answers) {
+                                for (const auto& [status, body] : answers) {
+                                  if (stage_ != stage::over && status / 100 != 2 && status != 409) {
+                                    refused(fmt::format("a file of segment {}", next_segment_), status, body);
+                                  }
+                                }
+                                if (stage_ != stage::over) {
+                                  put_files(next);
+                                }
+                              });
   }
 
   [[nodiscard]] bool under_hls() const { return !segment_->files.empty() || !segment_->name.empty(); }
@@ -270,25 +271,15 @@ class publisher::state {
   [[nodiscard]] origin_request file_request(encoder_file file) const {
     origin_request put = request("PUT", "/hls/" + file.name, std::move(file.bytes));
     put.expected_refusal = 409;
-    put.headers += file.headers + (file.media ? fmt::format("Touchline-Captured: {}\r\n", own_time_ms_) : "");
+    put.headers +=
+        file.headers +
+        (file.kind == file_kind::segment ? fmt::format("Touchline-Captured: {}\r\n", own_time_ms_) : "");
     return put;
   }
 
   [[nodiscard]] origin_request bytes_request(std::string bytes) const {
-    return under_hls() ? file_request({segment_->name, std::move(bytes), true})
+    return under_hls() ? file_request({segment_->name, std::move(bytes), file_kind::segment})
                        : segment_request(next_segment_, own_time_ms_, std::move(bytes));
-  }
-
-  /// A 409 is for a track that came too late, and was replaced.
-  void put_file(std::size_t index) {
-    if (index < segment_->files.size()) {
-      const auto put_next = [this, index](int, const std::string&) { put_file(index + 1); };
-      ask(video_line_, file_request(std::move(segment_->files[index])), put_next, 409);
-    } else if (under_hls() && segment_->name.empty()) {
-      segment_stored();
-    } else {
-      put_bytes();
-    }
   }
 
   void put_bytes() {

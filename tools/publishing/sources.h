@@ -11,11 +11,14 @@
 
 namespace touchline::publishing {
 
+/// In the order in which they are sent.
+enum class file_kind : std::uint8_t { init, segment, playlist, master_playlist };
+
 /// What an HLS encoder uploads under hls/.
 struct encoder_file {
   std::string name;
   std::string bytes;
-  bool media = false;   // a segment, and not an init or a playlist
+  file_kind kind = file_kind::init;
   std::string headers;  // whole lines
 };
 

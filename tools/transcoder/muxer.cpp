@@ -135,13 +135,22 @@ std::set<std::size_t> muxer::take_muted(std::int64_t end_frame) {
   return tracks;
 }
 
+void muxer::send_for_each_track(const std::function<hls_file(std::size_t track)>& make) {
+  for (std::size_t track = 0; track < writers_.size(); ++track) {
+    hls_file file = make(track);
+    file.with_next = track + 1 < writers_.size();
+    on_file_(std::move(file), nullptr);
+  }
+}
+
 void muxer::cut(std::int64_t end_frame, bool is_last) {
   const segment_plan& segment = unsent_.front();
   const bool starts = sent_frames_ == segment.first_frame;
   const bool ends = is_last || end_frame == segment.end_frame();
   const bool is_first = sent_frames_ == 0;
-  for (std::size_t track = 0; is_first && track < writers_.size(); ++track) {
-    on_file_(init_file(plan_, track, writers_[track].init()), nullptr);
+  if (is_first) {
+    send_for_each_track(
+        [this](std::size_t track) { return init_file(plan_, track, writers_[track].init()); });
   }
   const bool has_filler =
       std::erase_if(unsent_filler_, [end_frame](std::int64_t frame) { return frame < end_frame; }) > 0;
@@ -163,14 +172,13 @@ void muxer::cut(std::int64_t end_frame, bool is_last) {
     }
   }
   for (hls_file& file : files) {
-    file.with_next = !is_first && &file != &files.back();  // the first show the origins the tracks' order
+    file.with_next = &file != &files.back();
     on_file_(std::move(file), starts ? &segment : nullptr);
   }
   if (is_first && !plan_.in_parts()) {
-    for (std::size_t track = 0; track < writers_.size(); ++track) {
-      on_file_(media_playlist(plan_, track, segment.index, false), nullptr);
-    }
-    on_file_(master_playlist(plan_), nullptr);
+    send_for_each_track(
+        [&](std::size_t track) { return media_playlist(plan_, track, segment.index, false); });
+    on_file_(master_playlist(plan_), nullptr);  // it tells the origins that they have every track
   }
   sent_frames_ = end_frame;
   last_sent_index_ = segment.index;
@@ -186,8 +194,9 @@ void muxer::finish() {
   while (!unsent_.empty()) {
     cut(std::min(next_cut(), frames_), next_cut() >= frames_);
   }
-  for (std::size_t track = 0; last_sent_index_ >= 0 && track < writers_.size(); ++track) {
-    on_file_(media_playlist(plan_, track, last_sent_index_, true), nullptr);
+  if (last_sent_index_ >= 0) {
+    send_for_each_track(
+        [this](std::size_t track) { return media_playlist(plan_, track, last_sent_index_, true); });
   }
 }
 

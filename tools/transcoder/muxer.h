@@ -50,6 +50,7 @@ class muxer {
   [[nodiscard]] std::int64_t next_cut() const;
   /// The tracks that have been muted before that frame.
   std::set<std::size_t> take_muted(std::int64_t end_frame);
+  void send_for_each_track(const std::function<hls_file(std::size_t track)>& make);
   void cut(std::int64_t end_frame, bool is_last);
 
   ladder plan_;

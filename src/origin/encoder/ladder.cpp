@@ -221,7 +221,8 @@ void choose_leader(encoder_state& state, millis now_ms) {
   }
   for (encoder_run* run : possible_leaders(state)) {
     const staged_segment* next = next_of(*run);
-    if (next != nullptr && (leader->ended() || now_ms - next->staged_ms() >= tune::late_track_ms())) {
+    if (next != nullptr &&
+        (leader->ended() || now_ms - next->staged_ms() >= tune::late_track_ms() + state.distance_ms())) {
       *run->mutable_sealed() = leader->sealed();
       state.set_active_run(run->id());
       state.set_sealed_run(run->id());
@@ -233,7 +234,7 @@ void choose_leader(encoder_state& state, millis now_ms) {
 bool has_waited_for_tracks(const encoder_state& state, const queued_segment& led, millis now_ms) {
   const encoder_run& leader = *find_run(state, state.active_run());
   if (!is_in_order(leader)) {
-    return now_ms - led.segment->staged_ms() >= tune::late_track_ms();
+    return now_ms - led.segment->staged_ms() >= tune::late_track_ms() + state.distance_ms();
   }
   millis heard_ms = 0;
   bool another_waits = false;

@@ -38,8 +38,8 @@ bool is_one_stream(encoder_state& state) {
 
 bool may_open(encoder_state& state, std::uint64_t staged_id, const std::vector<model::part>& open,
               millis newest_part_ms) {
-  staged_segment* parts = find_in(*state.mutable_staged(),
-                                  [staged_id](const staged_segment& each) { return each.id() == staged_id; });
+  const staged_segment* parts =
+      find_in(state.staged(), [staged_id](const staged_segment& each) { return each.id() == staged_id; });
   const encoder_run* run = parts == nullptr ? nullptr : find_run(state, parts->run());
   if (run == nullptr) {
     return false;
@@ -50,8 +50,7 @@ bool may_open(encoder_state& state, std::uint64_t staged_id, const std::vector<m
         open.empty() ? 0 : length_ms(open, 0) - duration_ms(find_run(state, state.sealed_run())->sealed());
     const millis waited_ms =
         span->end_ms() - newest_part_ms - std::max(*until_ms + grown_ms, span->start_ms());
-    parts->set_staged_ms(parts->staged_ms() - waited_ms);
-    return waited_ms >= twin_wait_ms;
+    return waited_ms >= twin_wait_ms + state.distance_ms();
   }
   return run->id() == state.active_run() && run->id() == state.sealed_run() && is_one_stream(state);
 }

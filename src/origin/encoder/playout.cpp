@@ -31,7 +31,18 @@ run_queue queue_of(const encoder_state& state, const encoder_run& run) {
           state.staged_size()};
 }
 
-bool may_start(const encoder_run& run, const run_queue& queue, millis now_ms) {
+/// When the last of its encoder's tracks began.
+millis last_track_ms(const encoder_state& state, const encoder_run& run) {
+  millis last_ms = run.created_ms();
+  for (const encoder_run& other : state.runs()) {
+    if (folder_of(other.newest().path()) == folder_of(run.newest().path()) || in_one_ladder(other, run)) {
+      last_ms = std::max(last_ms, other.created_ms());
+    }
+  }
+  return last_ms;
+}
+
+bool may_start(const encoder_state& state, const encoder_run& run, const run_queue& queue, millis now_ms) {
   const millis waited_ms = now_ms - queue.waiting_since_ms;
   const bool overtook = queue.first->first_sequence() > 1 && !run.joined_midway();
   if ((overtook || run.init_guessed()) && now_ms - run.created_ms() < reorder_window_ms) {
@@ -43,7 +54,7 @@ bool may_start(const encoder_run& run, const run_queue& queue, millis now_ms) {
     return false;
   }
   // An encoder's first track can end before its others have started.
-  const bool all_started = is_multiplex(run) || now_ms - run.created_ms() > track_wait_ms;
+  const bool all_started = is_multiplex(run) || now_ms - last_track_ms(state, run) > track_wait_ms;
   const bool no_more_coming =
       all_started && (run.ended() || now_ms - run.heard_ms() > duration_ms(queue.span) + jitter_ms);
   return anchor_is_settled(run) || no_more_coming || waited_ms > max_start_hold_ms ||
@@ -92,7 +103,8 @@ std::optional<due_segment> take_from_active(encoder_state& state, millis now_ms)
     }
     due.break_cause = cause_of_twins_start(*run, queue.span, *until_ms);
   } else if (state.sealed_run() != run->id()) {
-    if (!may_start(*run, queue, now_ms) || may_be_of_parts(state, *run, now_ms)) {
+    if (!may_start(state, *run, queue, now_ms - state.distance_ms()) ||
+        may_be_of_parts(state, *run, now_ms)) {
       return std::nullopt;
     }
     due.break_cause = cause_of_start(*run);

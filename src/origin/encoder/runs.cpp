@@ -207,11 +207,23 @@ bool is_ambiguous(const encoder_state& state, const staged_segment& segment) {
                            [&](const encoder_run& run) { return has_like_name(run, segment); }) != 1;
 }
 
+/// A test pattern, or a file played twice, gives the same bytes after a restart. But the init that follows a
+/// mere repeat may be the next track's.
+bool may_start_again(const encoder_state& state, const encoder_run& original, const staged_segment& copy,
+                     const encoder_init& init) {
+  const std::string* listed = listed_init_path(state, copy);
+  const bool has_same_name = original.newest().path() == copy.path();
+  return init.hash() == original.init().hash() &&
+         (listed != nullptr ? *listed == init.path()
+                            : !has_same_name || init.path() == original.init().path());
+}
+
 encoder_run* choose_run(encoder_state& state, staged_segment& segment, millis now_ms) {
   const init_choice choice = choose_init(state, segment);
-  const bool restarts = segment.first_sequence() <= 1 && choice.announces_start;
-  // A test pattern, or a file played twice, gives the same bytes after a restart.
-  const bool duplicate = run_with(state, segment) != nullptr;
+  const encoder_run* original = run_with(state, segment);
+  const bool duplicate = original != nullptr;
+  const bool restarts = segment.first_sequence() <= 1 && choice.announces_start &&
+                        (!duplicate || may_start_again(state, *original, segment, *choice.init));
   const auto is_possible = [&](const encoder_run& each) { return may_be_of(state, each, segment); };
   const bool unidentified = !duplicate && needs_listing(state, segment);
   segment.set_awaits_listing(unidentified && now_ms - segment.staged_ms() < reorder_window_ms);

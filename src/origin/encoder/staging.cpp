@@ -97,7 +97,7 @@ void choose_active_run(encoder_state& state, millis now_ms) {
   for (const staged_segment& segment : state.staged()) {
     encoder_run* run = find_run(state, segment.run());
     if (run != nullptr && can_lead(state, run->init()) && (!ladder_lives || in_active_ladder(state, *run)) &&
-        (vacant || may_take_over(*active, *run, now_ms - segment.staged_ms()))) {
+        (vacant || may_take_over(*active, *run, now_ms - segment.staged_ms() - state.distance_ms()))) {
       run->set_joined_midway(run->joined_midway() || ladder_lives);
       activate(state, *run);
       return;
@@ -186,7 +186,7 @@ std::optional<drop_cause> cause_to_drop(encoder_state& state, const staged_segme
   // In its first moments a run may only lack the playlist that shows it to be one of the ladder.
   if (segment.arrived_ms() < active->newest().arrived_ms() &&
       (active->spans_size() > 1 ||
-       now_ms - std::max(run->created_ms(), active->created_ms()) > track_wait_ms)) {
+       now_ms - std::max(run->created_ms(), active->created_ms()) > track_wait_ms + state.distance_ms())) {
     run->set_standby(true);
   }
   return run->standby() && is_covered(state, *run, {&segment, *span}, half_sent)

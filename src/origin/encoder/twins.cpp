@@ -69,9 +69,9 @@ bool any_twin(const encoder_state& state, const encoder_run& run, millis now_ms,
 }
 
 /// A twin's copy that has not taken over within a period lacks a track, and never will.
-bool may_yet_win(const encoder_run& twin, const staged_segment& copy, const staged_segment& rival,
-                 millis now_ms) {
-  return now_ms - std::max(copy.staged_ms(), rival.staged_ms()) <= period_ms(twin);
+bool may_yet_win(const encoder_state& state, const encoder_run& twin, const staged_segment& copy,
+                 const staged_segment& rival, millis now_ms) {
+  return now_ms - std::max(copy.staged_ms(), rival.staged_ms()) <= period_ms(twin) + state.distance_ms();
 }
 
 /// Another encoder marks a track of sound as it would one of pictures.
@@ -126,7 +126,7 @@ bool may_bring_better(const encoder_state& state, const encoder_run& twin, const
   return std::ranges::any_of(staged_in(state, twin), [&](const queued_segment& copy) {
     return std::abs(copy.span.start_ms() - start_ms) <= rounding_ms &&
            is_better(with_sound(state, twin, copy), flawed) &&
-           may_yet_win(twin, *copy.segment, *flawed.segment, now_ms);
+           may_yet_win(state, twin, *copy.segment, *flawed.segment, now_ms);
   });
 }
 
@@ -136,12 +136,17 @@ format_and_language format_of(const encoder_state& state, const encoder_run& run
   return {run.init().format(), describe_track(state, run.init()).language()};
 }
 
+/// The wait of an unfinished copy is counted in parts, by may_open().
+bool has_waited(const encoder_state& state, const staged_segment& copy, millis now_ms) {
+  return copy.unfinished() || now_ms - copy.arrived_ms() >= twin_wait_ms + state.distance_ms();
+}
+
 /// Whether the active ladder has had the segment that comes next for long enough, in each of these formats.
 bool has_waited_with(encoder_state& state, const std::multiset<format_and_language>& wanted, millis now_ms) {
   std::multiset<format_and_language> offered;
   for (const encoder_run* run : active_ladder(state)) {
     const std::vector<queued_segment> queue = staged_in(state, *run);
-    if (!queue.empty() && now_ms - queue.front().segment->staged_ms() >= twin_wait_ms) {
+    if (!queue.empty() && has_waited(state, *queue.front().segment, now_ms)) {
       offered.insert(format_of(state, *run));
     }
   }
@@ -205,7 +210,8 @@ bool twin_may_fill_hole(const encoder_state& state, const encoder_run& run, cons
       return !twin.ended();
     }
     return std::ranges::any_of(staged_in(state, twin), [&](const queued_segment& copy) {
-      return leaves_no_hole(copy.span, hole_ms) && may_yet_win(twin, *copy.segment, after_hole, now_ms);
+      return leaves_no_hole(copy.span, hole_ms) &&
+             may_yet_win(state, twin, *copy.segment, after_hole, now_ms);
     });
   });
 }
@@ -213,8 +219,8 @@ bool twin_may_fill_hole(const encoder_state& state, const encoder_run& run, cons
 bool give_way_to_twin(encoder_state& state, millis now_ms) {
   for (const encoder_run& run : state.runs()) {
     const std::vector<queued_segment> queue = staged_in(state, run);
-    if (queue.empty() || now_ms - queue.front().segment->staged_ms() < twin_wait_ms ||
-        in_active_ladder(state, run) || !can_lead(state, run.init())) {
+    if (queue.empty() || !has_waited(state, *queue.front().segment, now_ms) || in_active_ladder(state, run) ||
+        !can_lead(state, run.init())) {
       continue;
     }
     if (const auto until_ms = shown_until_ms(state, run);

@@ -14,7 +14,7 @@
 
 namespace touchline::origin::encoder {
 
-/// How long a twin's copy waits for the live encoder's.
+/// How much later than a twin's copy the live encoder's may arrive, and still be used.
 constexpr millis twin_wait_ms = 300;
 /// The break between a segment and its twin's next. Timestamps are moved there, and nothing else changes.
 constexpr std::string_view twin_took_over = "twin_took_over";

@@ -222,11 +222,13 @@ std::optional<publishing::base_segment> ladder_video::segment(segment_number num
       made.bytes = each.segment(number);
       return made;
     }
-    made.files.push_back({fmt::format("{}_{}.m4s", each.name, number), each.segment(number), true});
-    made.files.push_back({each.name + ".m3u8", each.playlist(number)});
+    made.files.push_back(
+        {fmt::format("{}_{}.m4s", each.name, number), each.segment(number), publishing::file_kind::segment,
+         fmt::format("Touchline-In-Order: 1\r\nTouchline-Init: {}_init.mp4\r\n", each.name)});
+    made.files.push_back({each.name + ".m3u8", each.playlist(number), publishing::file_kind::playlist});
   }
   if (number == 0) {
-    made.files.push_back({"master.m3u8", master_playlist_});
+    made.files.push_back({"master.m3u8", master_playlist_, publishing::file_kind::master_playlist});
   }
   return made;
 }

@@ -30,9 +30,11 @@ operation::operation(const publishing_context& context, const model::match_info&
   match_id_ = match.id();
 }
 
-void operation::begin(request_source source, millis timeout_ms, std::function<void()> wake, callback done) {
+void operation::begin(request_source source, millis timeout_ms, std::function<void()> wake,
+                      lane_reader behind, callback done) {
   source_ = std::move(source);
   wake_ = std::move(wake);
+  behind_ = std::move(behind);
   done_ = std::move(done);
   deadline_.once(timeout_ms, [this] {
     answer({503, fmt::format("The request is not confirmed: {}. Repeat it, here or at another origin.",
@@ -73,8 +75,7 @@ void operation::take_step() {
     step_after_deletion();
   } else if (match == nullptr) {
     step_without_match();
-  } else if (!fresh_ && !is_fresh_enough(needs(), match->video().info().ended_ms() != 0,
-                                         context_.feed.current(), context_.feed.age_ms())) {
+  } else if (needs_refresh(*match)) {
     refresh();
   } else if (!match_id_ && predates(*match)) {
     refuse_as_late();
@@ -82,6 +83,27 @@ void operation::take_step() {
     match_id_ = match->id();
     step(*match);
   }
+}
+
+bool operation::needs_refresh(const match_metadata& match) const {
+  return !fresh_ && !is_fresh_enough(needs(), match.video().info().ended_ms() != 0, context_.feed.current(),
+                                     context_.feed.age_ms());
+}
+
+std::vector<operation*> operation::ready_behind(const match_metadata& match) {
+  std::vector<operation*> ready;
+  for (operation* next : behind_()) {
+    if (next->answered() || next->stands_aside()) {
+      continue;
+    }
+    if (next->awaited_ != 0 || next->pause_.pending() || next->needs_refresh(match) ||
+        (next->match_id_ ? *next->match_id_ != match.id() : next->predates(match))) {
+      break;
+    }
+    next->match_id_ = match.id();
+    ready.push_back(next);
+  }
+  return ready;
 }
 
 bool operation::may_be_newer(millis seen_ms) const {
@@ -247,14 +269,14 @@ bool operation::may_use(cluster::feature wanted) {
 }
 
 bool operation::secure(const blob& item) {
-  if (secured_hashes_.contains(item.hash)) {
-    return true;
+  if (const auto [known, is_new] = is_secure_.try_emplace(item.hash, false); !is_new) {
+    return known->second;
   }
   timeout_cause_ = "too few origins have flushed the bytes";
   context_.blobs.secure(
       item, then([this, hash = item.hash](const std::string& error) {
         if (error.empty()) {
-          secured_hashes_.insert(hash);
+          is_secure_[hash] = true;
           timeout_cause_ = "this origin is catching up";
         } else {
           answer(
@@ -263,6 +285,10 @@ bool operation::secure(const blob& item) {
         }
       }));
   return false;
+}
+
+bool operation::secure_all(std::span<const blob> items) {
+  return std::ranges::count_if(items, [this](const blob& item) { return secure(item); }) == std::ssize(items);
 }
 
 const std::string* operation::fingerprint_page(record kind, match_id id, std::uint64_t page) {

@@ -15,6 +15,7 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -80,6 +81,8 @@ struct request_source {
 class operation : public std::enable_shared_from_this<operation> {
  public:
   using callback = std::function<void(const publish_result&)>;
+  /// Gives the requests that wait behind one, in order.
+  using lane_reader = std::function<std::vector<operation*>()>;
 
   operation(const publishing_context& context, std::string match_name);
   operation(const publishing_context& context, const model::match_info& match);
@@ -88,7 +91,8 @@ class operation : public std::enable_shared_from_this<operation> {
   virtual ~operation() = default;
 
   /// `wake` asks for advance() to be called soon. After `timeout_ms` the answer is 503.
-  void begin(request_source source, millis timeout_ms, std::function<void()> wake, callback done);
+  void begin(request_source source, millis timeout_ms, std::function<void()> wake, lane_reader behind,
+             callback done);
   /// Does nothing while it waits for something that it started.
   void advance();
   /// For one that waits behind others.
@@ -108,6 +112,9 @@ class operation : public std::enable_shared_from_this<operation> {
   virtual void step_after_deletion();
   /// If the metadata cache is not that fresh, etcd is read before the first step.
   [[nodiscard]] virtual freshness needs() const { return freshness::current; }
+
+  /// The requests behind this one that would step on this match at once, up to the first that would wait.
+  std::vector<operation*> ready_behind(const match_metadata& match);
 
   void answer(const publish_result& result);
   /// Lets the requests behind it go first, and runs step() again in a moment.
@@ -143,6 +150,8 @@ class operation : public std::enable_shared_from_this<operation> {
   bool may_use(cluster::feature wanted);
   /// True if the bytes are already safe. Otherwise it starts to make them so.
   bool secure(const blob& item);
+  /// The same for several, in one round trip.
+  bool secure_all(std::span<const blob> items);
   /// The page, or null if it is being read.
   const std::string* fingerprint_page(record kind, match_id id, std::uint64_t page);
 
@@ -170,6 +179,7 @@ class operation : public std::enable_shared_from_this<operation> {
 
  private:
   void take_step();
+  [[nodiscard]] bool needs_refresh(const match_metadata& match) const;
   /// An exception fails this request, and not the process.
   void guarded(const std::function<void()>& work);
   /// What this origin first saw then may have been written after the sender gave up on this request.
@@ -190,12 +200,13 @@ class operation : public std::enable_shared_from_this<operation> {
   request_source source_;
   std::optional<millis> client_known_ms_;
   std::function<void()> wake_;
+  lane_reader behind_;
   callback done_;
   std::function<void()> on_held_;  // of the last commit()
   int awaited_ = 0;
   bool fresh_ = false;
   std::optional<std::uint64_t> events_at_conflict_;
-  std::set<std::string> secured_hashes_;
+  std::map<std::string, bool> is_secure_;  // by the hash of all that secure() has been given
   std::map<std::string, std::string> pages_;
   std::string timeout_cause_ = "this origin is waiting for earlier requests, or catching up";
   util::timer pause_;

@@ -12,6 +12,15 @@ constexpr millis max_timely_wait_ms = 400;
 /// A few can be late for reasons of their own, such as a backlog.
 constexpr std::size_t min_late_matches = 10;
 
+std::vector<operation*> requests_behind(const std::deque<submission>& queue, const operation* first) {
+  std::vector<operation*> requests;
+  for (auto each = queue.rbegin(); each->request.get() != first; ++each) {
+    requests.push_back(each->request.get());
+  }
+  std::ranges::reverse(requests);
+  return requests;
+}
+
 }  // namespace
 
 publish_queue::publish_queue(publishing_context context)
@@ -32,11 +41,12 @@ void publish_queue::submit(submission job, operation::callback done) {
   }
   ++waiting.requests;
   waiting.bytes += job.bytes;
+  auto& queue = lanes_[{job.request->match_name(), job.queue}];
   job.request->begin(
       job.source.value_or(request_source{context_.clock.now_ms()}),
       job.timeout_ms + time_to_move_ms(job.bytes) + cluster::origin_timings(context_.view.map()).sealing_ms,
-      [this] { wake(); }, std::move(done));
-  auto& queue = lanes_[{job.request->match_name(), job.queue}];
+      [this] { wake(); }, std::bind_front(requests_behind, std::cref(queue), job.request.get()),
+      std::move(done));
   queue.push_back(std::move(job));
   if (queue.size() > 1) {
     queue.back().request->look_ahead();

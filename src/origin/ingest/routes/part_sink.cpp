@@ -10,8 +10,8 @@
 namespace touchline::origin {
 namespace {
 
-/// Seals one part at a time, in order. The end of the body overtakes the parts that are still to be sealed,
-/// so a segment that comes all at once costs one seal.
+/// Seals parts in order: the first by itself, and then all that have come during each write. The end of the
+/// body overtakes the parts that are still to be sealed, so a segment that comes all at once costs one seal.
 class part_sink final : public http::body_sink, public std::enable_shared_from_this<part_sink> {
  public:
   part_sink(publish_queue& queue, std::uint32_t planned, part_requests requests, request_source source,
@@ -49,21 +49,31 @@ class part_sink final : public http::body_sink, public std::enable_shared_from_t
  private:
   /// Only after the one before is confirmed, or it could follow another encoder's.
   void seal_next_part() {
-    if (!respond_ || sealing_ || arrived_.parts.size() + 1 == arrived_.planned) {
+    const std::size_t before = arrived_.parts.size();
+    if (!respond_ || sealing_ || !take_part()) {
       return;
     }
+    while (before > 0 && take_part()) {
+    }
+    sealing_ = true;
+    parsed_request parsed = requests_.part(arrived_);
+    if (const auto* job = std::get_if<submission>(&parsed); job != nullptr && connected_) {
+      for (const blob& part : std::span(arrived_.parts).subspan(before)) {
+        live_.push_back(queue_.uploads().add({job->request->match_name(), part.hash}));
+      }
+    }
+    submit(std::move(parsed),
+           [self = shared_from_this()](const publish_result& result) { self->on_sealed(result); });
+  }
+
+  bool take_part() {
     std::string_view rest = std::string_view(body_).substr(taken_bytes_);
-    if (const auto part = media::take_part(rest)) {
-      sealing_ = true;
+    const auto part = arrived_.parts.size() + 1 == arrived_.planned ? std::nullopt : media::take_part(rest);
+    if (part) {
       taken_bytes_ += part->size();
       arrived_.parts.push_back(blob::of(std::string(*part)));
-      parsed_request parsed = requests_.part(arrived_);
-      if (const auto* job = std::get_if<submission>(&parsed); job != nullptr && connected_) {
-        live_.push_back(queue_.uploads().add({job->request->match_name(), arrived_.parts.back().hash}));
-      }
-      submit(std::move(parsed),
-             [self = shared_from_this()](const publish_result& result) { self->on_sealed(result); });
     }
+    return part.has_value();
   }
 
   void on_sealed(const publish_result& result) {

@@ -11,7 +11,7 @@ bool sealing::extend_open(const match_metadata& match, const arrived_parts& arri
       std::ranges::mismatch(open.parts(), arrived.parts, {}, &model::part::hash, &blob::hash);
   const bool stored = given == arrived.parts.end();
   if (!match.video().has_open() || open.planned_parts() != arrived.planned ||
-      (!stored && (kept != open.parts().end() || given + 1 != arrived.parts.end()))) {
+      (!stored && kept != open.parts().end())) {
     return false;
   }
   if (stored) {
@@ -20,10 +20,13 @@ bool sealing::extend_open(const match_metadata& match, const arrived_parts& arri
   }
   const bool fits =
       !checks_video(match.video().info().choices()) || open_takes_bands(match, arrived.joined(), arrived);
-  if (!answered() && secure(*given) && fits) {
+  const std::span added(given, arrived.parts.end());
+  if (!answered() && secure_all(added) && fits) {
     video_head head = match.video();
-    *head.mutable_open()->add_parts() =
-        describe_part(head, *given->bytes, open.parts_size(), arrived.planned);
+    for (const blob& part : added) {
+      head.mutable_open()->mutable_parts()->Add(
+          describe_part(head, *part.bytes, head.open().parts_size(), arrived.planned));
+    }
     commit(match.id(), replace_head(match, head), sealed(201, open.number()));
   }
   return true;

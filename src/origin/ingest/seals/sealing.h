@@ -43,7 +43,7 @@ class sealing : public closing {
   /// Null while they are being read.
   shared_bytes bytes_of(const blob& item);
 
-  /// Adds the newest of these parts to the open segment, or confirms that it is there. False, with nothing
+  /// Adds the newest of these parts to the open segment, or confirms that it has all. False, with nothing
   /// done, unless the open segment is made of these parts.
   bool extend_open(const match_metadata& match, const arrived_parts& arrived);
   /// The same for all of a segment's bytes, which close it.

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "cluster/origin_timings.h"
 #include "media/late_start.h"
 #include "media/parts.h"
 #include "origin/encoder/identity.h"
@@ -18,6 +19,8 @@ namespace {
 using encoder::drop_cause;
 
 constexpr int remembered_requests = 64;
+/// Each must still find its signature after the next write.
+constexpr int max_requests_a_write = remembered_requests / 2;
 /// In the order of `drop_cause`.
 constexpr std::array drop_cause_names{"standby", "no_video", "too_late", "part", "no_init"};
 
@@ -65,19 +68,50 @@ publish_result encoder_request::accepted(int status) const {
   return {status, util::dump({{"match", match_name()}})};
 }
 
-encoder_request::dropped_segments encoder_request::settle(video_head& head) const {
-  return encoder::settle(*head.mutable_encoders(), cluster_time_ms());
+void encoder_request::settle(head_draft& draft) const {
+  encoder_state& state = *draft.head.mutable_encoders();
+  state.set_distance_ms(cluster::origin_timings(context().view.map()).sealing_ms);
+  std::ranges::move(encoder::settle(state, cluster_time_ms()), std::back_inserter(draft.dropped));
 }
 
-void encoder_request::save(const match_metadata& match, video_head head, const dropped_segments& dropped,
-                           const publish_result& result) {
-  sign(head, result);
-  commit(match.id(), replace_head(match, head), result, [this, dropped] { report(dropped); });
+void encoder_request::save(const match_metadata& match, head_draft draft, const publish_result& result) {
+  sign(draft.head, result);
+  commit(match.id(), replace_head(match, draft.head), result,
+         [this, dropped = draft.dropped] { report(dropped); });
 }
 
-bool encoder_request::seal_if_due(const match_metadata& match, video_head head,
-                                  const dropped_segments& dropped, std::uint64_t id,
+void encoder_request::write_together(const match_metadata& match) {
+  head_draft draft{match.video()};
+  const std::optional<publish_result> result = add_to(draft, match);
+  const auto seals = [&] {
+    return std::ranges::count(draft.head.encoders().staged(), signature(), &staged_segment::id) > 0 &&
+           seal_if_due(match, draft, signature());
+  };
+  if (!result || seals()) {
+    return;
+  }
+  const std::vector<operation*> behind = ready_behind(match);
+  for (operation* each : behind | std::views::take(max_requests_a_write - 1)) {
+    auto* next = dynamic_cast<encoder_request*>(each);
+    const bool shares =
+        next != nullptr && !next->is_written(match) && next->is_of(match) && next->may_share_write(match);
+    head_draft longer = draft;
+    if (const auto added = shares ? next->add_to(longer, match) : std::nullopt) {
+      next->sign(longer.head, *added);
+      draft = std::move(longer);
+      if (seals()) {
+        return;
+      }
+    } else if (!each->answered() && !each->stands_aside()) {
+      break;
+    }
+  }
+  save(match, std::move(draft), *result);
+}
+
+bool encoder_request::seal_if_due(const match_metadata& match, head_draft draft, std::uint64_t id,
                                   const blob* first_parts) {
+  video_head& head = draft.head;
   encoder_state& state = *head.mutable_encoders();
   auto due = encoder::take_due_segment(state, cluster_time_ms());
   blob known = first_parts != nullptr ? *first_parts : blob{};
@@ -106,9 +140,7 @@ bool encoder_request::seal_if_due(const match_metadata& match, video_head head,
   if (const std::uint32_t planned = due->segment.planned_parts();
       planned != 0 && encoder::is_one_stream(state)) {
     const shared_bytes bytes = bytes_of({segment.hash, known.bytes});
-    const auto is_secure = [this](std::string_view part) { return secure(blob::of(std::string(part))); };
-    if (!bytes ||
-        (first_parts != nullptr && !std::ranges::all_of(media::split_parts(*bytes, planned), is_secure))) {
+    if (!bytes || (first_parts != nullptr && !secure_parts(*bytes, planned))) {
       return true;
     }
     segment.parts = describe_parts(head, *bytes, planned);
@@ -116,7 +148,7 @@ bool encoder_request::seal_if_due(const match_metadata& match, video_head head,
     segment.opens = first_parts != nullptr;
     state.set_open_run(segment.opens ? state.active_run() : 0);
   }
-  seal(match, std::move(head), segment, [this, dropped] { report(dropped); });
+  seal(match, std::move(head), segment, [this, dropped = draft.dropped] { report(dropped); });
   return true;
 }
 
@@ -138,7 +170,8 @@ std::optional<blob> encoder_request::drop_shown_parts(const match_metadata& matc
   }
   const blob rest = blob::of(bytes->substr(static_cast<std::size_t>(parts[shown].data() - bytes->data())));
   encoder::drop_shown(state, segment.id(), shown, rest.hash, *rest.bytes);
-  return secure(rest) ? std::optional(rest) : std::nullopt;
+  const bool has_parts = !segment.unfinished() || secure_parts(*rest.bytes, segment.planned_parts());
+  return secure(rest) && has_parts ? std::optional(rest) : std::nullopt;
 }
 
 bool encoder_request::all_take_bands(const match_metadata& match, const encoder_state& state,
@@ -151,21 +184,29 @@ bool encoder_request::all_take_bands(const match_metadata& match, const encoder_
   });
 }
 
+bool encoder_request::secure_parts(std::string_view bytes, std::uint32_t planned) {
+  std::vector<blob> parts;
+  for (const std::string_view part : media::split_parts(bytes, planned)) {
+    parts.push_back(blob::of(std::string(part)));
+  }
+  return secure_all(parts);
+}
+
 bool encoder_request::secure_media(encoder::due_segment& due) {
   encoder::track_set& set = due.tracks;
+  std::vector<blob> made;
   for (std::size_t id = 0; id < set.tracks.size(); ++id) {
     for (std::string& hash : *set.tracks[id].mutable_media()->mutable_hashes()) {
-      if (!add_late_start(hash, set.late_starts[id])) {
+      if (!add_late_start(hash, set.late_starts[id], made)) {
         return false;
       }
     }
   }
-  return add_late_start(*due.segment.mutable_hash(), set.late_starts.front()) &&
-         std::ranges::all_of(set.silences,
-                             [this](const std::string& bytes) { return secure(blob::of(bytes)); });
+  std::ranges::transform(set.silences, std::back_inserter(made), blob::of);
+  return add_late_start(*due.segment.mutable_hash(), set.late_starts.front(), made) && secure_all(made);
 }
 
-bool encoder_request::add_late_start(std::string& hash, std::uint64_t ticks) {
+bool encoder_request::add_late_start(std::string& hash, std::uint64_t ticks, std::vector<blob>& made) {
   if (ticks == 0) {
     return true;
   }
@@ -173,15 +214,22 @@ bool encoder_request::add_late_start(std::string& hash, std::uint64_t ticks) {
   if (!bytes) {
     return false;
   }
-  const blob later = blob::of(media::with_late_start(*bytes, ticks));
-  hash = later.hash;
-  return secure(later);
+  hash = made.emplace_back(blob::of(media::with_late_start(*bytes, ticks))).hash;
+  return true;
+}
+
+bool encoder_request::is_written(const match_metadata& match) const {
+  return std::ranges::count(match.video().encoders().requests(), signature()) > 0;
+}
+
+bool encoder_request::is_of(const match_metadata& match) const {
+  return encoder_.empty() || encoder::was_given_for(match.video(), encoder_);
 }
 
 void encoder_request::step(const match_metadata& match) {
-  if (std::ranges::count(match.video().encoders().requests(), signature()) > 0) {
+  if (is_written(match)) {
     answer_as_held(outcome_);
-  } else if (!encoder_.empty() && !encoder::was_given_for(match.video(), encoder_)) {
+  } else if (!is_of(match)) {
     answer_if_fresh(
         {404,
          "This encoder's URL is mistyped, or was given for another match, perhaps an earlier one of "
@@ -200,7 +248,7 @@ void encoder_request::unstage(const match_metadata& match, const staged_segment&
   staged.erase(std::remove_if(staged.begin(), staged.end(),
                               [&segment](const auto& each) { return each.id() == segment.id(); }),
                staged.end());
-  save(match, std::move(head), {}, refusal);
+  save(match, {std::move(head)}, refusal);
 }
 
 void encoder_request::sign(video_head& head, const publish_result& result) {

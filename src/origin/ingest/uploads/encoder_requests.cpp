@@ -39,15 +39,30 @@ class init_upload final : public encoder_request {
     blob init;
   };
 
-  void update(const match_metadata& match) override {
-    video_head head = match.video();
-    const bool known = std::ranges::count(head.encoders().inits(), init_.hash, &encoder_init::hash) > 0;
+  [[nodiscard]] bool is_known(const video_head& head) const {
+    return std::ranges::count(head.encoders().inits(), init_.hash, &encoder_init::hash) > 0;
+  }
+
+  bool is_secure(const video_head& head) {
+    std::vector<blob> inits(is_known(head) ? 0 : 1, init_);
+    std::ranges::transform(members_, std::back_inserter(inits), &member::init);
+    return secure_all(inits);
+  }
+
+  void prepare(const match_metadata& match) override {
+    if (match.video().info().ended_ms() == 0 && !unfitness(match.video().info().choices())) {
+      is_secure(match.video());
+    }
+  }
+
+  std::optional<publish_result> add_to(head_draft& draft, const match_metadata& match) override {
+    video_head& head = draft.head;
+    const bool known = is_known(head);
     if (head.info().ended_ms() != 0) {
       answer(known ? accepted(200) : match_has_ended(match));
     } else if (const auto unfit = unfitness(head.info().choices())) {
       answer({422, *unfit});
-    } else if ((known || ((!is_encrypted() || may_use(cluster::feature::protection)) && secure(init_))) &&
-               std::ranges::all_of(members_, [this](const member& each) { return secure(each.init); })) {
+    } else if ((known || !is_encrypted() || may_use(cluster::feature::protection)) && is_secure(head)) {
       const encoder_init init = describe(head.info().choices());
       encoder::add_init(*head.mutable_encoders(), init);
       if (init.kind() == model::data_track ||
@@ -57,9 +72,10 @@ class init_upload final : public encoder_request {
       if (next_number(head) == 0 && encoder::can_lead(head.encoders(), init)) {
         put_in_force(head, init);  // for viewers who join before the first segment
       }
-      const dropped_segments dropped = settle(head);
-      save(match, head, dropped, accepted(known ? 200 : 201));
+      settle(draft);
+      return accepted(known ? 200 : 201);
     }
+    return std::nullopt;
   }
 
   [[nodiscard]] bool is_encrypted() const { return !media::cenc::schemes_of(*init_.bytes).empty(); }
@@ -134,13 +150,19 @@ class playlist_upload final : public encoder_request {
 
  private:
   void update(const match_metadata& match) override {
-    video_head head = match.video();
-    if (head.info().ended_ms() == 0 && add_(*head.mutable_encoders(), arrived_ms())) {
-      const dropped_segments dropped = settle(head);
-      save(match, head, dropped, accepted(200));
+    encoder_state state = match.video().encoders();
+    if (match.video().info().ended_ms() == 0 && add_(state, arrived_ms())) {
+      write_together(match);
     } else {
       answer(accepted(200));
     }
+  }
+
+  std::optional<publish_result> add_to(head_draft& draft, const match_metadata& /*match*/) override {
+    if (add_(*draft.head.mutable_encoders(), arrived_ms())) {
+      settle(draft);
+    }
+    return accepted(200);
   }
 
   addition add_;
@@ -162,7 +184,7 @@ class delay_correction final : public encoder_request {
                take_order(head, {subject::delay}, changes ? std::nullopt : std::optional(done))) {
       sign_edit(head, subject::delay);
       encoder::correct_delay(*head.mutable_encoders(), delay_ms_);
-      save(match, head, {}, done);
+      save(match, {head}, done);
     }
   }
 
@@ -176,9 +198,9 @@ class staged_sealing final : public encoder_request {
 
  private:
   void update(const match_metadata& match) override {
-    video_head head = match.video();
-    const dropped_segments dropped = settle(head);
-    if (head.info().ended_ms() != 0 || !seal_if_due(match, std::move(head), dropped, id_)) {
+    head_draft draft{match.video()};
+    settle(draft);
+    if (match.video().info().ended_ms() != 0 || !seal_if_due(match, std::move(draft), id_)) {
       answer(accepted(200));
     }
   }

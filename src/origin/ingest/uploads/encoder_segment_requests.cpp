@@ -131,14 +131,18 @@ class media_upload : public encoder_request {
     return encoder::awaits_better_copy(state, *run, {&segment_, *span}, cluster_time_ms());
   }
 
-  dropped_segments stage(video_head& head, bool unfinished = false) {
+  /// Null if it is dropped at once.
+  const staged_segment* stage(head_draft& draft, bool unfinished = false) {
+    video_head& head = draft.head;
     adopt_init_in_force(head, segment_);
     encoder::add_left_out(*head.mutable_encoders(), left_out_);
     segment_.set_arrived_ms(arrived_ms());
     segment_.set_unfinished(unfinished);
     segment_.set_staged_ms(cluster_time_ms());
     *head.mutable_encoders()->add_staged() = segment_;
-    return settle(head);
+    settle(draft);
+    return encoder::find_in(head.encoders().staged(),
+                            [this](const staged_segment& each) { return each.id() == signature(); });
   }
 
   /// Both are slow, so they are begun together.
@@ -176,10 +180,23 @@ class segment_upload final : public media_upload {
 
  private:
   void update(const match_metadata& match) override {
-    const encoder_state& stored = match.video().encoders();
     if (segment().planned_parts() != 0 && !match.has_all_seals()) {
       return;  // only the seals can tell a repeat from the rest of a segment that closed short
     }
+    if (is_refused(match)) {
+      return;
+    }
+    const encoder_state& stored = match.video().encoders();
+    if (lacks_named_init(stored)) {
+      answer_if_fresh({412, "The init that Touchline-Init names is not here. Send it, and go on."});
+    } else if (stored.open_run() == 0 || !closes_open(match)) {
+      write_together(match);
+    }
+  }
+
+  /// For a cause that no upload ahead of it can mend.
+  bool is_refused(const match_metadata& match) {
+    const encoder_state& stored = match.video().encoders();
     if (segment().tracks().empty()) {
       answer({422, "This fMP4 segment is damaged, or lacks a tfdt box. Give ffmpeg -hls_segment_type fmp4."});
     } else if (match.video().info().ended_ms() != 0) {
@@ -190,54 +207,84 @@ class segment_upload final : public media_upload {
                                       ? pixels::check_slices(*base().bytes)
                                       : std::nullopt) {
       answer({422, *unfit});
-    } else if (lacks_named_init(stored)) {
-      answer_if_fresh({412, "The init that Touchline-Init names is not here. Send it, and go on."});
     } else if (segment().first_sequence() > 1 && encoder::is_known_part(stored, segment())) {
       answer_if_fresh(refusal_for(drop_cause::part));  // which spares a write for each
-    } else if (stored.open_run() != 0 && closes_open(match)) {
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  /// A ladder's tracks come together, and are verified and stored together.
+  void prepare(const match_metadata& match) override {
+    if (segment().planned_parts() != 0 || segment().tracks().empty() ||
+        lacks_named_init(match.video().encoders()) || second_copy_of(match.video().encoders()) != nullptr) {
       return;
-    } else if (const encoder_run* original = second_copy_of(stored)) {
-      answer(outcome_of_repeat(match, *original));
-    } else if (is_for_this_match(match.video()) && (stored.staged_size() < encoder::max_staged_segments ||
-                                                    has_room_once_settled(match.video()))) {
-      keep(match);
+    }
+    head_draft draft{match.video()};
+    const staged_segment* own = stage(draft);
+    encoder_state& state = *draft.head.mutable_encoders();
+    if (const encoder_run* run = own == nullptr ? nullptr : encoder::find_run(state, own->run());
+        run != nullptr &&
+        (own->in_order() || (run->has_sealed() && encoder::in_active_ladder(state, *run)))) {
+      fits_and_is_secure(match, state);
+    } else if (own != nullptr) {  // its init may be ahead of it
+      secure(base());
     }
   }
 
-  /// A ladder's tracks come together, and are verified and stored together. Only their writes take turns.
-  void prepare(const match_metadata& match) override {
-    if (segment().planned_parts() != 0 || segment().tracks().empty() ||
-        lacks_named_init(match.video().encoders())) {
-      return;
+  std::optional<publish_result> add_to(head_draft& draft, const match_metadata& match) override {
+    if (const encoder_run* original = second_copy_of(match.video().encoders())) {
+      answer(outcome_of_repeat(match, *original));
+      return std::nullopt;
     }
-    video_head head = match.video();
-    stage(head);
-    encoder_state& state = *head.mutable_encoders();
-    const staged_segment* own = encoder::find_in(
-        state.staged(), [this](const staged_segment& each) { return each.id() == signature(); });
-    if (const encoder_run* run = own == nullptr ? nullptr : encoder::find_run(state, own->run());
-        run != nullptr && run->has_sealed() && encoder::in_active_ladder(state, *run)) {
-      fits_and_is_secure(match, state);
+    const encoder_state& state = *draft.head.mutable_encoders();
+    if (!is_for_this_match(match.video()) ||
+        (state.staged_size() >= encoder::max_staged_segments && !has_room_once_settled(draft))) {
+      return std::nullopt;
     }
+    const staged_segment* own = stage(draft);
+    if (own == nullptr) {
+      return refusal_for(std::ranges::find(draft.dropped, signature(), &encoder::dropped_segment::id)->cause);
+    }
+    if (encoder::crowds_staging(state, *own)) {
+      step_aside();
+    } else if (fits_and_is_secure(match, *draft.head.mutable_encoders())) {
+      return outcome_of_staging(match, state);
+    }
+    return std::nullopt;
+  }
+
+  bool may_share_write(const match_metadata& match) override {
+    const encoder_state& stored = match.video().encoders();
+    return segment().planned_parts() == 0 && !lacks_named_init(stored) && !continues_open(match, base()) &&
+           !is_refused(match);
+  }
+
+  static bool continues_open(const match_metadata& match, const blob& upload) {
+    const auto& open = match.video().open().parts();
+    return !open.empty() &&
+           util::sha256(std::string_view(*upload.bytes).substr(0, open[0].size())) == open[0].hash();
   }
 
   bool closes_open(const match_metadata& match) {
     const auto [bytes, parts] = from_open_segment(match);
-    const auto& open = match.video().open().parts();
-    if (!open.empty() && awaits_better_copy(match.video().encoders()) &&
-        util::sha256(std::string_view(*bytes.bytes).substr(0, open[0].size())) == open[0].hash()) {
+    if (awaits_better_copy(match.video().encoders()) && continues_open(match, bytes)) {
       step_aside();
       return true;
     }
     return close_open(match, bytes, parts);
   }
 
-  /// A segment in parts goes to two origins at once, and the slower needs no write to know it for a repeat.
+  /// A segment may go to two origins at once, and the slower needs no write to know it for a repeat, unless
+  /// its encoder may have started again with the same bytes.
   [[nodiscard]] const encoder_run* second_copy_of(const encoder_state& state) const {
-    const encoder_run* run = segment().planned_parts() != 0 && segment().first_sequence() > 1
+    const encoder_run* run = segment().in_order() || segment().first_sequence() > 1
                                  ? encoder::run_with(state, segment())
                                  : nullptr;
-    return run != nullptr && run->id() == state.active_run() && run->newest().path() == segment().path()
+    return run != nullptr && (segment().in_order() ||
+                              (segment().planned_parts() != 0 && run->id() == state.active_run() &&
+                               run->newest().path() == segment().path()))
                ? run
                : nullptr;
   }
@@ -255,25 +302,9 @@ class segment_upload final : public media_upload {
     return 0;
   }
 
-  [[nodiscard]] bool has_room_once_settled(video_head head) const {
-    settle(head);
-    return head.encoders().staged_size() < encoder::max_staged_segments;
-  }
-
-  void keep(const match_metadata& match) {
-    video_head head = match.video();
-    const dropped_segments dropped = stage(head);
-    if (const auto own = std::ranges::find(dropped, signature(), &encoder::dropped_segment::id);
-        own != dropped.end()) {
-      save(match, head, dropped, refusal_for(own->cause));
-    } else if (encoder::crowds_staging(
-                   head.encoders(),
-                   *std::ranges::find(head.encoders().staged(), signature(), &staged_segment::id))) {
-      step_aside();
-    } else if (fits_and_is_secure(match, *head.mutable_encoders()) &&
-               !seal_if_due(match, head, dropped, signature())) {
-      save(match, head, dropped, outcome_of_staging(match, head.encoders()));
-    }
+  [[nodiscard]] bool has_room_once_settled(head_draft draft) const {
+    settle(draft);
+    return draft.head.encoders().staged_size() < encoder::max_staged_segments;
   }
 
   [[nodiscard]] publish_result outcome_of_staging(const match_metadata& match,
@@ -295,7 +326,9 @@ class segment_upload final : public media_upload {
           "This segment closed short, as the rest of its parts did not come in time. Go on with the next.",
           std::nullopt, kept};
     }
-    return original.standby() && !original.has_sealed() ? refusal_for(drop_cause::standby) : accepted(200);
+    const auto span = encoder::span_of(segment(), original.init());
+    const bool was_live = original.has_sealed() && span && span->start_ms() <= original.sealed().start_ms();
+    return original.standby() && !was_live ? refusal_for(drop_cause::standby) : accepted(200);
   }
 };
 
@@ -311,7 +344,7 @@ class part_upload final : public media_upload {
         describe_part(match.video(), *arrived().parts.back().bytes, 0, arrived().planned).duration_ms();
     if (awaits_better_part(match.video().encoders(), newest_part_ms) ||
         (!extend_open(match, from_open_segment(match).second) && !open(match, newest_part_ms))) {
-      answer_if_fresh(accepted(200));
+      answer(accepted(200));
     }
   }
 
@@ -327,13 +360,14 @@ class part_upload final : public media_upload {
     if (!is_for_this_match(match.video())) {
       return true;
     }
-    video_head head = match.video();
-    const dropped_segments dropped = stage(head, true);
+    head_draft draft{match.video()};
+    video_head& head = draft.head;
+    stage(draft, true);
     return !awaits_better_part(head.encoders(), newest_part_ms) &&
            encoder::may_open(*head.mutable_encoders(), signature(),
                              {head.open().parts().begin(), head.open().parts().end()}, newest_part_ms) &&
            (!fits_and_is_secure(match, *head.mutable_encoders()) ||
-            seal_if_due(match, head, dropped, signature(), &base()));
+            seal_if_due(match, draft, signature(), &base()));
   }
 };
 

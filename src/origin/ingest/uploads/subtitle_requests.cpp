@@ -18,8 +18,8 @@ class subtitle_upload final : public encoder_request {
       : encoder_request(context, std::move(name), path), add_(std::move(add)) {}
 
  private:
-  void update(const match_metadata& match) override {
-    video_head head = match.video();
+  std::optional<publish_result> add_to(head_draft& draft, const match_metadata& match) override {
+    video_head& head = draft.head;
     add_(*head.mutable_encoders(), arrived_ms());
     const std::size_t bytes = head.encoders().subtitles().ByteSizeLong();
     if (head.info().ended_ms() != 0) {
@@ -31,8 +31,9 @@ class subtitle_upload final : public encoder_request {
            "More than 128 KiB of subtitles would be waiting for their video. Send them in segments, "
            "at its pace and with its timestamps."});
     } else {
-      save(match, head, {}, accepted(201));
+      return accepted(201);
     }
+    return std::nullopt;
   }
 
   addition add_;
