@@ -26,6 +26,22 @@ That one rule covers repeats, `EXT-X-CUE-OUT-CONT`, single ads nested in a break
 My first draft dropped such a start as it arrived. That loses a break which follows an open-ended one at once, when one message has both the end and the start: the start lies inside the old break until the end has taken effect.
 Splices now wait in order of time, ends first, and only those at the head of the queue are dropped.
 
+That rule later failed in six ways, which all came from keeping only the latest break. Every event is now kept by its kind, its id and its time, for 20 minutes after its end.
+
+| Option, weighed on paper | Why not, or why |
+|---|---|
+| More conditions on the latest break | A nested return cannot be told from the break's own unless the nested start is remembered. |
+| A segment is in a break if any interval covers it | A break keeps its stated length when its cue is a segment late, and freezes its ads as it begins. Neither follows from the intervals. |
+| **Events, each of which begins at most one break** | Chosen. The catalogue alone says whether a break is running, so the operator's requests need not know of cues. |
+
+The three objections to ids each have one rule. A tag with no id is the same event as any cue of its kind and time. A return whose id no neighbouring event has ends the running one.
+A start that lies mostly within a running event of the same id is a repeat. `EXT-X-CUE-OUT-CONT` gets a reserved id, which survives the `emsg` box, so it never restarts a break that the operator has ended.
+
+## Lost time
+
+The first plan was for the origin to advance the schedule by own times. But `ingest` raises its capture times only 4 to 8 s after an outage, on purpose, and ads would cover play meanwhile.
+So `ingest` moves its own cues at the splice, and sends an early return. The origin uses own times only where it sees a break in the video, as at a restart.
+
 ## Rounding
 
 Starting at the first boundary after the cue would never cover play. But a 30 s break would then have 29 s left, and its 30 s ad would not fit. So a break starts at the nearest boundary and keeps its length.

@@ -14,7 +14,7 @@ ffmpeg closes a segment's subtitles and its video within 10 ms of each other, in
 subtitles are listed one seal later, and that seal has any that missed. Players are three segments behind, so they never wait. `touchline ingest` sends cues first, and is spared this until one of them is late.
 
 A player of parts is under 2 s behind, and would be past those cues. There a late cue is moved to the next segment. The first version moved each segment's cues by themselves, and in hls.js every third
-cue overlapped the last for 0.7 s. Cues now queue behind one that was moved.
+cue overlapped the last for 0.7 s. Late cues now queue behind one that was moved. Timely ones once did too, which [spread one cue's lateness to the rest](bugs/late-subtitle-moved-the-others.md).
 
 ## Which track a file is of
 

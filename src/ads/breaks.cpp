@@ -4,20 +4,42 @@
 #include <cmath>
 
 #include "ads/pod.h"
+#include "ads/preparation.h"
 #include "util/assert.h"
 
 namespace touchline::ads {
+namespace {
+
+/// Ads are sold by whole seconds, and each has been lengthened to whole slots. This is the most that any of
+/// them take together, if they were sold as no longer than the break.
+std::uint32_t slots_of_fullest_pod(const model::advertising& all, std::size_t break_s) {
+  std::vector<std::uint32_t> fullest(break_s + 1);  // by the seconds allowed
+  for (const model::creative& each : all.creatives()) {
+    const auto sold_s =
+        static_cast<std::size_t>(std::max(each.slots() + overrun_slots - 1, 0.0) * all.slot_s()) + 1;
+    for (std::size_t allowed_s = break_s; allowed_s >= sold_s && !is_withdrawn(each); --allowed_s) {
+      fullest[allowed_s] = std::max(fullest[allowed_s], fullest[allowed_s - sold_s] + each.slots());
+    }
+  }
+  return fullest.back();
+}
+
+}  // namespace
 
 // To the nearest, since 30 slots of NTSC video last 30.03 s.
 std::uint32_t slots_in(const model::advertising& all, millis duration_ms) {
   TOUCHLINE_ASSERT(all.slot_s() > 0);
-  return static_cast<std::uint32_t>(std::lround(static_cast<double>(duration_ms) / 1000 / all.slot_s()));
+  const double duration_s = static_cast<double>(duration_ms) / 1000;
+  return std::max(static_cast<std::uint32_t>(std::lround(duration_s / all.slot_s())),
+                  slots_of_fullest_pod(all, static_cast<std::size_t>(std::lround(duration_s))));
 }
 
 bool has_creative_for(const model::advertising& all, millis duration_ms) {
-  return std::ranges::any_of(all.creatives(), [&](const model::creative& each) {
-    return !is_withdrawn(each) && each.slots() <= slots_in(all, duration_ms);
-  });
+  return !all.creatives().empty() &&
+         std::ranges::any_of(all.creatives(),
+                             [slots = slots_in(all, duration_ms)](const model::creative& each) {
+                               return !is_withdrawn(each) && each.slots() <= slots;
+                             });
 }
 
 void begin_break(model::advertising& all, const break_start& start) {

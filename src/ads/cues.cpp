@@ -1,6 +1,7 @@
 #include "ads/cues.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "media/scte35.h"
 
@@ -10,54 +11,189 @@ namespace {
 using media::splice;
 using media::splice_tolerance_ms;
 
-/// An end that has no segmentation is a return to the network, and so ends a break of any kind.
-bool ends_early(const splice& one, const cued_break& latest) {
-  return one.type() == splice::break_end &&
-         (one.segmentation() == 0 || one.segmentation() == latest.segmentation()) &&
-         one.time_ms() > latest.start_ms() + splice_tolerance_ms &&
-         one.time_ms() < latest.end_ms() - splice_tolerance_ms;
+constexpr int max_events = 64;
+
+bool are_near(millis a_ms, millis b_ms) {
+  return std::abs(a_ms - b_ms) <= splice_tolerance_ms;
 }
 
-bool can_take_effect(const splice& one, const cue_schedule& schedule) {
-  const millis margin_ms = one.type() == splice::break_end ? splice_tolerance_ms : -splice_tolerance_ms;
-  return one.type() == splice::cancellation || !schedule.has_latest() || ends_early(one, schedule.latest()) ||
-         one.time_ms() > schedule.latest().end_ms() + margin_ms;
+bool runs_at(const cued_event& event, millis time_ms) {
+  return time_ms > event.start_ms() + splice_tolerance_ms && time_ms < event.end_ms() - splice_tolerance_ms;
 }
 
-bool is_own_break(const cue_schedule& schedule, const model::advertising& all, segment_number segment) {
-  return covers(all.latest_break(), segment) && all.latest_break().number() == schedule.latest().number();
+/// A sender that joins an event late states what is left of it.
+bool repeats(const splice& start, const cued_event& event) {
+  return (start.event_id() == media::continuing_event && runs_at(event, start.time_ms())) ||
+         (media::may_be_one_event(start, event) &&
+          (are_near(start.time_ms(), event.start_ms()) ||
+           (start.duration_ms() != 0 && are_near(start.time_ms() + start.duration_ms(), event.end_ms()))));
 }
 
-/// A break that follows another at once waits for that one's last segment.
-bool is_due(const splice& one, const cue_schedule& schedule, const model::advertising& all,
-            const cued_segment& segment) {
-  return one.type() == splice::break_end
-             ? one.time_ms() <= splice_tolerance_ms
-             : one.time_ms() <= segment.duration_ms / 2 && !is_own_break(schedule, all, segment.number);
+bool is_repeat(const splice& one, const cue_schedule& schedule) {
+  return one.type() == splice::break_start &&
+         std::ranges::any_of(schedule.events(),
+                             [&one](const cued_event& each) { return repeats(one, each); });
 }
 
-/// A playlist's cue comes only after its segment, so up to a segment of lateness does not shorten the break.
-/// One that an operator has started is left to run.
-void start(const splice& one, cued_break& latest, model::catalogue& choices, const cued_segment& segment,
-           cue_outcome& outcome) {
-  const millis stated_ms = one.duration_ms() != 0 ? millis{one.duration_ms()} : max_break_ms;
-  latest.set_start_ms(one.time_ms());
-  latest.set_end_ms(one.time_ms() + stated_ms);
-  latest.set_segmentation(one.segmentation());
-  latest.clear_number();
-  const bool is_late = -one.time_ms() > segment.duration_ms + splice_tolerance_ms;
-  const millis length_ms = std::min(is_late ? latest.end_ms() : stated_ms, max_break_ms);
-  if (length_ms <= 0 || covers(choices.advertising().latest_break(), segment.number)) {
-    return;
+/// Some sources give a return an id of its own, so it is passed over only if its id is a neighbour's. One
+/// with no segmentation is a return to the network, and can end a break of any kind.
+bool ends_early(const splice& end, const cued_event& event, const cue_schedule& schedule) {
+  const auto is_of_kind = [&end](const cued_event& each) {
+    return end.segmentation() == 0 || end.segmentation() == each.segmentation();
+  };
+  const auto is_named = [&](const cued_event& each) {
+    return media::has_id(end) && end.event_id() == each.event_id() && is_of_kind(each) &&
+           each.end_ms() >= event.start_ms() - splice_tolerance_ms;
+  };
+  return runs_at(event, end.time_ms()) && is_of_kind(event) &&
+         (is_named(event) || std::ranges::none_of(schedule.events(), is_named));
+}
+
+/// Carries out one segment's cues.
+class cue_player {
+ public:
+  cue_player(cue_schedule& schedule, model::catalogue& choices, const cued_segment& segment)
+      : schedule_(schedule), choices_(choices), segment_(segment) {}
+
+  cue_outcome run() {
+    heed_operator();
+    shorten_by_lost_time();
+    for (auto& pending = *schedule_.mutable_pending(); !pending.empty() && is_due(pending[0]);) {
+      const splice next = pending[0];
+      pending.erase(pending.begin());
+      next.type() == splice::break_start ? start(next) : end(next);
+    }
+    begin_waiting_break();
+    return outcome_;
   }
-  if (!has_creative_for(choices.advertising(), length_ms)) {
-    outcome.unfilled = true;
-    return;
+
+ private:
+  [[nodiscard]] const model::ad_break& latest_break() const { return choices_.advertising().latest_break(); }
+  [[nodiscard]] bool is_playing(const cued_event& event) const {
+    return covers(latest_break(), segment_.number) && latest_break().number() == event.number();
   }
-  begin_break(*choices.mutable_advertising(), {segment.number, length_ms, segment.now_ms});
-  latest.set_number(choices.advertising().latest_break().number());
-  outcome.changed = true;
-}
+  [[nodiscard]] bool is_due(const splice& one) const {
+    return one.time_ms() <=
+           (one.type() == splice::break_end ? splice_tolerance_ms : segment_.duration_ms / 2);
+  }
+
+  void return_to_match(segment_number from) {
+    outcome_.changed |= end_break(*choices_.mutable_advertising(), from);
+  }
+
+  /// No cue has acted on this segment yet, so only the operator can have ended a break early at it.
+  void heed_operator() {
+    const model::ad_break& last = latest_break();
+    if (last.end_segment() == segment_.number &&
+        (last.end_segment() - last.first_segment()) * choices_.advertising().slots_per_segment() <
+            last.slots()) {
+      std::ranges::for_each(*schedule_.mutable_events(), &cued_event::clear_waiting);
+    }
+  }
+
+  void shorten_by_lost_time() {
+    for (const cued_event& event : schedule_.events()) {
+      if (segment_.follows_loss && is_playing(event)) {
+        const millis left_ms = std::max<millis>(event.end_ms(), 0) + (segment_.duration_ms / 2);
+        return_to_match(segment_.number +
+                        static_cast<segment_number>(left_ms / std::max<millis>(segment_.duration_ms, 1)));
+      }
+    }
+  }
+
+  /// An event with no length that is no longer played may have lost its return, so it holds only single ads.
+  [[nodiscard]] bool is_nested(const cued_event& inner, const cued_event& outer) const {
+    const bool is_its_ad =
+        media::is_single_ad(inner.segmentation()) && !media::is_single_ad(outer.segmentation());
+    const bool holds =
+        outer.waiting() || is_playing(outer) || (outer.number() != 0 && (!outer.open_ended() || is_its_ad));
+    const millis rounding_ms = segment_.duration_ms / 2;
+    // Each repeat of a cue that means "now" is dated a little later.
+    const millis last_ms = media::may_be_one_event(inner, outer)
+                               ? std::midpoint(inner.start_ms(), inner.end_ms())
+                               : inner.end_ms() - rounding_ms;
+    return holds && inner.start_ms() >= outer.start_ms() - rounding_ms &&
+           (inner.open_ended() ? inner.start_ms() + rounding_ms : last_ms) < outer.end_ms();
+  }
+
+  void start(const splice& one) {
+    if (is_repeat(one, schedule_)) {
+      return;
+    }
+    cued_event event;
+    event.set_start_ms(one.time_ms());
+    event.set_open_ended(one.duration_ms() == 0);
+    event.set_end_ms(one.time_ms() + (event.open_ended() ? max_break_ms : millis{one.duration_ms()}));
+    event.set_segmentation(one.segmentation());
+    event.set_event_id(one.event_id());
+    auto& events = *schedule_.mutable_events();
+    event.set_waiting(
+        std::ranges::none_of(events, [&](const cued_event& each) { return is_nested(event, each); }));
+    if (events.size() >= max_events) {
+      events.erase(std::ranges::min_element(events, {}, &cued_event::end_ms));
+    }
+    events.Add(std::move(event));
+  }
+
+  void end(const splice& one) {
+    for (cued_event& event : *schedule_.mutable_events()) {
+      if (ends_early(one, event, schedule_)) {
+        close(event, one.time_ms());
+      }
+    }
+    // Unless it is the end of an earlier break, it says that one which starts with it is empty.
+    const auto ends_here = [&](const cued_event& each) {
+      return std::abs(each.end_ms() - one.time_ms()) <= segment_.duration_ms;
+    };
+    const auto empty = std::ranges::find_if(schedule_.pending(), [&one](const splice& each) {
+      return each.type() == splice::break_start && each.duration_ms() == 0 &&
+             are_near(each.time_ms(), one.time_ms()) && media::may_be_one_event(each, one);
+    });
+    if (empty != schedule_.pending().end() && !is_repeat(*empty, schedule_) &&
+        std::ranges::none_of(schedule_.events(), ends_here)) {
+      start(*empty);
+      close(*schedule_.mutable_events()->rbegin(), one.time_ms());
+    }
+  }
+
+  void close(cued_event& event, millis end_ms) {
+    event.set_end_ms(end_ms);
+    event.clear_open_ended();
+    event.clear_waiting();
+    if (is_playing(event)) {
+      return_to_match(segment_.number);
+    }
+  }
+
+  /// Of those that wait, the one that ends last covers the others. A playlist's cue comes only after its
+  /// segment, so up to a segment of lateness does not shorten the break.
+  void begin_waiting_break() {
+    auto& events = *schedule_.mutable_events();
+    const auto event = std::ranges::max_element(
+        events, {}, [](const cued_event& each) { return std::pair(each.waiting(), each.end_ms()); });
+    if (event == events.end() || !event->waiting() || covers(latest_break(), segment_.number)) {
+      return;
+    }
+    std::ranges::for_each(events, &cued_event::clear_waiting);
+    const bool follows_ads = segment_.number > 0 && covers(latest_break(), segment_.number - 1);
+    const bool is_late = -event->start_ms() >
+                         segment_.duration_ms + (follows_ads ? -splice_tolerance_ms : splice_tolerance_ms);
+    const millis length_ms =
+        std::min<millis>(event->end_ms() - (is_late ? 0 : event->start_ms()), max_break_ms);
+    if (length_ms > 0 && has_creative_for(choices_.advertising(), length_ms)) {
+      begin_break(*choices_.mutable_advertising(), {segment_.number, length_ms, segment_.now_ms});
+      event->set_number(latest_break().number());
+      outcome_.changed = true;
+    } else {
+      outcome_.unfilled = length_ms > 0 && (!is_late || !follows_ads);
+    }
+  }
+
+  cue_schedule& schedule_;
+  model::catalogue& choices_;
+  const cued_segment& segment_;
+  cue_outcome outcome_;
+};
 
 }  // namespace
 
@@ -65,12 +201,19 @@ bool add_splices(cue_schedule& schedule, std::span<const splice> splices) {
   const std::string before = schedule.SerializeAsString();
   std::vector<splice> pending(schedule.pending().begin(), schedule.pending().end());
   for (const splice& each : splices) {
-    media::add_splice(pending, each);
+    if (!is_repeat(each, schedule)) {
+      media::add_splice(pending, each);
+    }
   }
-  // Those after the first that can take effect may depend on it.
-  const auto first =
-      std::ranges::find_if(pending, [&](const splice& each) { return can_take_effect(each, schedule); });
-  schedule.mutable_pending()->Assign(first, pending.end());
+  const auto first_start = std::ranges::find(pending, splice::break_start, &splice::type);
+  const millis idle_until_ms =
+      first_start == pending.end() ? max_break_ms : first_start->time_ms() - splice_tolerance_ms;
+  std::erase_if(pending, [&](const splice& each) {
+    const auto is_ended = [&](const cued_event& event) { return ends_early(each, event, schedule); };
+    return each.time_ms() <= splice_tolerance_ms && each.time_ms() < idle_until_ms &&
+           std::ranges::none_of(schedule.events(), is_ended);
+  });
+  schedule.mutable_pending()->Assign(pending.begin(), pending.end());
   return schedule.SerializeAsString() != before;
 }
 
@@ -78,32 +221,17 @@ void advance(cue_schedule& schedule, millis by_ms) {
   for (splice& each : *schedule.mutable_pending()) {
     each.set_time_ms(each.time_ms() - by_ms);
   }
-  if (schedule.has_latest()) {
-    cued_break& latest = *schedule.mutable_latest();
-    latest.set_start_ms(latest.start_ms() - by_ms);
-    latest.set_end_ms(latest.end_ms() - by_ms);
+  auto& events = *schedule.mutable_events();
+  for (cued_event& each : events) {
+    each.set_start_ms(each.start_ms() - by_ms);
+    each.set_end_ms(each.end_ms() - by_ms);
   }
+  const auto is_old = [](const cued_event& each) { return each.end_ms() < -max_break_ms; };
+  events.erase(std::remove_if(events.begin(), events.end(), is_old), events.end());
 }
 
 cue_outcome apply_cues(cue_schedule& schedule, model::catalogue& choices, const cued_segment& segment) {
-  cue_outcome outcome;
-  for (auto& pending = *schedule.mutable_pending(); !pending.empty(); pending.erase(pending.begin())) {
-    const splice& next = pending[0];
-    if (!can_take_effect(next, schedule)) {
-      continue;
-    }
-    if (!is_due(next, schedule, choices.advertising(), segment)) {
-      break;
-    }
-    if (next.type() == splice::break_start) {
-      start(next, *schedule.mutable_latest(), choices, segment, outcome);
-    } else if (ends_early(next, schedule.latest())) {
-      schedule.mutable_latest()->set_end_ms(next.time_ms());
-      outcome.changed |=
-          choices.has_advertising() && end_break(*choices.mutable_advertising(), segment.number);
-    }
-  }
-  return outcome;
+  return cue_player(schedule, choices, segment).run();
 }
 
 }  // namespace touchline::ads

@@ -2,8 +2,9 @@
 // and keeps its stated length, so that the ads that were sold for it fit. An early return takes effect at the
 // next boundary.
 //
-// Sources repeat their cues, nest one kind within another, and may give every event one id. So it is time
-// that tells breaks apart: a start within the latest cued break is part of that break.
+// Sources repeat their cues, nest one event within another, and may give every event one id. So each event is
+// kept by its kind, its id and its time. Only its own return ends it, and that ends only the break that it
+// began. One that lies within another begins none, and one that outlasts a running break gets the rest.
 #pragma once
 
 #include <span>
@@ -23,8 +24,9 @@ void advance(cue_schedule& schedule, millis by_ms);
 
 struct cued_segment {
   segment_number number = 0;
-  millis duration_ms = 0;  // as far as is known
-  millis now_ms = 0;       // cluster time
+  millis duration_ms = 0;     // as far as is known
+  millis now_ms = 0;          // cluster time
+  bool follows_loss = false;  // advance() has covered more than the last segment
 };
 
 struct cue_outcome {

@@ -29,8 +29,6 @@ using media::require;
 
 /// Each is a key frame, and a segment with bands may have only so many.
 constexpr std::int64_t max_slots_per_segment = 6;
-/// A file may run over a whole number of slots by this much of one, as "30 s" often does by a frame or two.
-constexpr double overrun_slots = 0.15;
 /// EBU R 128, for a match that is silent so far.
 constexpr double usual_lufs = -23;
 /// Before kick-off a match may show a still picture, whose rate would ruin an ad.

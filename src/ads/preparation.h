@@ -10,6 +10,9 @@
 
 namespace touchline::ads {
 
+/// A file may run over a whole number of slots by this much of one, as "30 s" often does by a frame or two.
+constexpr double overrun_slots = 0.15;
+
 constexpr int max_creative_s = 120;
 
 /// One of the match's tracks, as viewers get it before any bands or encryption.

@@ -26,11 +26,14 @@ std::optional<double> date_ms_of(const std::string& text) {
              : std::nullopt;
 }
 
-splice_info own_splice(splice::kind type) {
+splice_info own_splice() {
   splice_info info;
-  info.splices.emplace_back().set_type(type);
+  info.splices.emplace_back().set_type(splice::break_start);
   return info;
 }
+
+/// What a tag says that its start means. Packagers repeat the bytes of a break's start until its end.
+enum class stage : std::uint8_t { as_cued, continues, returns };
 
 class tag_reader {
  public:
@@ -52,12 +55,11 @@ class tag_reader {
     } else if (tag == "#EXT-X-CUE-OUT" || tag == "#EXT-X-CUE-OUT-CONT") {
       read_cue_out(absl::AsciiStrToUpper(line), value);
     } else if (tag == "#EXT-X-CUE-IN") {
-      add(own_splice(splice::break_end), {position_ms_, position_ms_});
+      add(own_splice(), {position_ms_, position_ms_, 0, stage::returns});
     } else if (tag == "#EXT-OATCLS-SCTE35" || tag == "#EXT-X-SPLICEPOINT-SCTE35") {
       read_base64(value, {position_ms_, position_ms_});
     } else if (tag == "#EXT-X-SCTE35") {
-      read_base64(attribute_of(line, "CUE"), {position_ms_ - ms_in(attribute_of(line, "ELAPSED")),
-                                              position_ms_, ms_in(attribute_of(line, "DURATION"))});
+      read_scte35(line);
     } else if (tag == "#EXT-X-CUE") {
       left_out_.insert("EXT-X-CUE tags");
     }
@@ -68,6 +70,7 @@ class tag_reader {
     for (const auto& [line, tag_ms] : ranges_) {
       read_range(line, tag_ms);
     }
+    drop_withdrawn();
     return std::move(cues_);
   }
 
@@ -76,13 +79,42 @@ class tag_reader {
     double time_ms = 0;
     double tag_ms = 0;
     double duration_ms = 0;
+    stage meant = stage::as_cued;
   };
+
+  void drop_withdrawn() {
+    std::vector<splice> kept;
+    for (splice& next : cues_.splices) {
+      const auto latest = kept.end() - std::min<std::ptrdiff_t>(std::ssize(kept), max_pending_splices);
+      kept.erase(
+          std::remove_if(latest, kept.end(), [&next](const splice& each) { return withdraws(next, each); }),
+          kept.end());
+      kept.push_back(std::move(next));
+    }
+    cues_.splices = std::move(kept);
+  }
+
+  void read_scte35(const std::string& line) {
+    const double start_ms = position_ms_ - ms_in(attribute_of(line, "ELAPSED"));
+    const stage meant = attribute_of(line, "CUE-OUT") == "CONT" ? stage::continues : stage::as_cued;
+    read_base64(attribute_of(line, "CUE"),
+                attribute_of(line, "CUE-IN") == "YES" && attribute_of(line, "CUE-OUT") != "YES"
+                    ? timing{position_ms_, position_ms_, 0, stage::returns}
+                    : timing{start_ms, position_ms_, ms_in(attribute_of(line, "DURATION")), meant});
+  }
 
   void add(splice_info info, const timing& stated) {
     info.default_duration(std::llround(stated.duration_ms));
+    const bool has_end = std::ranges::count(info.splices, splice::break_end, &splice::type) > 0;
     for (splice& each : info.splices) {
+      if (each.type() == splice::break_start && stated.meant == stage::returns && !has_end) {
+        each.set_type(splice::break_end);
+      } else if (each.type() == splice::break_start && stated.meant == stage::continues) {
+        each.set_event_id(continuing_event);
+      }
       each.set_time_ms(std::llround(stated.time_ms));
-      cues_.splices.push_back({each, std::llround(stated.tag_ms)});
+      each.set_notice_ms(each.time_ms() - std::llround(stated.tag_ms));
+      cues_.splices.push_back(each);
     }
   }
 
@@ -92,7 +124,8 @@ class tag_reader {
     const double elapsed_ms = ms_in(second.empty() ? "" : first) + ms_in(attribute_of(line, "ELAPSEDTIME"));
     const double duration_ms =
         std::max(ms_in(second.empty() ? first : second), ms_in(attribute_of(line, "DURATION")));
-    add(own_splice(splice::break_start), {position_ms_ - elapsed_ms, position_ms_, duration_ms});
+    add(own_splice(), {position_ms_ - elapsed_ms, position_ms_, duration_ms,
+                       line.starts_with("#EXT-X-CUE-OUT-CONT") ? stage::continues : stage::as_cued});
   }
 
   void read_base64(const std::string& text, const timing& stated) {
@@ -133,7 +166,8 @@ class tag_reader {
       has_cue = true;
       const std::string digits = split_at(absl::AsciiStrToLower(std::string(value)), 'x').second;
       if (const auto info = read_splice_info(util::from_hex(digits).value_or(""))) {
-        add(*info, name == "SCTE35-IN" ? timing{end_ms, tag_ms} : timing{start_ms, tag_ms, planned_ms});
+        add(*info, name == "SCTE35-IN" ? timing{end_ms, tag_ms, 0, stage::returns}
+                                       : timing{start_ms, tag_ms, planned_ms});
       } else {
         left_out_.insert(unreadable_cues);
       }

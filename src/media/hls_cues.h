@@ -3,6 +3,7 @@
 // EXT-X-SPLICEPOINT-SCTE35.
 #pragma once
 
+#include <algorithm>
 #include <span>
 
 #include "media/scte35.h"
@@ -11,14 +12,14 @@ namespace touchline::media {
 
 /// Times are from the start of the playlist's first segment.
 struct hls_cues {
-  struct tagged_splice {
-    splice what;
-    millis tag_ms = 0;  // where its tag stands
-  };
-
-  std::vector<tagged_splice> splices;
+  std::vector<splice> splices;  // each was announced where its tag stands
   std::vector<millis> segment_ends_ms;
 };
+
+/// The later of its time and its tag's place.
+inline millis listed_until_ms(const splice& one) {
+  return one.time_ms() - std::min<millis>(one.notice_ms(), 0);
+}
 
 hls_cues read_cue_tags(std::span<const std::string_view> lines, std::set<std::string>& left_out);
 

@@ -24,7 +24,6 @@ constexpr std::uint64_t pts_mask = (std::uint64_t{1} << 33) - 1;
 constexpr std::size_t crc_bytes = 4;
 constexpr auto scheme = "urn:scte:scte35:2013:bin\0"sv;
 constexpr std::size_t max_cue_box_bytes = 16'384;
-constexpr std::size_t max_pending = 64;
 /// Those that start a break, each before any that can be nested in it: none, a break, ad blocks, placement
 /// opportunities and single ads. The next number ends it.
 constexpr std::array<std::uint32_t, 8> segmentations{0, 0x22, 0x44, 0x46, 0x34, 0x36, 0x30, 0x32};
@@ -108,9 +107,15 @@ std::string_view after_string(std::string_view text) {
   return text.substr(std::min(text.find('\0'), text.size() - 1) + 1);
 }
 
+millis announced_ms(const splice& one) {
+  return one.time_ms() - one.notice_ms();
+}
+
+/// At one moment, an outer event starts before those within it.
 bool comes_before(const splice& a, const splice& b) {
   const auto rank = [](const splice& each) {
-    return std::pair(each.type(), std::ranges::find(segmentations, each.segmentation()));
+    return std::tuple(each.type(), std::ranges::find(segmentations, each.segmentation()),
+                      each.duration_ms() != 0, -millis{each.duration_ms()});
   };
   return std::abs(a.time_ms() - b.time_ms()) > splice_tolerance_ms ? a.time_ms() < b.time_ms()
                                                                    : rank(a) < rank(b);
@@ -256,18 +261,41 @@ std::string write_cue_box(const splice& one) {
   return out;
 }
 
-void add_splice(std::vector<splice>& pending, const splice& one) {
-  if (one.type() == splice::cancellation) {
-    std::erase_if(pending, [&one](const splice& each) { return each.event_id() == one.event_id(); });
-    return;
+bool withdraws(const splice& later, const splice& earlier) {
+  const millis told_ms = announced_ms(later);
+  if (later.type() == splice::cancellation) {
+    return later.event_id() == earlier.event_id() && told_ms <= earlier.time_ms() + splice_tolerance_ms &&
+           told_ms >= announced_ms(earlier) - splice_tolerance_ms;
   }
-  const auto place =
-      std::ranges::find_if(pending, [&one](const splice& each) { return !comes_before(each, one); });
-  if (place == pending.end() || comes_before(one, *place)) {
-    pending.insert(place, one);
-    pending.resize(std::min(pending.size(), max_pending));
-  } else if (one.duration_ms() != 0) {
-    place->set_duration_ms(one.duration_ms());
+  return has_id(later) && later.event_id() == earlier.event_id() && later.type() == earlier.type() &&
+         later.segmentation() == earlier.segmentation() &&
+         told_ms < earlier.time_ms() - splice_tolerance_ms &&
+         told_ms > announced_ms(earlier) + splice_tolerance_ms;
+}
+
+void add_splice(std::vector<splice>& pending, const splice& one) {
+  const auto same = std::ranges::find_if(pending, [&one](const splice& each) {
+    return each.type() == one.type() && may_be_one_event(each, one) &&
+           std::abs(each.time_ms() - one.time_ms()) <= splice_tolerance_ms;
+  });
+  splice added = one;
+  if (same != pending.end()) {
+    added = *same;
+    added.set_duration_ms(one.duration_ms() != 0 ? one.duration_ms() : same->duration_ms());
+    added.set_event_id(has_id(one) ? one.event_id() : same->event_id());
+    if (added.duration_ms() == same->duration_ms()) {
+      *same = added;
+      return;
+    }
+    pending.erase(same);
+  } else {
+    std::erase_if(pending, [&one](const splice& each) { return withdraws(one, each); });
+  }
+  if (one.type() != splice::cancellation) {
+    pending.insert(
+        std::ranges::find_if(pending, [&added](const splice& each) { return comes_before(added, each); }),
+        added);
+    pending.resize(std::min(pending.size(), max_pending_splices));
   }
 }
 

@@ -17,6 +17,26 @@ namespace touchline::media {
 constexpr millis splice_tolerance_ms = 20;
 constexpr const char* unreadable_cues = "SCTE-35 cues that are damaged or encrypted";
 
+constexpr std::size_t max_pending_splices = 64;
+constexpr const char* excess_cues = "SCTE-35 cues beyond the next 64";
+/// The id of a start which only says that a break goes on, as EXT-X-CUE-OUT-CONT does.
+constexpr std::uint32_t continuing_event = 0xffff'fffe;
+
+/// A playlist's own tags have none.
+template <class Cue>
+bool has_id(const Cue& one) {
+  return one.event_id() != 0 && one.event_id() != continuing_event;
+}
+
+template <class Cue, class Other>
+bool may_be_one_event(const Cue& a, const Other& b) {
+  return a.segmentation() == b.segmentation() && (a.event_id() == b.event_id() || !has_id(a) || !has_id(b));
+}
+
+constexpr bool is_single_ad(std::uint32_t segmentation) {
+  return segmentation == 0x30 || segmentation == 0x32;
+}
+
 /// A splice_info_section.
 struct splice_info {
   std::optional<std::uint64_t> pts;  // adjusted, in 33 bits at 90 kHz; nothing means at once
@@ -43,7 +63,9 @@ std::vector<splice> read_cue_boxes(std::string_view boxes, millis start_ms, std:
 /// Its time is a timestamp of the track, and is not negative.
 std::string write_cue_box(const splice& one);
 
-/// Keeps `pending` bounded, in order and free of repeats, and carries out a cancellation.
+/// Whether `later` cancels or moves the other, having been announced before that took effect.
+bool withdraws(const splice& later, const splice& earlier);
+/// Keeps `pending` bounded, in order, and free of repeats and of what has been withdrawn.
 void add_splice(std::vector<splice>& pending, const splice& one);
 
 }  // namespace touchline::media

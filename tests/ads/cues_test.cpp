@@ -2,6 +2,11 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
+#include "media/scte35.h"
+#include "support/seeds.h"
+
 namespace touchline::ads {
 namespace {
 
@@ -13,12 +18,14 @@ struct sent_cue {
   millis at_ms = 0;
   std::uint32_t for_ms = 0;
   std::uint32_t segmentation = 0;
+  std::uint32_t id = 0;
 };
 
 /// For each of ten segments of 2 s, the number of its break, or `!` where no ad fitted. The only ad lasts 3
 /// s.
 std::string play(const std::vector<sent_cue>& cues,
-                 const std::function<void(model::advertising&, segment_number)>& by_hand = {}) {
+                 const std::function<void(model::advertising&, segment_number)>& by_hand = {},
+                 millis lost_before_fifth_ms = 0) {
   model::catalogue choices;
   model::advertising& all = *choices.mutable_advertising();
   all.set_slots_per_segment(2);
@@ -39,11 +46,14 @@ std::string play(const std::vector<sent_cue>& cues,
         one.set_time_ms(cue.at_ms - (millis{number} * 2000));
         one.set_duration_ms(cue.for_ms);
         one.set_segmentation(cue.segmentation);
+        one.set_event_id(cue.id);
+        one.set_notice_ms(one.time_ms());
       }
     }
-    advance(schedule, 2000);
+    const millis lost_ms = number == 4 ? lost_before_fifth_ms : 0;
+    advance(schedule, 2000 + lost_ms);
     add_splices(schedule, splices);
-    if (apply_cues(schedule, choices, {number, 2000}).unfilled) {
+    if (apply_cues(schedule, choices, {number, 2000, 0, lost_ms > 0}).unfilled) {
       shown += '!';
     } else {
       shown += covers(all.latest_break(), number) ? std::to_string(all.latest_break().number()) : ".";
@@ -112,7 +122,90 @@ TEST(cues, a_break_that_was_started_by_hand_takes_the_place_of_the_cued_one) {
       begin_break(all, {next, 4000});
     }
   };
-  EXPECT_EQ(play({{0, start, 4000, 12'000}}, by_hand), ".11.......");
+  EXPECT_EQ(play({{0, start, 2000, 5000}}, by_hand), ".11.......");
+  EXPECT_EQ(play({{0, start, 4000, 12'000}}, by_hand), ".1122222..") << "which keeps its rest";
+  EXPECT_EQ(play({{0, start, 2500}, {0, end, 4000}}, by_hand), ".11.......")
+      << "whose return does not end it";
+}
+
+TEST(cues, a_break_whose_return_is_lost_holds_up_no_other_once_it_is_ended_by_hand) {
+  const auto by_hand = [](model::advertising& all, segment_number next) {
+    return next == 3 && end_break(all, next);
+  };
+  EXPECT_EQ(play({{0, start, 2000, 0, 0, 1}, {5, start, 12'000, 4000, 0, 2}}, by_hand), ".11...22..");
+  EXPECT_EQ(play({{0, start, 2000}, {5, start, 12'000, 4000}}, by_hand), ".11...22..");
+  EXPECT_EQ(play({{0, start, 2000}, {5, start, 10'000, 0, 0, media::continuing_event}}, by_hand),
+            ".11.......");
+  EXPECT_EQ(play({{0, start, 2000, 0, 0x22, 1}, {5, start, 12'000, 4000, 0x30, 2}}, by_hand), ".11.......");
+}
+
+TEST(cues, one_that_is_sent_again_with_another_time_moves_unless_it_has_taken_effect) {
+  EXPECT_EQ(play({{0, start, 6000, 4000, 0, 1}, {1, start, 14'000, 4000, 0, 1}}), ".......11.");
+  EXPECT_EQ(play({{0, start, 6000, 4000, 0, 1}, {4, start, 14'000, 4000, 0, 1}}), "...11..22.");
+}
+
+TEST(cues, a_break_may_overlap_the_one_before_by_a_frame) {
+  EXPECT_EQ(play({{0, start, 2000, 4040, 0, 1}, {1, start, 6000, 4000, 0, 2}, {2, end, 6040, 0, 0, 1}}),
+            ".1122.....");
+  EXPECT_EQ(play({{0, start, 2000, 4040}, {1, start, 6000, 4000}}), ".1122.....");
+}
+
+TEST(cues, a_return_at_the_moment_of_a_start_with_no_length_means_no_break_unless_it_ends_another) {
+  EXPECT_EQ(play({{1, start, 2000}, {1, end, 2000}, {2, start, 2000}, {4, start, 8000, 4000}}), "....11....");
+  EXPECT_EQ(play({{1, end, 2000}, {1, start, 2000}}), "..........");
+  EXPECT_EQ(play({{1, start, 2000}, {3, end, 6000}, {3, start, 6000}, {5, end, 10'000}}), ".1122.....");
+}
+
+TEST(cues, a_return_may_have_an_id_of_its_own) {
+  EXPECT_EQ(play({{0, start, 2000, 0, 0, 1}, {2, end, 6000, 0, 0, 2}}), ".11.......");
+}
+
+TEST(cues, no_nested_event_and_no_repeat_or_order_of_timely_cues_changes_a_break) {
+  for (const std::uint64_t seed : testing::seeds(500)) {
+    std::mt19937_64 random(seed);
+    const auto below = [&random](std::uint64_t limit) {
+      return static_cast<std::uint32_t>(random() % limit);
+    };
+    std::vector<sent_cue> cues;
+    const auto send = [&](sent_cue cue) {
+      cue.with = below(cue.at_ms / 2000);
+      cues.push_back(cue);
+      for (std::uint32_t repeats = below(3); repeats > 0; --repeats) {
+        cues.emplace_back(cue).with = below(10);
+      }
+    };
+    const std::array<std::uint32_t, 3> kinds{0, 0x22, 0x34};
+    for (std::uint32_t id = 1; id <= 3; ++id) {
+      const millis at_ms = id == 1 ? 4000 : 4000 + (1000 * millis{below(8)});
+      const std::uint32_t for_ms = id == 1 ? 12'000 : 4000;
+      const std::uint32_t kind = kinds.at(below(3));
+      send({0, start, at_ms, id == 1 && below(2) == 0 ? 60'000 : for_ms, kind, id});
+      send({0, end, at_ms + for_ms, 0, kind, id});
+    }
+    std::ranges::shuffle(cues, random);
+    ASSERT_EQ(play(cues), "..111111..") << seed;
+  }
+}
+
+TEST(cues, lost_video_counts_toward_a_break) {
+  EXPECT_EQ(play({{0, start, 4000, 14'000}}, {}, 6000), "..1111....");
+  EXPECT_EQ(play({{0, start, 4000, 14'000}}, {}, 60'000), "..11......");
+  EXPECT_EQ(play({{0, start, 10'000, 6000}}, {}, 60'000), "..........");
+}
+
+TEST(breaks, hold_the_ads_that_add_up_to_them_whatever_the_length_of_a_slot) {
+  model::advertising all;
+  all.set_slots_per_segment(2);
+  all.set_slot_s(0.96);
+  for (const std::uint32_t slots : {32, 11, 11, 11}) {  // 30 s, and three of 10 s
+    model::creative& added = *all.add_creatives();
+    added.set_slots(slots);
+    added.add_page_hashes("page");
+    EXPECT_TRUE(has_creative_for(all, 30'000));
+  }
+  EXPECT_EQ(slots_in(all, 30'000), 33U);
+  EXPECT_EQ(slots_in(all, 29'000), 30U);
+  EXPECT_FALSE(has_creative_for(all, 9000));
 }
 
 }  // namespace

@@ -49,6 +49,7 @@ void fuzz_one(std::string_view input) {
   }
   for (media::splice& each : pending) {
     each.set_time_ms(1234);
+    each.clear_notice_ms();  // a box's own place says that
     const auto again = media::read_cue_boxes(media::cue_boxes_of(media::write_cue_box(each)), 0, left_out);
     require(again.size() == 1 && again[0].SerializeAsString() == each.SerializeAsString());
   }

@@ -44,6 +44,22 @@ TEST_F(PlaylistFollower, JoinsNearTheEndAndMarksWhatItHasMissed) {
   EXPECT_EQ(poll(window(20, 21)), "|20 21");
 }
 
+TEST_F(PlaylistFollower, GivesTheNextSegmentACueThatWasListedTooLateForItsOwn) {
+  const auto times_after = [this](int last) {
+    media_playlist playlist = window(0, last);
+    playlist.segments.at(3).splices.emplace_back().set_time_ms(1999);
+    std::vector<std::int64_t> times_ms;
+    for (const due_segment& due : follower.update(playlist, now_us += second_us)) {
+      std::ranges::transform(due.listed.splices, std::back_inserter(times_ms), &media::splice::time_ms);
+    }
+    return times_ms;
+  };
+  poll(window(0, 4));
+  EXPECT_TRUE(times_after(4).empty());
+  EXPECT_EQ(times_after(5), std::vector<std::int64_t>{-2001});
+  EXPECT_TRUE(times_after(6).empty());
+}
+
 TEST_F(PlaylistFollower, RepeatsNothingForACachesOlderCopies) {
   poll(window(5, 10));
   EXPECT_EQ(poll(window(3, 8)), "");

@@ -49,7 +49,7 @@ std::string cues_in(const std::string& tags) {
       "\n#EXTINF:2,\nb.ts\n");
   std::string text;
   for (const auto& each : playlist.cues.splices) {
-    text += describe(each.what);
+    text += describe(each);
   }
   return playlist.left_out.empty() ? text : *playlist.left_out.begin();
 }
@@ -114,6 +114,22 @@ TEST(hls_cues, reads_sections_in_tags) {
     EXPECT_EQ(cues_in(tag), "break_start 34 at 2500 for 30000;") << tag;
   }
   EXPECT_EQ(cues_in("#EXT-OATCLS-SCTE35:AAAA"), unreadable_cues);
+}
+
+TEST(hls_cues, a_tag_for_a_return_may_repeat_the_bytes_of_the_start) {
+  EXPECT_EQ(
+      cues_in(fmt::format(R"(#EXT-X-SCTE35:CUE="{}",CUE-IN=YES)", absl::Base64Escape(time_signal(0x34)))),
+      "break_end 34 at 2500 for 30000;");
+  EXPECT_EQ(cues_in(R"(#EXT-X-DATERANGE:ID="a",SCTE35-IN=0x)" + util::to_hex(time_signal(0x34))),
+            "break_end 34 at 2500 for 30000;");
+}
+
+TEST(hls_cues, a_later_tag_withdraws_an_earlier_one_of_its_event) {
+  const auto range = [](int second) {
+    return fmt::format("#EXT-X-DATERANGE:ID=\"{0}\",START-DATE=\"2027-01-04T19:00:{0}Z\",SCTE35-OUT=0x{1}\n",
+                       second, util::to_hex(time_signal(0x22)));
+  };
+  EXPECT_EQ(cues_in(range(20) + "#EXTINF:2,\nnext.ts\n" + range(30)), "break_start 22 at 30000 for 30000;");
 }
 
 TEST(hls_cues, a_date_range_is_placed_by_its_dates) {

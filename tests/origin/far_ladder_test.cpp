@@ -88,8 +88,8 @@ class FarLadder : public ::testing::TestWithParam<std::uint64_t> {
     for (const model::seal& sealed : seals) {
       ASSERT_EQ(sealed.tracks_size(), simulated_ingest::tracks) << sealed.number();
       shown_ms += sealed.duration_ms();
-      for (track_id id = 0; id < shown.size(); ++id) {
-        for (const std::string& hash : model::base_hashes(sealed, id)) {
+      for (std::size_t id = 0; id < shown.size(); ++id) {
+        for (const std::string& hash : model::base_hashes(sealed, static_cast<track_id>(id))) {
           shown[id] += simulated_ingest::names_in(rig.read(0, hash));
         }
       }

@@ -113,6 +113,46 @@ TEST_F(Subtitles, a_cue_that_comes_just_after_its_video_keeps_its_time_and_a_lat
                                     "6: 12000-12700 late"));
 }
 
+TEST_F(Subtitles, late_cues_queue_only_behind_each_other) {
+  put_cue(main, "en", {12'200, 13'000}, "timely");
+  put_cue(main, "en", {14'200, 15'000}, "next");
+  play(0, 5);
+  put_cue(main, "en", {200, 1000}, "late");
+  put_cue(main, "en", {4200, 5000}, "later");
+  play(6, 7);
+  EXPECT_THAT(shown(0), ElementsAre("5: 10000-10800 late", "5: 10800-11600 later", "6: 12200-13000 timely",
+                                    "7: 14200-15000 next"));
+}
+
+TEST_F(Subtitles, a_long_cue_does_not_delay_those_under_it) {
+  put_cue(main, "en", {1000, 15'000}, "sign");
+  put_cue(main, "en", {2200, 3000}, "one");
+  put_cue(main, "en", {4200, 5000}, "two");
+  play(0, 7);
+  EXPECT_THAT(shown(0), ::testing::IsSupersetOf({"1: 2200-3000 one", "2: 4200-5000 two"}));
+}
+
+TEST_F(Subtitles, a_repeat_is_known_for_as_long_as_a_late_cue_is_taken) {
+  put_cue(main, "en", {200, 1000}, "once");
+  play(0, 10);
+  put_cue(main, "en", {200, 1000}, "once");
+  play(11, 13);
+  sealed = 14;
+  EXPECT_THAT(shown(0), ElementsAre("0: 200-1000 once"));
+}
+
+TEST_F(Subtitles, a_lost_segment_costs_only_its_own_cues_and_those_are_listed) {
+  put_cue(main, "en", {6200, 7000}, "lost");
+  put_cue(main, "en", {28'200, 29'000}, "far ahead");
+  play(0, 2);
+  wait_a_period();
+  play(4, 14);
+  sealed = 14;
+  EXPECT_THAT(shown(0), ElementsAre("13: 26200-27000 far ahead"));
+  EXPECT_THAT(rig.feed(0).match("final")->video().encoders().left_out(),
+              ElementsAre("subtitles whose video never came"));
+}
+
 TEST_F(Subtitles, a_restarted_encoders_tracks_keep_their_places_and_follow_the_timeline) {
   put_cue(main, "en", {500, 1000}, "one");
   put_cue(main, "es", {500, 1000}, "uno");

@@ -1,8 +1,10 @@
 #include "ingest/playlist_follower.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
+#include "media/scte35.h"
 #include "util/assert.h"
 #include "util/log.h"
 
@@ -151,6 +153,25 @@ std::int64_t playlist_follower::rejoining_index(const media_playlist& playlist, 
   return index;
 }
 
+/// Those from before the playlist's start move to another segment with each poll, and are not new.
+void playlist_follower::note_late_splices(std::span<const listed_segment> taken) {
+  std::int64_t age_us = 0;
+  for (const listed_segment& now : taken | std::views::reverse) {
+    age_us += now.duration_us;
+    const std::int64_t index = known_.empty() ? -1 : now.number - known_.front().number;
+    for (const media::splice& each : now.splices) {
+      const auto is_same = [&each](const media::splice& had) {
+        return had.type() == each.type() && media::may_be_one_event(had, each) &&
+               std::abs(had.time_ms() - each.time_ms()) <= media::splice_tolerance_ms;
+      };
+      if (index >= 0 && index < std::ssize(known_) && (&now != &taken.front() || each.time_ms() >= 0) &&
+          std::ranges::none_of(known_[index].splices, is_same)) {
+        late_splices_.emplace_back(each).set_time_ms(each.time_ms() - (age_us / 1000));
+      }
+    }
+  }
+}
+
 std::deque<due_segment> playlist_follower::take(const std::vector<listed_segment>& listed, std::int64_t first,
                                                 bool follows, std::int64_t asked_us) {
   std::deque<due_segment> due;
@@ -161,7 +182,14 @@ std::deque<due_segment> playlist_follower::take(const std::vector<listed_segment
     offered_us -= listed[index].duration_us;
   }
   follows_ = follows_ && follows;
+  if (follows_) {
+    note_late_splices(std::span(listed).first(first));
+  }
   if (!due.empty()) {
+    std::vector<media::splice>& splices = due.front().listed.splices;
+    splices.insert(splices.begin(), late_splices_.begin(),
+                   follows_ ? late_splices_.end() : late_splices_.begin());
+    late_splices_.clear();
     due.front().listed.discontinuity |= !std::exchange(follows_, true);
     news_at_us_ = asked_us;
   }

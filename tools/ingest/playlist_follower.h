@@ -8,6 +8,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <span>
 
 #include "ingest/source_playlist.h"
 
@@ -49,6 +50,7 @@ class playlist_follower {
 
   evidence compare(const std::vector<listed_segment>& listed);
   void number_anew();
+  void note_late_splices(std::span<const listed_segment> taken);
   [[nodiscard]] bool is_contradicted(const std::vector<listed_segment>& listed) const;
   bool has_restarted(const media_playlist& playlist, std::int64_t asked_us);
   [[nodiscard]] std::int64_t joining_index(const media_playlist& playlist) const;
@@ -60,7 +62,9 @@ class playlist_follower {
   sampler sample_;
   std::int64_t numbering_ = 0;
   std::map<std::int64_t, std::uint64_t> hashes_;  // by number
-  std::vector<listed_segment> known_;             // the newest version
+  /// Listed only after their segments had been taken. Their times are from the start of the next.
+  std::vector<media::splice> late_splices_;
+  std::vector<listed_segment> known_;  // the newest version
   std::optional<std::int64_t> known_at_us_;
   std::int64_t news_at_us_ = 0;
   std::optional<setback> setback_;

@@ -99,9 +99,9 @@ class segment_tags {
 /// A splice goes with the segment in which it falls. If its tag comes later, it goes with the segment there.
 void share_out(const media::hls_cues& cues, std::vector<listed_segment>& segments) {
   const std::vector<millis>& ends_ms = cues.segment_ends_ms;
-  for (const auto& [what, tag_ms] : cues.splices) {
+  for (const media::splice& what : cues.splices) {
     const auto index = static_cast<std::size_t>(
-        std::ranges::upper_bound(ends_ms, std::max<millis>(what.time_ms(), tag_ms)) - ends_ms.begin());
+        std::ranges::upper_bound(ends_ms, media::listed_until_ms(what)) - ends_ms.begin());
     if (index < segments.size()) {
       segments[index].splices.emplace_back(what).set_time_ms(what.time_ms() -
                                                              (index == 0 ? 0 : ends_ms[index - 1]));
@@ -167,9 +167,12 @@ media_playlist read_media_playlist(std::string_view text) {
   media_playlist playlist;
   segment_tags tags;
   std::int64_t number = 0;
+  std::int64_t discontinuities = 0;
   for (const std::string_view line : media::lines_of(text)) {
     if (line.starts_with("#EXT-X-MEDIA-SEQUENCE:")) {
       number = number_of(split_at(line, ':').second);
+    } else if (line.starts_with("#EXT-X-DISCONTINUITY-SEQUENCE:")) {
+      discontinuities = number_of(split_at(line, ':').second);
     } else if (line.starts_with('#')) {
       playlist.ended |= line == "#EXT-X-ENDLIST";
       tags.read(line);
@@ -179,6 +182,7 @@ media_playlist read_media_playlist(std::string_view text) {
   }
   for (listed_segment& each : playlist.segments) {
     each.number = number++;
+    each.discontinuities = discontinuities += each.discontinuity ? 1 : 0;
   }
   media::hls_playlist whole = media::read_playlist(text);
   share_out(whole.cues, playlist.segments);

@@ -40,6 +40,7 @@ struct listed_segment {
   bool discontinuity = false;
   bool gap = false;                    // it has no file
   std::vector<media::splice> splices;  // their times are from its start
+  std::int64_t discontinuities = 0;    // its discontinuity sequence number
 };
 
 struct media_playlist {

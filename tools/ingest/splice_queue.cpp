@@ -1,30 +1,77 @@
 #include "ingest/splice_queue.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace touchline::ingest {
 
-void splice_queue::add(const std::vector<media::splice>& splices, millis picture_ms) {
-  for (media::splice each : splices) {
+using media::splice;
+
+void splice_queue::add(const std::vector<splice>& splices, millis picture_ms) {
+  for (splice each : splices) {
+    each.set_notice_ms(each.time_ms());
     each.set_time_ms(picture_ms + each.time_ms());
     media::add_splice(pending_, each);
+  }
+}
+
+void splice_queue::skip(outage lost) {
+  const auto moved_ms = [&lost](millis time_ms) {
+    return std::max(time_ms - lost.length_ms, std::min(time_ms, lost.at_ms));
+  };
+  const std::vector<splice> before = std::exchange(pending_, {});
+  const auto end_sooner = [&](const splice& start) {
+    if (const millis end_ms = start.time_ms() + start.duration_ms(); end_ms > lost.at_ms) {
+      splice end = start;
+      end.set_type(splice::break_end);
+      end.set_time_ms(moved_ms(end_ms));
+      end.set_notice_ms(end.time_ms() - lost.at_ms);
+      end.clear_duration_ms();
+      media::add_splice(pending_, end);
+    }
+  };
+  std::ranges::for_each(running_, end_sooner);
+  for (splice each : before) {
+    const auto ends_it_unseen = [&](const splice& end) {
+      return end.type() == splice::break_end && media::may_be_one_event(each, end) &&
+             end.time_ms() > each.time_ms() && moved_ms(end.time_ms()) == lost.at_ms;
+    };
+    const millis left_ms = moved_ms(each.time_ms() + each.duration_ms()) - moved_ms(each.time_ms());
+    if (each.type() == splice::break_start && each.time_ms() < lost.at_ms) {
+      end_sooner(each);
+    } else if (each.type() == splice::break_start &&
+               ((each.duration_ms() != 0 && left_ms == 0) || std::ranges::any_of(before, ends_it_unseen))) {
+      continue;
+    }
+    each.set_duration_ms(static_cast<std::uint32_t>(left_ms));
+    each.set_time_ms(moved_ms(each.time_ms()));
+    media::add_splice(pending_, each);
+  }
+  for (splice& each : running_) {
+    each.set_duration_ms(
+        static_cast<std::uint32_t>(moved_ms(each.time_ms() + each.duration_ms()) - each.time_ms()));
   }
 }
 
 // A box cannot be dated before the output's first frame, so of a break that began earlier it gives the rest.
 std::string splice_queue::take_boxes(const segment_times& segment) {
   std::string boxes;
-  for (media::splice each : pending_) {
+  for (splice each : pending_) {
     const millis missed_ms = std::max<millis>(segment.zero_ms - each.time_ms(), 0);
     const millis rest_ms = std::max<millis>(each.duration_ms() - missed_ms, 0);
+    if (each.type() == splice::break_start && each.time_ms() < segment.start_ms) {
+      media::add_splice(running_, each);
+    }
     if (each.time_ms() < segment.end_ms && (each.duration_ms() == 0 || rest_ms > 0)) {
       each.set_time_ms(each.time_ms() + missed_ms - segment.zero_ms);
       each.set_duration_ms(static_cast<std::uint32_t>(rest_ms));
       boxes += media::write_cue_box(each);
     }
   }
-  std::erase_if(pending_,
-                [&segment](const media::splice& each) { return each.time_ms() < segment.start_ms; });
+  std::erase_if(pending_, [&segment](const splice& each) { return each.time_ms() < segment.start_ms; });
+  std::erase_if(running_, [&segment](const splice& each) {
+    return each.time_ms() + each.duration_ms() < segment.start_ms;
+  });
   return boxes;
 }
 

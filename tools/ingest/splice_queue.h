@@ -12,6 +12,15 @@ class splice_queue {
   /// Their times are from `picture_ms`.
   void add(const std::vector<media::splice>& splices, millis picture_ms);
 
+  /// Time of the source that the timeline leaves out.
+  struct outage {
+    millis at_ms = 0;
+    millis length_ms = 0;
+  };
+  /// What was cued for later comes that much sooner, and so does the end of a running break.
+  void skip(outage lost);
+  [[nodiscard]] bool is_full() const { return pending_.size() >= media::max_pending_splices; }
+
   struct segment_times {
     millis zero_ms = 0;  // of the output's timestamps
     millis start_ms = 0;
@@ -21,6 +30,7 @@ class splice_queue {
 
  private:
   std::vector<media::splice> pending_;
+  std::vector<media::splice> running_;  // starts that have been sent, until their stated ends
 };
 
 }  // namespace touchline::ingest

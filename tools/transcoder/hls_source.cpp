@@ -216,8 +216,12 @@ std::optional<source_packet> hls_source::read() {
     source_packet packet = *std::exchange(first->next, std::nullopt);
     if (packet.track == picture_track) {
       picture_us_ += packet.data->duration;
-      std::ranges::for_each(subtitles_,
-                            [&](hls_subtitles& each) { each.read(picture_us_, packet.subtitles); });
+      const subtitle_aligner::picture newest{first->rendition.discontinuities(),
+                                             (first->turn_us.value_or(0) - first->shift_us) / 1000,
+                                             packet.data->duration / 1000};
+      for (hls_subtitles& each : subtitles_) {
+        each.read(newest, picture_us_, packet.subtitles);
+      }
     }
     if (const auto track =
             packet.track == picture_track ? picture_track : first->tracks.at(packet.track - 1)) {

@@ -5,7 +5,8 @@
 
 namespace touchline::ingest {
 
-void hls_subtitles::read(std::int64_t picture_us, std::vector<subtitle_batch>& into) {
+void hls_subtitles::read(const subtitle_aligner::picture& newest, std::int64_t picture_us,
+                         std::vector<subtitle_batch>& into) {
   if (!std::exchange(announced_, true)) {
     into.push_back({attributes_});
   }
@@ -19,10 +20,13 @@ void hls_subtitles::read(std::int64_t picture_us, std::vector<subtitle_batch>& i
       media::cue_list list = media::read_subtitle_file(
           segment->bytes, media::read_init(segment->init).value_or(media::init_info{}));
       left_out_.add_all(list.left_out);
-      into.push_back({attributes_, std::move(list.cues)});
+      aligner_.add(segment->discontinuities, std::move(list.cues));
     } catch (const media::unsupported&) {
       left_out_.add(unreadable_subtitles);
     }
+  }
+  if (std::vector<model::cue> cues = aligner_.take(newest); !cues.empty()) {
+    into.push_back({attributes_, std::move(cues)});
   }
 }
 

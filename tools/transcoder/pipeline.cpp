@@ -98,10 +98,16 @@ void pipeline::run() {
 
 void pipeline::add(const timed_packet& next) {
   position_us_ = next.position_us;
+  if (next.packet.track == picture_track && next.lost_us > lost_us_) {
+    splices_.skip({next.time_us / 1000, (next.lost_us - std::exchange(lost_us_, next.lost_us)) / 1000});
+  }
   for (const subtitle_batch& batch : next.packet.subtitles) {
     subtitles_.add(batch, (next.time_us - next.shift_us) / 1000, next.shift_us / 1000);
   }
   splices_.add(next.packet.splices, std::max(next.packet.data->pts, next.time_us) / 1000);
+  if (splices_.is_full()) {
+    left_out_.add(media::excess_cues);
+  }
   if (next.packet.track == picture_track &&
       (shifts_us_.empty() || shifts_us_.rbegin()->second != next.shift_us)) {
     shifts_us_[shifts_us_.empty() ? std::numeric_limits<std::int64_t>::min() : next.time_us] = next.shift_us;

@@ -93,11 +93,20 @@ void reader::add(source_packet packet) {
   queued_bytes_ += weight_of(packet);
   std::deque<timed_packet>& queue = queues_[packet.track];
   queue.push_back({std::move(packet), time_us, std::max(timeline_.position_us(), picture_us_), picture_us_,
-                   timeline_.picture_shift_us()});
+                   timeline_.picture_shift_us(), lost_us_});
   changed_.notify_all();
   while (is_full()) {
     wait(lock);
   }
+}
+
+/// For how long a live source gave nothing before this picture, if that is more than its ordinary pauses.
+std::int64_t reader::outage_us(const source_packet& picture, std::int64_t now_us) const {
+  const std::int64_t silence_us = picture.offered_us
+                                      ? *picture.offered_us - offered_us_ - (picture_us_ - offered_at_us_)
+                                      : now_us - pictures_heard_us_.front();
+  return live_.value_or(false) && silence_us > (picture.offered_us ? max_hole_us : second_us) ? silence_us
+                                                                                              : 0;
 }
 
 /// Moves the packet's timestamps to the timeline, and gives its place there.
@@ -126,6 +135,11 @@ std::int64_t reader::place(const source_packet& packet, std::int64_t now_us) {
   picture_us_ = data.dts != AV_NOPTS_VALUE ? data.dts : data.pts;
   if (shift_us != former_shift_us) {
     clock_.splice();
+    const std::int64_t jump_us = former_shift_us - shift_us;
+    lost_us_ += jump_us > 0 ? std::min(jump_us, outage_us(packet, now_us)) : outage_us(packet, now_us);
+  }
+  if (packet.offered_us && std::exchange(offered_us_, *packet.offered_us) != *packet.offered_us) {
+    offered_at_us_ = picture_us_;
   }
   pictures_heard_us_.pop_front();
   pictures_heard_us_.push_back(now_us);

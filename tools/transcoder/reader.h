@@ -27,6 +27,7 @@ struct timed_packet {
   std::int64_t position_us = 0;
   std::int64_t picture_us = 0;
   std::int64_t shift_us = 0;  // from the picture's own timestamps to the timeline
+  std::int64_t lost_us = 0;   // of a live source's time, that the timeline has left out so far
 };
 
 /// Nothing interrupts a read from a silent pipe, so the thread is not joined: the process ends first.
@@ -50,6 +51,7 @@ class reader {
   void on_answer(const source_contents& contents);
   bool judge_by_speed();
   void add(source_packet packet);
+  [[nodiscard]] std::int64_t outage_us(const source_packet& picture, std::int64_t now_us) const;
   std::int64_t place(const source_packet& packet, std::int64_t now_us);
   [[nodiscard]] bool is_full() const;
   [[nodiscard]] std::int64_t lead_us() const;
@@ -71,6 +73,9 @@ class reader {
   std::size_t queued_bytes_ = 0;
   // These four are monotonic times or offsets.
   std::int64_t opened_us_ = 0;
+  std::int64_t lost_us_ = 0;
+  std::int64_t offered_us_ = 0;     // of the newest HLS segment
+  std::int64_t offered_at_us_ = 0;  // where that starts on the timeline
   std::deque<std::int64_t> pictures_heard_us_{
       0};  // the latest last, and before it those that a demuxer holds back
   std::int64_t warned_us_ = 0;

@@ -141,8 +141,8 @@ bool add_cue_tags(encoder_state& state, const std::vector<std::string>& paths, c
   const millis newest_end_ms = *(cues.segment_ends_ms.end() - (paths.end() - newest));
   const millis sealed_start_ms = newest_end_ms - (newest_span(*run).end_ms() - run->sealed().start_ms());
   std::vector<media::splice> splices;
-  for (const auto& [what, tag_ms] : cues.splices) {
-    if (std::max<millis>(what.time_ms(), tag_ms) > sealed_start_ms - max_stall_ms) {
+  for (const media::splice& what : cues.splices) {
+    if (media::listed_until_ms(what) > sealed_start_ms - max_stall_ms) {
       splices.emplace_back(what).set_time_ms(what.time_ms() - sealed_start_ms);
     }
   }

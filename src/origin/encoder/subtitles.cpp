@@ -14,6 +14,7 @@ using cue_field = google::protobuf::RepeatedPtrField<model::cue>;
 constexpr int max_showing = 64;
 /// TTML lets a cue have no end.
 constexpr millis longest_cue_ms = 60'000;
+constexpr const char* cues_without_video = "subtitles whose video never came";
 
 bool serves_same_viewers(const model::track& a, const model::track& b) {
   return a.language() == b.language() && (a.role() == model::forced_role) == (b.role() == model::forced_role);
@@ -76,52 +77,68 @@ bool keep_new_part(model::cue& cue, const cue_field& known) {
   return cue.start_ms() < cue.end_ms();
 }
 
-/// The new cues that start before the segment ends, in order. Times are the source's.
-std::vector<model::cue> take_due(subtitle_source& source, media::time_span segment) {
-  cue_field& waiting = *source.mutable_waiting();
-  std::ranges::for_each(waiting, [&](model::cue& each) { media::unwrap(each, segment.start_ms); });
-  std::stable_sort(waiting.begin(), waiting.end(),
-                   [](const model::cue& a, const model::cue& b) { return a.start_ms() < b.start_ms(); });
-  erase_from(*source.mutable_taken(),
-             [&](const model::cue& each) { return each.end_ms() < segment.start_ms - max_burst_ms; });
-  keep_last(*source.mutable_taken(), max_showing);
-  std::vector<model::cue> due;
-  erase_from(waiting, [&](model::cue cue) {
-    const bool is_due = cue.start_ms() < segment.end_ms;
-    if (is_due && keep_new_part(cue, source.taken())) {
-      *source.add_taken() = due.emplace_back(std::move(cue));
-    }
-    return is_due;
-  });
-  return due;
-}
-
 /// An encoder that starts again may use the same names and times. What it has no video for is from before.
-void forget_last_start(const encoder_state& state, subtitle_source& source) {
+void start_again(encoder_state& state, subtitle_source& source) {
   source.clear_taken();
+  source.clear_horizon_ms();
+  source.clear_late_by_ms();
+  const int before = source.waiting_size();
   if (const encoder_run* run = find_run(state, state.sealed_run())) {
     erase_from(*source.mutable_waiting(), [end_ms = newest_span(*run).end_ms()](model::cue each) {
       media::unwrap(each, end_ms);
       return each.start_ms() > end_ms + max_burst_ms;
     });
   }
+  if (source.waiting_size() < before) {
+    add_left_out(state, {cues_without_video});
+  }
 }
 
-/// Moves cues that start before `open_ms`, the earliest time that players have not been told of. Those that
-/// follow such cues are late too, by `queued_ms`, until a pause lets them catch up.
-void fit_after(millis open_ms, millis queued_ms, bool carries_on, std::vector<model::cue>& cues,
-               encoder_state& state) {
-  const millis too_old_ms = carries_on ? open_ms - max_stall_ms : open_ms;
-  if (std::erase_if(cues, [=](const model::cue& each) { return each.end_ms() <= too_old_ms; }) > 0 &&
-      carries_on) {
-    add_left_out(state, {"subtitles that are over 30 s behind their video"});
+/// A repeat of what is forgotten would be shown again, so the horizon moves past it.
+void forget_old_cues(subtitle_source& source, millis open_ms) {
+  cue_field& taken = *source.mutable_taken();
+  millis horizon_ms = std::max(open_ms - max_stall_ms,
+                               source.has_horizon_ms() ? source.horizon_ms() : -media::max_cue_time_ms);
+  while (taken.size() > max_showing) {
+    const auto oldest = std::ranges::min_element(taken, {}, &model::cue::end_ms);
+    horizon_ms = std::max(horizon_ms, std::min<millis>(oldest->end_ms(), open_ms));
+    taken.erase(oldest);
   }
-  for (model::cue& each : cues) {
-    each.set_start_ms(std::max(each.start_ms(), too_old_ms));
-    each.set_end_ms(std::min(each.end_ms(), each.start_ms() + longest_cue_ms));
-  }
-  const millis late_ms = cues.empty() ? 0 : std::max<millis>(open_ms - cues.front().start_ms(), queued_ms);
-  std::ranges::for_each(cues, [late_ms](model::cue& each) { media::shift(each, late_ms); });
+  erase_from(taken, [horizon_ms](const model::cue& each) { return each.end_ms() <= horizon_ms; });
+  source.set_horizon_ms(horizon_ms);
+}
+
+/// The new cues that start before the segment ends, in order. Times are the source's.
+std::vector<model::cue> take_due(encoder_state& state, subtitle_source& source, media::time_span segment,
+                                 bool carries_on) {
+  cue_field& waiting = *source.mutable_waiting();
+  std::ranges::for_each(waiting, [&](model::cue& each) { media::unwrap(each, segment.start_ms); });
+  std::stable_sort(waiting.begin(), waiting.end(),
+                   [](const model::cue& a, const model::cue& b) { return a.start_ms() < b.start_ms(); });
+  std::vector<model::cue> due;
+  erase_from(waiting, [&](model::cue cue) {
+    if (cue.start_ms() >= segment.end_ms) {
+      return false;
+    }
+    if (carries_on && cue.end_ms() <= source.horizon_ms()) {
+      add_left_out(state, {"subtitles that are over 30 s behind their video"});
+    }
+    cue.set_start_ms(std::max(cue.start_ms(), source.horizon_ms()));
+    if (keep_new_part(cue, source.taken())) {
+      *source.add_taken() = due.emplace_back(std::move(cue));
+    }
+    return true;
+  });
+  return due;
+}
+
+/// `open_ms` is the earliest time that players have not been told of. A late cue keeps its distance from the
+/// last late one, until a pause lets it catch up.
+void queue_late_cue(subtitle_source& source, model::cue& cue, millis open_ms) {
+  const millis queued_ms = std::min(source.late_by_ms(), source.late_until_ms() - cue.start_ms());
+  source.set_late_by_ms(std::max(open_ms - cue.start_ms(), queued_ms));
+  media::shift(cue, source.late_by_ms());
+  source.set_late_until_ms(cue.end_ms());
 }
 
 /// A player of parts would be past a segment's cues before the next seal.
@@ -129,31 +146,35 @@ bool is_provisional(const subtitle_source& source, const model::seal& sealed) {
   return !source.in_order() && sealed.part_target_ms() == 0;
 }
 
-/// Adds the source's cues that are due to those that are showing.
+/// Adds the source's cues that are due to those that are showing. A cue that is in time is never moved.
 void show_due(encoder_state& state, subtitle_source& source, const model::seal& sealed, millis previous_ms,
               cue_field& showing) {
-  const bool carries_on = previous_ms != 0;
-  if (!carries_on && sealed.number() != 0) {
-    forget_last_start(state, source);
-  }
   const millis start_ms = media::to_millis(sealed.media_time(), sealed.timescale());
-  const millis shift_ms = manifest::media_start_ms(sealed) - start_ms;
-  const millis own_end_ms =
-      source.taken().empty() ? media::max_cue_time_ms : source.taken().rbegin()->end_ms();
-  std::vector<model::cue> due = take_due(source, {start_ms, start_ms + sealed.duration_ms()});
-  if (due.empty()) {
-    return;
+  const bool went_back =
+      source.has_sealed_until_ms() && start_ms + previous_ms < source.sealed_until_ms() - media::max_hole_ms;
+  if (went_back) {
+    start_again(state, source);
   }
+  // Otherwise viewers have had the time before this segment from another source.
+  const bool carries_on =
+      previous_ms != 0 || (!went_back && sealed.number() != 0 && source.next_segment() == sealed.number());
+  const millis hole_from_ms = previous_ms != 0 ? start_ms : source.sealed_until_ms();
   const millis open_ms = start_ms - (is_provisional(source, sealed) ? previous_ms : 0);
-  if (carries_on && due.front().start_ms() < open_ms - media::max_hole_ms) {
-    source.set_in_order(false);
-  }
-  const millis queued_ms =
-      showing.empty() ? 0
-                      : showing.rbegin()->end_ms() - shift_ms - std::max(own_end_ms, due.front().start_ms());
-  fit_after(open_ms, std::clamp<millis>(queued_ms, 0, max_segment_ms), carries_on, due, state);
-  for (model::cue& cue : due) {
-    media::shift(cue, shift_ms);
+  source.set_next_segment(sealed.number() + 1);
+  source.set_sealed_until_ms(start_ms + sealed.duration_ms());
+  forget_old_cues(source, open_ms);
+  for (model::cue& cue : take_due(state, source, {start_ms, source.sealed_until_ms()}, carries_on)) {
+    if (!carries_on || cue.start_ms() >= hole_from_ms) {
+      cue.set_start_ms(std::max(cue.start_ms(), start_ms));
+    }
+    cue.set_end_ms(std::min(cue.end_ms(), cue.start_ms() + longest_cue_ms));
+    if (carries_on && cue.start_ms() >= cue.end_ms()) {
+      add_left_out(state, {cues_without_video});
+    } else if (cue.start_ms() < open_ms) {
+      source.set_in_order(source.in_order() && cue.start_ms() >= open_ms - media::max_hole_ms);
+      queue_late_cue(source, cue, open_ms);
+    }
+    media::shift(cue, manifest::media_start_ms(sealed) - start_ms);
     if (keep_new_part(cue, showing)) {
       showing.Add(std::move(cue));
     }

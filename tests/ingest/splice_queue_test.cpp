@@ -1,0 +1,45 @@
+#include "ingest/splice_queue.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+namespace touchline::ingest {
+namespace {
+
+using testing::ElementsAre;
+
+/// A break is cued for 26 to 38 s, by its length or by its return. Gives what the origins are sent.
+std::set<std::string> sent_despite(splice_queue::outage lost, bool has_length = true) {
+  std::vector<media::splice> cued(has_length ? 1 : 2);
+  cued.back().set_time_ms(38'000);
+  cued.front().set_type(media::splice::break_start);
+  cued.front().set_time_ms(26'000);
+  cued.front().set_duration_ms(has_length ? 12'000 : 0);
+  splice_queue queue;
+  queue.add(cued, 0);
+  std::set<std::string> sent;
+  for (millis start_ms = 0; start_ms < 40'000; start_ms += 2000) {
+    if (start_ms == lost.at_ms) {
+      queue.skip(lost);
+    }
+    for (const media::splice& each :
+         media::read_cue_boxes(queue.take_boxes({0, start_ms, start_ms + 2000}), 0, sent)) {
+      sent.insert(fmt::format("{} {}", each.time_ms(), media::splice::kind_Name(each.type())));
+    }
+  }
+  return sent;
+}
+
+TEST(SpliceQueue, AnOutageLeavesOnlyThePartOfABreakThatLiesOutsideIt) {
+  for (const bool has_length : {true, false}) {
+    EXPECT_THAT(sent_despite({24'000, 16'000}, has_length), testing::Each("24000 break_end"));
+    EXPECT_THAT(sent_despite({28'000, 12'000}, has_length),
+                ElementsAre("26000 break_start", "28000 break_end"));
+    EXPECT_THAT(sent_despite({32'000, 4000}, has_length),
+                ElementsAre("26000 break_start", "34000 break_end"));
+  }
+  EXPECT_THAT(sent_despite({2000, 12'000}), ElementsAre("14000 break_start"));
+}
+
+}  // namespace
+}  // namespace touchline::ingest
