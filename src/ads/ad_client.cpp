@@ -15,6 +15,7 @@ constexpr int max_redirects = 3;
 constexpr int max_wrapper_depth = 5;
 /// Of one decision, however its wrappers branch.
 constexpr int max_fetches = 32;
+/// To one host.
 constexpr int max_beacons_in_flight = 64;
 constexpr std::size_t max_waiting_beacons = 100'000;
 constexpr int max_beacon_attempts = 6;
@@ -25,6 +26,10 @@ void count_beacon(const char* result) {
   util::counter("touchline_ad_beacons_total", "Third parties' beacons, by what became of them.",
                 {{"result", result}})
       .Increment();
+}
+
+bool may_pass(int status) {
+  return status == 0 || status == 429 || status >= 500;
 }
 
 /// What the wrapper accepts of the ads that it led to, with its own beacons added.
@@ -74,10 +79,11 @@ void ad_client::fetch(const viewer_ref& viewer, const std::string& url, int redi
        });
 }
 
-void ad_client::ask(const viewer_ref& viewer, ads_callback done) {
-  read(std::make_shared<inquiry>(inquiry{viewer}),
-       {.wrapped_url = with_macros(viewer->server.url(), viewer->macros), .allows_several = true}, 0,
-       std::move(done));
+void ad_client::ask(const viewer_ref& viewer, std::function<void(offer)> done) {
+  const auto asked = std::make_shared<inquiry>(inquiry{viewer});
+  read(
+      asked, {.wrapped_url = with_macros(viewer->server.url(), viewer->macros), .allows_several = true}, 0,
+      [asked, done = std::move(done)](std::vector<vast_ad> ads) { done({std::move(ads), asked->may_pass}); });
 }
 
 void ad_client::read(const std::shared_ptr<inquiry>& asked, const vast_ad& wrapper, int depth,
@@ -90,6 +96,7 @@ void ad_client::read(const std::shared_ptr<inquiry>& asked, const vast_ad& wrapp
         [this, asked, wrapper, depth, done = std::move(done)](const std::string& url,
                                                               const web_answer& answer) {
           auto listed = answer.status == 200 ? read_vast(answer.body) : std::nullopt;
+          asked->may_pass |= may_pass(answer.status);
           if (!listed && answer.status != 204) {
             log::warn("an ad server gave no VAST", {{"host", host_of(url)}, {"status", answer.status}});
           }
@@ -99,6 +106,9 @@ void ad_client::read(const std::shared_ptr<inquiry>& asked, const vast_ad& wrapp
           for (vast_ad& ad : ads) {
             if (!ad.wrapped_url.empty()) {
               ad.wrapped_url = resolve_url(url, with_macros(ad.wrapped_url, asked->viewer->macros));
+            }
+            for (beacon& each : ad.beacons) {
+              each.set_url(resolve_url(url, each.url()));
             }
           }
           unwrap(asked, std::move(ads), depth,
@@ -139,40 +149,59 @@ void ad_client::send_beacon(const viewer_ref& viewer, std::string_view url) {
   if (!may_fetch(viewer->server, filled)) {
     log::warn("a beacon names a host that the plan does not allow", {{"host", host_of(filled)}});
     count_beacon("not_allowed");
-  } else if (beacons_.size() + retries_.size() >= max_waiting_beacons) {
-    count_beacon("dropped");
   } else {
-    beacons_.push_back({viewer, std::move(filled)});
-    send_beacons();
+    enqueue({viewer, std::move(filled)});
   }
 }
 
-void ad_client::send_beacons() {
-  for (; !retries_.empty() && retries_.front().due_ms <= clock_.now_ms(); retries_.pop_front()) {
-    beacons_.push_back(std::move(retries_.front()));
+void ad_client::enqueue(pending_beacon beacon) {
+  const std::string host = host_of(beacon.url);
+  trackers_[host].waiting.push_back(std::move(beacon));
+  if (++waiting_ > max_waiting_beacons) {
+    const auto longest =
+        std::ranges::max_element(trackers_, {}, [](const auto& each) { return each.second.waiting.size(); });
+    longest->second.waiting.pop_back();
+    --waiting_;
+    count_beacon("dropped");
   }
-  for (; !beacons_.empty() && beacons_in_flight_ < max_beacons_in_flight; beacons_.pop_front()) {
-    ++beacons_in_flight_;
-    const pending_beacon& next = beacons_.front();
-    fetch(next.viewer, next.url, 0, [this, next](const std::string& /*url*/, const web_answer& answer) {
-      on_beacon_answer(next, answer.status);
+  send_beacons(host);
+}
+
+void ad_client::send_beacons(const std::string& host) {
+  tracker& to = trackers_[host];
+  for (; !to.waiting.empty() && to.in_flight < max_beacons_in_flight; to.waiting.pop_front()) {
+    ++to.in_flight;
+    --waiting_;
+    const pending_beacon& next = to.waiting.front();
+    fetch(next.viewer, next.url, 0, [this, next](const std::string& /*url*/, const web_answer& got) {
+      on_beacon_answer(next, got.status);
     });
   }
+  if (to.in_flight == 0) {
+    trackers_.erase(host);
+  }
+}
+
+void ad_client::retry_beacons() {
+  for (; !retries_.empty() && retries_.front().due_ms <= clock_.now_ms(); retries_.pop_front()) {
+    enqueue(std::move(retries_.front()));
+  }
   if (!retries_.empty()) {
-    retry_timer_.once(retries_.front().due_ms - clock_.now_ms(), [this] { send_beacons(); });
+    retry_timer_.once(retries_.front().due_ms - clock_.now_ms(), [this] { retry_beacons(); });
   }
 }
 
 void ad_client::on_beacon_answer(pending_beacon sent, int status) {
-  --beacons_in_flight_;
-  const bool may_pass = status == 0 || status == 429 || status >= 500;
-  if (may_pass && ++sent.attempts < max_beacon_attempts) {
+  const std::string host = host_of(sent.url);
+  --trackers_.at(host).in_flight;
+  if (may_pass(status) && ++sent.attempts < max_beacon_attempts) {
     sent.due_ms = clock_.now_ms() + beacon_retry_ms;
     retries_.push_back(std::move(sent));
+    retry_beacons();
   } else {
     count_beacon(status / 100 == 2 ? "sent" : "failed");
   }
-  send_beacons();
+  send_beacons(host);
 }
 
 }  // namespace touchline::ads

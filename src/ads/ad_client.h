@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 
 #include "ads/ad_urls.h"
@@ -35,13 +36,16 @@ struct ad_viewer {
 class ad_client {
  public:
   using viewer_ref = std::shared_ptr<const ad_viewer>;
-  using ads_callback = std::function<void(std::vector<vast_ad>)>;
+  struct offer {
+    std::vector<vast_ad> ads;
+    bool may_pass = false;  // a server was busy or silent, so it is worth asking again
+  };
 
   ad_client(util::scheduler& clock, web_getter get)
       : clock_(clock), get_(std::move(get)), retry_timer_(clock) {}
 
   /// Gives the ads behind any wrappers, each with its wrappers' beacons too. A failure gives none.
-  void ask(const viewer_ref& viewer, ads_callback done);
+  void ask(const viewer_ref& viewer, std::function<void(offer)> done);
   /// It is tried again after a failure, so it may arrive twice.
   void send_beacon(const viewer_ref& viewer, std::string_view url);
 
@@ -49,6 +53,7 @@ class ad_client {
   struct inquiry {
     viewer_ref viewer;
     int fetches = 0;
+    bool may_pass = false;
   };
   struct pending_beacon {
     viewer_ref viewer;
@@ -56,20 +61,28 @@ class ad_client {
     int attempts = 0;
     millis due_ms = 0;
   };
+  /// Each host has its own places, so that a silent one holds up no other.
+  struct tracker {
+    std::deque<pending_beacon> waiting;
+    int in_flight = 0;
+  };
+  using ads_callback = std::function<void(std::vector<vast_ad>)>;
   using fetch_callback = std::function<void(const std::string& final_url, const web_answer&)>;
 
   /// Follows redirects. `done` may run before this returns.
   void fetch(const viewer_ref& viewer, const std::string& url, int redirects, fetch_callback done);
   void read(const std::shared_ptr<inquiry>& asked, const vast_ad& wrapper, int depth, ads_callback done);
   void unwrap(const std::shared_ptr<inquiry>& asked, std::vector<vast_ad> ads, int depth, ads_callback done);
-  void send_beacons();
+  void enqueue(pending_beacon beacon);
+  void send_beacons(const std::string& host);
+  void retry_beacons();
   void on_beacon_answer(pending_beacon sent, int status);
 
   util::scheduler& clock_;
   web_getter get_;
-  std::deque<pending_beacon> beacons_;
+  std::map<std::string, tracker> trackers_;  // by host
+  std::size_t waiting_ = 0;                  // at all of them
   std::deque<pending_beacon> retries_;
-  int beacons_in_flight_ = 0;
   util::timer retry_timer_;
 };
 

@@ -48,17 +48,27 @@ std::string with_macros(std::string_view url, const macro_values& values) {
   return escaped;
 }
 
-// An absolute one may hold brackets and bars, which ad servers use and libxml2 refuses.
+// Ad servers use brackets and bars, which libxml2 refuses. So it gets only a relative URL's path, escaped.
 std::string resolve_url(const std::string& base, const std::string& reference) {
   if (!host_of(reference).empty()) {
     return reference;
   }
-  const std::string folder = base.substr(0, base.find('?'));
-  const std::unique_ptr<xmlChar, xmlFreeFunc> whole(
-      xmlBuildURI(reinterpret_cast<const xmlChar*>(reference.c_str()),
-                  reinterpret_cast<const xmlChar*>(folder.c_str())),
-      xmlFree);
-  return whole ? reinterpret_cast<const char*>(whole.get()) : "";
+  using xml_text = std::unique_ptr<xmlChar, xmlFreeFunc>;
+  const auto path_of = [](const std::string& url) {
+    const std::string path = url.substr(0, url.find('?'));
+    return xml_text(xmlURIEscapeStr(reinterpret_cast<const xmlChar*>(path.c_str()),
+                                    reinterpret_cast<const xmlChar*>("/:%;=&+$,#")),
+                    xmlFree);
+  };
+  const auto [origin, target] = http::split_url(base);
+  if (reference.starts_with("//")) {
+    return origin.substr(0, origin.find('/')) + reference;
+  }
+  const xml_text whole(xmlBuildURI(path_of(reference).get(), path_of(target).get()), xmlFree);
+  const std::string path = whole ? reinterpret_cast<const char*>(whole.get()) : "";
+  return path.starts_with('/')
+             ? origin + path + reference.substr(std::min(reference.find('?'), reference.size()))
+             : "";
 }
 
 }  // namespace touchline::ads

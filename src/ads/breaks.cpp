@@ -50,6 +50,11 @@ void begin_break(model::advertising& all, const break_start& start) {
   pause.set_end_segment(start.first_segment +
                         ((pause.slots() + all.slots_per_segment() - 1) / all.slots_per_segment()));
   pause.set_began_ms(start.now_ms);
+  pause.set_creative_count(all.creatives_size());
+  pause.set_server_revision(all.server_revision());
+  if (!all.server().url().empty()) {
+    *pause.mutable_server()->mutable_hosts() = all.server().hosts();
+  }
   for (const model::planned_ad& planned : all.plan()) {
     if (const auto creative = find_creative(all, planned.name())) {
       model::planned_ad& ad = *pause.add_ads() = planned;

@@ -1,6 +1,7 @@
 // When breaks begin and end. The catalogue holds the latest, and each seal within it holds a copy.
 #pragma once
 
+#include "model/ad_decision.h"
 #include "model/match.pb.h"
 #include "model/types.h"
 
@@ -11,6 +12,22 @@ constexpr millis max_break_ms = 1'200'000;
 
 inline bool covers(const model::ad_break& pause, segment_number segment) {
   return segment >= pause.first_segment() && segment < pause.end_segment();
+}
+
+inline ad_opportunity opportunity_of(const model::ad_break& pause) {
+  return {pause.number(), pause.server_revision()};
+}
+
+inline ad_opportunity next_opportunity(const model::advertising& all) {
+  return {all.latest_break().number() + 1, all.server_revision()};
+}
+
+/// The server whose answers the break uses, or null. A break of 0.6.0 does not say, so it has the plan's.
+inline const model::ad_server* server_of(const model::advertising& all, const model::ad_break& pause) {
+  if (pause.creative_count() == 0) {
+    return all.has_server() ? &all.server() : nullptr;
+  }
+  return pause.has_server() ? &pause.server() : nullptr;
 }
 
 /// How many whole slots fit. The match has had a creative.

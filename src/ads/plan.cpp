@@ -127,12 +127,17 @@ std::string put_plan(model::catalogue& choices, std::string_view body) {
   model::advertising& all = *choices.mutable_advertising();
   all.clear_plan();
   all.set_planned(true);
-  if (all.has_server()) {
+  const std::optional before = all.has_server() ? std::optional(all.server()) : std::nullopt;
+  if (before) {
     all.mutable_server()
         ->Clear();  // it stays present, so that edges go on reading the decisions that it made
   }
   if (error.empty() && plan.contains("vast")) {
     error = read_server(plan["vast"], *all.mutable_server());
+  }
+  if (before && (before->url() != all.server().url() ||
+                 !std::ranges::is_permutation(before->hosts(), all.server().hosts()))) {
+    all.set_server_revision(all.server_revision() + 1);
   }
   for (const json& entry : listed) {
     error = error.empty() ? add_to_plan(choices, entry) : error;

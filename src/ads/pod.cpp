@@ -89,15 +89,28 @@ pod planned_pod(const model::advertising& all, const model::ad_break& pause, con
   }
 }
 
+std::optional<creative_id> creative_in(const model::advertising& all, const model::ad_break& pause,
+                                       creative_id chosen) {
+  const int end =
+      std::min(std::max(static_cast<int>(pause.creative_count()), chosen + 1), all.creatives_size());
+  for (int index = chosen; index < end; ++index) {
+    const model::creative& each = all.creatives(index);
+    if (each.name() == all.creatives(chosen).name() &&
+        (!is_withdrawn(each) || each.last_break() >= pause.number())) {
+      return index;
+    }
+  }
+  return std::nullopt;
+}
+
 pod fitting_pod(const model::advertising& all, const model::ad_break& pause, const pod& chosen) {
   pod kept;
   std::uint32_t left = pause.slots();
-  for (const creative_id creative : chosen) {
-    if (creative < all.creatives_size() &&
-        (!is_withdrawn(all.creatives(creative)) || all.creatives(creative).last_break() >= pause.number()) &&
-        all.creatives(creative).slots() <= left && std::ranges::count(kept, creative) == 0) {
-      kept.push_back(creative);
-      left -= all.creatives(creative).slots();
+  for (const creative_id each : chosen) {
+    const std::optional<creative_id> creative = creative_in(all, pause, each);
+    if (creative && all.creatives(*creative).slots() <= left && std::ranges::count(kept, *creative) == 0) {
+      kept.push_back(*creative);
+      left -= all.creatives(*creative).slots();
     }
   }
   return kept;

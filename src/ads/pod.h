@@ -35,6 +35,10 @@ std::optional<creative_id> find_creative(const model::advertising& all, std::str
 /// every edge agrees.
 pod planned_pod(const model::advertising& all, const model::ad_break& pause, const session_claims& session);
 
+/// The creative that had the chosen one's name when the break began: itself, or its replacement.
+std::optional<creative_id> creative_in(const model::advertising& all, const model::ad_break& pause,
+                                       creative_id chosen);
+
 /// Takes an ad server's choices in order, each at most once, and passes over any that no longer fits.
 pod fitting_pod(const model::advertising& all, const model::ad_break& pause, const pod& chosen);
 

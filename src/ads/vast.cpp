@@ -49,14 +49,14 @@ void add_beacon(vast_ad& ad, std::string_view event, const xmlNode* node) {
 }
 
 /// Nothing unless it is a wrapper, or has a linear creative.
-std::optional<vast_ad> read_ad(xmlNode* node) {
+std::optional<vast_ad> read_ad(xmlNode* node, bool wrappers_allow_several) {
   xmlNode* wrapper = last_child(node, "Wrapper");
   xmlNode* body = wrapper != nullptr ? wrapper : last_child(node, "InLine");
   vast_ad ad{.categories = lists_of(body, "Category"),
              .in_pod = !attribute(node, "sequence").empty(),
              .wrapped_url = text_of(last_child(wrapper, "VASTAdTagURI")),
              .blocked_categories = lists_of(wrapper, "BlockedAdCategories"),
-             .allows_several = flag_of(wrapper, "allowMultipleAds", false),
+             .allows_several = flag_of(wrapper, "allowMultipleAds", wrappers_allow_several),
              .allows_wrappers = flag_of(wrapper, "followAdditionalWrappers", true)};
   for (const xmlNode* impression : children(body, "Impression")) {
     add_beacon(ad, "start", impression);
@@ -86,8 +86,8 @@ std::optional<vast_ad> read_ad(xmlNode* node) {
 }  // namespace
 
 std::optional<std::vector<vast_ad>> read_vast(std::string_view text) {
-  // Templates often leave a blank line before the declaration.
-  text.remove_prefix(std::min(text.find_first_not_of(" \t\r\n"), text.size()));
+  // Templates often leave blank lines and byte order marks before the declaration.
+  text.remove_prefix(std::min(text.find_first_not_of(" \t\r\n\xEF\xBB\xBF"), text.size()));
   const media::xml::document document = media::xml::parse(text);
   xmlNode* root = xmlDocGetRootElement(document.get());
   // With a DTD, entities could make a small document's text huge.
@@ -98,9 +98,12 @@ std::optional<std::vector<vast_ad>> read_vast(std::string_view text) {
   std::ranges::stable_sort(nodes, {}, [](const xmlNode* node) {
     return media::xml::number_attribute(node, "sequence", std::numeric_limits<std::uint64_t>::max());
   });
+  // VAST 4 made one ad the default.
+  const std::string version = attribute(root, "version");
+  const bool is_before_4 = version.starts_with('2') || version.starts_with('3');
   std::vector<vast_ad> ads;
   for (xmlNode* node : nodes) {
-    if (auto ad = read_ad(node)) {
+    if (auto ad = read_ad(node, is_before_4)) {
       ads.push_back(*std::move(ad));
     }
   }

@@ -1,23 +1,22 @@
-// Asks a match's ad server about each of this edge's viewers ahead of the next break, and keeps the answers.
+// Asks a match's ad server about each of this edge's viewers ahead of the next break, and knows their pods.
 //
 // Invariants:
-// - An edge shows an ad only once a majority of the session's replicas hold its decision, or its lack of one.
-// - An edge that a viewer comes to *claims* the decision: it reads it, and writes it back under a later date.
-// What the last edge
-//   had yet to store can then never take effect. So a failover changes no ad.
-// - A break uses only decisions that were made before it began. Everyone else gets the plan's ads throughout.
+// - An edge shows only a decision that stands (sessions/client/ad_ballots.h). So a session has one pod for
+// each
+//   break, however many edges serve it or ask about it.
+// - A viewer who is undecided when the break begins is offered the house ads, in the same way.
 // - Video in a break waits for the replicas, beside the viewer's lease, and never for the ad server.
+// - Only a viewer's own request repeats what has failed, and it has one proposal open for a break.
 #pragma once
 
 #include <absl/container/node_hash_map.h>
 
 #include <deque>
 #include <map>
-#include <set>
 
-#include "ads/ad_client.h"
 #include "ads/pod.h"
 #include "edge/edge_context.h"
+#include "edge/pod_beacons.h"
 
 namespace touchline::edge {
 
@@ -34,71 +33,90 @@ class ad_decisions {
       follow(request, slot, number);
     }
   }
-  /// That segment of the break is worth holding for the replicas' answer.
-  [[nodiscard]] bool is_awaited(const session_id& session, const model::ad_break& pause,
-                                segment_number number) const;
+  /// A segment of the break is worth holding for the replicas' answer.
+  [[nodiscard]] bool is_awaited(const session_claims& session, const model::advertising& all,
+                                const model::ad_break& pause) const;
   /// Only while it is.
-  void await(const session_id& session, const model::ad_break& pause, std::function<void()> done);
+  void await(const session_claims& session, const feed::match& match, const model::ad_break& pause,
+             std::function<void()> done);
 
-  /// As of that segment of the break. Nothing until the replicas have confirmed it.
+  /// Nothing until the replicas have confirmed it.
   [[nodiscard]] std::optional<ads::pod> pod_of(const session_claims& session, const model::advertising& all,
-                                               const model::ad_break& pause, segment_number number) const;
+                                               const model::ad_break& pause) const;
   /// Whether that is sure to be the pod that the session had when the break was live.
-  [[nodiscard]] bool knows_pod(const session_claims& session, const model::advertising& all,
-                               const model::ad_break& pause) const;
+  [[nodiscard]] bool knows_pod(const session_id& session, const model::ad_break& pause) const;
   /// Sends the beacons of a segment that has reached the player, if it has any.
   void note_delivery(const session_id& session, const impression& delivered);
 
  private:
-  enum class claim_state : std::uint8_t { none, storing, held };
+  static constexpr millis tick_ms = 100;
+
+  /// What this edge knows of one opportunity.
+  struct choice {
+    ad_decision decision;                  // until it is settled, the one that this edge offers
+    ads::pod chosen;                       // its creatives
+    std::shared_ptr<pod_beacons> beacons;  // null for the house ads
+    bool proposing = false;
+    bool settled = false;
+    bool forgotten = false;  // by the replicas, so the house ads stand in
+    bool overdue = false;    // so video no longer waits
+    std::vector<std::function<void()>> waiting;
+  };
+  /// The asking about the next break.
+  struct inquiry {
+    ad_opportunity at;
+    int failures = 0;
+    std::optional<millis> due_ms = 0;  // nothing while it is under way, or done
+  };
   struct viewer {
     session_claims session;
+    const feed::match* match = nullptr;
     std::string headers;  // that describe its device
-    ad_decision decision;
-    ads::pod chosen;                  // the decision's creatives
-    std::set<std::uint16_t> tracked;  // its counters whose beacons have gone
-    std::uint32_t asked_about = 0;    // the latest break, whatever the answer
-    std::uint32_t claimed_in = 0;     // the latest break that had begun then
+    std::map<ad_opportunity, choice> choices;
+    inquiry asking;
     std::optional<segment_number> last_picture;
-    claim_state claim = claim_state::none;
-    std::uint64_t attempt = 0;  // to store it; answers to any other are ignored
-    bool overdue = false;       // so video no longer waits for that
-    std::vector<std::function<void()>> waiting;
 
-    /// An edge that serves only the sound does not hear what the picture's edge decides.
-    [[nodiscard]] bool is_sure(const model::ad_break& pause, segment_number number) const {
-      return claim == claim_state::held &&
-             (claimed_in >= pause.number() || (last_picture && number <= *last_picture + 2));
+    [[nodiscard]] const model::advertising& advertising() const {
+      return match->info.choices().advertising();
     }
   };
-  struct queue {
-    std::deque<session_id> sessions;
-    double allowance = 0;  // of requests
+  using viewer_ref = std::shared_ptr<viewer>;
+  struct match_state {
+    std::deque<std::pair<viewer_ref, ad_opportunity>> to_read;  // the replicas may have a decision
+    std::deque<std::pair<viewer_ref, ad_opportunity>> to_ask;   // they have none
+    double allowance = 0;                                       // of requests
+    std::uint32_t latest_break = 0;
   };
 
+  // ad_decisions.cpp: settling and showing.
+  const viewer_ref& enter(const session_claims& session, const feed::match& match);
+  [[nodiscard]] const choice* find(const session_id& session, const model::ad_break& pause) const;
   void follow(const session_request& request, const viewer_slot& slot, segment_number number);
-  void claim(viewer& of, std::uint32_t latest_break);
-  void begin_attempt(viewer& of);
-  /// Stores `known`, unless it is none, and passes on what the replicas have. It goes on until they answer.
-  void exchange(viewer& of, const ad_decision& known, void (ad_decisions::*then)(viewer&, ad_decision));
-  void write_back(viewer& of, ad_decision stored);
-  void conclude(viewer& of, ad_decision stored);
-  static void wake(viewer& of);
+  void settle_if_near(const viewer_ref& of, const model::ad_break& pause, segment_number number);
+  void settle(const viewer_ref& of, ad_opportunity at);
+  void conclude(viewer& of, ad_opportunity at, const sessions::ads_result& result);
+  void adopt(const viewer& of, choice& known, const ad_decision& decision);
+  static void wake(choice& known);
   void tick();
-  void ask_in_turn(const feed::match& match, queue& waiting);
-  void decide(const session_id& session, std::uint32_t break_number,
-              const std::vector<ads::vast_ad>& offered);
-  static void adopt(viewer& of, ad_decision decision);
-  [[nodiscard]] ads::ad_client::viewer_ref describe(const viewer& of, std::uint32_t break_number) const;
-  viewer* find(const session_id& session);
-  viewer* find(const session_id& session, std::uint64_t attempt);
+
+  // ad_decisions_asking.cpp
+  void ask_if_due(const viewer_ref& of, segment_number number);
+  void ask_later(viewer& of, ad_opportunity at) const;
+  /// The server's answer could still be used.
+  static bool is_open(viewer& of, ad_opportunity at);
+  void read_in_turn(match_state& state);
+  void ask_in_turn(const feed::match& match, match_state& state);
+  void take_answer(const viewer_ref& of, ad_opportunity at, const ads::ad_client::offer& answer);
+  [[nodiscard]] ads::ad_client::viewer_ref describe(const viewer& of, const model::ad_server& server,
+                                                    std::uint32_t break_number) const;
 
   const edge_context& edge_;
   std::optional<ads::ad_client> client_;
-  absl::node_hash_map<session_id, viewer> viewers_;
-  std::map<match_id, queue> queues_;
-  std::uint64_t attempts_ = 0;
+  absl::node_hash_map<session_id, viewer_ref> viewers_;
+  std::map<match_id, match_state> matches_;
+  int reading_ = 0;
   int asking_ = 0;
+  int storing_ = 0;  // answers whose beacons have yet to leave
   millis swept_ms_ = 0;
   util::timer timer_;
 };

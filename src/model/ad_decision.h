@@ -1,28 +1,39 @@
-// What an ad server has chosen for one session in one break. The session's replicas keep the latest.
+// Which ads one session gets in one break. The session's replicas agree on it (sessions/client/ad_ballots.h),
+// and keep only the latest.
 #pragma once
 
+#include <compare>
 #include <cstdint>
 #include <string>
-#include <tuple>
 
 #include "util/types.h"
 
 namespace touchline {
 
-struct ad_decision {
-  millis claimed_ms = 0;           // cluster time at which the edge that wrote it took the viewer over
-  std::uint32_t break_number = 0;  // 0 if there is none
-  millis decided_ms = 0;           // cluster time
-  std::string ads;                 // an ads.decided_ads
+/// What is decided. Another ad server makes another opportunity of the same break.
+struct ad_opportunity {
+  std::uint32_t break_number = 0;
+  std::uint32_t server_revision = 0;
 
-  bool operator==(const ad_decision&) const = default;
+  /// Neither member ever falls, so this rises from each of a match's opportunities to the next.
+  [[nodiscard]] std::uint32_t serial() const { return break_number + server_revision; }
+  auto operator<=>(const ad_opportunity&) const = default;
 };
 
-/// It is a total order, so all copies come to agree. Nothing from an edge that the viewer has left outranks
-/// what the next has written.
-inline bool outranks(const ad_decision& a, const ad_decision& b) {
-  return std::tie(a.claimed_ms, a.break_number, a.decided_ms, a.ads) >
-         std::tie(b.claimed_ms, b.break_number, b.decided_ms, b.ads);
-}
+/// Of two copies, the greater is kept.
+struct ad_decision {
+  std::int64_t ballot = 0;         // 0.6.0 wrote a date here, which is below every ballot
+  std::uint32_t break_number = 0;  // 0 if there is none
+  millis decided_ms = 0;           // cluster time
+  std::string ads;                 // an ads.decided_ads; empty for the house ads
+
+  auto operator<=>(const ad_decision&) const = default;
+};
+
+/// Names a decision's beacons, which are stored apart from it.
+struct beacons_id {
+  std::uint32_t break_number = 0;
+  std::uint64_t hash = 0;
+};
 
 }  // namespace touchline

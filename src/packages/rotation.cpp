@@ -142,6 +142,12 @@ bool eligibility::may_see(const model::package_entry& entry) const {
          (entry.countries().empty() || std::ranges::count(entry.countries(), country_.text()) > 0);
 }
 
+bool goes_by_country(const model::seal& sealed, std::uint32_t choice) {
+  const auto rotation = std::ranges::find(sealed.rotations(), choice, &model::rotation::package);
+  return rotation != sealed.rotations().end() &&
+         std::ranges::any_of(rotation->entries(), &model::package_entry::countries_size);
+}
+
 std::uint16_t sponsor_shown(const model::rotation& rotation, const model::catalogue& choices,
                             const session_claims& session, country_code country, segment_number number,
                             last_turn& known) {

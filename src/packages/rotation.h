@@ -39,6 +39,9 @@ class eligibility {
   bool allows_all_;
 };
 
+/// Whether that choice of sponsor is a package whose turns can depend on where the viewer is.
+bool goes_by_country(const model::seal& sealed, std::uint32_t choice);
+
 /// no_sponsor if the session may be shown none of them, or the segment is older than the rotation.
 std::uint16_t sponsor_shown(const model::rotation& rotation, const model::catalogue& choices,
                             const session_claims& session, country_code country, segment_number number,

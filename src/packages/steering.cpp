@@ -28,10 +28,26 @@ bool is_alike(const model::rotation_stage& a, const model::rotation_stage& b) {
   return near(a.segment_ms(), b.segment_ms()) && std::ranges::equal(a.odds(), b.odds(), near);
 }
 
+/// A moment keeps to its sponsor's countries, unless it has its own.
+model::package terms_in_force(const model::package& asked) {
+  model::package terms = asked;
+  for (model::package_entry& entry : *terms.mutable_entries()) {
+    for (const model::package_entry& turns : asked.entries()) {
+      if (turns.sponsor() == entry.sponsor() && !is_moment(turns) && entry.countries().empty()) {
+        *entry.mutable_countries() = turns.countries();
+      }
+    }
+  }
+  return terms;
+}
+
 class planner {
  public:
   planner(steered_rotation& state, const model::package& terms, const sealing_segment& segment)
-      : state_(state), rotation_(*state.mutable_rotation()), terms_(terms), segment_(segment) {}
+      : state_(state),
+        rotation_(*state.mutable_rotation()),
+        terms_(terms_in_force(terms)),
+        segment_(segment) {}
 
   void run() {
     const std::uint64_t terms_hash = util::stable_hash(terms_.SerializeAsString());
@@ -228,7 +244,7 @@ class planner {
 
   steered_rotation& state_;
   model::rotation& rotation_;
-  const model::package& terms_;
+  model::package terms_;
   const sealing_segment& segment_;
 };
 

@@ -1,6 +1,7 @@
 #include "sessions/edge_sessions.h"
 
-#include "sessions/client/ad_exchange.h"
+#include "sessions/client/ad_ballots.h"
+#include "sessions/client/beacon_copies.h"
 #include "sessions/client/delegated_calls.h"
 #include "sessions/client/delivery_writer.h"
 #include "sessions/client/lease_table.h"
@@ -135,8 +136,19 @@ class edge_sessions_impl final : public edge_sessions {
   void admit(const admission_request& request, std::function<void(const admission_result&)> done) override {
     admit_member(delegated_, client_, request, std::move(done));
   }
-  void exchange_ads(const session_claims& session, const ad_decision& known, ads_callback done) override {
-    exchange_ad_decision(quorum_, session, known, std::move(done));
+  void read_ads(const session_claims& session, ad_opportunity at, ads_callback done) override {
+    ballots_.read(session, at, std::move(done));
+  }
+  void settle_ads(const session_claims& session, ad_opportunity at, ad_decision offer,
+                  ads_callback done) override {
+    ballots_.settle(session, at, std::move(offer), std::move(done));
+  }
+  void store_beacons(const session_claims& session, beacons_id id, std::string beacons,
+                     std::function<void()> sent) override {
+    beacons_.store(session, id, std::move(beacons), std::move(sent));
+  }
+  void fetch_beacons(const session_claims& session, beacons_id id, beacons_callback done) override {
+    beacons_.fetch(session, id, std::move(done));
   }
   void depart(const session_claims& session) override { announce_departure(quorum_, session); }
   [[nodiscard]] std::optional<bool> is_final(match_id match) const override {
@@ -170,6 +182,8 @@ class edge_sessions_impl final : public edge_sessions {
   session_client client_;
   posted_receipts posted_;
   std::mt19937_64 random_;
+  ad_ballots ballots_{context_.clock, quorum_, random_};
+  beacon_copies beacons_{context_.clock, channel_, shards_, context_.view.self()};
   replica_server replicas_;
   totals_reporter reporter_;
   cluster::saved_revocations revocations_{context_.view, context_.revocations};

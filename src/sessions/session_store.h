@@ -70,7 +70,21 @@ struct receipts_result {
 };
 using receipts_callback = std::function<void(const receipts_result&)>;
 
-using ads_callback = std::function<void(std::optional<ad_decision>)>;
+enum class ads_status : std::uint8_t {
+  no_quorum,
+  undecided,
+  offered,    // some replica has the decision, but another may yet stand
+  stands,     // for good
+  forgotten,  // the replicas have gone on to a later opportunity
+};
+
+struct ads_result {
+  ads_status status = ads_status::no_quorum;
+  ad_decision decision;  // if it is offered, or stands
+};
+using ads_callback = std::function<void(const ads_result&)>;
+/// They are empty if no replica gave them.
+using beacons_callback = std::function<void(const std::string&)>;
 
 struct end_result {
   /// From its end on, the session has no other impression and can get none, even at a replica that is silent.
@@ -185,8 +199,15 @@ class session_store {
                    std::function<void(std::optional<end_result>)> done) = 0;
   /// Counts a new session against its member's limit, and ends others of theirs if need be.
   virtual void admit(const admission_request& request, std::function<void(const admission_result&)> done) = 0;
-  /// Stores `known`, unless it is none, and gives the decision that stands. Nothing without a majority.
-  virtual void exchange_ads(const session_claims& session, const ad_decision& known, ads_callback done) = 0;
+  virtual void read_ads(const session_claims& session, ad_opportunity at, ads_callback done) = 0;
+  /// Makes a decision stand, which is `offer` unless another came first. It never ends as undecided or
+  /// offered.
+  virtual void settle_ads(const session_claims& session, ad_opportunity at, ad_decision offer,
+                          ads_callback done) = 0;
+  /// These two wait their turn in a budget of bytes, so they can take longer. Nothing confirms a copy.
+  virtual void store_beacons(const session_claims& session, beacons_id id, std::string beacons,
+                             std::function<void()> sent) = 0;
+  virtual void fetch_beacons(const session_claims& session, beacons_id id, beacons_callback done) = 0;
   /// The viewer has left. The session can resume, but it is the first to be ended to make room.
   virtual void depart(const session_claims& session) = 0;
 

@@ -42,9 +42,10 @@ class AdClient : public ::testing::Test {
 
   std::vector<std::string> ask() {
     std::optional<std::vector<std::string>> ids;
-    client.ask(viewer, [&](std::vector<vast_ad> ads) {
+    client.ask(viewer, [&](ad_client::offer found) {
+      may_pass = found.may_pass;
       ids.emplace();
-      for (const vast_ad& ad : offered = std::move(ads)) {
+      for (const vast_ad& ad : offered = std::move(found.ads)) {
         ids->push_back(ad.ids.at(0));
       }
     });
@@ -56,12 +57,14 @@ class AdClient : public ::testing::Test {
   std::map<std::string, web_answer> web;
   std::vector<std::string> fetched;
   std::vector<vast_ad> offered;
+  bool may_pass = false;
   std::shared_ptr<ad_viewer> viewer = std::make_shared<ad_viewer>();
   ad_client client{world[0],
                    [this](const std::string& url, const std::string& /*headers*/, web_callback done) {
                      fetched.push_back(url);
                      static_cast<util::scheduler&>(world[0]).after(
-                         10, [this, url, done = std::move(done)] { done(web[url]); });
+                         url.starts_with("https://silent.") ? 5000 : 10,
+                         [this, url, done = std::move(done)] { done(web[url]); });
                    }};
 };
 
@@ -125,6 +128,43 @@ TEST_F(AdClient, ABeaconIsRepeatedUntilItArrivesButNotForEver) {
   world.run_for(100'000);
   EXPECT_EQ(std::ranges::count(fetched, sent), 3);
   EXPECT_EQ(fetched.size(), 3 + 6);
+}
+
+TEST_F(AdClient, ASilentTrackerHoldsUpNoOtherAndLosesOnlyItsOwnBeacons) {
+  web["https://t.example.com/"] = {204};
+  for (int index = 0; index < 101'000; ++index) {
+    client.send_beacon(viewer, "https://silent.example.com/");
+  }
+  for (int index = 0; index < 1000; ++index) {
+    client.send_beacon(viewer, "https://t.example.com/");
+  }
+  world.run_for(1000);
+  EXPECT_EQ(std::ranges::count(fetched, "https://t.example.com/"), 1000);
+}
+
+TEST_F(AdClient, OnlyABusyOrSilentServerIsWorthAskingAgain) {
+  for (const int status : {0, 204, 404, 429, 503}) {
+    web[viewer->server.url()] = {status};
+    EXPECT_THAT(ask(), IsEmpty());
+    EXPECT_EQ(may_pass, status != 204 && status != 404) << status;
+  }
+}
+
+TEST_F(AdClient, RelativeUrlsAreThoseOfTheirDocumentAndKeepTheirQueries) {
+  web[viewer->server.url()] = {302, "", "v2/vast?sizes=1|2"};
+  serve("v2/vast?sizes=1|2", in_line("a", "",
+                                     "<Impression>//t.example.com/[SESSION]</Impression>"
+                                     "<Impression>../seen?n=[CACHEBUSTING]</Impression>"));
+  ASSERT_THAT(ask(), ElementsAre("a"));
+  EXPECT_EQ(offered[0].beacons[0].url(), "https://t.example.com/[SESSION]");
+  EXPECT_EQ(offered[0].beacons[1].url(), "https://ads.example.com/seen?n=[CACHEBUSTING]");
+}
+
+TEST_F(AdClient, AWrapperOfVast3TakesAWholePodEvenBehindAByteOrderMark) {
+  web[viewer->server.url()] = {
+      200, "\xEF\xBB\xBF\r\n<?xml version='1.0'?><VAST version='3.0'>" + wrapper("pod") + "</VAST>"};
+  serve("pod", in_line("a", "sequence='1'") + in_line("b", "sequence='2'"));
+  EXPECT_THAT(ask(), ElementsAre("a", "b"));
 }
 
 }  // namespace

@@ -3,9 +3,11 @@
 #include <gtest/gtest-spi.h>
 
 #include "ads/breaks.h"
+#include "ads/plan.h"
 #include "edge/simulated_cluster.h"
 #include "edge/simulated_network.h"
 #include "media/segment_template.h"
+#include "sessions/client/batches.h"
 #include "support/ffmpeg.h"
 
 namespace touchline::testing {
@@ -69,6 +71,56 @@ class match_with_ads {
     announce();
   }
 
+  void put_plan(std::string_view plan) {
+    model::catalogue choices;
+    *choices.mutable_advertising() = all_;
+    ASSERT_EQ(ads::put_plan(choices, plan), "");
+    all_ = choices.advertising();
+    announce();
+  }
+
+  void replace_creative(const std::string& name) {
+    const creative_id old = ads::find_creative(all_, name).value();
+    all_.mutable_creatives()->Add(model::creative(all_.creatives(old)));
+    ads::withdraw(all_, old);
+    announce();
+  }
+
+  /// As an edge of 0.6.0 left it with every replica: under a date, and with its beacons in it.
+  void store_old_decision(creative_id creative, const std::string& beacon) {
+    ads::decided_ads listed;
+    listed.add_ads()->set_creative(creative);
+    listed.mutable_ads(0)->add_beacons()->set_url(beacon);
+    const session_id session = cluster.edges[0].core.context().signer.read_token(token_).value().session;
+    const millis now_ms = cluster.edges[0].host.wall_ms();
+    sessions::wire::envelope sent;
+    sessions::wire::request& request = *sent.add_requests();
+    request.set_shard(session.shard);
+    *request.mutable_entry() = cluster.edges[0].view.map().shards(static_cast<int>(session.shard));
+    *request.mutable_merge() = sessions::batch_of(
+        simulated_cluster::match, session,
+        {.control = sessions::control_ref({.ads = {now_ms, 1, now_ms, listed.SerializeAsString()}})});
+    for (const node_id replica : request.entry().replicas()) {
+      cluster.edges[0].host.send_message(replica, rpc::channel::sessions, sent);
+    }
+    cluster.world.run_for(segment_period_ms);
+  }
+
+  [[nodiscard]] std::uint64_t bytes_between_edges() const {
+    std::uint64_t sum = 0;
+    for (const simulated_edge& edge : cluster.edges) {
+      sum += edge.host.bytes_sent;
+    }
+    return sum;
+  }
+
+  /// Nobody waits for the answer.
+  const simulated_connection& hedge(node_id at) {
+    simulated_connection& line = connections_.emplace_back();
+    line.get(cluster.world, cluster.edges[at], token_, next, "hops=2");
+    return line;
+  }
+
   void begin_break_in_two_parts() {
     for (simulated_edge& edge : cluster.edges) {
       edge.feed.in_each_seal.add_parts()->set_size(video().segments[0].size());
@@ -83,15 +135,17 @@ class match_with_ads {
 
   simulated_connection::answer get(node_id at, segment_number number, const std::string& query) {
     simulated_connection& line = connections_.emplace_back();
+    line.reports_delivery = true;
     line.get(cluster.world, cluster.edges[at], token_, number, "hops=2&" + query);
     cluster.world.run_until([&] { return line.last.has_value(); }, 10'000);
     return line.last.value();
   }
 
   /// The ad in the next segment, or nothing for the match.
-  std::string watch(node_id at) {
+  std::string watch(node_id at) { return ad_in(get(at, next++, "").viewer_box); }
+
+  static std::string ad_in(const std::string& box) {
     constexpr std::string_view key = R"("ads":[")";
-    const std::string box = get(at, next++, "").viewer_box;
     const std::size_t found = box.find(key);
     const std::string rest = found == std::string::npos ? "" : box.substr(found + key.size());
     return rest.substr(0, rest.find('"'));
@@ -101,6 +155,10 @@ class match_with_ads {
   simulated_cluster cluster;
   segment_number next = 0;
   millis server_takes_ms = 50;
+  int refusals = 0;               // that the server has yet to give
+  std::size_t padding_bytes = 0;  // of each beacon
+  int answers = 0;
+  std::vector<std::string> beacons;
   std::function<void(node_id)> before_answer = [](node_id /*asker*/) {};
 
  private:
@@ -118,14 +176,24 @@ class match_with_ads {
     };
     edge.feed.in_each_seal.set_init_hash("init");
     edge.core.segments().decisions().reach_servers_by(
-        [this, &edge](auto&, auto&, const ads::web_callback& done) {
-          edge.host.after(server_takes_ms, [this, &edge, done] {
-            before_answer(edge.view.self());
-            done({200, fmt::format(R"(<VAST><Ad id="{}"><InLine><Creatives><Creative><Linear/></Creative>)"
-                                   "</Creatives></InLine></Ad></VAST>",
-                                   ++answers_ % 2 == 1 ? "a" : "b")});
-          });
+        [this, &edge](const std::string& url, auto&, const ads::web_callback& done) {
+          edge.host.after(server_takes_ms, [this, &edge, url, done] { done(serve(edge.view.self(), url)); });
         });
+  }
+
+  ads::web_answer serve(node_id asker, const std::string& url) {
+    if (!url.ends_with("/vast")) {
+      beacons.push_back(url.substr(0, url.find('?')));
+      return {204};
+    }
+    if (refusals-- > 0) {
+      return {503};
+    }
+    before_answer(asker);
+    return {200, fmt::format(R"(<VAST><Ad id="{0}"><InLine><Creatives><Creative><Linear><TrackingEvents>)"
+                             R"(<Tracking event="complete">{1}/{0}?{2}</Tracking>)"
+                             "</TrackingEvents></Linear></Creative></Creatives></InLine></Ad></VAST>",
+                             ++answers % 2 == 1 ? "a" : "b", url, std::string(padding_bytes, 'x'))};
   }
 
   void announce() {
@@ -138,7 +206,6 @@ class match_with_ads {
   model::advertising all_;
   std::string token_;
   std::deque<simulated_connection> connections_;
-  int answers_ = 0;
 };
 
 TEST(ad_failover, slow_replicas_change_no_ad) {
@@ -185,6 +252,163 @@ TEST(ad_failover, a_decision_that_was_not_stored_changes_no_ad) {
     in_any_run.merge(seen);
   }
   EXPECT_THAT(in_any_run, ElementsAre("a", "b", "house"));
+}
+
+/// Hedges reach other edges as the server answers, and all through the break. Two edges stop for good.
+std::set<std::string> ads_seen_under_faults(std::uint64_t seed) {
+  match_with_ads match(seed);
+  fake_world& world = match.cluster.world;
+  node_id home = 0;
+  std::vector<const simulated_connection*> hedges;
+  const auto hedge = [&] {
+    hedges.push_back(&match.hedge(static_cast<node_id>(world.between(home, edge_count - 1))));
+  };
+  std::set<std::string> seen;
+  const auto watch = [&] {
+    for (int left = 3; left > 0; --left) {
+      world.at(world.now_ms() + world.between(0, match.server_takes_ms + 500), hedge);
+    }
+    if (home < 2 && world.between(0, 4) == 0) {
+      match.cluster.silence(home++);
+    }
+    if (world.between(0, 9) == 0) {
+      match.put_plan(fmt::format(
+          R"({{"ads":[{{"creative":"house"}}],"vast":{{"url":"http://ads{}/vast","requests_per_s":100}}}})",
+          match.next));
+    }
+    seen.insert(match.watch(home));
+  };
+  match.server_takes_ms = world.between(10, 1500);
+  world.network.jitter_ms = 30;
+  for (millis before = world.between(1, 4); before > 0; --before) {
+    watch();
+  }
+  match.begin_break();
+  for (int index = 0; index < ad_segments; ++index) {
+    watch();
+  }
+  for (const simulated_connection* each : hedges) {
+    seen.insert(each->last ? match_with_ads::ad_in(each->last->viewer_box) : "");
+  }
+  seen.erase("");
+  return seen;
+}
+
+TEST(ad_failover, a_session_has_one_pod_through_hedges_kills_and_new_plans) {
+  std::set<std::string> in_any_run;
+  for (std::uint64_t seed = 1; seed <= 100; ++seed) {
+    std::set<std::string> seen = ads_seen_under_faults(seed);
+    ASSERT_THAT(seen, ::testing::SizeIs(1)) << seed;
+    in_any_run.merge(seen);
+  }
+  EXPECT_THAT(in_any_run, ElementsAre("a", "b", "house"));
+}
+
+TEST(ad_failover, its_bytes_do_not_depend_on_the_servers_answer) {
+  const auto bytes_with = [](std::size_t padding_bytes) {
+    match_with_ads match(1);
+    match.padding_bytes = padding_bytes;
+    match.watch(0);
+    match.watch(0);
+    const std::uint64_t before = match.bytes_between_edges();
+    match.watch(1);
+    match.watch(1);
+    match.begin_break();
+    EXPECT_EQ(match.watch(2), "a");
+    return static_cast<double>(match.bytes_between_edges() - before);
+  };
+  EXPECT_NEAR(bytes_with(30'000), bytes_with(0), 2000);
+}
+
+/// What the viewer gets through a whole break, if that is all the same.
+std::string watch_break(match_with_ads& match, node_id at) {
+  std::string first = match.watch(at);
+  for (int index = 1; index < ad_segments; ++index) {
+    EXPECT_EQ(match.watch(at), first);
+  }
+  match.cluster.world.run_for(10'000);
+  return first;
+}
+
+TEST(ad_failover, long_beacons_outlive_the_edge_that_asked) {
+  for (node_id at = 1; at < edge_count; ++at) {  // one of these is no replica
+    match_with_ads match(1);
+    match.padding_bytes = 100'000;
+    match.watch(0);
+    match.watch(0);
+    match.cluster.silence(0);
+    match.begin_break();
+    EXPECT_EQ(watch_break(match, at), "a");
+    EXPECT_THAT(match.beacons, ElementsAre("http://ads/vast/a")) << at;
+  }
+}
+
+TEST(ad_failover, a_decision_that_the_last_release_stored_keeps_its_ad_and_beacons) {
+  match_with_ads match(1);
+  match.store_old_decision(1, "http://ads/old");
+  match.watch(0);
+  match.watch(0);
+  match.begin_break();
+  EXPECT_EQ(watch_break(match, 1), "b");
+  EXPECT_THAT(match.beacons, ElementsAre("http://ads/old"));
+  EXPECT_EQ(match.answers, 0);
+}
+
+TEST(ad_failover, each_edge_asks_once_however_often_the_viewer_moves) {
+  match_with_ads match(1);
+  match.server_takes_ms = 4500;
+  for (node_id index = 0; index < 16; ++index) {
+    match.watch(index / 2 % 2);
+  }
+  EXPECT_LE(match.answers, 2);
+}
+
+TEST(ad_failover, an_ad_whose_start_was_missed_is_neither_shown_nor_counted) {
+  match_with_ads match(1);
+  match.server_takes_ms = 100'000;
+  match.watch(0);
+  match.cluster.world.network.delay_ms = 800;
+  match.begin_break();
+  EXPECT_EQ(match.watch(0), "");
+  match.cluster.world.network.delay_ms = 1;
+  for (int index = 1; index < ad_segments; ++index) {
+    EXPECT_THAT(match.get(0, match.next++, "").viewer_box, Not(::testing::ContainsRegex("ads|receipt")));
+  }
+}
+
+TEST(ad_plans, a_new_server_decides_the_next_break_and_a_later_plan_leaves_that_alone) {
+  match_with_ads match(1);
+  match.watch(0);
+  match.watch(0);
+  match.put_plan(R"({"vast":{"url":"http://new/vast","requests_per_s":100}})");
+  match.watch(0);
+  match.begin_break();
+  match.put_plan(R"({"ads":[{"creative":"house"}]})");
+  EXPECT_EQ(watch_break(match, 0), "b");
+  EXPECT_THAT(match.beacons, ElementsAre("http://new/vast/b"));
+}
+
+TEST(ad_plans, a_replacement_takes_the_place_of_the_creative_that_was_chosen) {
+  match_with_ads match(1);
+  match.watch(0);
+  match.watch(0);
+  match.replace_creative("a");
+  match.watch(0);
+  match.begin_break();
+  EXPECT_EQ(watch_break(match, 0), "a");
+  EXPECT_THAT(match.beacons, ElementsAre("http://ads/vast/a"));
+}
+
+TEST(ad_plans, a_busy_server_is_asked_again_but_not_for_ever) {
+  for (const int refusals : {5, 6}) {
+    match_with_ads match(1);
+    match.refusals = refusals;
+    for (int index = 0; index < 100; ++index) {
+      match.watch(0);
+    }
+    match.begin_break();
+    EXPECT_EQ(match.watch(0), refusals == 5 ? "a" : "house");
+  }
 }
 
 TEST(ad_failover, an_edge_that_lacks_the_ad_ends_anothers_segment_with_a_slate) {

@@ -104,7 +104,10 @@ class fake_session_store final : public sessions::session_store {
            std::function<void(std::optional<sessions::end_result>)>) override {}
   void admit(const sessions::admission_request&,
              std::function<void(const sessions::admission_result&)>) override {}
-  void exchange_ads(const session_claims&, const ad_decision&, sessions::ads_callback) override {}
+  void read_ads(const session_claims&, ad_opportunity, sessions::ads_callback) override {}
+  void settle_ads(const session_claims&, ad_opportunity, ad_decision, sessions::ads_callback) override {}
+  void store_beacons(const session_claims&, beacons_id, std::string, std::function<void()>) override {}
+  void fetch_beacons(const session_claims&, beacons_id, sessions::beacons_callback) override {}
   void depart(const session_claims&) override {}
   [[nodiscard]] std::optional<bool> is_final(match_id) const override { return false; }
 

@@ -65,6 +65,7 @@ class simulated_connection final : public http::responder {
 
   std::uint64_t serial = 0;
   bool hung_up = false;
+  bool reports_delivery = false;
   millis sending_ms = 0;  // from a request's first byte to its last
   std::optional<answer> last;
   std::function<void()> on_response = [] {};
@@ -94,6 +95,9 @@ class simulated_connection final : public http::responder {
             whole.read_next_promptly,
             whole.on_delivered != nullptr,
             whole.chain.empty() ? nullptr : whole.chain.back()};
+    if (reports_delivery && whole.on_delivered) {
+      at_->host.after(sent_ms + (2 * one_way_ms) - now_ms(), whole.on_delivered);
+    }
     on_response();
   }
   void abort() override { ADD_FAILURE(); }

@@ -253,6 +253,17 @@ TEST(packages, a_moment_follows_its_event_and_a_later_one_does_not_cut_it_short)
   EXPECT_EQ(match.viewers[1].segments_of(zest), 0);
 }
 
+TEST(packages, a_moment_keeps_to_its_sponsors_countries) {
+  sold_match match(R"({"sponsors":[{"sponsor":"house"},{"sponsor":"bet","countries":["GB"]}],
+      "moments":[{"sponsor":"bet","after":"goal"}]})");
+  match.join(1, britain);
+  match.join();
+  match.play(1, {"goal"});
+  match.play(10);
+  EXPECT_GE(match.viewers[0].segments_of(bet), 10);
+  EXPECT_EQ(match.viewers[1].segments_of(bet), 0);
+}
+
 /// At one moment 80 viewers join in Britain, and `surge` elsewhere.
 double worst_miss_of_a_goal(std::uint64_t others_a_viewer, int at_first, int surge) {
   double worst = 0;

@@ -93,6 +93,7 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   [[nodiscard]] bool awaits_ads(const segment_request& request) const;
   /// If it does.
   void ask_for_ads(const segment_request& request, std::function<void()> done);
+  static void note_ads_sent(const segment_request& request, const render::delivery& ready);
   /// Otherwise it would not decode, since only a segment's first part is sure to have a key frame.
   [[nodiscard]] bool follows_earlier_parts(const segment_request& request,
                                            const render::delivery& ready) const;

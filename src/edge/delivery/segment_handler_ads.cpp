@@ -18,12 +18,20 @@ const model::ad_break* break_of(const segment_request& request) {
   return ads::covers(pause, request.number) ? &pause : nullptr;
 }
 
+/// The viewer was sent something else for a part of the ad that the window begins with.
+bool missed_start(const segment_request& request, const ad_window& due) {
+  const std::optional<segment_number> missed = request.viewer->missed_ad;
+  return missed && *missed < request.number &&
+         request.number - *missed <=
+             due.first_slot / request.match->info.choices().advertising().slots_per_segment();
+}
+
 }  // namespace
 
 std::optional<ad_window> segment_handler::ads_due(const segment_request& request,
                                                   const model::ad_break& pause) const {
   const model::advertising& all = request.match->info.choices().advertising();
-  const auto pod = decisions_.pod_of(request.viewer->place.session, all, pause, request.number);
+  const auto pod = decisions_.pod_of(request.viewer->place.session, all, pause);
   return pod ? std::optional(ads::window_of(all, pause, *pod, request.number)) : std::nullopt;
 }
 
@@ -39,19 +47,22 @@ ad_window segment_handler::ads_for(const segment_request& request) const {
   }
   render::source_key key = request.key().source;
   key.ads = ads_due(request, *pause).value_or(ad_window{});
+  if (key.ads.count == 1 && missed_start(request, key.ads)) {  // with two, the next ad begins here
+    return {};
+  }
   return cache_.creatives().can_show(key, request.match->info.choices().advertising(), sealed) ? key.ads
                                                                                                : ad_window{};
 }
 
 bool segment_handler::awaits_ads(const segment_request& request) const {
   const model::ad_break* pause = break_of(request);
-  return pause != nullptr &&
-         decisions_.is_awaited(request.viewer->place.session.session, *pause, request.number);
+  return pause != nullptr && decisions_.is_awaited(request.viewer->place.session,
+                                                   request.match->info.choices().advertising(), *pause);
 }
 
 void segment_handler::ask_for_ads(const segment_request& request, std::function<void()> done) {
   if (awaits_ads(request)) {
-    decisions_.await(request.viewer->place.session.session, *break_of(request), std::move(done));
+    decisions_.await(request.viewer->place.session, *request.match, *break_of(request), std::move(done));
   }
 }
 
@@ -59,9 +70,20 @@ void segment_handler::ask_for_ads(const segment_request& request, std::function<
 // earns what the viewer's pod says, or nothing.
 bool segment_handler::may_earn(const segment_request& request, const render::delivery& ready) const {
   const model::ad_break* pause = break_of(request);
-  return pause == nullptr || (ready.ads == ads_due(request, *pause) &&
-                              decisions_.knows_pod(request.viewer->place.session,
-                                                   request.match->info.choices().advertising(), *pause));
+  return pause == nullptr || (ready.ads == ads_due(request, *pause) && !missed_start(request, ready.ads) &&
+                              decisions_.knows_pod(request.viewer->place.session.session, *pause));
+}
+
+void segment_handler::note_ads_sent(const segment_request& request, const render::delivery& ready) {
+  std::optional<segment_number>& missed = request.viewer->missed_ad;
+  if (break_of(request) == nullptr || request.is_audio() || ready.body.empty()) {
+    return;
+  }
+  if (!ready.ads) {
+    missed = request.number;
+  } else if (missed == request.number && request.part <= 1) {
+    missed.reset();
+  }
 }
 
 bool segment_handler::has_right_ads(const segment_request& request, const render::delivery& ready) const {

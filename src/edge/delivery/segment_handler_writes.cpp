@@ -122,6 +122,7 @@ void segment_handler::send(id which, const render::delivery& ready) {
   } else if (request.stream && request.lacks_part()) {
     pass_absent_part(which);
   } else if (right_ads && sender_.send(request, ready)) {
+    note_ads_sent(request, ready);
     finish(which);
   } else {
     request.redraws |= needs_redrawing(request, ready);

@@ -10,6 +10,7 @@
 #include "manifest/segment_list.h"
 #include "media/boxes.h"
 #include "overlay/input/catalogue.h"
+#include "packages/rotation.h"
 
 namespace touchline::edge {
 namespace {
@@ -157,6 +158,12 @@ void segment_sender::send_video(const segment_request& request, const render::de
   std::optional<impression> shown;
   if (chosen && ready.variant && ready.variant->sponsor != no_sponsor) {
     shown = {request.number, ready.variant->sponsor, chosen->version};
+    if (packages::goes_by_country(seal.sealed, chosen->choice.sponsor)) {
+      shown->version = dated_version::of(
+          chosen->version, viewer.stay.began_s(request.country, edge_.time.now_ms().value_or(0),
+                                               std::max<millis>(request.match->newest_seal().duration_ms(),
+                                                                segment_period_ms)));
+    }
   }
   if (ready.ads) {
     if (const auto counter = ads::counter_of(request.match->info.choices().advertising(), ready.ads)) {

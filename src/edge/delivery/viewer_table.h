@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "edge/cdn/cdn_state.h"
+#include "edge/delivery/country_stay.h"
 #include "edge/delivery/parts_sent.h"
 #include "edge/delivery/session_quota.h"
 #include "edge/delivery/viewer_draws.h"
@@ -44,6 +45,7 @@ struct viewer_slot {
   node_id came_from = 0;         // if it is displaced
   std::optional<node_id> moving_to;
   std::optional<segment_number> last_slate;
+  std::optional<segment_number> missed_ad;  // the last picture of a break that went without its ad
   millis heard_ms = 0;
   millis lease_wanted_ms = 0;         // 0 unless a segment is waiting for its lease
   session_quota quota;                // of composites that are made for it alone
@@ -54,6 +56,7 @@ struct viewer_slot {
   cdn_state cdn;
   viewer_draws draws;
   packages::last_turn turn;
+  country_stay stay;
 };
 
 class viewer_table {

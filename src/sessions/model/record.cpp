@@ -20,7 +20,8 @@ std::uint64_t advance(std::span<const run>& runs, std::uint64_t from) {
 }
 
 bool counts_before(const run& a, const run& b) {
-  return std::tie(a.version, a.sponsor) < std::tie(b.version, b.sponsor);
+  return std::tuple(dated_version::parts_of(a.version), a.sponsor, a.version) <
+         std::tuple(dated_version::parts_of(b.version), b.sponsor, b.version);
 }
 
 bool continues(const run& earlier, const run& later) {

@@ -61,7 +61,7 @@ bool is_canonical(std::span<const run> runs);
 /// `next` must start after the list's end.
 void append(run_list& runs, const run& next);
 
-/// A segment that both hold counts under the lower version.
+/// A segment that both hold counts under the lower version, and then the earlier date.
 run_list united(std::span<const run> a, std::span<const run> b);
 void insert(run_list& runs, const impression& seen);
 /// The part of the list before segment `end`.

@@ -70,9 +70,10 @@ session_control merged(session_control a, const session_control& b) {
     a.billed = b.billed;
   }
   a.viewer = merged(a.viewer, b.viewer);
-  if (outranks(b.ads, a.ads)) {
-    a.ads = b.ads;
-  }
+  a.ads = std::max(a.ads, b.ads);
+  // A promise that has been kept is dropped, so that the record is again one that 0.6.0 holds whole.
+  const std::int64_t promised = std::max(a.promised_ballot, b.promised_ballot);
+  a.promised_ballot = promised > a.ads.ballot ? promised : 0;
   return a;
 }
 
@@ -100,11 +101,12 @@ std::string encode(const session_control& control) {
     *message.mutable_viewer() = to_wire(control.viewer);
   }
   if (control.ads != ad_decision{}) {
-    message.mutable_ads()->set_claimed_ms(control.ads.claimed_ms);
+    message.mutable_ads()->set_ballot(control.ads.ballot);
     message.mutable_ads()->set_break_number(control.ads.break_number);
     message.mutable_ads()->set_decided_ms(control.ads.decided_ms);
     message.mutable_ads()->set_ads(control.ads.ads);
   }
+  message.set_promised_ballot(control.promised_ballot);
   return message.SerializeAsString();
 }
 
@@ -121,8 +123,9 @@ bool decode(std::string_view bytes, session_control& out) {
   }
   out.viewer = from_wire(message.viewer());
   if (const wire::ad_decision& ads = message.ads(); message.has_ads()) {
-    out.ads = {ads.claimed_ms(), ads.break_number(), ads.decided_ms(), ads.ads()};
+    out.ads = {ads.ballot(), ads.break_number(), ads.decided_ms(), ads.ads()};
   }
+  out.promised_ballot = message.promised_ballot();
   out.billed.bill = message.billed().bill();
   return decode_runs(message.delivered(), out.delivered) &&
          decode_runs(message.billed().runs(), out.billed.runs);

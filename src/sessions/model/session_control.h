@@ -53,11 +53,12 @@ struct session_control {
   billed_runs billed;
   viewer_profile viewer;
   ad_decision ads;
+  std::int64_t promised_ballot = 0;  // 0 unless it is above the decision's
 
   [[nodiscard]] bool ended() const { return ended_from != never_ended; }
   [[nodiscard]] bool empty() const {
     return !ended() && reserved_version == 0 && attempts.empty() && delivered.empty() && billed.bill == 0 &&
-           ads == ad_decision{} && viewer.empty();
+           ads == ad_decision{} && promised_ballot == 0 && viewer.empty();
   }
   /// Another request has used this attempt's number or a higher one.
   [[nodiscard]] bool supersedes(const last_attempt& attempt) const;

@@ -15,9 +15,21 @@ namespace {
 /// Longer than the flush window on any clock that runs within a tenth of the right rate.
 constexpr millis recovery_wait_ms = flush_window_ms * 11 / 10;
 
+std::string pack_ads(const partition& contents, std::string_view named) {
+  std::string packed;
+  record_reader reader(named);
+  if (const record* held = reader.next() ? contents.find(reader.key()) : nullptr) {
+    const session_control ads{.ads = held->control->ads, .promised_ballot = held->control->promised_ballot};
+    pack(packed, reader.key(), record{.control = control_ref(ads)});
+  }
+  return packed;
+}
+
 void answer_query(const partition& contents, const wire::batch& batch, const std::function<millis()>& date,
                   wire::answer& answer) {
-  if (batch.query() == wire::whole_records || batch.query() == wire::reservation) {
+  if (batch.only_ads()) {
+    answer.set_records(pack_ads(contents, batch.records()));
+  } else if (batch.query() == wire::whole_records || batch.query() == wire::reservation) {
     answer.set_records(contents.pack_named(batch.records()));
   } else if (batch.query() == wire::stretch_counts || batch.query() == wire::delivery_counts) {
     contents.count_stretches(batch, answer);
@@ -48,6 +60,7 @@ replica_server::replica_server(const session_context& node, shard_table& shards,
     : shards_(shards),
       partitions_(
           node.clock, disk, limits, [this] { start(); }, [this] { restart(); }),
+      beacons_(disk, partitions_.wal()),
       context_{node.clock, node.view, channel, quorum, partitions_},
       receipts_closed_(node.receipts_closed),
       recover_after_ms_(node.clock.now_ms() + recovery_wait_ms),
@@ -58,6 +71,7 @@ replica_server::replica_server(const session_context& node, shard_table& shards,
   for (const auto kind : {wire::request::kMerge, wire::request::kCompare, wire::request::kRollCall}) {
     channel.on_request(kind, std::bind_front(&replica_server::handle, this));
   }
+  channel.on_request(wire::request::kBeacons, std::bind_front(&replica_server::take_beacons, this));
 }
 
 bool replica_server::recovered() const {
@@ -84,6 +98,9 @@ void replica_server::tick() {
     each.tick();
     behind += each.counts() ? 0 : 1;
   }
+  beacons_.erase_matches([this](match_id match) {
+    return receipts_closed_(match) || holds(context_.view.map().erased_matches(), match);
+  });
   metrics().shards.Set(static_cast<double>(replicas_.size()));
   metrics().shards_recovering.Set(behind);
 }
@@ -95,6 +112,7 @@ void replica_server::erase_deleted_matches() {
 }
 
 void replica_server::start() {
+  beacons_.load();
   const auto stored = partitions_.entries();
   for (const auto& [shard, entry] : stored) {
     shards_.adopt(shard, entry);
@@ -247,6 +265,17 @@ bool replica_server::admit_reservation(node_id from, const wire::request& reques
     context_.channel.send(from, std::move(reply));
   }
   return contents != nullptr && !conflict;
+}
+
+void replica_server::take_beacons(node_id from, const wire::request& request) {
+  if (!request.beacons().contents().empty()) {
+    beacons_.put(request.beacons());
+    return;
+  }
+  beacons_.get(request.beacons(), [this, from, reply = reply_to(request)](std::string found) mutable {
+    reply.set_beacons(std::move(found));
+    context_.channel.send_bulk(from, std::move(reply));
+  });
 }
 
 void replica_server::compare(node_id from, const wire::request& request, bool counts) {

@@ -8,6 +8,7 @@
 #include "sessions/replica/copy_counter.h"
 #include "sessions/replica/presence_log.h"
 #include "sessions/replica/shard_replica.h"
+#include "sessions/storage/beacon_store.h"
 
 namespace touchline::sessions {
 
@@ -48,10 +49,12 @@ class replica_server {
   [[nodiscard]] wire::reply vote_on(const wire::request& request) const;
   void merge(node_id from, const wire::request& request, bool counts);
   [[nodiscard]] bool admit_reservation(node_id from, const wire::request& request, bool counts);
+  void take_beacons(node_id from, const wire::request& request);
   void compare(node_id from, const wire::request& request, bool counts);
 
   shard_table& shards_;
   partition_store partitions_;
+  beacon_store beacons_;
   replica_context context_;
   std::function<bool(match_id)> receipts_closed_;
   millis recover_after_ms_;

@@ -1,10 +1,12 @@
 // Where things lie on a replica's disk. A key is a kind, then big-endian numbers, so that keys sort by them.
 //
-//   entry    shard                  the newest entry seen, kept even after the shard has gone elsewhere
-//   emptied  shard                  empty: the disk came without the shard or was damaged, and awaits
-//   recovery summary  shard, match           of the snapshot with the same numbers snapshot shard, match a
-//   whole partition log      serial, shard, match   records that may be in no snapshot yet opened empty, and
-//   written again each time that the disk is read
+//   entry    shard                 the newest entry seen, kept even after the shard has gone elsewhere
+//   emptied  shard                 empty: the disk came without the shard or was damaged
+//   summary  shard, match          of the snapshot with the same numbers
+//   snapshot shard, match          a whole partition
+//   log      serial, shard, match  records that may be in no snapshot yet
+//   opened                         empty, and written again each time that the disk is read
+//   beacons  match, break, session, hash   see beacon_store.h
 #pragma once
 
 #include <boost/endian/conversion.hpp>
@@ -26,6 +28,7 @@ constexpr char summary = 'S';
 constexpr char snapshot = 'B';
 constexpr char log = 'L';
 constexpr char opened = 'O';
+constexpr char beacons = 'T';
 
 template <class... Numbers>
 std::string make(char kind, Numbers... numbers) {

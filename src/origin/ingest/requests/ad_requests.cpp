@@ -70,7 +70,7 @@ submission change(const publish_queue& at, std::string match, std::string subjec
 std::optional<publish_result> withdraw_from(video_head& head, const std::string& name) {
   model::advertising& all = advertising_of(head);
   const auto index = ads::find_creative(all, name);
-  if (index && ads::covers(all.latest_break(), head.next())) {
+  if (index && ads::covers(all.latest_break(), std::max(head.next(), all.latest_break().first_segment()))) {
     return publish_result{
         409, "A break may be showing this creative. Wait for its end, or end it with DELETE /breaks."};
   }
