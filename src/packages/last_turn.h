@@ -7,8 +7,16 @@
 namespace touchline::packages {
 
 struct last_turn {
-  segment_number first_segment = 0;
-  segment_number history_from = 0;  // where the rotation's oldest stage began
+  /// A guess from an earlier seal has another, if a stage has begun or been planned anew since.
+  struct name {
+    segment_number first_segment = 0;
+    segment_number stage_from = 0;
+    segment_number history_from = 0;  // where the rotation's oldest stage began
+    std::uint32_t segment_ms = 0;
+    bool operator==(const name&) const = default;
+  };
+
+  name turn;
   std::uint16_t package = no_sponsor;
   country_code country;
   std::uint16_t sponsor = no_sponsor;

@@ -12,7 +12,8 @@ constexpr millis receipt_delay_ms = 8000;
 constexpr int max_offers = 32;
 /// What is left of the sums each time that the totals cover more.
 constexpr double fading = 0.95;
-constexpr double met_within = 0.005;
+/// What is on its way is only an estimate, and a goal that was approached from below would never be reached.
+constexpr double aim = 1.005;
 
 }  // namespace
 
@@ -50,8 +51,8 @@ double share_to_finish(const pacing& state, std::uint64_t goal, double segments,
   const double yield = std::min((state.earned() + 1) / (state.offered() + 1),
                                 std::max(state.earned() / (state.offered() + uncovered + 1), 1.0));
   const double on_the_way = yield * uncovered;
-  const double left = static_cast<double>(goal) - static_cast<double>(state.counted()) - on_the_way;
-  return left <= met_within * static_cast<double>(goal)
+  const double left = (aim * static_cast<double>(goal)) - static_cast<double>(state.counted()) - on_the_way;
+  return left <= 0 || state.counted() >= goal
              ? 0
              : left / (yield * segments * static_cast<double>(std::max<std::uint64_t>(viewers, 1)));
 }

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <functional>
 
+#include "packages/met_goals.h"
 #include "util/bytes.h"
 
 namespace touchline::packages {
@@ -26,15 +27,29 @@ class session_turns {
   /// A capped sponsor can be shown only if the turns are drawn `since_join`.
   session_turns(const model::rotation& rotation, const model::catalogue& choices,
                 const session_claims& session, country_code country, bool since_join)
-      : rotation_(rotation), start_(util::stable_hash(session.session.random, rotation.package())) {
-    const eligibility viewer(rotation, choices, session, country);
+      : rotation_(rotation),
+        choices_(choices),
+        session_(session),
+        country_(country),
+        start_(util::stable_hash(session.session.random, rotation.package())) {
     for (int index = 0; index < rotation.entries_size(); ++index) {
       const model::package_entry& entry = rotation.entries(index);
-      if (viewer.may_see(entry) && (since_join || entry.cap_s() == 0)) {
-        candidates_.push_back({index, static_cast<std::uint16_t>(entry.sponsor()), takes_share(entry),
-                               entry.cap_s() * millis{1000}});
+      if (since_join || entry.cap_s() == 0) {
+        candidates_.push_back(
+            {index, static_cast<std::uint16_t>(entry.sponsor()), takes_share(entry),
+             entry.cap_s() * millis{1000},
+             entry.goal() != 0 ? met_before_join(choices, rotation.package(), entry.sponsor(), session) : 0});
       }
     }
+  }
+
+  /// For the draws in the stage with that index, and in any later one that lists the same sponsors.
+  session_turns& under_terms_of(int stage) {
+    const eligibility viewer(rotation_, stage, choices_, session_, country_);
+    for (candidate& each : candidates_) {
+      each.allowed = viewer.may_see(rotation_.entries(each.entry));
+    }
+    return *this;
   }
 
   /// Who has the stage's turn that begins at that segment, if anyone does.
@@ -42,7 +57,8 @@ class session_turns {
                                                  segment_number first) const {
     const auto odds = [&](const candidate& each) {
       const millis turn_ms = millis{stage.turn_segments()} * stage.segment_ms();
-      return each.cap_ms != 0 && each.scheduled_ms + turn_ms > each.cap_ms ? 0.0 : odds_of(stage, each.entry);
+      const bool has_room = each.cap_ms == 0 || each.scheduled_ms + turn_ms <= each.cap_ms;
+      return each.allowed && has_room && first >= each.not_before ? odds_of(stage, each.entry) : 0.0;
     };
     double shares = 0;
     double weights = 0;
@@ -67,21 +83,26 @@ class session_turns {
     return winner != nullptr ? &rotation_.entries(winner->entry) : nullptr;
   }
 
-  /// Counts the stage's turns toward the caps, for the segments from `from` up to `end`.
-  void schedule(const model::rotation_stage& stage, segment_number from, segment_number end) {
+  /// Counts the turns of the stage with that index toward the caps, for the segments from `from` up to `end`.
+  void schedule(int index, segment_number from, segment_number end) {
+    const model::rotation_stage& stage = rotation_.stages(index);
+    const model::rotation_stage* next =
+        index + 1 < rotation_.stages_size() ? &rotation_.stages(index + 1) : nullptr;
+    if (index == 0 || !stage.sponsors().empty()) {
+      under_terms_of(index);
+    }
+    end = next != nullptr ? std::min(end, next->first_segment()) : end;
     for (from = std::max(from, stage.first_segment()); from < end;) {
       const segment_number first = first_of_turn(stage, from);
       const segment_number until = std::min(end, first + stage.turn_segments());
+      const millis overrun_ms = next != nullptr && until == next->first_segment() ? next->overrun_ms() : 0;
       const std::uint16_t sponsor = sponsor_of(draw(stage, first));
       for (candidate& each : candidates_) {
-        each.scheduled_ms += each.sponsor == sponsor ? millis{until - from} * stage.segment_ms() : 0;
+        each.scheduled_ms +=
+            each.sponsor == sponsor ? (millis{until - from} * stage.segment_ms()) + overrun_ms : 0;
       }
       from = until;
     }
-  }
-
-  static segment_number first_of_turn(const model::rotation_stage& stage, segment_number number) {
-    return number - ((number - stage.first_segment()) % stage.turn_segments());
   }
 
  private:
@@ -90,7 +111,9 @@ class session_turns {
     std::uint16_t sponsor = 0;
     bool takes_share = false;
     millis cap_ms = 0;
+    segment_number not_before = 0;  // its earlier turns were for a goal that the session is too late for
     millis scheduled_ms = 0;
+    bool allowed = false;
 
     [[nodiscard]] bool goes_by_weight_alone() const { return !takes_share && cap_ms == 0; }
   };
@@ -107,30 +130,46 @@ class session_turns {
   }
 
   const model::rotation& rotation_;
+  const model::catalogue& choices_;
+  const session_claims& session_;
+  country_code country_;
   std::uint64_t start_;
   absl::InlinedVector<candidate, 8> candidates_;
 };
 
 /// One who can rewind can see all of the turn in which it joined.
 segment_number counted_from(const model::rotation& rotation, const session_claims& session) {
+  if (session.joined == after_the_end) {
+    return session.first_receipt;
+  }
   const segment_number joined = std::max(session.joined, session.first_receipt);
   const auto later =
       std::ranges::upper_bound(rotation.stages(), joined, {}, &model::rotation_stage::first_segment);
-  return session.joined == 0 || later == rotation.stages().begin()
-             ? joined
-             : session_turns::first_of_turn(*(later - 1), joined);
+  return session.joined == 0 || later == rotation.stages().begin() ? joined
+                                                                   : first_of_turn(*(later - 1), joined);
 }
 
 }  // namespace
 
-eligibility::eligibility(const model::rotation& rotation, const model::catalogue& choices,
+const google::protobuf::RepeatedField<std::uint32_t>* sponsors_listed(const model::rotation& rotation,
+                                                                      int stage) {
+  for (; stage >= 0; --stage) {
+    if (!rotation.stages(stage).sponsors().empty()) {
+      return &rotation.stages(stage).sponsors();
+    }
+  }
+  return nullptr;
+}
+
+eligibility::eligibility(const model::rotation& rotation, int stage, const model::catalogue& choices,
                          const session_claims& session, country_code country)
-    : choices_(choices),
-      session_(session),
-      country_(country),
-      allows_all_(token_allows(rotation.package()) &&
-                  std::ranges::none_of(rotation.entries(), std::bind_front(&eligibility::token_allows, this),
-                                       &model::package_entry::sponsor)) {}
+    : choices_(choices), session_(session), country_(country), allows_all_(token_allows(rotation.package())) {
+  const auto is_named = std::bind_front(&eligibility::token_allows, this);
+  const auto* listed = sponsors_listed(rotation, stage);
+  allows_all_ &= listed != nullptr
+                     ? std::ranges::none_of(*listed, is_named)
+                     : std::ranges::none_of(rotation.entries(), is_named, &model::package_entry::sponsor);
+}
 
 bool eligibility::token_allows(std::uint32_t sponsor) const {
   return std::cmp_less(sponsor, choices_.sponsors_size()) &&
@@ -156,9 +195,10 @@ std::uint16_t sponsor_shown(const model::rotation& rotation, const model::catalo
   if (later == stages.begin()) {
     return no_sponsor;
   }
-  const segment_number first = session_turns::first_of_turn(*(later - 1), number);
-  if (known.first_segment == first && known.history_from == stages[0].first_segment() &&
-      known.package == rotation.package() && known.country == country) {
+  const segment_number first = first_of_turn(*(later - 1), number);
+  const last_turn::name turn{first, (later - 1)->first_segment(), stages[0].first_segment(),
+                             (later - 1)->segment_ms()};
+  if (known.turn == turn && known.package == rotation.package() && known.country == country) {
     return known.sponsor;
   }
   const segment_number joined = counted_from(rotation, session);
@@ -166,21 +206,23 @@ std::uint16_t sponsor_shown(const model::rotation& rotation, const model::catalo
   const bool since_join = (stages[0].first_turn() == 0 || stages[0].first_segment() <= joined) &&
                           first + (later - 1)->turn_segments() > joined;
   const country_code home = session.country.known() ? session.country : session.located;
+  const int present = static_cast<int>(later - stages.begin()) - 1;
   session_turns turns(rotation, choices, session, home, since_join);
   if (since_join && std::ranges::any_of(rotation.entries(), &model::package_entry::cap_s)) {
-    for (auto stage = stages.begin(); stage != later; ++stage) {
-      turns.schedule(*stage, joined, stage + 1 == later ? first : (stage + 1)->first_segment());
+    for (int index = 0; index <= present; ++index) {
+      turns.schedule(index, joined, first);
     }
   }
-  const model::package_entry* drawn = turns.draw(*(later - 1), first);
+  const model::package_entry* drawn = turns.under_terms_of(present).draw(stages[present], first);
   // Nothing records where a viewer has been, so abroad a capped sponsor has only the turns that it would have
   // at home.
   if (country != home && (drawn == nullptr || drawn->cap_s() == 0 ||
-                          !eligibility(rotation, choices, session, country).may_see(*drawn))) {
-    drawn = session_turns(rotation, choices, session, country, false).draw(*(later - 1), first);
+                          !eligibility(rotation, present, choices, session, country).may_see(*drawn))) {
+    drawn = session_turns(rotation, choices, session, country, false)
+                .under_terms_of(present)
+                .draw(stages[present], first);
   }
-  known = {first, stages[0].first_segment(), static_cast<std::uint16_t>(rotation.package()), country,
-           sponsor_of(drawn)};
+  known = {turn, static_cast<std::uint16_t>(rotation.package()), country, sponsor_of(drawn)};
   return known.sponsor;
 }
 

@@ -14,6 +14,9 @@ namespace touchline::packages {
 /// The odds of an entry that is to have every turn.
 constexpr std::uint32_t whole_share = 1'000'000;
 
+/// The `joined` of a session that watches a replay. Its caps count from the start.
+constexpr segment_number after_the_end = ~segment_number{0};
+
 /// Its odds are a share of the turns, and not a weight.
 inline bool takes_share(const model::package_entry& entry) {
   return entry.goal() != 0 || !entry.after().empty();
@@ -23,11 +26,19 @@ inline std::uint32_t odds_of(const model::rotation_stage& stage, int entry) {
   return entry < stage.odds_size() ? stage.odds(entry) : 0;
 }
 
-/// Which of a rotation's entries a viewer's token and country allow. It keeps references.
+inline segment_number first_of_turn(const model::rotation_stage& stage, segment_number number) {
+  return number - ((number - stage.first_segment()) % stage.turn_segments());
+}
+
+/// The package's sponsors in the stage with that index. Null if 0.6.0 planned it.
+const google::protobuf::RepeatedField<std::uint32_t>* sponsors_listed(const model::rotation& rotation,
+                                                                      int stage);
+
+/// Which of a rotation's entries a viewer's token and country allow in one stage. It keeps references.
 class eligibility {
  public:
-  eligibility(const model::rotation& rotation, const model::catalogue& choices, const session_claims& session,
-              country_code country);
+  eligibility(const model::rotation& rotation, int stage, const model::catalogue& choices,
+              const session_claims& session, country_code country);
   [[nodiscard]] bool may_see(const model::package_entry& entry) const;
 
  private:

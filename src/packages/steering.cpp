@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "packages/pacing.h"
 #include "packages/rotation.h"
@@ -29,8 +30,12 @@ bool is_alike(const model::rotation_stage& a, const model::rotation_stage& b) {
 }
 
 /// A moment keeps to its sponsor's countries, unless it has its own.
-model::package terms_in_force(const model::package& asked) {
+model::package terms_in_force(const model::package& asked, const sealing_segment& segment) {
   model::package terms = asked;
+  const auto gone = std::ranges::remove_if(*terms.mutable_entries(), [&](const model::package_entry& each) {
+    return std::ranges::count(segment.withdrawn, each.sponsor()) > 0;
+  });
+  terms.mutable_entries()->erase(gone.begin(), gone.end());
   for (model::package_entry& entry : *terms.mutable_entries()) {
     for (const model::package_entry& turns : asked.entries()) {
       if (turns.sponsor() == entry.sponsor() && !is_moment(turns) && entry.countries().empty()) {
@@ -46,8 +51,12 @@ class planner {
   planner(steered_rotation& state, const model::package& terms, const sealing_segment& segment)
       : state_(state),
         rotation_(*state.mutable_rotation()),
-        terms_(terms_in_force(terms)),
-        segment_(segment) {}
+        terms_(terms_in_force(terms, segment)),
+        segment_(segment) {
+    for (const model::package_entry& entry : terms.entries()) {
+      sponsors_.insert(entry.sponsor());
+    }
+  }
 
   void run() {
     const std::uint64_t terms_hash = util::stable_hash(terms_.SerializeAsString());
@@ -57,27 +66,80 @@ class planner {
       note_offers({});
       append(ordinary_turns(), segment_.number);
     }
+    keep_within_caps();
     const model::rotation_stage current = *rotation_.stages().rbegin();
     if (current.first_segment() == segment_.number) {
       drop_oldest_stages();
     }
     note_offers(current);
+    plan_next(current, edited);
+  }
 
+ private:
+  static millis turn_ms(const model::rotation_stage& stage) {
+    return millis{stage.turn_segments()} * stage.segment_ms();
+  }
+
+  [[nodiscard]] bool has_cap(const model::rotation_stage& stage) const {
+    for (int index = 0; index < stage.odds_size(); ++index) {
+      if (stage.odds(index) != 0 && rotation_.entries(index).cap_s() != 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /// Before the segment that is being sealed.
+  millis played_in_turn(const model::rotation_stage& stage) {
+    if (const segment_number first = first_of_turn(stage, segment_.number);
+        !state_.has_turn_segment() || state_.turn_segment() != first) {
+      state_.set_turn_segment(first);
+      state_.set_turn_began_ms(segment_.played_ms - (millis{segment_.number - first} * stage.segment_ms()));
+    }
+    return segment_.played_ms - state_.turn_began_ms();
+  }
+
+  /// A capped sponsor was given its turn at the length that was planned, so no segment may take it beyond
+  /// that.
+  void keep_within_caps() {
+    const model::rotation_stage current = *rotation_.stages().rbegin();
+    const millis played_ms = played_in_turn(current);
+    if (!has_cap(current) || played_ms + segment_.own_ms <= turn_ms(current)) {
+      return;
+    }
+    if (current.first_segment() != segment_.number) {
+      append(ordinary_turns(), segment_.number, played_ms);
+    }
+    model::rotation_stage& stage = *rotation_.mutable_stages()->rbegin();
+    if (segment_.own_ms > turn_ms(stage)) {
+      stage.set_turn_segments(1);
+      stage.set_segment_ms(segment_.own_ms);
+    }
+  }
+
+  void plan_next(const model::rotation_stage& current, bool edited) {
     const segment_number next = segment_.number + 1;
-    const bool turn_ends = (next - current.first_segment()) % current.turn_segments() == 0;
+    const millis played_ms = played_in_turn(current) + segment_.own_ms;
+    const bool as_planned = first_of_turn(current, next) == next;
+    const bool turn_ends = as_planned || played_ms + (segment_.segment_ms / 2) > turn_ms(current);
     const std::string moment = moment_of(current);
     if (const model::package_entry* starting = moment_to_start(turn_ends ? "" : moment)) {
-      append(turn_for(*starting), next);
-    } else if (edited || (turn_ends && !moment.empty()) || would_pass_a_goal(current)) {
-      append(ordinary_turns(), next);
+      append(turn_for(*starting), next, played_ms);
+    } else if (edited || (turn_ends && (!as_planned || !moment.empty())) || would_pass_a_goal(current)) {
+      append(ordinary_turns(), next, played_ms);
     } else if (turn_ends) {
-      if (model::rotation_stage planned = ordinary_turns(); !is_alike(planned, current)) {
-        append(std::move(planned), next);
+      if (model::rotation_stage planned = ordinary_turns(); !is_alike(planned, current) || lists_others()) {
+        append(std::move(planned), next, played_ms);
       }
     }
   }
 
- private:
+  /// Than the newest stage does.
+  [[nodiscard]] bool lists_others() const {
+    const auto* listed = sponsors_listed(rotation_, rotation_.stages_size() - 1);
+    return listed == nullptr || !std::ranges::equal(*listed, sponsors_);
+  }
+
   /// Its index in the rotation, which keeps what it says of who may be shown the sponsor. An entry there
   /// never changes, since earlier stages refer to it.
   int index_of(model::package_entry entry) {
@@ -157,13 +219,21 @@ class planner {
     return stage;
   }
 
+  /// The time over which what the goals lack is spread, until the next stage.
+  [[nodiscard]] double ms_to_goals(const model::rotation_stage& stage) const {
+    const double least_ms =
+        std::max(least_turns_to_goal * static_cast<double>(turn_ms(stage)), least_ms_to_goal);
+    const auto ms_left = static_cast<double>((terms_.goals_by_s() * millis{1000}) - segment_.played_ms);
+    if (ms_left <= 0) {
+      return least_ms;
+    }
+    // The pace is even until the last approach, which must be over while there is time to count it.
+    return std::max({ms_left - (3 * least_ms), (ms_left - least_ms_to_goal) / 2, least_ms_to_goal / 2});
+  }
+
   model::rotation_stage ordinary_turns() {
     model::rotation_stage stage = turns_of(terms_.rotate_s());
-    const auto ms_left = static_cast<double>((terms_.goals_by_s() * millis{1000}) - segment_.played_ms);
-    const double least_ms =
-        std::max(least_turns_to_goal * stage.turn_segments() * stage.segment_ms(), least_ms_to_goal);
-    // The last approach takes about three times that, and must be over in time.
-    const double segments = std::max(ms_left - (3 * least_ms), least_ms) / stage.segment_ms();
+    const double segments = ms_to_goals(stage) / stage.segment_ms();
     for (const model::package_entry& entry : terms_.entries()) {
       if (entry.goal() != 0) {
         const double share = share_to_finish_in(entry, segments);
@@ -210,18 +280,27 @@ class planner {
     return stage;
   }
 
-  void append(model::rotation_stage stage, segment_number first) {
+  /// `played_ms` is of the turn that it ends.
+  void append(model::rotation_stage stage, segment_number first, millis played_ms = 0) {
     stage.set_first_segment(first);
+    if (lists_others()) {
+      stage.mutable_sponsors()->Add(sponsors_.begin(), sponsors_.end());
+    }
     if (!rotation_.stages().empty()) {
       const model::rotation_stage& last = *rotation_.stages().rbegin();
       stage.set_first_turn(last.first_turn() + ((first - 1 - last.first_segment()) / last.turn_segments()) +
                            1);
+      const millis assumed_ms = millis{first - first_of_turn(last, first - 1)} * last.segment_ms();
+      stage.set_overrun_ms(std::max<millis>(played_ms - assumed_ms, 0));
     }
     rotation_.mutable_stages()->Add(std::move(stage));
   }
 
   void drop_oldest_stages() {
     while (rotation_.stages_size() > 1 && rotation_.ByteSizeLong() > max_rotation_bytes) {
+      if (rotation_.stages(1).sponsors().empty()) {
+        *rotation_.mutable_stages(1)->mutable_sponsors() = rotation_.stages(0).sponsors();
+      }
       rotation_.mutable_stages()->DeleteSubrange(0, 1);
       for (int index = rotation_.entries_size() - 1; index >= 0; --index) {
         drop_if_unused(index);
@@ -245,10 +324,16 @@ class planner {
   steered_rotation& state_;
   model::rotation& rotation_;
   model::package terms_;
+  std::set<std::uint32_t> sponsors_;  // with those that are withdrawn
   const sealing_segment& segment_;
 };
 
 }  // namespace
+
+millis usual_ms(std::span<const millis> lengths) {
+  const auto median = static_cast<double>(lengths[lengths.size() / 2]);
+  return *(std::ranges::upper_bound(lengths, std::llround(median * (1 + least_change))) - 1);
+}
 
 void steer(steered_rotation& state, const model::package& terms, const sealing_segment& segment) {
   planner(state, terms, segment).run();

@@ -9,6 +9,7 @@
 #include "overlay/input/packages.h"
 #include "overlay/input/sponsors.h"
 #include "packages/goal_audience.h"
+#include "packages/met_goals.h"
 #include "packages/rotation.h"
 
 namespace touchline::packages {
@@ -61,12 +62,32 @@ class sold_match {
     return static_cast<double>(totals_.back().at(sponsor));
   }
 
+  /// In how many of the segments so far a session that went back to the start would be shown the sponsor.
+  [[nodiscard]] int on_going_back(const session_claims& session, std::uint16_t sponsor) const {
+    int segments = 0;
+    last_turn turn;
+    for (segment_number number = 0; number < next(); ++number) {
+      segments += sponsor_shown(state.rotation(), choices_, session, {}, number, turn) == sponsor ? 1 : 0;
+    }
+    return segments;
+  }
+
+  [[nodiscard]] millis time_of(const viewer& shown, std::uint16_t sponsor) const {
+    millis sum_ms = 0;
+    for (segment_number index = 0; index < shown.seen.size(); ++index) {
+      sum_ms += shown.seen[index] == sponsor ? length_ms(shown.session.first_receipt + index) : 0;
+    }
+    return sum_ms;
+  }
+
   steered_rotation state;
   std::vector<viewer> viewers;
   std::uint64_t others_a_viewer = 0;  // who are like it, but send no receipts
   segment_number receipts_after = 2;  // segments
   bool totals_silent = false;
   bool in_break = false;
+  bool asks_early = false;  // for the segment after the next, which the newest seal does not cover
+  std::function<millis(segment_number)> length_ms = [](segment_number) { return segment_period_ms; };
 
  private:
   [[nodiscard]] segment_number next() const { return totals_.size() - 1; }
@@ -87,7 +108,12 @@ class sold_match {
 
   void seal(const std::vector<std::string>& news) {
     const segment_number number = next();
-    const millis now_ms = number * segment_period_ms;
+    const millis now_ms = std::exchange(played_ms_, played_ms_ + length_ms(number));
+    std::vector<millis> recent;
+    for (segment_number back = 0; back <= std::min(number, 4U); ++back) {
+      recent.push_back(length_ms(number - back));
+    }
+    std::ranges::sort(recent);
     if (!totals_silent) {
       read_.by_sponsor = totals_[number - std::min(number, receipts_after + 1)];
       read_.as_of_ms = now_ms - segment_period_ms;
@@ -97,18 +123,23 @@ class sold_match {
         std::exchange(was_in_break_, in_break) ? read_.audiences[{package, no_sponsor}] : 0;
     const model::rotation before = state.rotation();
     steer(state, *overlay::find_package(choices_, package),
-          {number, segment_period_ms, now_ms, now_ms, news, read_});
+          {number, usual_ms(recent), now_ms, now_ms, news, read_, length_ms(number)});
+    note_met_goals(choices_, state, *overlay::find_package(choices_, package), number);
     std::vector<std::uint64_t> sums = totals_.back();
     for (viewer& each : viewers) {
       const auto shown =
           sponsor_shown(state.rotation(), choices_, each.session, each.country, number, each.turn);
       each.seen.push_back(shown);
+      if (asks_early) {
+        sponsor_shown(before, choices_, each.session, each.country, number + 1, each.turn);
+      }
       if (shown != no_sponsor && !in_break) {
         ++sums.at(shown);
       }
     }
     totals_.push_back(sums);
-    if (number > 0 && !viewers.empty() && state.rotation().stages(0).first_turn() == 0) {
+    if (number > 0 && !viewers.empty() && state.rotation().stages(0).first_turn() == 0 &&
+        played_ms_ == next() * segment_period_ms) {
       const viewer& moved = viewers[number % viewers.size()];
       last_turn unknown;
       ASSERT_EQ(sponsor_shown(before, choices_, moved.session, moved.country, number, unknown),
@@ -121,6 +152,7 @@ class sold_match {
   std::mt19937_64 random_;
   std::vector<std::vector<std::uint64_t>> totals_{{0, 0, 0}};  // before each segment
   delivery_so_far read_;
+  millis played_ms_ = 0;
   bool was_in_break_ = false;
   std::pair<std::size_t, int> counted_;  // viewers and entries, at the last census
 };
@@ -262,6 +294,102 @@ TEST(packages, a_moment_keeps_to_its_sponsors_countries) {
   match.play(10);
   EXPECT_GE(match.viewers[0].segments_of(bet), 10);
   EXPECT_EQ(match.viewers[1].segments_of(bet), 0);
+}
+
+TEST(packages, a_cap_is_in_played_time_however_long_the_segments_turn_out) {
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    std::mt19937_64 random(seed);
+    sold_match match(R"({"rotate_s":10,"sponsors":[{"sponsor":"zest","cap_s":30},{"sponsor":"house"}],
+        "moments":[{"sponsor":"zest","after":"goal","duration_s":6}]})",
+                     seed);
+    std::vector<millis> lengths{400};
+    for (millis usual = 2000; lengths.size() < 150;
+         lengths.push_back(usual + static_cast<millis>(random() % 40))) {
+      usual = random() % 8 == 0 ? std::array{400, 2000, 2150, 6000, 12'000}.at(random() % 5) : usual;
+    }
+    match.length_ms = [&lengths](segment_number number) { return lengths[number]; };
+    for (std::size_t number = 0; number < lengths.size(); ++number) {
+      match.join(number < 30 ? 1 : 0);
+      match.play(1, {random() % 20 == 0 ? "goal" : "card"});
+    }
+    for (const viewer& each : match.viewers) {
+      ASSERT_THAT(match.time_of(each, zest), ::testing::AllOf(::testing::Le(30'000), ::testing::Gt(0)))
+          << seed;
+    }
+  }
+}
+
+TEST(packages, a_moment_lasts_its_time_after_one_odd_segment) {
+  for (const millis odd_ms : {400, 6000}) {
+    sold_match match(
+        R"({"sponsors":[{"sponsor":"house"}],"moments":[{"sponsor":"zest","after":"goal","duration_s":6}]})");
+    const segment_number odd = odd_ms == 400 ? 0 : 4;
+    match.length_ms = [=](segment_number number) { return number == odd ? odd_ms : 2000; };
+    match.join();
+    match.play(static_cast<int>(odd));
+    match.play(1, {"goal"});
+    match.play(30);
+    EXPECT_EQ(match.time_of(match.viewers[0], zest), 6000) << odd_ms;
+  }
+}
+
+TEST(packages, an_early_request_fixes_no_turn) {
+  sold_match match(
+      R"({"sponsors":[{"sponsor":"house"}],"moments":[{"sponsor":"zest","after":"goal","duration_s":6}]})");
+  match.asks_early = true;
+  match.join();
+  match.play(1, {"goal"});
+  match.play(30);
+  EXPECT_EQ(match.viewers[0].segments_of(zest), 3);
+}
+
+TEST(packages, a_token_is_held_against_the_sponsors_of_the_time) {
+  sold_match match(R"({"sponsors":[{"sponsor":"zest"},{"sponsor":"house"}]})");
+  match.join().session.sponsors.add("all");
+  match.viewers[0].session.sponsors.add("zest");
+  match.play(9);
+  match.put(R"({"sponsors":[{"sponsor":"house"}]})");
+  match.play(21);
+  EXPECT_EQ(match.viewers[0].segments_of(zest), 10);
+  EXPECT_EQ(match.viewers[0].segments_of(house), 20);
+  EXPECT_EQ(match.on_going_back(match.viewers[0].session, house), 20);
+}
+
+TEST(packages, a_goal_is_reached_by_its_time_and_hardly_passed) {
+  for (const int rotate_s : {2, 4, 30, 60}) {
+    for (const int by_s : {120, 600, 3000}) {
+      const int goal = by_s * 33;
+      sold_match match(
+          util::dump({{"rotate_s", rotate_s},
+                      {"goals_by_s", by_s},
+                      {"sponsors", {{{"sponsor", "zest"}, {"goal", goal}}, {{"sponsor", "house"}}}}}));
+      match.join(300);
+      match.play((by_s / 2) - 3);
+      EXPECT_GE(match.total(zest), goal) << rotate_s << " " << by_s;
+      match.play(100);
+      EXPECT_LE(match.total(zest), goal * 1.02) << rotate_s << " " << by_s;
+    }
+  }
+}
+
+TEST(packages, a_met_goal_gets_nothing_from_later_sessions_that_go_back) {
+  sold_match match(R"({"rotate_s":4,"sponsors":[{"sponsor":"zest","goal":300},{"sponsor":"house"}]})");
+  match.join(30);
+  match.play(150);
+  ASSERT_GE(match.total(zest), 300);
+  session_claims late = match.viewers[0].session;
+  EXPECT_EQ(match.on_going_back(late, zest), match.viewers[0].segments_of(zest));
+  for (const segment_number joined : {149U, after_the_end}) {
+    late.joined = joined;
+    EXPECT_EQ(match.on_going_back(late, house), 150);
+  }
+
+  match.put(R"({"rotate_s":4,"sponsors":[{"sponsor":"zest","goal":3000},{"sponsor":"house"}]})");
+  match.play(1);
+  late.joined = 149;
+  EXPECT_EQ(match.on_going_back(late, zest), 0) << "what a session is shown never changes";
+  late.joined = 150;
+  EXPECT_GT(match.on_going_back(late, zest), 0);
 }
 
 /// At one moment 80 viewers join in Britain, and `surge` elsewhere.

@@ -13,6 +13,7 @@
 #include "model/replay.h"
 #include "model/session_text.h"
 #include "overlay/input/catalogue.h"
+#include "packages/rotation.h"
 #include "util/bytes.h"
 #include "util/json.h"
 #include "util/match_counter.h"
@@ -196,8 +197,9 @@ void join_handler::conclude(pending_join join, const sessions::admission_result&
   if (result.status == sessions::admission_status::admitted && match != nullptr && join.reply.open()) {
     join.claims.first_receipt = result.first_receipt;
     join.claims.claimed = result.claimed;
-    join.claims.joined =
-        model::has_archive(match->info) && !model::is_replay(match->info) ? newest(*match) : 0;
+    if (model::has_archive(match->info)) {
+      join.claims.joined = model::is_replay(match->info) ? packages::after_the_end : newest(*match);
+    }
     if (model::is_replay(match->info) && !match->seals.empty()) {
       timelines_->read(*match, 0, {}, [this, join, match](const feed::match* oldest) {
         welcome(join, *match, oldest != nullptr ? newest(*oldest) : match->newest_seal().first_archived());

@@ -3,6 +3,7 @@
 #include "origin/ingest/seals/marking.h"
 #include "overlay/input/sponsors.h"
 #include "overlay/state.pb.h"
+#include "packages/met_goals.h"
 #include "packages/steering.h"
 
 namespace touchline::origin {
@@ -43,36 +44,50 @@ packages::steered_rotation& rotation_of(video_head& head, std::uint32_t package)
   return added;
 }
 
-void steer_packages(video_head& head, const packages::sealing_segment& segment, model::seal& sealed) {
+void steer_packages(video_head& head, packages::sealing_segment segment, model::seal& sealed) {
+  for (const model::sponsor& record : sealed.sponsors()) {
+    if (record.withdrawn()) {
+      segment.withdrawn.push_back(record.index());
+    }
+  }
+  model::catalogue& choices = *head.mutable_info()->mutable_choices();
   for (const model::sponsor& record : sealed.sponsors()) {
     if (!record.has_package() || record.withdrawn()) {
       continue;
     }
-    model::package terms = record.package();
-    terms.clear_entries();
-    for (const model::package_entry& entry : record.package().entries()) {
-      if (!overlay::is_withdrawn(head.info().choices(), entry.sponsor())) {
-        *terms.add_entries() = entry;
-      }
-    }
     packages::steered_rotation& state = rotation_of(head, record.index());
-    packages::steer(state, terms, segment);
+    packages::steer(state, record.package(), segment);
     *sealed.add_rotations() = state.rotation();
+    if (packages::note_met_goals(choices, state, record.package(), segment.number)) {
+      choices.set_revision(choices.revision() + 1);
+    }
   }
+}
+
+/// 0 while it is open.
+millis own_ms(const seal_facts& facts) {
+  const auto& timing = facts.segment.place.timing;
+  return facts.segment.opens || !timing ? 0 : timing->duration_ms;
+}
+
+/// Of this segment and the last few, from the shortest to the longest. There is at least one.
+std::vector<millis> recent_lengths(const match_metadata& match, const seal_facts& facts) {
+  constexpr segment_number recent = 4;
+  const segment_number number = match.video().next();
+  std::vector<millis> lengths{own_ms(facts)};
+  for (segment_number back = 1; back <= std::min(recent, number); ++back) {
+    const auto stored = match.seal(number - back);
+    lengths.push_back(stored ? stored->sealed().duration_ms() : 0);
+  }
+  std::erase(lengths, 0);
+  std::ranges::sort(lengths);
+  return lengths.empty() ? std::vector{segment_period_ms} : lengths;
 }
 
 }  // namespace
 
 millis coming_segment_ms(const match_metadata& match, const seal_facts& facts) {
-  constexpr segment_number recent = 4;
-  const segment_number number = match.video().next();
-  const auto& timing = facts.segment.place.timing;
-  millis longest_ms = facts.segment.opens || !timing ? 0 : timing->duration_ms;
-  for (segment_number back = 1; back <= std::min(recent, number); ++back) {
-    const auto stored = match.seal(number - back);
-    longest_ms = std::max<millis>(longest_ms, stored ? stored->sealed().duration_ms() : 0);
-  }
-  return longest_ms > 0 ? longest_ms : segment_period_ms;
+  return recent_lengths(match, facts).back();
 }
 
 void fix_showing(const match_metadata& match, const seal_facts& facts, video_head& head,
@@ -88,9 +103,11 @@ void fix_showing(const match_metadata& match, const seal_facts& facts, video_hea
   figures.ParseFromString(sealed.figures());
   const auto played_ms = static_cast<millis>(head.previous().played_ms() + head.previous().duration_ms());
   note_period(head, figures, played_ms);
+  const std::vector<millis> lengths = recent_lengths(match, facts);
   steer_packages(head,
-                 {sealed.number(), segment_ms, played_ms, facts.now_ms,
-                  news_in(figures, head.previous().feed_seq()), facts.delivery},
+                 {sealed.number(), packages::usual_ms(lengths), played_ms, facts.now_ms,
+                  news_in(figures, head.previous().feed_seq()), facts.delivery,
+                  own_ms(facts) > 0 ? own_ms(facts) : segment_ms},
                  sealed);
 }
 
