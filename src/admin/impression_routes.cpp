@@ -7,6 +7,7 @@
 #include "admin/audience_routes.h"
 #include "admin/numbers.h"
 #include "admin/totals_json.h"
+#include "model/deliveries.h"
 #include "model/session_text.h"
 #include "sessions/model/receipt_window.h"
 
@@ -47,7 +48,7 @@ std::optional<sessions::totals> showable_totals(const sessions::accounts& accoun
 void serve_totals(sessions::accounts& accounts, const model::match_info& match,
                   const sessions::totals& counted, bool with_deliveries, const http::response_handle& reply) {
   std::optional<util::json> shown = totals_json(match, counted);
-  if (!shown || !with_deliveries || !match.choices().pixels()) {
+  if (!shown || !with_deliveries || !model::counts_deliveries(match.choices())) {
     answer(reply, shown);
   } else if (counted.bill.number != 0) {
     (*shown)["delivered"] = deliveries_json(match, counted.delivered);

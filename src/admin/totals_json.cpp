@@ -129,6 +129,9 @@ std::optional<util::json> export_json(const model::match_info& match, const sess
     listed.push_back(std::move(*entry));
   }
   util::json shown = heading_json(match, counted);
+  if (match.choices().has_advertising()) {
+    shown["has_ads"] = true;
+  }
   shown["sessions"] = std::move(listed);
   shown["next"] = page.next ? util::json(*page.next) : util::json();
   return shown;

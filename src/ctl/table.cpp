@@ -65,6 +65,27 @@ std::vector<json> status_row(const json& name, const json& figures) {
           figures.value("short_of", json())};
 }
 
+/// `place` is the cells that come before a row's sponsor.
+void add_ad_rows(table& to, const std::vector<json>& place, const json& counts_by_creative) {
+  for (const auto& ad : counts_by_creative.items()) {
+    for (const auto& event : ad.value().items()) {
+      std::vector<json>& row = to.rows.emplace_back(place);
+      row.insert(row.end(), {"", 0, ad.key(), event.key(), event.value()});
+    }
+  }
+}
+
+/// Ads have columns of their own, so that the impressions still add up to the total.
+table with_ad_columns(table made, bool has_ads) {
+  if (has_ads) {
+    made.heading.insert(made.heading.end(), {"ad", "event", "count"});
+    for (std::vector<json>& row : made.rows) {
+      row.resize(made.heading.size(), "");
+    }
+  }
+  return made;
+}
+
 }  // namespace
 
 std::string table::to_text() const {
@@ -115,7 +136,8 @@ table sponsor_table(const json& totals) {
   for (const auto& sponsor : totals.at("sponsors").items()) {
     made.rows.push_back({sponsor.key(), sponsor.value()});
   }
-  return made;
+  add_ad_rows(made, {}, totals.value("ads", json::object()));
+  return with_ad_columns(std::move(made), totals.contains("ads"));
 }
 
 table stretch_table(const json& totals) {
@@ -127,20 +149,31 @@ table stretch_table(const json& totals) {
       made.rows.push_back(
           {stretch.at("first"), stretch.at("last"), from_minute, sponsor.key(), sponsor.value()});
     }
+    add_ad_rows(made, {stretch.at("first"), stretch.at("last"), from_minute},
+                stretch.value("ads", json::object()));
   }
-  return made;
+  return with_ad_columns(std::move(made), totals.contains("ads"));
 }
 
-table session_table(const json& page) {
+table session_table(const json& page, bool has_ads) {
+  const auto length_of = [](const json& run) {
+    return run.at("last").get<std::uint64_t>() - run.at("first").get<std::uint64_t>() + 1;
+  };
   table made{{"session", "first_segment", "last_segment", "sponsor", "impressions"}};
   for (const json& session : page.at("sessions")) {
     for (const json& run : session.at("runs")) {
-      const auto length = run.at("last").get<std::uint64_t>() - run.at("first").get<std::uint64_t>() + 1;
       made.rows.push_back(
-          {session.at("session"), run.at("first"), run.at("last"), run.at("sponsor"), length});
+          {session.at("session"), run.at("first"), run.at("last"), run.at("sponsor"), length_of(run)});
+    }
+    for (const json& run : has_ads ? session.value("ads", json::array()) : json::array()) {
+      json counts;
+      for (const json& event : run.at("events")) {
+        counts[run.at("creative").get<std::string>()][event.get<std::string>()] = length_of(run);
+      }
+      add_ad_rows(made, {session.at("session"), run.at("first"), run.at("last")}, counts);
     }
   }
-  return made;
+  return with_ad_columns(std::move(made), has_ads);
 }
 
 table with_bill_columns(table rows, const json& totals) {
@@ -148,9 +181,10 @@ table with_bill_columns(table rows, const json& totals) {
   const std::vector<json> added{totals.at("match"),
                                 as_of_s == 0 ? "" : fmt::format("{:%FT%TZ}", fmt::gmtime(as_of_s)),
                                 totals.at("final").dump()};
-  rows.heading.insert(rows.heading.end(), {"match", "complete_as_of", "final"});
+  const auto place = std::ranges::find(rows.heading, "ad") - rows.heading.begin();
+  rows.heading.insert(rows.heading.begin() + place, {"match", "complete_as_of", "final"});
   for (std::vector<json>& row : rows.rows) {
-    row.insert(row.end(), added.begin(), added.end());
+    row.insert(row.begin() + place, added.begin(), added.end());
   }
   return rows;
 }

@@ -23,8 +23,8 @@ table status_table(const util::json& status);
 /// What `touchline impressions` shows of a match's totals.
 table sponsor_table(const util::json& totals);
 table stretch_table(const util::json& totals);
-/// A row a run, for one page of the export.
-table session_table(const util::json& page);
+/// A row a run, for one page of the export. All of an export's pages must have the same columns.
+table session_table(const util::json& page, bool has_ads);
 /// Adds to each row the match that it is for, the time to which it is complete, and whether it is final.
 table with_bill_columns(table rows, const util::json& totals);
 

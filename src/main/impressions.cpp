@@ -36,7 +36,7 @@ void print_deliveries(const util::json& delivered) {
     return;
   }
   ctl::table rows = ctl::sponsor_table(delivered);
-  rows.heading.back() = "delivered";
+  rows.heading.at(1) = "delivered";
   fmt::print("\n{}\n{} delivered without a receipt, and not in the totals above.\n", rows.to_text(),
              delivered.at("total").dump());
   if (delivered.value("incomplete", false)) {
@@ -70,16 +70,18 @@ void print_totals(const ctl::cluster_file& cluster, const impressions_options& o
 /// Prints each page as it comes, so that the number of sessions does not matter.
 void print_sessions(const ctl::cluster_file& cluster, const impressions_options& options) {
   bool first_page = true;
+  bool has_ads = false;
   ctl::for_each_page(cluster, target_for(options), [&](const util::json& page) {
     if (first_page) {
       warn_if_partial(page);
+      has_ads = page.value("has_ads", false);
     }
     if (options.format == "json") {
       for (const util::json& session : page.at("sessions")) {
         fmt::print("{}\n", session.dump());
       }
     } else {
-      const std::string csv = ctl::with_bill_columns(ctl::session_table(page), page).to_csv();
+      const std::string csv = ctl::with_bill_columns(ctl::session_table(page, has_ads), page).to_csv();
       fmt::print("{}", first_page ? csv : csv.substr(csv.find('\n') + 1));
     }
     first_page = false;

@@ -3,6 +3,7 @@
 #include "admin/origin_status.h"
 #include "admin/routes.h"
 #include "feed/origin/feed_publisher.h"
+#include "model/deliveries.h"
 #include "origin/archive/bucket_shelf.h"
 #include "origin/archive/origin_archive.h"
 #include "origin/backup_routes.h"
@@ -224,7 +225,7 @@ class node {
                          .left_out = encoder.left_out,
                          .totals_as_of_ms = totals ? std::optional(totals->complete_as_of_ms) : std::nullopt,
                          .totals_final = totals && totals->is_final,
-                         .counts_deliveries = head.info.choices().pixels()});
+                         .counts_deliveries = model::counts_deliveries(head.info.choices())});
       for (const overlay::event_source& each : match.events().sources()) {
         figures.back().event_feeds.push_back(
             {each.name(), each.batches(), each.first_heard_ms(), each.last_heard_ms()});

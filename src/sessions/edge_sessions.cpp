@@ -1,5 +1,6 @@
 #include "sessions/edge_sessions.h"
 
+#include "model/deliveries.h"
 #include "sessions/client/ad_ballots.h"
 #include "sessions/client/beacon_copies.h"
 #include "sessions/client/delegated_calls.h"
@@ -218,7 +219,7 @@ std::unique_ptr<edge_sessions> make_edge_sessions(
   };
   const auto counts_deliveries = [find_match](match_id id) {
     const model::match_info* match = find_match(id);
-    return match == nullptr || match->choices().pixels();
+    return match == nullptr || model::counts_deliveries(match->choices());
   };
   const auto closed = [&time = node.time, find_match = std::move(find_match)](match_id id) {
     const model::match_info* match = find_match(id);

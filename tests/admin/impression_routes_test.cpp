@@ -9,7 +9,7 @@
 namespace touchline::admin {
 namespace {
 
-struct accounts_without_totals final : sessions::accounts {
+struct accounts_without_totals : sessions::accounts {
   [[nodiscard]] std::optional<sessions::totals> totals_of(match_id) const override { return std::nullopt; }
   [[nodiscard]] std::optional<std::uint64_t> lost(match_id, std::optional<shard_id>) const override {
     return std::nullopt;
@@ -34,6 +34,19 @@ struct accounts_without_totals final : sessions::accounts {
   void erase_member(match_id, sessions::member_layout, member_id, millis,
                     sessions::erasure_callback) override {}
 };
+
+TEST(ImpressionRoutes, AMatchWithAdsReportsDeliveriesWhateverItsCompositor) {
+  struct billed_accounts final : accounts_without_totals {
+    [[nodiscard]] std::optional<sessions::totals> totals_of(match_id) const override {
+      return sessions::totals{.is_final = true, .bill = {1, 1}};
+    }
+  } accounts;
+  model::match_info match;
+  match.mutable_choices()->mutable_advertising()->add_creatives();
+  testing::recorded_reply reply;
+  serve_impressions(accounts, match, 1, 0, {.with_deliveries = true}, {reply, 0});
+  EXPECT_TRUE(util::json::parse(reply.body).contains("delivered"));
+}
 
 TEST(ImpressionRoutes, ASessionIsReadWithoutTotalsOnlyWhileItsMatchCannotHaveABill) {
   model::match_info match;

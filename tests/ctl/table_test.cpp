@@ -20,6 +20,21 @@ TEST(Table, APartialBillHasNoDate) {
             "sponsor,impressions,match,complete_as_of,final\r\na,7,cup,,false\r\n");
 }
 
+TEST(Table, EveryBillListsAdsAfterItsOtherColumns) {
+  const auto totals = util::json::parse(R"({"match": "cup", "complete_as_of": 0, "final": true,
+      "sponsors": {"a": 7}, "ads": {"boots": {"start": 3}},
+      "stretches": [{"first": 0, "last": 149, "from_ms": 0, "sponsors": {}, "ads": {"boots": {"start": 3}}}],
+      "sessions": [{"session": "s", "runs": [],
+                    "ads": [{"first": 4, "last": 4, "creative": "boots", "events": ["start", "midpoint"]}]}]})");
+  EXPECT_EQ(with_bill_columns(sponsor_table(totals), totals).to_csv(),
+            "sponsor,impressions,match,complete_as_of,final,ad,event,count\r\n"
+            "a,7,cup,,true,,,\r\n,0,cup,,true,boots,start,3\r\n");
+  EXPECT_TRUE(stretch_table(totals).to_csv().ends_with("count\r\n0,149,0,,0,boots,start,3\r\n"));
+  EXPECT_TRUE(session_table(totals, true)
+                  .to_csv()
+                  .ends_with("count\r\ns,4,4,,0,boots,start,1\r\ns,4,4,,0,boots,midpoint,1\r\n"));
+}
+
 TEST(Table, TextIsAlignedAndCannotSteerATerminal) {
   const table rows{{"name", "n"}, {{"a\x1b[2J", 12}, {"b", nullptr}}};
   EXPECT_EQ(rows.to_text(), "name    n\na?[2J  12\nb       -\n");

@@ -4,6 +4,8 @@
 #include <random>
 
 #include "origin/archived_origins.h"
+#include "origin/ingest/requests/rights_requests.h"
+#include "origin/ingest/requests/sales_readings.h"
 #include "util/files.h"
 
 namespace touchline::origin {
@@ -111,6 +113,20 @@ TEST(Archive, ABucketTakesThePlaceOfTheDisksAndMayBeDownForAWhile) {
   ASSERT_EQ(rig.overwrite(0, [&] { return delete_match(rig.at(0), "cup", true); }).status, 204);
   rig.world.run_for(2000);
   EXPECT_TRUE(bucket->objects.empty());
+}
+
+TEST(Archive, AReplayBillHasItsMatchsPeriodsAndRights) {
+  archived_origins rig;
+  rig.publish(40);
+  ASSERT_EQ(rig.ask(0, end_match(rig.at(0), "cup")).status, 200);
+  rig.skip(retire_after_ms);
+  rig.world.run_for(35'000);
+  model::territories rule;
+  rule.add_countries("US");
+  ASSERT_EQ(rig.overwrite(0, [&] { return change_rights(rig.at(0), "cup", rule); }).status, 200);
+  for (const auto read : {read_periods, read_rights}) {
+    EXPECT_EQ(rig.ask(0, read(rig.at(0), "cup~1")).text, rig.ask(0, read(rig.at(0), "cup")).text);
+  }
 }
 
 TEST(Archive, AReplayAlwaysHasOneBillThatTakesJoins) {

@@ -109,6 +109,38 @@ TEST_P(cut_off_edge, has_left_its_mark_before_it_can_serve_a_viewer_who_was_move
   expect_a_mark_if_it_could_deliver(lease);
 }
 
+TEST_P(cut_off_edge, has_left_its_mark_if_the_match_got_its_first_ad_after_the_join) {
+  cluster.counts_deliveries = false;
+  const lease_id lease = at(outsider()).attach(viewer, true);
+  world.run_for(3000);
+  cluster.counts_deliveries = true;
+  world.run_for(1000);
+  expect_a_mark_if_it_could_deliver(lease);
+}
+
+TEST(deliveries, are_incomplete_once_one_of_two_replicas_has_lost_its_disk) {
+  testing::sim_cluster cluster{1, {.sites = 2}};
+  cluster.counts_deliveries = true;
+  cluster.world.run_for(5000);
+  const node_id lost = cluster.edges()[0];
+  const session_claims viewer{.session = {0, 1, 1000}, .match = testing::match};
+  const lease_id lease = cluster[lost].edge->attach(viewer, true);
+  cluster.world.run_for(10'000);
+  cluster.world.isolate({lost});
+  cluster[lost].edge->note_fetch(lease);
+  cluster.world.run_for(500);
+  ASSERT_TRUE(cluster[lost].edge->leased(lease, cluster.world[lost].now_ms()));
+  cluster.kill(lost);
+  cluster[lost].media.stored.clear();
+  cluster.world.heal();
+  cluster.start(lost);
+  cluster.world.run_for(10'000);
+  std::optional<delivery_totals> counted;
+  cluster[lost].accounts().deliveries_of(testing::match, [&](const auto& found) { counted = found; });
+  cluster.world.run_for(3000);
+  EXPECT_TRUE(counted.value().incomplete);
+}
+
 TEST_F(delivery_writing, never_costs_a_viewer_who_is_watching_its_lease) {
   const lease_id lease = at(outsider()).attach(viewer, true);
   world.run_for(500);

@@ -1,4 +1,4 @@
-// Takes the status of one response.
+// Takes the status and body of one response.
 #pragma once
 
 #include "http/response_handle.h"
@@ -13,10 +13,14 @@ class recorded_reply : public http::responder {
   [[nodiscard]] millis completed_ms() override { return 0; }
   [[nodiscard]] bool client_gone() const override { return false; }
   [[nodiscard]] millis probe_client() override { return 0; }
-  void respond(const http::response& whole) override { status = whole.status; }
+  void respond(const http::response& whole) override {
+    status = whole.status;
+    body = whole.body;
+  }
   void abort() override {}
 
   int status = 0;
+  std::string body;
 };
 
 }  // namespace touchline::testing

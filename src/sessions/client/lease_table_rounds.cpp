@@ -26,7 +26,11 @@ void lease_table::tick() {
   const millis now_ms = clock_.now_ms();
   for (auto& [id, match] : matches_) {
     const round_schedule::round_kind due = match.schedule.next_round(now_ms);
+    const bool counts_deliveries = counts_deliveries_(id);  // from a match's first ad on
     for (const auto& [shard, each] : match.groups) {
+      if (counts_deliveries && !std::exchange(each->counts_deliveries, true)) {
+        std::ranges::for_each(each->members, std::bind_front(&lease_table::want, this));
+      }
       release_idle_mark(*each, now_ms);
       send_due_round(each, due, now_ms);
     }

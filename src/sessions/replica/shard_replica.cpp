@@ -76,7 +76,8 @@ void shard_replica::check_recovered() {
     return meets_every_majority(voters, fetch_->counted()) || heard_from_everyone(voters) ||
            (is_known_founding(entry_, context_.view) && is_majority(voters, fetch_->finished()));
   });
-  if (recovered && !counts_ && (fetched_every_write() || mark_as_emptied())) {
+  if (recovered && !counts_ && (fetched_every_write() || mark_as_emptied()) &&
+      replace_lost_delivery_marks()) {
     metrics().recoveries.Increment();
     counts_ = true;
   }
@@ -103,6 +104,22 @@ bool shard_replica::mark_as_emptied() {
   pack_mark(records, emptied_mark{map.epoch() + 1});
   return std::cmp_less(shard_, map.shards_size()) &&
          context_.partitions.merge({shard_, emptied_mark_match}, records);
+}
+
+/// One of two replicas is a read quorum, so it may have delivered under a mark that only its lost disk had.
+/// False if it must be tried again.
+bool shard_replica::replace_lost_delivery_marks() {
+  if (!context_.partitions.emptied(shard_) || entry_.founding() || came_by_handover_ ||
+      !is_read_quorum(entry_, {context_.view.self()})) {
+    return true;
+  }
+  std::string records;
+  pack_mark(records, delivery_mark{.serial = 1, .unstored = true});
+  bool marked = true;
+  for (const auto& [match, summary] : context_.partitions.describe(shard_)) {
+    marked &= match == emptied_mark_match || context_.partitions.merge({shard_, match}, records);
+  }
+  return marked;
 }
 
 /// A minority may be missing if an operator has removed it. One replica of five may also be missing if it is

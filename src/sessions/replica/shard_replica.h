@@ -64,6 +64,7 @@ class shard_replica {
   void flush_recovery();
   [[nodiscard]] bool heard_from_everyone(const node_list& voters) const;
   [[nodiscard]] bool mark_as_emptied();
+  bool replace_lost_delivery_marks();
   void advance_stage();
   void fence();
   void check_copied();

@@ -1,6 +1,8 @@
-// A request that only describes something in a match's head.
+// A request that only describes something in a match's head. A replay bill is described by its match's,
+// for as long as that has not been deleted.
 #pragma once
 
+#include "model/replay.h"
 #include "origin/ingest/queue/publish_queue.h"
 #include "util/json.h"
 
@@ -15,7 +17,10 @@ class head_reading final : public operation {
 
  private:
   void step(const match_metadata& match) override {
-    answer_if_fresh({200, util::dump(describe_(match.video()))});
+    const auto watched = context().feed.matches().find(model::watched_match(match.video().info()));
+    const bool remains =
+        watched != context().feed.matches().end() && !watched->second.video().info().deleted();
+    answer_if_fresh({200, util::dump(describe_(remains ? watched->second.video() : match.video()))});
   }
 
   description describe_;
