@@ -68,7 +68,7 @@ std::string resolve_url(const std::string& base, const std::string& reference) {
   const std::string path = whole ? reinterpret_cast<const char*>(whole.get()) : "";
   return path.starts_with('/')
              ? origin + path + reference.substr(std::min(reference.find('?'), reference.size()))
-             : "";
+             : reference;
 }
 
 }  // namespace touchline::ads

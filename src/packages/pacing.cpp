@@ -13,7 +13,7 @@ constexpr int max_offers = 32;
 /// What is left of the sums each time that the totals cover more.
 constexpr double fading = 0.95;
 /// What is on its way is only an estimate, and a goal that was approached from below would never be reached.
-constexpr double aim = 1.005;
+constexpr double aim = 1.003;
 
 }  // namespace
 

@@ -89,13 +89,14 @@ class planner {
     return false;
   }
 
-  /// Before the segment that is being sealed.
+  /// Before the segment that is being sealed. A short segment makes no room for a later one, since a viewer
+  /// may have joined between them.
   millis played_in_turn(const model::rotation_stage& stage) {
-    if (const segment_number first = first_of_turn(stage, segment_.number);
-        !state_.has_turn_segment() || state_.turn_segment() != first) {
-      state_.set_turn_segment(first);
-      state_.set_turn_began_ms(segment_.played_ms - (millis{segment_.number - first} * stage.segment_ms()));
-    }
+    const segment_number first = first_of_turn(stage, segment_.number);
+    const millis as_assumed_ms = segment_.played_ms - (millis{segment_.number - first} * stage.segment_ms());
+    const bool goes_on = state_.has_turn_segment() && state_.turn_segment() == first;
+    state_.set_turn_segment(first);
+    state_.set_turn_began_ms(goes_on ? std::min(state_.turn_began_ms(), as_assumed_ms) : as_assumed_ms);
     return segment_.played_ms - state_.turn_began_ms();
   }
 

@@ -5,6 +5,7 @@
 
 #include "sessions/model/receipt_window.h"
 #include "support/recorded_reply.h"
+#include "util/json.h"
 
 namespace touchline::admin {
 namespace {

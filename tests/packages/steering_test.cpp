@@ -2,6 +2,7 @@
 #include "packages/steering.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -86,6 +87,7 @@ class sold_match {
   segment_number receipts_after = 2;  // segments
   bool totals_silent = false;
   bool in_break = false;
+  bool in_parts = false;    // so a segment's length is not known when it is planned
   bool asks_early = false;  // for the segment after the next, which the newest seal does not cover
   std::function<millis(segment_number)> length_ms = [](segment_number) { return segment_period_ms; };
 
@@ -123,7 +125,8 @@ class sold_match {
         std::exchange(was_in_break_, in_break) ? read_.audiences[{package, no_sponsor}] : 0;
     const model::rotation before = state.rotation();
     steer(state, *overlay::find_package(choices_, package),
-          {number, usual_ms(recent), now_ms, now_ms, news, read_, length_ms(number)});
+          {number, usual_ms(recent), now_ms, now_ms, news, read_,
+           in_parts ? usual_ms(recent) : length_ms(number)});
     note_met_goals(choices_, state, *overlay::find_package(choices_, package), number);
     std::vector<std::uint64_t> sums = totals_.back();
     for (viewer& each : viewers) {
@@ -390,6 +393,26 @@ TEST(packages, a_met_goal_gets_nothing_from_later_sessions_that_go_back) {
   EXPECT_EQ(match.on_going_back(late, zest), 0) << "what a session is shown never changes";
   late.joined = 150;
   EXPECT_GT(match.on_going_back(late, zest), 0);
+}
+
+TEST(packages, known_issue_an_open_segment_that_runs_long_passes_a_cap) {
+  sold_match match(R"({"rotate_s":10,"sponsors":[{"sponsor":"zest","cap_s":10}]})");
+  match.in_parts = true;
+  match.length_ms = [](segment_number number) { return number == 4 ? 3000 : 2000; };
+  match.join();
+  match.play(10);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(match.time_of(match.viewers[0], zest), 10'000), "11000");
+}
+
+TEST(packages, known_issue_a_goal_that_only_the_replay_meets_keeps_its_turns) {
+  sold_match match(R"({"rotate_s":4,"sponsors":[{"sponsor":"zest","goal":300},{"sponsor":"house"}]})");
+  match.join();
+  match.play(100);
+  double total = match.total(zest);
+  for (std::uint64_t random = 0; random < 10; ++random) {
+    total += match.on_going_back({.session = {.random = random}, .joined = after_the_end}, zest);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(total, 400), "");
 }
 
 /// At one moment 80 viewers join in Britain, and `surge` elsewhere.

@@ -1,0 +1,11 @@
+# A sponsor's goal was never met
+
+**Found by** the model that tested bills. A goal of 4,000 by 120 s had 3,931 then, and stopped at 3,986.
+
+**Cause.** A goal counted as met at 99.5%, and what it lacked was always spread over another 24 s or more. With long turns and little time, the pace was also far from even.
+
+**Fix.** Pacing aims 0.3% above the goal, and stops when the totals reach it. Toward `goals_by_s`, what is lacking is spread over half of the time that is left.
+
+**Wrong at first.** Aiming 0.5% above took the worst of 1,000 seeded matches 2.13% past its goal, where 2% is allowed.
+
+**Test.** `packages.a_goal_is_reached_by_its_time_and_hardly_passed`.
