@@ -6,6 +6,6 @@
 
 **Fix.** Pacing aims 0.3% above the goal, and stops when the totals reach it. Toward `goals_by_s`, what is lacking is spread over half of the time that is left.
 
-**Wrong at first.** Aiming 0.5% above took the worst of 1,000 seeded matches 2.13% past its goal, where 2% is allowed.
+**Wrong at first.** Aiming 0.5% above took the worst of 1,000 seeded matches 2.13% past its goal, where 2% is allowed. At 0.3%, one passed it by 6%: its last share was so small that nobody drew a turn, the learned yield faded to a sixteenth, and the next share was far too large. The yield now keeps at least 200 impressions of evidence.
 
 **Test.** `packages.a_goal_is_reached_by_its_time_and_hardly_passed`.

@@ -176,7 +176,7 @@ std::optional<ads::pod> ad_decisions::pod_of(const session_claims& session, cons
     if (known == nullptr || !known->settled) {
       return std::nullopt;
     }
-    if (const ads::pod chosen = ads::fitting_pod(all, pause, known->chosen);
+    if (ads::pod chosen = ads::fitting_pod(all, pause, known->chosen);
         !chosen.empty() && came_in_time(known->decision, pause)) {
       return chosen;
     }

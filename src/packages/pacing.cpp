@@ -12,6 +12,9 @@ constexpr millis receipt_delay_ms = 8000;
 constexpr int max_offers = 32;
 /// What is left of the sums each time that the totals cover more.
 constexpr double fading = 0.95;
+/// Impressions come a turn at a time, so a small share can earn nothing for long. That says little of the
+/// yield.
+constexpr double least_evidence = 200;
 /// What is on its way is only an estimate, and a goal that was approached from below would never be reached.
 constexpr double aim = 1.003;
 
@@ -22,7 +25,7 @@ void note_segment(pacing& state, std::uint32_t sponsor, double offer, millis now
   const auto is_covered = [&] { return state.offers_ms(0) + receipt_delay_ms <= delivery.as_of_ms; };
   const std::uint64_t counted =
       std::max(state.counted(), sponsor < delivery.by_sponsor.size() ? delivery.by_sponsor[sponsor] : 0);
-  if (!state.offers().empty() && is_covered()) {
+  if (!state.offers().empty() && is_covered() && state.earned() > least_evidence) {
     state.set_offered(state.offered() * fading);
     state.set_earned(state.earned() * fading);
   }

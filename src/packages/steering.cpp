@@ -229,7 +229,7 @@ class planner {
       return least_ms;
     }
     // The pace is even until the last approach, which must be over while there is time to count it.
-    return std::max({ms_left - (3 * least_ms), (ms_left - least_ms_to_goal) / 2, least_ms_to_goal / 2});
+    return std::max({ms_left - (3 * least_ms), (ms_left - least_ms_to_goal) / 2, least_ms_to_goal / 3});
   }
 
   model::rotation_stage ordinary_turns() {

@@ -55,6 +55,16 @@ bool refuse_missing(const edge_context& edge, const segment_request& request, co
   return true;
 }
 
+std::uint64_t version_in_receipt(const edge_context& edge, const segment_request& request,
+                                 const model::seal& sealed, const sessions::preferences& chosen) {
+  if (!packages::goes_by_country(sealed, chosen.choice.sponsor)) {
+    return chosen.version;
+  }
+  const millis segment_ms = std::max<millis>(request.match->newest_seal().duration_ms(), segment_period_ms);
+  return dated_version::of(chosen.version, request.viewer->stay.began_s(
+                                               request.country, edge.time.now_ms().value_or(0), segment_ms));
+}
+
 shown_part part_in(const segment_request& request, const render::delivery& ready) {
   return {request.number, request.part, ready.variant, ready.ads};
 }
@@ -157,13 +167,8 @@ void segment_sender::send_video(const segment_request& request, const render::de
   viewer.lease_wanted_ms = 0;
   std::optional<impression> shown;
   if (chosen && ready.variant && ready.variant->sponsor != no_sponsor) {
-    shown = {request.number, ready.variant->sponsor, chosen->version};
-    if (packages::goes_by_country(seal.sealed, chosen->choice.sponsor)) {
-      shown->version = dated_version::of(
-          chosen->version, viewer.stay.began_s(request.country, edge_.time.now_ms().value_or(0),
-                                               std::max<millis>(request.match->newest_seal().duration_ms(),
-                                                                segment_period_ms)));
-    }
+    shown = {request.number, ready.variant->sponsor,
+             version_in_receipt(edge_, request, seal.sealed, *chosen)};
   }
   if (ready.ads) {
     if (const auto counter = ads::counter_of(request.match->info.choices().advertising(), ready.ads)) {
