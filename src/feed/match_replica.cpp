@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "model/replay.h"
+#include "model/seal_blobs.h"
 #include "model/tracks.h"
 
 namespace touchline::feed {
@@ -212,6 +213,15 @@ void match_replica::expire() {
     seals = {seals.end() - (model::has_archive(copy.shown.info) && !seals.empty() ? 1 : 0), seals.end()};
     copy.shown.newest_init = nullptr;
     return true;
+  });
+}
+
+bool match_replica::is_on_air(const std::string& hash) const {
+  return std::ranges::any_of(live_, [&](match_id id) {
+    const match& shown = copies_.at(id).shown;
+    return model::blobs_named(shown.newest_seal()).contains(hash) ||
+           model::images_named(shown.info.choices().sponsor_records(), shown.info.choices().looks())
+               .contains(hash);
   });
 }
 

@@ -40,6 +40,8 @@ class match_replica final : public update_source {
 
   [[nodiscard]] const match* find(match_id id) const;
   [[nodiscard]] const match* find(std::string_view name) const;
+  /// The catalogue or the newest seal of a running or lately ended match names this blob.
+  [[nodiscard]] bool is_on_air(const std::string& hash) const;
   /// The match must be known.
   std::map<page_number, held_page>& recalled(match_id id) { return copies_.at(id).shown.recalled; }
   /// Rises when a match is created, ended or deleted, or its sponsors change.

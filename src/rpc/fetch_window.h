@@ -20,6 +20,8 @@ class fetch_window {
   void note_size(std::size_t bytes) { mean_bytes_ = ((3 * mean_bytes_) + bytes) / 4; }
   void end() { --open_; }
   [[nodiscard]] bool is_idle() const { return open_ == 0; }
+  [[nodiscard]] std::size_t budget_bytes() const { return budget_bytes_; }
+  void set_budget_bytes(std::size_t bytes) { budget_bytes_ = bytes; }
 
  private:
   static constexpr std::size_t max_open = 16;

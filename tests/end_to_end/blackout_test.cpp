@@ -96,6 +96,25 @@ TEST_F(Blackout, ATokensCountryHoldsThoughAnEdgeIsAbsentAfterARestart) {
   }
 }
 
+using OldVideo = Blackout;
+
+TEST_F(OldVideo, StaysOffTheFeedsChannelsThoughTheMatchHasNoArchive) {
+  servers.world.run_for(40'000);
+  std::vector<node_id> all(servers.size());
+  std::iota(all.begin(), all.end(), 0);
+  servers.inflict(fault::kill, all);
+  servers.mend();
+  servers.world.run_until([this] { return servers.healthy(); }, 60'000);
+  int old_blobs = 0;
+  servers.world.filter = [&](node_id /*from*/, node_id to, rpc::channel on, std::string_view /*bytes*/) {
+    old_blobs += to == edge && on == rpc::channel::archive_bulk ? 1 : 0;
+    return true;
+  };
+  EXPECT_EQ(ask(edge, {.target = session + "/2.m4s"}).status, 200);
+  EXPECT_EQ(old_blobs, 1);
+  servers.world.filter = nullptr;
+}
+
 using ViewerLookups = Blackout;
 
 TEST_F(ViewerLookups, AreRefusedWhileAReplicaMayNotKnowThem) {

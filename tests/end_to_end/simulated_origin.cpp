@@ -1,6 +1,7 @@
 #include "admin/origin_status.h"
 #include "end_to_end/simulated_nodes.h"
 #include "feed/origin/feed_publisher.h"
+#include "origin/archive/origin_archive.h"
 #include "origin/controller/cluster_controller.h"
 #include "origin/ingest/publishing.h"
 #include "origin/ingest/routes/routes.h"
@@ -23,6 +24,11 @@ origin::publishing_workers workers_on(util::scheduler& host) {
   return {soon, soon, soon, soon, soon, soon};
 }
 
+origin::archive_options archive_on(util::scheduler& host, const cluster::node_settings& settings) {
+  const origin::offload soon = workers_on(host).disk_reader;
+  return {settings.data_dir, nullptr, settings.archive.mbit_s, soon, soon, soon};
+}
+
 class simulated_origin final : public simulated_node {
  public:
   simulated_origin(fake_world& world, const cluster::node_context& context, fake_etcd& store)
@@ -32,6 +38,7 @@ class simulated_origin final : public simulated_node {
                     workers_on(host_),
                     {.edges_retime = [this] { return status_.edges_retime(); },
                      .check_feature = [this](cluster::feature wanted) { return status_.check(wanted); }}),
+        archive_(host_, host_, publishing_, archive_on(host_, context.settings)),
         shipper_(host_, host_, context.view, context.time, publishing_.feed()),
         ledger_(sessions::make_origin_sessions({host_, host_, context.view, context.time, world.random()},
                                                shipper_)),
@@ -81,6 +88,7 @@ class simulated_origin final : public simulated_node {
   const cluster::map_view& view_;
   std::vector<etcd_member> no_members_;
   origin::publishing publishing_;
+  origin::origin_archive archive_;
   feed::feed_publisher shipper_;
   std::unique_ptr<sessions::origin_sessions> ledger_;
   origin::lost_matches lost_;

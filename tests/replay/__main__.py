@@ -126,7 +126,9 @@ def main() -> None:
         _watch_again(rig, session, folder / "video", options)
 
         pages = Path(rig.cluster.origins[0].data_dir) / "archive-1/1"
-        assert not (bucket.is_empty() or pages.exists()) if bucket else pages.exists()
+        if bucket:
+            until(lambda: not (pages / "000000000").exists(), timeout_s=120)
+        assert not bucket.is_empty() if bucket else pages.exists()
         deletion = ["delete", match.rsplit("/", 1)[1], "--force", "--cluster", str(folder / "cluster")]
         subprocess.run([options.program, *deletion], check=True)
         until(bucket.is_empty if bucket else lambda: not pages.exists(), timeout_s=300)

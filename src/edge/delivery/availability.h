@@ -28,12 +28,17 @@ inline segment_number newest(const feed::match& match) {
   return match.next() == 0 ? 0 : match.next() - 1;
 }
 
+/// The segment is further behind than any live player goes.
+inline bool is_old(const feed::match& match, std::uint64_t number) {
+  constexpr segment_number live_segments = 15;
+  return number < match.next() &&
+         match.next() - number > std::min<std::size_t>(live_segments, match.seals.size());
+}
+
 /// Whether a viewer who asks for that segment has gone back, and is not merely late. Stock players keep up to
 /// this far behind the newest.
 inline bool is_rewound(const feed::match& match, std::uint64_t number) {
-  constexpr segment_number live_segments = 15;
-  return match.info.choices().rewind_s() != 0 && number < match.next() &&
-         match.next() - number > std::min<std::size_t>(live_segments, match.seals.size());
+  return match.info.choices().rewind_s() != 0 && is_old(match, number);
 }
 
 /// No clock is consulted, so a stall ages nothing. `current` is whether the node is in sync with the feed.

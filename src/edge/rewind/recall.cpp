@@ -68,7 +68,8 @@ void with_old_segment(const edge_context& edge, const session_request& request, 
       then(asked);
     }
   };
-  if (request.match.next() - number <= request.match.seals.size() ||
+  if (!model::has_archive(request.match.info) ||
+      request.match.next() - number <= request.match.seals.size() ||
       availability_of(request.match, number, true) == availability::too_old) {
     with_seal(archive::found);
   } else {

@@ -15,7 +15,7 @@ using request_handler = std::function<void(const session_request&)>;
 /// The newest seal here, live or recalled, that passes the test. Null if none does.
 const model::seal* find_seal(const feed::match& match, absl::FunctionRef<bool(const model::seal&)> passes);
 
-/// For a segment that is_rewound(). `then` runs once its seal and its video are here, or else the request is
+/// For a segment that is_old(). `then` runs once its seal and its video are here, or else the request is
 /// refused.
 void with_old_segment(const edge_context& edge, const session_request& request, segment_number number,
                       request_handler then, bool with_video = true);
@@ -26,7 +26,7 @@ void with_segment(const edge_context& edge, const session_request& request, std:
                   Handler then, bool with_video = true) {
   if (request.match.has_come(static_cast<segment_number>(number), 1) && may_have_missed_rule(edge)) {
     refuse_not_current(request.reply);
-  } else if (is_rewound(request.match, number)) {
+  } else if (is_old(request.match, number) && edge.feed.archive() != nullptr) {
     with_old_segment(edge, request, static_cast<segment_number>(number), std::move(then), with_video);
   } else {
     then(request);

@@ -20,14 +20,15 @@ archive_link::archive_link(util::scheduler& clock, rpc::transport& peers, server
   }
 }
 
-void archive_link::ask(const archive::request& asked, std::vector<node_id> nodes, callback done) {
+void archive_link::ask_among(const archive::request& asked, std::function<std::vector<node_id>()> nodes,
+                             callback done) {
   std::string key = asked.SerializeAsString();
   if (const auto open = ids_.find(key); open != ids_.end()) {
     calls_.find(open->second)->waiting.push_back(std::move(done));
     return;
   }
-  if (nodes.empty() || ids_.size() >= max_calls) {
-    done(nodes.empty() ? archive::lacking : archive::failed, nullptr);
+  if (const bool has_none = nodes().empty(); has_none || ids_.size() >= max_calls) {
+    done(has_none ? archive::lacking : archive::failed, nullptr);
     return;
   }
   const auto [id, added] = calls_.add();
@@ -42,7 +43,7 @@ void archive_link::ask(const archive::request& asked, std::vector<node_id> nodes
       clock_, peers_,
       rpc::call_options{.on = asked.has_given() ? rpc::channel::archive_bulk : rpc::channel::archive,
                         .request = packet.SerializeAsString(),
-                        .peers = [nodes = std::move(nodes)] { return nodes; },
+                        .peers = std::move(nodes),
                         .retry_ms = retry_ms,
                         .timeout_ms = timeout_ms,
                         .replies_on = rpc::channel::archive_bulk},

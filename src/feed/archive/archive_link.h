@@ -26,7 +26,11 @@ class archive_link {
   archive_link(util::scheduler& clock, rpc::transport& peers, server serve);
 
   /// Tries the nodes in turn. `done` runs before this returns if there are none, or too many calls are open.
-  void ask(const archive::request& asked, std::vector<node_id> nodes, callback done);
+  void ask(const archive::request& asked, std::vector<node_id> nodes, callback done) {
+    ask_among(asked, [nodes = std::move(nodes)] { return nodes; }, std::move(done));
+  }
+  /// The same, of a list that may change meanwhile.
+  void ask_among(const archive::request& asked, std::function<std::vector<node_id>()> nodes, callback done);
 
  private:
   struct open_call {

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "model/replay.h"
-#include "model/seal_blobs.h"
 #include "util/bytes.h"
 
 namespace touchline::feed {
@@ -22,15 +21,20 @@ std::string key_of(const archive::item& wanted) {
 }  // namespace
 
 archive_reader::archive_reader(util::scheduler& clock, rpc::transport& peers, const cluster::map_view& view,
-                               const cluster::gossip& site, match_replica& matches)
+                               const cluster::gossip& site, match_replica& matches, const blob_cache& live,
+                               blob_fetcher& feed)
     : clock_(clock),
+      peers_(peers),
       view_(view),
       site_(site),
       matches_(matches),
+      live_(live),
+      feed_(feed),
       link_(clock, peers,
             [this](node_id /*from*/, const archive::request& asked, archive_link::callback done) {
               read(asked.wanted(), true, std::move(done));
             }),
+      queue_(clock, peers),
       bytes_(clock, max_cached_bytes),
       recalled_(clock, max_recalled_bytes) {}
 
@@ -64,19 +68,23 @@ shared_bytes archive_reader::held(std::string_view hash) const {
   return kept != nullptr ? *kept : nullptr;
 }
 
-bool archive_reader::fetch_if_recalled(std::string_view hash, const std::function<void(shared_bytes)>& done) {
-  const auto place = places_.lower_bound({std::string(hash), {}});
-  if (place == places_.end() || place->first != hash) {
-    return false;
+void archive_reader::fetch_recalled(const std::string& hash, const std::function<void(shared_bytes)>& done) {
+  const auto place = places_.lower_bound({hash, {}});
+  // Live video does not wait for the archive.
+  if (place == places_.end() || place->first != hash || matches_.is_on_air(hash)) {
+    done(nullptr);
+    return;
   }
   const auto [id, page] = place->second;
-  const match& of = *matches_.find(id);
-  if (model::blobs_named(of.newest_seal()).contains(place->first)) {
-    return false;  // live video does not wait for the archive
-  }
-  read_blob(of, page * page_segments, place->first,
-            [done](archive::outcome /*result*/, const shared_bytes& bytes) { done(bytes); });
-  return true;
+  read_blob(*matches_.find(id), page * page_segments, hash,
+            [this, tried = *place, done](archive::outcome result, const shared_bytes& bytes) {
+              if (result == archive::absent) {  // deleted or trimmed, but another page may name it too
+                places_.erase(tried);
+                fetch_recalled(tried.first, done);
+              } else {
+                done(bytes);
+              }
+            });
 }
 
 void archive_reader::expire() {
@@ -87,40 +95,70 @@ void archive_reader::expire() {
 
 void archive_reader::read(const archive::item& wanted, bool for_site_peer, archive_link::callback done) {
   const std::string key = key_of(wanted);
-  if (const shared_bytes bytes = held(key)) {
+  const shared_bytes recent = live_.find(key);
+  if (const shared_bytes bytes = recent ? recent : held(key)) {
     done(archive::found, bytes);
     return;
   }
-  archive::request asked;
-  *asked.mutable_wanted() = wanted;
-  link_.ask(asked, sources_of(key, for_site_peer),
-            [this, key, done = std::move(done)](archive::outcome result, const shared_bytes& bytes) {
-              if (bytes) {
-                bytes_.put(key, bytes, bytes->size());
-              } else if (result != archive::absent) {
-                result = archive::failed;
-              }
-              failures_.Increment(result == archive::failed ? 1 : 0);
-              done(result, bytes);
-            });
+  const auto ask = [this, wanted, key, for_site_peer](const archive_link::callback& then) {
+    archive::request asked;
+    *asked.mutable_wanted() = wanted;
+    link_.ask_among(asked, std::bind_front(&archive_reader::sources_of, this, key, for_site_peer), then);
+  };
+  auto keep = [this, key, done = std::move(done)](archive::outcome result, const shared_bytes& bytes) {
+    if (bytes) {
+      bytes_.put(key, bytes, bytes->size());
+    } else if (result != archive::absent) {
+      result = archive::failed;
+    }
+    failures_.Increment(result == archive::failed ? 1 : 0);
+    done(result, bytes);
+  };
+  // A page is small, and a viewer needs it before anything else.
+  if (gateway() != view_.self() || wanted.hash().empty()) {
+    ask(std::move(keep));
+    return;
+  }
+  queue_.add(wanted.SerializeAsString(), std::bind_front(&archive_reader::fetch_for_site, this, key, ask),
+             std::move(keep));
 }
 
-// A request from a site peer goes straight to the origins, so edges that disagree about an owner form no
+// A site that is cut off from the origins may still get recent video as it gets the feed, from its
+// neighbours.
+void archive_reader::fetch_for_site(const std::string& hash, const fetch_queue::fetch& from_origins,
+                                    const archive_link::callback& done) {
+  if (std::ranges::all_of(view_.origins(), [this](node_id origin) { return peers_.unreachable(origin); })) {
+    feed_.fetch(hash,
+                [done](const shared_bytes& bytes) { done(bytes ? archive::found : archive::failed, bytes); });
+  } else {
+    from_origins(done);
+  }
+}
+
+node_id archive_reader::gateway() const {
+  node_id last = view_.self();  // the first are the relays, which carry live video
+  for (const node_id site_peer : view_.machines_of(view_.own_site())) {
+    last = site_.alive(site_peer) ? std::max(last, site_peer) : last;
+  }
+  return last;
+}
+
+// A site peer's request only ever goes on to a higher id, so edges that disagree about who is alive form no
 // loop.
 std::vector<node_id> archive_reader::sources_of(const std::string& key, bool for_site_peer) const {
   const auto rank = [&key](node_id node) { return util::stable_hash(key, node); };
-  std::vector<node_id> nodes = view_.origins();
-  std::ranges::sort(nodes, {}, rank);
+  if (gateway() == view_.self()) {
+    std::vector<node_id> origins = view_.origins();
+    std::ranges::sort(origins, {}, rank);
+    return origins;
+  }
   node_id owner = view_.self();
   for (const node_id site_peer : view_.machines_of(view_.own_site())) {
     if (!for_site_peer && site_.alive(site_peer) && rank(site_peer) < rank(owner)) {
       owner = site_peer;
     }
   }
-  if (owner != view_.self()) {
-    nodes.insert(nodes.begin(), owner);
-  }
-  return nodes;
+  return {owner == view_.self() ? gateway() : owner};
 }
 
 void archive_reader::read_and_recall(const match& of, const archive::item& wanted, callback done) {

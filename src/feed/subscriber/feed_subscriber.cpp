@@ -60,9 +60,12 @@ shared_bytes feed_subscriber::held(std::string_view hash) const {
 void feed_subscriber::fetch(std::string_view hash, std::function<void(shared_bytes)> done) {
   if (shared_bytes bytes = held(hash)) {
     done(std::move(bytes));
-  } else if (!archive_.fetch_if_recalled(hash, done)) {
-    fetcher_.fetch(hash, std::move(done));
+    return;
   }
+  const std::string key(hash);
+  archive_.fetch_recalled(key, [this, key, done = std::move(done)](const shared_bytes& bytes) {
+    bytes ? done(bytes) : fetcher_.fetch(key, done);
+  });
 }
 
 void feed_subscriber::fetch_ahead(std::string_view hash, std::function<void(shared_bytes)> done) {

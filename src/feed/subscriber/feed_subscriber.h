@@ -72,7 +72,7 @@ class feed_subscriber : public edge_feed {
   feed_state_notifier notifier_{clock_, beats_};
   catch_up catch_up_{clock_, peers_, view_, replica_, beats_};
   blob_fetcher fetcher_{clock_, peers_, blobs_, beats_};
-  archive_reader archive_{clock_, peers_, view_, *this, replica_};
+  archive_reader archive_{clock_, peers_, view_, *this, replica_, blobs_, fetcher_};
   update_builder updates_{peers_, view_, replica_, [this](std::string_view hash, auto done) {
                             fetcher_.fetch(hash, std::move(done));
                           }};
