@@ -1,5 +1,6 @@
 // The archive under failing disks and buckets, and after restores.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "origin/archived_origins.h"
 #include "support/seeds.h"
@@ -31,7 +32,7 @@ void restore(archived_origins& rig, const video_head& head) {
     fs::remove_all(rig.folder(id) / archive_folder);
   }
   testing::fake_etcd store(rig.world[3], rig.stored);
-  store.run({.puts = {{key_of(record::video_head, rig.cup), head.SerializeAsString()}}},
+  store.run({.puts = {{key_of(record::video_head, head.info().id()), head.SerializeAsString()}}},
             [](const outcome&) {});
   rig.world.run_for(100);
   for (node_id id = 0; id < 3; ++id) {
@@ -114,6 +115,28 @@ TEST(ArchiveFaults, AnOriginOnAThinLinkIsHealthyOnlyWithEverySegment) {
   EXPECT_LT(rig.world[0].bytes_sent + rig.world[1].bytes_sent - sent_before, 9 * video(0).size());
 }
 
+TEST(ArchiveFaults, SegmentsThatExpireWhileAnOriginCatchesUpAreNotCalledLost) {
+  archived_origins rig;
+  rig.publish(200);
+  rig.stop(2, true);
+  rig.world.network.distance_ms = [](node_id from, node_id to) { return from == 2 || to == 2 ? 400 : 0; };
+  rig.restart(2);
+  for (int count = 0; count < 10; ++count) {
+    ASSERT_EQ(rig.ask(0, put_segment(rig.at(0), "cup", 200 + count, rig.wall_ms(), "video")).status / 100, 2);
+    EXPECT_GT(
+        rig.world.run_until([&] { return rig.machines[2].parts->lacking_files()[lack::lost] > 0; }, 2000),
+        2000);
+  }
+  EXPECT_TRUE(rig.becomes_healthy(2));
+}
+
+TEST(ArchiveFaults, KnownIssueVideoOutlastsFullDisksWithNoBucket) {
+  archived_origins rig;
+  rig.full = {true, true, true};
+  rig.publish(350);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rig.head().first(), 0), "");
+}
+
 TEST(ArchiveFaults, ALostIndexIsMadeAgainAndALostPageIsAGap) {
   archived_origins rig;
   rig.publish(100);
@@ -169,7 +192,8 @@ TEST(ArchiveFaults, AnArchiveThatBeginsAgainDeletesNothingOfTheFirst) {
   restore(rig, head);
   ASSERT_EQ(rig.head().archive().first(), 96);
   EXPECT_TRUE(bucket->holds(archived_origins::video(0)));
-  EXPECT_NE(rig.get(0, archive::item_at(rig.cup, 2, util::sha256(archived_origins::video(80)))).second, nullptr)
+  EXPECT_NE(rig.get(0, archive::item_at(rig.cup, 2, util::sha256(archived_origins::video(80)))).second,
+            nullptr)
       << "it is in the live store";
   rig.end_and_delete();
   rig.world.run_for(2000);
@@ -300,7 +324,8 @@ class failing_archive {
     for (node_id id = 0; id < 3; ++id) {
       ASSERT_TRUE(rig_.is_repaired(id));
       for (const segment_number number : absent_at(rig_, id, rig_.head(id).archive().next())) {
-        ASSERT_TRUE(bucket_ && bucket_->holds(archived_origins::video(number))) << "origin " << id << " lacks " << number;
+        ASSERT_TRUE(bucket_ && bucket_->holds(archived_origins::video(number)))
+            << "origin " << id << " lacks " << number;
       }
     }
   }

@@ -37,13 +37,22 @@ void blob_repair::sweep() {
   fetch_more();
 }
 
+void blob_repair::end_sweep() {
+  lacking_ = {};
+  // The others delete a blob that expires during the sweep, which is no loss.
+  const auto wanted = unmended_.empty() ? std::nullopt : wanted_();
+  for (const auto& [hash, why] : std::exchange(unmended_, {})) {
+    lacking_[why] += !wanted || wanted->contains(hash) ? 1 : 0;
+  }
+  caught_up_ = caught_up_ || lacking_[lack::pending] == 0;
+  missing_files_.Set(static_cast<double>(lacking_.missing()));
+  lost_files_.Set(static_cast<double>(lacking_[lack::lost]));
+  next_step_.once(pause_ms_, [this] { local_store_.audit([this] { sweep(); }); });
+}
+
 void blob_repair::fetch_more() {
   if (to_fetch_.empty() && window_.is_idle()) {
-    lacking_ = std::exchange(swept_, {});
-    caught_up_ = caught_up_ || lacking_[lack::pending] == 0;
-    missing_files_.Set(static_cast<double>(lacking_.missing()));
-    lost_files_.Set(static_cast<double>(lacking_[lack::lost]));
-    next_step_.once(pause_ms_, [this] { local_store_.audit([this] { sweep(); }); });
+    end_sweep();
   }
   while (!to_fetch_.empty() && window_.try_begin()) {
     const std::string hash = std::move(to_fetch_.back());
@@ -55,28 +64,33 @@ void blob_repair::fetch_more() {
 void blob_repair::on_read(const std::string& hash, const shared_bytes& bytes, lack why) {
   if (!bytes) {
     log::warn("no origin supplied a needed segment", {{"hash", util::to_hex(hash)}});
-    one_done(why);
+    one_done(hash, why);
     return;
   }
   window_.note_size(bytes->size());
   if (local_store_.on_disk(hash)) {
-    one_done(lack::none);
+    one_done(hash, lack::none);
     return;
   }
-  local_store_.write({hash, bytes}, [this](const std::string& error) {
+  local_store_.write({hash, bytes}, [this, hash](const std::string& error) {
     if (error.empty()) {
       repairs_.Increment();
     } else {
-      swept_[lack::refused] += std::exchange(to_fetch_, {}).size();  // the disk would refuse these too
+      for (const std::string& other : std::exchange(to_fetch_, {})) {  // the disk would refuse these too
+        unmended_[other] = lack::refused;
+      }
     }
-    one_done(error.empty() ? lack::none : lack::refused);
+    one_done(hash, error.empty() ? lack::none : lack::refused);
   });
 }
 
-void blob_repair::one_done(lack why) {
+void blob_repair::one_done(const std::string& hash, lack why) {
   window_.end();
-  ++swept_[why];
-  missing_files_.Decrement(why == lack::none ? 1 : 0);
+  if (why == lack::none) {
+    missing_files_.Decrement();
+  } else {
+    unmended_[hash] = why;
+  }
   next_step_.once(0, [this] { fetch_more(); });
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -31,7 +32,8 @@ class blob_repair {
   void sweep();
   void fetch_more();
   void on_read(const std::string& hash, const shared_bytes& bytes, lack why);
-  void one_done(lack why);
+  void one_done(const std::string& hash, lack why);
+  void end_sweep();
 
   local_blob_store& local_store_;
   replicated_blob_store& store_;
@@ -39,7 +41,7 @@ class blob_repair {
   millis pause_ms_ = 0;  // after the present sweep
   std::vector<std::string> to_fetch_;
   rpc::fetch_window window_{repair_window_bytes};
-  lack_counts swept_;  // so far
+  std::map<std::string, lack> unmended_;  // by the present sweep
   lack_counts lacking_;
   bool caught_up_ = false;
   util::timer next_step_;
