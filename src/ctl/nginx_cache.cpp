@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "cluster/config/cdn_key_id.h"
-#include "cluster/config/host_certificates.h"
 #include "cluster/config/keys.h"
 #include "http/http_client.h"
 
@@ -19,7 +19,7 @@ proxy_cache_path "{folder}" keys_zone=touchline:16m inactive=5m max_size=10g use
 map $arg_key $touchline_secret {{
 {secrets}}}
 
-upstream touchline_edges {{
+{names}upstream touchline_edges {{
 {servers}  keepalive 32;
 }}
 
@@ -57,17 +57,71 @@ std::string quotable(std::string secret, std::string_view name) {
   return secret;
 }
 
-/// nginx checks one name for all of a group's servers.
-std::string upstream_tls(const cluster::settings_file& file, const cluster::node_section& edge) {
-  const bool is_own = cluster::uses_own_authority(file, edge);  // whose certificates all name localhost
-  const std::string named =
-      file.shared_url.empty() ? file.public_host_of(edge) : http::endpoint_of(file.shared_url).host;
-  const std::string authority =
-      is_own ? cluster::own_authority(file).certificate_file : file.resolve(file.ca_file);
+struct upstream {
+  const cluster::node_section* edge;
+  edge_trust trust;
+};
+
+/// nginx has one scheme and one list of authorities for a group of servers. The kind with most sites is used.
+std::vector<upstream> usable_edges(const cluster::settings_file& file,
+                                   const std::set<std::string>& left_out) {
+  std::map<std::pair<bool, std::string>, std::vector<upstream>> kinds;
+  for (const cluster::node_section* edge : edges_of(file, left_out)) {
+    const edge_trust trust = trust_in(file, *edge);
+    kinds[{trust.name.empty(), trust.ca_file}].push_back({edge, trust});
+  }
+  if (kinds.empty()) {
+    throw std::runtime_error("no edge is in service");
+  }
+  return std::ranges::max_element(kinds, {},
+                                  [](const auto& kind) {
+                                    std::set<std::string> sites;
+                                    std::ranges::for_each(kind.second, [&](const upstream& each) {
+                                      sites.insert(each.edge->site);
+                                    });
+                                    return sites.size();
+                                  })
+      ->second;
+}
+
+struct server_lines {
+  std::string servers;
+  std::string names;  // a map from the address that is being tried to its certificate's name
+};
+
+/// nginx comes to try its failed servers one after another, whatever their order. So that a silent site costs
+/// a fetch only one wait, each site has one server, and its other edges are backups.
+server_lines list_servers(const std::vector<upstream>& edges, const resolver& addresses_of) {
+  const std::string& usual_name = edges.front().trust.name;
+  server_lines lines;
+  std::set<std::string> sites;
+  for (const auto& [edge, trust] : edges) {
+    std::string address = cluster::host_and_port(edge->host, edge->port);
+    if (trust.name != usual_name) {
+      const std::vector<std::string> found = addresses_of(edge->host);
+      if (found.empty()) {
+        throw std::runtime_error(
+            fmt::format("'{}', the host of {}, has no address here", edge->host, edge->name));
+      }
+      address = cluster::host_and_port(found.front(), edge->port);
+      lines.names += fmt::format("  \"~(^| )\\Q{}\\E$\" {};\n", address, trust.name);
+    }
+    lines.servers +=
+        fmt::format("  server {}{};\n", address, sites.insert(edge->site).second ? "" : " backup");
+  }
+  if (!usual_name.empty()) {
+    lines.names =
+        fmt::format("map $upstream_addr $touchline_edge_name {{\n  volatile;\n  default {};\n{}}}\n\n",
+                    usual_name, lines.names);
+  }
+  return lines;
+}
+
+std::string upstream_tls(const std::string& ca_file) {
   return fmt::format(
       "  proxy_ssl_verify on;\n  proxy_ssl_verify_depth 4;\n  proxy_ssl_protocols TLSv1.2 TLSv1.3;\n"
-      "  proxy_ssl_name {};\n  proxy_ssl_trusted_certificate \"{}\";\n",
-      is_own ? "localhost" : named, authority.empty() ? "/etc/ssl/certs/ca-certificates.crt" : authority);
+      "  proxy_ssl_name $touchline_edge_name;\n  proxy_ssl_trusted_certificate \"{}\";\n",
+      ca_file.empty() ? "/etc/ssl/certs/ca-certificates.crt" : ca_file);
 }
 
 }  // namespace
@@ -78,14 +132,11 @@ std::string nginx_cache_settings(const cluster::settings_file& file, const nginx
         fmt::format(R"(nginx needs a url under [cdn] in {}, and signing = "md5")", file.path.string()));
   }
   const cluster::secrets_file secrets = cluster::read_operators_secrets(file.resolve(file.keys_dir));
-  const auto& first =
-      *std::ranges::find(file.nodes, cluster::process_role::edge, &cluster::node_section::role);
-  const bool edges_use_tls = !cluster::certificate_of(file, first).certificate_file.empty();
-  std::string servers;
-  for (const cluster::node_section& node : file.nodes) {
-    if (node.role == cluster::process_role::edge) {
-      servers += fmt::format("  server {};\n", cluster::host_and_port(node.host, node.port));
-    }
+  const std::vector<upstream> edges = usable_edges(file, options.left_out);
+  const bool edges_use_tls = !edges.front().trust.name.empty();
+  auto [servers, names] = list_servers(edges, options.addresses_of);
+  if (const std::size_t others = edges_of(file, options.left_out).size() - edges.size(); others > 0) {
+    servers += fmt::format("  # {} more edges are left out, as their scheme or authority differs.\n", others);
   }
   std::string signing;
   for (const std::string& secret : secrets.values("cdn_secret")) {
@@ -99,9 +150,10 @@ std::string nginx_cache_settings(const cluster::settings_file& file, const nginx
       options.certificate_file, options.key_file);
   const std::string token = secrets.text("cdn_token");
   return fmt::format(layout, fmt::arg("folder", options.folder), fmt::arg("servers", servers),
+                     fmt::arg("names", names),
                      fmt::arg("listen", listen + (https ? " ssl" : "") + " backlog=65535"),
                      fmt::arg("tls", https ? tls : ""), fmt::arg("token", quotable(token, "cdn_token")),
-                     fmt::arg("upstream_tls", edges_use_tls ? upstream_tls(file, first) : ""),
+                     fmt::arg("upstream_tls", edges_use_tls ? upstream_tls(edges.front().trust.ca_file) : ""),
                      fmt::arg("secrets", signing), fmt::arg("scheme", edges_use_tls ? "https" : "http"));
 }
 

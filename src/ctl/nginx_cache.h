@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "cluster/config/settings_file.h"
+#include "ctl/edge_upstreams.h"
 
 namespace touchline::ctl {
 
@@ -12,6 +12,8 @@ struct nginx_cache_options {
   std::string folder = "/var/cache/nginx/touchline";
   std::string certificate_file = "/etc/nginx/touchline/fullchain.pem";  // these two are for an https URL
   std::string key_file = "/etc/nginx/touchline/privkey.pem";
+  std::set<std::string> left_out;
+  resolver addresses_of = system_addresses_of;
 };
 
 /// For nginx's `http` block. It holds the CDN's secrets, and accepts both of one that is being rotated.

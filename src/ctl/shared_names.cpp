@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <map>
 
-#include "cluster/config/host_certificates.h"
 #include "http/http_client.h"
 
 namespace touchline::ctl {
@@ -16,17 +15,6 @@ using cluster::node_section;
 
 /// Players reconnect to the next address by themselves, so this only bounds how long a drain takes.
 constexpr int time_to_live_s = 20;
-
-std::vector<const node_section*> edges_of(const cluster::settings_file& file,
-                                          const std::set<std::string>& left_out) {
-  std::vector<const node_section*> edges;
-  for (const node_section& node : file.nodes) {
-    if (node.role == cluster::process_role::edge && !left_out.contains(node.name)) {
-      edges.push_back(&node);
-    }
-  }
-  return edges;
-}
 
 std::string records_of(const cluster::settings_file& file, const std::string& url,
                        const std::vector<const node_section*>& edges, const resolver& addresses_of) {
@@ -112,12 +100,8 @@ std::string haproxy_servers(const cluster::settings_file& file, const std::set<s
     if (edge->agent_port != 0) {
       text += fmt::format(" agent-check agent-port {}", edge->agent_port);
     }
-    if (!cluster::certificate_of(file, *edge).certificate_file.empty()) {
-      const bool is_own = cluster::uses_own_authority(file, *edge);
-      const std::string authority =
-          is_own ? cluster::own_authority(file).certificate_file : file.resolve(file.ca_file);
-      text += fmt::format(" ssl ca-file '{}' verifyhost {}", authority.empty() ? "@system-ca" : authority,
-                          file.public_host_of(*edge));
+    if (const auto [name, ca_file] = trust_in(file, *edge); !name.empty()) {
+      text += fmt::format(" ssl ca-file '{}' verifyhost {}", ca_file.empty() ? "@system-ca" : ca_file, name);
     }
     text += preferred.empty() || std::ranges::count(preferred, edge->site) > 0 ? "\n" : " backup\n";
   }

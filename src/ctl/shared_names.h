@@ -1,17 +1,9 @@
 // What an operator puts behind a shared URL: DNS records, or the servers of a load balancer.
 #pragma once
 
-#include <functional>
-#include <set>
-#include <string>
-#include <vector>
-
-#include "cluster/config/settings_file.h"
+#include "ctl/edge_upstreams.h"
 
 namespace touchline::ctl {
-
-/// The IP addresses of a name.
-using resolver = std::function<std::vector<std::string>(const std::string& host)>;
 
 /// Lines of a zone file: each shared name leads to the edges of the sites that use it, but those that are
 /// `left_out`. Throws if no records could make a name work.

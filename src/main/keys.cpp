@@ -55,6 +55,8 @@ Example:
   return [dir] {
     const util::file_lock lock = cluster::lock_keys(*dir / cluster::settings_file_name);
     const cluster::settings_file file = cluster::read_settings_file(*dir / cluster::settings_file_name);
+    cluster::read_operators_secrets(file.resolve(file.keys_dir))
+        .write();  // with any that an older release lacked
     cluster::issue_host_certificates(file);
     follow_origin_hosts(file);
     const std::vector<std::string> left_out = cluster::write_host_keys(file);

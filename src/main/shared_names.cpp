@@ -1,8 +1,9 @@
-// `touchline dns` and `touchline haproxy`.
+// `touchline dns`, `touchline haproxy` and `touchline nginx`.
 #include "ctl/shared_names.h"
 
 #include <fmt/format.h>
 
+#include "ctl/nginx_cache.h"
 #include "ctl/operator_client.h"
 #include "main/cluster_option.h"
 #include "main/command.h"
@@ -28,17 +29,9 @@ std::set<std::string> nodes_that_are(const ctl::cluster_file& cluster, const std
   } catch (const ctl::refusal&) {
     throw;
   } catch (const std::runtime_error&) {
-    fmt::print(stderr, "No origin answers, so every edge in the settings is listed, in service or not.\n");
+    fmt::print(stderr, "No origin answers, so only the edges in removed-nodes are left out.\n");
   }
   return names;
-}
-
-std::vector<std::string> addresses_of(const std::string& host) {
-  std::vector<std::string> addresses;
-  for (const io::socket_address& each : io::look_up({host, "0"})) {
-    addresses.push_back(each.host());
-  }
-  return addresses;
 }
 
 action declare_dns(CLI::App& app) {
@@ -50,7 +43,7 @@ action declare_dns(CLI::App& app) {
     const ctl::cluster_file cluster = ctl::read_cluster_file(options->cluster);
     const cluster::settings_file settings = cluster::read_settings_file(cluster.settings_file);
     fmt::print("{}", ctl::dns_records(settings, nodes_that_are(cluster, {"draining", "dead", "removed"}),
-                                      addresses_of));
+                                      ctl::system_addresses_of));
     return 0;
   };
 }
@@ -69,6 +62,26 @@ action declare_haproxy(CLI::App& app) {
   };
 }
 
+action declare_nginx(CLI::App& app) {
+  auto cluster = std::make_shared<std::filesystem::path>();
+  auto options = std::make_shared<ctl::nginx_cache_options>();
+  add_cluster_option(app, *cluster);
+  app.add_option("--listen", options->listen, "ADDRESS:PORT (every interface, at the port of the CDN's URL)");
+  app.add_option("--cache-dir", options->folder, "Where nginx keeps segments")->capture_default_str();
+  app.add_option("--certificate", options->certificate_file, "nginx's PEM chain")->capture_default_str();
+  app.add_option("--key", options->key_file, "Its private key")->capture_default_str();
+  app.footer(
+      "What it prints holds the CDN's secrets.\n\nExample:\n  touchline nginx --cluster live > "
+      "touchline-cdn.conf");
+  return [cluster, options] {
+    const ctl::cluster_file known = ctl::read_cluster_file(*cluster);
+    options->left_out = nodes_that_are(known, {"removed"});
+    fmt::print("{}", ctl::nginx_cache_settings(cluster::read_settings_file(known.settings_file), *options));
+    return 0;
+  };
+}
+
+const command nginx_command("nginx", "Print settings that make nginx the cluster's CDN", declare_nginx);
 const command dns_command("dns", "Print the DNS records that make each shared_url lead to its edges",
                           declare_dns);
 const command haproxy_command("haproxy", "Print the edges as servers for HAProxy", declare_haproxy);

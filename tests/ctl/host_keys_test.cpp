@@ -9,6 +9,7 @@
 #include "ctl/cluster_layout.h"
 #include "ctl/host_plan.h"
 #include "ctl/joining_names.h"
+#include "support/program.h"
 #include "support/scratch_folder.h"
 #include "util/files.h"
 #include "util/json.h"
@@ -60,6 +61,15 @@ TEST_F(HostKeys, ARemovedEdgeTakesNoShareOfItsHost) {
   const fs::path copied = scratch.path() / "hosts/e1/touchline.toml";
   util::write_file(copied, to_toml(file));
   EXPECT_EQ(cluster::load_node_settings(copied, "s0-m1").edges_on_host, 1U);
+}
+
+TEST_F(HostKeys, TheCommandWritesDownTheSecretsThatAnOlderReleaseLacked) {
+  const fs::path secrets = scratch.path() / "keys/secrets.json";
+  util::json stored = util::json::parse(util::read_file(secrets));
+  stored.erase("cdn_token");
+  util::write_file(secrets, stored.dump());
+  ASSERT_EQ(testing::run_program({"keys", "--dir", scratch.path()}).status, 0);
+  EXPECT_TRUE(util::json::parse(util::read_file(secrets)).contains("cdn_token"));
 }
 
 TEST_F(HostKeys, AJoiningHostMayAskOnlyForNamesOfItsOwn) {

@@ -2,7 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/config/certificates.h"
 #include "ctl/cluster_layout.h"
+#include "support/scratch_folder.h"
+#include "util/files.h"
 
 namespace touchline::ctl {
 namespace {
@@ -74,6 +77,19 @@ TEST_F(shared_names, give_haproxy_the_other_sites_as_backups) {
             "london1\n"
             "  server paris-m0 paris1:443 ssl ca-file '@system-ca' verifyhost paris1 backup\n");
   EXPECT_THROW(haproxy_servers(file, {}, {"rome"}), std::runtime_error);
+}
+
+TEST_F(shared_names, never_have_haproxy_check_a_certificate_by_an_address) {
+  file.nodes[0].host = "192.0.2.1";
+  file.https = true;
+  EXPECT_THAT(haproxy_servers(file, {"paris-m0", "paris-m1"}, {}), HasSubstr("verifyhost localhost\n"));
+  const testing::scratch_folder scratch;
+  file.certificate_file = scratch.path() / "chain.pem";
+  EXPECT_THAT([&] { return haproxy_servers(file, {}, {}); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("by its IP address")));
+  util::write_file(file.certificate_file,
+                   cluster::issue_certificate(cluster::make_authority(), {"*.example.com"}).certificate);
+  EXPECT_THAT(haproxy_servers(file, {}, {}), HasSubstr("verifyhost edge.example.com\n"));
 }
 
 TEST_F(shared_names, let_no_viewer_of_haproxy_choose_its_country) {

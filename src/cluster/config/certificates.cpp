@@ -1,7 +1,10 @@
 #include "cluster/config/certificates.h"
 
+#include <absl/strings/ascii.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
+#include <algorithm>
+#include <array>
 
 #include <memory>
 #include <stdexcept>
@@ -118,6 +121,27 @@ bool names_host(const std::string& certificate, const std::string& host) {
                            X509_free);
   return parsed && (is_ip_address(host) ? X509_check_ip_asc(parsed.get(), host.c_str(), 0)
                                         : X509_check_host(parsed.get(), host.c_str(), 0, 0, nullptr)) == 1;
+}
+
+std::string a_name_in(const std::string& certificate) {
+  const auto parsed =
+      own(PEM_read_bio_X509(reader_of(certificate).get(), nullptr, nullptr, nullptr), X509_free);
+  std::array<char, 256> common{};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(parsed.get()), NID_commonName, common.data(),
+                            common.size());
+  std::string name = common.data();
+  const owned<GENERAL_NAMES> others(
+      static_cast<GENERAL_NAMES*>(X509_get_ext_d2i(parsed.get(), NID_subject_alt_name, nullptr, nullptr)),
+      GENERAL_NAMES_free);
+  for (int each = 0; each < sk_GENERAL_NAME_num(others.get()); ++each) {
+    if (const GENERAL_NAME* other = sk_GENERAL_NAME_value(others.get(), each); other->type == GEN_DNS) {
+      name.assign(other->d.dNSName->data, other->d.dNSName->data + other->d.dNSName->length);
+    }
+  }
+  const auto is_plain = [](char each) {
+    return absl::ascii_isalnum(each) || each == '.' || each == '-' || each == '*';
+  };
+  return std::ranges::all_of(name, is_plain) ? name : "";
 }
 
 }  // namespace touchline::cluster

@@ -20,5 +20,7 @@ certified_key issue_certificate(const certified_key& authority, const std::vecto
 
 /// Whether the first certificate in the PEM text is good for that name or address.
 bool names_host(const std::string& certificate, const std::string& host);
+/// A DNS name or a wildcard that it is valid for. Empty if it has none.
+std::string a_name_in(const std::string& certificate);
 
 }  // namespace touchline::cluster
