@@ -5,6 +5,7 @@
 
 #include "cluster/config/certificates.h"
 #include "ctl/operator_client.h"
+#include "local/balancer.h"
 #include "support/live_match.h"
 #include "support/program.h"
 
@@ -241,6 +242,19 @@ TEST(Keys, TheHttpsAuthorityRotatesWithoutARestart) {
     EXPECT_EQ(run_program({"status", "--cluster", cluster.dir()}).status, 0);
   }
   EXPECT_THAT(util::read_file(cluster.file().ca_file), Not(HasSubstr(old_authority)));
+}
+
+TEST(Keys, TheLocalBalancerFollowsARotationOfTheAuthority) {
+  const running_cluster cluster({.sites = 1, .machines = 1, .https = true, .own_balancer = true});
+  const cluster::settings_file settings = cluster::read_settings_file(cluster.file().settings_file);
+  const local::balancer balancer(settings);
+  for (const char* step : {"start", "switch", "finish"}) {
+    ASSERT_EQ(rotate(cluster.dir(), "https", step).status, 0);
+  }
+  EXPECT_TRUE(eventually([&] {
+    return http::fetch(settings.shared_url, {.target = "/healthz"}, ctl::client_options_for(cluster.file()))
+               .status == 200;
+  }));
 }
 
 TEST(Keys, TheHttpsAuthorityRotatesThoughAnEdgeIsUnderAnother) {

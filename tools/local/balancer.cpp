@@ -15,6 +15,7 @@
 #include "cluster/config/host_certificates.h"
 #include "http/http_client.h"
 #include "http/http_server.h"
+#include "util/followed_file.h"
 
 namespace touchline::local {
 namespace {
@@ -55,16 +56,23 @@ http::http_server_options server_options(const cluster::settings_file& file) {
           .certificate_use = {own.host, cluster::trusted_authority(file)}};
 }
 
+using authorities = std::function<std::shared_ptr<io::tls_client>()>;
+
+authorities follow_authorities(const std::string& file) {
+  const auto read = [](const std::filesystem::path& from) { return http::make_tls_client(from); };
+  return file.empty() ? authorities([system = read("")] { return system; }) : util::follow(file, +read);
+}
+
 }  // namespace
 
 class balancer::proxy {
  public:
   explicit proxy(const cluster::settings_file& file)
-      : client_{.tls = http::make_tls_client(cluster::authorities_for_commands(file))},
+      : authorities_(follow_authorities(cluster::authorities_for_commands(file))),
         server_(loop_, server_options(file), std::bind_front(&proxy::take, this)) {
     for (const cluster::node_section& node : file.nodes) {
       if (node.role == cluster::process_role::edge) {
-        check(edges_.emplace_back(loop_, file.url_of(node), client_));
+        check(edges_.emplace_back(loop_, file.url_of(node)));
       }
     }
     thread_ = std::jthread([this] { loop_.run(); });
@@ -73,12 +81,12 @@ class balancer::proxy {
 
  private:
   struct backend {
-    backend(io::loop& loop, const std::string& at, const http::http_client_options& options)
-        : url(at), checker(loop, at, options), next_check(loop) {}
+    backend(io::loop& loop, std::string at) : url(std::move(at)), next_check(loop) {}
 
     std::string url;
-    std::uint64_t weight = 1;  // 0 unless it is ready
-    http::http_connection checker;
+    std::uint64_t weight = 1;                 // 0 unless it is ready
+    std::shared_ptr<io::tls_client> trusted;  // by `checker`
+    std::unique_ptr<http::http_connection> checker;
     util::timer next_check;
   };
   struct exchange {
@@ -96,7 +104,12 @@ class balancer::proxy {
   using exchange_id = std::list<exchange>::iterator;
 
   void check(backend& edge) {
-    edge.checker.send({.target = "/readyz", .timeout_ms = check_timeout_ms}, [this, &edge](const auto& got) {
+    if (!edge.checker || edge.trusted != authorities_()) {
+      edge.trusted = authorities_();
+      edge.checker =
+          std::make_unique<http::http_connection>(loop_, edge.url, http::http_client_options{edge.trusted});
+    }
+    edge.checker->send({.target = "/readyz", .timeout_ms = check_timeout_ms}, [this, &edge](const auto& got) {
       edge.weight = got.status == 200
                         ? admin::parse_number(got.header("X-Load-Balancing-Endpoint-Weight")).value_or(1)
                         : 0;
@@ -158,7 +171,7 @@ class balancer::proxy {
     // Every viewer is on this host, so the edge can be shown its own address, by which territories are
     // judged.
     which->upstream = std::make_unique<http::http_connection>(
-        loop_, edge->url, http::http_client_options{client_.tls, which->source});
+        loop_, edge->url, http::http_client_options{edge->trusted, which->source});
     which->upstream->send({.verb = name_of(which->verb),
                            .target = which->target,
                            .headers = which->headers,
@@ -193,7 +206,7 @@ class balancer::proxy {
   static constexpr std::size_t max_tries = 4;
 
   io::loop loop_;
-  http::http_client_options client_;
+  authorities authorities_;
   http::http_server server_;
   std::deque<backend> edges_;
   std::list<exchange> open_;

@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include "ctl/cluster_file.h"
+#include "util/followed_file.h"
 #include "util/json.h"
-#include "util/log.h"
 #include "util/text_file.h"
 
 namespace touchline::cli {
@@ -24,23 +24,6 @@ std::vector<std::string> origins_in_cluster_file(const fs::path& file) {
 
 std::shared_ptr<io::tls_client> authority_in(const fs::path& file) {
   return http::make_tls_client(file);
-}
-
-/// Reads the file now, and again whenever it has changed. While it cannot be read, the last value stays.
-template <class Value>
-std::function<Value()> follow(const fs::path& file, Value (*read)(const fs::path&)) {
-  const fs::file_time_type written = fs::last_write_time(file);
-  return [file, read, written = written, value = read(file)]() mutable {
-    try {
-      if (const auto now = fs::last_write_time(file); now != written) {
-        value = read(file);
-        written = now;
-      }
-    } catch (const std::runtime_error& error) {
-      log::warn("keeping what the file held before", {{"file", file.string()}, {"cause", error.what()}});
-    }
-    return value;
-  };
 }
 
 }  // namespace
@@ -69,12 +52,12 @@ destination destination::resolved() const {
   if (origins.empty() && !cluster.empty()) {
     const ctl::cluster_file file = ctl::read_cluster_file(cluster);
     found.origins = file.urls(ctl::process_role::origin);
-    token = follow(ctl::cluster_json_at(cluster), token_in_cluster_file);
-    listed = follow(ctl::cluster_json_at(cluster), origins_in_cluster_file);
+    token = util::follow(ctl::cluster_json_at(cluster), token_in_cluster_file);
+    listed = util::follow(ctl::cluster_json_at(cluster), origins_in_cluster_file);
     found.operator_token = file.operator_token;
     found.ca_file = ca_file.empty() ? file.ca_file : ca_file;
   } else if (!publisher_token_file.empty()) {
-    token = follow(publisher_token_file, util::read_line);
+    token = util::follow(publisher_token_file, util::read_line);
   } else if (!publisher_token.empty()) {
     token = [fixed = publisher_token] { return fixed; };
   }
@@ -89,7 +72,8 @@ destination destination::resolved() const {
     }
   }
   found.publisher = [token, listed,
-                     authority = found.ca_file.empty() ? nullptr : follow(found.ca_file, authority_in)] {
+                     authority =
+                         found.ca_file.empty() ? nullptr : util::follow(found.ca_file, authority_in)] {
     return publishing::credentials{token(), authority ? authority() : nullptr, listed()};
   };
   return found;
