@@ -98,6 +98,7 @@ cluster_file read_cluster_file(const std::filesystem::path& path) {
   try {
     cluster_file cluster = parse_cluster(json::parse(text));
     const std::filesystem::path folder = std::filesystem::absolute(file).lexically_normal().parent_path();
+    cluster.read_from = file;
     if (!cluster.ca_file.empty()) {
       cluster.ca_file = folder / cluster.ca_file;
     }

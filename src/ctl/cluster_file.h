@@ -42,6 +42,7 @@ struct cluster_file {
   std::string ca_file;             // to trust for HTTPS; empty for the system's authorities
   std::vector<site_record> sites;  // in order of id
   std::vector<node_record> nodes;
+  std::filesystem::path read_from;
 
   /// Throws if there is no such node.
   [[nodiscard]] const node_record& node(std::string_view name) const;

@@ -195,4 +195,18 @@ std::vector<std::string> record_addresses(const cluster::settings_file& file,
   return moved;
 }
 
+void record_new_nodes(const cluster::settings_file& file, const std::filesystem::path& path) {
+  const cluster_file before = read_cluster_file(path);
+  cluster_file after = before;
+  describe_nodes(file, server_program(), {}, after);
+  for (node_record& node : after.nodes) {
+    if (const auto was = std::ranges::find(before.nodes, node.name, &node_record::name);
+        was != before.nodes.end()) {
+      node = *was;
+    }
+  }
+  drop_removed_edges(file, after.nodes);
+  write_cluster_file(cluster_json_at(path), after);
+}
+
 }  // namespace touchline::ctl

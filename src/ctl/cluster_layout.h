@@ -52,5 +52,7 @@ void forget_nodes(const std::vector<std::string>& names, const std::filesystem::
 /// Takes the edges of `removed-nodes` out of the cluster.json beside the settings, so that no tool dials
 /// them.
 void forget_removed_edges(const cluster::settings_file& file);
+/// The same, but the nodes that it has keep their addresses.
+void record_new_nodes(const cluster::settings_file& file, const std::filesystem::path& path);
 
 }  // namespace touchline::ctl

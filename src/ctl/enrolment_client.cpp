@@ -2,25 +2,34 @@
 
 #include <fmt/format.h>
 
+#include <condition_variable>
+
 #include "cluster/config/keys.h"
 #include "cluster/config/settings_file.h"
 #include "ctl/enrolment_token.h"
 #include "http/http_client.h"
 #include "util/bytes.h"
 #include "util/files.h"
+#include "util/log.h"
 
 namespace touchline::ctl {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr millis timeout_ms = 900'000;
+constexpr millis change_timeout_ms = 900'000;
+constexpr millis renewal_timeout_ms = 3000;
+constexpr std::chrono::seconds renewal_period{1};
 constexpr std::size_t key_bytes = 32;
 constexpr const char* left_mark = "left";
 constexpr const char* record_name = "enrolled.json";
 
+struct edge_removed : std::runtime_error {
+  using runtime_error::runtime_error;
+};
+
 std::string post(const std::string& url, std::string_view path, const enrolment_token& token,
-                 const util::json& body) {
+                 const util::json& body, millis timeout_ms = change_timeout_ms) {
   const std::string origin = http::split_url(url).origin;
   if (origin.empty()) {
     throw std::runtime_error("give the enrolment server's URL, such as http://ops.example.com:7800");
@@ -31,6 +40,9 @@ std::string post(const std::string& url, std::string_view path, const enrolment_
                            .headers = fmt::format("{}: {}\r\n", claims_header, token.claims),
                            .body = token.for_request().seal(util::dump(body)),
                            .timeout_ms = timeout_ms});
+  if (answer.status == 410) {
+    throw edge_removed("this host's edge has been removed for good");
+  }
   if (answer.status / 100 != 2) {
     const util::json problem = util::parse_json(answer.body).value_or(nullptr);
     throw std::runtime_error(fmt::format(
@@ -40,8 +52,39 @@ std::string post(const std::string& url, std::string_view path, const enrolment_
   return answer.body;
 }
 
+util::json read_record(const fs::path& folder) {
+  return util::json::parse(util::read_file(folder / record_name));
+}
+
+util::json open_answer(const fs::path& folder, const enrolment_token& token, const std::string& answer) {
+  const std::string private_key = util::read_file(folder / "private-key");
+  const auto opened = answer.size() > key_bytes
+                          ? token.for_answer(util::shared_secret(private_key, answer.substr(0, key_bytes)))
+                                .open(answer.substr(key_bytes))
+                          : std::nullopt;
+  if (!opened) {
+    throw std::runtime_error("that URL is not this cluster's enrolment server");
+  }
+  return util::json::parse(*opened);
+}
+
+void store_keys(const fs::path& folder, const util::json& given) {
+  for (const auto& [name, content] : given.at("keys").items()) {
+    util::write_file(folder / "keys" / name, util::from_hex(content.get<std::string>()).value_or(""));
+  }
+}
+
+void store_files(const fs::path& folder, const util::json& given, const std::string& url,
+                 const std::string& host) {
+  util::write_file(folder / cluster::settings_file_name, given.at("settings").get<std::string>());
+  store_keys(folder, given);
+  util::write_file(
+      folder / record_name,
+      util::dump({{"url", url}, {"host", host}, {"edge", given.at("edge")}, {"token", given.at("token")}}));
+}
+
 /// The private key is stored first, since only its holder is given the same edge again.
-void fetch_files(const fs::path& folder, const join_order& order) {
+void join_afresh(const fs::path& folder, const join_order& order) {
   const enrolment_token token = enrolment_token::parse(order.token);
   cluster::make_keys_folder(folder / "keys");
   if (!fs::exists(folder / "private-key")) {
@@ -52,46 +95,88 @@ void fetch_files(const fs::path& folder, const join_order& order) {
                                   {{"host", order.host},
                                    {"public_url", order.public_url},
                                    {"public_key", util::to_hex(util::public_key_of(private_key))}});
-  const auto opened = answer.size() > key_bytes
-                          ? token.for_answer(util::shared_secret(private_key, answer.substr(0, key_bytes)))
-                                .open(answer.substr(key_bytes))
-                          : std::nullopt;
-  if (!opened) {
-    throw std::runtime_error(fmt::format("{} is not this cluster's enrolment server", order.url));
+  store_files(folder, open_answer(folder, token, answer), order.url, order.host);
+  fs::remove(folder / left_mark);
+}
+
+/// Null if `asked` names the version that the server has.
+util::json renewed(const fs::path& folder, const std::string& url, const util::json& asked) {
+  const enrolment_token token = enrolment_token::parse(read_record(folder).at("token").get<std::string>());
+  const std::string answer = post(url, "/renew", token, asked, renewal_timeout_ms);
+  return answer.empty() ? util::json() : open_answer(folder, token, answer);
+}
+
+/// False if its edge has been removed.
+bool resume(const fs::path& folder, const std::string& url) {
+  try {
+    store_files(folder, renewed(folder, url, util::json::object()), url, read_record(folder).at("host"));
+  } catch (const edge_removed& cause) {
+    log::warn("this host joins as a new edge", {{"cause", cause.what()}});
+    return false;
+  } catch (const std::runtime_error& error) {
+    log::warn("this host starts with the settings and keys that it has", {{"cause", error.what()}});
   }
-  const util::json given = util::json::parse(*opened);
-  util::write_file(folder / cluster::settings_file_name, given.at("settings").get<std::string>());
-  for (const auto& [name, content] : given.at("keys").items()) {
-    util::write_file(folder / "keys" / name, util::from_hex(content.get<std::string>()).value_or(""));
-  }
-  util::write_file(folder / record_name, util::dump({{"url", order.url},
-                                                     {"host", order.host},
-                                                     {"edge", given.at("edge")},
-                                                     {"token", given.at("token")}}));
+  return true;
 }
 
 }  // namespace
 
 enrolled_edge join_cluster(const fs::path& folder, const join_order& order) {
-  if (!fs::exists(folder / record_name) || fs::exists(folder / left_mark)) {
-    fetch_files(folder, order);
-    fs::remove(folder / left_mark);
+  if (!fs::exists(folder / record_name) || fs::exists(folder / left_mark) || !resume(folder, order.url)) {
+    join_afresh(folder, order);
   }
-  const util::json record = util::json::parse(util::read_file(folder / record_name));
-  return {record.at("edge"), record.at("host")};
+  return enrolled_in(folder).value_or(enrolled_edge{});
 }
 
-std::string leave_cluster(const fs::path& folder) {
+std::optional<enrolled_edge> enrolled_in(const fs::path& folder) {
+  if (!fs::exists(folder / record_name)) {
+    return std::nullopt;
+  }
+  const util::json record = read_record(folder);
+  return enrolled_edge{record.at("edge"), record.at("host")};
+}
+
+void follow_keys(const std::stop_token& stop, const fs::path& folder) {
+  std::mutex lock;
+  std::unique_lock held(lock);
+  util::json version;
+  std::string problem;
+  while (!std::condition_variable_any().wait_for(held, stop, renewal_period,
+                                                 [&] { return stop.stop_requested(); })) {
+    try {
+      const util::json record = read_record(folder);
+      if (const util::json given =
+              renewed(folder, record.at("url"), {{"host", record.at("host")}, {"version", version}});
+          !given.is_null()) {
+        store_keys(folder, given);
+        version = given.at("version");
+      }
+      problem.clear();
+    } catch (const edge_removed&) {
+      return;
+    } catch (const std::exception& error) {
+      if (std::exchange(problem, error.what()) != error.what()) {
+        log::warn("this host's keys are not being renewed", {{"cause", problem}});
+      }
+    }
+  }
+}
+
+departure leave_cluster(const fs::path& folder, bool despite_viewers) {
   if (!fs::exists(folder / record_name)) {
     throw std::runtime_error(
         fmt::format("{} has no record of a 'start --join'; check --data-dir, or use 'touchline remove'",
                     folder.string()));
   }
-  const util::json record = util::json::parse(util::read_file(folder / record_name));
-  post(record.at("url"), "/leave", enrolment_token::parse(record.at("token").get<std::string>()),
-       util::json::object());
+  const util::json record = read_record(folder);
+  const std::string answer =
+      post(record.at("url"), "/leave", enrolment_token::parse(record.at("token").get<std::string>()),
+           {{"force", despite_viewers}});
+  if (!answer.empty()) {
+    return {record.at("edge"), util::json::parse(answer).at("viewers")};
+  }
   util::write_file(folder / left_mark, "");
-  return record.at("edge");
+  return {record.at("edge")};
 }
 
 }  // namespace touchline::ctl

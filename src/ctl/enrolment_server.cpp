@@ -6,6 +6,7 @@
 #include "cluster/config/host_keys.h"
 #include "cluster/config/keys.h"
 #include "cluster/config/removed_nodes.h"
+#include "cluster/config/settings_edits.h"
 #include "ctl/cluster_layout.h"
 #include "ctl/host_plan.h"
 #include "ctl/joining_names.h"
@@ -27,6 +28,26 @@ constexpr millis hold_timeout_ms = 900'000;
 /// It holds the public key of the host that the edge was made for.
 fs::path owner_file(const cluster::settings_file& file, const cluster::node_section& edge) {
   return fs::path(file.resolve("enrolled")) / (edge.name + "@" + edge.host);
+}
+
+std::string open_secret(const fs::path& settings) {
+  const util::file_lock lock = cluster::lock_keys(settings);
+  const fs::path file = settings.parent_path() / "enrolled/secret";
+  fs::create_directories(file.parent_path());
+  fs::create_directories(cluster::host_keys_folder({.path = settings}));  // `up` makes none
+  if (!fs::exists(file)) {
+    util::write_file(file, util::random_bytes(32));
+  }
+  return util::read_file(file);
+}
+
+fs::path keys_of(const fs::path& settings, const std::string& host) {
+  return cluster::host_keys_folder({.path = settings}) / fs::path(host).filename() / "keys";
+}
+
+/// It changes whenever that folder is written, since this file is written last.
+std::int64_t version_of(const fs::path& keys) {
+  return fs::last_write_time(cluster::secrets_file::path_in(keys)).time_since_epoch().count();
 }
 
 /// Appends an edge to the settings, unless this host's newest is the asker's already.
@@ -57,6 +78,16 @@ cluster::settings_file settings_with_edge(const fs::path& path, const std::strin
     throw std::invalid_argument(fmt::format("give the host as {}", file.nodes.back().host));
   }
   file.nodes.back().public_url = asked.at("public_url");
+  // Firewalls and shared URLs expect the ports of the host's last edge, which has been removed.
+  const auto last =
+      std::find_if(file.nodes.rbegin() + 1, file.nodes.rend(), [&](const cluster::node_section& node) {
+        return node.host == host && node.role == process_role::edge;
+      });
+  if (last != file.nodes.rend()) {
+    std::swap(last->port, file.nodes.back().port);
+    std::swap(last->peer_port, file.nodes.back().peer_port);
+    text = cluster::with_ports(text, file.nodes.rend() - last - 1, last->port, last->peer_port);
+  }
   text += to_toml(file.nodes.back());
   file = cluster::parse_settings_file(text, path);
   require_own_names(file);
@@ -67,10 +98,29 @@ cluster::settings_file settings_with_edge(const fs::path& path, const std::strin
   return file;
 }
 
+/// The operator may be in the middle of other changes to the settings.
+cluster::cluster_map with_additions(const cluster::cluster_map& present, cluster::cluster_map listed) {
+  const auto keep = [](const auto& known, auto& entries) {
+    for (int place = 0; place < std::min(known.size(), entries.size()); ++place) {
+      if (entries[place].name() == known[place].name()) {  // the origins refuse any other order
+        entries[place] = known[place];
+      }
+    }
+  };
+  keep(present.sites(), *listed.mutable_sites());
+  keep(present.nodes(), *listed.mutable_nodes());
+  listed.set_origin_rtt_ms(present.origin_rtt_ms());
+  return listed;
+}
+
 }  // namespace
 
-enrolment_server::enrolment_server(io::loop& loop, const std::string& listen, fs::path cluster_json)
+enrolment_server::enrolment_server(io::loop& loop, const std::string& listen, fs::path cluster_json,
+                                   std::function<void()> after_removal)
     : cluster_json_(std::move(cluster_json)),
+      after_removal_(std::move(after_removal)),
+      settings_(read_cluster_file(cluster_json_).settings_file),
+      secret_(open_secret(settings_)),
       server_(loop, {.listen = listen, .hold_timeout_ms = hold_timeout_ms},
               std::bind_front(&enrolment_server::handle, this)),
       workers_(loop, threads, "enrolment") {}
@@ -92,14 +142,25 @@ void enrolment_server::handle(const http::request& request, const http::response
 
 enrolment_server::answer enrolment_server::respond(const std::string& path, const std::string& claims,
                                                    const std::string& sealed) try {
-  const enrolment_token token =
-      enrolment_token::with_claims(read_cluster_file(cluster_json_).operator_token, claims);
-  const std::optional<std::string> asked = token.for_request().open(sealed);
-  if (asked && path == "/join" && !token.claim("site").empty()) {
-    return join(token, util::json::parse(*asked));
+  const auto under = [&](const std::string& secret) -> std::optional<answer> {
+    const enrolment_token token = enrolment_token::with_claims(secret, claims);
+    const std::optional<std::string> asked = token.for_request().open(sealed);
+    if (asked && path == "/join" && !token.claim("site").empty()) {
+      return join(token, util::json::parse(*asked));
+    }
+    if (asked && path == "/renew" && !token.claim("edge").empty()) {
+      return renew(token, util::json::parse(*asked));
+    }
+    if (asked && path == "/leave" && !token.claim("edge").empty()) {
+      return leave(token.claim("edge"), util::json::parse(*asked));
+    }
+    return std::nullopt;
+  };
+  if (std::optional<answer> given = under(secret_)) {
+    return *given;
   }
-  if (asked && path == "/leave" && !token.claim("edge").empty()) {
-    return leave(token.claim("edge"));
+  if (std::optional<answer> given = under(read_cluster_file(cluster_json_).operator_token)) {
+    return *given;  // also to an edge that joined under 0.6.0
   }
   return {403, "the token is wrong, has expired, or is older than the operator's token"};
 } catch (const std::invalid_argument& cause) {
@@ -109,41 +170,71 @@ enrolment_server::answer enrolment_server::respond(const std::string& path, cons
 }
 
 enrolment_server::answer enrolment_server::join(const enrolment_token& token, const util::json& asked) {
-  const std::string site = token.claim("site");
-  const std::string private_key = util::random_bytes(32);
-  const std::string agreed = util::shared_secret(
-      private_key, util::from_hex(asked.at("public_key").get<std::string>()).value_or(""));
+  // It throws for a key that no answer could be sealed to.
+  util::shared_secret(util::random_bytes(32),
+                      util::from_hex(asked.at("public_key").get<std::string>()).value_or(""));
   const std::scoped_lock alone(changing_);
   const cluster_file known = read_cluster_file(cluster_json_);
-  const util::file_lock lock = cluster::lock_keys(known.settings_file);
+  const util::file_lock lock = cluster::lock_keys(settings_);
   maintenance running(known, {});
-  fs::create_directories(cluster::host_keys_folder({.path = known.settings_file}));  // `up` makes none
+  const cluster::cluster_map present = running.roster();
   note_removed_nodes(known);
-  const cluster::settings_file file = settings_with_edge(known.settings_file, site, asked);
+  const cluster::settings_file file = settings_with_edge(settings_, token.claim("site"), asked);
   const cluster::node_section& edge =
       *std::ranges::find(file.nodes.rbegin(), file.nodes.rend(), asked.at("host").get<std::string>(),
                          &cluster::node_section::host);
   cluster::write_host_keys(file, edge.host);
-  record_addresses(file, cluster_json_);
-  running.publish(cluster::roster_of(file));
+  record_new_nodes(file, cluster_json_);
+  running.publish(with_additions(present, cluster::roster_of(file)));
+  log::info("edge joined", {{"name", edge.name}, {"host", edge.host}});
+  return files_for(file, edge, token);
+}
 
+enrolment_server::answer enrolment_server::renew(const enrolment_token& token, const util::json& asked) {
+  if (!asked.contains("version")) {  // the host is starting
+    const std::unique_lock alone(changing_, std::try_to_lock);
+    if (alone) {  // or else a join or a departure is about to do this
+      note_removed_nodes(read_cluster_file(cluster_json_));
+    }
+  } else if (asked.at("version") == version_of(keys_of(settings_, asked.at("host")))) {
+    return {};
+  }
+  const cluster::settings_file file = cluster::read_settings_file(settings_);
+  const std::vector<cluster::node_section> nodes = cluster::nodes_in_service(file);
+  const auto edge = std::ranges::find(nodes, token.claim("edge"), &cluster::node_section::name);
+  return edge == nodes.end() ? answer{410, token.claim("edge") + " has been removed for good"}
+                             : files_for(file, *edge, token);
+}
+
+enrolment_server::answer enrolment_server::files_for(const cluster::settings_file& file,
+                                                     const cluster::node_section& edge,
+                                                     const enrolment_token& token) const {
+  const fs::path keys = keys_of(settings_, edge.host);
   util::json given{{"edge", edge.name},
-                   {"token", enrolment_token::to_leave(known.operator_token, edge.name).text()},
-                   {"settings", util::read_file(known.settings_file)}};
-  for (const fs::path& each : fs::directory_iterator(cluster::host_keys_folder(file) / edge.host / "keys")) {
+                   {"token", enrolment_token::of_edge(secret_, edge.name).text()},
+                   {"version", version_of(keys)},
+                   {"settings", util::read_file(settings_)}};
+  for (const fs::path& each : fs::directory_iterator(keys)) {
     given["keys"][each.filename().string()] = util::to_hex(util::read_file(each));
   }
-  log::info("edge joined", {{"name", edge.name}, {"host", edge.host}});
+  const std::string private_key = util::random_bytes(32);
+  const std::string agreed =
+      util::shared_secret(private_key, util::from_hex(util::read_file(owner_file(file, edge))).value_or(""));
   return {200, util::public_key_of(private_key) + token.for_answer(agreed).seal(util::dump(given))};
 }
 
-enrolment_server::answer enrolment_server::leave(const std::string& edge) {
+enrolment_server::answer enrolment_server::leave(const std::string& edge, const util::json& asked) {
   maintenance running(read_cluster_file(cluster_json_), {});
-  if (std::ranges::count(running.machines_in_state("removed"), edge) == 0) {
-    running.drain({edge}, maintenance::silent_machines::left);
+  if (!asked.value("force", false) && std::ranges::count(running.machines_in_state("removed"), edge) == 0) {
+    // A host of 0.6.0 names no `force`, and would take any answer for its removal.
+    if (const std::uint64_t viewers = running.drain({edge}, maintenance::silent_machines::left);
+        viewers > 0 && asked.contains("force")) {
+      return {200, util::dump({{"viewers", viewers}})};
+    }
   }
   const std::scoped_lock alone(changing_);
   maintenance(read_cluster_file(cluster_json_), {.for_viewers_ms = 0}).remove({edge});
+  after_removal_();
   log::info("edge left", {{"name", edge}});
   return {};
 }

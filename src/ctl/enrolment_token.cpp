@@ -15,13 +15,13 @@ enrolment_token enrolment_token::to_join(std::string_view operator_token, const 
                          {{"site", site}, {"expires_ms", absl::ToUnixMillis(absl::Now()) + lifetime_ms}})));
 }
 
-enrolment_token enrolment_token::to_leave(std::string_view operator_token, const std::string& edge) {
-  return with_claims(operator_token, util::to_base64url(util::dump({{"edge", edge}})));
+enrolment_token enrolment_token::of_edge(std::string_view secret, const std::string& edge) {
+  return with_claims(secret, util::to_base64url(util::dump({{"edge", edge}})));
 }
 
-enrolment_token enrolment_token::with_claims(std::string_view operator_token, std::string_view claims) {
-  // Every node holds the token's SHA-256, which HMAC would take in place of a long key.
-  const std::string key = util::sha256("touchline enrolment " + std::string(operator_token));
+enrolment_token enrolment_token::with_claims(std::string_view secret, std::string_view claims) {
+  // Every node holds the SHA-256 of the operator's token, which HMAC would take in place of a long key.
+  const std::string key = util::sha256("touchline enrolment " + std::string(secret));
   return {std::string(claims), util::to_base64url(util::hmac_sha256(key, claims))};
 }
 

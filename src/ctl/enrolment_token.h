@@ -1,7 +1,8 @@
 // The tokens with which a host joins a cluster by itself, and leaves it again.
 //
-// A token is its claims and a key, which is derived from those and the operator's token. The key is never
-// sent. Both sides seal their messages with it, so each knows the other without any certificate.
+// A token is its claims and a key, which is derived from those and a secret: the operator's token for a token
+// to join, and the server's own for an edge's, which must outlast rotations. The key is never sent. Both
+// sides seal their messages with it, so each knows the other without any certificate.
 #pragma once
 
 #include <string>
@@ -22,10 +23,10 @@ struct enrolment_token {
   /// Any new host may join that site until then.
   static enrolment_token to_join(std::string_view operator_token, const std::string& site,
                                  millis lifetime_ms);
-  /// It removes that edge, and does nothing else.
-  static enrolment_token to_leave(std::string_view operator_token, const std::string& edge);
+  /// It removes that edge. With its host's private key, it also gets that host's present files.
+  static enrolment_token of_edge(std::string_view secret, const std::string& edge);
   /// The token that a client must hold if it presents these claims.
-  static enrolment_token with_claims(std::string_view operator_token, std::string_view claims);
+  static enrolment_token with_claims(std::string_view secret, std::string_view claims);
   /// Throws if it is no token.
   static enrolment_token parse(std::string_view text);
 

@@ -57,7 +57,7 @@ class rotation {
     }
     require_step_is_next();
     if (request_.step != rotation_step::start && !request_.force) {
-      require_generation(cluster_, secrets_.generation());
+      require_step_is_safe();
     }
     if (request_.secret == etcd_authority) {
       rotate_etcd();
@@ -95,6 +95,22 @@ class rotation {
     fs::remove(unfinished());
   }
 
+  /// --force skips them all, so the check that advises it for nodes that are down comes last.
+  void require_step_is_safe() {
+    if (request_.step == rotation_step::finish && lasts_a_match(request_.secret)) {
+      require_old_sessions_closed();
+    }
+    if (request_.secret == etcd_authority) {
+      const cluster::etcd_access live = cluster::own_etcd_files(keys_dir_);
+      const cluster::etcd_access next = cluster::own_etcd_files(staging_);
+      const std::string& trusted = request_.step == rotation_step::finish ? next.ca_file : live.ca_file;
+      require_members_restarted(cluster_, cluster::fingerprint_of(live),
+                                {http::make_tls_client(trusted, next.certificate_file, next.key_file)});
+      require_origins_restarted(cluster_, secrets_.generation());
+    }
+    require_generation(cluster_, secrets_.generation());
+  }
+
   void require_step_is_next() const {
     std::pair next(rotation_step::start, "start");
     if (state_.contains("next")) {
@@ -116,23 +132,17 @@ class rotation {
       secrets_.set_secret(request_.secret, next);
     } else if (request_.secret == "wrapping_key") {
       secrets_.keep_for_unwrapping(state_.at("previous"));
-    } else if (lasts_a_match(request_.secret) && !request_.force) {
-      require_old_sessions_closed();
     }
   }
 
   /// A node uses the old key until the switch reaches it. So the matches to wait for are those
   /// that are open when every node is first seen to have the switch.
-  void note_open_matches(const std::vector<std::string>& open) {
-    state_["open_matches"] = open;
-    secrets_.amend_rotation(request_.secret, state_);
-    secrets_.write();
-  }
-
   void note_open_matches_if_switched() {
     try {
       if (has_generation(cluster_, secrets_.generation())) {
-        note_open_matches(open_matches(cluster_));
+        state_["open_matches"] = open_matches(cluster_);
+        secrets_.amend_rotation(request_.secret, state_);
+        secrets_.write();
       }
     } catch (const std::runtime_error& error) {  // the switch stands, and `finish` notes them
       log::warn("cannot list the open matches", {{"cause", error.what()}});
@@ -142,11 +152,11 @@ class rotation {
   void require_old_sessions_closed() {
     const std::vector<std::string> open = open_matches(cluster_);
     if (!state_.contains("open_matches")) {
-      note_open_matches(open);
+      note_open_matches_if_switched();
     }
     for (const std::string& match : open) {
       const bool is_replay_bill = match.find('~') != std::string::npos;  // it stays open for a month
-      if (!is_replay_bill && std::ranges::count(state_.at("open_matches"), json(match)) > 0) {
+      if (!is_replay_bill && std::ranges::count(state_.value("open_matches", json(open)), json(match)) > 0) {
         throw std::runtime_error(
             fmt::format("viewers of '{}' may need the old key; finish an hour after it ends, or "
                         "give --force to make them join again",
@@ -163,12 +173,6 @@ class rotation {
     const cluster::etcd_access next = cluster::own_etcd_files(staging_);
     if (!settings_.etcd.endpoints.empty()) {
       throw std::runtime_error("this cluster uses an etcd of your own; renew its certificates there");
-    }
-    if (request_.step != rotation_step::start && !request_.force) {
-      const std::string& trusted = request_.step == rotation_step::finish ? next.ca_file : live.ca_file;
-      require_members_restarted(cluster_, cluster::fingerprint_of(live),
-                                {http::make_tls_client(trusted, next.certificate_file, next.key_file)});
-      require_origins_restarted(cluster_, secrets_.generation());
     }
     if (request_.step == rotation_step::start) {
       cluster::issue_etcd_files(staging_, cluster::etcd_hosts(settings_));

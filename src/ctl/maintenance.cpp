@@ -45,10 +45,7 @@ http::http_client_options etcd_client(const cluster_file& file, const std::strin
 }  // namespace
 
 maintenance::maintenance(cluster_file file, maintenance_limits limits)
-    : file_(std::move(file)),
-      origins_(origins_of(file_)),
-      limits_(limits),
-      client_(client_options_for(file_)) {}
+    : file_(std::move(file)), origins_(origins_of(file_)), limits_(limits) {}
 
 std::string maintenance::poll_until_clear(millis limit_ms, const std::function<std::string()>& blocker) {
   const auto deadline = std::chrono::steady_clock::now() + std::chrono::milliseconds(limit_ms);
@@ -75,8 +72,27 @@ void maintenance::await(const std::function<std::string()>& blocker) const {
   }
 }
 
+void maintenance::persist(const std::function<void()>& request) const {
+  await([&] {
+    request();
+    return "";
+  });
+}
+
+util::json maintenance::ask(std::string_view verb, const std::string& target, std::string_view body) {
+  util::json answer;
+  const auto request = [&] { answer = request_cluster(origins_, verb, target, body); };
+  answered_ ? persist(request) : request();
+  answered_ = true;
+  return answer;
+}
+
+bool maintenance::is_removed(const std::string& machine) {
+  return entries({machine}).at(0).at("state") == "removed";
+}
+
 name_list maintenance::machines(const name_list& names) {
-  const util::json map = request_cluster(origins_, "GET", "/v1/cluster");
+  const util::json map = ask("GET", "/v1/cluster");
   name_list found;
   for (const std::string& name : names) {
     const std::size_t before = found.size();
@@ -99,7 +115,7 @@ name_list maintenance::machines(const name_list& names) {
 }
 
 name_list maintenance::machines_in_state(std::string_view state) {
-  const util::json map = request_cluster(origins_, "GET", "/v1/cluster");
+  const util::json map = ask("GET", "/v1/cluster");
   name_list found;
   for (const util::json& node : map.at("nodes")) {
     if (node.at("role") == "edge" && node.at("state") == state) {
@@ -110,7 +126,7 @@ name_list maintenance::machines_in_state(std::string_view state) {
 }
 
 std::vector<util::json> maintenance::entries(const name_list& machines) {
-  const util::json map = request_cluster(origins_, "GET", "/v1/cluster");
+  const util::json map = ask("GET", "/v1/cluster");
   std::vector<util::json> found;
   std::ranges::copy_if(map.at("nodes"), std::back_inserter(found), [&](const util::json& node) {
     return std::ranges::find(machines, node.at("name").get<std::string>()) != machines.end();
@@ -118,9 +134,8 @@ std::vector<util::json> maintenance::entries(const name_list& machines) {
   return found;
 }
 
-void maintenance::send_command(const name_list& names, std::string_view what,
-                               std::optional<std::uint64_t> after) {
-  const util::json map = request_cluster(origins_, "GET", "/v1/cluster");
+void maintenance::send_command(const name_list& names, std::string_view what) {
+  const util::json map = ask("GET", "/v1/cluster");
   for (const std::string& name : names) {
     const auto is_in_use = [&](const util::json& node) {
       return (node.at("name") == name || node.value("site", util::json()) == name) &&
@@ -132,9 +147,8 @@ void maintenance::send_command(const name_list& names, std::string_view what,
   }
   for (auto name = names.begin(); name != names.end(); ++name) {
     try {
-      request_cluster(origins_, "POST",
-                      fmt::format("/v1/cluster/{}/{}/{}{}", is_site(map, *name) ? "sites" : "machines", *name,
-                                  what, following(after.value_or(map.at("epoch").get<std::uint64_t>()))));
+      ask("POST", fmt::format("/v1/cluster/{}/{}/{}{}", is_site(map, *name) ? "sites" : "machines", *name,
+                              what, following(map.at("epoch"))));
     } catch (const std::runtime_error& error) {
       if (name == names.begin()) {
         throw;
@@ -162,7 +176,7 @@ std::string maintenance::unheard_blocker(const std::string& machine) {
 
 std::string maintenance::drain_blocker(const name_list& machines, silent_machines silent,
                                        std::uint64_t& viewers) {
-  const util::json status = request_cluster(origins_, "GET", "/v1/status");
+  const util::json status = ask("GET", "/v1/status");
   std::map<std::string, util::json> left_at;
   for (const util::json& site : status.at("sites")) {
     for (const util::json& name : site.at("drained")) {
@@ -176,6 +190,9 @@ std::string maintenance::drain_blocker(const name_list& machines, silent_machine
   for (const std::string& name : machines) {
     util::json& left = left_at[name];
     if (left["viewers"].is_null()) {
+      if (is_removed(name)) {
+        continue;
+      }
       return fmt::format("the origins cannot tell whether {} has viewers", name);
     }
     if (left.value("silent", false) && silent == silent_machines::awaited) {
@@ -193,21 +210,35 @@ std::string maintenance::drain_blocker(const name_list& machines, silent_machine
   return "";
 }
 
-void maintenance::await_handover(const name_list& machines, silent_machines silent) {
+std::vector<util::json> maintenance::await_moves(const name_list& machines, silent_machines silent) {
+  std::vector<util::json> keeping;
   await([&] {
-    for (const util::json& entry : entries(machines)) {
-      if (entry.at("shards") != 0 && (silent == silent_machines::awaited || !entry.value("silent", false))) {
-        return fmt::format("{} still keeps {} shards", entry.at("name").get<std::string>(),
-                           entry.at("shards").get<int>());
-      }
-    }
-    return std::string();
+    keeping = entries(machines);
+    std::erase_if(keeping, [&](const util::json& entry) {
+      return entry.at("shards") == 0 || (silent == silent_machines::left && entry.value("silent", false));
+    });
+    const auto moving =
+        std::ranges::find_if(keeping, [](const util::json& entry) { return !entry.contains("stranded"); });
+    return moving == keeping.end()
+               ? ""
+               : fmt::format("{} still keeps {} shards", moving->at("name").get<std::string>(),
+                             moving->at("shards").get<int>());
   });
+  return keeping;
+}
+
+void maintenance::await_handover(const name_list& machines, silent_machines silent) {
+  if (const std::vector<util::json> stranded = await_moves(machines, silent); !stranded.empty()) {
+    throw std::runtime_error(fmt::format(
+        "{} is out of service, but its shards have nowhere to go without {}. Start, drain or remove what is "
+        "down, and run this again",
+        stranded.front().at("name").get<std::string>(), fmt::join(machines_in_state("dead"), ", ")));
+  }
 }
 
 void maintenance::await_whole_shards() {
   await([&] {
-    const int count = request_cluster(origins_, "GET", "/v1/cluster").value("short_shards", 0);
+    const int count = ask("GET", "/v1/cluster").value("short_shards", 0);
     return count == 0 ? "" : fmt::format("{} shards are still short of replicas", count);
   });
 }
@@ -219,34 +250,61 @@ std::uint64_t maintenance::drain(const name_list& names, silent_machines silent)
     throw std::runtime_error(
         "No active machine would be left, so none was drained. Add or undrain another first");
   }
-  send_command(names, "drain");
-  return await_drained(leaving, silent);
+  // An autoscaler may add an edge to a site meanwhile, in place of one that it sees being drained.
+  for (name_list awaited = leaving;; awaited = machines(names)) {
+    send_command(names, "drain");
+    await_handover(awaited, silent);
+    const std::uint64_t viewers = await_viewers(awaited, silent);
+    if (std::ranges::all_of(machines(names),
+                            [&](const std::string& name) { return std::ranges::count(awaited, name) > 0; })) {
+      return viewers;
+    }
+  }
 }
 
-std::uint64_t maintenance::drain_for_restart(const name_list& machines) {
-  const util::json map = request_cluster(origins_, "GET", "/v1/cluster");
+bool maintenance::send_unless_overtaken(const std::string& machine, std::string_view what) {
+  try {
+    ask("POST", fmt::format("/v1/cluster/machines/{}/{}{}", machine, what, following(drained_epoch_)));
+    return true;
+  } catch (const refusal& refused) {
+    if (refused.status != 409) {
+      throw;
+    }
+    return false;
+  }
+}
+
+std::uint64_t maintenance::drain_for_restart(name_list& machines) {
+  const util::json map = ask("GET", "/v1/cluster");
   for (const util::json& node : map.at("nodes")) {
-    if (const std::string name = node.at("name");
-        node.at("state") == "draining" && std::ranges::count(machines, name) > 0) {
-      throw std::runtime_error(fmt::format("someone else has just drained {}; run this again", name));
+    if (node.at("state") != "active") {
+      std::erase(machines, node.at("name").get<std::string>());
     }
   }
   drained_epoch_ = map.at("epoch");
   try {
-    send_command(machines, "drain-for-restart", drained_epoch_);
+    std::erase_if(machines,
+                  [&](const std::string& name) { return !send_unless_overtaken(name, "drain-for-restart"); });
   } catch (const refusal& refused) {
     if (refused.status != 404) {
       throw;
     }
-    send_command(machines, "drain", drained_epoch_);  // origins of 0.4.0 know no other kind
-    drained_epoch_ =
-        request_cluster(origins_, "GET", "/v1/cluster").at("epoch");  // its undoing must follow it
+    send_command(machines, "drain");                         // origins of 0.4.0 know no other kind
+    drained_epoch_ = ask("GET", "/v1/cluster").at("epoch");  // its undoing must follow it
   }
-  return await_drained(machines, silent_machines::awaited);
+  name_list needed;
+  for (const util::json& entry : await_moves(machines, silent_machines::awaited)) {
+    if (entry.at("stranded") == "needed") {
+      std::erase(machines, needed.emplace_back(entry.at("name")));
+    }
+  }
+  if (!needed.empty()) {
+    undo_drain(needed);
+  }
+  return await_viewers(machines, silent_machines::awaited);
 }
 
-std::uint64_t maintenance::await_drained(const name_list& machines, silent_machines silent) {
-  await_handover(machines, silent);
+std::uint64_t maintenance::await_viewers(const name_list& machines, silent_machines silent) {
   std::uint64_t viewers = 0;
   poll_until_clear(limits_.for_viewers_ms, [&] {
     const std::string blocker = drain_blocker(machines, silent, viewers);
@@ -270,15 +328,15 @@ void maintenance::require_keys(const util::json& entry, std::uint32_t generation
   }
 }
 
+name_list maintenance::undo_drain(const name_list& machines) {
+  await_health(machines);
+  name_list returning = machines;
+  std::erase_if(returning, [&](const std::string& name) { return !send_unless_overtaken(name, "undrain"); });
+  await_service(returning);
+  return returning;
+}
+
 void maintenance::undrain(const name_list& names) {
-  put_back(names, std::nullopt);
-}
-
-void maintenance::undo_drain(const name_list& names) {
-  put_back(names, drained_epoch_);
-}
-
-void maintenance::put_back(const name_list& names, std::optional<std::uint64_t> after) {
   const name_list returning = machines(names);
   name_list linked;  // one that is barred can become healthy only once it has been released
   for (const util::json& entry : entries(returning)) {
@@ -287,7 +345,7 @@ void maintenance::put_back(const name_list& names, std::optional<std::uint64_t> 
     }
   }
   await_health(linked);
-  send_command(names, "undrain", after);
+  send_command(names, "undrain");
   await_service(returning);
 }
 
@@ -299,14 +357,14 @@ void maintenance::await_all_in_service() {
 }
 
 void maintenance::await_health(const name_list& machines) {
-  const std::uint32_t generation =
-      request_cluster(origins_, "GET", "/v1/status").at("network").value("keys_generation", 0U);
+  const std::uint32_t generation = ask("GET", "/v1/status").at("network").value("keys_generation", 0U);
   for (const util::json& entry : entries(machines)) {
     if (entry.at("state") != "removed") {
       await([&] {
-        std::string blocker = health_blocker(entry.at("name"), entry.at("url"), "/healthz", client_);
+        const std::string blocker =
+            health_blocker(entry.at("name"), entry.at("url"), "/healthz", client_options_for(file_));
         require_keys(entry, generation);
-        return blocker;
+        return blocker.empty() || is_removed(entry.at("name")) ? "" : blocker;
       });
     }
   }
@@ -315,7 +373,7 @@ void maintenance::await_health(const name_list& machines) {
 void maintenance::await_service(const name_list& machines) {
   await([&] {
     for (const util::json& entry : entries(machines)) {
-      if (entry.at("state") != "active") {
+      if (entry.at("state") != "active" && entry.at("state") != "removed") {
         return fmt::format("{} is not active", entry.at("name").get<std::string>());
       }
     }
@@ -340,8 +398,12 @@ std::uint64_t maintenance::remove(const name_list& names) {
   return viewers;
 }
 
+cluster::cluster_map maintenance::roster() {
+  return cluster::roster_from_json(ask("GET", "/v1/cluster")).value_or(cluster::cluster_map());
+}
+
 name_list maintenance::publish(const cluster::cluster_map& roster) {
-  const util::json map = request_cluster(origins_, "GET", "/v1/cluster");
+  const util::json map = ask("GET", "/v1/cluster");
   const std::size_t known = map.at("nodes").size();
   const auto is_of_regions = [&](const cluster::node_entry& node) { return !node.region().empty(); };
   if (!map.contains("origin_rtt_ms") &&
@@ -351,8 +413,7 @@ name_list maintenance::publish(const cluster::cluster_map& roster) {
     throw std::runtime_error(
         "these origins know nothing of regions or of new origins; upgrade every node first");
   }
-  request_cluster(origins_, "PUT", "/v1/cluster/roster" + following(map.at("epoch")),
-                  util::dump(cluster::to_json(roster)));
+  ask("PUT", "/v1/cluster/roster" + following(map.at("epoch")), util::dump(cluster::to_json(roster)));
   name_list added;
   for (auto id = static_cast<int>(known); id < roster.nodes_size(); ++id) {
     if (roster.nodes(id).role() == cluster::edge) {
@@ -405,13 +466,14 @@ std::string maintenance::origin_hosts_blocker(const name_list& origins,
     }
   }
   for (const std::string& name : origins) {
-    if (std::string blocker = health_blocker(name, file_.node(name).url, "/healthz", client_);
+    if (std::string blocker =
+            health_blocker(name, file_.node(name).url, "/healthz", client_options_for(file_));
         !blocker.empty()) {
       return blocker;
     }
   }
   // An origin whose disk has failed still answers for the feed, but is no copy of a new segment.
-  const util::json status = request_cluster(origins_, "GET", "/v1/status");
+  const util::json status = ask("GET", "/v1/status");
   for (const util::json& origin : status.at("origins")) {
     if (origin.at("state") != "ok" && is_awaited(origin.at("name"))) {
       return fmt::format("{} is not healthy ({})", origin.at("name").get<std::string>(),

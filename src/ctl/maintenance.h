@@ -32,17 +32,25 @@ class maintenance {
   name_list machines(const name_list& names);
   /// Those of the map in this state, in order of id.
   name_list machines_in_state(std::string_view state);
+  bool is_removed(const std::string& machine);
+  /// Repeats a request for as long as no origin answers it, as during an election.
+  void persist(const std::function<void()>& request) const;
 
   /// Returns when they keep no shard. The count is of viewers who would not be moved, such as stock players.
   std::uint64_t drain(const name_list& names, silent_machines silent = silent_machines::awaited);
-  /// The same for machines that are about to be restarted. It throws if someone else has drained one.
-  std::uint64_t drain_for_restart(const name_list& machines);
+  /// The same for machines that are about to be restarted. One keeps its shards if they have nowhere to go,
+  /// and can do without it. It drops from the list those that they cannot, or that someone else has taken
+  /// out.
+  std::uint64_t drain_for_restart(name_list& machines);
   /// Returns when they are healthy and active, and every shard is whole.
   void undrain(const name_list& names);
-  /// The same, after drain_for_restart(). It throws if someone else has drained one of them meanwhile.
-  void undo_drain(const name_list& names);
+  /// The same, after drain_for_restart(). It leaves any that someone else has taken out meanwhile, and names
+  /// the rest.
+  name_list undo_drain(const name_list& machines);
   /// Drains them first, and gives the same count.
   std::uint64_t remove(const name_list& names);
+  /// The sites and nodes of the map.
+  cluster::cluster_map roster();
   /// Tells the origins of the sites and nodes that the settings file has gained, and names the new edges.
   name_list publish(const cluster::cluster_map& roster);
 
@@ -61,16 +69,21 @@ class maintenance {
   void await_all_in_service();
 
  private:
+  /// It persists, once the cluster has been seen to run.
+  util::json ask(std::string_view verb, const std::string& target, std::string_view body = {});
   /// The list is made again for each poll, since someone else may remove one meanwhile.
   void await_origin_hosts(const std::function<name_list()>& awaited);
   std::string origin_hosts_blocker(const name_list& origins, const std::function<millis()>& waited_ms);
-  std::uint64_t await_drained(const name_list& machines, silent_machines silent);
+  std::uint64_t await_viewers(const name_list& machines, silent_machines silent);
   void await_health(const name_list& machines);
   void await_service(const name_list& machines);
+  /// Gives the entries of those whose shards have nowhere to go.
+  std::vector<util::json> await_moves(const name_list& machines, silent_machines silent);
   void await_handover(const name_list& machines, silent_machines silent);
-  /// It undoes no command that was given after the map of the epoch `after`, which by default is the newest.
-  void send_command(const name_list& names, std::string_view what, std::optional<std::uint64_t> after = {});
-  void put_back(const name_list& names, std::optional<std::uint64_t> after);
+  /// It undoes no command that is given later.
+  void send_command(const name_list& names, std::string_view what);
+  /// For a restart. False if another command has come since its drain began.
+  bool send_unless_overtaken(const std::string& machine, std::string_view what);
   /// Throws if this edge answers, and has older keys.
   void require_keys(const util::json& entry, std::uint32_t generation) const;
   std::string etcd_blocker(const name_list& members, const util::json& status, millis within_ms);
@@ -87,7 +100,7 @@ class maintenance {
   cluster_file file_;
   cluster_file origins_;  // only they answer for the map
   maintenance_limits limits_;
-  http::http_client_options client_;
+  bool answered_ = false;
   std::uint64_t drained_epoch_ = 0;  // what the undoing of a drain_for_restart() follows
 };
 

@@ -153,6 +153,11 @@ http::http_client_options client_options_for(const cluster_file& cluster) {
   return {tls};
 }
 
+std::string present_token(const cluster_file& cluster) {
+  return cluster.read_from.empty() ? cluster.operator_token
+                                   : read_cluster_file(cluster.read_from).operator_token;
+}
+
 cluster_file origins_of(cluster_file file) {
   std::erase_if(file.nodes, [](const node_record& node) { return node.role != process_role::origin; });
   return file;
@@ -160,7 +165,16 @@ cluster_file origins_of(cluster_file file) {
 
 util::json request_cluster(const cluster_file& cluster, std::string_view verb, const std::string& target,
                            std::string_view body, const call_options& how) {
-  return cluster_call(cluster, {.verb = verb, .target = target, .body = body}, std::nullopt, how).run();
+  try {
+    return cluster_call(cluster, {.verb = verb, .target = target, .body = body}, std::nullopt, how).run();
+  } catch (const refusal& refused) {
+    if (refused.status != 401 || present_token(cluster) == cluster.operator_token) {
+      throw;
+    }
+  }
+  cluster_file rotated = cluster;
+  rotated.operator_token = present_token(cluster);
+  return request_cluster(rotated, verb, target, body, how);
 }
 
 util::json read_promptly(const cluster_file& cluster, const std::string& target) {

@@ -15,6 +15,9 @@ namespace touchline::ctl {
 /// certificates.
 http::http_client_options client_options_for(const cluster_file& cluster);
 
+/// The operator's token, which may have been rotated since the file was read.
+std::string present_token(const cluster_file& cluster);
+
 /// For requests that only an origin can answer.
 cluster_file origins_of(cluster_file file);
 

@@ -30,7 +30,7 @@ void mark_removed(const std::filesystem::path& settings, const std::string& orig
 }  // namespace
 
 name_list maintenance::origins_in_state(std::optional<std::string_view> state) {
-  const util::json map = request_cluster(origins_, "GET", "/v1/cluster");
+  const util::json map = ask("GET", "/v1/cluster");
   name_list found;
   for (const util::json& node : map.at("nodes")) {
     if (node.at("role") == "origin" && (!state || node.at("state") == *state)) {
@@ -57,7 +57,7 @@ void maintenance::remove_origin(const std::string& name, const std::filesystem::
   std::erase_if(origins_.nodes, is_leaving);
 
   // An origin that has only just joined may still lack segments of which this one has a copy.
-  const util::json status = request_cluster(origins_, "GET", "/v1/status");
+  const util::json status = ask("GET", "/v1/status");
   name_list staying;
   for (const util::json& origin : status.at("origins")) {
     if (origin.at("name") != name && origin.at("state") != "down") {
@@ -77,7 +77,7 @@ void maintenance::remove_origin(const std::string& name, const std::filesystem::
   });
   send_command({name}, "remove");
   await([&] {
-    const util::json members = request_cluster(origins_, "GET", "/v1/status").at("etcd");
+    const util::json members = ask("GET", "/v1/status").at("etcd");
     const bool votes = std::ranges::any_of(
         members, [&](const util::json& member) { return member.at("name") == machine.back(); });
     return votes ? fmt::format("{} is still a member of etcd", machine.back()) : "";

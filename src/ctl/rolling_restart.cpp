@@ -27,17 +27,40 @@ name_list across_sites(name_list edges, const cluster_file& file) {
 
 }  // namespace
 
+name_list rolling_restart::restart_edges(maintenance& cluster, name_list batch) const {
+  if (const std::uint64_t viewers = cluster.drain_for_restart(batch); viewers > 0) {
+    report(fmt::format("{} viewers would not be moved, and will use their fallbacks", viewers));
+  }
+  for (const std::string& name : batch) {
+    cluster.persist(confirm_lease);
+    try {
+      if (!cluster.is_removed(name)) {
+        restart(name);
+      }
+    } catch (const std::runtime_error&) {
+      if (!cluster.is_removed(name)) {  // a host that has left may have been switched off
+        throw;
+      }
+    }
+  }
+  return cluster.undo_drain(batch);
+}
+
 name_list rolling_restart::run(maintenance& cluster, const cluster_file& file) const {
   const name_list edges = across_sites(cluster.machines_in_state("active"), file);
   if (edges.size() < 2) {
     throw std::runtime_error(
         "a rolling restart needs two active edges, so that viewers have somewhere to go");
   }
+  std::set<std::string> at_start(edges.begin(), edges.end());
+  for (const char* state : {"draining", "dead", "active"}) {
+    std::ranges::copy(cluster.machines_in_state(state), std::inserter(at_start, at_start.end()));
+  }
   name_list origin_nodes = file.names(process_role::etcd);
   std::ranges::copy(file.names(process_role::origin), std::back_inserter(origin_nodes));
   for (const std::string& name : origin_nodes) {
     cluster.await_origin_hosts();
-    confirm_lease();
+    cluster.persist(confirm_lease);
     report(fmt::format("restarting {}", name));
     restart(name);
     cluster.await_origin_hosts();
@@ -46,10 +69,17 @@ name_list rolling_restart::run(maintenance& cluster, const cluster_file& file) c
 
   const std::size_t size =
       std::clamp<std::size_t>(at_once == 0 ? edges.size() / 10 : at_once, 1, edges.size() / 2);
-  std::set<std::string> restarted;
+  std::set<std::string> tried;
+  name_list left_out;
+  const auto leave_out = [&](const std::string& name, std::string_view why) {
+    report(fmt::format("{} was left out: {}", name, why));
+    left_out.push_back(name);
+  };
+  // An edge that has joined since the start has itself started since.
   const auto not_restarted = [&](std::string_view state) {
     name_list names = cluster.machines_in_state(state);
-    std::erase_if(names, [&](const std::string& name) { return restarted.contains(name); });
+    std::erase_if(names,
+                  [&](const std::string& name) { return tried.contains(name) || !at_start.contains(name); });
     return names;
   };
   // The map is read for each batch, since an edge may have been drained, or have come back, since the start.
@@ -63,28 +93,25 @@ name_list rolling_restart::run(maintenance& cluster, const cluster_file& file) c
     if (batch.empty()) {
       break;
     }
-    confirm_lease();
+    cluster.persist(confirm_lease);
     report(fmt::format("draining and restarting {} ({} to go)", fmt::join(batch, " "), to_go));
-    if (const std::uint64_t viewers = cluster.drain_for_restart(batch); viewers > 0) {
-      report(fmt::format("{} viewers would not be moved, and will use their fallbacks", viewers));
-    }
+    const name_list back = restart_edges(cluster, batch);
     for (const std::string& name : batch) {
-      confirm_lease();
-      restart(name);
+      tried.insert(name);
+      if (std::ranges::count(back, name) == 0 && !cluster.is_removed(name)) {
+        leave_out(name, "someone else has taken it out, or its shards need it while other edges are down");
+      }
     }
-    cluster.undo_drain(batch);
-    restarted.insert(batch.begin(), batch.end());
   }
-  name_list left_out;
   for (const auto& [state, why] :
        {std::pair("draining", "it is drained, perhaps by a restart that was interrupted"),
         {"dead", "it is not heard from"},
         {"active", "it has only just come back"}}) {
     for (const std::string& name : not_restarted(state)) {
-      report(fmt::format("{} was not restarted: {}", name, why));
-      left_out.push_back(name);
+      leave_out(name, why);
     }
   }
+  std::erase_if(left_out, [&](const std::string& name) { return cluster.is_removed(name); });
   return left_out;
 }
 

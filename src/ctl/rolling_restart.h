@@ -19,6 +19,8 @@ struct rolling_restart {
   /// It stops at the first step that fails. It leaves out the edges that stay drained or dead, and names
   /// them.
   name_list run(maintenance& cluster, const cluster_file& file) const;
+  /// One step of that. It names those that it has restarted and put back.
+  name_list restart_edges(maintenance& cluster, name_list batch) const;
 };
 
 }  // namespace touchline::ctl

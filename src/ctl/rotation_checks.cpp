@@ -112,8 +112,9 @@ bool answers(const node_record& node, std::string_view target, const http::http_
 }  // namespace
 
 void require_generation(const cluster_file& cluster, std::uint32_t generation) {
-  require_all(cluster, serving_nodes(cluster), reports(cluster, generation_metric, generation),
-              "copy their keys to their hosts");
+  require_all(
+      cluster, serving_nodes(cluster), reports(cluster, generation_metric, generation),
+      "copy their keys to their hosts, and keep 'touchline enrol' running for those that joined by token");
 }
 
 bool has_generation(const cluster_file& cluster, std::uint32_t generation) {
@@ -122,7 +123,8 @@ bool has_generation(const cluster_file& cluster, std::uint32_t generation) {
 }
 
 bool has_older_keys(const cluster_file& cluster, const std::string& url, std::uint32_t generation) {
-  const http::fetched metrics = metrics_at(cluster, url, client_options_for(cluster));
+  const http::fetched metrics =
+      metrics_at({.operator_token = present_token(cluster)}, url, client_options_for(cluster));
   return metrics.status == 401 || metrics.body.find(cluster::retired_keys_problem) != std::string::npos ||
          value_of(generation_metric, metrics.body).value_or(generation) < generation;
 }

@@ -131,7 +131,12 @@ action declare_restore(CLI::App& app) {
 Examples:
   sudo -u touchline touchline restore --data-dir /var/lib/touchline /srv/after-the-final
   touchline restore --settings /tmp/touchline/touchline.toml backups/monday)");
-  return [options] { return restore(*options); };
+  return [options, &app] {
+    if (app.count("--settings") == 0) {
+      options->here.follow_enrolment();
+    }
+    return restore(*options);
+  };
 }
 
 const command backup_command("backup", "Copy a running cluster's matches, sessions and impressions",

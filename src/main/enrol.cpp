@@ -3,6 +3,7 @@
 
 #include <csignal>
 
+#include "backup/revocation_copy.h"
 #include "ctl/enrolment_client.h"
 #include "ctl/enrolment_server.h"
 #include "main/host_options.h"
@@ -26,7 +27,8 @@ action declare_enrol(CLI::App& app) {
     for (const int signal : {SIGINT, SIGTERM}) {
       loop.on_signal(signal, [&loop] { loop.stop(); });
     }
-    ctl::enrolment_server server(loop, *listen, options->cluster_json());
+    ctl::enrolment_server server(loop, *listen, options->cluster_json(),
+                                 [&] { backup::keep_revocations(options->cluster); });
     fmt::print(stderr, "Hosts can join and leave at http://{}\n", *listen);
     loop.run();
     return 0;
@@ -39,9 +41,19 @@ action declare_leave(CLI::App& app) {
                  "As it was given to 'touchline start --join' (/var/lib/touchline)");
   app.footer(
       "The edge must still be running, and so must 'touchline enrol'.\n\nExample:\n  sudo touchline leave");
-  return [here] {
+  auto force = std::make_shared<bool>();
+  app.add_flag("--force", *force, "Remove it without waiting for its viewers to move");
+  return [here, force] {
     fmt::print(stderr, "Waiting for this edge's viewers and data to move.\n");
-    fmt::print("Removed for good, and safe to stop: {}\n", ctl::leave_cluster(here->enrolment_folder()));
+    const auto [edge, viewers] = ctl::leave_cluster(here->enrolment_folder(), *force);
+    if (viewers > 0) {
+      fmt::print(
+          "{} is drained, but {} viewers would not be moved, so it is not removed. Run this again, or with "
+          "--force.\n",
+          edge, viewers);
+      return 1;
+    }
+    fmt::print("Removed for good, and safe to stop: {}\n", edge);
     return 0;
   };
 }

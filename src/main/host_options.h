@@ -11,6 +11,7 @@
 #include "cluster/config/removed_nodes.h"
 #include "ctl/child_process.h"
 #include "ctl/cluster_layout.h"
+#include "ctl/enrolment_client.h"
 
 namespace touchline::cli {
 
@@ -33,6 +34,14 @@ struct host_options {
   }
   /// Where a host that joined by itself keeps its settings and keys.
   [[nodiscard]] std::filesystem::path enrolment_folder() const { return data_dir / "enrolment"; }
+
+  /// Uses those, if it has any.
+  void follow_enrolment() {
+    if (const std::optional<ctl::enrolled_edge> edge = ctl::enrolled_in(enrolment_folder())) {
+      settings = enrolment_folder() / cluster::settings_file_name;
+      host = edge->host;
+    }
+  }
 
   /// Throws if there are none. Without --host, a cluster that is all on loopback is all on this host.
   [[nodiscard]] std::vector<ctl::node_record> nodes() const {

@@ -2,6 +2,7 @@
 #include <deque>
 #include <fstream>
 #include <set>
+#include <thread>
 
 #include "ctl/child_process.h"
 #include "ctl/enrolment_client.h"
@@ -80,13 +81,26 @@ void check_data_dir(const host_options& here, const std::vector<ctl::node_record
             {{"data_dir", file.data_dir}, {"used", here.data_dir.string()}});
 }
 
+/// The operator provides these as on any other host, where relative paths start from `usual`.
+void link_provided_files(const cluster::settings_file& file, const std::filesystem::path& usual) {
+  for (const std::string& name :
+       {file.geo.database, file.sign_in.jwks_ca_file, file.certificate_file, file.key_file}) {
+    if (const std::filesystem::path place = file.resolve(name);
+        !name.empty() && !exists(place) && exists(usual / name)) {
+      create_directories(place.parent_path());
+      remove(place);
+      create_symlink(usual / name, place);
+    }
+  }
+}
+
 /// A host that has joined before may have edges that were removed, so it runs only its newest.
 start_options after_joining(start_options options) {
   options.join.host = options.here.host_or_own_name();
-  const ctl::enrolled_edge edge = ctl::join_cluster(options.here.enrolment_folder(), options.join);
-  options.here.settings = options.here.enrolment_folder() / cluster::settings_file_name;
-  options.here.host = edge.host;
-  options.only = {edge.name};
+  options.only = {ctl::join_cluster(options.here.enrolment_folder(), options.join).name};
+  const std::filesystem::path usual = absolute(options.here.settings).parent_path();
+  options.here.follow_enrolment();
+  link_provided_files(cluster::read_settings_file(options.here.settings), usual);
   return options;
 }
 
@@ -104,6 +118,10 @@ int run(const start_options& options) {
   std::vector<std::unique_ptr<ctl::child_process>> children(nodes.size());
   std::ranges::transform(nodes, children.begin(),
                          [&](const auto& node) { return start_node(node, options); });
+  std::jthread renewer;
+  if (!options.join.url.empty()) {
+    renewer = std::jthread(ctl::follow_keys, options.here.enrolment_folder());
+  }
   while (!stop.wait(restart_period_ms)) {
     for (std::size_t i = 0; i < nodes.size(); ++i) {
       if (children[i] && !children[i]->running()) {

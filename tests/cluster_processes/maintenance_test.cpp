@@ -164,7 +164,7 @@ TEST(maintenance, a_rolling_restart_undoes_no_drain_but_its_own) {
           },
       .report = [](const std::string&) {}};
   ctl::maintenance steps(cluster.file(), {});
-  EXPECT_THROW(roll.run(steps, cluster.file()), std::runtime_error);
+  EXPECT_EQ(roll.run(steps, cluster.file()), (ctl::name_list{"s1-m0", "s0-m0"}));
   EXPECT_EQ(steps.machines_in_state("draining"), (ctl::name_list{"s0-m0", "s1-m0"}));
   EXPECT_NE(cluster.operate("s0-m0", "/metrics").body.find("\ntouchline_capacity 0\n"), std::string::npos);
 }

@@ -9,6 +9,7 @@
 #include "ctl/rolling_restart.h"
 #include "http/http_server.h"
 #include "support/io_harness.h"
+#include "support/scratch_folder.h"
 
 namespace touchline::ctl {
 namespace {
@@ -31,40 +32,54 @@ class Restart : public ::testing::Test {
                           .role = process_role::origin,
                           .url = fmt::format("http://127.0.0.1:{}", server.port())});
   }
+  void describe(const http::response_handle& reply) const {
+    json nodes = json::array();
+    for (const std::string& name : edges) {
+      nodes.push_back({{"name", name},
+                       {"role", "edge"},
+                       {"site", "s"},
+                       {"state", "active"},
+                       {"shards", 0},
+                       {"url", file.nodes.front().url}});
+    }
+    nodes[0].update(of_a);
+    if (!silent_at.empty()) {
+      nodes[0].update({{"silent", true}, {"url", silent_at}});
+    }
+    reply.json(
+        200, util::dump(
+                 {{"epoch", commands.size()}, {"sites", json::array({{{"name", "s"}}})}, {"nodes", nodes}}));
+  }
   void answer(release of, const http::request& request, const http::response_handle& reply) {
     const std::string path(request.path);
-    if (of == release::v0_4 && (path == "/v1/restart" || path.ends_with("drain-for-restart"))) {
+    if (!token.empty() && !request.header("Authorization").ends_with(token)) {
+      reply.problem(401, "The token is wrong.");
+    } else if (of == release::v0_4 && (path == "/v1/restart" || path.ends_with("drain-for-restart"))) {
       reply.problem(404, "There is no such route.");
     } else if (path == "/v1/status" && !commands.empty() && statuses_refused > 0) {
       --statuses_refused;
       reply.problem(503, "This origin cannot read etcd.");
+    } else if (request.verb == http::method::post && commands_refused > 0) {
+      --commands_refused;
+      reply.problem(503, "This origin cannot read etcd.");
+    } else if (path.ends_with("/a/undrain") && of_a.value("state", "") == "removed") {
+      reply.problem(409, "It has been removed for good.");
     } else if (path == "/v1/restart") {
       if (request.verb == http::method::put) {
         holder = request.body;
       }
       reply.json(200, util::dump({{"holder", holder}, {"version", 1}, {"written", true}}));
     } else if (path == "/v1/cluster") {
-      json nodes = json::array();
-      for (const char* name : {"a", "b"}) {
-        nodes.push_back({{"name", name},
-                         {"role", "edge"},
-                         {"site", "s"},
-                         {"state", "active"},
-                         {"shards", 0},
-                         {"url", file.nodes.front().url}});
-      }
-      if (!silent_at.empty()) {
-        nodes[0].update({{"silent", true}, {"url", silent_at}});
-      }
-      reply.json(200, util::dump({{"epoch", commands.size()}, {"sites", json::array()}, {"nodes", nodes}}));
+      describe(reply);
     } else if (of == release::v0_4 && request.verb == http::method::post &&
                request.parameter("after") != std::to_string(commands.size())) {
       reply.problem(409, "A later command has overtaken this one.");
     } else {
       if (request.verb == http::method::post) {
-        commands.push_back(path.substr(std::string_view("/v1/cluster/machines/").size()));
+        commands.push_back(path.substr(path.find('/', std::string_view("/v1/cluster/").size()) + 1));
+        on_command();
       }
-      json status = json::parse(R"({"network": {}, "origins": [], "sites": [{"drained": ["a", "b"]}]})");
+      json status = json::parse(R"({"network": {}, "origins": [], "sites": [{"drained": ["a", "b", "c"]}]})");
       status["etcd"] = json::parse(R"([{"name": "etcd0", "state": "ok", "answered_ms_ago": 0}])");
       if (path == "/v1/status" && reports_with_deliveries > 0) {
         --reports_with_deliveries;
@@ -101,10 +116,15 @@ class Restart : public ::testing::Test {
   io::loop loop;
   std::list<http::http_server> servers;
   cluster_file file;
+  std::string token;  // any will do if it is empty
   std::string holder;
   int reports_with_deliveries = 0;
   int statuses_refused = 0;  // once a drain has begun
   std::string silent_at;     // the URL of machine a, if the origins cannot hear it
+  int commands_refused = 0;
+  name_list edges{"a", "b"};
+  json of_a = json::object();  // what else the map says of machine a
+  std::function<void()> on_command = [] {};
   name_list commands;
   name_list restarted;
 };
@@ -114,6 +134,51 @@ TEST_F(Restart, WaitsThroughAMomentInWhichNoOriginAnswers) {
   statuses_refused = 2;
   restart([] {});
   EXPECT_EQ(statuses_refused, 0);
+  EXPECT_THAT(restarted, ElementsAre("origin1", "a", "b"));
+}
+
+TEST_F(Restart, RepeatsACommandThatNoOriginAnswers) {
+  add_origin(release::current);
+  on_command = [this] { commands_refused = 1; };
+  restart([] {});
+  EXPECT_THAT(commands, ElementsAre("a/drain-for-restart", "a/undrain", "b/drain-for-restart", "b/undrain"));
+}
+
+TEST_F(Restart, PassesOverEdgesThatJoinOrLeaveMeanwhile) {
+  add_origin(release::current);
+  on_command = [this] {
+    edges = {"a", "b", "c"};
+    of_a["state"] = "removed";
+  };
+  restart([] {});
+  EXPECT_THAT(restarted, ElementsAre("origin1", "b"));
+  EXPECT_THAT(commands, ElementsAre("a/drain-for-restart", "b/drain-for-restart", "b/undrain"));
+}
+
+TEST_F(Restart, PutsBackAnEdgeWhoseShardsCannotDoWithoutIt) {
+  add_origin(release::current);
+  of_a = {{"shards", 8}, {"stranded", "needed"}};
+  restart([] {});
+  EXPECT_THAT(restarted, ElementsAre("origin1", "b"));
+  EXPECT_THAT(commands, ElementsAre("a/drain-for-restart", "a/undrain", "b/drain-for-restart", "b/undrain"));
+}
+
+TEST_F(Restart, ASitesDrainTakesInAnEdgeThatJoinsMeanwhile) {
+  add_origin(release::current);
+  of_a["site"] = "another";
+  on_command = [this] { edges = {"a", "b", "c"}; };
+  serve_during([&] { maintenance(file, {}).drain({"s"}); });
+  EXPECT_THAT(commands, ElementsAre("s/drain", "s/drain"));
+}
+
+TEST_F(Restart, FollowsARotationOfTheOperatorsToken) {
+  add_origin(release::current);
+  const testing::scratch_folder scratch;
+  file.read_from = cluster_json_at(scratch.path());
+  on_command = [this] {
+    write_cluster_file(file.read_from, {.operator_token = token = "next", .nodes = file.nodes});
+  };
+  restart([] {});
   EXPECT_THAT(restarted, ElementsAre("origin1", "a", "b"));
 }
 
@@ -154,7 +219,7 @@ TEST_F(Restart, ADrainFailsIfTheMachineCannotStoreItsDeliveries) {
   reports_with_deliveries = 1'000'000;
   EXPECT_THAT(
       [&] { serve_during([&] { maintenance(file, {.timeout_ms = 0, .for_viewers_ms = 0}).drain({"a"}); }); },
-      testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("a has deliveries")));
+      ::testing::ThrowsMessage<std::runtime_error>(::testing::HasSubstr("a has deliveries")));
 }
 
 TEST_F(Restart, ADrainCallsASilentMachineSafeOnlyIfItHasStopped) {
@@ -163,7 +228,8 @@ TEST_F(Restart, ADrainCallsASilentMachineSafeOnlyIfItHasStopped) {
   silent_at = file.nodes.back().url;
   file.nodes.pop_back();
   const auto drain = [&] { serve_during([&] { maintenance(file, {}).drain({"a"}); }); };
-  EXPECT_THAT(drain, testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("may have deliveries")));
+  EXPECT_THAT(drain,
+              ::testing::ThrowsMessage<std::runtime_error>(::testing::HasSubstr("may have deliveries")));
   EXPECT_NO_THROW(serve_during([&] {
     maintenance(file, {}).drain({"a"}, maintenance::silent_machines::left);
   })) << "it can still be removed";

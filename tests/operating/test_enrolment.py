@@ -1,10 +1,13 @@
 """Hosts that join and leave by themselves. Each is another loopback address."""
 import base64
+import itertools
 import json
+import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from encoder.rig import until
+from independent.cluster import Cluster
 from takeover.processes import start
 
 from .support import PROGRAM, OnACluster
@@ -37,8 +40,7 @@ class Enrolment(OnACluster):
 
     def test_hosts_join_at_once_and_leave_at_once(self) -> None:
         hosts = ["127.0.0.2", "127.0.0.3", "127.0.0.4"]
-        for host in hosts:
-            self.run_on(*self.joining(host, host, self.token))
+        services = [self.run_on(*self.joining(host, host, self.token)) for host in hosts]
         for url in until(lambda: self.edges("active"), lambda urls: len(urls) == 6):
             until(lambda: self.rig.request("GET", url + "/readyz").status == 200)
 
@@ -63,6 +65,73 @@ class Enrolment(OnACluster):
         self.assertEqual(scraped, self.edges("active"))
         self.assertEqual(self.edges_that_commands_know(), scraped)
 
+        services[0].terminate()
+        services[0].wait()
         self.run_on(*self.joining(hosts[0], hosts[0], self.token))
         until(lambda: len(self.edges("active")) == 4)
         self.assertEqual(self.edges_that_commands_know(), self.edges("active"))
+        self.assertIn(self.edges("active")[-1], self.edges("removed"), "it has its old port")
+
+    def test_an_edge_with_a_viewer_who_stays_leaves_only_by_force(self) -> None:
+        self.run_on(*self.joining("host", "127.0.0.2", self.token))
+        edge = until(lambda: self.edges("active"), lambda urls: len(urls) == 4)[-1]
+        until(lambda: self.rig.request("GET", edge + "/readyz").status == 200)
+        match = self.rig.create_match()
+        segment = self.rig.cluster.origins[0].url + match + "/segments/0"
+        stamp = {"Touchline-Time": str(int(time.time() * 1000))}
+        until(
+            lambda: self.rig.request("PUT", segment, b"video", self.rig.cluster.publisher_token, stamp).status
+            // 100
+            == 2
+        )
+        joined = Cluster(self.rig.folder / "cluster").edges[-1]
+        members = (f"member-{number}" for number in itertools.count())
+        session = until(
+            lambda: str(self.rig.join(match, joined, next(members))["urls"][0]),
+            lambda url: url.startswith(edge),
+        )
+        words = ["leave", "--data-dir", str(self.rig.folder / "host")]
+        leaving = self.run_on(*words)
+        while leaving.poll() is None:
+            for name in "live.m3u8", "0.m4s":
+                self.rig.request("GET", f"{session}/{name}")
+            time.sleep(0.5)
+        self.assertEqual((leaving.returncode, self.edges("draining")), (1, [edge]))
+        self.command(*words, "--force")
+        self.assertEqual(self.edges("removed"), [edge])
+
+    def test_force_is_advised_for_a_dead_edge_only_if_no_viewer_needs_the_key(self) -> None:
+        host = self.run_on(*self.joining("host", "127.0.0.2", self.token))
+        until(lambda: len(self.edges("active")) == 4)
+        self.rig.create_match()
+        for step in "start", "switch":
+            self.command("rotate", "session_key", step)
+        host.terminate()
+        host.wait()
+        self.assertIn("may need the old key", self.command("rotate", "session_key", "finish", status=2))
+
+    def test_a_host_follows_rotations_and_joins_again_after_it_was_removed(self) -> None:
+        words = self.joining("host", "127.0.0.2", self.token)
+        settings = self.rig.folder / "cluster/touchline.toml"
+        unfinished = 'name = "s0-m0"\npublic_url = "http://127.0.0.9:1"\n'
+        settings.write_text(settings.read_text().replace('name = "s0-m0"\n', unfinished))
+        before = self.edges("active")
+        host = self.run_on(*words)
+        self.assertEqual(until(lambda: self.edges("active"), lambda urls: len(urls) == 4)[:3], before)
+        self.assertEqual(self.edges_that_commands_know(), self.edges("active"))
+        settings.write_text(settings.read_text().replace(unfinished, 'name = "s0-m0"\n'))
+
+        enrolment = self.rig.folder / "host/enrolment"
+        given = self.rig.folder / "cluster/hosts/127.0.0.2/keys/secrets.json"
+        for step in "start", "switch", "finish":
+            self.command("rotate", "monitor_token", step)
+            until(lambda: (enrolment / "keys/secrets.json").read_text() == given.read_text())
+
+        self.command("backup", self.rig.folder / "backup")
+        self.command("remove", "s1-m1")
+        host.terminate()
+        host.wait()
+        restored = self.command("restore", "--data-dir", self.rig.folder / "host", self.rig.folder / "backup")
+        self.assertIn("Restored", restored)
+        self.run_on(*words)
+        until(lambda: len(self.edges("active")) == 4)

@@ -218,6 +218,31 @@ TEST(Layout, ASiteThatHasNeverStartedStopsNoRepair) {
   }
 }
 
+TEST(Layout, WithOneSiteOfThreeLostAMachineIsDrainedIntoItsOwnSite) {
+  cluster_map map = planned(3, 2);
+  set_site(map, 2, cluster::dead);
+  EXPECT_EQ(settle(map), 0);
+  map.mutable_nodes(0)->set_state(cluster::draining);
+  EXPECT_FALSE(shard_layout(map).is_stranded(0));
+  settle(map);
+  for (const cluster::shard_entry& entry : map.shards()) {
+    EXPECT_FALSE(is_member(entry, 0));
+    EXPECT_EQ(sites_of(map, entry), 3U);
+  }
+}
+
+TEST(Layout, TheLastRunningMachineOfOneSiteOfThreeKeepsItsShards) {
+  cluster_map map = planned(3, 2);
+  map.mutable_nodes(0)->set_state(cluster::dead);
+  settle(map);
+  map.mutable_nodes(1)->set_state(cluster::draining);
+  EXPECT_EQ(settle(map), 0);
+  EXPECT_TRUE(shard_layout(map).is_stranded(1));
+  EXPECT_TRUE(is_spare(map, 1));
+  set_site(map, 2, cluster::dead);
+  EXPECT_FALSE(is_spare(map, 1));
+}
+
 TEST(Layout, AHandoverToAMachineThatDiesIsAbandoned) {
   cluster_map map = planned(4, 1);
   handover_planner plan;

@@ -35,7 +35,7 @@ std::map<std::string, host_needs> needs_by_host(const settings_file& file, const
     if (node.role != process_role::etcd) {
       const certificate_paths https = certificate_of(file, node);
       needs.nodes.push_back(node.id);
-      needs.files.insert({https.certificate_file, https.key_file});
+      needs.files.insert({https.certificate_file, https.key_file, file.resolve(file.sign_in.jwks_ca_file)});
     }
     if (node.role == process_role::origin) {
       needs.files.insert({file.resolve(file.archive.credentials_file), file.resolve(file.archive.ca_file)});

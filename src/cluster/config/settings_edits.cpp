@@ -35,6 +35,15 @@ std::string with_origin_removed(const std::string& text, const settings_file& fi
   return assign(text, *top["node"][place].as_table(), "removed", "true", found->line);
 }
 
+std::string with_ports(std::string text, std::size_t place, std::uint16_t port, std::uint16_t peer_port) {
+  for (const auto& [key, value] : {std::pair("port", port), {"peer_port", peer_port}}) {
+    const toml::table top = toml::parse(text);
+    const toml::table& node = *top["node"][place].as_table();
+    text = assign(text, node, key, std::to_string(value), node.source().begin.line);
+  }
+  return text;
+}
+
 std::string with_origin_rtt(const std::string& text, std::uint32_t rtt_ms) {
   const toml::table top = toml::parse(text);
   const toml::node* version = top.get("version");

@@ -155,7 +155,11 @@ class cluster_routes::state {
     }
     util::json document = cluster::to_json(node_.view.map());
     document["short_shards"] = sessions::short_shards(node_.view.map());
+    const sessions::shard_layout layout(node_.view.map());
     for (node_id id = 0; node_.view.knows(id); ++id) {
+      if (layout.is_stranded(id)) {
+        document["nodes"][id]["stranded"] = sessions::is_spare(node_.view.map(), id) ? "spare" : "needed";
+      }
       const std::optional<millis> silent_ms = silence_ms(id);
       document["nodes"][id]["heard_ms_ago"] = silent_ms ? util::json(*silent_ms) : util::json();
     }

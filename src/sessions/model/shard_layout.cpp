@@ -128,9 +128,33 @@ std::size_t shard_layout::stride(site_id site) const {
   return machines_.at(site).size() <= 4 ? 8 : 4;
 }
 
+bool shard_layout::can_plan() const {
+  return shape_.running >= std::clamp<std::size_t>(shape_.replicas, 1, 3);
+}
+
+node_set shard_layout::moved_within_sites(const cluster::shard_entry& entry, std::size_t ordinal) const {
+  node_set replicas(entry.replicas().begin(), entry.replicas().end());
+  for (const node_id replica : entry.replicas()) {
+    if (node(replica).state() == cluster::draining) {
+      add_machine(replicas, {node(replica).site(), ordinal}, cluster::active);
+      if (std::cmp_greater(replicas.size(), entry.replicas_size())) {
+        replicas.erase(std::ranges::find(replicas, replica));
+      }
+    }
+  }
+  return replicas;
+}
+
+bool shard_layout::is_stranded(node_id machine) const {
+  return !can_plan() && node(machine).state() == cluster::draining &&
+         std::ranges::any_of(map_.shards(), [&](const cluster::shard_entry& entry) {
+           return holds(entry.replicas(), machine) && holds(moved_within_sites(entry, 0), machine);
+         });
+}
+
 node_set shard_layout::replicas_for(node_id home, std::size_t ordinal) const {
   node_set replicas;
-  if (shape_.running < std::clamp<std::size_t>(shape_.replicas, 1, 3)) {
+  if (!can_plan()) {
     return replicas;
   }
   if (node(home).state() == cluster::active) {
@@ -196,6 +220,16 @@ void shard_layout::add_machine(node_set& replicas, place where, cluster::node_st
 std::size_t short_shards(const cluster::cluster_map& map) {
   const shard_layout plan(map);
   return std::ranges::count_if(map.shards(), [&](const auto& entry) { return !plan.is_whole(entry); });
+}
+
+bool is_spare(const cluster::cluster_map& map, node_id drained) {
+  return std::ranges::all_of(map.shards(), [&](const cluster::shard_entry& entry) {
+    node_set active;
+    std::ranges::copy_if(members_of(entry), std::back_inserter(active), [&](node_id member) {
+      return is_active(map.nodes(static_cast<int>(member))) && !holds(entry.learners(), member);
+    });
+    return !is_member(entry, drained) || is_write_quorum(entry, active);
+  });
 }
 
 }  // namespace touchline::sessions

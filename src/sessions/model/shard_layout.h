@@ -25,6 +25,10 @@ class shard_layout {
   /// `ordinal` counts the shards whose homes are in the same site. Empty if too few machines are running to
   /// keep the shard as safely as the network's shape promises.
   [[nodiscard]] node_set replicas_for(node_id home, std::size_t ordinal) const;
+  /// In that case, a machine that is drained can still pass its copy to another of its own site.
+  [[nodiscard]] node_set moved_within_sites(const cluster::shard_entry& entry, std::size_t ordinal) const;
+  /// It is being drained, and has nowhere to move its shards until a dead machine returns or is removed.
+  [[nodiscard]] bool is_stranded(node_id machine) const;
   /// The shard survives all the faults that the running machines let it survive: it has the planned number of
   /// replicas, as far apart as planned, and no more of them are absent or learners than must be. Otherwise it
   /// is *short*.
@@ -46,6 +50,7 @@ class shard_layout {
   };
 
   static shape shape_of(const cluster::cluster_map& map);
+  [[nodiscard]] bool can_plan() const;
   [[nodiscard]] std::size_t stride(site_id site) const;
   [[nodiscard]] std::vector<place> places_for(node_id home, std::size_t ordinal) const;
   void add_machine(node_set& replicas, place where, cluster::node_state state) const;
@@ -59,5 +64,7 @@ class shard_layout {
 
 /// How many shards are not whole.
 std::size_t short_shards(const cluster::cluster_map& map);
+/// Each shard of that machine has a quorum of active ones.
+bool is_spare(const cluster::cluster_map& map, node_id drained);
 
 }  // namespace touchline::sessions

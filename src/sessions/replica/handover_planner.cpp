@@ -44,8 +44,11 @@ std::vector<node_set> wanted_replicas(cluster::cluster_map& map, const shard_lay
   std::vector<bool> is_home(map.nodes_size());
   for (const cluster::shard_entry& entry : map.shards()) {
     is_home.at(entry.home()) = true;
-    wanted.push_back(
-        plan.replicas_for(entry.home(), in_site[map.nodes(static_cast<int>(entry.home())).site()]++));
+    const std::size_t ordinal = in_site[map.nodes(static_cast<int>(entry.home())).site()]++;
+    wanted.push_back(plan.replicas_for(entry.home(), ordinal));
+    if (wanted.back().empty() && !entry.founding()) {
+      wanted.back() = plan.moved_within_sites(entry, ordinal);
+    }
   }
   for (node_id home = 0; home < is_home.size(); ++home) {
     const cluster::node_entry& node = map.nodes(static_cast<int>(home));
