@@ -20,8 +20,7 @@ Only `add` adds one. An origin's own settings can add an edge, but that would ha
 ## What can go wrong in etcd
 
 - **A new voter counts before it runs.** With one of three dead, adding a fourth leaves two of four, and no quorum to undo it. So a new member first
-  checks that the working ones are a majority without it, and `remove` lets a lost origin go first, down to two. etcd's learners would do the same,
-  but 3.4 allows only one, and something would have to promote it. They were not tried.
+  checks that the working ones are a majority without it, and `remove` lets a lost origin go first, down to two.
 - **Two members that join at once.** etcd refuses to start if the members have changed since it was added. With three origins that could not
   happen, since two members away leave no quorum. With five, it is what a returning region does. Members now take turns by a key in etcd.
   At first they took none while etcd held no map, because only an etcd that has never been written counts as new. Then five were founded: three formed a quorum,
@@ -30,6 +29,20 @@ Only `add` adds one. An origin's own settings can add an edge, but that would ha
 - **The certificate names every host,** and 0.5.0 threw its authority's key away. etcd 3.4 always checks the name of the peer that it dials, and reads its
   authorities only at the start. So each new host would have cost three rounds of restarts. The operator's folder now keeps that key. It already held
   etcd's own key, so it opens nothing more. An older cluster needs one rotation.
+
+## The standby
+
+A replacement puts two of four origins in one region, for as long as the archive takes to copy.
+
+| Option | Outcome |
+|---|---|
+| Refuse half, and remove first | Two origins survive no loss at all, for just as long. |
+| Keep the new member out of etcd until `remove` | The old one would go before the new one had been seen to work, and etcd would be a member short while it caught up. |
+| Store each origin's step in the map | Going from five origins to four, a restore and `init` would each have to set it. |
+| **Derive the votes from the map** | Chosen. The newest origin of a region with half has none, and its member is an etcd learner. There is never more than one, which is all that etcd 3.4 allows. |
+
+The learner is promoted before its predecessor is removed. The other order would leave two voters for a moment, and so expose two regions where this exposes one.
+etcd has no way to make both changes in one write.
 
 ## A power loss with one machine away
 

@@ -201,7 +201,7 @@ void switch_over(const cluster::node_settings& node, const cluster::data_owner& 
   if (node.role == cluster::process_role::etcd) {
     const origin::member_disk disk(node.data_dir);
     disk.set_log_aside(std::nullopt);
-    disk.mark_unused();
+    disk.mark_restored();
   } else if (cluster::place_of(node.data_dir, owner) != node.data_dir) {
     cluster::reassign_data_folder(node.data_dir, owner);
   }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "cluster/regions.h"
+
 namespace touchline::cluster {
 
 map_view::map_view(node_id self, cluster_map first) : self_(self), map_(std::move(first)) {
@@ -48,11 +50,11 @@ std::vector<page_id> map_view::awaited_pages() const {
 
 void map_view::index() {
   machines_.assign(map_.sites_size(), {});
-  origins_.clear();
+  origins_ = started_origins(map_, self_);
+  voters_ = voters_among(map_, origins_);
   for (node_id id = 0; knows(id); ++id) {
-    const bool awaited = node(id).role() == origin && node(id).unstarted() && id != self_;
-    if (node(id).state() != removed && !awaited) {
-      (node(id).role() == origin ? origins_ : machines_.at(node(id).site())).push_back(id);
+    if (node(id).role() == edge && node(id).state() != removed) {
+      machines_.at(node(id).site()).push_back(id);
     }
   }
 }

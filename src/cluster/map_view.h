@@ -38,6 +38,8 @@ class map_view {
   /// In order of id. These leave out removed nodes, and other origins that are `unstarted`.
   [[nodiscard]] const std::vector<node_id>& machines_of(site_id site) const { return machines_.at(site); }
   [[nodiscard]] const std::vector<node_id>& origins() const { return origins_; }
+  /// The same without the standby (regions.h). A majority of these confirms a write.
+  [[nodiscard]] const std::vector<node_id>& voters() const { return voters_; }
 
   /// Takes the map if its epoch is higher, and tells the watchers. If it names pages that this node lacks, it
   /// waits here for them, and the result is false.
@@ -69,6 +71,7 @@ class map_view {
   bool unconfirmed_ = false;
   std::vector<std::vector<node_id>> machines_;
   std::vector<node_id> origins_;
+  std::vector<node_id> voters_;
   std::vector<std::function<void()>> watchers_;
 };
 

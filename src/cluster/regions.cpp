@@ -3,9 +3,14 @@
 #include <fmt/format.h>
 
 #include <map>
+#include <utility>
+
+#include "cluster/features.h"
 
 namespace touchline::cluster {
 namespace {
+
+constexpr std::size_t fewest_to_lose_one = 3;
 
 std::map<std::string, std::size_t> origins_by_region(const cluster_map& map) {
   std::map<std::string, std::size_t> counts;
@@ -19,12 +24,38 @@ std::map<std::string, std::size_t> origins_by_region(const cluster_map& map) {
 
 }  // namespace
 
+std::vector<node_id> started_origins(const cluster_map& map, node_id self) {
+  std::vector<node_id> started;
+  for (node_id id = 0; std::cmp_less(id, map.nodes_size()); ++id) {
+    const node_entry& node = map.nodes(static_cast<int>(id));
+    if (node.role() == origin && node.state() != removed && (!node.unstarted() || id == self)) {
+      started.push_back(id);
+    }
+  }
+  return started;
+}
+
+std::vector<node_id> voters_among(const cluster_map& map, std::vector<node_id> started) {
+  std::map<std::string_view, std::vector<node_id>> by_region;
+  for (const node_id id : started) {
+    by_region[map.nodes(static_cast<int>(id)).region()].push_back(id);
+  }
+  // An origin of 0.6.0 would take a member without a vote to be down.
+  if (by_region.size() >= fewest_to_lose_one && all_nodes_have(map, feature::stated_features)) {
+    const auto half = std::ranges::find_if(
+        by_region, [&](const auto& region) { return 2 * region.second.size() == started.size(); });
+    if (half != by_region.end()) {
+      std::erase(started, half->second.back());
+    }
+  }
+  return started;
+}
+
 std::size_t region_count(const cluster_map& map) {
   return origins_by_region(map).size();
 }
 
 std::string region_problem(const cluster_map& map) {
-  constexpr std::size_t fewest_to_lose_one = 3;
   const std::map<std::string, std::size_t> counts = origins_by_region(map);
   std::size_t origins = 0;
   for (const auto& [region, count] : counts) {

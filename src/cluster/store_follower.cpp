@@ -13,7 +13,7 @@ void store_follower::heard(node_id peer, store_id theirs) {
   }
   const std::size_t agreeing =
       std::ranges::count_if(named_by_origin_, [&](const auto& named) { return named.second == theirs; });
-  if (own_ == no_store || 2 * agreeing > view_.origins().size()) {
+  if (own_ == no_store || 2 * agreeing > view_.voters().size()) {
     on_change_(theirs);
   }
 }

@@ -59,7 +59,7 @@ class maintenance {
   void await_origin_hosts();
   /// Those of the map, or those in this state.
   name_list origins_in_state(std::optional<std::string_view> state = {});
-  /// Returns when those origins have started, have their copy of every segment, and vote in etcd.
+  /// Returns when those origins have started, have their copy of every segment, and are members of etcd.
   void await_origins(const name_list& names);
   /// Returns when its member has left etcd. It also marks the settings, and takes it out of that
   /// cluster.json.
@@ -73,6 +73,7 @@ class maintenance {
   util::json ask(std::string_view verb, const std::string& target, std::string_view body = {});
   /// The list is made again for each poll, since someone else may remove one meanwhile.
   void await_origin_hosts(const std::function<name_list()>& awaited);
+  void await_copies(const std::function<name_list()>& awaited);
   std::string origin_hosts_blocker(const name_list& origins, const std::function<millis()>& waited_ms);
   std::uint64_t await_viewers(const name_list& machines, silent_machines silent);
   void await_health(const name_list& machines);

@@ -47,6 +47,14 @@ void maintenance::await_origins(const name_list& names) {
     return late == names.end() ? "" : fmt::format("{} has not started", *late);
   });
   await_origin_hosts([&names] { return names; });
+  await_copies([&names] { return names; });
+}
+
+void maintenance::await_copies(const std::function<name_list()>& awaited) {
+  await([&] {
+    const name_list behind = lacking_archive(file_, awaited());
+    return behind.empty() ? "" : fmt::format("{} does not yet have a copy of all the video", behind.front());
+  });
 }
 
 void maintenance::remove_origin(const std::string& name, const std::filesystem::path& cluster_json) {
@@ -60,10 +68,11 @@ void maintenance::remove_origin(const std::string& name, const std::filesystem::
   const util::json status = ask("GET", "/v1/status");
   name_list staying;
   for (const util::json& origin : status.at("origins")) {
-    if (origin.at("name") != name && origin.at("state") != "down") {
+    if (origin.at("state") != "down") {
       staying.push_back(origin.at("name"));
     }
   }
+  const bool can_supply = std::erase(staying, name) > 0;
   const auto still_staying = [&] {
     for (const std::string& removed : origins_in_state("removed")) {
       std::erase(staying, removed);
@@ -71,10 +80,9 @@ void maintenance::remove_origin(const std::string& name, const std::filesystem::
     return staying;
   };
   await_origin_hosts(still_staying);
-  await([&] {
-    const name_list behind = lacking_archive(file_, still_staying());
-    return behind.empty() ? "" : fmt::format("{} does not yet have the whole archive", behind.front());
-  });
+  if (can_supply) {
+    await_copies(still_staying);
+  }
   send_command({name}, "remove");
   await([&] {
     const util::json members = ask("GET", "/v1/status").at("etcd");

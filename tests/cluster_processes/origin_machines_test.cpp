@@ -15,6 +15,9 @@ using ::testing::HasSubstr;
 
 class origin_machines : public ::testing::Test {
  protected:
+  explicit origin_machines(std::uint32_t regions = 0)
+      : cluster({.sites = 3, .machines = 1, .regions = regions}) {}
+
   outcome run(std::vector<std::string> words) const {
     words.insert(words.end(), {"--cluster", cluster.dir(), "--timeout", "90"});
     return run_program(std::move(words));
@@ -36,15 +39,15 @@ class origin_machines : public ::testing::Test {
     const std::string host = cluster.file().node("origin0").host;
     return fmt::format("127.{}{}", network, host.substr(host.find('.', 4)));
   }
-  void add_fourth() {
+  void add_fourth(const std::string& region = "us") {
     const outcome added = run_program({"init", "--dir", cluster.dir(), "--add", "--shared-hosts", "--origins",
-                                       "us=" + new_host(250), "--origin-rtt-ms", "30"});
+                                       region + "=" + new_host(250), "--origin-rtt-ms", "30"});
     ASSERT_EQ(added.status, 0) << added.output;
     start_fourth();
     ASSERT_EQ(run({"add"}).status, 0);
   }
 
-  running_cluster cluster{3, 1};
+  running_cluster cluster;
   live_match match{cluster};
   std::list<ctl::child_process> fourth;
 };
@@ -127,6 +130,30 @@ TEST_F(origin_machines, a_backup_is_restored_on_the_origins_that_the_settings_no
   cluster.kill("origin0");
   cluster.kill("etcd0");
   cluster.publish_segment("final", 1, "after the restore");
+}
+
+class three_regions : public origin_machines {
+ protected:
+  three_regions() : origin_machines(3) {}
+};
+
+TEST_F(three_regions, one_is_lost_while_its_origin_is_being_replaced) {
+  const cluster::settings_file settings = cluster::read_settings_file(cluster.file().settings_file);
+  ASSERT_NO_FATAL_FAILURE(
+      add_fourth(std::ranges::find(settings.nodes, "origin0", &cluster::node_section::name)->region));
+  fourth.clear();
+  cluster.kill("origin0");
+  cluster.kill("etcd0");
+  ASSERT_TRUE(match.play(1));
+
+  start_fourth();
+  ASSERT_TRUE(
+      eventually([&] { return http("GET", listed("origin3").url + "/healthz").status == 200; }, 60'000));
+  const outcome removed = run({"remove", "origin0"});
+  ASSERT_EQ(removed.status, 0) << removed.output;
+  cluster.kill("origin1");
+  cluster.kill("etcd1");
+  EXPECT_TRUE(match.play(1)) << "origin2 and origin3 are a majority";
 }
 
 TEST(five_origins, go_on_without_a_region_and_after_a_power_loss_without_a_machine) {

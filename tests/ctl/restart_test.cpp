@@ -52,7 +52,7 @@ class Restart : public ::testing::Test {
   }
   void answer(release of, const http::request& request, const http::response_handle& reply) {
     const std::string path(request.path);
-    if (!token.empty() && !request.header("Authorization").ends_with(token)) {
+    if (path.starts_with("/v1") && !request.header("Authorization").ends_with(token)) {
       reply.problem(401, "The token is wrong.");
     } else if (of == release::v0_4 && (path == "/v1/restart" || path.ends_with("drain-for-restart"))) {
       reply.problem(404, "There is no such route.");

@@ -12,7 +12,7 @@ using enum member_phase;
 using members = std::vector<member_report>;
 
 /// The names of those that run etcd once each has had turns to act, in the given order.
-std::string started(members all) {
+std::string started(members all, const std::vector<std::string>& voters_in_logs = {}) {
   for (int round = 0; round < 3; ++round) {
     for (member_report& self : all) {
       members others = all;
@@ -20,6 +20,10 @@ std::string started(members all) {
       const startup_step step = next_step(self, others, 60'000);
       if (step != startup_step::wait) {
         self.phase = step == startup_step::agree_to_found ? founding : running;
+        if (self.phase == running) {
+          self.voters = voters_in_logs;
+          self.running_ms = 60'000;
+        }
         self.founding_id =
             self.phase == founding ? std::max<std::uint64_t>(common_founding_id(others), 1) : 0;
       }
@@ -33,9 +37,10 @@ std::string started(members all) {
   return names;
 }
 
-void expect_started(members all, const std::string& names) {
+void expect_started(members all, const std::string& names,
+                    const std::vector<std::string>& voters_in_logs = {}) {
   do {
-    EXPECT_EQ(started(all), names);
+    EXPECT_EQ(started(all, voters_in_logs), names);
   } while (std::ranges::next_permutation(all, {}, &member_report::name).found);
 }
 
@@ -52,6 +57,15 @@ TEST(etcd_startup, founding_needs_every_member_present_and_unused) {
     expect_started({{"a", unused}, {"b", unused}, {"c", survivor}}, "c");
   }
   expect_started({{"a", founding, {}, 5}, {"b", founding, {}, 7}, {"c", unused}}, "abc");
+}
+
+TEST(etcd_startup, a_restored_majority_founds_etcd_without_the_absent) {
+  const auto restored = [](const char* name) {
+    return member_report{.name = name, .phase = unused, .saw_all_unused = true, .restored = true};
+  };
+  expect_started({restored("a"), restored("b"), {"c", silent}}, "ab");
+  expect_started({restored("a"), {"b", unused}, {"c", silent}}, "");
+  expect_started({restored("a"), {"b", stopped}, {"c", silent}}, "");
 }
 
 TEST(etcd_startup, a_founder_that_falls_behind_needs_only_one_of_the_others) {
@@ -78,6 +92,21 @@ TEST(etcd_startup, a_doubtful_log_votes_only_if_every_quorum_then_holds_the_newe
   expect_started({{"a", doubtful, {2, 9}}, {"b", doubtful, {3, 7}}, {"c", doubtful, {2, 8}}}, "ab");
   expect_started({{"a", doubtful, {2, 5}}, {"b", doubtful, {2, 5}}, {"c", doubtful, {2, 5}}}, "bc");
   expect_started({{"a", emptied}, {"b", doubtful, {2, 9}}, {"c", doubtful, {2, 5}}}, "bc");
+}
+
+TEST(etcd_startup, a_quorum_of_the_logs_voters_starts_after_a_power_loss_at_each_step_of_a_change) {
+  const members three{{"a", doubtful, {2, 9}}, {"b", doubtful, {2, 8}}, {"c", doubtful, {2, 7}}};
+  expect_started(three, "ab", {"a", "b", "c"});
+  expect_started(three, "abc", {"a", "b", "c", "added or removed"});
+  expect_started(three, "abc", {"a", "b", "c", "removed", "removed too"});
+  EXPECT_EQ(started(three, {"removed", "b", "c"}), "abc");  // a has yet to be promoted
+
+  members four = three;
+  four.push_back({.name = "d", .phase = doubtful, .last = {2, 9}, .learner = true});
+  expect_started(four, "ab", {"a", "b", "c"});
+  expect_started(four, "abd", {"a", "b", "c", "d"});  // d has yet to lose its vote
+  four.at(0).phase = emptied;                         // it was added, and had not started
+  expect_started(four, "bcd", {"a", "b", "c", "d"});
 }
 
 TEST(etcd_startup, four_of_five_go_on_after_a_power_loss) {

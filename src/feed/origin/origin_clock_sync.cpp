@@ -125,7 +125,7 @@ millis origin_clock_sync::longest_round_trip_ms() const {
 void origin_clock_sync::vote_at_start(const std::vector<millis>& offsets) {
   const bool has_middle = offsets.size() == view_.origins().size() && offsets.size() % 2 == 1;
   if (const millis median_ms = median(offsets);
-      has_middle || enough_agree(offsets, median_ms, view_.origins().size() / 2 + 1)) {
+      has_middle || enough_agree(offsets, median_ms, view_.voters().size() / 2 + 1)) {
     time_.set_offset(median_ms);
     time_.hold_all();
   }

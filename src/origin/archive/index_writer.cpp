@@ -116,8 +116,12 @@ void index_writer::secure(archive::deposit given, const callback& done) {
     std::string causes;
   };
   const std::vector<node_id> origins = context_.view.origins();
-  const auto count = [this, done, all = origins.size(), sum = std::make_shared<tally>()](
+  const auto count = [this, done, voters = context_.view.voters(), sum = std::make_shared<tally>()](
                          node_id origin, const std::string& error) {
+    if (std::ranges::count(voters, origin) == 0) {
+      return;
+    }
+    const std::size_t all = voters.size();
     const std::size_t needed = (all / 2) + 1;
     sum->causes += error.empty() ? "" : fmt::format("; {}: {}", context_.view.node(origin).name(), error);
     if (error.empty() && ++sum->copies == needed) {

@@ -30,7 +30,7 @@ replicated_blob_store::replicated_blob_store(util::scheduler& clock, rpc::transp
 }
 
 std::size_t replicated_blob_store::copies_needed() const {
-  return (view_.origins().size() / 2) + 1;
+  return (view_.voters().size() / 2) + 1;
 }
 
 std::vector<node_id> replicated_blob_store::other_origins() const {
@@ -145,7 +145,7 @@ void replicated_blob_store::on_kept(std::uint64_t id, node_id from, const std::s
     return;
   }
   if (error.empty()) {
-    ++write->copies;
+    write->copies += std::ranges::count(view_.voters(), from);
   } else {
     write->refusals += fmt::format("; {}: {}", view_.node(from).name(), error);
   }

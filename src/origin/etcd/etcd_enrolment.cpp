@@ -51,7 +51,7 @@ std::string etcd_enrolment::await_turn() {
       map_ = std::move(map);
     }
   }
-  const std::optional<json> members = change(url_, "list", json::object());
+  const auto members = change(url_, "list", json::object());
   if (!members || !keeps_quorum(*members)) {
     return "etcd would have no quorum until this member had joined. Start the other members, or remove the "
            "origin that is lost.";
@@ -82,7 +82,8 @@ bool etcd_enrolment::take_turn(const std::vector<key_value>& last_turn) const {
   const enrolment_turn last = enrolment_turn::in(last_turn);
   const auto holder = std::ranges::find(members_.others(), last.member, &cluster::etcd_member_address::name);
   if (holder != members_.others().end() && std::abs(wall_ms() - last.began_ms) < max_turn_ms &&
-      members_.probe(*holder).phase != member_phase::working) {
+      members_.probe(*holder).phase !=
+          (members_.is_learner(holder->name) ? member_phase::running : member_phase::working)) {
     return false;
   }
   const enrolment_turn own{settings_.name, wall_ms(), last.number + 1};
@@ -92,8 +93,8 @@ bool etcd_enrolment::take_turn(const std::vector<key_value>& last_turn) const {
 }
 
 /// This member's old identity, here or on the host that it has moved from.
-bool etcd_enrolment::is_replaced(const json& member) const {
-  const std::string peer_url = peer_url_of(member);
+bool etcd_enrolment::is_replaced(const listed_member& member) const {
+  const std::string& peer_url = member.peer_url;
   const auto has_it = [&](const cluster::node_entry& node) {
     return node.etcd_member().peer_url() == peer_url;
   };
@@ -101,12 +102,14 @@ bool etcd_enrolment::is_replaced(const json& member) const {
 }
 
 /// A new voter counts towards the quorum from the moment that it is added, and it may never start.
-bool etcd_enrolment::keeps_quorum(const json& members) const {
-  if (std::ranges::count(members, members_.self().peer_url, peer_url_of) > 0) {
-    return true;  // it counts already
+bool etcd_enrolment::keeps_quorum(listing members) const {
+  std::erase_if(members, [](const listed_member& each) { return each.learner; });
+  if (members_.is_learner(settings_.name) ||
+      std::ranges::count(members, members_.self().peer_url, &listed_member::peer_url) > 0) {
+    return true;  // it adds no vote
   }
   const auto voters =
-      1 + std::ranges::count_if(members, [this](const json& each) { return !is_replaced(each); });
+      1 + std::ranges::count_if(members, [this](const listed_member& each) { return !is_replaced(each); });
   return 2 * std::ranges::count_if(members_.others(),
                                    [this](const cluster::etcd_member_address& other) {
                                      return members_.probe(other).phase == member_phase::working;
@@ -114,30 +117,24 @@ bool etcd_enrolment::keeps_quorum(const json& members) const {
          voters;
 }
 
-std::optional<json> etcd_enrolment::change(const std::string& url, const std::string& verb,
-                                           const json& body) const {
+std::optional<etcd_enrolment::listing> etcd_enrolment::change(const std::string& url, const std::string& verb,
+                                                              const json& body) const {
   const auto answer = members_.post(url, "/v3/cluster/member/" + verb, body, change_timeout_ms);
   const auto parsed = util::parse_json(answer.body);
   if (answer.status != 200 || !parsed || !parsed->contains("members")) {
     log::warn("etcd refused a membership call", {{"call", verb}, {"at", url}, {"cause", answer.body}});
     return std::nullopt;
   }
-  return parsed->at("members");
+  return read_members(parsed->at("members"));
 }
 
 /// etcd refuses to start if the member that it happens to ask has not yet heard of the change.
-bool etcd_enrolment::known_to_all(const json& members) const {
-  const auto ids = [](const json& list) {
-    std::vector<std::string> sorted;
-    for (const json& member : list) {
-      sorted.push_back(member.value("ID", ""));
-    }
-    std::ranges::sort(sorted);
-    return sorted;
-  };
+bool etcd_enrolment::known_to_all(const listing& members) const {
   return std::ranges::all_of(members_.others(), [&](const cluster::etcd_member_address& other) {
-    const auto theirs = change(other.client_url, "list", json::object());
-    return !theirs || ids(*theirs) == ids(members);
+    const auto theirs =
+        members_.is_learner(other.name) ? std::nullopt : change(other.client_url, "list", json::object());
+    return !theirs ||
+           std::ranges::is_permutation(*theirs, members, {}, &listed_member::id, &listed_member::id);
   });
 }
 
@@ -147,12 +144,14 @@ std::optional<std::string> etcd_enrolment::enrol() const {
   if (!before) {
     return std::nullopt;
   }
-  for (const json& member : *before) {
-    if (is_replaced(member) && !change(url_, "remove", {{"ID", member.value("ID", "")}})) {
+  for (const listed_member& member : *before) {
+    if (is_replaced(member) && !change(url_, "remove", {{"ID", member.id}})) {
       return std::nullopt;
     }
   }
-  const auto after = change(url_, "add", {{"peerURLs", json::array({self.peer_url})}});
+  const auto after =
+      change(url_, "add",
+             {{"peerURLs", json::array({self.peer_url})}, {"isLearner", members_.is_learner(self.name)}});
   if (!after) {
     return std::nullopt;
   }
@@ -160,11 +159,10 @@ std::optional<std::string> etcd_enrolment::enrol() const {
     std::this_thread::sleep_for(check_gap);
   }
   std::vector<std::string> listed;
-  for (const json& member : *after) {
-    const std::string peer_url = peer_url_of(member);
-    const std::string name =
-        peer_url == self.peer_url ? self.name : member.value("name", member.value("ID", ""));
-    listed.push_back(fmt::format("{}={}", name, peer_url));
+  for (const listed_member& member : *after) {
+    const std::string& name = member.name.empty() ? member.id : member.name;
+    listed.push_back(
+        fmt::format("{}={}", member.peer_url == self.peer_url ? self.name : name, member.peer_url));
   }
   return fmt::to_string(fmt::join(listed, ","));
 }

@@ -1,4 +1,4 @@
-// How a member with no log becomes a voter of an etcd that works: for the first time, from a new host, or
+// How a member with no log joins an etcd that works: for the first time, from a new host, or
 // again. Every call blocks.
 #pragma once
 
@@ -7,6 +7,7 @@
 
 #include "origin/etcd/etcd.h"
 #include "origin/etcd/etcd_membership.h"
+#include "origin/etcd/etcd_wire.h"
 
 namespace touchline::origin {
 
@@ -23,15 +24,17 @@ class etcd_enrolment {
   [[nodiscard]] std::optional<std::string> enrol() const;
 
  private:
+  using listing = std::vector<listed_member>;
+
   [[nodiscard]] std::string objection_in(const cluster::cluster_map& map) const;
   [[nodiscard]] bool take_turn(const std::vector<key_value>& last_turn) const;
-  [[nodiscard]] bool is_replaced(const util::json& member) const;
-  [[nodiscard]] bool keeps_quorum(const util::json& members) const;
+  [[nodiscard]] bool is_replaced(const listed_member& member) const;
+  [[nodiscard]] bool keeps_quorum(listing members) const;
   [[nodiscard]] outcome run(const transaction& work) const;
   /// The "members" of the answer to a membership call.
-  [[nodiscard]] std::optional<util::json> change(const std::string& url, const std::string& verb,
-                                                 const util::json& body) const;
-  [[nodiscard]] bool known_to_all(const util::json& members) const;
+  [[nodiscard]] std::optional<listing> change(const std::string& url, const std::string& verb,
+                                              const util::json& body) const;
+  [[nodiscard]] bool known_to_all(const listing& members) const;
 
   const cluster::node_settings& settings_;
   etcd_membership& members_;

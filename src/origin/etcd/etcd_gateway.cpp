@@ -81,10 +81,14 @@ void etcd_gateway::set_endpoints(const std::vector<std::string>& urls) {
     }
   }
   for (member& each : members_) {
-    each.retired = &each != &members_.front() && std::ranges::count(urls, each.url) == 0;
+    each.retired = std::ranges::count(urls, each.url) == 0;
   }
   in_use_ = static_cast<std::size_t>(std::ranges::count(members_, false, &member::retired));
-  preferred_ = preferred_->retired ? &members_.front() : preferred_;
+  preferred_ = preferred_->retired ? first_in_use() : preferred_;
+}
+
+etcd_gateway::member* etcd_gateway::first_in_use() {
+  return &*std::ranges::find(members_, false, &member::retired);
 }
 
 void etcd_gateway::run(const transaction& work, callback done) {
@@ -114,12 +118,12 @@ std::string etcd_gateway::why_silent() const {
 void etcd_gateway::change_member() {
   const auto current = std::ranges::find(members_, preferred_, [](member& each) { return &each; });
   const auto next = std::ranges::find(current + 1, members_.end(), false, &member::retired);
-  preferred_ = next == members_.end() ? &members_.front() : &*next;
+  preferred_ = next == members_.end() ? first_in_use() : &*next;
   damage_seen_.once(avoid_damage_ms, [] {});
 }
 
 void etcd_gateway::own_member_answers() {
-  if (timings_.rtt_ms > 0 && !damage_seen_.pending()) {
+  if (timings_.rtt_ms > 0 && !damage_seen_.pending() && !members_.front().retired) {
     preferred_ = &members_.front();
   }
 }

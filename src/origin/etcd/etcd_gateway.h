@@ -32,7 +32,6 @@ class etcd_gateway final : public etcd {
 
   void run(const transaction& work, callback done) override;
   void change_member() override;
-  /// The first endpoint stays, whether or not it is among them.
   void set_endpoints(const std::vector<std::string>& urls);
   void set_timings(const cluster::origin_timings& timings) { timings_ = timings; }
   /// The first endpoint, which is on this machine, has answered a read. A far member costs a round trip more.
@@ -59,6 +58,7 @@ class etcd_gateway final : public etcd {
     rpc::retry_loop redial;
   };
 
+  [[nodiscard]] member* first_in_use();
   void send_all_due();
   void send_if_due(std::uint64_t id, call& pending);
   /// Those that have room and no copy of the call, the best first.

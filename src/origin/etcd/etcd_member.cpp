@@ -100,14 +100,20 @@ bootstrap await_safe_start(const cluster::node_settings& settings, etcd_membersh
                            const member_disk& disk) {
   bool saw_all_unused = false;
   const auto own_report = [&] {
-    return member_report{settings.name, disk.phase(), disk.log().last, disk.founding_id(), saw_all_unused};
+    return member_report{settings.name,
+                         disk.phase(),
+                         disk.log().last,
+                         disk.founding_id(),
+                         saw_all_unused,
+                         disk.is_restored(),
+                         members.is_learner(settings.name)};
   };
   report_server reports(settings, own_report());
   const auto began = steady::now();
   for (auto warned = began;; std::this_thread::sleep_for(survey_period)) {
+    const bool is_wanted = members.follow_saved(settings);
     const member_report self = own_report();
     reports.update(self);
-    const bool is_wanted = members.follow_saved(settings);
     const std::vector<member_report> others = members.survey();
     const startup_step step = next_step(self, others, (steady::now() - began) / 1ms);
     saw_all_unused |= self.phase == member_phase::unused && step == startup_step::agree_to_found;

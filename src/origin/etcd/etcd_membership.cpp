@@ -16,7 +16,6 @@ namespace {
 using util::json;
 
 constexpr millis report_timeout_ms = 2000;
-constexpr millis status_timeout_ms = 3000;
 
 bool refuses_connections(std::string_view url, millis timeout_ms) {
   return io::refuses_connections(io::split_endpoint(url.substr(url.rfind('/') + 1)),
@@ -45,13 +44,14 @@ etcd_membership::etcd_membership(const cluster::node_settings& settings)
 }
 
 bool etcd_membership::follow(const cluster::cluster_map& map) {
-  std::optional<member_list> voters = own_origin_.empty() ? std::nullopt : voting_members(map, own_origin_);
-  if (!voters) {
+  std::optional<wanted_members> wanted = own_origin_.empty() ? std::nullopt : members_in(map, own_origin_);
+  if (!wanted) {
     return false;
   }
-  std::erase_if(*voters,
+  by_map_ = *std::move(wanted);
+  others_ = by_map_.all();
+  std::erase_if(others_,
                 [this](const cluster::etcd_member_address& member) { return member.name == self_.name; });
-  others_ = std::move(*voters);
   if (map.origin_rtt_ms() > timings_.rtt_ms) {
     timings_ = cluster::origin_timings(map);
   }
@@ -82,13 +82,29 @@ outcome etcd_membership::run(const std::string& url, const transaction& work, co
       prefix);
 }
 
+std::vector<std::string> etcd_membership::voters_in(const std::string& listing) const {
+  member_list known = others_;
+  known.push_back(self_);
+  std::vector<std::string> voters;
+  for (const listed_member& member : read_members(util::parse_json(listing).value_or(nullptr))) {
+    if (!member.learner) {
+      const auto found = std::ranges::find(known, member.peer_url, &cluster::etcd_member_address::peer_url);
+      voters.push_back(found == known.end() ? member.peer_url : found->name);
+    }
+  }
+  return voters;
+}
+
 member_report etcd_membership::probe(const cluster::etcd_member_address& other) const {
   // An etcd that has not had a quorum since it started answers on its peer port only.
-  if (http::fetch(other.peer_url, {.target = "/version", .timeout_ms = timings_.member_probe_ms}, client_)
-          .status != 0) {
+  if (const http::fetched listing = http::fetch(
+          other.peer_url, {.target = "/members", .timeout_ms = timings_.member_probe_ms}, client_);
+      listing.status != 0) {
     const bool has_quorum =
         run(other.client_url, {.reads = {{.first = "probe"}}}, "", timings_.member_probe_ms).answered();
-    return {other.name, has_quorum ? member_phase::working : member_phase::running};
+    return {.name = other.name,
+            .phase = has_quorum ? member_phase::working : member_phase::running,
+            .voters = voters_in(listing.body)};
   }
   if (!refuses_connections(other.peer_url, timings_.member_probe_ms)) {
     return {other.name, member_phase::silent};
@@ -98,10 +114,19 @@ member_report etcd_membership::probe(const cluster::etcd_member_address& other) 
   return parse_report(answer.body).value_or(member_report{other.name, member_phase::stopped});
 }
 
-std::vector<member_report> etcd_membership::survey() const {
+std::vector<member_report> etcd_membership::survey() {
   std::vector<member_report> reports;
   for (const cluster::etcd_member_address& other : others_) {
-    if (reports.emplace_back(probe(other)).phase == member_phase::working) {
+    member_report& report = reports.emplace_back(probe(other));
+    report.learner = is_learner(other.name);
+    if (report.phase == member_phase::running) {
+      const auto now = std::chrono::steady_clock::now();
+      report.running_ms =
+          (now - running_since_.try_emplace(other.name, now).first->second) / std::chrono::milliseconds(1);
+    } else {
+      running_since_.erase(other.name);
+    }
+    if (report.phase == member_phase::working) {
       break;
     }
   }
@@ -109,7 +134,7 @@ std::vector<member_report> etcd_membership::survey() const {
 }
 
 std::optional<log_summary> etcd_membership::log_of(const std::string& url) const {
-  const http::fetched answer = post(url, "/v3/maintenance/status", json::object(), status_timeout_ms);
+  const http::fetched answer = http::fetch(url, status_request(), client_);
   const json status = util::parse_json(answer.body).value_or(nullptr);
   log_summary log;
   const auto read = [&](const char* field, std::uint64_t& into) {

@@ -1,6 +1,8 @@
 // What an etcd member can learn of the others before it starts. Every call blocks.
 #pragma once
 
+#include <chrono>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -28,8 +30,9 @@ class etcd_membership {
   [[nodiscard]] const cluster::origin_timings& timings() const { return timings_; }
   [[nodiscard]] const cluster::etcd_member_address& self() const { return self_; }
   [[nodiscard]] const std::vector<cluster::etcd_member_address>& others() const { return others_; }
+  [[nodiscard]] bool is_learner(std::string_view member) const { return by_map_.is_learner(member); }
   /// In the order of others(), as far as the first that is working.
-  [[nodiscard]] std::vector<member_report> survey() const;
+  [[nodiscard]] std::vector<member_report> survey();
   /// How far a working member's log goes. Nothing if it does not answer.
   [[nodiscard]] std::optional<log_summary> log_of(const std::string& url) const;
 
@@ -40,9 +43,14 @@ class etcd_membership {
                                    millis timeout_ms) const;
 
  private:
+  /// By name, or by URL if the map lacks them.
+  [[nodiscard]] std::vector<std::string> voters_in(const std::string& listing) const;
+
   std::string own_origin_;  // empty if the settings do not pair members with origins
   cluster::etcd_member_address self_;
   std::vector<cluster::etcd_member_address> others_;
+  wanted_members by_map_;
+  std::map<std::string, std::chrono::steady_clock::time_point> running_since_;
   http::http_client_options client_;
   cluster::origin_timings timings_;
 };

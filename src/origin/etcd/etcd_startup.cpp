@@ -9,9 +9,10 @@ namespace {
 using enum member_phase;
 using reports = std::vector<member_report>;
 
-/// How long the others get to form a quorum before an intact member concludes that they need it.
+/// How long the others get to form a quorum before a member concludes that they need it.
 constexpr millis grace_if_some_down_ms = 200;
 constexpr millis grace_if_all_running_ms = 5000;
+constexpr millis grace_after_restore_ms = 10'000;
 
 std::size_t count(const reports& members, std::initializer_list<member_phase> phases) {
   return std::ranges::count_if(
@@ -44,6 +45,42 @@ bool doubtful_may_start(const member_report& self, const reports& others) {
   return shows_enough_logs(others) && count(others, {running, intact}) + newer < quorum_with(others);
 }
 
+/// The others who must agree to found etcd.
+reports founders_with(const member_report& self, const reports& others, millis waited_ms) {
+  reports present = others;
+  std::erase_if(present,
+                [](const member_report& other) { return other.phase == stopped || other.phase == silent; });
+  const std::size_t restored = 1 + std::ranges::count(present, true, &member_report::restored);
+  return self.restored && restored >= quorum_with(others) && waited_ms >= grace_after_restore_ms ? present
+                                                                                                 : others;
+}
+
+bool may_start(const member_report& self, const reports& other_voters, millis waited_ms) {
+  return self.phase == intact ? intact_may_start(other_voters, waited_ms)
+                              : doubtful_may_start(self, other_voters);
+}
+
+/// A voter that the map lacks will not start, so it counts as one without a log.
+reports other_voters_of(const member_report& runner, const member_report& self, const reports& others) {
+  reports found;
+  for (const std::string& name : runner.voters) {
+    if (const auto known = std::ranges::find(others, name, &member_report::name); name != self.name) {
+      found.push_back(known == others.end() ? member_report{name, emptied} : *known);
+    }
+  }
+  return found;
+}
+
+bool log_may_start(const member_report& self, const reports& others, millis waited_ms) {
+  reports by_map = others;
+  std::erase_if(by_map, [](const member_report& other) { return other.learner; });
+  const auto needs_it = [&](const member_report& runner) {
+    return runner.running_ms >= grace_if_all_running_ms && std::ranges::count(runner.voters, self.name) > 0 &&
+           may_start(self, other_voters_of(runner, self, others), waited_ms);
+  };
+  return (!self.learner && may_start(self, by_map, waited_ms)) || std::ranges::any_of(others, needs_it);
+}
+
 }  // namespace
 
 startup_step next_step(const member_report& self, const reports& others, millis waited_ms) {
@@ -54,23 +91,23 @@ startup_step next_step(const member_report& self, const reports& others, millis 
   if (count(others, {working}) > 0) {
     return startup_step::rejoin;
   }
+  const reports founders = founders_with(self, others, waited_ms);
   switch (self.phase) {
     case unused:
-      return step_if(count(others, {unused, founding}) == others.size(), startup_step::agree_to_found);
+      return step_if(count(founders, {unused, founding}) == founders.size(), startup_step::agree_to_found);
     case founding:  // none runs until all have agreed, so one that is unused never mistakes a survivor
       if (common_founding_id(others) > self.founding_id) {
         return startup_step::agree_to_found;
       }
-      return step_if(std::ranges::all_of(others,
+      return step_if(std::ranges::all_of(founders,
                                          [&](const member_report& other) {
                                            return other.phase == running ||
                                                   other.founding_id == self.founding_id;
                                          }),
                      startup_step::found);
     case doubtful:
-      return step_if(doubtful_may_start(self, others), startup_step::start_from_log);
     case intact:
-      return step_if(intact_may_start(others, waited_ms), startup_step::start_from_log);
+      return step_if(log_may_start(self, others, waited_ms), startup_step::start_from_log);
     default:
       return startup_step::wait;
   }
@@ -82,6 +119,10 @@ std::uint64_t common_founding_id(const reports& others) {
 
 std::string why_waiting(const member_report& self, const reports& others) {
   const bool has_log = self.phase == doubtful || self.phase == intact;
+  if (self.restored) {
+    return "This member has been restored. Restore the other origin hosts too, and start them. Stop any that "
+           "cannot be restored.";
+  }
   if (!has_log && count(others, {running}) == 1 && count(others, {unused, emptied}) == others.size() - 1) {
     return "Only one log is left, and it may lack the last confirmed writes. To go on from it, run "
            "'touchline recover follow-survivor' here.";

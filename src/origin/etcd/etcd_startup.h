@@ -6,8 +6,12 @@
 // - Any other log may have gone back in time. It waits until every member has shown its own, or all but one
 //   of five, and then only
 //   the newest ones start, so that every possible quorum holds the newest of all.
+// - The power may have failed while the members were changing, so that the logs name other voters than the
+// map.
+//   Those that have started then say whom they need, and the same rules choose among those.
 // - An empty disk never votes, except to found etcd. That needs every member present and never used.
 //   A founder that falls behind the others still founds it, so that it needs only one of them.
+//   After a restore, a majority that have been restored do without those that are absent.
 #pragma once
 
 #include <cstdint>
@@ -42,6 +46,11 @@ struct member_report {
   /// Known only to the member itself: this very process saw that every member was unused. So the member has
   /// never voted, which a disk cannot prove, since it may be a restored copy.
   bool saw_all_unused = false;
+  bool restored = false;  // from a backup, and it has not started since
+  bool learner = false;   // by the map
+  /// If it is running: the voters that its log names, and for how long it has been seen to run.
+  std::vector<std::string> voters;
+  millis running_ms = 0;
 };
 
 enum class startup_step : std::uint8_t { wait, rejoin, start_from_log, agree_to_found, found };

@@ -72,7 +72,7 @@ etcd_store::etcd_store(const cluster::node_context& node, const cluster::peer_st
       members_(node.loop, node.settings, client_options(node.settings),
                [this] { root_.own_member_answers(); }),
       leader_(node.loop, node.settings, node.view, client_options(node.settings)),
-      remover_(node.loop, client_options(node.settings), [this] { follow_map(); }) {
+      votes_(node.loop, client_options(node.settings), [this] { follow_map(); }) {
   follow_map();
   node.view.watch([this] { follow_map(); });
 }
@@ -80,19 +80,20 @@ etcd_store::etcd_store(const cluster::node_context& node, const cluster::peer_st
 void etcd_store::follow_map() {
   const cluster::cluster_map& map = view_.map();
   root_.set_timings(cluster::origin_timings(map));
-  std::optional<member_list> voters = voting_members(map, view_.node(view_.self()).name());
-  if (map.epoch() == 0 || !voters) {
+  const std::optional<wanted_members> wanted = members_in(map, view_.node(view_.self()).name());
+  if (map.epoch() == 0 || !wanted) {
     return;
   }
   save_origins(folder_, map);
   std::vector<std::string> urls;
-  std::ranges::transform(*voters, std::back_inserter(urls), &cluster::etcd_member_address::client_url);
+  std::ranges::transform(wanted->voters, std::back_inserter(urls), &cluster::etcd_member_address::client_url);
   root_.set_endpoints(urls);
   space_.set_endpoints(urls);
   leader_.set_endpoints(urls);
-  remover_.remove(removed_members(map), *voters);
-  std::ranges::copy(remover_.leaving(), std::back_inserter(*voters));
-  members_.set_members(*voters);
+  votes_.follow(*wanted);
+  member_list watched = wanted->all();
+  std::ranges::copy(votes_.leaving(), std::back_inserter(watched));
+  members_.set_members(watched, wanted->learner ? wanted->learner->client_url : "");
 }
 
 void etcd_store::run(const transaction& work, callback done) {

@@ -8,10 +8,10 @@
 #include "origin/etcd/etcd_gateway.h"
 #include "origin/etcd/leader_monitor.h"
 #include "origin/etcd/member_monitor.h"
-#include "origin/etcd/member_remover.h"
 #include "origin/etcd/space_monitor.h"
 #include "origin/etcd/store_loader.h"
 #include "origin/etcd/store_locator.h"
+#include "origin/etcd/vote_keeper.h"
 
 namespace touchline::origin {
 
@@ -44,7 +44,7 @@ class etcd_store final : public etcd {
   space_monitor space_;
   member_monitor members_;
   leader_monitor leader_;
-  member_remover remover_;
+  vote_keeper votes_;
 };
 
 }  // namespace touchline::origin

@@ -123,8 +123,25 @@ outcome decode_outcome(std::string_view body, const std::string& prefix) {
   return decode(answer, answer.header(), prefix);
 }
 
-std::string peer_url_of(const util::json& member) {
-  return member.value("/peerURLs/0"_json_pointer, "");
+http::client_request status_request() {
+  return {.verb = "POST", .target = "/v3/maintenance/status", .body = "{}", .timeout_ms = 3000};
+}
+
+bool follows_a_leader(std::string_view status) {
+  return util::parse_json(status).value_or(nullptr).contains("leader");
+}
+
+std::vector<listed_member> read_members(const util::json& members) {
+  std::vector<listed_member> listed;
+  for (const util::json& member : members) {
+    if (member.is_object()) {
+      listed.push_back({.id = member.value("ID", ""),
+                        .name = member.value("name", ""),
+                        .peer_url = member.value(util::json::json_pointer("/peerURLs/0"), ""),
+                        .learner = member.value("isLearner", false)});
+    }
+  }
+  return listed;
 }
 
 }  // namespace touchline::origin

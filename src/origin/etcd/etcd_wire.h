@@ -21,7 +21,19 @@ http::client_request transaction_request(std::string_view encoded, millis timeou
 /// value, gives an outcome with an error. A call that etcd refuses has status 200, and no body.
 outcome decode_outcome(std::string_view body, const std::string& prefix = "");
 
-/// Of one of the "members" in the answer to a membership call.
-std::string peer_url_of(const util::json& member);
+/// A learner answers this, and no transaction.
+http::client_request status_request();
+bool follows_a_leader(std::string_view status);
+
+/// A member, as etcd lists it.
+struct listed_member {
+  std::string id;
+  std::string name;  // empty until it has started
+  std::string peer_url;
+  bool learner = false;
+};
+
+/// From the "members" in the answer to a membership call, or from a peer's /members.
+std::vector<listed_member> read_members(const util::json& members);
 
 }  // namespace touchline::origin

@@ -111,10 +111,10 @@ void leader_monitor::note_video_write(node_id origin) {
 }
 
 bool leader_monitor::wants_own_member() const {
-  if (view_.origins().size() != members_.size() || cluster::region_count(view_.map()) < 2) {
+  if (view_.voters().size() != members_.size() || cluster::region_count(view_.map()) < 2) {
     return false;
   }
-  return writers_.favour_own_member(leader_ ? std::optional(view_.origins().at(*leader_)) : std::nullopt);
+  return writers_.favour_own_member(leader_ ? std::optional(view_.voters().at(*leader_)) : std::nullopt);
 }
 
 void leader_monitor::watch() {
@@ -152,7 +152,7 @@ void leader_monitor::judge() {
     move(*leader_, after_[*better].id);
   }
   const auto own =
-      static_cast<std::size_t>(std::ranges::find(view_.origins(), view_.self()) - view_.origins().begin());
+      static_cast<std::size_t>(std::ranges::find(view_.voters(), view_.self()) - view_.voters().begin());
   if (own < before_.size() && after_[own].flushes != before_[own].flushes) {
     own_fit_id_ = is_fit_to_lead(before_[own], after_[own]) ? std::optional(after_[own].id) : std::nullopt;
   }

@@ -192,6 +192,15 @@ void member_disk::mark_unused() const {
   fs::remove(enrolled_);
 }
 
+void member_disk::mark_restored() const {
+  mark_unused();
+  util::write_file(restored_, "");
+}
+
+bool member_disk::is_restored() const {
+  return fs::exists(restored_);
+}
+
 void member_disk::mark_emptied_on_request() const {
   mark_unused();
   util::write_file(folder_ / emptied_name, "");
@@ -202,6 +211,7 @@ void member_disk::mark_founding(std::uint64_t id) const {
 }
 
 void member_disk::mark_started(std::uint32_t keys) const {
+  fs::remove(restored_);
   make_private_folder(member_);
   util::write_file(member_ / stamp_name, std::to_string(keys));
   util::write_file(enrolled_, fingerprint());

@@ -41,11 +41,15 @@ class member_disk {
   [[nodiscard]] const log_summary& log() const { return log_; }
   /// 0 unless it is founding.
   [[nodiscard]] std::uint64_t founding_id() const;
+  /// It has not started since mark_restored().
+  [[nodiscard]] bool is_restored() const;
   /// Each request is returned once.
   [[nodiscard]] std::optional<recovery> take_recovery() const;
 
   void mark_unused() const;
-  /// The same, and the origin beside it may then found an empty store.
+  /// The same, and no earlier log counts, wherever it is.
+  void mark_restored() const;
+  /// The same as mark_unused(), and the origin beside it may then found an empty store.
   void mark_emptied_on_request() const;
   void mark_founding(std::uint64_t id) const;
   /// Just before etcd starts, with the cluster::fingerprint_of() the keys that it will load.
@@ -61,6 +65,7 @@ class member_disk {
   std::filesystem::path folder_;
   std::filesystem::path member_ = folder_ / "member";  // etcd's own
   std::filesystem::path founding_ = folder_ / "founding";
+  std::filesystem::path restored_ = folder_ / "restored";
   std::filesystem::path enrolled_;
   log_summary log_;
 };

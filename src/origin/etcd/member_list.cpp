@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "cluster/regions.h"
 #include "origin/etcd/checksum.h"
 #include "util/files.h"
 #include "util/log.h"
@@ -16,29 +17,37 @@ cluster::etcd_member_address member_of(const cluster::node_entry& origin) {
 
 }  // namespace
 
-std::optional<member_list> voting_members(const cluster::cluster_map& map, std::string_view own_origin) {
-  member_list members;
-  for (const cluster::node_entry& node : map.nodes()) {
-    if (node.role() != cluster::origin || node.state() == cluster::removed ||
-        (node.unstarted() && node.name() != own_origin)) {
-      continue;
-    }
+member_list wanted_members::all() const {
+  member_list members = voters;
+  if (learner) {
+    members.push_back(*learner);
+  }
+  return members;
+}
+
+std::optional<wanted_members> members_in(const cluster::cluster_map& map, std::string_view own_origin) {
+  const auto own = std::ranges::find(map.nodes(), own_origin, &cluster::node_entry::name);
+  const std::vector<node_id> started =
+      cluster::started_origins(map, static_cast<node_id>(own - map.nodes().begin()));
+  const std::vector<node_id> voters = cluster::voters_among(map, started);
+  wanted_members members;
+  for (const node_id id : started) {
+    const cluster::node_entry& node = map.nodes(static_cast<int>(id));
     if (!node.has_etcd_member()) {
       return std::nullopt;
     }
-    members.push_back(member_of(node));
-  }
-  return members.empty() ? std::nullopt : std::optional(members);
-}
-
-member_list removed_members(const cluster::cluster_map& map) {
-  member_list members;
-  for (const cluster::node_entry& node : map.nodes()) {
-    if (node.has_etcd_member() && node.state() == cluster::removed) {
-      members.push_back(member_of(node));
+    if (std::ranges::count(voters, id) > 0) {
+      members.voters.push_back(member_of(node));
+    } else {
+      members.learner = member_of(node);
     }
   }
-  return members;
+  for (const cluster::node_entry& node : map.nodes()) {
+    if (node.has_etcd_member() && node.state() == cluster::removed) {
+      members.removed.push_back(member_of(node));
+    }
+  }
+  return members.voters.empty() ? std::nullopt : std::optional(members);
 }
 
 const cluster::node_entry* origin_beside(const cluster::cluster_map& map, std::string_view member) {
@@ -65,6 +74,7 @@ std::size_t region_number(const cluster::cluster_map& map, std::string_view memb
 void save_origins(const std::filesystem::path& origins_folder, const cluster::cluster_map& map) {
   cluster::cluster_map origins;
   origins.set_origin_rtt_ms(map.origin_rtt_ms());
+  origins.set_feature_floor(map.feature_floor());
   for (const cluster::node_entry& node : map.nodes()) {
     if (node.role() == cluster::origin) {
       *origins.add_nodes() = node;

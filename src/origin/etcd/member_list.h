@@ -18,9 +18,18 @@ constexpr std::string_view removed_problem = "This origin machine has been remov
 
 using member_list = std::vector<cluster::etcd_member_address>;
 
-/// Those beside map_view::origins() of that origin, in the same order. Nothing if the map does not name them.
-std::optional<member_list> voting_members(const cluster::cluster_map& map, std::string_view own_origin);
-member_list removed_members(const cluster::cluster_map& map);
+struct wanted_members {
+  member_list voters;  // beside map_view::voters(), in the same order
+  /// Beside the standby (cluster/regions.h). It follows etcd's log, and answers no client.
+  std::optional<cluster::etcd_member_address> learner;
+  member_list removed;
+
+  [[nodiscard]] member_list all() const;
+  [[nodiscard]] bool is_learner(std::string_view member) const { return learner && learner->name == member; }
+};
+
+/// As that origin sees them. Nothing if the map does not name them.
+std::optional<wanted_members> members_in(const cluster::cluster_map& map, std::string_view own_origin);
 /// Null if the map names no such member.
 const cluster::node_entry* origin_beside(const cluster::cluster_map& map, std::string_view member);
 /// Regions are counted from 0 as their first origins come in the map, so later changes renumber none.

@@ -36,7 +36,8 @@ member_monitor::member_monitor(io::loop& loop, const cluster::node_settings& set
   asking_.every(period_ms, [this] { ask_all(); });
 }
 
-void member_monitor::set_members(const member_list& listed) {
+void member_monitor::set_members(const member_list& listed, std::string learner_url) {
+  learner_url_ = std::move(learner_url);
   const std::vector<std::string> urls = std::exchange(urls_, {});
   const std::vector<etcd_member> members = std::exchange(members_, {});
   for (const cluster::etcd_member_address& member : listed) {
@@ -60,9 +61,11 @@ void member_monitor::ask_all() {
 /// The read is linearizable, so only a member that has caught up with a quorum answers it.
 void member_monitor::ask(const std::string& url) {
   const std::uint32_t keys = url == own_url_ && !own_folder_.empty() ? keys_at_start(own_folder_) : 0;
-  http_.send(url, transaction_request(read_, timeout_ms),
-             [this, url, keys, sent_ms = clock_.running_ms()](const http::client_response& response) {
-               const bool answered = decode_outcome(response.body).answered();
+  const bool learns = url == learner_url_;
+  http_.send(url, learns ? status_request() : transaction_request(read_, timeout_ms),
+             [this, url, keys, learns, sent_ms = clock_.running_ms()](const http::client_response& response) {
+               const bool answered =
+                   learns ? follows_a_leader(response.body) : decode_outcome(response.body).answered();
                const auto listed = std::ranges::find(urls_, url);
                if (url == own_url_) {
                  own_keys_.Set(answered ? keys : 0);

@@ -20,7 +20,7 @@ class member_monitor {
   member_monitor(io::loop& loop, const cluster::node_settings& settings, http::http_client_options client,
                  std::function<void()> on_own_answer);
 
-  void set_members(const member_list& listed);
+  void set_members(const member_list& listed, std::string learner_url = "");
 
   [[nodiscard]] const std::vector<etcd_member>& members() const { return members_; }
   /// The member on this machine runs, and has not answered since this origin started.
@@ -36,6 +36,7 @@ class member_monitor {
   std::vector<std::string> urls_;
   std::vector<etcd_member> members_;
   std::string own_url_;
+  std::string learner_url_;
   bool own_has_answered_ = false;
   std::filesystem::path own_folder_;  // empty if the etcd is not the cluster's own
   /// For `rotate etcd`, which a firewall may keep from the members.

@@ -18,7 +18,9 @@ std::optional<member_report> parse_report(std::string_view text) {
     return member_report{report.at("name"),
                          report.at("disk"),
                          {report.at("term"), report.at("index")},
-                         report.at("founding_id")};
+                         report.at("founding_id"),
+                         false,
+                         report.value("restored", false)};
   } catch (const util::json::exception&) {
     return std::nullopt;
   }
@@ -52,7 +54,8 @@ void report_server::handle(const http::request& request, const http::response_ha
                               {"disk", report_.phase},
                               {"term", report_.last.term},
                               {"index", report_.last.index},
-                              {"founding_id", report_.founding_id}}));
+                              {"founding_id", report_.founding_id},
+                              {"restored", report_.restored}}));
 }
 
 }  // namespace touchline::origin

@@ -1,0 +1,11 @@
+# Losing a region while its origin was being replaced stopped the cluster
+
+**Found by** the model that tested regions.
+
+**How it showed.** With two of four origins in the lost region, nothing was published, and neither `remove` nor `recover` helped.
+
+**Cause.** A new origin voted at once, and a region was allowed exactly half of the votes.
+
+**Fix.** That region's newest origin is [a standby](../changing-origins.md#the-standby), with no vote in etcd or among the copies. **Still open:** etcd moves a vote in two writes, and the region has half between them, for a few round trips.
+
+**Test.** `three_regions.one_is_lost_while_its_origin_is_being_replaced` and `Votes.*`. `Votes.KnownIssueNoRegionHasHalfBetweenTheTwoWritesThatMoveAVote` shows what is open.

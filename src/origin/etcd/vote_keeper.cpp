@@ -1,0 +1,108 @@
+#include "origin/etcd/vote_keeper.h"
+
+#include <algorithm>
+
+#include "util/log.h"
+
+namespace touchline::origin {
+namespace {
+
+using address = cluster::etcd_member_address;
+
+constexpr millis retry_ms = 1000;
+
+bool has(const member_list& members, const listed_member& one) {
+  return std::ranges::count(members, one.peer_url, &address::peer_url) > 0;
+}
+
+bool are_same(const member_list& some, const member_list& others) {
+  return std::ranges::equal(some, others, {}, &address::peer_url, &address::peer_url);
+}
+
+}  // namespace
+
+vote_changes next_changes(const wanted_members& wanted, const std::vector<listed_member>& listed) {
+  const bool all_vote = std::ranges::count_if(listed, [&](const listed_member& member) {
+                          return has(wanted.voters, member) && !member.learner && !member.name.empty();
+                        }) == std::ssize(wanted.voters);
+  vote_changes changes;
+  bool has_learner = !wanted.learner;
+  for (const listed_member& member : listed) {
+    const bool is_standbys = wanted.learner && wanted.learner->peer_url == member.peer_url;
+    has_learner |= is_standbys;
+    if (member.learner && has(wanted.voters, member)) {
+      changes.promoted = member;
+    }
+    // etcd cannot make a voter a learner. Its removal ends it, and it joins as one when it is started again.
+    if (has(wanted.removed, member) || (is_standbys && !member.learner && all_vote && !changes.removed)) {
+      changes.removed = member;
+    }
+  }
+  changes.settled = all_vote && has_learner && !changes.removed;
+  return changes;
+}
+
+vote_keeper::vote_keeper(io::loop& loop, http::http_client_options client, std::function<void()> on_gone)
+    : on_gone_(std::move(on_gone)), http_(loop, std::move(client)), next_try_(loop) {}
+
+void vote_keeper::follow(wanted_members wanted) {
+  std::erase_if(wanted.removed, [this](const address& member) { return gone_.contains(member.name); });
+  if (!are_same(wanted.voters, wanted_.voters) || !are_same(wanted.all(), wanted_.all()) ||
+      !are_same(wanted.removed, wanted_.removed)) {
+    next_try_.once(0, [this] { list(); });
+  }
+  wanted_ = std::move(wanted);
+}
+
+void vote_keeper::list() {
+  next_try_.once(retry_ms, [this] { list(); });
+  const std::string url = wanted_.voters.at(turn_++ % wanted_.voters.size()).client_url;
+  http_.send(url, {.verb = "POST", .target = "/v3/cluster/member/list", .body = "{}"},
+             [this, url](const http::client_response& response) {
+               const util::json answer = util::parse_json(response.body).value_or(nullptr);
+               if (response.status == 200 && answer.contains("members")) {
+                 on_list(url, read_members(answer.at("members")));
+               }
+             });
+}
+
+void vote_keeper::on_list(const std::string& url, const std::vector<listed_member>& listed) {
+  const auto is_gone = [&](const address& member) {
+    return std::ranges::count(listed, member.peer_url, &listed_member::peer_url) == 0 &&
+           gone_.insert(member.name).second;
+  };
+  if (std::erase_if(wanted_.removed, is_gone) > 0) {
+    on_gone_();
+  }
+  const vote_changes changes = next_changes(wanted_, listed);
+  if (changes.settled) {
+    next_try_.stop();
+  }
+  const auto remove = [this, url, removed = changes.removed] {
+    if (removed) {
+      change(url, "remove", *removed, [] {});
+    }
+  };
+  if (!changes.promoted) {
+    remove();
+    return;
+  }
+  // A vote that is given to a member which is down could cost etcd its quorum.
+  const address& learner = *std::ranges::find(wanted_.voters, changes.promoted->peer_url, &address::peer_url);
+  http_.send(learner.client_url, status_request(),
+             [this, url, promoted = *changes.promoted, remove](const http::client_response& response) {
+               follows_a_leader(response.body) ? change(url, "promote", promoted, remove) : remove();
+             });
+}
+
+void vote_keeper::change(const std::string& url, std::string_view verb, const listed_member& member,
+                         const std::function<void()>& done) {
+  log::info("etcd is asked to change its members", {{"call", verb}, {"member", member.peer_url}});
+  http_.send(url,
+             {.verb = "POST",
+              .target = fmt::format("/v3/cluster/member/{}", verb),
+              .body = util::dump({{"ID", member.id}})},
+             [done](const http::client_response& /*response*/) { done(); });
+}
+
+}  // namespace touchline::origin

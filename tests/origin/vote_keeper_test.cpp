@@ -1,0 +1,93 @@
+#include "origin/etcd/vote_keeper.h"
+
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "cluster/features.h"
+
+namespace touchline::origin {
+namespace {
+
+/// A member's name begins with the letter of its region.
+class Votes : public ::testing::Test {
+ protected:
+  Votes() {
+    map.set_feature_floor(cluster::release_features);
+    for (const char* name : {"a0", "b1", "c2"}) {
+      add(name);
+    }
+  }
+  [[nodiscard]] wanted_members wanted() const { return members_in(map, "").value_or(wanted_members{}); }
+  void add(const std::string& name) {
+    cluster::node_entry& node = *map.add_nodes();
+    node.set_name(name);
+    node.set_role(cluster::origin);
+    node.set_region(name.substr(0, 1));
+    node.mutable_etcd_member()->set_name(name);
+    node.mutable_etcd_member()->set_peer_url(name);
+    listed.push_back({name, name, name, wanted().is_learner(name)});
+    settle();
+  }
+  void remove(const std::string& name) {
+    std::ranges::find(*map.mutable_nodes(), name, &cluster::node_entry::name)->set_state(cluster::removed);
+    settle();
+  }
+  void settle() {
+    steps = voters();
+    for (int round = 0; round < 3; ++round) {
+      const vote_changes changes = next_changes(wanted(), listed);
+      if (changes.promoted) {
+        std::ranges::find(listed, changes.promoted->id, &listed_member::id)->learner = false;
+        steps += " " + voters();
+      }
+      if (changes.removed) {
+        listed.erase(std::ranges::find(listed, changes.removed->id, &listed_member::id));
+        steps += " " + voters();
+      }
+    }
+  }
+  [[nodiscard]] std::string voters() const {
+    std::string names;
+    for (const listed_member& member : listed) {
+      names += member.learner ? "" : member.name;
+    }
+    return names;
+  }
+
+  cluster::cluster_map map;
+  std::vector<listed_member> listed;
+  std::string steps;  // etcd's voters at each step of the last command
+};
+
+TEST_F(Votes, ASuccessorHasNoneUntilItsPredecessorIsRemoved) {
+  add("a3");
+  EXPECT_EQ(steps, "a0b1c2");
+  remove("a0");
+  EXPECT_EQ(voters(), "b1c2a3");
+  EXPECT_TRUE(next_changes(wanted(), listed).settled);
+}
+
+TEST_F(Votes, NoRegionKeepsHalfBetweenThreeOriginsAndFive) {
+  add("a3");
+  add("b4");
+  EXPECT_EQ(voters(), "a0b1c2a3b4");
+  remove("b1");
+  EXPECT_EQ(voters(), "a0c2b4");
+}
+
+TEST_F(Votes, AllVoteUntilEveryNodeIsUpgraded) {
+  map.clear_feature_floor();
+  add("a3");
+  EXPECT_EQ(voters(), "a0b1c2a3");
+}
+
+TEST_F(Votes, KnownIssueNoRegionHasHalfBetweenTheTwoWritesThatMoveAVote) {
+  add("a3");
+  remove("a0");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(steps, "a0b1c2 b1c2a3"), "a0b1c2a3");
+}
+
+}  // namespace
+}  // namespace touchline::origin
