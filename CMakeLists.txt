@@ -99,7 +99,7 @@ endforeach()
 file(GLOB extras CONFIGURE_DEPENDS bench/CMakeLists.txt experiments/*/CMakeLists.txt tests/*/CMakeLists.txt)
 if(CMAKE_BUILD_TYPE STREQUAL Sanitize)
   # These test browsers, rules or other tests. The suites that remain reach the same code in the server.
-  list(FILTER extras EXCLUDE REGEX "/(bench|experiments/[a-z_]+|alerts|control_room|fresh_machine|fuzz|main_job|planted_bugs|sparse_logs|web)/CMakeLists.txt$")
+  list(FILTER extras EXCLUDE REGEX "/(bench|experiments/[a-z_]+|alerts|control_room|fresh_machine|fuzz|known_issues|main_job|planted_bugs|sparse_logs|web)/CMakeLists.txt$")
 endif()
 foreach(extra ${extras})
   cmake_path(GET extra PARENT_PATH folder)

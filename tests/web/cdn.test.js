@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { startCdnCluster } from "./nginx.js";
-import { CHOICES, assertConsecutive, eventually, openBarePage } from "./support.js";
+import { CHOICES, assertConsecutive, eventually, openBarePage, run } from "./support.js";
 
 async function playInPage(joined) {
   const { Session, play } = await import("/ui/player.js");
@@ -28,8 +28,10 @@ test("the module plays from the CDN with its own overlay, through a lost site an
   };
 
   await eventually("video from the CDN", () => fromCdn >= 3);
-  await fetch(`${joined.urls[0]}/live.m3u8`); // as a stock player would that is given the same session
-  await playOn(5);
+  await playOn(3);
+  const [current] = await page.evaluate(() => window.session.toJSON().urls);
+  await run("ffprobe", "-v", "error", `${current}/master.m3u8`);
+  await playOn(8);
   const lost = cluster.edges.find(({ url }) => joined.urls[0].startsWith(url));
   process.kill(lost.pid, "SIGKILL");
   const before = fromCdn;
