@@ -25,3 +25,8 @@ The live store keeps its own repair, since its files are named by seals in memor
 - After a start, an origin reads its whole archive, on one thread and for half of the time. Afterwards it reads about a page every 15 s.
 - A wiped origin fails `/healthz` until it has fetched the archive.
 - Each origin makes about one request every 2 s to a large bucket.
+
+## Wrong guesses
+
+- I first refused a key with a space in it. The run against SeaweedFS showed that a secret can have one. Its video waited on the disks meanwhile, and all of it played.
+- I required 2xx of every download, which broke `file://` URLs, since those have no status.

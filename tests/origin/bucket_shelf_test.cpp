@@ -76,10 +76,10 @@ TEST_F(ScriptedBucket, AMissingObjectIsToldFromAMissingBucket) {
 }
 
 TEST_F(ScriptedBucket, AKeyIsUnderstoodOrItsFileIsNamed) {
-  util::write_file(key_file, "\xEF\xBB\xBFKEY:secret\r\n");
+  util::write_file(key_file, "\xEF\xBB\xBFKEY : a long secret\r\n");
   EXPECT_EQ(put(), "");
   EXPECT_THAT(authorization, HasSubstr("Credential=KEY/"));
-  for (const char* text : {"", "KEY", "KEY:", "KEY: secret", "[default]\naws_access_key_id = KEY"}) {
+  for (const char* text : {"", "KEY", "KEY:", "[default]\naws_access_key_id = KEY"}) {
     util::write_file(key_file, text);
     EXPECT_THAT(put(), HasSubstr("archive.txt")) << text;
   }

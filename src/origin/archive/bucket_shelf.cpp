@@ -1,6 +1,8 @@
 #include "origin/archive/bucket_shelf.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 
 #include <thread>
 
@@ -133,14 +135,15 @@ class bucket_shelf final : public shelf {
 
   /// It is read for each request, so that a new key needs no restart.
   [[nodiscard]] std::string credentials() const {
-    std::string line = util::read_line(settings_.credentials_file);
-    const std::size_t colon = line.find(':');
-    if (colon == 0 || colon == std::string::npos || colon + 1 == line.size() ||
-        line.find_first_of(" \t") != std::string::npos) {
-      throw std::runtime_error(fmt::format("{} must hold ACCESS_KEY:SECRET, with no spaces",
-                                           std::string(settings_.credentials_file)));
+    const std::pair<std::string, std::string> parts =
+        absl::StrSplit(util::read_line(settings_.credentials_file), absl::MaxSplits(':', 1));
+    const std::string key(absl::StripAsciiWhitespace(parts.first));
+    const std::string secret(absl::StripAsciiWhitespace(parts.second));
+    if (key.empty() || secret.empty()) {
+      throw std::runtime_error(
+          fmt::format("{} must hold ACCESS_KEY:SECRET", std::string(settings_.credentials_file)));
     }
-    return line;
+    return key + ":" + secret;
   }
 
   [[nodiscard]] auth::download_answer call(const char* method, const std::string& target,
