@@ -1,9 +1,10 @@
 """Subtitles from ffmpeg's HLS muxer, and from each kind of source that `touchline ingest` reads them in."""
 import re
+import socket
 import subprocess
 
 from .rig import until
-from .test_ingest import Case
+from .test_playlists import Quiet, ServedCase
 
 SUBRIP = "1\n00:00:00,500 --> 00:00:01,500\n<i>Olé</i>\n\n2\n00:00:02,500 --> 00:00:03,500\nTwo\nlines\n"
 CUES = [("00:00:00.500", "00:00:01.500", "<i>Olé</i>"), ("00:00:02.500", "00:00:03.500", "Two\nlines")]
@@ -13,7 +14,7 @@ HLS = (
 )
 
 
-class Subtitles(Case):
+class Subtitles(ServedCase):
     def setUp(self) -> None:
         super().setUp()
         (self.folder / "cues.srt").write_text(SUBRIP, encoding="utf-8")
@@ -28,8 +29,15 @@ class Subtitles(Case):
         self.assertEqual(re.findall(r"(\S+) --> (\S+)\n(.*?)\n\n", text, re.S), expected)
 
     def test_straight_from_ffmpeg(self) -> None:
+        self.push(f"{self.inputs} {HLS}")
+
+    def test_from_ffmpeg_with_sound_in_its_files_and_timestamps_that_start_late(self) -> None:
+        inputs = self.inputs.replace("-map 0", "-f lavfi -i sine=d=4 -map 0 -map 2 -af asetpts=PTS+1024")
+        self.push(f"{inputs} -output_ts_offset 3600 {HLS.replace('v:0,', 'v:0,a:0,')}")
+
+    def push(self, arguments: str) -> None:
         token = self.rig.cluster.publisher_token
-        command = [*f"ffmpeg -v error -re {self.inputs} {HLS} -method PUT -headers".split()]
+        command = [*f"ffmpeg -v error -re {arguments} -method PUT -headers".split()]
         url = f"{self.rig.proxy_url}{self.match}/hls/stream_%v.m3u8"
         subprocess.run([*command, f"Authorization: Bearer {token}\r\n", url], check=True)
         until(lambda: self.published() == 2)
@@ -40,6 +48,20 @@ class Subtitles(Case):
         master = self.make("stream_%v.m3u8", f"{self.inputs} {HLS}").replace("stream_%v", "master")
         self.expect_exit(self.ingest(master, "--end"), 0)
         self.expect_cues(CUES)
+
+    def test_a_live_source_keeps_its_cues_and_its_pace_beside_frozen_tracks(self) -> None:
+        self.make("stream_%v.m3u8", f"{self.inputs} {HLS} -hls_flags omit_endlist")
+        unanswered = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        frozen = f"http://127.0.0.1:{unanswered.getsockname()[1]}/s.m3u8"
+        master = self.folder / "master.m3u8"
+        with master.open("a") as tags:
+            for number in range(15):
+                tags.write(f'#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="s",NAME="{number}",URI="{frozen}"\n')
+        self.ingest(self.serve_folder(Quiet) + "/master.m3u8")
+        until(self.published)
+        cues = self.get(f"{self.session}/master.m3u8").decode()
+        track = re.findall(r'LANGUAGE="es".*URI=".*?(subtitles/\d+)', cues)[0]
+        self.assertIn("00:00:00.500 --> 00:00:01.500", self.get(f"{self.session}/{track}/0.vtt").decode())
 
     def test_ingest_reads_mp4_timed_text(self) -> None:
         self.expect_exit(self.ingest(self.make("text.mp4", f"{self.inputs} -c:s mov_text"), "--end"), 0)

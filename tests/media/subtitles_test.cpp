@@ -92,5 +92,9 @@ TEST(subtitles, samples_of_webvtt_fill_their_segment) {
                                                   "2500-3000 [] Two", "3000-3500 [] Two"));
 }
 
+TEST(written_webvtt, maps_a_timestamp_at_which_no_video_starts) {
+  EXPECT_EQ(write_webvtt({}), "WEBVTT\nX-TIMESTAMP-MAP=LOCAL:00:00:00.001,MPEGTS:90\n\n");
+}
+
 }  // namespace
 }  // namespace touchline::media

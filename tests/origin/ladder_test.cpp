@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "admin/match_gauges.h"
 #include "admin/match_status.h"
 #include "media/filler.h"
 #include "media/fmp4.h"
@@ -729,6 +730,18 @@ TEST_F(Twins, KnownIssueOnesPictureIsNotPutWithTheOthersSound) {
   const std::vector<std::string> tracks = play_unbroken();
   EXPECT_EQ(tracks.at(0), names('L', 0, 9));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tracks.at(1), names('E', 0, 9)), "");
+}
+
+TEST_F(Twins, KnownIssueATakeoverCountsInTheMatchsGaugeOfDiscontinuities) {
+  encode(twin("LE", 0), 10);
+  encode(twin("LE", 100), 16);
+  play_unbroken();
+  admin::match_gauges gauges;
+  gauges.set({.name = "final", .newest = std::make_shared<model::seal>(rig.seal(0, 7))}, 0, false, false);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_THAT(util::metrics_text(), ::testing::Not(::testing::HasSubstr(
+                                            R"(touchline_match_source_discontinuities{match="final"} 1)"))),
+      "");
 }
 
 TEST_F(Twins, GiveFillerIfTheOtherHasStoppedOrLacksATrack) {

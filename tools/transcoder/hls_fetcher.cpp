@@ -101,15 +101,41 @@ void hls_fetcher::run() {
 void hls_fetcher::follow() {
   while (!stop_.stop_requested() && (!has_ended_ || !due_.empty())) {
     const std::int64_t until_poll_us = asked_us_ + follower_.poll_period_us() - av_gettime_relative();
-    if (!has_ended_ && until_poll_us <= 0) {
+    if ((note_pace() || until_poll_us <= 0) && !has_ended_) {
       poll();
     }
     if (due_.empty()) {
-      pause(until_poll_us);
+      std::unique_lock lock(mutex_);
+      changed_.wait_for(lock, stop_, std::chrono::microseconds(until_poll_us),
+                        [this] { return pace_ != pace::usual; });
     } else if (!fetch_next()) {
       return;
     }
   }
+}
+
+void hls_fetcher::hurry() {
+  const std::scoped_lock lock(mutex_);
+  pace_ = pace::hurried;
+  changed_.notify_all();
+}
+
+bool hls_fetcher::is_catching_up() const {
+  const std::scoped_lock lock(mutex_);
+  return pace_ != pace::usual && !is_done_;
+}
+
+bool hls_fetcher::note_pace() {
+  const std::scoped_lock lock(mutex_);
+  if (pace_ == pace::hurried) {
+    pace_ = pace::catching_up;
+    return true;
+  }
+  if (due_.empty()) {
+    pace_ = pace::usual;
+    changed_.notify_all();
+  }
+  return false;
 }
 
 void hls_fetcher::poll() {
@@ -272,7 +298,8 @@ void hls_fetcher::pause(std::int64_t time_us) {
 
 std::optional<fetched_segment> hls_fetcher::take() {
   std::unique_lock lock(mutex_);
-  changed_.wait_for(lock, max_wait, [this] { return !fetched_.empty() || is_done_; });
+  changed_.wait_for(lock, max_wait,
+                    [this, was = pace_] { return !fetched_.empty() || is_done_ || pace_ != was; });
   if (fetched_.empty()) {
     return std::nullopt;
   }

@@ -41,6 +41,9 @@ class hls_fetcher {
   /// Waits for a moment at most.
   std::optional<fetched_segment> take();
   [[nodiscard]] bool has_more() const;
+  /// Polls at once. It is catching up until it has fetched all that this lists.
+  void hurry();
+  [[nodiscard]] bool is_catching_up() const;
   /// All that there will be has been taken.
   [[nodiscard]] bool is_over() const;
   /// After that. The last segments could not be fetched.
@@ -58,6 +61,8 @@ class hls_fetcher {
 
   void run();
   void follow();
+  /// Moves on to the next pace, and says whether to poll at once.
+  bool note_pace();
   void poll();
   void ask_the_master();
   void accept(const fetched_file& file);
@@ -93,9 +98,10 @@ class hls_fetcher {
   bool lacks_its_end_ = false;
   std::string refusal_;
 
-  mutable std::mutex mutex_;  // for the next two
+  mutable std::mutex mutex_;  // for the next three
   std::deque<fetched_segment> fetched_;
   bool is_done_ = false;
+  enum class pace : std::uint8_t { usual, hurried, catching_up } pace_ = pace::usual;
   std::condition_variable_any changed_;
   std::stop_token stop_;
   std::jthread thread_;

@@ -131,11 +131,12 @@ void hls_source::open_subtitles(const chosen_variant& variant, const std::string
       return same == now.subtitle_tags.end() ? "" : media::attribute_of(*same, "URI");
     };
     const std::string url = resolve_uri(master_url, media::attribute_of(tag, "URI"));
+    // A live source's picture does not wait for the first poll.
+    const fetched_file first = contents_.is_recording ? client_.get(url) : fetched_file{.url = url};
     try {
       subtitles_.emplace_back(
           subtitle_attributes(media::read_subtitle_attributes(tag.substr(tag.find(':') + 1)), taken),
-          std::make_unique<hls_fetcher>(playlist_address{url, find}, client_.get(url), client_, settings_,
-                                        left_out_),
+          std::make_unique<hls_fetcher>(playlist_address{url, find}, first, client_, settings_, left_out_),
           left_out_);
     } catch (const std::runtime_error&) {
       left_out_.add(unreadable_subtitles);
@@ -199,6 +200,20 @@ void hls_source::advance_sound(lane& sound) {
   }
 }
 
+void hls_source::add_subtitles(source_packet& packet) {
+  const lane& picture = lanes_.front();
+  picture_us_ += packet.data->duration;
+  if (!contents_.is_recording && std::exchange(offered_us_, packet.offered_us) != packet.offered_us) {
+    std::ranges::for_each(subtitles_, &hls_subtitles::expect_more);
+  }
+  const subtitle_aligner::picture newest{picture.rendition.discontinuities(),
+                                         (picture.turn_us.value_or(0) - picture.shift_us) / 1000,
+                                         packet.data->duration / 1000};
+  for (hls_subtitles& each : subtitles_) {
+    each.read(newest, picture_us_, packet.subtitles);
+  }
+}
+
 std::optional<source_packet> hls_source::read() {
   for (;;) {
     lane* first = nullptr;
@@ -215,13 +230,7 @@ std::optional<source_packet> hls_source::read() {
     }
     source_packet packet = *std::exchange(first->next, std::nullopt);
     if (packet.track == picture_track) {
-      picture_us_ += packet.data->duration;
-      const subtitle_aligner::picture newest{first->rendition.discontinuities(),
-                                             (first->turn_us.value_or(0) - first->shift_us) / 1000,
-                                             packet.data->duration / 1000};
-      for (hls_subtitles& each : subtitles_) {
-        each.read(newest, picture_us_, packet.subtitles);
-      }
+      add_subtitles(packet);
     }
     if (const auto track =
             packet.track == picture_track ? picture_track : first->tracks.at(packet.track - 1)) {

@@ -45,6 +45,7 @@ class hls_source final : public packet_source {
   void open_subtitles(const chosen_variant& variant, const std::string& master_url);
   void assign_tracks(const wanted_commentaries& wanted);
   void advance_picture();
+  void add_subtitles(source_packet& packet);
   void advance_sound(lane& sound);
   static void take_turn(lane& which);
 
@@ -55,7 +56,8 @@ class hls_source final : public packet_source {
   source_contents contents_;
   std::deque<lane> lanes_;  // the picture's first
   std::deque<hls_subtitles> subtitles_;
-  std::int64_t picture_us_ = 0;  // how much has been read
+  std::int64_t picture_us_ = 0;             // how much has been read
+  std::optional<std::int64_t> offered_us_;  // of the last picture's segment
 };
 
 }  // namespace touchline::ingest

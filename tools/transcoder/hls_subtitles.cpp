@@ -1,16 +1,35 @@
 #include "transcoder/hls_subtitles.h"
 
+extern "C" {
+#include <libavutil/time.h>
+}
+
 #include "media/subtitles/files.h"
 #include "media/unsupported.h"
 
 namespace touchline::ingest {
+namespace {
+
+constexpr std::int64_t max_wait_us = 500'000;
+
+}  // namespace
+
+// A server that has not answered since the last segment is not waited for again.
+void hls_subtitles::expect_more() {
+  if (!fetcher_->is_catching_up()) {
+    wait_until_us_ = av_gettime_relative() + max_wait_us;
+    fetcher_->hurry();
+  }
+}
 
 void hls_subtitles::read(const subtitle_aligner::picture& newest, std::int64_t picture_us,
                          std::vector<subtitle_batch>& into) {
   if (!std::exchange(announced_, true)) {
     into.push_back({attributes_});
   }
-  while (fetcher_->is_recording() ? read_us_ <= picture_us && !fetcher_->is_over() : fetcher_->has_more()) {
+  while (fetcher_->is_recording() ? read_us_ <= picture_us && !fetcher_->is_over()
+                                  : (av_gettime_relative() < wait_until_us_ && fetcher_->is_catching_up()) ||
+                                        fetcher_->has_more()) {
     const std::optional<fetched_segment> segment = fetcher_->take();
     if (!segment) {
       continue;

@@ -103,7 +103,8 @@ cue_list read_webvtt(std::string_view text) {
 }
 
 std::string write_webvtt(std::span<const model::cue> cues) {
-  std::string text = "WEBVTT\nX-TIMESTAMP-MAP=LOCAL:00:00:00.000,MPEGTS:0\n\n";
+  // If MPEGTS were the video's first timestamp, hls.js would count from the latest discontinuity.
+  std::string text = "WEBVTT\nX-TIMESTAMP-MAP=LOCAL:00:00:00.001,MPEGTS:90\n\n";
   for (const model::cue& cue : cues) {
     text += fmt::format("{} --> {}{}{}\n{}\n\n", time_text(cue.start_ms()), time_text(cue.end_ms()),
                         cue.settings().empty() ? "" : " ", cue.settings(), cue.text());

@@ -12,7 +12,8 @@ namespace {
 constexpr int max_inits = 3 * max_tracks;
 
 bool same_file(const encoder_init& a, const encoder_init& b) {
-  return a.hash() == b.hash() && a.path() == b.path() && a.late_start() == b.late_start();
+  return a.hash() == b.hash() && a.path() == b.path() && a.late_start() == b.late_start() &&
+         a.shared_start_ms() == b.shared_start_ms();
 }
 
 encoder_init* find_init(encoder_state& state, const encoder_init& like) {

@@ -84,10 +84,11 @@ void start_again(encoder_state& state, subtitle_source& source) {
   source.clear_late_by_ms();
   const int before = source.waiting_size();
   if (const encoder_run* run = find_run(state, state.sealed_run())) {
-    erase_from(*source.mutable_waiting(), [end_ms = newest_span(*run).end_ms()](model::cue each) {
-      media::unwrap(each, end_ms);
-      return each.start_ms() > end_ms + max_burst_ms;
-    });
+    erase_from(*source.mutable_waiting(),
+               [end_ms = newest_span(*run).end_ms() + run->init().shared_start_ms()](model::cue each) {
+                 media::unwrap(each, end_ms);
+                 return each.start_ms() > end_ms + max_burst_ms;
+               });
   }
   if (source.waiting_size() < before) {
     add_left_out(state, {cues_without_video});
@@ -149,7 +150,9 @@ bool is_provisional(const subtitle_source& source, const model::seal& sealed) {
 /// Adds the source's cues that are due to those that are showing. A cue that is in time is never moved.
 void show_due(encoder_state& state, subtitle_source& source, const model::seal& sealed, millis previous_ms,
               cue_field& showing) {
-  const millis start_ms = media::to_millis(sealed.media_time(), sealed.timescale());
+  const encoder_run* run = find_run(state, state.sealed_run());
+  const millis start_ms = media::to_millis(sealed.media_time(), sealed.timescale()) +
+                          (run == nullptr ? 0 : run->init().shared_start_ms());
   const bool went_back =
       source.has_sealed_until_ms() && start_ms + previous_ms < source.sealed_until_ms() - media::max_hole_ms;
   if (went_back) {

@@ -23,6 +23,7 @@ class init_upload final : public encoder_request {
       : encoder_request(context, std::move(name), label.path),
         label_(std::move(label)),
         late_start_(media::take_late_start(bytes)),
+        shared_start_ms_(media::take_shared_start_ms(bytes)),
         init_(blob::of(std::move(bytes))) {
     if (std::vector tracks =
             label_.multiplex ? media::split_init(*init_.bytes) : std::vector<media::separate_init>();
@@ -117,6 +118,7 @@ class init_upload final : public encoder_request {
     const std::vector<std::string> key_tags = media::cenc::key_tags_of(*init_.bytes);
     init.mutable_key_tags()->Assign(key_tags.begin(), key_tags.end());
     init.set_late_start(late_start_);
+    init.set_shared_start_ms(shared_start_ms_);
     init.set_aac_channels(init.track_ids_size() == 1 ? media::aac_channels(*init_.bytes, init.timescale())
                                                      : 0);
     init.set_arrived_ms(arrived_ms());
@@ -135,6 +137,7 @@ class init_upload final : public encoder_request {
 
   init_label label_;
   std::uint64_t late_start_;
+  millis shared_start_ms_;
   blob init_;
   std::vector<member> members_;  // of a multiplex
 };
