@@ -90,7 +90,7 @@ struct server_lines {
 };
 
 /// nginx comes to try its failed servers one after another, whatever their order. So that a silent site costs
-/// a fetch only one wait, each site has one server, and its other edges are backups.
+/// a fetch only one wait, each site has one server, and every edge is a backup that nginx never gives up on.
 server_lines list_servers(const std::vector<upstream>& edges, const resolver& addresses_of) {
   const std::string& usual_name = edges.front().trust.name;
   server_lines lines;
@@ -106,8 +106,10 @@ server_lines list_servers(const std::vector<upstream>& edges, const resolver& ad
       address = cluster::host_and_port(found.front(), edge->port);
       lines.names += fmt::format("  \"~(^| )\\Q{}\\E$\" {};\n", address, trust.name);
     }
-    lines.servers +=
-        fmt::format("  server {}{};\n", address, sites.insert(edge->site).second ? "" : " backup");
+    if (sites.insert(edge->site).second) {
+      lines.servers += fmt::format("  server {};\n", address);
+    }
+    lines.servers += fmt::format("  server {} backup max_fails=0;\n", address);
   }
   if (!usual_name.empty()) {
     lines.names =

@@ -31,8 +31,13 @@ struct nginx_cache : ::testing::Test {
 
 TEST_F(nginx_cache, asks_one_edge_of_each_site_and_none_that_is_removed) {
   cluster::add_removed_nodes(file, {"b-m0"});
-  EXPECT_THAT(printed(),
-              HasSubstr("{\n  server a1:8100;\n  server a2:8100 backup;\n  server b2:8100;\n  keepalive"));
+  EXPECT_THAT(printed(), HasSubstr(R"({
+  server a1:8100;
+  server a1:8100 backup max_fails=0;
+  server a2:8100 backup max_fails=0;
+  server b2:8100;
+  server b2:8100 backup max_fails=0;
+  keepalive)"));
 }
 
 TEST_F(nginx_cache, checks_each_edge_by_its_own_name) {

@@ -34,8 +34,10 @@ class LostInMidSegment(unittest.TestCase):
         class Edges(BaseHTTPRequestHandler):
             def do_GET(self) -> None:
                 fault = urlsplit(self.path).query
-                fails = fault == "always" or (fault and self.path not in dict(seen))
+                fails = fault == "always" or (fault in ("closes", "silent") and self.path not in dict(seen))
                 seen.append((self.path, self.headers))
+                if fault.startswith("held"):
+                    ended.wait(3.5)
                 head = f"HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {len(segment)}\r\n"
                 self.wfile.write(f"{head}Touchline-Site: {len(seen)}\r\n\r\n".encode())
                 # Another edge's bytes differ, so none of the first answer may reach the player.
@@ -78,6 +80,10 @@ class LostInMidSegment(unittest.TestCase):
             self.assertEqual(path, "/v1/s/token/7.m4s")
             self.assertEqual((fields["Host"], fields["User-Agent"]), (sent["Host"], sent["User-Agent"]))
             self.assertEqual(fields.get_all("X-Forwarded-For"), ["192.0.2.9", "127.0.0.7"])
+
+    def test_haproxy_lets_an_edge_hold_a_playlist_until_the_next_segment(self) -> None:
+        self.player.request("GET", "/v1/s/token/live.m3u8?held&_HLS_msn=8")
+        self.assertEqual((self.player.getresponse().status, len(self.seen)), (200, 1))
 
 
 class Balancers(unittest.TestCase):
