@@ -56,6 +56,9 @@ class rotation {
       cluster_ = read_cluster_file(cluster_json_);
     }
     require_step_is_next();
+    if (!request_.force) {
+      require_newest_keys(cluster_, secrets_.generation());
+    }
     if (request_.step != rotation_step::start && !request_.force) {
       require_step_is_safe();
     }

@@ -413,6 +413,17 @@ name_list maintenance::publish(const cluster::cluster_map& roster) {
     throw std::runtime_error(
         "these origins know nothing of regions or of new origins; upgrade every node first");
   }
+  for (int id = 0; id < std::min(static_cast<int>(known), roster.nodes_size()); ++id) {
+    const util::json& node = map.at("nodes").at(id);
+    if (node.at("state") == "active" && node.at("peer_address") != roster.nodes(id).peer_address() &&
+        node.at("url") != roster.nodes(id).public_url() && node.at("name") == roster.nodes(id).name() &&
+        health_blocker(node.at("name"), node.at("url"), "/healthz", client_options_for(file_)).empty()) {
+      throw std::runtime_error(
+          fmt::format("these settings would move {}, which is serving at {}. Drain or stop it first, or use "
+                      "the newest copy of the settings",
+                      roster.nodes(id).name(), node.at("url").get<std::string>()));
+    }
+  }
   ask("PUT", "/v1/cluster/roster" + following(map.at("epoch")), util::dump(cluster::to_json(roster)));
   name_list added;
   for (auto id = static_cast<int>(known); id < roster.nodes_size(); ++id) {

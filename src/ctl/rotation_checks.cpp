@@ -117,6 +117,18 @@ void require_generation(const cluster_file& cluster, std::uint32_t generation) {
       "copy their keys to their hosts, and keep 'touchline enrol' running for those that joined by token");
 }
 
+void require_newest_keys(const cluster_file& cluster, std::uint32_t generation) {
+  try {
+    if (request_cluster(origins_of(cluster), "GET", "/v1/status").at("network").value("keys_generation", 0U) >
+        generation) {
+      throw std::runtime_error(
+          "the cluster has newer keys than this folder; use the copy of it that made the last rotation");
+    }
+  } catch (const no_answer&) {
+    log::warn("no origin answers, so this folder's keys are taken to be the newest");
+  }
+}
+
 bool has_generation(const cluster_file& cluster, std::uint32_t generation) {
   return still_failing(cluster, serving_nodes(cluster), reports(cluster, generation_metric, generation))
       .empty();

@@ -36,4 +36,7 @@ std::vector<std::string> lacking_archive(const cluster_file& cluster,
 /// The matches whose sessions still work, replay bills included.
 std::vector<std::string> open_matches(const cluster_file& cluster);
 
+/// Throws if the cluster runs, and has later keys than these.
+void require_newest_keys(const cluster_file& cluster, std::uint32_t generation);
+
 }  // namespace touchline::ctl

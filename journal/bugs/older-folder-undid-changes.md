@@ -1,0 +1,11 @@
+# An older copy of the cluster's folder revived secrets, or replaced an edge
+
+**Found by** the model that tested keys.
+
+**How it showed.** A rotation from it brought a retired `member_secret` back. An `add` from it gave a running edge's name and id to an empty machine.
+
+**Cause.** Neither command compared the folder with the cluster.
+
+**Fix.** `rotate` refuses if the cluster has a later generation of keys. `add` refuses to move a node that is in service and healthy where it is. Nothing stops an operator from copying such a folder's keys to every host by hand.
+
+**Test.** `tests/operating/test_older_folder.py`.

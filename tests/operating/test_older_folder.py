@@ -1,0 +1,28 @@
+"""Commands that are run from an older copy of the cluster's folder."""
+import shutil
+from pathlib import Path
+
+from takeover.processes import start
+
+from .support import PROGRAM, OnACluster
+
+
+class OlderFolder(OnACluster):
+    def test_it_neither_rotates_nor_replaces_an_edge(self) -> None:
+        newest, older = self.rig.folder / "cluster", self.rig.folder / "older"
+        shutil.copytree(newest, older, ignore=shutil.ignore_patterns("data", "logs"))
+
+        def append_edge(folder: Path, host: str) -> None:
+            self.command("init", "--dir", folder, "--add", "--shared-hosts", "--site", f"s0={host}")
+
+        append_edge(newest, "127.0.0.2")
+        start(
+            self.rig, [str(PROGRAM), "node", "--settings", str(newest / "touchline.toml"), "--name", "s0-m1"]
+        )
+        self.command("add")
+        append_edge(older, "127.0.0.3")
+        self.assertIn("would move s0-m1", self.command("add", "--cluster", older, "--no-wait", status=2))
+
+        for step in "start", "switch":
+            self.command("rotate", "member_secret", step)
+        self.assertIn("newer keys", self.command("rotate", "--cluster", older, "mesh_key", "start", status=2))
