@@ -26,6 +26,18 @@ std::map<std::string, origin::video_head> archived_heads_in(const origin::stored
   return heads;
 }
 
+std::set<std::string> files_of(match_id match, const backup_folder& folder) {
+  std::set<std::string> names;
+  std::error_code absent;
+  for (const auto& entry :
+       std::filesystem::recursive_directory_iterator(folder.blobs() / std::to_string(match), absent)) {
+    if (entry.is_regular_file()) {
+      names.insert(entry.path().lexically_relative(folder.blobs()));
+    }
+  }
+  return names;
+}
+
 }  // namespace
 
 archived_blobs archived_blobs_named_in(const origin::stored_keys& keys, const backup_folder& folder,
@@ -54,6 +66,7 @@ archived_blobs archived_blobs_named_in(const origin::stored_keys& keys, const ba
         visit(each, *bytes);
       } else {
         found.unlisted_segments += each.next - each.first;
+        found.names.merge(files_of(each.at.match(), folder));  // from which origins can make an index again
       }
     }
   };

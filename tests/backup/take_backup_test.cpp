@@ -201,6 +201,7 @@ TEST_F(ScriptedBackup, APartialRestoreDoesWithoutDamagedFiles) {
   EXPECT_EQ(to.verify(missing_blobs::accept).cluster_id, "c");
   EXPECT_THAT(to.intact_edges(), ::testing::IsEmpty());
   EXPECT_EQ(archived_blobs_named_in(origin::read_keys(to.keys()), to).unlisted_segments, 1);
+  EXPECT_EQ(archived_blobs_named_in(origin::read_keys(to.keys()), to).names.size(), 3);
   util::write_file(to.keys(), "rot");
   EXPECT_THROW(static_cast<void>(to.verify(missing_blobs::accept)), std::runtime_error);
 }

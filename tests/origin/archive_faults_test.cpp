@@ -140,6 +140,7 @@ TEST(ArchiveFaults, KnownIssueVideoOutlastsFullDisksWithNoBucket) {
 TEST(ArchiveFaults, ALostIndexIsMadeAgainAndALostPageIsAGap) {
   archived_origins rig;
   rig.publish(100);
+  fs::rename(rig.archived_file(2, 64).parent_path(), rig.folder(2) / "saved");
   for (node_id id = 0; id < 3; ++id) {
     fs::remove_all(rig.archived_file(id, 64).parent_path());
     fs::remove_all(rig.archived_file(id, id == 0 ? 0 : 32).parent_path());
@@ -148,6 +149,9 @@ TEST(ArchiveFaults, ALostIndexIsMadeAgainAndALostPageIsAGap) {
   rig.world.run_for(2000);
   rig.publish(30);
   EXPECT_EQ(rig.pages(0, 128), "WW-W");
+  fs::copy(rig.folder(2) / "saved", rig.archived_file(2, 64).parent_path());
+  rig.world.run_for(6000);
+  EXPECT_EQ(rig.pages(0, 128), "WWWW");
 }
 
 TEST(ArchiveFaults, OldPagesAreDroppedWhileNoNewOneFits) {
@@ -176,9 +180,17 @@ TEST(ArchiveFaults, NoVideoIsLostToABucketThatIsDownSlowOrFickle) {
 }
 
 TEST(ArchiveFaults, FullDisksSendPagesStraightToTheBucket) {
-  archived_origins rig(1, 14'400, std::make_shared<memory_bucket>());
+  const auto bucket = std::make_shared<memory_bucket>();
+  archived_origins rig(1, 14'400, bucket);
+  std::size_t puts = 0;
+  bucket->refuses = [&](std::string_view method) {
+    puts += method == "PUT" ? 1 : 0;
+    return false;
+  };
   rig.full = {true, true, true};
+  rig.upload_ms = 800;
   rig.publish(200);
+  EXPECT_EQ(puts, bucket->objects.size());
   EXPECT_GT(rig.head().first(), 32);
   EXPECT_EQ(rig.pages(0, 192), "WWWWWW");
 }

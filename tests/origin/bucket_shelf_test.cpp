@@ -73,6 +73,8 @@ TEST_F(ScriptedBucket, AMissingObjectIsToldFromAMissingBucket) {
   const auto get = [this] { EXPECT_EQ(bucket->get({}), nullptr); };
   EXPECT_EQ(failure_of(get), "");
   EXPECT_THAT(failure_of(get), HasSubstr("NoSuchBucket"));
+  answers = {{404, "404 page not found"}};
+  EXPECT_THAT(failure_of(get), HasSubstr("404"));
 }
 
 TEST_F(ScriptedBucket, AKeyIsUnderstoodOrItsFileIsNamed) {

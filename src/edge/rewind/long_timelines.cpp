@@ -183,7 +183,9 @@ long_timelines::outline long_timelines::outline_of(reading& job, feed::page_numb
     bytes += message_bytes * (1 + sealed.tracks_size());
     made->push_back(std::make_shared<const feed::held_seal>(std::move(sealed)));
   }
-  outlines_.put(key, made, bytes);
+  if (!made->empty()) {  // a lost page may be put back
+    outlines_.put(key, made, bytes);
+  }
   return made;
 }
 

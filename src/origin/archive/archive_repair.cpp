@@ -40,8 +40,8 @@ void archive_repair::take_stock() {
   shelf_state bucket = bucket_ ? bucket_->state() : shelf_state();
   missing_pages_.Set(static_cast<double>(missing_pages()));
   lost_pages_.Set(static_cast<double>(disk.pages[lack::lost] + bucket.pages[lack::lost]));
-  for (const match_id match : disk.without_index) {
-    rebuilder_.rebuild(context_.feed.matches().at(match).video());
+  for (const match_id match : disk.with_losses) {
+    rebuilder_.review(context_.feed.matches().at(match).video());
   }
   problems_.clear();
   const std::string& self = context_.view.node(context_.view.self()).name();

@@ -24,28 +24,15 @@ archive::item blob_in(archive::item page, const std::string& hash) {
   return page;
 }
 
-/// Null if there are two that differ, as when the match went on both before a restore and after it.
-shared_bytes find_page_file(const shelf& from, const archive::item& page) {
-  std::map<millis, shared_bytes> by_sealing;
-  for (const std::string& hash : from.list(page)) {
-    const shared_bytes bytes = from.get(blob_in(page, hash));
-    if (const auto seals = bytes ? archive::unpack(*bytes) : std::nullopt;
-        seals && util::sha256(*bytes) == hash && shelf_path(archive::place_of(*seals)) == shelf_path(page)) {
-      by_sealing[seals->seals().rbegin()->sealed_ms()] = bytes;
-    }
-  }
-  return by_sealing.size() == 1 ? by_sealing.begin()->second : nullptr;
-}
-
-checked_read check(const shelf& from, const archive::item& blob) {
+checked_read check(const shelf& from, const archive::item& blob, page_finder* finder = nullptr) {
   shared_bytes bytes;
   const std::string error =
-      error_of([&] { bytes = blob.hash().empty() ? find_page_file(from, blob) : from.get(blob); });
+      error_of([&] { bytes = finder != nullptr ? finder->find(from, blob) : from.get(blob); });
   if (!error.empty()) {
     log::warn("an archived file could not be read", {{"file", shelf_path(blob)}, {"cause", error}});
     return {archive::failed};
   }
-  if (bytes && !blob.hash().empty() && util::sha256(*bytes) != blob.hash()) {
+  if (bytes && finder == nullptr && util::sha256(*bytes) != blob.hash()) {
     log::warn("an archived file is damaged, and will be fetched again", {{"file", shelf_path(blob)}});
     return {.damaged = true};
   }
@@ -143,7 +130,8 @@ void archive_store::read_page(const video_head& head, const archive::item& wante
 void archive_store::read_entry(match_id match, const archive::index_entry& entry, const read_callback& done) {
   search(archive::item_at(match, entry.page(), entry.hash()),
          [done, sees_its_place = context_.bucket || !entry.in_bucket()](const shared_bytes& bytes, lack why) {
-           const archive::outcome otherwise = why == lack::lost && sees_its_place ? archive::absent : archive::failed;
+           const archive::outcome otherwise =
+               why == lack::lost && sees_its_place ? archive::absent : archive::failed;
            done(bytes ? archive::found : otherwise, bytes);
          });
 }
@@ -170,7 +158,10 @@ void archive_store::read_index(const video_head& head, const std::function<void(
 
 void archive_store::read_copy(place from, const archive::item& blob, const read_callback& done) {
   compute(
-      context_.readers, [at = shelf_at(from), blob = with_folder(blob)] { return check(*at, blob); },
+      context_.readers,
+      [at = shelf_at(from), blob = with_folder(blob), finder = blob.hash().empty() ? finder_ : nullptr] {
+        return check(*at, blob, finder.get());
+      },
       [this, from, blob, done](const checked_read& copy) {
         damaged_files_.Increment(copy.damaged ? 1 : 0);
         // A bucket that does not answer has said nothing of the object.

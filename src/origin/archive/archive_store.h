@@ -4,6 +4,7 @@
 
 #include "feed/archive/archive_link.h"
 #include "origin/archive/disk_shelf.h"
+#include "origin/archive/page_finder.h"
 #include "origin/metadata/metadata_cache.h"
 #include "rpc/fetch_window.h"
 #include "util/lru_cache.h"
@@ -123,6 +124,7 @@ class archive_store {
   const archive_context& context_;
   util::lru_cache<std::string, shared_index> indexes_;  // by hash
   std::map<page_key, page_write> writes_;
+  std::shared_ptr<page_finder> finder_ = std::make_shared<page_finder>();
   doubt_handler on_doubt_;
   prometheus::Counter& damaged_files_ =
       util::counter("touchline_archive_damaged_files_total", "Archived files that failed their hash");

@@ -23,6 +23,7 @@ archiver::archiver(const archive_context& context, archive_store& store, index_w
       store_(store),
       indexes_(indexes),
       turns_(context, turn_ms, "a page could not be archived, and will be tried again"),
+      uploads_(context, bucket_turn_ms, ""),
       timer_(context.clock, util::priority::upkeep) {
   timer_.every(check_period_ms, [this] { check_matches(); });
 }
@@ -34,6 +35,7 @@ void archiver::check_matches() {
     const segment_number needed = head.info().ended_ms() != 0 ? 1 : feed::page_segments;
     if (!model::has_archive(head.info()) || head.retired() || first + needed > head.next()) {
       turns_.rest(id);
+      uploads_.rest(id);
       continue;
     }
     waiting_.set({{"match", head.info().name()}}, head.next() - first);
@@ -68,7 +70,13 @@ void archiver::store_page(const video_head& head, const archive::index& before, 
       turns_.end(head.info(), refusal);
       return;
     }
+    if (!uploads_.try_begin(head.info().id(), after.pages().rbegin()->page())) {
+      turns_.end(head.info(), "");
+      turns_.rest(head.info().id());
+      return;
+    }
     const auto end = [this, info = head.info(), refusal](const std::string& error) {
+      uploads_.end(info, "");
       turns_.end(info, error.empty() ? "" : fmt::format("{}; and {}", refusal, error));
     };
     upload_page(store_, page, [=, this](const std::string& error) {

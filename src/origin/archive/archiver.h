@@ -23,6 +23,7 @@ class archiver {
   archive_store& store_;
   index_writer& indexes_;
   match_turns turns_;
+  match_turns uploads_;  // which take longer
   util::timer timer_;
   util::gauge_family waiting_{"touchline_archive_waiting_segments",
                               "Segments that a match has yet to archive"};

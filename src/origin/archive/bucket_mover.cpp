@@ -6,8 +6,6 @@ namespace touchline::origin {
 namespace {
 
 constexpr millis check_period_ms = 100;
-/// A bucket is sent a minute of video, where a disk has it already.
-constexpr millis turn_ms = 20'000;
 constexpr millis probe_period_ms = 30'000;
 constexpr millis retry_ms = 2000;
 
@@ -36,7 +34,8 @@ bucket_mover::bucket_mover(const archive_context& context, archive_store& store,
     : context_(context),
       store_(store),
       indexes_(indexes),
-      turns_(context, turn_ms, "a page could not be moved to the bucket, and stays on the disks meanwhile"),
+      turns_(context, bucket_turn_ms,
+             "a page could not be moved to the bucket, and stays on the disks meanwhile"),
       timer_(context.clock, util::priority::upkeep),
       next_probe_(context.clock, util::priority::upkeep) {
   if (context.bucket) {

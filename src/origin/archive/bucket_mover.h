@@ -7,6 +7,9 @@
 
 namespace touchline::origin {
 
+/// A bucket is sent a minute of video, where a disk has it already.
+constexpr millis bucket_turn_ms = 20'000;
+
 /// Stores a page in the bucket, with every blob that it names, bar those that are lost.
 void upload_page(archive_store& store, const blob& page, const archive_store::write_callback& done);
 archive::index moved_to_bucket(archive::index index, page_number page);

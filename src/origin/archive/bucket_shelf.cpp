@@ -59,7 +59,7 @@ class bucket_shelf final : public shelf {
 
   [[nodiscard]] shared_bytes get(const archive::item& blob) const override {
     auth::download_answer answer = call("GET", root_ + bucket_path(blob));
-    return answer.status == 404 && error_code_in(answer.body) != "NoSuchBucket"
+    return answer.status == 404 && error_code_in(answer.body) == "NoSuchKey"
                ? nullptr
                : share(body_of(std::move(answer)));
   }

@@ -1,57 +1,89 @@
 #include "origin/archive/index_rebuilder.h"
 
+#include "util/log.h"
+
 namespace touchline::origin {
 namespace {
 
-constexpr millis turn_ms = 5000;
+constexpr millis pause_ms = 5000;
+
+const std::string& blank_hash() {
+  static const std::string hash = util::sha256("");
+  return hash;
+}
+
+archive::index blank_index(const video_head& head) {
+  archive::index made;
+  for (page_number page = discarded_pages(head).end; page <= index_of(head).page(); ++page) {
+    archive::index_entry& entry = *made.add_pages();
+    entry.set_page(page);
+    entry.set_hash(blank_hash());
+    entry.set_end_ms(head.previous().played_ms());
+  }
+  return made;
+}
 
 }  // namespace
 
-index_rebuilder::index_rebuilder(const archive_context& context, archive_store& store, index_writer& indexes)
-    : context_(context),
-      store_(store),
-      indexes_(indexes),
-      turns_(context, turn_ms, "a lost index could not be made again from its pages") {}
-
-void index_rebuilder::rebuild(const video_head& head) {
-  if (head.archive().index_hash().empty() || !turns_.try_begin(head.info().id(), index_of(head).page())) {
+void index_rebuilder::review(const video_head& head) {
+  const millis now_ms = context_.clock.now_ms();
+  millis& due_ms = due_ms_.try_emplace(head.info().id(), now_ms).first->second;
+  if (head.archive().index_hash().empty() || now_ms < due_ms) {
     return;
   }
-  store_.search(index_of(head), [this, head](const shared_bytes& /*bytes*/, lack why) {
-    why == lack::lost ? add_next(head, std::make_shared<archive::index>()) : turns_.end(head.info(), "");
-  });
+  due_ms = std::numeric_limits<millis>::max();
+  store_.search(index_of(head),
+                [this, made = std::make_shared<draft>(draft{head})](const shared_bytes& bytes, lack why) {
+                  made->is_news = why == lack::lost;
+                  if (made->is_news) {
+                    made->before = blank_index(made->head);
+                  } else if (bytes) {
+                    made->before.ParseFromString(*bytes);
+                  }
+                  add_next(made);
+                });
 }
 
-void index_rebuilder::add_next(const video_head& head, const draft& index) {
-  const auto end = std::bind_front(&match_turns::end, &turns_, head.info());
-  const archive::item page =
-      archive::item_at(head.info().id(), discarded_pages(head).end + index->pages_size());
-  if (page.page() > index_of(head).page()) {
-    indexes_.commit_on_disks(head, *index, {}, end);
+void index_rebuilder::add_next(const std::shared_ptr<draft>& made) {
+  const model::match_info& match = made->head.info();
+  auto next = made->before.pages().begin() + made->after.pages_size();
+  for (; next != made->before.pages().end() && next->hash() != blank_hash(); ++next) {
+    *made->after.add_pages() = *next;
+  }
+  if (next == made->before.pages().end()) {
+    made->is_news ? indexes_.commit_on_disks(made->head, made->after, {},
+                                             std::bind_front(&index_rebuilder::end, this, match))
+                  : end(match, "");
     return;
   }
-  const auto take = [=, this](place found_at, const shared_bytes& bytes, lack why) {
+  const archive::item page = archive::item_at(match.id(), next->page());
+  const auto take = [this, made, next, page](place found_at, const shared_bytes& bytes, lack why) {
     if (const std::optional<archive::page> seals = bytes ? archive::unpack(*bytes) : std::nullopt) {
-      archive::index_entry& entry = archive::append(*index, util::sha256(*bytes), *seals);
+      archive::index_entry& entry = archive::append(made->after, util::sha256(*bytes), *seals);
       entry.set_in_bucket(found_at == place::bucket);
       entry.set_for_bucket(context_.bucket && !entry.in_bucket());
+      made->is_news = true;
     } else if (why == lack::lost) {
-      archive::index_entry& entry = *index->add_pages();
-      entry.set_page(page.page());
-      entry.set_hash(util::sha256(""));
-      entry.set_end_ms(head.previous().played_ms());
+      *made->after.add_pages() = *next;
     } else {
-      end("no origin supplied " + shelf_path(page));
+      end(made->head.info(), "no origin supplied " + shelf_path(page));
       return;
     }
-    add_next(head, index);
+    add_next(made);
   };
-  const auto or_from_disks = [=, this](archive::outcome result, const shared_bytes& bytes) {
+  const auto or_from_disks = [this, page, take](archive::outcome result, const shared_bytes& bytes) {
     result == archive::lacking ? store_.search(page, std::bind_front(take, place::disk))
                                : take(place::bucket, bytes, lack::pending);
   };
   context_.bucket ? store_.read_copy(place::bucket, page, or_from_disks)
                   : or_from_disks(archive::lacking, nullptr);
+}
+
+void index_rebuilder::end(const model::match_info& match, const std::string& error) {
+  due_ms_[match.id()] = context_.clock.now_ms() + pause_ms;
+  if (!error.empty()) {
+    log::warn("an index could not be made again from its pages", {{"match", match.name()}, {"cause", error}});
+  }
 }
 
 }  // namespace touchline::origin

@@ -64,9 +64,6 @@ shelf_state shelf_repair::state() const {
         kind == job::page && place_ == place::disk && each.why <= lack::lost && !each.read_back ? 1 : 0;
     if (each.why == lack::lost) {
       found.with_losses.insert(match);
-      if (kind == job::index) {
-        found.without_index.insert(match);
-      }
     } else if (now_ms - each.short_since_ms.value_or(now_ms) > retry_ms) {
       ++found.overdue;
       found.cause = found.cause.empty() ? each.error : found.cause;

@@ -17,7 +17,6 @@ struct shelf_state {
   std::size_t overdue = 0;  // pages that were found short a while ago, and can still be mended
   std::string cause;        // of one of those
   std::set<match_id> with_losses;
-  std::set<match_id> without_index;
 };
 
 class shelf_repair {
