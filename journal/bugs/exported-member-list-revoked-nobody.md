@@ -17,4 +17,6 @@ library was rejected for a like reason, since it would take `ann;2027` for one f
 
 **Cost.** A `sub` with a comma, semicolon or space must now be quoted. A heading is still taken for a member, which shuts nobody out.
 
+**Found by the model that tested the fix.** Trimming every ignorable code point cut the end off a `sub` that ends in an emoji. Only zero-width spaces and marks of direction are trimmed now.
+
 **Test.** `member_list_test.cpp`, `text_file_test.cpp` and `member_list_fuzz.cpp`.

@@ -12,4 +12,6 @@ an error that leaves the match open. `--end-on-hang-up` does what `--end` did.
 
 Waiting some minutes before ending was rejected. A command that was left waiting would then end a match that another encoder had taken over, and no time suits every outage.
 
+**Found by the model that tested the fix.** HTTP was dialled again at first, so a slow recording with no stated length was aired for ever. It is now treated like a pipe.
+
 **Test.** `test_a_sender_that_hangs_up_does_not_end_the_match` and the test after it, in `tests/encoder/test_redialling.py`.

@@ -13,4 +13,6 @@ FFmpeg binds UDP to every address, even for `udp://127.0.0.1`. So the command no
 
 **Cost.** Multicast and other open inputs need `?sources=` or the flag.
 
+**Found by the model that tested the fix.** RIST's `secret` was trusted at first, but librist takes a sender that has none.
+
 **Test.** `tests/ingest/callers_test.cpp`, and two tests of ports in `tests/encoder/test_redialling.py`.

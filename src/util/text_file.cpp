@@ -25,7 +25,7 @@ std::size_t leading(const icu::UnicodeSet& set, absl::string_view text) {
 std::vector<std::string> lines_of_text(std::string_view text, std::string_view source) {
   // ICU reads what is not UTF-8 as U+FFFD.
   static const icu::UnicodeSet textual = characters(uR"([[^[:Cc:]\uFFFD]\t])");
-  static const icu::UnicodeSet unseen = characters(u"[[:White_Space:][:Default_Ignorable_Code_Point:]]");
+  static const icu::UnicodeSet unseen = characters(uR"([[:White_Space:][:Bidi_Control:]\u200B\u2060\uFEFF])");
   std::vector<std::string> lines;
   for (absl::string_view line :
        absl::StrSplit(absl::string_view(text.data(), text.size()), absl::ByAnyChar("\r\n"))) {

@@ -17,6 +17,7 @@ TEST(member_list, is_the_same_however_it_was_exported) {
 }
 
 TEST(member_list, keeps_whatever_a_sub_may_hold) {
+  EXPECT_THAT(parse_member_list("ann\u2764\uFE0F", "list"), ElementsAre("ann\u2764\uFE0F"));
   EXPECT_THAT(parse_member_list("auth0|7\no'hara\n\"cn=A \"\"B\"\",dc=c\"", "list"),
               ElementsAre("auth0|7", "o'hara", "cn=A \"B\",dc=c"));
 }

@@ -101,6 +101,16 @@ class Redialling(SourceCase):
         self.expect_exit(self.ingest("-", "--end", stdin=sender.stdout), 2, "The match stays open")
         self.assertNotIn(b"ENDLIST", self.get(self.session + "/live.m3u8"))
 
+    def test_a_recording_that_comes_slowly_with_no_length_is_not_aired_again(self) -> None:
+        frames = frames_of_ts(ffmpeg(f"{PICTURE} -t 8 {H264} {TS}"))
+        source = self.enterContext(Source("http"))
+        process = self.ingest(source.url, "--end")
+        for frame in frames:
+            source.send(frame)
+            time.sleep(0.04)
+        source.close_call()
+        self.expect_exit(process, 2, "The match stays open")
+
     def test_a_port_that_anyone_could_use_is_refused(self) -> None:
         self.expect_exit(self.ingest(f"rtmp://0.0.0.0:{reserve_ports()}/live/", "--listen"), 2, "stream key")
 

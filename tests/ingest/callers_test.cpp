@@ -17,7 +17,7 @@ TEST(Callers, AnyoneCanReachAPortThatHasNoSecret) {
            {"tcp://0.0.0.0:9000/live/key", true},
            {"tcp://0.0.0.0:9000?listen"},
            {"rtsp://0.0.0.0/a", false, {"rtsp_flags=listen"}},
-           {"rist://@0.0.0.0:9000"},
+           {"rist://@0.0.0.0:9000?secret=word"},
            {"udp://@239.0.0.1:9000"},
            {"rtp://0.0.0.0:9000"},
            {"truck.sdp"}}) {

@@ -72,7 +72,8 @@ TEST_F(named_events, only_a_higher_revision_amends_and_a_retraction_names_an_id)
 
 TEST_F(named_events, a_conflict_is_named_and_holds_up_no_other_event) {
   post(0, line("opta", 7, goal));
-  const publish_result answer = post(1, line("opta", 7, goal, 1000) + line("opta", 8, goal));
+  const publish_result answer = post(1, line("opta", 7, goal, 1000) + line("opta", 8, goal) +
+                                            line("opta", 9, R"("type":"retract","ref":7)"));
   EXPECT_EQ(answer.status, 409);
   EXPECT_THAT(answer.text, HasSubstr("line 1"));
   EXPECT_EQ(shown()["score"]["home"], 2);

@@ -111,6 +111,33 @@ TEST_F(football, without_tracking_an_own_goal_is_declared_or_known_from_an_id_th
               HasSubstr("true or false"));
 }
 
+TEST_F(football, an_own_goal_stays_one_when_the_other_side_brings_on_that_number) {
+  track("9", 0, "14", 20);
+  goal("home", "14");
+  now_ms += 1000;
+  report(R"("type":"substitution","team":"home","off":9,"on":14)");
+  track("14", 0, "14", 20);
+  EXPECT_EQ(next()["events"][0]["text"], "Own goal");
+}
+
+TEST_F(football, a_retraction_with_its_goals_stamp_ends_the_check) {
+  goal("home", "h9", 9000);
+  report(R"("type":"var")", 5000);
+  report(R"("type":"retract","ref":1)", 9000);
+  EXPECT_FALSE(next().contains("var_text"));
+}
+
+TEST_F(football, a_goal_that_an_earlier_release_amended_to_a_miss_stays_one) {
+  period("shootout");
+  kick("home", false);
+  match_state stored;
+  stored.ParseFromString(folded.snapshot());
+  stored.clear_periods();
+  stored.mutable_kicks(0)->set_in_shootout(true);
+  folded = match_tracker::restore(stored.SerializeAsString()).value();
+  EXPECT_EQ(next()["shootout"].dump(), R"({"home":0,"away":0})");
+}
+
 TEST_F(football, both_sides_and_an_official_may_have_one_number) {
   for (const int step : {0, 1}) {
     now_ms += 1000;

@@ -51,7 +51,7 @@ bool takes_any_caller(const input_options& input) {
     return (input.listen || settings["mode"] == "listener") && !settings.contains("passphrase");
   }
   if (scheme == "rist") {
-    return path.starts_with("rist://@") && !settings.contains("secret");
+    return path.starts_with("rist://@");  // with a `secret`, librist still takes packets in the clear
   }
   if (input.is_datagrams()) {
     return !settings.contains("sources");

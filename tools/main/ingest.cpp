@@ -85,11 +85,10 @@ bool publish(const ingest_options& options, const destination& to, const ingest:
 
 int run(const ingest_options& options) {
   if (!options.any_caller && ingest::takes_any_caller(options.input)) {
-    throw std::runtime_error(
-        fmt::format("anyone who reaches {} would be on air. Give RTMP a stream key (/live/KEY), SRT a "
-                    "?passphrase=, RIST a "
-                    "?secret=, or UDP its ?sources=. If only the source can reach the port, add --any-caller",
-                    options.input.shown()));
+    throw std::runtime_error(fmt::format(
+        "anyone who reaches {} would be on air. Give RTMP a stream key (/live/KEY), SRT a ?passphrase=, or "
+        "UDP its ?sources=. If only the source can reach the port, add --any-caller",
+        options.input.shown()));
   }
   const destination to = options.to.resolved();
   if (publish(options, to, choose_ladder(options, to)) && options.end_match) {

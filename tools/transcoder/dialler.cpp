@@ -162,7 +162,7 @@ bool dialler::has_ended() {
   const bool has_hung_up = !call_->line.is("hls") && !call_->line.is_file() && observer_.is_live();
   if (has_hung_up && settings_.input.needs_marked_end) {
     const char* advice = "The match stays open. If it is over, run `touchline end`, or use --end-on-hang-up";
-    if (!may_redial()) {
+    if (!settings_.input.is_always_live()) {  // a slow recording would be aired again
       throw std::runtime_error(
           fmt::format("the live input has closed, as if it had been killed. {}", advice));
     }

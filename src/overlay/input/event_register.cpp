@@ -112,7 +112,12 @@ const json* event_register::find(const event_name& name) const {
   return nullptr;
 }
 
-bool event_register::resolve(json& event) const {
+bool event_register::resolve(json& event) {
+  for (const json& id : {event.at("id"), event.value("ref", json())}) {
+    if (id.is_string() && disputed_.contains({event.at("source"), id})) {
+      throw conflict(fmt::format("it is not clear which event {} names", excerpt(id)));
+    }
+  }
   const json* original = find({event.at("source"), event.at("id")});
   const json* before = find({event.at("source"), event.at("id"), event.value("amended_by", "")});
   if (event.at("type") == "retract") {
@@ -132,6 +137,9 @@ bool event_register::resolve(json& event) const {
   }
   if (before != nullptr && revision_of(event) <= revision_of(*before)) {
     if (revision_of(event) == revision_of(*before) && content_of(event) != content_of(*before)) {
+      if (!before->contains("amends")) {
+        disputed_.insert({event.at("source"), event.at("id")});
+      }
       throw conflict(fmt::format(R"(another event has the id {}; to amend it, send a "revision" above {})",
                                  excerpt(event.at("id")), excerpt(revision_of(*before))));
     }

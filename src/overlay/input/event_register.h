@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "overlay/input/events.h"
@@ -47,10 +48,11 @@ class event_register {
   /// The summary of its latest revision, or null.
   [[nodiscard]] const util::json* find(const event_name& name) const;
   /// False for a repeat. Otherwise it turns the ids that the event names into numbers.
-  bool resolve(util::json& event) const;
+  bool resolve(util::json& event);
 
   const event_register* earlier_;
   std::map<event_name, util::json> latest_;
+  std::set<event_name> disputed_;  // the batch that is being numbered gives these ids to other events
 };
 
 }  // namespace touchline::overlay

@@ -187,6 +187,17 @@ void total_kicks(match_state& state) {
 
 }  // namespace
 
+void judge_scorer(match_state& state, incident& goal) {
+  const auto names_him = [&goal](const incident& each) {
+    return each.team() == goal.team() && !each.own_goal() && each.time_ms() <= goal.time_ms() &&
+           (each.player() == goal.player() || each.on() == goal.player());
+  };
+  const auto has_him = [&](const incident_list* list) { return std::ranges::any_of(*list, names_him); };
+  goal.set_may_be_own_goal(!is_shirt_number(goal.player()));
+  goal.set_own_goal(!goal.may_be_own_goal() && is_own_goal(state, goal) &&
+                    std::ranges::none_of(lists_of(state), has_him));
+}
+
 void record(match_state& state, incident action) {
   if (const incident* target =
           action.type() == incident::retract ? find_incident(state, action.ref()) : nullptr) {
@@ -256,7 +267,7 @@ void clear_derived(match_state& state) {
     retraction.clear_team();
   });
   for (incident& each : in_time_order(lists_of(state))) {
-    if (each.type() == incident::shootout_kick && each.in_shootout()) {
+    if (each.type() == incident::shootout_kick && each.in_shootout() && each.scored()) {
       each.set_type(incident::goal);
       each.clear_scored();
     }

@@ -10,8 +10,11 @@
 
 namespace touchline::overlay {
 
-// These two take a state that has nothing derived.
+// These three take a state that has nothing derived.
 
+/// For a goal that does not say whether it is an own goal. A shirt number is judged once, as it is reported,
+/// since the other side may bring on a player with that number later.
+void judge_scorer(match_state& state, incident& goal);
 void record(match_state& state, incident action);
 /// Puts `action`, or nothing, in the place of the event `seq`. An incident that keeps its type keeps its
 /// `seq`, and so is not news again.

@@ -74,8 +74,7 @@ void match_tracker::apply(const event& next) {
     action.set_seq(next.seq);
     action.set_time_ms(next.time_ms);
     if (action.type() == incident::goal) {
-      action.set_own_goal(content.own_goal.value_or(false));
-      action.set_may_be_own_goal(!content.own_goal && may_be_own_goal(state_, action));
+      content.own_goal ? action.set_own_goal(*content.own_goal) : judge_scorer(state_, action);
     }
   }
   if (content.amends != 0) {

@@ -71,6 +71,16 @@ moment last_verdict(const match_state& state) {
   return last;
 }
 
+/// Some feeds stamp a retraction with the time of what it cancels. Only its place in the feed then dates it.
+bool has_undated_verdict(const match_state& state, const var_check& check) {
+  const auto& all = state.incidents();
+  return std::ranges::any_of(all, [&](const incident& each) {
+    const auto cancelled = std::ranges::lower_bound(all, each.ref(), {}, &incident::seq);
+    return each.has_cancels() && each.seq() > check.seq() && cancelled != all.end() &&
+           cancelled->seq() == each.ref() && cancelled->time_ms() >= each.time_ms();
+  });
+}
+
 }  // namespace
 
 void apply_notices(match_state& state, const event_content& content, millis time_ms, std::uint64_t seq) {
@@ -97,8 +107,9 @@ void stamp_notices(match_state& state) {
 void keep_notices_in_force(match_state& state) {
   const bool time_is_added = !state.added().empty() && state.added(0).minutes() > 0 &&
                              moment_of(state.added(0)) > period_start(state);
-  const bool var_is_running =
-      !state.var().empty() && state.var(0).running() && moment_of(state.var(0)) > last_verdict(state);
+  const bool var_is_running = !state.var().empty() && state.var(0).running() &&
+                              moment_of(state.var(0)) > last_verdict(state) &&
+                              !has_undated_verdict(state, state.var(0));
   keep_newest(*state.mutable_added(), time_is_added ? 1 : 0);
   keep_newest(*state.mutable_var(), var_is_running ? 1 : 0);
   keep_newest(*state.mutable_supplied(), 1);

@@ -9,10 +9,6 @@ namespace {
 
 constexpr int max_players = 128;
 
-bool is_shirt_number(const std::string& id) {
-  return std::ranges::all_of(id, absl::ascii_isdigit);
-}
-
 side opponents_of(side team) {
   return team == home_side ? away_side : home_side;
 }
@@ -43,6 +39,10 @@ player_state* add_player(match_state& state, const std::string& id) {
 }
 
 }  // namespace
+
+bool is_shirt_number(const std::string& id) {
+  return std::ranges::all_of(id, absl::ascii_isdigit);
+}
 
 player_state& tracked_player(match_state& state, const std::string& id, side team) {
   player_state* player = find_player(state, id, team, true);
@@ -99,10 +99,6 @@ void keep_only_tracking(match_state& state) {
     player.clear_cards();
     state.mutable_players()->Add(std::move(player));
   }
-}
-
-bool may_be_own_goal(const match_state& state, const incident& goal) {
-  return !is_shirt_number(goal.player()) || is_own_goal(state, goal);
 }
 
 bool is_own_goal(const match_state& state, const incident& goal) {

@@ -19,9 +19,7 @@ void note_sides(match_state& state, const incident& action);
 /// Forgets all that incidents have said of players.
 void keep_only_tracking(match_state& state);
 
-/// As it is reported. Only the tracking until then can tell of a shirt number, since the scorer may have left
-/// the pitch before a tracker that starts later sees him.
-bool may_be_own_goal(const match_state& state, const incident& goal);
+bool is_shirt_number(const std::string& id);
 /// Whether the scorer is known to play against the side that the goal counts for.
 bool is_own_goal(const match_state& state, const incident& goal);
 /// The side of an incident's players.
