@@ -79,12 +79,12 @@ TEST_F(corrections, a_shootout_or_a_figure_that_was_a_mistake_leaves_nothing_beh
 
 TEST_F(corrections, added_time_lasts_for_its_period_and_an_old_period_stays_over) {
   after({R"("type":"period","period":"first_half")", R"("type":"added_time","minutes":3)"});
-  add(1799100001000, R"("type":"period","period":"first_half","amends":1)");
-  EXPECT_EQ(after({})["added_minutes"], 3);
+  EXPECT_EQ(after({R"("type":"period","period":"first_half","amends":1)"})["added_minutes"], 3);
   const json shown = after(
       {R"("type":"period","period":"half_time")", R"("type":"period","period":"first_half","amends":1)"});
   EXPECT_EQ(shown["period"], "half_time");
   EXPECT_FALSE(shown.contains("added_minutes"));
+  EXPECT_EQ(after({R"("type":"period","period":"first_half","amends":1)"})["period"], "half_time");
 }
 
 TEST_F(corrections, deleting_notices_brings_back_the_one_before_them) {

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { startCdnCluster } from "./nginx.js";
-import { CHOICES, assertConsecutive, eventually, openBarePage, run } from "./support.js";
+import { CHOICES, assertConsecutive, eventually, openBarePage } from "./support.js";
 
 async function playInPage(joined) {
   const { Session, play } = await import("/ui/player.js");
@@ -28,10 +28,6 @@ test("the module plays from the CDN with its own overlay, through a lost site an
   };
 
   await eventually("video from the CDN", () => fromCdn >= 3);
-  await playOn(3);
-  const [current] = await page.evaluate(() => window.session.toJSON().urls);
-  await run("ffprobe", "-v", "error", `${current}/master.m3u8`);
-  await playOn(8);
   const lost = cluster.edges.find(({ url }) => joined.urls[0].startsWith(url));
   process.kill(lost.pid, "SIGKILL");
   const before = fromCdn;
@@ -50,4 +46,19 @@ test("the module plays from the CDN with its own overlay, through a lost site an
   const billed = async () =>
     (await cluster.impressions(left, "final/impressions"))?.sponsors[CHOICES.sponsor];
   await eventually("an exact bill", async () => (await billed()) === overlays.length);
+});
+
+test("the module's playlists have no URL of the CDN, although a stock player has opened the session", async (t) => {
+  const { address, cluster } = await startCdnCluster(t, "video");
+  cluster.startFeed("--match", "final");
+  const joined = await cluster.join("final");
+  const get = (path) => fetch(`${joined.urls[0]}/${path}`);
+  let number = joined.next_segment;
+  const isAtCdn = async () => (await get(`${number++}.m4s?wait=9000&cdn=1`)).headers.has("Touchline-Video");
+  await eventually("video from the CDN", isAtCdn);
+  await get("master.m3u8");
+  for (let count = 0; count < 3; count++) {
+    assert.ok(await isAtCdn());
+    assert.ok(!(await (await get("live.m3u8?movable=1&cdn=1")).text()).includes(address));
+  }
 });

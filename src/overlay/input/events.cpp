@@ -131,6 +131,9 @@ class batch_reader {
     if (!batch_.named) {
       return seqs_ == numbering::if_absent ? assign_seq(object) : "";
     }
+    if (object.value("amended_by", json()).is_null()) {
+      object.erase("amended_by");
+    }
     for (const char* key : {"source", "id", "amended_by"}) {
       if (object.contains(key) && (!object.at(key).is_string() || !is_name(object.at(key)))) {
         return fmt::format(R"("{}" must be {})", key, name_rule.allowed);

@@ -51,6 +51,14 @@ void replace_period(match_state& state, std::uint64_t seq, std::optional<period_
   auto& periods = *state.mutable_periods();
   const auto known = std::ranges::find(periods, seq, &period_state::seq);
   if (known != periods.end()) {
+    // An amendment is often stamped with the time of its sending.
+    const auto has_ended_it = [&](const period_state& later) {
+      return later.seq() > seq && start_of(later) < start_of(*reported);
+    };
+    if (reported && reported->name() == known->name() &&
+        std::any_of(known + 1, periods.end(), has_ended_it)) {
+      return;
+    }
     periods.erase(known);
   } else if (!reported) {
     return;

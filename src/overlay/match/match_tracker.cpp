@@ -66,7 +66,11 @@ void match_tracker::apply(const event& next) {
   if (content.period == period_state::first_half && !state_.has_period()) {
     kick_off(state_, next.time_ms);
   }
+  const auto [began_ms, period_seq] = moment(state_.period().began_ms(), state_.period().seq());
   report_period(state_, {next.time_ms, first_seq}, content.period);
+  if (period_seq == first_seq && state_.period().seq() == first_seq) {
+    move_notices_with_period(state_, began_ms);
+  }
   if (content.frame) {
     apply_frame(state_, next.time_ms, *content.frame);
   } else if (content.action) {

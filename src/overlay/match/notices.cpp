@@ -98,6 +98,18 @@ void apply_notices(match_state& state, const event_content& content, millis time
   revise(*state.mutable_supplied(), content.figures, time_ms, seq);
 }
 
+void move_notices_with_period(match_state& state, millis began_ms) {
+  const auto move = [began_ms, &period = state.period()](auto& list) {
+    for (auto& each : list) {
+      if (each.seq() > period.seq() && each.time_ms() >= began_ms) {
+        each.set_time_ms(std::max(each.time_ms(), period.began_ms()));
+      }
+    }
+  };
+  move(*state.mutable_added());
+  move(*state.mutable_var());
+}
+
 void stamp_notices(match_state& state) {
   stamp(*state.mutable_added(), period_start(state));
   stamp(*state.mutable_var(), last_verdict(state));
