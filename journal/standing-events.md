@@ -19,7 +19,7 @@ later may never see the scorer. Distance and possession count while the period t
 
 The model that tested the change found four faults in its first form. Judging shirt numbers in hindsight gave an own goal to a substitute who came on an hour later. A kick
 that 0.6.0 had amended from a goal to a miss was read back as a goal. A retraction with its goal's stamp no longer ended a check, so such a one now goes by its place in the feed.
-An amendment of half-time, stamped as it was sent, brought the break back, so one that would pass a later period now changes nothing.
+An amendment of half-time, stamped as it was sent, brought the break back, so one that would pass a later period now keeps its old stamp.
 
 An amended notice keeps its earliest stamp. The runbook's helper stamps an event with the present time, so mending an old figure would otherwise undo a newer one.
 

@@ -65,8 +65,8 @@ class match_day {
         model.apply(overlay::parse_events(lines_.at(model.feed_seq())).events.front());
       }
       figures = overlay::timed_figures(model.figures(before), sealed.time_ms(), figures, before);
-      ASSERT_EQ(sealed.figures(), figures);
-      ASSERT_EQ(untimed(sealed.figures()), model.figures(before));
+      ASSERT_EQ(unmarked_figures(sealed), figures);
+      ASSERT_EQ(untimed(unmarked_figures(sealed)), model.figures(before));
       for (node_id id = 0; id < rig_.machines.size(); ++id) {
         ASSERT_EQ(rig_.seal(id, number).SerializeAsString(), sealed.SerializeAsString());
         ASSERT_EQ(rig_.read(id, sealed.base_hash()), std::to_string(number));

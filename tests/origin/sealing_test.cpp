@@ -150,11 +150,8 @@ TEST(Events, AppliedAheadGiveTheSameFiguresAsAppliedInOrder) {
     ASSERT_EQ(rig.put(1, number, static_cast<millis>(shown)).status, 201);
     const auto sealed = rig.seal(1, number++);
     figures = overlay::timed_figures(model.figures(before), sealed.time_ms(), figures, before);
-    overlay::match_state unmarked;
-    ASSERT_TRUE(unmarked.ParseFromString(sealed.figures()));
-    EXPECT_EQ(unmarked.goal_marks_size(), shown / 97);
-    unmarked.clear_goal_marks();
-    EXPECT_EQ(unmarked.SerializeAsString(), figures);
+    EXPECT_EQ(unmarked_figures(sealed), figures);
+    EXPECT_EQ(overlay::goal_marks_json(sealed).size(), shown / 97);
   }
 }
 

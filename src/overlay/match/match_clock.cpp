@@ -55,9 +55,8 @@ void replace_period(match_state& state, std::uint64_t seq, std::optional<period_
     const auto has_ended_it = [&](const period_state& later) {
       return later.seq() > seq && start_of(later) < start_of(*reported);
     };
-    if (reported && reported->name() == known->name() &&
-        std::any_of(known + 1, periods.end(), has_ended_it)) {
-      return;
+    if (reported && std::any_of(known + 1, periods.end(), has_ended_it)) {
+      reported->set_began_ms(known->began_ms());
     }
     periods.erase(known);
   } else if (!reported) {
