@@ -1,5 +1,6 @@
 // An event feed and an encoder publish at once to random origins, through random faults. Every seal is then
 // judged against the rule as it is written. A seed replays a failure.
+#include "origin/unmarked_figures.h"
 #include "overlay/match/match_tracker.h"
 #include "overlay/match/timed_figures.h"
 #include "three_origins.h"

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "origin/unmarked_figures.h"
+#include "overlay/match/goal_marks.h"
 #include "overlay/match/match_tracker.h"
 #include "overlay/match/timed_figures.h"
 #include "three_origins.h"
