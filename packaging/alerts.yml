@@ -11,7 +11,7 @@ groups:
           summary: "{{ $labels.node }} does not answer, or refuses the token. Start it again, with its disk or an empty one. If it runs, its /healthz gives the cause."
 
       - alert: TouchlineSiteDown
-        expr: max by (site) (up{job="touchline", role="edge"}) == 0
+        expr: max by (site) (up{job="touchline", role="edge", drained=""}) == 0
         for: 10s
         labels: { severity: critical }
         annotations:
@@ -131,7 +131,7 @@ groups:
       - alert: TouchlineSegmentsLate
         expr: max by (site) (quantile_over_time(0.5, touchline_delay_seconds[1m])) > 0.3
         for: 10s
-        labels: { severity: critical }
+        labels: { severity: warning }
         annotations:
           matches: "{{ range query `max by (match) (touchline_match_slow_ratio) > 0` }}{{ .Labels.match }} {{ end }}"
           summary: "Viewers at {{ $labels.site }} wait {{ $value | humanizeDuration }}. 'touchline status' says what is short."

@@ -302,16 +302,18 @@ void routes::revoke(const http::request& request, const path_parts& path,
   if (!session) {
     return;
   }
-  node_.with_match(
-      path[2], freshness::since_request, reply, [this, reply, session](const model::match_info& match) {
-        accounts_.revoke(match.id(), *session, [reply](bool stored) {
-          if (stored) {
-            reply.json(200, R"({"revoked":true})");
-          } else {
-            reply.problem(503, "Too few of that session's replicas answered. Check its id, and try again.");
-          }
-        });
-      });
+  node_.with_match(path[2], freshness::since_request, reply,
+                   [this, reply, session](const model::match_info& match) {
+                     accounts_.revoke(match.id(), *session, [reply](bool stored) {
+                       if (stored) {
+                         reply.json(200, R"({"revoked":true})");
+                       } else {
+                         reply.problem(503,
+                                       "Too few of that session's replicas, or of the origins, answered. "
+                                       "Check its id, and try again.");
+                       }
+                     });
+                   });
 }
 
 void routes::erase_member(const http::request& request, std::string_view match_name,

@@ -28,6 +28,10 @@ auto* entry_of(auto& list, member_id member) {
   return found != list.end() && found->member() == member ? &*found : nullptr;
 }
 
+bool is_listed(const cluster_map& map, const revoked_session& session) {
+  return std::ranges::binary_search(map.revoked_sessions(), session.key(), {}, &revoked_session::key);
+}
+
 }  // namespace
 
 std::optional<member_standing> standing_of(const cluster_map& map, const revocation_pages& pages,
@@ -61,13 +65,18 @@ revoked_session revocation_of(match_id match, const session_id& session) {
   return named;
 }
 
-bool is_revoked(const cluster_map& map, const revoked_session& session) {
-  return std::ranges::binary_search(map.revoked_sessions(), session.key(), {}, &revoked_session::key);
+bool is_revoked(const map_view& view, const revoked_session& session) {
+  return is_listed(view.map(), session) || is_revoked(view, session.key());
 }
 
 bool add_revoked(cluster_map& map, const revoked_session& session) {
-  if (is_revoked(map, session) || map.revoked_sessions_size() >= max_revoked_sessions) {
+  if (is_listed(map, session)) {
     return false;
+  }
+  if (map.revoked_sessions_size() >= max_revoked_sessions) {
+    return !merge_revocations(*map.mutable_revocations(), next_entry({}, {}, session.key(), true, 0),
+                              map.epoch())
+                .empty();
   }
   auto& list = *map.mutable_revoked_sessions();
   *list.Add() = session;

@@ -33,8 +33,9 @@ inline bool is_revoked(const map_view& view, member_id member) {
 }
 
 revoked_session revocation_of(match_id match, const session_id& session);
-bool is_revoked(const cluster_map& map, const revoked_session& session);
-/// False if it is listed already, or the list is full. Its replicas know of it in any case.
+bool is_revoked(const map_view& view, const revoked_session& session);
+/// False if the map lists it already. Once the list of sessions is full, its key goes among the members',
+/// where it stays for good.
 bool add_revoked(cluster_map& map, const revoked_session& session);
 
 enum class revocation_result : std::uint8_t { done, superseded, map_full };

@@ -22,10 +22,8 @@ bool may_have_missed_revocation(const edge_context& edge) {
 }
 
 bool is_revoked(const edge_context& edge, const session_claims& session) {
-  const cluster::cluster_map& map = edge.view.map();
   return cluster::is_revoked(edge.view, session.member) ||
-         (!map.revoked_sessions().empty() &&
-          cluster::is_revoked(map, cluster::revocation_of(session.match, session.session)));
+         cluster::is_revoked(edge.view, cluster::revocation_of(session.match, session.session));
 }
 
 bool admit_draw(const edge_context& edge, viewer_slot& viewer, const model::seal& sealed, track_id track,

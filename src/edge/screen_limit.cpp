@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "manifest/targets.h"
 #include "media/parts.h"
 #include "model/session_text.h"
 #include "util/log.h"
@@ -9,8 +10,8 @@
 namespace touchline::edge {
 namespace {
 
-/// Two rounds may be lost.
-constexpr millis hold_ms = 7000;
+/// Beyond a segment, in which a session that draws nothing may have no rounds. Two more may be lost.
+constexpr millis hold_ms = 5000;
 /// A little over one, so that the last player of a crowd can get back to the live edge.
 constexpr double screens_allowed = 1.1;
 /// For all the segments that the ration lets begin at once.
@@ -99,7 +100,9 @@ std::vector<admin::shared_session> screen_limit::report() const {
 
 void screen_limit::on_sharing(const session_claims& session, sessions::sharing news) {
   suspect& watched = suspects_[session.session];
-  watched.heard_ms = clock_.now_ms();
+  const feed::match* match = feed_.find(session.match);
+  watched.until_ms =
+      clock_.now_ms() + (match != nullptr ? manifest::usual_segment_ms(*match) : segment_period_ms) + hold_ms;
   report_arrivals(session.session, watched);
   if (!sweep_.pending()) {
     sweep_.every(segment_period_ms / 2, [this] { release_lapsed(); });
@@ -110,7 +113,7 @@ void screen_limit::on_sharing(const session_claims& session, sessions::sharing n
   const auto [entry, is_new] = held_.try_emplace(session.session);
   hold& held = entry->second;
   held.edges = std::max(news.edges, 1U);
-  held.heard_ms = clock_.now_ms();
+  held.until_ms = watched.until_ms;
   held.described.set_copies(news.copies);
   if (session.member != 0) {  // a place that is only reserved does not say
     held.described.set_member(session.member);
@@ -118,8 +121,7 @@ void screen_limit::on_sharing(const session_claims& session, sessions::sharing n
   if (!is_new) {
     return;
   }
-  const feed::match* match = feed_.find(session.match);
-  held.used_until_ms = held.heard_ms;
+  held.used_until_ms = clock_.now_ms();
   held.described.set_session(session_text(session.session));
   held.described.set_match(match != nullptr ? match->info.name() : "");
   log::warn("a session is on several screens, and is held to one", {{"session", held.described.session()},
@@ -130,7 +132,7 @@ void screen_limit::on_sharing(const session_claims& session, sessions::sharing n
 }
 
 void screen_limit::release_lapsed() {
-  const auto lapsed = [this](const auto& each) { return clock_.now_ms() - each.second.heard_ms > hold_ms; };
+  const auto lapsed = [this](const auto& each) { return clock_.now_ms() > each.second.until_ms; };
   absl::erase_if(held_, lapsed);
   absl::erase_if(suspects_, lapsed);
   held_gauge_.Set(static_cast<double>(held_.size()));

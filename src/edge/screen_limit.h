@@ -33,13 +33,13 @@ class screen_limit {
   struct hold {
     admin::shared_session described;
     std::uint32_t edges = 1;
-    millis heard_ms = 0;
+    millis until_ms = 0;
     millis used_until_ms = 0;
     int parts_paid_for = 0;  // later ones, of segments whose first part has been sent
   };
 
   struct suspect {
-    millis heard_ms = 0;
+    millis until_ms = 0;
     std::vector<segment_number> arrived;  // until the session has a lease here to report them under
   };
 

@@ -99,6 +99,9 @@ struct http2_session::callbacks {
       of(self).newest_request_bytes_ += frame_head_bytes + frame->hd.length;
     }
     if (frame->hd.type == NGHTTP2_RST_STREAM) {
+      if (!stream->lent()) {
+        stream->check_delivery();  // all of it may have arrived first
+      }
       stream->note_cancelled();
     } else if (ends_message(*frame)) {
       stream->end_request();

@@ -1,6 +1,8 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include <future>
+
 #include "backup/revocation_copy.h"
 #include "ctl/member_list.h"
 #include "ctl/operator_client.h"
@@ -54,9 +56,16 @@ std::optional<std::vector<std::string>> matches_joined(const ctl::cluster_file& 
 
 int end_session(const ctl::cluster_file& cluster, const revoke_options& options) {
   const std::vector<std::string> matches = matches_to_search(cluster, options);
+  std::vector<std::future<void>> requests;  // together, since each waits for the next cluster map
+  requests.reserve(matches.size());
   for (const std::string& match : matches) {
-    ctl::request_cluster(cluster, "DELETE",
-                         fmt::format("/v1/matches/{}/sessions/{}", match, options.session));
+    requests.push_back(std::async(std::launch::async, [&] {
+      ctl::request_cluster(cluster, "DELETE",
+                           fmt::format("/v1/matches/{}/sessions/{}", match, options.session));
+    }));
+  }
+  for (std::future<void>& each : requests) {
+    each.get();
   }
   const auto joined = matches_joined(cluster, options, matches);
   if (!joined) {

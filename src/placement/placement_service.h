@@ -91,7 +91,7 @@ class viewer_host {
   /// The viewer is no longer displaced: it stays here.
   virtual void settle(const session_id& session) = 0;
   /// The viewer has a place elsewhere. Frees the one here, if any, unless it has a request held here or has
-  /// made one in the last 2 s.
+  /// made one within a segment's time.
   virtual void release(const session_id& session) = 0;
   /// The viewer has left. Frees its place, and says whether it had one.
   virtual bool vacate(const session_id& session) = 0;

@@ -20,6 +20,19 @@ tests:
           - { labels: '{alertname="TouchlineNodeDown"}', value: 1 }
           - { labels: '{alertname="TouchlineSiteDown"}', value: 1 }
 
+  - name: a site that was drained and then stopped
+    interval: 10s
+    input_series:
+      - { series: 'touchline_origin_current{node="origin0", role="origin"}', values: 1x60 }
+      - { series: 'touchline_origin_current{node="origin1", role="origin"}', values: 1x60 }
+      - { series: 'touchline_origin_current{node="origin2", role="origin"}', values: 1x60 }
+      - { series: 'up{job="touchline", role="edge", node="s0-m0", site="s0", drained="true"}', values: 1 1 0x10 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - { labels: '{alertname="TouchlineNodeDown"}', value: 1 }
+
   - name: one edge is cut off
     interval: 10s
     input_series:
@@ -352,6 +365,9 @@ tests:
         eval_time: 2m
         exp_samples:
           - { labels: '{alertname="TouchlineSegmentsLate", site="s0"}', value: 1 }
+      - expr: count(ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 2m
+        exp_samples: []
       - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
         eval_time: 2m20s
         exp_samples:

@@ -1,6 +1,7 @@
 #include "cluster/revocations.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <numeric>
 
@@ -98,6 +99,33 @@ TEST(Revocations, AMillionAreHeldAndTheMapStaysSmall) {
   const store restarted(live.on_disk, live.view.map());
   EXPECT_EQ(std::ranges::count_if(members_from(1, 1'000'001), std::bind_front(&store::refuses, &restarted)),
             999'999);
+}
+
+TEST(Revocations, SessionsBeyondAFullListAreListedToo) {
+  store live;
+  cluster_map next = live.view.map();
+  next.set_epoch(2);
+  for (int key = 0; key < max_revoked_sessions; ++key) {
+    next.add_revoked_sessions()->set_key(key);
+  }
+  EXPECT_TRUE(add_revoked(next, revocation_of(1, {0, 1, 7})));
+  EXPECT_FALSE(add_revoked(next, revocation_of(1, {0, 1, 7})));
+  live.view.adopt(next);
+  live.make_page();
+  EXPECT_TRUE(cluster::is_revoked(live.view, revocation_of(1, {0, 1, 7})));
+  EXPECT_FALSE(cluster::is_revoked(live.view, revocation_of(1, {0, 1, 8})));
+}
+
+TEST(Revocations, known_issue_a_restore_undoes_the_changes_that_no_list_has) {
+  store live;
+  live.change({7}, true);
+  const cluster_map backup = live.view.map();
+  live.change({7}, false);
+  live.change({8}, true);
+  store restored({}, backup);
+  restored.put_back();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(restored.refuses(7)), "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(restored.refuses(8)), "");
 }
 
 TEST(Revocations, AFullMapTakesNoMoreMembersButCanChangeThoseThatItHas) {

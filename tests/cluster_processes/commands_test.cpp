@@ -190,6 +190,25 @@ TEST_F(Commands, TheClusterIsHealthyWithoutAMachineThatWasRemoved) {
   EXPECT_FALSE(cluster.running("s2-m0"));
 }
 
+TEST_F(Commands, EveryRemovedMachineIsStoppedAtOnce) {
+  ASSERT_EQ(run({"remove", "s1", "s2"}).status, 0);
+  cluster.restart("s1-m0");
+  cluster.restart("s2-m0");
+  cluster.wait_until_healthy(30'000, [this] { return !cluster.running("s1-m0"); });
+  EXPECT_FALSE(cluster.running("s2-m0"));
+}
+
+TEST_F(Commands, ADrainedEdgeIsLabelledForPrometheus) {
+  ASSERT_EQ(run({"drain", "s2"}).status, 0);
+  std::vector<std::string> drained;
+  for (const util::json& group : cluster.operate("origin0", "/v1/cluster/targets").json()) {
+    if (group["labels"].contains("drained")) {
+      drained.push_back(group["labels"]["node"]);
+    }
+  }
+  EXPECT_THAT(drained, ::testing::ElementsAre("s2-m0"));
+}
+
 TEST_F(Commands, AnInterruptedRehearsalUndrainsOnlyWhatItDrained) {
   ASSERT_EQ(run({"drain", "s0"}).status, 0);
   const fs::path scenario = cluster.dir() / "drain.toml";

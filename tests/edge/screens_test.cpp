@@ -1,4 +1,6 @@
 // One session, used as one player or as several would use it, beside a crowd with the real player.
+#include <gtest/gtest-spi.h>
+
 #include <ranges>
 
 #include "edge/simulated_crowd.h"
@@ -235,6 +237,52 @@ TEST_P(screens, one_may_keep_seeking_back_as_it_goes_on) {
   EXPECT_FALSE(was_refused());
 }
 
+TEST_P(screens, one_may_keep_stepping_back_and_fill_its_buffer_each_time) {
+  crowd.run_s(200);
+  segment_number position = crowd.servers.published() - 16;
+  for (int press = 0; press < 14; ++press, position -= 4) {
+    for (segment_number ahead = 0; ahead < 15; ++ahead) {
+      ask(1, position + ahead);
+      world.run_for(200);
+    }
+  }
+  EXPECT_EQ(std::ranges::count(replies, 200, &recorded_reply::status), replies.size());
+  EXPECT_TRUE(report(1).empty());
+}
+
+TEST_P(screens, known_issue_screens_that_play_far_apart_are_not_found) {
+  crowd.run_s(70);
+  const auto far_apart = [this](segment_number newest) {
+    for (const segment_number behind : {0, 10, 20, 30}) {
+      ask(1, newest - behind);
+    }
+  };
+  watch(30, far_apart);
+  const double sent = watch(10, far_apart);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(sent, 2), "");
+}
+
+TEST_P(screens, known_issue_one_that_goes_on_taking_every_segment_three_times_is_held) {
+  watch(40, [this](segment_number newest) {
+    for (const segment_number behind : {2, 1, 0}) {
+      ask(1, newest - behind);
+    }
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(was_refused()), "");
+}
+
+TEST_P(screens, known_issue_the_last_of_a_crowd_stays_held_while_it_retries_to_fill_its_buffer) {
+  crowd.run_s(60);
+  watch(30, clients(10, 1));
+  segment_number next = 0;
+  for (int tries = 0; tries < 200; ++tries) {
+    ask(1, next);
+    world.run_for(300);
+    next += replies.back().status == 200 ? 1 : 0;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(report(1).empty()), "");
+}
+
 TEST_P(screens, one_may_try_the_same_segment_for_a_minute) {
   EXPECT_EQ(watch(60, [this](segment_number /*newest*/) { ask(1, 2); }), 1);
 }
@@ -255,6 +303,28 @@ TEST_P(screens, rounds_that_are_lost_or_sent_twice_do_not_add_copies) {
   world.network.duplication = 0.5;
   EXPECT_GT(watch(60, clients(2, 2)), 1.5);
   EXPECT_FALSE(was_refused());
+}
+
+TEST(screens_at_a_cdn, one_may_keep_asking_while_it_is_sent_to_a_failing_cdn) {
+  std::deque<dated_reply> replies;
+  simulated_crowd crowd{{.cdn = {.url = "http://cdn", .carries = "video"}}};
+  simulated_edge& edge = crowd.servers.edges[1];
+  const edge::edge_context& parts = edge.core.context();
+  edge.feed.in_each_seal.set_sealed_ms(edge.host.wall_ms() + 100'000);  // so that no URL expires
+  crowd.run_s(9);
+  const session_claims session{.session = {0, 1, 7}, .match = simulated_cluster::match, .member = 1001};
+  for (int tries = 0; tries < 80; ++tries) {
+    parts.cdn.set_working(tries == 0);
+    edge.core.segments().get({{.query = "cdn=1"},
+                              {replies.emplace_back(edge.host, 100, false), 0},
+                              session,
+                              edge.feed.match(session.match)},
+                             crowd.servers.published() - 1);
+    crowd.servers.world.run_for(500);
+    ASSERT_EQ(replies.back().status, 200) << tries;
+    parts.viewers.find(session.session)->cdn.stays_until_ms += 500;  // as if the link had no room for it
+  }
+  EXPECT_TRUE(parts.screens.report().empty());
 }
 
 }  // namespace

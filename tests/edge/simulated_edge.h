@@ -130,6 +130,7 @@ struct edge_surroundings {
   rpc::transport* peers = nullptr;
   disk_media* disk = nullptr;  // with one, it runs the real session client and replicas
   std::function<void(cluster::topic, const std::string&)> tell_origins = [](auto, const auto&) {};
+  cluster::cdn_settings cdn;
 };
 
 /// What the server knows of a connection before it reads from it.
@@ -172,7 +173,12 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
                   host, [this](double cpu_ms) { return (cpu_ms * costs.slowdown) + costs.handover_ms; }),
               1,
               {.capacity = capacity, .seed = world.random()},
-              [](millis) {}}) {}
+              [](millis) {},
+              [] { return true; },
+              nullptr,
+              {},
+              around_.cdn,
+              [] { return "secret"; }}) {}
 
   /// The request has reached this host. It is read when the loop gets to it.
   void receive(std::string token, segment_number number, std::string query, http::response_handle reply,

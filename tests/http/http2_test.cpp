@@ -150,6 +150,19 @@ TEST_P(http2, a_response_that_its_client_cancelled_on_the_way_is_not_delivered) 
   EXPECT_EQ(reports, 0);
 }
 
+TEST_P(http2, a_response_that_is_cancelled_after_its_last_byte_has_been_delivered) {
+  http2_client client(events, address);
+  int reports = 0;
+  for (int round = 1; round <= 5; ++round) {
+    held.clear();
+    const int id = hold(client);
+    held[0].respond({.tail = share("small"), .on_delivered = [&] { ++reports; }});
+    client.await(id);
+    client.cancel(id);
+    ASSERT_TRUE(run_until(events, [&] { return reports == round; }));
+  }
+}
+
 TEST_P(http2, a_response_that_expires_before_its_end_is_written_takes_only_its_stream) {
   // A wider one would fill loopback's receive window, and a reader that sets the pace is let off.
   http2_client client(events, address, 10'000);

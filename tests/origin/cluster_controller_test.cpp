@@ -361,6 +361,19 @@ TEST_F(keeping_the_map, an_origin_that_has_heard_the_edges_takes_commands_while_
   EXPECT_EQ(command(map_command::drain, map_scope::machine, "n3"), 200);
 }
 
+TEST_F(keeping_the_map, an_edge_that_joins_a_drained_site_starts_drained_until_that_is_undrained) {
+  cluster_map roster = roster_with(2);
+  for (const map_command what : {map_command::drain, map_command::undrain}) {
+    ASSERT_EQ(command(what, map_scope::site, "s1"), 200);
+    const int id = roster.nodes_size();
+    roster.add_nodes()->set_name("n" + std::to_string(id));
+    roster.mutable_nodes(id)->set_site(1);
+    ASSERT_EQ(send_roster(roster), 200);
+    world.run_for(1000);
+    EXPECT_EQ(map().nodes(id).state(), what == map_command::drain ? cluster::draining : cluster::active);
+  }
+}
+
 TEST_F(keeping_the_map, a_restarted_origin_brings_changed_addresses) {
   cluster_map moved = roster_with(2);
   moved.mutable_nodes(5)->set_peer_address("10.0.0.5:8101");

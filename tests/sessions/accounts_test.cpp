@@ -342,8 +342,7 @@ TEST_F(Accounts, AnErasedMembersSessionsSoonLeaveEveryDisk) {
   world.run_for(1000);
   EXPECT_EQ(rows_that_name_the_session(), 0);
   world.run_for(3000);
-  EXPECT_TRUE(
-      cluster::is_revoked(cluster[outsider()].view->map(), cluster::revocation_of(match, viewer.session)))
+  EXPECT_TRUE(cluster::is_revoked(*cluster[outsider()].view, cluster::revocation_of(match, viewer.session)))
       << "for an edge that cannot reach the replicas";
 }
 
@@ -370,6 +369,14 @@ TEST_F(Accounts, AProfileThatIsStoredAfterAnErasureNamesNobodyButALaterJoinDoes)
       [&](const auto& done) { accounts.sessions_of(match, 7, done); });
   ASSERT_EQ(found.value().size(), 1);
   EXPECT_EQ(found.value().front().session, later);
+}
+
+TEST_F(Accounts, AConfirmedRevocationIsInTheMapThoughItsNodeDiesAtOnce) {
+  ASSERT_TRUE(
+      await<bool>([&](const auto& done) { at(home).impressions().revoke(match, viewer.session, done); }));
+  restart(home);
+  world.run_for(3000);
+  EXPECT_TRUE(cluster::is_revoked(*cluster[outsider()].view, cluster::revocation_of(match, viewer.session)));
 }
 
 TEST_F(Accounts, ASecondLossOfDisksIsReportedThoughNothingElseHasChangedTheMap) {
@@ -411,7 +418,8 @@ TEST_F(Accounts, ASessionThatIsRevokedAtADrainedEdgeIsListed) {
   ASSERT_TRUE(
       await<bool>([&](const auto& done) { at(home).impressions().revoke(match, viewer.session, done); }));
   world.run_for(3000);
-  EXPECT_TRUE(cluster::is_revoked(cluster.map(), cluster::revocation_of(match, viewer.session)));
+  EXPECT_TRUE(cluster::is_revoked(cluster::map_view(home, cluster.map()),
+                                  cluster::revocation_of(match, viewer.session)));
 }
 
 TEST_F(Accounts, ARevokedSessionReachesEveryMapUntilItsMatchIsFinal) {
@@ -420,8 +428,8 @@ TEST_F(Accounts, ARevokedSessionReachesEveryMapUntilItsMatchIsFinal) {
     ASSERT_TRUE(
         await<bool>([&](const auto& done) { cluster[asked].accounts().revoke(match, session, done); }));
     world.run_for(3000);
-    EXPECT_TRUE(cluster::is_revoked(cluster[home].view->map(), cluster::revocation_of(match, session)));
-    EXPECT_FALSE(cluster::is_revoked(cluster[home].view->map(), cluster::revocation_of(match + 1, session)));
+    EXPECT_TRUE(cluster::is_revoked(*cluster[home].view, cluster::revocation_of(match, session)));
+    EXPECT_FALSE(cluster::is_revoked(*cluster[home].view, cluster::revocation_of(match + 1, session)));
   }
   origin(0).set_final(match, {});
   origin(1).set_final(match, {});

@@ -155,6 +155,19 @@ TEST(Layout, ADeathNeverPutsAMajorityInOneSite) {
   EXPECT_EQ(settle(map), 0);
 }
 
+TEST(Layout, AnEdgeThatIsAddedWhileOneSiteOfThreeIsLostGetsShardsAsSafeAsTheOthers) {
+  cluster_map map = planned(3, 1);
+  set_site(map, 2, cluster::dead);
+  testing::add_edge(map, 0);
+  settle(map);
+  EXPECT_EQ(std::ranges::count(map.shards(), 3, &cluster::shard_entry::home),
+            shard_layout::shards_per_machine);
+  EXPECT_EQ(short_shards(map), 0);
+  for (const cluster::shard_entry& entry : map.shards()) {
+    EXPECT_EQ(sites_of(map, entry), 3);
+  }
+}
+
 TEST(Layout, ShardsAreShortUntilAnUndrainedSiteHasItsReplicasBack) {
   for (const std::uint32_t sites : {2, 3, 5}) {
     cluster_map map = planned(sites, 3);

@@ -40,7 +40,7 @@ class fake_feed final : public feed::follower, public feed::outage_monitor {
     held->sealed = in_each_seal;
     held->sealed.set_match(id);
     held->sealed.set_number(match(id).next());
-    held->sealed.set_duration_ms(segment_period_ms);
+    held->sealed.set_duration_ms(segment_ms);
     held->sealed.set_timescale(1000);
     held->sealed.set_peak_bits_per_s(base ? base->size() * 8000 / segment_period_ms : 0);
     held->arrived_local_ms = clock_.now_ms();
@@ -73,6 +73,7 @@ class fake_feed final : public feed::follower, public feed::outage_monitor {
   shared_bytes base = share("base");                         // null if it cannot be had
   std::function<shared_bytes(std::string_view hash)> blobs;  // if set, it is asked before `base`
   millis fetch_ms = 0;
+  std::uint32_t segment_ms = segment_period_ms;
   model::seal in_each_seal;
 
   [[nodiscard]] bool current() const override { return current_; }

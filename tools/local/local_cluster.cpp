@@ -113,15 +113,20 @@ struct local_cluster::state {
     throw std::runtime_error(fmt::format("{} {}. The end of {}:\n{}", name, what, log.string(), end_of(log)));
   }
 
-  /// False too if no origin can say.
-  [[nodiscard]] bool is_removed(const std::string& name) const {
+  /// Of those that are starting. None if no origin can say.
+  [[nodiscard]] std::vector<std::string> removed_nodes() const {
     try {
       const util::json map = ctl::request_cluster(ctl::origins_of(file), "GET", "/v1/cluster");
-      return std::ranges::any_of(map.at("nodes"), [&](const util::json& node) {
-        return node.at("name") == name && node.at("state") == "removed";
-      });
+      std::vector<std::string> names;
+      for (const util::json& node : map.at("nodes")) {
+        if (node.at("state") == "removed" &&
+            std::ranges::count(starting, node.at("name").get<std::string>()) > 0) {
+          names.push_back(node.at("name").get<std::string>());
+        }
+      }
+      return names;
     } catch (const std::runtime_error&) {
-      return false;
+      return {};
     }
   }
 
@@ -170,8 +175,8 @@ bool local_cluster::wait_until_healthy(millis timeout_ms, const std::function<bo
       if (health.status == 200) {
         break;
       }
-      if (polls % polls_between_maps == 0 && state_->is_removed(node.name)) {
-        kill(node.name);
+      if (polls % polls_between_maps == 0) {
+        std::ranges::for_each(state_->removed_nodes(), [this](const std::string& name) { kill(name); });
       }
       state_->require_none_exited();
       if (cancelled && cancelled()) {

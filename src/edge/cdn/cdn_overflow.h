@@ -46,6 +46,7 @@ class cdn_overflow {
 
   /// Until the CDN is known to work, nobody is admitted or shed on the strength of it.
   void set_working(bool working);
+  [[nodiscard]] bool working() const { return working_; }
 
  private:
   /// For the viewer's next segment of video.

@@ -88,6 +88,9 @@ void delivery_core::reserve(const placement::viewer_slot& viewer, bool just_join
   viewer_slot* slot = viewers_.find(viewer.session.session);
   if (slot == nullptr) {
     slot = &viewers_.take(viewer.session, just_joined);
+    if (const feed::match* match = edge_.feed.find(viewer.session.match)) {
+      slot->follow(*match);
+    }
     slot->place.choice = viewer.choice;
   }
   slot->moving_to.reset();
@@ -125,7 +128,7 @@ void delivery_core::release(const session_id& session) {
     return;
   }
   if (viewer->requests == 0 &&
-      (!viewer->connected || clock_.now_ms() - viewer->heard_ms > segment_period_ms)) {
+      (!viewer->connected || clock_.now_ms() - viewer->heard_ms > viewer->period_ms)) {
     viewers_.hand_over(*viewer);
   } else {
     viewer->visit.note_other_place(clock_.now_ms());

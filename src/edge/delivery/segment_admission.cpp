@@ -128,6 +128,7 @@ viewer_slot* segment_admission::admit(const session_request& request, segment_nu
                             {request.session.member, request.country, request.session.first_choice.language});
   }
   viewer->heard_ms = edge_.clock.now_ms();
+  viewer->follow(request.match);
   edge_.sessions.note_fetch(viewer->lease);
   viewer->by_shared_url = by_shared_url;
   viewer->place.movable =

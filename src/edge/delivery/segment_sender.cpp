@@ -285,7 +285,8 @@ void segment_sender::respond(const segment_request& request, const feed::held_se
     fetches.charge(now_ms, request.stream ? segment_period_ms : seal.sealed.duration_ms(),
                    request.is_audio() ? 2 * parts : parts);
   }
-  if (!request.is_audio()) {
+  // A player that is sent to a failing CDN gets nothing there, and asks again.
+  if (!request.is_audio() && (!request.by_cdn || edge_.cdn.working())) {
     edge_.screens.count(*request.viewer, request.number, request.track, request.part, response);
   }
   if (request.stream) {

@@ -1,14 +1,25 @@
 #include "edge/delivery/viewer_table.h"
 
+#include "manifest/targets.h"
 #include "model/session_text.h"
 
 namespace touchline::edge {
 namespace {
 
-constexpr millis quiet_ms = 2 * segment_period_ms;
 constexpr millis sweep_every_ms = 1000;
 
 }  // namespace
+
+void viewer_slot::follow(const feed::match& match) {
+  period_ms = std::max(segment_period_ms, manifest::usual_segment_ms(match));
+  // Opaque segments state no length. Of two gaps between them, the shorter is not a stall.
+  if (const std::size_t count = match.seals.size(); count >= 3) {
+    const auto gap_before = [&](std::size_t index) {
+      return match.seals[index]->sealed.sealed_ms() - match.seals[index - 1]->sealed.sealed_ms();
+    };
+    period_ms = std::max<millis>(period_ms, std::min(gap_before(count - 1), gap_before(count - 2)));
+  }
+}
 
 viewer_table::viewer_table(util::scheduler& clock, sessions::session_store& sessions)
     : clock_(clock),
@@ -108,7 +119,8 @@ void viewer_table::release_silent() {
   }
   quiet_ = quiet_here_ = 0;
   for (viewer_slot& each : all_) {
-    if (each.taken && each.heard_ms <= now_ms - place_lifetime_ms) {
+    const millis quiet_ms = 2 * each.period_ms;
+    if (each.taken && each.heard_ms <= now_ms - std::max(place_lifetime_ms, quiet_ms)) {
       release(each);
     }
     if (each.heard_ms <= now_ms - sweep_every_ms) {

@@ -17,6 +17,7 @@
 #include "edge/delivery/session_quota.h"
 #include "edge/delivery/viewer_draws.h"
 #include "edge/delivery/viewer_visit.h"
+#include "feed/follower.h"
 #include "model/types.h"
 #include "packages/last_turn.h"
 #include "placement/placement_service.h"
@@ -47,16 +48,20 @@ struct viewer_slot {
   std::optional<segment_number> last_slate;
   std::optional<segment_number> missed_ad;  // the last picture of a break that went without its ad
   millis heard_ms = 0;
-  millis lease_wanted_ms = 0;         // 0 unless a segment is waiting for its lease
-  session_quota quota;                // of composites that are made for it alone
-  session_quota fetches;              // beyond it, its requests go ahead of nobody's
-  std::unique_ptr<parts_sent> parts;  // null until it asks for one
+  millis period_ms = segment_period_ms;  // a player may be silent for this long between segments
+  millis lease_wanted_ms = 0;            // 0 unless a segment is waiting for its lease
+  session_quota quota;                   // of composites that are made for it alone
+  session_quota fetches;                 // beyond it, its requests go ahead of nobody's
+  std::unique_ptr<parts_sent> parts;     // null until it asks for one
   std::uint64_t newest_request = 0;
   viewer_visit visit;
   cdn_state cdn;
   viewer_draws draws;
   packages::last_turn turn;
   country_stay stay;
+
+  /// Sets `period_ms`.
+  void follow(const feed::match& match);
 };
 
 class viewer_table {

@@ -174,8 +174,8 @@ void router::of_session(const http::request& request, std::string_view rest, htt
 void router::check_and_dispatch(const session_request& request, std::string_view resource) {
   // The replicas judge each receipt: those from well before the end are still taken.
   const bool posts_acks = request.http.verb == http::method::post && resource == "acks";
-  if (!posts_acks && cluster::is_revoked(edge_.view.map(), cluster::revocation_of(request.session.match,
-                                                                                  request.session.session))) {
+  if (!posts_acks && cluster::is_revoked(edge_.view, cluster::revocation_of(request.session.match,
+                                                                            request.session.session))) {
     refuse_ended(request.reply);
   } else if (posts_acks || (spares_replicas(request, resource, edge_.feed.current()) &&
                             gate_.has_ended(request.session.session) != true)) {

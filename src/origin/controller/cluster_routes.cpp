@@ -85,6 +85,9 @@ util::json prometheus_targets(const cluster::cluster_map& map) {
                          {{"node", node.at("name")},
                           {"role", node.at("role")},
                           {"site", node.at("site").is_null() ? "" : node.at("site")}}}});
+      if (node.at("state") == "draining") {
+        groups.back()["labels"]["drained"] = "true";
+      }
     }
   }
   return groups;

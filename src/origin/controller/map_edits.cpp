@@ -181,6 +181,9 @@ std::optional<map_refusal> apply_command(cluster::cluster_map& map, map_command 
   for (const int id : ids) {
     cluster::node_entry& node = *map.mutable_nodes(id);
     set_condition(node, state_after(command, node), cluster::is_absent(node));
+    if (scope == map_scope::site || command == map_command::undrain) {
+      map.mutable_sites(static_cast<int>(node.site()))->set_drained(command == map_command::drain);
+    }
     if (command == map_command::remove || (command == map_command::undrain && scope == map_scope::machine)) {
       node.clear_barred();
     }
@@ -240,7 +243,9 @@ std::optional<map_refusal> extend(cluster::cluster_map& map, const cluster::clus
   }
   for (int id = map.nodes_size(); id < roster.nodes_size(); ++id) {
     cluster::node_entry& node = *map.add_nodes() = roster.nodes(id);
-    set_condition(node, node.state(), true);
+    const bool drained = node.role() == cluster::edge && node.state() != cluster::removed &&
+                         map.sites(static_cast<int>(node.site())).drained();
+    set_condition(node, drained ? cluster::draining : node.state(), true);
     node.set_unstarted(true);
   }
   return std::nullopt;

@@ -153,8 +153,12 @@ bool shard_layout::is_stranded(node_id machine) const {
 }
 
 node_set shard_layout::replicas_for(node_id home, std::size_t ordinal) const {
+  return can_plan() ? founders_for(home, ordinal) : node_set();
+}
+
+node_set shard_layout::founders_for(node_id home, std::size_t ordinal) const {
   node_set replicas;
-  if (!can_plan()) {
+  if (2 * shape_.running <= shape_.replicas) {
     return replicas;
   }
   if (node(home).state() == cluster::active) {
@@ -170,10 +174,10 @@ node_set shard_layout::replicas_for(node_id home, std::size_t ordinal) const {
     }
   };
   add_from_each_site(cluster::active, false);
-  if (shape_.replicas == 5) {
+  if (shape_.one_in_each_site) {
     add_from_each_site(cluster::dead, false);
   }
-  while (replicas.size() < shape_.replicas) {  // only in a network of fewer than three sites
+  while (replicas.size() < shape_.running) {  // only in a network of fewer than three sites
     add_from_each_site(cluster::active, true);
   }
   return replicas;

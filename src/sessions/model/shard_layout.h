@@ -29,6 +29,9 @@ class shard_layout {
   [[nodiscard]] node_set moved_within_sites(const cluster::shard_entry& entry, std::size_t ordinal) const;
   /// It is being drained, and has nowhere to move its shards until a dead machine returns or is removed.
   [[nodiscard]] bool is_stranded(node_id machine) const;
+  /// For a new shard. With too few machines for that, a dead one stands beside the majority that runs, as in
+  /// the older shards.
+  [[nodiscard]] node_set founders_for(node_id home, std::size_t ordinal) const;
   /// The shard survives all the faults that the running machines let it survive: it has the planned number of
   /// replicas, as far apart as planned, and no more of them are absent or learners than must be. Otherwise it
   /// is *short*.

@@ -5,7 +5,8 @@
 // and from any number of edges. It may take a segment twice, for a hedge, and now and then more often. A
 // session is *suspected* from its first third copy, and edges then report only the copies that reach it
 // whole. It is *shared* only once it has gone on taking most of its segments three times or more, and clearly
-// more video than two screens would play.
+// more video than two screens would play, while the newest such segment moves on as play does. One player
+// that steps back fetches its buffer again each time, but gets no further.
 //
 // It lives in memory, since a few rounds rebuild it. A round that is lost or late only lowers the count.
 #pragma once
@@ -32,17 +33,19 @@ class copy_counter {
   struct drawn_segment {
     segment_number number = 0;
     std::uint16_t copies = 0;
-    std::uint16_t second = 0;  // of the last copy; it wraps round
+    std::uint16_t last_second = 0;  // in which it is remembered; it wraps round
   };
   /// From a session's first third copy, for as long as more follow.
   struct streak {
     millis since_ms = 0;
-    millis last_ms = 0;
+    millis until_ms = 0;
+    segment_number front = 0;  // the newest segment that reached a third copy
+    millis advanced_ms = 0;    // of video, by which that has moved on
     std::uint32_t segments = 0;
     std::uint32_t copied_segments = 0;  // those that reached a third copy
     millis drawn_ms = 0;                // of video, in all copies
     bool shared = false;
-    std::map<node_id, millis> edges;  // with when each last reported a draw
+    std::map<node_id, millis> edges;  // with when each loses its share
   };
   struct last_report {
     std::uint64_t serial = 0;

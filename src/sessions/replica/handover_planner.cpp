@@ -45,7 +45,8 @@ std::vector<node_set> wanted_replicas(cluster::cluster_map& map, const shard_lay
   for (const cluster::shard_entry& entry : map.shards()) {
     is_home.at(entry.home()) = true;
     const std::size_t ordinal = in_site[map.nodes(static_cast<int>(entry.home())).site()]++;
-    wanted.push_back(plan.replicas_for(entry.home(), ordinal));
+    wanted.push_back(entry.founding() ? plan.founders_for(entry.home(), ordinal)
+                                      : plan.replicas_for(entry.home(), ordinal));
     if (wanted.back().empty() && !entry.founding()) {
       wanted.back() = plan.moved_within_sites(entry, ordinal);
     }
@@ -56,7 +57,7 @@ std::vector<node_set> wanted_replicas(cluster::cluster_map& map, const shard_lay
       continue;
     }
     for (std::size_t made = 0; made < shard_layout::shards_per_machine; ++made) {
-      const node_set replicas = plan.replicas_for(home, in_site[node.site()]);
+      const node_set replicas = plan.founders_for(home, in_site[node.site()]);
       if (!replicas.empty()) {
         ++in_site[node.site()];
         cluster::shard_entry& entry = *map.add_shards();
@@ -77,17 +78,9 @@ void name_successors(cluster::shard_entry& entry, const node_set& successors) {
   entry.set_term(entry.term() + 1);
 }
 
-/// A founding shard holds nothing, so it needs no handover. With too few machines for a plan, it starts on
-/// the majority that runs: each write then needs just the copies that it would need with the others dead.
-bool replan_founding(const cluster::cluster_map& map, cluster::shard_entry& entry, node_set wanted) {
-  if (wanted.empty()) {
-    std::ranges::copy_if(entry.replicas(), std::back_inserter(wanted),
-                         [&](node_id node) { return running(map, node); });
-    if (!is_majority(entry.replicas(), wanted)) {
-      return false;
-    }
-  }
-  if (std::ranges::equal(wanted, entry.replicas())) {
+/// A founding shard holds nothing, so it needs no handover.
+bool replan_founding(cluster::shard_entry& entry, const node_set& wanted) {
+  if (wanted.empty() || std::ranges::equal(wanted, entry.replicas())) {
     return false;
   }
   entry.mutable_replicas()->Assign(wanted.begin(), wanted.end());
@@ -179,7 +172,7 @@ bool handover_planner::revise(cluster::cluster_map& map, millis now_ms) {
     changed |= promote_learners(shard, entry);
     const millis wait_ms = plan.is_whole(entry) ? straggler_wait_ms : short_shard_straggler_wait_ms;
     if (entry.founding()) {
-      changed |= replan_founding(map, entry, wanted[shard]) || advance(map, shard, now_ms - wait_ms);
+      changed |= replan_founding(entry, wanted[shard]) || advance(map, shard, now_ms - wait_ms);
     } else if (entry.successors().empty()) {
       continue;
     } else if (is_outdated(map, plan, entry, wanted[shard])) {

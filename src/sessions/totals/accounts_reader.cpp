@@ -40,19 +40,23 @@ void accounts_reader::revoke(match_id match, session_id session, std::function<v
   session_client(quorum_).end(
       match, session, 0,
       [this, match, session, done = std::move(done)](const std::optional<end_result>& result) {
-        if (result) {
-          note_revoked(cluster::revocation_of(match, session));
+        if (!result) {
+          done(false);
+          return;
         }
-        done(result.has_value());
+        const cluster::revoked_session entry = cluster::revocation_of(match, session);
+        note_revoked(entry);
+        await_listing([this, entry] { return !needs_listing(entry); }, done);
       });
 }
 
+bool accounts_reader::needs_listing(const cluster::revoked_session& session) const {
+  return !cluster::is_revoked(view_, session) && !counted_.is_final(session.match()) &&
+         !counted_.dropped(session.match());
+}
+
 const std::map<std::uint64_t, cluster::revoked_session>& accounts_reader::unlisted_revocations() {
-  std::erase_if(unlisted_, [this](const auto& each) {
-    const match_id match = each.second.match();
-    return cluster::is_revoked(view_.map(), each.second) || counted_.is_final(match) ||
-           counted_.dropped(match);
-  });
+  std::erase_if(unlisted_, [this](const auto& each) { return !needs_listing(each.second); });
   return unlisted_;
 }
 
@@ -77,7 +81,13 @@ void accounts_reader::erase_member(match_id match, member_layout layout, member_
     const cluster::revocation_list erasure =
         cluster::next_entry(view_.map(), view_.pages(), cluster::erasure_key(member, match), true, now_ms);
     lasting_.add(erasure);
-    await_listing(erasure, clock_.now_ms() + max_listing_ms,
+    const auto is_listed = [=, this] {
+      return cluster::missing_from(view_.map(), view_.pages(), erasure).empty() &&
+             std::ranges::none_of(*ended, [&](const session_id& each) {
+               return needs_listing(cluster::revocation_of(match, each));
+             });
+    };
+    await_listing(is_listed,
                   [=](bool listed) { done(listed ? std::optional(ended->size()) : std::nullopt); });
   };
   erase_member_record(
@@ -95,14 +105,14 @@ void accounts_reader::erase_member(match_id match, member_layout layout, member_
       });
 }
 
-void accounts_reader::await_listing(cluster::revocation_list entries, millis until_ms,
-                                    std::function<void(bool)> done) {
-  entries = cluster::missing_from(view_.map(), view_.pages(), entries);
-  if (entries.empty() || clock_.now_ms() >= until_ms) {
-    done(entries.empty());
+void accounts_reader::await_listing(const std::function<bool()>& is_listed, std::function<void(bool)> done,
+                                    millis waited_ms) {
+  if (const bool listed = is_listed(); listed || waited_ms >= max_listing_ms) {
+    done(listed);
   } else {
-    clock_.after(listing_poll_ms,
-                 [=, this, done = std::move(done)] { await_listing(entries, until_ms, done); });
+    clock_.after(listing_poll_ms, [=, this, done = std::move(done)] {
+      await_listing(is_listed, done, waited_ms + listing_poll_ms);
+    });
   }
 }
 

@@ -49,8 +49,10 @@ class accounts_reader final : public accounts {
   [[nodiscard]] std::uint32_t shard_count(bill_id bill) const;
 
  private:
-  /// `done` says whether the map has come to have the entries in time.
-  void await_listing(cluster::revocation_list entries, millis until_ms, std::function<void(bool)> done);
+  /// `done` says whether the map came to list something in time. Until then only this node knows of it.
+  void await_listing(const std::function<bool()>& is_listed, std::function<void(bool)> done,
+                     millis waited_ms = 0);
+  [[nodiscard]] bool needs_listing(const cluster::revoked_session& session) const;
   /// A profile can reach the replicas after its member's erasure, or come back with a backup.
   [[nodiscard]] viewer_profile unless_erased(viewer_profile viewer, match_id match, session_id session) const;
 

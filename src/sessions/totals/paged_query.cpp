@@ -20,6 +20,7 @@ struct pending_page : std::enable_shared_from_this<pending_page> {
     const auto take = [self = shared_from_this(), &part](const wire::answer& answer) {
       part.end_bucket = std::min<std::size_t>(part.end_bucket, answer.end_bucket());
       part.answers.push_back(answer);
+      self->failed |= answer.end_bucket() <= self->batch.first_bucket();  // or the cursor would never end
     };
     quorum.call(
         shard, batch,
