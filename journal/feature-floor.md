@@ -21,10 +21,11 @@ A new or restored store starts with its release's floor, so it waits for nobody.
 ## What it costs
 
 - A node cannot go back to an earlier release once the floor has risen.
+- The map in etcd, and so in a backup, [cannot be read by 0.6.0](bugs/refused-origin-wrote-the-map.md).
 - A hello is 8 bytes longer. Earlier releases ignore them.
 
 ## Wrong guesses
 
 - The first design left out every dead edge. In a partition during an upgrade, one upgraded edge would then have shut out all the others. The floor now stands still while over half are away.
-- A map with no floor was at first to mean no features. An edge that is upgraded before its origins would then have dropped tokens' countries. Such a map now means the features of 0.6.0, and only profiles wait for a stored floor.
+- A map with no floor was at first to mean no features. An edge that is upgraded before its origins would then have dropped tokens' countries. Taking it for the features of 0.6.0 [was wrong too](bugs/early-edge-guessed-features.md), so the edge goes by what those origins announce.
 - The hellos of 0.5.0 and 0.6.0 are the same, so neither is refused until the floor has a feature of 0.7.0.

@@ -11,7 +11,7 @@ All but the chosen ones were judged by reading.
 
 | Option | Verdict |
 |---|---|
-| Forget every member at each restore | Reports would lose their reach, and `trace` its names. It is now done only on a host that has no list. |
+| Forget every member at each restore | Reports would lose their reach, and `trace` its names. Members are now hidden only if no host has a list. |
 | Mark removed edges in the settings | The origins' hosts have old settings after `recover empty`, and 0.6.0 refuses the mark. |
 | Give erasures and removals lists of their own | Each needs pages, reports, files and a merge, and a node of 0.6.0 would drop them. |
 | **Enter them in the list of revocations, under hashes that are no member's** | Chosen. No format changes. |
@@ -28,6 +28,7 @@ An edge cannot simply be removed again, since the backup may have its only copy 
 
 ## What remains
 
+- An erasure that a release up to 0.6.0 made is in no list, so it must be made again after the restore of an earlier backup.
 - A page keeps the epochs of the store that made it. After a restore, an erased member who joins again can stay unnamed until the new store's epoch has passed that one.
 - The late profile of a session that ended just before the erasure stays in the ledger, although no answer names its member. Erasing again overwrites it.
 - A removed edge has links for the first second or two of a new store, until the origins have read the lists. Nobody can join in that time.

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <array>
 #include <vector>
 
 #include "cluster/map_view.h"
@@ -11,12 +10,10 @@
 namespace touchline::admin {
 namespace {
 
-/// The map marks no origin as dead, and its word on an edge may be from before a restart of the origins.
+/// The map's word on an edge may be from before a restart of the origins.
 bool is_away(const cluster::node_entry& node, const feature_report& report) {
-  const bool long_silent = report.silence_ms >= cluster::dead_after_ms;
   return node.state() == cluster::removed ||
-         (cluster::is_absent(node) ? long_silent || !report.features
-                                   : long_silent && node.role() == cluster::origin);
+         (cluster::is_absent(node) && (report.silence_ms >= cluster::dead_after_ms || !report.features));
 }
 
 }  // namespace
@@ -24,19 +21,20 @@ bool is_away(const cluster::node_entry& node, const feature_report& report) {
 bool raise_floor(cluster::cluster_map& next, const feature_reports& reports) {
   cluster::feature_set common = cluster::release_features;
   bool all_heard = true;
-  std::array<int, cluster::node_role_ARRAYSIZE> present_less_away{};
+  int edges_present_less_away = 0;
   for (node_id id = 0; const cluster::node_entry& node : next.nodes()) {
     const feature_report report = reports(id++);
-    if (!is_away(node, report)) {
-      ++present_less_away.at(node.role());
-      common &= report.features.value_or(common);
-      all_heard &= report.features.has_value();
-    } else if (node.state() != cluster::removed && !node.unstarted()) {
-      --present_less_away.at(node.role());
+    const bool is_edge = node.role() == cluster::edge;
+    if (is_away(node, report)) {
+      edges_present_less_away -= is_edge && node.state() != cluster::removed && !node.unstarted() ? 1 : 0;
+      continue;
     }
+    edges_present_less_away += is_edge ? 1 : 0;
+    common &= report.features.value_or(cluster::unstated_features);
+    all_heard &= report.features || (!is_edge && report.silence_ms >= cluster::dead_after_ms);
   }
   // No further report could add to an empty set.
-  if (common != 0 && (!all_heard || std::ranges::min(present_less_away) < 0)) {
+  if (common != 0 && (!all_heard || edges_present_less_away < 0)) {
     return false;
   }
   const bool rises = !next.has_feature_floor() || (common & ~next.feature_floor()) != 0;

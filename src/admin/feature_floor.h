@@ -1,8 +1,8 @@
 // How an origin raises the map's floor of features (cluster/features.h) from what the nodes report.
 //
-// The floor waits for every node but those that are removed, dead or long silent. If one of those comes back
-// with an older release, the mesh refuses it. So that a partition cannot shut most of a cluster out, the
-// floor stands still while over half of the edges, or of the origins, are away.
+// The floor does not wait for a dead edge. If one comes back with an older release, the mesh refuses it. So
+// that a partition cannot shut most of a cluster out, the floor stands still while over half of the edges are
+// dead. An origin writes to etcd without the mesh, so one that has never been heard counts as being of 0.6.0.
 #pragma once
 
 #include <functional>

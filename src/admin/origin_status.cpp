@@ -151,9 +151,7 @@ void origin_status::tick() {
   if (const std::optional<millis> now_ms = time_.now_ms()) {
     own.set_sent_ms(*now_ms);
   }
-  if (view_.map().epoch() != 0) {
-    own.set_common_features(cluster::common_features(view_.map()));
-  }
+  own.set_common_features(cluster::common_features(view_.map()));
   sites_.announce(cluster::topic::keys, own.SerializeAsString());
   own.set_unready(!facts_.problem().empty());
   own.set_problem(own_problem());

@@ -267,7 +267,7 @@ std::optional<member_id> routes::operators_member(const http::request& request,
 }
 
 bool routes::may_look_up_viewers(const http::response_handle& reply) const {
-  const bool understood = cluster::all_nodes_have(node_.view.map(), cluster::feature::sponsorship);
+  const bool understood = node_.view.all_nodes_have(cluster::feature::sponsorship);
   if (!understood) {
     reply.problem(409, "Looking up viewers needs release 0.6.0 or later on every node. Finish the upgrade.");
   }

@@ -127,6 +127,7 @@ struct edge_status::state {
     // An origin that has yet to be upgraded says nothing of keys that were never rotated.
     if (readings.back().figures.current_for_ms > 3 * status_period_ms) {
       required.renew({}, std::nullopt);
+      view.hear_features(std::nullopt);
     }
     message.set_problem(required.missed() ? std::string(retired_keys_problem)
                                           : problem_of(readings.back().figures));
@@ -144,6 +145,9 @@ struct edge_status::state {
 
   void on_keys(node_id from, const status_report& said) {
     const bool by_edge = said.has_keys_generation();  // which origins do not announce
+    if (said.has_common_features()) {
+      view.hear_features(said.common_features());
+    }
     required.hear(from, said, by_edge ? required_keys::source::edge : required_keys::source::mesh);
     if (const edge_figures now = figures(); !by_edge || !now.cut_off) {
       required.renew(said, now.cluster_ms);
@@ -163,6 +167,7 @@ struct edge_status::state {
 
   util::scheduler& clock;
   cluster::gossip& gossip;
+  cluster::map_view& view;
   cluster::keys& keys;
   std::function<edge_figures()> figures;
   required_keys required{clock, keys};
@@ -177,9 +182,9 @@ struct edge_status::state {
   std::deque<held_request> held;
 };
 
-edge_status::edge_status(util::scheduler& clock, cluster::gossip& gossip, cluster::keys& keys,
-                         std::function<edge_figures()> figures)
-    : state_(new state{clock, gossip, keys, std::move(figures)}) {
+edge_status::edge_status(util::scheduler& clock, cluster::gossip& gossip, cluster::map_view& view,
+                         cluster::keys& keys, std::function<edge_figures()> figures)
+    : state_(new state{clock, gossip, view, keys, std::move(figures)}) {
   state_->reporting.every(status_period_ms, [this] { state_->report(); });
   gossip.on_broadcast(cluster::topic::status,
                       [this](node_id, std::string_view bytes) { state_->on_snapshot(bytes); });

@@ -11,6 +11,7 @@
 
 #include "admin/required_keys.h"
 #include "cluster/gossip.h"
+#include "cluster/map_view.h"
 #include "http/http_server.h"
 #include "model/load_state.h"
 #include "util/scheduler.h"
@@ -54,7 +55,7 @@ struct edge_figures {
 class edge_status {
  public:
   /// `figures` is called a few times a second.
-  edge_status(util::scheduler& clock, cluster::gossip& gossip, cluster::keys& keys,
+  edge_status(util::scheduler& clock, cluster::gossip& gossip, cluster::map_view& view, cluster::keys& keys,
               std::function<edge_figures()> figures);
   ~edge_status();
 

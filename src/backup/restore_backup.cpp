@@ -6,10 +6,10 @@
 #include <list>
 
 #include "backup/archive_contents.h"
+#include "backup/later_erasures.h"
 #include "backup/store_contents.h"
 #include "cluster/data_folder.h"
 #include "cluster/features.h"
-#include "cluster/lasting_decisions.h"
 #include "cluster/map_check.h"
 #include "cluster/saved_revocations.h"
 #include "ctl/progress.h"
@@ -93,32 +93,6 @@ void take_origins(cluster::cluster_map& map, const cluster::cluster_map& roster)
       node.clear_unstarted();
     }
   }
-}
-
-/// With no later list, anybody may have been.
-std::function<bool(member_id, match_id)> erased_since(
-    const origin::stored_keys& keys, const std::optional<cluster::revocation_backup>& later) {
-  if (!later) {
-    return [](member_id, match_id) { return true; };
-  }
-  const cluster::cluster_map then = map_in(keys);
-  cluster::revocation_pages pages_then;
-  for (const cluster::page_id id : then.revocation_pages()) {
-    pages_then.add(share(keys.at(origin::page_key(id))));
-  }
-  cluster::cluster_map now;
-  *now.mutable_revocations() = later->entries;
-  cluster::revocation_pages pages_now;
-  for (const auto& [id, bytes] : later->pages) {
-    pages_now.add(bytes);
-  }
-  return [=](member_id member, match_id match) {
-    const auto is_later = [&](member_id key) {
-      return cluster::standing_of(now, pages_now, key).value_or(cluster::member_standing()).changed_ms >
-             cluster::standing_of(then, pages_then, key).value_or(cluster::member_standing()).changed_ms;
-    };
-    return is_later(cluster::erasure_key(member)) || is_later(cluster::erasure_key(member, match));
-  };
 }
 
 store_contents read_store(const backup_folder& from, const cluster::cluster_map& roster, missing_blobs policy,
@@ -243,7 +217,7 @@ bool restore_backup(const fs::path& folder, const std::vector<cluster::node_sett
     }
   }
   store_contents store = read_store(from, nodes.front().roster, policy, claim);
-  store.erased_since = erased_since(store.keys, later);
+  store.erased_since = carry_erasures(store.keys, later);
   if (!nodes.front().archive.url.empty() && shares_bucket(store.keys)) {
     log::warn(
         "the cluster that made this backup may still be running, so this one will delete none of those "

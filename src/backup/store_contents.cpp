@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "cluster/features.h"
 #include "model/replay.h"
 #include "model/seal_blobs.h"
 #include "origin/archive/shelf.h"
@@ -30,7 +31,7 @@ std::map<match_id, origin::match_metadata> matches_in(const origin::stored_keys&
 cluster::cluster_map map_in(const origin::stored_keys& keys) {
   cluster::cluster_map parsed;
   if (const auto found = keys.find(origin::map_key);
-      found == keys.end() || !parsed.ParseFromString(found->second)) {
+      found == keys.end() || !cluster::parse_stored(found->second, parsed)) {
     throw std::runtime_error("the store has no cluster map; back up a cluster once it is healthy");
   }
   return parsed;

@@ -62,6 +62,19 @@ inline bool all_nodes_have(const cluster_map& map, feature wanted) {
   return (common_features(map) & bit_of(wanted)) != 0;
 }
 
+/// The map as etcd holds it. An origin that the mesh refuses can still reach etcd, and would declare dead all
+/// those that it cannot hear. So once the floor is above 0.6.0, the map begins with a byte that no message
+/// can.
+inline std::string stored_form(const cluster_map& map) {
+  return std::string(is_in_floor(map, feature::stated_features) ? 1 : 0, '\0') + map.SerializeAsString();
+}
+
+/// False if it is corrupt, or its floor is above this release.
+inline bool parse_stored(const std::string& stored, cluster_map& map) {
+  return map.ParseFromString(stored.substr(stored.starts_with('\0') ? 1 : 0)) &&
+         (map.feature_floor() & ~release_features) == 0;
+}
+
 struct feature_refusal {
   int status = 0;  // 0 if the feature may be used; 503 if a node has yet to be heard; otherwise 409
   std::string text;

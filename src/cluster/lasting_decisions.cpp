@@ -17,9 +17,9 @@ member_id erasure_key(member_id member, match_id match) {
 bool is_erased(const map_view& view, member_id member, match_id match, const session_id& session) {
   const auto covers = [&](member_id key) {
     const std::optional<member_standing> erasure = standing_of(view.map(), view.pages(), key);
-    return erasure && session.join_epoch < erasure->epoch;
+    return erasure && erasure->revoked && session.join_epoch < erasure->epoch;
   };
-  return covers(erasure_key(member)) || covers(erasure_key(member, match));
+  return covers(erasure_key(member)) || covers(erasure_key(member, match)) || covers(erasure_key(everybody));
 }
 
 member_id removal_key(const node_entry& edge) {

@@ -9,6 +9,9 @@
 
 namespace touchline::cluster {
 
+/// A restore erases everybody, since it cannot tell who was. Any host that has a later list lifts that.
+constexpr member_id everybody = 0;
+
 /// For an erasure from every match.
 member_id erasure_key(member_id member);
 member_id erasure_key(member_id member, match_id match);

@@ -39,9 +39,7 @@ struct edge_context {
   screen_limit& screens;
   cdn_overflow& cdn;
 
-  [[nodiscard]] bool all_nodes_have(cluster::feature wanted) const {
-    return cluster::all_nodes_have(view.map(), wanted);
-  }
+  [[nodiscard]] bool all_nodes_have(cluster::feature wanted) const { return view.all_nodes_have(wanted); }
 };
 
 /// A request under a session's URL whose token has been checked.

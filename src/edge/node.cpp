@@ -98,7 +98,7 @@ class node final : viewer_link {
             })),
         signer_(context.settings.secrets.session_keys),
         access_log_(context.loop, signer_, context.settings.access_log_one_in),
-        status_(context.loop, *feed_, context.settings.secrets, [this] { return figures(); }),
+        status_(context.loop, *feed_, context.view, context.settings.secrets, [this] { return figures(); }),
         compositing_threads_(context.loop, context.settings.threads, "composite"),
         compositor_(context.loop, *feed_, render::thread_executor(compositing_threads_)),
         core_({.clock = context.loop,

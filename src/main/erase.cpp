@@ -16,8 +16,15 @@ struct erase_options {
 int run(const erase_options& options) {
   const ctl::cluster_file cluster = ctl::origins_of(ctl::read_cluster_file(options.cluster));
   const util::json epoch = ctl::request_cluster(cluster, "GET", "/v1/cluster").at("epoch");
-  ctl::request_cluster(cluster, "POST", "/v1/cluster/members/erase?after=" + epoch.dump(),
-                       util::dump({{"sub", options.member}}));
+  try {
+    ctl::request_cluster(cluster, "POST", "/v1/cluster/members/erase?after=" + epoch.dump(),
+                         util::dump({{"sub", options.member}}));
+  } catch (const ctl::refusal& refused) {
+    if (refused.status != 404) {
+      throw;
+    }
+    fmt::print(stderr, "These origins keep no list of erasures. Run this again once they are upgraded.\n");
+  }
   backup::keep_revocations(options.cluster);
   const util::json matches = ctl::request_cluster(cluster, "GET", "/v1/matches").at("matches");
   std::size_t ended = 0;

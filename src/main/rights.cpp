@@ -1,4 +1,5 @@
 // `touchline rights`.
+#include <absl/strings/match.h>
 #include <fmt/ranges.h>
 
 #include "main/command.h"
@@ -23,23 +24,44 @@ std::string in_words(const util::json& rule) {
   if (rule.contains("allow")) {
     return fmt::format("only in {}", fmt::join(countries, ", "));
   }
-  return fmt::format("everywhere but in {}. Viewers whose country is not known are {}",
-                     fmt::join(countries, ", "), rule.contains("unknown") ? "let in" : "kept out");
+  return fmt::format("everywhere but in {}{}", fmt::join(countries, ", "),
+                     rule.contains("unknown") ? ", and by viewers whose country is not known" : "");
+}
+
+/// It always says what becomes of unknown countries, which an origin of 0.6.0 refuses. That lets them in.
+util::json set_denial(const rights_options& options) {
+  util::json rule{{"deny", options.denied}, {"unknown", options.allows_unknown ? "allow" : "deny"}};
+  try {
+    return options.match.change("PUT", "/rights", util::dump(rule));
+  } catch (const ctl::refusal& refused) {
+    const std::string cause = refused.what();
+    if (!absl::StrContains(cause, "Send one list") && !absl::StrContains(cause, "needs a release")) {
+      throw;
+    }
+    if (!options.allows_unknown) {
+      throw std::runtime_error(
+          "no rule was set: to keep out viewers whose country is not known, every node needs release 0.7.0. "
+          "Finish the upgrade, or add --allow-unknown");
+    }
+  }
+  rule.erase("unknown");
+  return options.match.change("PUT", "/rights", util::dump(rule));
 }
 
 int run(const rights_options& options) {
   util::json rule;
-  if (options.allowed.empty() && options.denied.empty() && !options.everywhere) {
+  if (!options.denied.empty()) {
+    rule = set_denial(options);
+  } else if (options.allowed.empty() && !options.everywhere) {
     rule = options.match.read("/rights");
   } else {
-    const bool allows = !options.allowed.empty();
-    rule[allows ? "allow" : "deny"] = allows ? options.allowed : options.denied;
-    if (options.allows_unknown) {
-      rule["unknown"] = "allow";
-    }
+    rule[options.everywhere ? "deny" : "allow"] = options.allowed;
     rule = options.match.change("PUT", "/rights", util::dump(rule));
   }
   fmt::print("{} may be watched {}.\n", options.match.name, in_words(rule));
+  if (!options.denied.empty() && !options.allows_unknown) {
+    fmt::print("Viewers whose country is not known are kept out.\n");
+  }
   return 0;
 }
 

@@ -41,10 +41,10 @@ bool admits(const territories& rule, country_code country) {
 std::variant<territories, std::string> parse_territories(std::string_view body) {
   constexpr std::size_t max_shown_bytes = 40;
   util::json object = util::parse_json(body).value_or(nullptr);
-  const bool admits_unknown = object.contains("unknown");
-  if (admits_unknown) {
-    if (object["unknown"] != "allow" || !object.contains("deny")) {
-      return R"("unknown" can only be "allow", beside a "deny" list. Leave it out to keep those viewers out.)";
+  const bool admits_unknown = object.contains("unknown") && object["unknown"] == "allow";
+  if (object.contains("unknown")) {
+    if ((!admits_unknown && object["unknown"] != "deny") || !object.contains("deny")) {
+      return R"("unknown" is "allow" or "deny", and goes beside a "deny" list.)";
     }
     object.erase("unknown");
   }

@@ -115,7 +115,8 @@ class Status : public ::testing::Test {
                         .last_heard_ms = [this](node_id) { return heard_elsewhere_ms; },
                         .report_to_origins = [this](const std::string& bytes) { to_other_origin(bytes); },
                         .round_trip_ms = [this] { return origins_apart_ms; }}};
-  edge_status edge{world[0], link, edge_keys, [this] { return figures; }};
+  cluster::map_view edge_view{0, two_sites()};
+  edge_status edge{world[0], link, edge_view, edge_keys, [this] { return figures; }};
 };
 
 TEST_F(Status, SaysWhenTheOriginsAreFurtherApartThanTheSettingsSay) {
@@ -201,6 +202,31 @@ TEST_F(FeatureFloor, RisesWithoutADeadEdgeOrASilentOrigin) {
   change_state(1, cluster::dead);
   govern(1);
   EXPECT_FALSE(refusal()) << refusal().text;
+  EXPECT_EQ(view.map().feature_floor(), cluster::unstated_features) << "that origin may not be upgraded";
+}
+
+TEST_F(FeatureFloor, AnEdgeGoesByTheWordOfOriginsThatStoreNone) {
+  link.connected = false;
+  figures.current_for_ms = 4000;
+  world.run_for(1500);
+  EXPECT_FALSE(edge_view.all_nodes_have(cluster::feature::territories)) << "those of 0.5.0 say nothing";
+  link.connected = true;
+  status_report said;
+  said.set_common_features(cluster::unstated_features);
+  link.announce(cluster::topic::keys, said.SerializeAsString());
+  EXPECT_TRUE(edge_view.all_nodes_have(cluster::feature::territories));
+}
+
+TEST_F(FeatureFloor, AnOriginBelowItCannotReadTheStoredMap) {
+  cluster::cluster_map map = view.map();
+  cluster::cluster_map read;
+  map.set_feature_floor(cluster::unstated_features);
+  EXPECT_TRUE(read.ParseFromString(cluster::stored_form(map)));
+  map.set_feature_floor(cluster::release_features);
+  EXPECT_FALSE(read.ParseFromString(cluster::stored_form(map)));
+  EXPECT_TRUE(cluster::parse_stored(cluster::stored_form(map), read));
+  map.set_feature_floor(bit_of(cluster::feature::count));
+  EXPECT_FALSE(cluster::parse_stored(cluster::stored_form(map), read));
 }
 
 TEST_F(FeatureFloor, StandsStillWhileMostEdgesAreAway) {

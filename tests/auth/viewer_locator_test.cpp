@@ -86,7 +86,7 @@ TEST_F(locating, keeps_its_database_until_a_whole_one_replaces_it) {
   EXPECT_EQ(country_of(in_britain), "FR");
 }
 
-TEST(territories, keep_an_unknown_country_out_only_by_an_allow_list) {
+TEST(territories, keep_an_unknown_country_out_unless_a_deny_rule_lets_it_in) {
   const auto admits = [](std::string_view body, std::string_view country) {
     return model::admits(std::get<model::territories>(model::parse_territories(body)),
                          model::parse_country(country).value_or(country_code{}));

@@ -307,7 +307,7 @@ TEST_P(screens, rounds_that_are_lost_or_sent_twice_do_not_add_copies) {
 
 TEST(screens_at_a_cdn, one_may_keep_asking_while_it_is_sent_to_a_failing_cdn) {
   std::deque<dated_reply> replies;
-  simulated_crowd crowd{{.cdn = {.url = "http://cdn", .carries = "video"}}};
+  simulated_crowd crowd{{.video_by_cdn = true}};
   simulated_edge& edge = crowd.servers.edges[1];
   const edge::edge_context& parts = edge.core.context();
   edge.feed.in_each_seal.set_sealed_ms(edge.host.wall_ms() + 100'000);  // so that no URL expires

@@ -23,7 +23,7 @@ struct cluster_layout {
   bool nodes_in_queue = false;  // the edges' messages to other nodes pass it too
   std::uint64_t seed = 1;
   bool all_shards = false;  // else each edge has one, and so one first fallback
-  cluster::cdn_settings cdn;
+  bool video_by_cdn = false;
 };
 
 class simulated_cluster final : cluster::broadcaster {
@@ -139,7 +139,8 @@ class simulated_cluster final : cluster::broadcaster {
             .peers = layout.nodes_in_queue ? &transports_.emplace_back(world, id, queue) : nullptr,
             .disk = &disks_.back(),
             .tell_origins = tell_origin,
-            .cdn = layout.cdn});
+            .cdn = layout.video_by_cdn ? cluster::cdn_settings{.url = "http://cdn", .carries = "video"}
+                                       : cluster::cdn_settings{}});
     added.feed.base = share(std::string(layout.segment_bytes, 'x'));
     added.feed.match(match);
     joins_.emplace_back(added.core.context(), 3);

@@ -20,7 +20,7 @@ class whole_edge final : public simulated_node, edge::viewer_link {
         store_(sessions::make_edge_sessions({host_, host_, context.view, context.time, world.random()}, feed_,
                                             std::make_unique<fake_disk>(world, context.settings.self, disk))),
         signer_(context.settings.secrets.session_keys),
-        status_(host_, feed_, context.settings.secrets,
+        status_(host_, feed_, context.view, context.settings.secrets,
                 [this] { return admin::edge_figures{.current = feed_.current(), .healthy = healthy()}; }),
         core_({.clock = host_,
                .peers = host_,

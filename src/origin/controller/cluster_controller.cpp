@@ -172,7 +172,7 @@ void cluster_controller::propose(transaction& work) {
     work.puts.emplace_back(page_key(id), std::move(page));
   }
   if (edited || revised || work.writes()) {
-    work.puts.emplace_back(map_key, next.SerializeAsString());
+    work.puts.emplace_back(map_key, cluster::stored_form(next));
   }
 }
 
@@ -256,8 +256,9 @@ void cluster_controller::take_stored(const outcome& result) {
 
 bool cluster_controller::adopt(const key_value& stored) {
   cluster::cluster_map map;
-  const std::string fault =
-      map.ParseFromString(stored.value) ? cluster::why_unusable(map, view_) : "it is corrupt";
+  const std::string fault = cluster::parse_stored(stored.value, map)
+                                ? cluster::why_unusable(map, view_)
+                                : "it is corrupt, or needs a later release";
   if (!fault.empty()) {
     log::error("the map in etcd cannot be used", {{"cause", fault}});
     return false;

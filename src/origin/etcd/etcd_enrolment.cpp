@@ -6,6 +6,7 @@
 #include <chrono>
 #include <thread>
 
+#include "cluster/features.h"
 #include "origin/etcd/enrolment_turn.h"
 #include "origin/etcd/etcd_wire.h"
 #include "origin/etcd/store_locator.h"
@@ -43,7 +44,7 @@ std::string etcd_enrolment::await_turn() {
   }
   const std::vector<key_value>& stored = read.reads.at(read.reads.at(0).empty() ? 1 : 0);
   cluster::cluster_map map;
-  if (!stored.empty() && map.ParseFromString(stored.front().value)) {
+  if (!stored.empty() && cluster::parse_stored(stored.front().value, map)) {
     if (std::string objection = objection_in(map); !objection.empty()) {
       return objection;
     }

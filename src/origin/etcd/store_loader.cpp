@@ -1,5 +1,6 @@
 #include "origin/etcd/store_loader.h"
 
+#include "cluster/features.h"
 #include "origin/etcd/checksum.h"
 #include "origin/etcd/store_locator.h"
 #include "util/bytes.h"
@@ -17,9 +18,9 @@ constexpr std::size_t max_batch_bytes = std::size_t{512} << 10;
 /// Two restores of one backup on empty disks have one store id, and give out the same match ids.
 void draw_restore_id(stored_keys& keys) {
   const auto stored = keys.find(map_key);
-  if (cluster::cluster_map map; stored != keys.end() && map.ParseFromString(stored->second)) {
+  if (cluster::cluster_map map; stored != keys.end() && cluster::parse_stored(stored->second, map)) {
     map.set_restore_id(cluster::random_store_id());
-    stored->second = map.SerializeAsString();
+    stored->second = cluster::stored_form(map);
   }
 }
 

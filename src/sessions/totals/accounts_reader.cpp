@@ -97,7 +97,7 @@ void accounts_reader::erase_member(match_id match, member_layout layout, member_
         note_revoked(cluster::revocation_of(match, session));
       },
       [=, this](std::optional<std::size_t> count) {
-        if (count && cluster::all_nodes_have(view_.map(), cluster::feature::sponsorship)) {
+        if (count && view_.all_nodes_have(cluster::feature::sponsorship)) {
           forget_member(quorum_, shard_count({}), match, member, *ended, list);
         } else {
           done(count);
@@ -118,7 +118,7 @@ void accounts_reader::await_listing(const std::function<bool()>& is_listed, std:
 
 viewer_profile accounts_reader::unless_erased(viewer_profile viewer, match_id match,
                                               session_id session) const {
-  if (cluster::is_erased(view_, viewer.member, match, session)) {
+  if (!viewer.empty() && cluster::is_erased(view_, viewer.member, match, session)) {
     viewer.member = erased_member;
   }
   return viewer;

@@ -1,0 +1,49 @@
+#include "backup/later_erasures.h"
+
+#include "cluster/lasting_decisions.h"
+#include "origin/etcd/store_locator.h"
+
+namespace touchline::backup {
+namespace {
+
+struct whole_list {
+  cluster::cluster_map map;
+  cluster::revocation_pages pages;
+
+  [[nodiscard]] cluster::member_standing of(member_id key) const {
+    return cluster::standing_of(map, pages, key).value_or(cluster::member_standing());
+  }
+};
+
+}  // namespace
+
+std::function<bool(member_id, match_id)> carry_erasures(origin::stored_keys& keys,
+                                                        std::optional<cluster::revocation_backup>& later) {
+  whole_list then{map_in(keys)};
+  for (const cluster::page_id id : then.map.revocation_pages()) {
+    then.pages.add(share(keys.at(origin::page_key(id))));
+  }
+  const member_id all = cluster::erasure_key(cluster::everybody);
+  const bool lost_before = then.of(all).revoked;
+  cluster::merge_revocations(*then.map.mutable_revocations(),
+                             cluster::next_entry(then.map, then.pages, all, true, 0), then.map.epoch() + 1);
+  keys[origin::map_key] = cluster::stored_form(then.map);
+
+  whole_list now;
+  if (later) {
+    *now.map.mutable_revocations() = later->entries;
+    for (const auto& [id, bytes] : later->pages) {
+      now.pages.add(bytes);
+    }
+    // A list that began with a restore that had none lacks what was lost then.
+    if (!lost_before && !now.of(all).revoked) {
+      later->merge({cluster::next_entry(then.map, then.pages, all, false, 0)});
+    }
+  }
+  return [then = std::move(then), now = std::move(now)](member_id member, match_id match) {
+    const auto is_later = [&](member_id key) { return now.of(key).changed_ms > then.of(key).changed_ms; };
+    return is_later(cluster::erasure_key(member)) || is_later(cluster::erasure_key(member, match));
+  };
+}
+
+}  // namespace touchline::backup
