@@ -4,6 +4,6 @@
 
 **Cause.** Each segment was decided by itself.
 
-**Fix.** An edge remembers the last picture of a break that it sent without its ad, whatever the reason. It neither shows nor counts the rest of that ad. A segment in which the next ad begins is shown, and earns nothing.
+**Fix.** An edge remembers the segments of a break that it sent without their ad, whatever the reason. It neither shows nor counts the rest of that ad. A segment in which the next ad begins is shown, and earns nothing.
 
 **Test.** `ad_failover.an_ad_whose_start_was_missed_is_neither_shown_nor_counted`.

@@ -31,15 +31,20 @@ bool may_fetch(const model::ad_server& server, std::string_view url) {
 }
 
 std::string with_macros(std::string_view url, const macro_values& values) {
-  const std::string filled = absl::StrReplaceAll(
-      {url.data(), url.size()},
-      {{"[SESSION]", values.session},
-       {"[COUNTRY]", values.country},
-       {"[LANGUAGE]", values.language},
-       {"[BREAK]", std::to_string(values.break_number)},
-       {"[CACHEBUSTING]", fmt::format("{:08}", util::random_u64() % 100'000'000)},
-       {"[TIMESTAMP]", absl::FormatTime("%Y-%m-%dT%H%%3A%M%%3A%E3SZ", absl::FromUnixMillis(values.now_ms),
-                                        absl::UTCTimeZone())}});
+  std::vector<std::pair<std::string, std::string>> macros;
+  const auto add = [&macros](const std::string& name, const std::string& value) {
+    for (const auto& [open, close] : {std::pair("[", "]"), {"%5B", "%5D"}, {"%5b", "%5d"}}) {
+      macros.emplace_back(open + name + close, value);
+    }
+  };
+  add("SESSION", values.session);
+  add("COUNTRY", values.country);
+  add("LANGUAGE", values.language);
+  add("BREAK", std::to_string(values.break_number));
+  add("CACHEBUSTING", fmt::format("{:08}", util::random_u64() % 100'000'000));
+  add("TIMESTAMP", absl::FormatTime("%Y-%m-%dT%H%%3A%M%%3A%E3SZ", absl::FromUnixMillis(values.now_ms),
+                                    absl::UTCTimeZone()));
+  const std::string filled = absl::StrReplaceAll({url.data(), url.size()}, macros);
   std::string escaped;
   for (const unsigned char letter : filled) {
     escaped += absl::ascii_isgraph(letter) ? std::string(1, static_cast<char>(letter))

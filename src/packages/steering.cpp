@@ -17,6 +17,8 @@ constexpr std::size_t max_rotation_bytes = 8 << 10;
 /// shows before it has cost much.
 constexpr double least_turns_to_goal = 1.5;
 constexpr double least_ms_to_goal = 24'000;
+/// Goals are all but met this long before they are due, which leaves time to count them and make up the rest.
+constexpr double last_approach_ms = 2 * least_ms_to_goal;
 /// A smaller change of a share is not worth a stage.
 constexpr double least_change = 0.1;
 
@@ -128,7 +130,7 @@ class planner {
       append(turn_for(*starting), next, played_ms);
     } else if (edited || (turn_ends && (!as_planned || !moment.empty())) || would_pass_a_goal(current)) {
       append(ordinary_turns(), next, played_ms);
-    } else if (turn_ends) {
+    } else if (turn_ends || would_miss_a_goal(current)) {
       if (model::rotation_stage planned = ordinary_turns(); !is_alike(planned, current) || lists_others()) {
         append(std::move(planned), next, played_ms);
       }
@@ -213,6 +215,22 @@ class planner {
     });
   }
 
+  [[nodiscard]] double ms_until_goals_are_due() const {
+    return static_cast<double>((terms_.goals_by_s() * millis{1000}) - segment_.played_ms);
+  }
+
+  /// In the last approach there may be no later turn to make up for this one.
+  bool would_miss_a_goal(const model::rotation_stage& stage) {
+    const double ms_left = ms_until_goals_are_due();
+    return ms_left > 0 && ms_left < last_approach_ms &&
+           std::ranges::any_of(
+               terms_.entries(),
+               [&](const model::package_entry& entry) {
+                 return entry.goal() != 0 &&
+                        share_in(stage, entry) < share_to_finish_in(entry, ms_left / 2 / stage.segment_ms());
+               });
+  }
+
   [[nodiscard]] model::rotation_stage turns_of(std::uint32_t seconds) const {
     model::rotation_stage stage;
     stage.set_segment_ms(segment_.segment_ms);
@@ -224,12 +242,12 @@ class planner {
   [[nodiscard]] double ms_to_goals(const model::rotation_stage& stage) const {
     const double least_ms =
         std::max(least_turns_to_goal * static_cast<double>(turn_ms(stage)), least_ms_to_goal);
-    const auto ms_left = static_cast<double>((terms_.goals_by_s() * millis{1000}) - segment_.played_ms);
+    const double ms_left = ms_until_goals_are_due();
     if (ms_left <= 0) {
       return least_ms;
     }
     // The pace is even until the last approach, which must be over while there is time to count it.
-    return std::max({ms_left - (3 * least_ms), (ms_left - least_ms_to_goal) / 2, least_ms_to_goal / 3});
+    return std::max({ms_left - (4 * least_ms), (ms_left - last_approach_ms) / 3, least_ms_to_goal / 3});
   }
 
   model::rotation_stage ordinary_turns() {

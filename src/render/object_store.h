@@ -48,6 +48,7 @@ struct source {
   enum class state : std::uint8_t { expected, preparing, prepared, unavailable };
 
   state now = state::expected;
+  bool has_no_slate = false;  // which is why it is unavailable
   std::shared_ptr<const prepared_source> prepared;
   buffer_chain plain;
   boost::unordered_flat_map<combination, object, unseeded_hash> objects;

@@ -118,6 +118,11 @@ std::optional<node_id> render_cache::owner_of(match_id match, combination varian
   return known != nullptr ? std::optional(owners_.choose(variant, known->info.choices())) : std::nullopt;
 }
 
+bool render_cache::has_no_slate(const source_key& key) {
+  const source* from = store_.find(key);
+  return from != nullptr && from->has_no_slate;
+}
+
 void render_cache::match_changed(const feed::match& match) {
   const match_id id = match.info.id();
   creatives_.match_changed(match);
@@ -174,6 +179,10 @@ void render_cache::source_arrived(const source_key& key, source& from, const fee
 }
 
 void render_cache::load(const source_key& key, const feed::match& match, shared_bytes base) {
+  if (base == no_slate()) {
+    store_.find(key)->has_no_slate = true;
+    base = nullptr;
+  }
   const auto held = match.find_or_open(key.sequence);
   if (held && base && !model::is_separate_audio(held->sealed, key.track)) {
     compositor_.load(match.info, model::seal_of_track(held->sealed, key.track),

@@ -68,6 +68,8 @@ class render_cache final : peer_channel::receiver {
   /// The same for a reader that is no viewer. The source must have arrived. The body is empty if it cannot be
   /// had, and `done` may run before this returns.
   void read_plain(const source_key& key, std::function<void(const buffer_chain&)> done);
+  /// Of a slate that has just come empty: its format can have none, so another machine would fail too.
+  [[nodiscard]] bool has_no_slate(const source_key& key);
   /// Gives this machine's waiters the plain segment now, and cancels the work that only they wanted.
   void give_up(const object_key& key);
   void match_changed(const feed::match& match);

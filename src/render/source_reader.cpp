@@ -46,7 +46,7 @@ read_callback retiming(const model::seal& sealed, const source_key& key, read_ca
 read_callback slating(feed::follower& feed, std::string init_hash, read_callback done) {
   return [&feed, init_hash = std::move(init_hash), done = std::move(done)](const shared_bytes& base) {
     if (init_hash.empty()) {
-      done(nullptr);
+      done(no_slate());
       return;
     }
     feed::read_joined(feed, {init_hash}, [base, done](const shared_bytes& init) {
@@ -55,6 +55,7 @@ read_callback slating(feed::follower& feed, std::string init_hash, read_callback
         slate = base && init ? share(media::slate_of(*init, *base)) : nullptr;
       } catch (const media::unsupported& cause) {
         log::warn("a segment can have no slate, so a blackout is a refusal", {{"cause", cause.what()}});
+        slate = no_slate();
       }
       done(std::move(slate));
     });
@@ -89,6 +90,11 @@ read_callback stitching(feed::follower& feed, const feed::match& match, const mo
 
 }  // namespace
 
+const shared_bytes& no_slate() {
+  static const shared_bytes none = share(std::string());
+  return none;
+}
+
 void read_source(feed::follower& feed, const feed::match& match, const source_key& key, read_callback done,
                  creative_store::media_list creatives) {
   const auto held = match.find_or_open(key.sequence);
@@ -96,6 +102,7 @@ void read_source(feed::follower& feed, const feed::match& match, const source_ke
     done(nullptr);
     return;
   }
+  const read_callback last = done;
   // The steps run in the reverse order, so this one sees whatever any other has made.
   if (match.info.choices().has_protection()) {
     const key_naming naming = key.part <= 1 ? key_naming::with_systems : key_naming::by_id;
@@ -104,7 +111,10 @@ void read_source(feed::follower& feed, const feed::match& match, const source_ke
                       std::move(done));
   }
   if (key.slate) {
-    done = slating(feed, model::init_hash(held->sealed, key.track), std::move(done));
+    done = slating(feed, model::init_hash(held->sealed, key.track),
+                   [last, next = std::move(done)](const shared_bytes& slate) {
+                     (slate == no_slate() ? last : next)(slate);
+                   });
   }
   if (key.ads) {
     done = stitching(feed, match, held->sealed, key, std::move(creatives), std::move(done));

@@ -8,6 +8,9 @@
 
 namespace touchline::render {
 
+/// What is read in place of a slate, if its format can have none.
+const shared_bytes& no_slate();
+
 /// The source must have arrived. `done` gets null if its bytes cannot be had, and may run before this
 /// returns. `creatives` are those of its ads.
 void read_source(feed::follower& feed, const feed::match& match, const source_key& key,

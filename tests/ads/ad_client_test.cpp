@@ -130,6 +130,11 @@ TEST_F(AdClient, ABeaconIsRepeatedUntilItArrivesButNotForEver) {
   EXPECT_EQ(fetched.size(), 3 + 6);
 }
 
+TEST_F(AdClient, AMacrosBracketsMayBeEscaped) {
+  EXPECT_EQ(with_macros("/?a=%5BBREAK%5D&b=%5bBREAK%5d&c=%5BOTHER%5D", {.break_number = 7}),
+            "/?a=7&b=7&c=%5BOTHER%5D");
+}
+
 TEST_F(AdClient, ASilentTrackerHoldsUpNoOtherAndLosesOnlyItsOwnBeacons) {
   web["https://t.example.com/"] = {204};
   for (int index = 0; index < 101'000; ++index) {

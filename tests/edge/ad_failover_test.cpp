@@ -114,6 +114,33 @@ class match_with_ads {
     return sum;
   }
 
+  void separate_the_sound() {
+    for (simulated_edge& edge : cluster.edges) {
+      for (const model::track_kind kind : {model::video_track, model::audio_track}) {
+        model::track& added = *edge.feed.in_each_seal.add_tracks();
+        added.set_kind(kind);
+        added.mutable_media()->set_init_hash("init");
+        added.mutable_media()->add_hashes("media");
+      }
+    }
+  }
+
+  /// Of the next segment, at the first edge.
+  simulated_connection::answer get_track(track_id track, country_code country = {}) {
+    simulated_edge& at = cluster.edges[0];
+    simulated_connection& line = connections_.emplace_back();
+    const session_claims session = at.core.context().signer.read_token(token_).value();
+    at.core.segments().get({{.query = "hops=2"},
+                            line.open(at, at.host.now_ms()),
+                            session,
+                            at.feed.match(session.match),
+                            track,
+                            country},
+                           next);
+    cluster.world.run_until([&] { return line.last.has_value(); }, 10'000);
+    return line.last.value();
+  }
+
   /// Nobody waits for the answer.
   const simulated_connection& hedge(node_id at) {
     simulated_connection& line = connections_.emplace_back();
@@ -373,6 +400,54 @@ TEST(ad_failover, an_ad_whose_start_was_missed_is_neither_shown_nor_counted) {
   match.cluster.world.network.delay_ms = 1;
   for (int index = 1; index < ad_segments; ++index) {
     EXPECT_THAT(match.get(0, match.next++, "").viewer_box, Not(::testing::ContainsRegex("ads|receipt")));
+  }
+}
+
+TEST(ad_failover, a_segments_sound_and_picture_are_both_the_ads_or_both_the_matchs) {
+  for (const bool sound_misses_it : {false, true}) {
+    match_with_ads match(1);
+    match.separate_the_sound();
+    match.server_takes_ms = 100'000;
+    match.watch(0);
+    match.cluster.world.network.delay_ms = sound_misses_it ? 800 : 1;
+    match.begin_break();
+    ASSERT_EQ(match.get_track(1).status, 200);
+    match.cluster.world.network.delay_ms = 1;
+    ++match.next;
+    match.hedge(0);  // so the decision comes
+    --match.next;
+    match.cluster.world.run_for(4000);
+    EXPECT_EQ(match.watch(0), sound_misses_it ? "" : "house");
+  }
+}
+
+TEST(ad_failover, known_issue_a_viewer_who_arrives_in_mid_ad_gets_its_tail) {
+  match_with_ads match(1, 1);
+  match.watch(1);
+  match.begin_break();
+  ASSERT_EQ(match.watch(1), "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(match.watch(0), ""), "");
+}
+
+TEST(ad_failover, known_issue_a_change_of_edge_can_part_a_segments_sound_and_picture) {
+  match_with_ads match(1, 0);
+  match.separate_the_sound();
+  match.watch(1);
+  match.begin_break();
+  ASSERT_EQ(match.get_track(1).status, 200);  // the match's, from the edge that lacks the ad
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(match.watch(1), ""), "");
+}
+
+TEST(slates, a_slate_whose_base_cannot_be_had_is_no_refusal) {
+  for (const bool has_base : {false, true}) {
+    match_with_ads match(1);
+    auto& feed = match.cluster.edges[0].feed;
+    feed.match(simulated_cluster::match).info.mutable_choices()->mutable_rights()->add_countries("US");
+    feed.base = nullptr;
+    feed.blobs = [has_base](std::string_view hash) {
+      return has_base || hash == "init" ? share(std::string("no format that has a slate")) : nullptr;
+    };
+    EXPECT_EQ(match.get_track(0, {{'U', 'S'}}).status, has_base ? 403 : 503);
   }
 }
 

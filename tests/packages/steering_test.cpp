@@ -360,13 +360,15 @@ TEST(packages, a_token_is_held_against_the_sponsors_of_the_time) {
 
 TEST(packages, a_goal_is_reached_by_its_time_and_hardly_passed) {
   for (const int rotate_s : {2, 4, 30, 60}) {
-    for (const int by_s : {120, 600, 3000}) {
+    for (const auto& [by_s, receipts_after] :
+         {std::pair(120, 0), {120, 2}, {600, 0}, {600, 2}, {3000, 0}, {3000, 2}}) {
       const int goal = by_s * 33;
       sold_match match(
           util::dump({{"rotate_s", rotate_s},
                       {"goals_by_s", by_s},
                       {"sponsors", {{{"sponsor", "zest"}, {"goal", goal}}, {{"sponsor", "house"}}}}}));
       match.join(300);
+      match.receipts_after = receipts_after;
       match.play((by_s / 2) - 3);
       EXPECT_GE(match.total(zest), goal) << rotate_s << " " << by_s;
       match.play(100);

@@ -124,9 +124,11 @@ bool cdn_overflow::carries(viewer_slot& viewer, cdn_use use, const feed::match& 
   const bool sound = model::is_separate_audio(match.newest_seal(), wanted.track);
   // A stock player that asks again for what it was redirected for has not got it there.
   const bool came_back = use == cdn_use::by_url && viewer.cdn.redirected(sound) == wanted;
-  if (!sound) {
+  // A newcomer's sound may come first, and in a break its picture must go the same way.
+  if (!sound || (!viewer.cdn.decided && use != cdn_use::cannot)) {
     choose(viewer, came_back ? cdn_use::failed : use, match);
-  } else if (came_back || (use == cdn_use::by_url && !working_)) {
+  }
+  if (sound && (came_back || (use == cdn_use::by_url && !working_))) {
     return false;
   }
   return use != cdn_use::cannot && viewer.cdn.source == video_source::cdn;

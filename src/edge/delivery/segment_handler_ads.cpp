@@ -18,12 +18,31 @@ const model::ad_break* break_of(const segment_request& request) {
   return ads::covers(pause, request.number) ? &pause : nullptr;
 }
 
+/// Until the segment is sealed, the newest seal is the best guess. It lasts until the feed next changes.
+const model::seal& seal_of(const segment_request& request) {
+  const auto held = request.segment_exists() ? request.seal() : nullptr;
+  return held ? held->sealed : request.match->newest_seal();
+}
+
+bool track_carries_ads(const segment_request& request) {
+  const model::seal& sealed = seal_of(request);
+  return request.track >= sealed.tracks_size() || ads::carries_ads(sealed.tracks(request.track));
+}
+
 /// The viewer was sent something else for a part of the ad that the window begins with.
 bool missed_start(const segment_request& request, const ad_window& due) {
-  const std::optional<segment_number> missed = request.viewer->missed_ad;
-  return missed && *missed < request.number &&
-         request.number - *missed <=
-             due.first_slot / request.match->info.choices().advertising().slots_per_segment();
+  const std::uint32_t slots = request.match->info.choices().advertising().slots_per_segment();
+  return request.viewer->ads.missed_any(request.number - (due.first_slot / slots), request.number);
+}
+
+/// A segment's sound and picture go together, so whichever is sent first decides for both.
+bool takes_ads(const segment_request& request, const ad_window& due) {
+  const viewer_slot& viewer = *request.viewer;
+  const bool at_cdn =
+      request.by_cdn || (request.cdn != cdn_use::cannot && viewer.cdn.source == video_source::cdn);
+  const bool next_ad_begins = due.count > 1;
+  return viewer.ads.had_ad(request.number, !request.is_audio())
+      .value_or(!at_cdn && (next_ad_begins || !missed_start(request, due)));
 }
 
 }  // namespace
@@ -37,21 +56,17 @@ std::optional<ad_window> segment_handler::ads_due(const segment_request& request
 
 ad_window segment_handler::ads_for(const segment_request& request) const {
   const model::ad_break* pause = break_of(request);
-  if (pause == nullptr || request.slate || request.by_cdn || request.ads_failed) {
-    return {};
-  }
-  const auto held = request.segment_exists() ? request.seal() : nullptr;
-  const model::seal& sealed = held ? held->sealed : request.match->newest_seal();
-  if (request.track < sealed.tracks_size() && !ads::carries_ads(sealed.tracks(request.track))) {
+  if (pause == nullptr || request.slate || request.ads_failed || !track_carries_ads(request)) {
     return {};
   }
   render::source_key key = request.key().source;
   key.ads = ads_due(request, *pause).value_or(ad_window{});
-  if (key.ads.count == 1 && missed_start(request, key.ads)) {  // with two, the next ad begins here
+  if (!takes_ads(request, key.ads)) {
     return {};
   }
-  return cache_.creatives().can_show(key, request.match->info.choices().advertising(), sealed) ? key.ads
-                                                                                               : ad_window{};
+  return cache_.creatives().can_show(key, request.match->info.choices().advertising(), seal_of(request))
+             ? key.ads
+             : ad_window{};
 }
 
 bool segment_handler::awaits_ads(const segment_request& request) const {
@@ -75,14 +90,8 @@ bool segment_handler::may_earn(const segment_request& request, const render::del
 }
 
 void segment_handler::note_ads_sent(const segment_request& request, const render::delivery& ready) {
-  std::optional<segment_number>& missed = request.viewer->missed_ad;
-  if (break_of(request) == nullptr || request.is_audio() || ready.body.empty()) {
-    return;
-  }
-  if (!ready.ads) {
-    missed = request.number;
-  } else if (missed == request.number && request.part <= 1) {
-    missed.reset();
+  if (!ready.body.empty() && break_of(request) != nullptr && track_carries_ads(request)) {
+    request.viewer->ads.note(request.number, request.is_audio(), static_cast<bool>(ready.ads));
   }
 }
 

@@ -113,6 +113,7 @@ void segment_handler::send(id which, const render::delivery& ready) {
   request.ads_failed |= ready.ads && ready.body.empty();
   request.may_earn = may_earn(request, ready);
   const bool right_ads = has_right_ads(request, ready);
+  request.by_cdn &= !(right_ads && ready.ads);  // the CDN has no ads
   if (right_ads && !follows_earlier_parts(request, ready)) {
     request.viewer->last_slate = request.number;
   }
@@ -121,6 +122,10 @@ void segment_handler::send(id which, const render::delivery& ready) {
     finish(which);
   } else if (request.stream && request.lacks_part()) {
     pass_absent_part(which);
+  } else if (ready.slate && ready.body.empty() && request.needs_slate() &&
+             cache_.has_no_slate(request.key().source)) {
+    refuse_blacked_out(request.reply, request.country);
+    finish(which);
   } else if (right_ads && sender_.send(request, ready)) {
     note_ads_sent(request, ready);
     finish(which);

@@ -45,8 +45,6 @@ bool refuse_missing(const edge_context& edge, const segment_request& request, co
     refuse_absent_part(edge, request, seal->sealed);
   } else if (seal != nullptr && model::is_gap(seal->sealed, request.track, request.part)) {
     request.reply.problem(404, "The encoder sent nothing for this track and number. Go on to the next.");
-  } else if (ready.slate && ready.body.empty()) {  // none can be made in its format
-    refuse_blacked_out(request.reply, request.country);
   } else if (!request.reply.open() || ready.body.empty() || seal == nullptr) {
     request.reply.problem(503, "This machine could not get that segment's video. Ask the next URL.");
   } else {

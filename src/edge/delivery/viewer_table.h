@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "edge/cdn/cdn_state.h"
+#include "edge/delivery/ads_sent.h"
 #include "edge/delivery/country_stay.h"
 #include "edge/delivery/parts_sent.h"
 #include "edge/delivery/session_quota.h"
@@ -46,7 +47,7 @@ struct viewer_slot {
   node_id came_from = 0;         // if it is displaced
   std::optional<node_id> moving_to;
   std::optional<segment_number> last_slate;
-  std::optional<segment_number> missed_ad;  // the last picture of a break that went without its ad
+  ads_sent ads;
   millis heard_ms = 0;
   millis period_ms = segment_period_ms;  // a player may be silent for this long between segments
   millis lease_wanted_ms = 0;            // 0 unless a segment is waiting for its lease

@@ -47,7 +47,7 @@ void key_frame_handler::get(const session_request& request, std::uint64_t number
         key, [this, key, reply = request.reply, country = request.country](const auto& segment) {
           if (!segment.empty()) {
             send(reply, cut(key, segment));
-          } else if (key.slate) {  // none can be made in its format
+          } else if (cache_.has_no_slate(key)) {
             refuse_blacked_out(reply, country);
           } else {
             reply.problem(503, "This machine could not get that segment's video. Ask the next URL.");
