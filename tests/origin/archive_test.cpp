@@ -105,8 +105,14 @@ TEST(Archive, ABucketTakesThePlaceOfTheDisksAndMayBeDownForAWhile) {
   bucket->down = false;
   rig.publish(10);
   EXPECT_FALSE(fs::exists(rig.file_of(0, rig.video(0))));
-  for (segment_number number = 0; number < 192; ++number) {
-    EXPECT_FALSE(fs::exists(rig.archived_file(number % 3, number))) << number;
+  for (node_id id = 0; id < 3; ++id) {  // only indexes stay, in the newest page's folder
+    for (const auto& file : fs::recursive_directory_iterator(rig.folder(id) / archive_folder)) {
+      archive::index index;
+      EXPECT_TRUE(file.is_directory() ||
+                  (file.path().parent_path() == rig.archived_file(id, 191).parent_path() &&
+                   index.ParseFromString(util::read_file(file)) && index.pages_size() == 6))
+          << file;
+    }
   }
   EXPECT_EQ(rig.pages(0, 192), "WWWWWW");
   ASSERT_EQ(rig.ask(0, end_match(rig.at(0), "cup")).status, 200);

@@ -123,6 +123,8 @@ void shelf_repair::follow(const video_head& head, const archive::index& index) {
     if (const auto known = tasks_.find(key); known == tasks_.end() || known->second.hash != entry.hash()) {
       plan(key, at_once).hash = entry.hash();
       plan_reading(key, place_ == place::disk ? at_once : never);
+    } else if (known->second.keeps_folder && entry.page() != index_of(head).page()) {
+      plan(key, at_once);
     }
   }
   drop_if(job::page, head.info().id(), [&](page_number page) { return !own.contains(page); });
@@ -238,6 +240,9 @@ void shelf_repair::check_page(const task_key& key, bool reads_back,
 void shelf_repair::free_disk(const page_order& moved) {
   const bool has_index =
       index_of(context_.feed.matches().at(moved.page.match()).video()).page() == moved.page.page();
+  if (const auto own = tasks_.find({job::page, moved.page.match(), moved.page.page()}); own != tasks_.end()) {
+    own->second.keeps_folder = has_index;
+  }
   context_.writers(
       [disk = context_.disk, page = moved.page, hashes = moved.hashes, has_index] {
         error_of([&] {  // the page comes round again
@@ -245,6 +250,7 @@ void shelf_repair::free_disk(const page_order& moved) {
             disk->erase_pages(page, page.page() + 1);
             return;
           }
+          disk->erase(page);
           for (const std::string& hash : hashes) {
             disk->erase(archive::item_at(page.match(), page.page(), hash));
           }

@@ -37,6 +37,7 @@ class shelf_repair {
     std::optional<millis> short_since_ms;
     std::set<std::string> doubted;
     bool read_back = false;
+    bool keeps_folder = false;  // on the disk, for the index, though the page is in the bucket
     millis due_ms = 0;
     millis read_due_ms = 0;
   };
