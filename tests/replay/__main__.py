@@ -127,7 +127,7 @@ def main() -> None:
 
         pages = Path(rig.cluster.origins[0].data_dir) / "archive-1/1"
         if bucket:  # the disks keep only indexes and seals
-            until(lambda: len(list(pages.glob("*/*"))) < options.segments / 8, timeout_s=120)
+            until(lambda: len(list(pages.glob("*/*"))) < int(options.segments) / 8, timeout_s=120)
         assert not bucket.is_empty() if bucket else pages.exists()
         deletion = ["delete", match.rsplit("/", 1)[1], "--force", "--cluster", str(folder / "cluster")]
         subprocess.run([options.program, *deletion], check=True)
