@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_join.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "manifest/hls.h"
 #include "manifest/periods.h"
@@ -66,6 +67,15 @@ struct dash : ::testing::Test {
   model::seal next;
   feed::match match;
 };
+
+TEST_F(dash, known_issue_a_lost_segment_should_not_be_listed) {
+  for (const bool lost : {false, true, false}) {
+    next.mutable_tracks(0)->set_absent(lost);
+    add(2);
+  }
+  const std::string listed = text();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(listed, Not(HasSubstr(R"(d="180000" r="5")"))), "");
+}
 
 TEST_F(dash, the_window_slides_under_one_period_with_exact_times) {
   add(32);

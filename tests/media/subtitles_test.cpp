@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "media/fragment_builder.h"
 #include "media/subtitles/files.h"
@@ -70,6 +71,13 @@ TEST(subtitles, ttml_keeps_its_words_times_and_simple_styles) {
                           "13000-14000 [] One", "14000-15000 [] One two"));
   EXPECT_THAT(read_subtitle_file(ttml(R"(<div backgroundImage="a.png"/>)"), {}).left_out,
               ElementsAre("subtitles that are pictures"));
+}
+
+TEST(subtitles, known_issue_ttml_has_other_spellings_of_a_colour_and_can_hide_words) {
+  const auto cues =
+      cues_in(ttml(R"x(<div><p begin="1s" end="2s"><span tts:color="rgb(255,255,0)">Goal</span>)x"
+                   R"(<span tts:display="none">hidden</span></p></div>)"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(cues, ElementsAre("1000-2000 [] <c.yellow>Goal</c>")), "Goalhidden");
 }
 
 TEST(subtitles, ttml_in_mp4_shows_only_while_its_sample_lasts) {

@@ -1,5 +1,6 @@
 // Each test takes a real answer with its overlay in the picture, plants one fault, and sees just that caught.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "ads/preparation.h"
 #include "media/cenc/encryption.h"
@@ -371,6 +372,14 @@ TEST_F(LadderCheck, CatchesAnInitThatDiffersBetweenViewers) {
   checker->tracks().take_init(init(1), 1);
   checker->tracks().take_init("rubbish", 1);
   EXPECT_EQ(broken(results), "bytes 2");
+}
+
+TEST_F(LadderCheck, KnownIssueCatchesAnInitThatIsWrongForEveryone) {
+  std::string ruined = pixels::composite_init(init(1));
+  ruined.replace(ruined.find("avcC") + 4, 20, 20, '\0');
+  checker->tracks().take_init(ruined, 1);
+  const std::string found = broken(results);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found, "bytes 1"), "none");
 }
 
 TEST_F(LadderCheck, CatchesACommentaryThatIsWrongMissingOrLate) {
