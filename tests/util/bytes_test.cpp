@@ -40,10 +40,12 @@ TEST(json, deep_nesting_is_refused) {
 }
 
 TEST(json, a_value_is_what_the_library_reads) {
-  for (const char* text : {R"({"b":1,"a":[-2,0.5,"é",null,true,{},[]],"b":{"c":18446744073709551615}})", "7",
+  for (const char* text : {R"({"b":1,"a":[-2,0.5,"é",null,true,{},[]],"d":{"c":18446744073709551615}})", "7",
                            R"([["a",1],["b",2]])"}) {
     EXPECT_EQ(dump(parse_json(text).value_or("refused")), dump(json::parse(text)));
   }
+  EXPECT_FALSE(parse_json(R"({"b":1,"b":2})"));
+  EXPECT_EQ(dump(parse_json(R"({"b":1,"a":2,"b":1})").value_or(nullptr)), R"({"b":1,"a":2})");
   EXPECT_FALSE(parse_json("1 2"));
   EXPECT_FALSE(parse_json(""));
 }

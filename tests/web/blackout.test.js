@@ -27,12 +27,13 @@ test("a blackout hides the match, says why, earns nothing and ends", async (t) =
 
   const late = await page.context().browser().newPage();
   late.setDefaultTimeout(60_000);
-  await late.goto(cluster.watchLink);
+  const site = await page.textContent("#site");
+  const { pathname, hash } = new URL(cluster.watchLink);
+  await late.goto(cluster.edges.find((edge) => edge.site !== site).url + pathname + hash);
   await late.waitForSelector('#notice:text("cannot tell which you are in")');
 
   await shows("slate");
   const [segment, earned] = [await page.textContent("#segment"), await page.textContent("#impressions")];
-  const site = await page.textContent("#site");
   process.kill(cluster.edges.find((edge) => edge.site === site).pid, "SIGKILL");
   await eventually(
     "two more slates",

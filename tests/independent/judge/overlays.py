@@ -159,6 +159,7 @@ def as_listed(event: Json, standing: list[Json]) -> Json:
     yellows = [
         one for one in standing if one.get("colour") == "yellow" and one["player"] == event.get("player")
     ]
+    yellows.sort(key=lambda one: (one["time"], one["seq"]))
     return event | {"second_yellow": True} if event in yellows[1:] else event
 
 
