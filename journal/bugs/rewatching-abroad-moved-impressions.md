@@ -12,6 +12,8 @@
 | Rank the country of the join first | It moves impressions when the first showing was abroad. |
 | Date each receipt by its own second | Every segment would be a run. |
 
-**Cost.** Each run of a package that has `countries` is 7 bytes longer. Replicas of 0.6.0 order a dated version after every undated one, so they can differ from newer replicas over a segment that was watched twice, until they are upgraded.
+**Cost.** Each run of a package that has `countries` is 7 bytes longer.
+
+**Wrong at first.** Replicas of 0.6.0 order a dated version after every undated one. The model that tested the new ad decisions saw 144 impressions move to another sponsor during a rolling upgrade. Receipts are now dated only once every node has been upgraded.
 
 **Test.** `country_stay.*`.

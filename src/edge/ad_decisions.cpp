@@ -22,6 +22,16 @@ bool needs_decision(const session_claims& session, const model::advertising& all
   return ads::server_of(all, pause) != nullptr && session.joined <= pause.first_segment();
 }
 
+/// Its decision would replace one that a viewer at that segment still needs.
+bool is_behind_another_break(const feed::match& match, const model::ad_break& pause, segment_number number) {
+  for (; number < pause.first_segment(); ++number) {
+    if (const auto held = match.find_or_open(number); held && ads::covers(held->sealed.ad_break(), number)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 /// Edges of 0.6.0 go by this date, and a viewer may move between the two.
 bool came_in_time(const ad_decision& decision, const model::ad_break& pause) {
   return decision.decided_ms < pause.began_ms();
@@ -77,7 +87,8 @@ void ad_decisions::follow(const session_request& request, const viewer_slot& slo
 
 void ad_decisions::settle_if_near(const viewer_ref& of, const model::ad_break& pause, segment_number number) {
   if (number + segments_ahead >= pause.first_segment() && number < pause.end_segment() &&
-      needs_decision(of->session, of->advertising(), pause)) {
+      needs_decision(of->session, of->advertising(), pause) &&
+      !is_behind_another_break(*of->match, pause, number)) {
     settle(of, ads::opportunity_of(pause));
   }
 }

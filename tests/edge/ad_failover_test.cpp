@@ -399,7 +399,8 @@ TEST(ad_failover, an_ad_whose_start_was_missed_is_neither_shown_nor_counted) {
   EXPECT_EQ(match.watch(0), "");
   match.cluster.world.network.delay_ms = 1;
   for (int index = 1; index < ad_segments; ++index) {
-    EXPECT_THAT(match.get(0, match.next++, "").viewer_box, Not(::testing::ContainsRegex("ads|receipt")));
+    EXPECT_THAT(match.get(0, match.next++, "").viewer_box,
+                Not(::testing::AnyOf(HasSubstr("ads"), HasSubstr("receipt"))));
   }
 }
 
@@ -413,6 +414,7 @@ TEST(ad_failover, a_segments_sound_and_picture_are_both_the_ads_or_both_the_matc
     match.begin_break();
     ASSERT_EQ(match.get_track(1).status, 200);
     match.cluster.world.network.delay_ms = 1;
+    match.cluster.world.run_for(4000);
     ++match.next;
     match.hedge(0);  // so the decision comes
     --match.next;
@@ -436,6 +438,33 @@ TEST(ad_failover, known_issue_a_change_of_edge_can_part_a_segments_sound_and_pic
   match.begin_break();
   ASSERT_EQ(match.get_track(1).status, 200);  // the match's, from the edge that lacks the ad
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(match.watch(1), ""), "");
+}
+
+TEST(ad_failover, the_next_break_leaves_the_pod_of_a_viewer_who_is_still_in_the_last) {
+  match_with_ads match(1);
+  match.watch(0);
+  match.watch(0);
+  match.begin_break();
+  for (int index = 0; index < ad_segments - 3; ++index) {
+    ASSERT_EQ(match.watch(0), "a");
+  }
+  const segment_number behind = match.next;
+  match.cluster.world.run_for((3 * segment_period_ms) + 500);
+  match.begin_break();
+  match.cluster.world.run_for(1000);
+  match.next = behind;
+  EXPECT_EQ(match.watch(1), "a");
+}
+
+TEST(ad_failover, known_issue_an_undecided_viewer_gets_no_house_ads_without_a_majority) {
+  match_with_ads match(1);
+  match.server_takes_ms = 100'000;
+  match.watch(0);
+  for (site_id site = 1; site < edge_count - 1; ++site) {
+    match.cluster.silence(site);
+  }
+  match.begin_break();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(match.watch(0), "house"), "");
 }
 
 TEST(slates, a_slate_whose_base_cannot_be_had_is_no_refusal) {
