@@ -377,6 +377,7 @@ TEST_F(LadderCheck, CatchesAnInitThatDiffersBetweenViewers) {
 TEST_F(LadderCheck, KnownIssueCatchesAnInitThatIsWrongForEveryone) {
   std::string ruined = pixels::composite_init(init(1));
   ruined.replace(ruined.find("avcC") + 12, 8, 8, '\0');  // the start of its sequence parameters
+  checker.emplace(names, facts, results, "final", false, settings().ladder, true);
   checker->tracks().take_init(ruined, 1);
   const std::string found = broken(results);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found, "bytes 1"), "none");
