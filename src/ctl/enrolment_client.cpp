@@ -5,6 +5,7 @@
 #include <condition_variable>
 
 #include "cluster/config/keys.h"
+#include "cluster/config/secrets_file.h"
 #include "cluster/config/settings_file.h"
 #include "ctl/enrolment_token.h"
 #include "http/http_client.h"
@@ -68,19 +69,36 @@ util::json open_answer(const fs::path& folder, const enrolment_token& token, con
   return util::json::parse(*opened);
 }
 
-void store_keys(const fs::path& folder, const util::json& given) {
+/// The host itself compares them, since no origin may answer the server.
+void require_no_older_keys(const fs::path& folder, const util::json& given) {
+  const auto generation_in = [](const std::string& text) {
+    const util::json secrets = util::parse_json(text).value_or(nullptr);
+    return secrets.is_object() ? secrets.value("generation", 0U) : 0U;
+  };
+  const fs::path held = cluster::secrets_file::path_in(folder / "keys");
+  const std::string offered = given.at("keys").at(held.filename().string());
+  if (fs::exists(held) &&
+      generation_in(util::from_hex(offered).value_or("")) < generation_in(util::read_file(held))) {
+    throw std::runtime_error(
+        "'touchline enrol' has older keys than this host; run it in the newest copy of the cluster's folder");
+  }
+}
+
+/// The token goes with the keys, since one that 0.6.0 gave lasts only as long as the operator's.
+void store_credentials(const fs::path& folder, const util::json& given, const std::string& url,
+                       const std::string& host) {
   for (const auto& [name, content] : given.at("keys").items()) {
     util::write_file(folder / "keys" / name, util::from_hex(content.get<std::string>()).value_or(""));
   }
+  util::write_file(
+      folder / record_name,
+      util::dump({{"url", url}, {"host", host}, {"edge", given.at("edge")}, {"token", given.at("token")}}));
 }
 
 void store_files(const fs::path& folder, const util::json& given, const std::string& url,
                  const std::string& host) {
   util::write_file(folder / cluster::settings_file_name, given.at("settings").get<std::string>());
-  store_keys(folder, given);
-  util::write_file(
-      folder / record_name,
-      util::dump({{"url", url}, {"host", host}, {"edge", given.at("edge")}, {"token", given.at("token")}}));
+  store_credentials(folder, given, url, host);
 }
 
 /// The private key is stored first, since only its holder is given the same edge again.
@@ -103,7 +121,12 @@ void join_afresh(const fs::path& folder, const join_order& order) {
 util::json renewed(const fs::path& folder, const std::string& url, const util::json& asked) {
   const enrolment_token token = enrolment_token::parse(read_record(folder).at("token").get<std::string>());
   const std::string answer = post(url, "/renew", token, asked, renewal_timeout_ms);
-  return answer.empty() ? util::json() : open_answer(folder, token, answer);
+  if (answer.empty()) {
+    return nullptr;
+  }
+  util::json given = open_answer(folder, token, answer);
+  require_no_older_keys(folder, given);
+  return given;
 }
 
 /// False if its edge has been removed.
@@ -148,7 +171,7 @@ void follow_keys(const std::stop_token& stop, const fs::path& folder) {
       if (const util::json given =
               renewed(folder, record.at("url"), {{"host", record.at("host")}, {"version", version}});
           !given.is_null()) {
-        store_keys(folder, given);
+        store_credentials(folder, given, record.at("url"), record.at("host"));
         version = given.at("version");
       }
       problem.clear();

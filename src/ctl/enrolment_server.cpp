@@ -11,6 +11,7 @@
 #include "ctl/host_plan.h"
 #include "ctl/joining_names.h"
 #include "ctl/maintenance.h"
+#include "ctl/operator_client.h"
 #include "ctl/rotation_checks.h"
 #include "util/bytes.h"
 #include "util/files.h"
@@ -48,6 +49,24 @@ fs::path keys_of(const fs::path& settings, const std::string& host) {
 /// It changes whenever that folder is written, since this file is written last.
 std::int64_t version_of(const fs::path& keys) {
   return fs::last_write_time(cluster::secrets_file::path_in(keys)).time_since_epoch().count();
+}
+
+/// Settings keep even their removed nodes, so those that lack one are an older copy.
+void require_listed(const cluster::settings_file& file, const std::string& node) {
+  if (std::ranges::count(file.nodes, node, &cluster::node_section::name) == 0) {
+    throw std::invalid_argument(fmt::format(
+        "its settings lack {}; run 'touchline enrol' in the newest copy of the cluster's folder", node));
+  }
+}
+
+/// The settings are read last, since a join adds to them first.
+cluster::settings_file require_newest_settings(const cluster_file& known, const fs::path& settings) {
+  const util::json map = read_promptly(origins_of(known), "/v1/cluster");
+  cluster::settings_file file = cluster::read_settings_file(settings);
+  for (const util::json& node : map.at("nodes")) {
+    require_listed(file, node.at("name"));
+  }
+  return file;
 }
 
 /// Appends an edge to the settings, unless this host's newest is the asker's already.
@@ -178,6 +197,8 @@ enrolment_server::answer enrolment_server::join(const enrolment_token& token, co
   const util::file_lock lock = cluster::lock_keys(settings_);
   maintenance running(known, {});
   const cluster::cluster_map present = running.roster();
+  const cluster::settings_file before = require_newest_settings(known, settings_);
+  require_newest_keys(known, cluster::secrets_file::read(before.resolve(before.keys_dir)).generation());
   note_removed_nodes(known);
   const cluster::settings_file file = settings_with_edge(settings_, token.claim("site"), asked);
   const cluster::node_section& edge =
@@ -192,14 +213,21 @@ enrolment_server::answer enrolment_server::join(const enrolment_token& token, co
 
 enrolment_server::answer enrolment_server::renew(const enrolment_token& token, const util::json& asked) {
   if (!asked.contains("version")) {  // the host is starting
+    const cluster_file known = read_cluster_file(cluster_json_);
+    try {
+      require_newest_settings(known, settings_);
+    } catch (const no_answer&) {
+      log::warn("no origin answers, so this folder's settings are taken to be the newest");
+    }
     const std::unique_lock alone(changing_, std::try_to_lock);
     if (alone) {  // or else a join or a departure is about to do this
-      note_removed_nodes(read_cluster_file(cluster_json_));
+      note_removed_nodes(known);
     }
   } else if (asked.at("version") == version_of(keys_of(settings_, asked.at("host")))) {
     return {};
   }
   const cluster::settings_file file = cluster::read_settings_file(settings_);
+  require_listed(file, token.claim("edge"));
   const std::vector<cluster::node_section> nodes = cluster::nodes_in_service(file);
   const auto edge = std::ranges::find(nodes, token.claim("edge"), &cluster::node_section::name);
   return edge == nodes.end() ? answer{410, token.claim("edge") + " has been removed for good"}

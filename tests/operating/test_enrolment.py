@@ -1,9 +1,13 @@
 """Hosts that join and leave by themselves. Each is another loopback address."""
 import base64
+import hashlib
+import hmac
 import itertools
 import json
+import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
 
 from encoder.rig import until
@@ -18,9 +22,25 @@ class Enrolment(OnACluster):
         super().setUp()
         self.address = f"127.0.0.1:{self.rig.port + 98}"
         self.log = self.enterContext((self.rig.folder / "hosts.log").open("wb"))
-        self.run_on("enrol", "--listen", self.address)
-        until(lambda: self.rig.request("GET", f"http://{self.address}/").status == 403)
+        self.enrol_in(self.rig.folder / "cluster")
         self.token = self.command("token", "join", "--site", "s1").strip()
+
+    def enrol_in(self, folder: Path) -> None:
+        self.server = self.run_on("enrol", "--cluster", str(folder), "--listen", self.address)
+        until(lambda: self.rig.request("GET", f"http://{self.address}/").status == 403)
+
+    def copy_of_folder(self) -> Path:
+        older = self.rig.folder / "older"
+        shutil.copytree(self.rig.folder / "cluster", older, ignore=shutil.ignore_patterns("data", "logs"))
+        return older
+
+    def move_server_to(self, folder: Path) -> None:
+        self.server.terminate()
+        self.server.wait()
+        self.enrol_in(folder)
+
+    def logged(self, text: str) -> bool:
+        return text in (self.rig.folder / "hosts.log").read_text()
 
     def run_on(self, *words: str) -> Any:
         return start(self.rig, [str(PROGRAM), *words], env=self.environment, stderr=self.log)
@@ -135,3 +155,61 @@ class Enrolment(OnACluster):
         self.assertIn("Restored", restored)
         self.run_on(*words)
         until(lambda: len(self.edges("active")) == 4)
+
+    def test_an_older_folder_gives_no_host_its_keys(self) -> None:
+        words = self.joining("host", "127.0.0.2", self.token)
+        host = self.run_on(*words)
+        edge = until(lambda: self.edges("active"), lambda urls: len(urls) == 4)[-1]
+        until(lambda: self.rig.request("GET", edge + "/readyz").status == 200)
+        older = self.copy_of_folder()
+        held = self.rig.folder / "host/enrolment/keys/secrets.json"
+        given = self.rig.folder / "cluster/hosts/127.0.0.2/keys/secrets.json"
+        for step in "start", "switch":
+            self.command("rotate", "member_secret", step)
+            until(lambda: held.read_text() == given.read_text())
+
+        self.move_server_to(older)
+        until(lambda: self.logged("has older keys") or held.read_text() != given.read_text())
+        self.assertEqual(held.read_text(), given.read_text())
+        host.terminate()
+        host.wait()
+        self.run_on(*words)
+        until(lambda: self.logged("starts with the settings and keys that it has"))
+        self.assertEqual(held.read_text(), given.read_text())
+        self.assertIn("newer keys", self.command(*self.joining("other", "127.0.0.3", self.token), status=2))
+
+    def test_an_older_folder_neither_reuses_nor_retires_an_edge_that_it_lacks(self) -> None:
+        older = self.copy_of_folder()
+        words = self.joining("host", "127.0.0.2", self.token)
+        host = self.run_on(*words)
+        edges = until(lambda: self.edges("active"), lambda urls: len(urls) == 4)
+        until(lambda: self.rig.request("GET", edges[-1] + "/readyz").status == 200)
+
+        self.move_server_to(older)
+        other = self.run_on(*self.joining("other", "127.0.0.3", self.token))
+        until(lambda: other.poll() is not None or (self.rig.folder / "other/s1-m1").exists())
+        self.assertEqual((other.poll(), self.logged("settings lack s1-m1")), (2, True))
+
+        host.terminate()
+        host.wait()
+        self.run_on(*words)
+        until(lambda: self.rig.request("GET", edges[-1] + "/readyz").status == 200)
+        self.assertFalse(self.logged("removed for good"))
+        self.assertEqual(self.edges("active"), edges)
+
+    def test_a_running_host_exchanges_the_token_that_0_6_0_gave_it(self) -> None:
+        self.run_on(*self.joining("host", "127.0.0.2", self.token))
+        record = self.rig.folder / "host/enrolment/enrolled.json"
+        edge = until(lambda: self.edges("active"), lambda urls: len(urls) == 4)[-1]
+        until(lambda: self.rig.request("GET", edge + "/readyz").status == 200)
+        claims, proof = json.loads(record.read_text())["token"].split(".")
+        key = hashlib.sha256(f"touchline enrolment {self.rig.cluster.operator_token}".encode()).digest()
+        old_proof = base64.urlsafe_b64encode(hmac.digest(key, claims.encode(), "sha256")).decode().rstrip("=")
+        held = record.parent / "keys/secrets.json"
+        given = self.rig.folder / "cluster/hosts/127.0.0.2/keys/secrets.json"
+        record.write_text(record.read_text().replace(proof, old_proof))
+
+        for step in "start", "switch", "finish":
+            self.command("rotate", "operator_token", step)
+            until(lambda: held.read_text() == given.read_text())
+        self.assertIn(proof, record.read_text())
