@@ -10,6 +10,7 @@
 #include "main/command.h"
 #include "main/host_options.h"
 #include "util/file_lock.h"
+#include "util/files.h"
 #include "util/log.h"
 
 namespace touchline::cli {
@@ -81,26 +82,57 @@ void check_data_dir(const host_options& here, const std::vector<ctl::node_record
             {{"data_dir", file.data_dir}, {"used", here.data_dir.string()}});
 }
 
+std::vector<std::string> provided_files(const cluster::settings_file& file, const std::string& edge) {
+  const auto own = std::ranges::find(file.nodes, edge, &cluster::node_section::name);
+  if (own == file.nodes.end()) {
+    throw std::runtime_error("the settings lack " + edge);
+  }
+  const bool shares = own->certificate_file.empty();
+  std::vector<std::string> names{file.geo.database, file.sign_in.jwks_ca_file,
+                                 shares ? file.certificate_file : own->certificate_file,
+                                 shares ? file.key_file : own->key_file};
+  std::erase(names, "");
+  return names;
+}
+
 /// The operator provides these as on any other host, where relative paths start from `usual`.
-void link_provided_files(const cluster::settings_file& file, const std::filesystem::path& usual) {
-  for (const std::string& name :
-       {file.geo.database, file.sign_in.jwks_ca_file, file.certificate_file, file.key_file}) {
-    if (const std::filesystem::path place = file.resolve(name);
-        !name.empty() && !exists(place) && exists(usual / name)) {
+/// Returns why the edge could not run with these settings, if it could not.
+std::string link_provided_files(const std::filesystem::path& settings, const std::string& edge,
+                                const std::filesystem::path& usual) try {
+  const cluster::settings_file file = cluster::read_settings_file(settings);
+  for (const std::string& name : provided_files(file, edge)) {
+    const std::filesystem::path place = file.resolve(name);
+    if (!exists(place) && exists(usual / name)) {
       create_directories(place.parent_path());
       remove(place);
       create_symlink(usual / name, place);
     }
+    if (!std::ifstream(place)) {
+      return fmt::format("{} cannot be read; copy it to this host", (usual / name).string());
+    }
   }
+  return "";
+} catch (const std::exception& error) {
+  return error.what();
 }
 
 /// A host that has joined before may have edges that were removed, so it runs only its newest.
 start_options after_joining(start_options options) {
   options.join.host = options.here.host_or_own_name();
-  options.only = {ctl::join_cluster(options.here.enrolment_folder(), options.join).name};
+  const std::filesystem::path settings = options.here.enrolment_folder() / cluster::settings_file_name;
+  const std::string earlier_edge =
+      ctl::enrolled_in(options.here.enrolment_folder()).value_or(ctl::enrolled_edge{}).name;
   const std::filesystem::path usual = absolute(options.here.settings).parent_path();
+  const std::string held =
+      link_provided_files(settings, earlier_edge, usual).empty() ? util::read_file(settings) : "";
+  const std::string edge = ctl::join_cluster(options.here.enrolment_folder(), options.join).name;
+  options.only = {edge};
   options.here.follow_enrolment();
-  link_provided_files(cluster::read_settings_file(options.here.settings), usual);
+  if (const std::string problem = link_provided_files(settings, edge, usual);
+      !problem.empty() && edge == earlier_edge && !held.empty()) {
+    util::write_file(settings, held);
+    log::error("this host keeps its earlier settings", {{"cause", problem}});
+  }
   return options;
 }
 

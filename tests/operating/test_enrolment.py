@@ -4,6 +4,7 @@ import hashlib
 import hmac
 import itertools
 import json
+import re
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -213,3 +214,18 @@ class Enrolment(OnACluster):
             self.command("rotate", "operator_token", step)
             until(lambda: held.read_text() == given.read_text())
         self.assertIn(proof, record.read_text())
+
+    def test_a_host_keeps_its_settings_if_the_new_ones_name_a_file_that_it_lacks(self) -> None:
+        words = self.joining("host", "127.0.0.2", self.token)
+        host = self.run_on(*words)
+        edge = until(lambda: self.edges("active"), lambda urls: len(urls) == 4)[-1]
+        until(lambda: self.rig.request("GET", edge + "/readyz").status == 200)
+        settings = self.rig.folder / "cluster/touchline.toml"
+        text = re.sub(r"(?m)^database = .*\n", "", settings.read_text())
+        self.assertIn("\n[geo]\n", text)
+        settings.write_text(text.replace("\n[geo]\n", '\n[geo]\ndatabase = "absent.mmdb"\n'))
+        host.terminate()
+        host.wait()
+        self.run_on(*words)
+        until(lambda: self.rig.request("GET", edge + "/readyz").status == 200)
+        self.assertTrue(self.logged("absent.mmdb cannot be read"))

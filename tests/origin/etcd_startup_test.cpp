@@ -145,5 +145,27 @@ TEST(etcd_startup, every_quorum_of_five_then_has_each_confirmed_write) {
   } while (std::ranges::next_permutation(logs).found);
 }
 
+TEST(LastVoter, IsFollowedOnlyOnceNoRunningStandbyMayBeAhead) {
+  const auto beside = [](member_phase standby, std::uint64_t standbys, std::uint64_t survivors) {
+    members others{{"a", running}, {"c", emptied}, {"d", standby}};
+    others.front().voters = others.back().voters = {"a", "b", "c"};
+    others.front().last.index = survivors;
+    others.back().last.index = standbys;
+    return others;
+  };
+  EXPECT_TRUE(standby_may_be_ahead(beside(running, 20, 10)));
+  EXPECT_TRUE(standby_may_be_ahead(beside(running, 0, 10)));
+  EXPECT_FALSE(standby_may_be_ahead(beside(running, 10, 10)));
+  EXPECT_FALSE(standby_may_be_ahead(beside(intact, 20, 10)));
+  EXPECT_NE(why_waiting({"b", emptied}, beside(running, 10, 10)).find("follow-survivor"), std::string::npos);
+}
+
+TEST(LastVoter, KnownIssueAStandbyWithTheNewestLogStartsFromIt) {
+  member_report standby{.name = "d", .phase = intact, .learner = true};
+  standby.last.index = 20;
+  const members others{{"a", running}, {"b", emptied}, {"c", emptied}};
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(next_step(standby, others, 60'000), startup_step::start_from_log), "");
+}
+
 }  // namespace
 }  // namespace touchline::origin

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "cluster/features.h"
+#include "http/http_server.h"
 
 namespace touchline::origin {
 namespace {
@@ -87,6 +88,43 @@ TEST_F(Votes, KnownIssueNoRegionHasHalfBetweenTheTwoWritesThatMoveAVote) {
   add("a3");
   remove("a0");
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(steps, "a0b1c2 b1c2a3"), "a0b1c2a3");
+}
+
+TEST_F(Votes, AStandbyGivesUpItsVoteStraightAfterTheRemovalThatMadeItOne) {
+  add("a3");
+  add("b4");
+  std::ranges::find(*map.mutable_nodes(), "b1", &cluster::node_entry::name)->set_state(cluster::removed);
+  io::loop loop;
+  std::string calls;
+  const http::http_server etcd(
+      loop, {.listen = "127.0.0.1:0"}, [&](const http::request& request, const http::response_handle& reply) {
+        const std::string id = util::json::parse(request.body).value("ID", "");
+        if (id.empty() && !calls.empty()) {
+          reply.problem(503, "only the first listing is answered");
+          return;
+        }
+        calls += id.empty() ? "list" : " " + id;
+        std::erase_if(listed, [&](const listed_member& member) { return member.id == id; });
+        util::json answer;
+        for (const listed_member& member : listed) {
+          answer["members"].push_back(
+              {{"ID", member.id}, {"name", member.name}, {"peerURLs", util::json::array({member.peer_url})}});
+        }
+        const std::string body = util::dump(answer);
+        reply.respond({.content_type = "application/json", .body = body});
+        if (listed.size() == 3) {
+          loop.stop();
+        }
+      });
+  for (cluster::node_entry& node : *map.mutable_nodes()) {
+    node.mutable_etcd_member()->set_client_url("http://127.0.0.1:" + std::to_string(etcd.port()));
+  }
+  vote_keeper keeper(loop, {}, [] {});
+  keeper.follow(wanted());
+  util::timer limit(loop);
+  limit.once(10'000, [&] { loop.stop(); });
+  loop.run();
+  EXPECT_EQ(calls, "list b1 a3");
 }
 
 }  // namespace

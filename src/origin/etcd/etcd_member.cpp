@@ -81,6 +81,16 @@ std::optional<bootstrap> recover(recovery wanted, const etcd_membership& members
   return bootstrap{listed_members(members), "existing"};
 }
 
+std::vector<member_report> with_running_logs(std::vector<member_report> others,
+                                             const etcd_membership& members) {
+  for (std::size_t index = 0; index < others.size(); ++index) {
+    if (others[index].phase == member_phase::running) {
+      others[index].last = members.log_of(members.others().at(index).client_url).value_or(log_summary{}).last;
+    }
+  }
+  return others;
+}
+
 std::optional<bootstrap> take_step(startup_step step, const std::vector<member_report>& others,
                                    const etcd_membership& members, const member_disk& disk) {
   if (step == startup_step::agree_to_found) {
@@ -99,6 +109,7 @@ std::optional<bootstrap> take_step(startup_step step, const std::vector<member_r
 bootstrap await_safe_start(const cluster::node_settings& settings, etcd_membership& members,
                            const member_disk& disk) {
   bool saw_all_unused = false;
+  std::optional<recovery> postponed;
   const auto own_report = [&] {
     return member_report{settings.name,
                          disk.phase(),
@@ -117,7 +128,9 @@ bootstrap await_safe_start(const cluster::node_settings& settings, etcd_membersh
     const std::vector<member_report> others = members.survey();
     const startup_step step = next_step(self, others, (steady::now() - began) / 1ms);
     saw_all_unused |= self.phase == member_phase::unused && step == startup_step::agree_to_found;
-    const std::optional<recovery> wanted = disk.take_recovery();  // a working etcd overrules it
+    const std::optional<recovery> asked = disk.take_recovery();  // a working etcd overrules it
+    const std::optional<recovery> wanted = asked ? asked : postponed;
+    postponed.reset();
     std::optional<bootstrap> start;
     std::string objection;
     if (!is_wanted) {
@@ -126,6 +139,12 @@ bootstrap await_safe_start(const cluster::node_settings& settings, etcd_membersh
     } else if (step == startup_step::rejoin) {
       const std::string working_url = members.others().at(others.size() - 1).client_url;
       start = rejoin(settings, members, working_url, disk, objection);
+    } else if (wanted == recovery::follow_survivor &&
+               standby_may_be_ahead(with_running_logs(others, members))) {
+      postponed = wanted;
+      objection =
+          "The standby origin may hold confirmed writes that the survivor lacks, and etcd cannot go on from "
+          "a standby. To go on without them, stop or restart the standby's etcd member.";
     } else {
       start = wanted ? recover(*wanted, members, disk) : take_step(step, others, members, disk);
     }

@@ -71,6 +71,20 @@ reports other_voters_of(const member_report& runner, const member_report& self, 
   return found;
 }
 
+/// A host that has lost its disk has no map, so it goes by the logs of those that run.
+bool votes(const member_report& member, const reports& others) {
+  return std::ranges::any_of(others, [&](const member_report& runner) {
+    return runner.phase == running &&
+           (runner.voters.empty() || std::ranges::count(runner.voters, member.name) > 0);
+  });
+}
+
+reports voters_among(const reports& others) {
+  reports voters = others;
+  std::erase_if(voters, [&](const member_report& member) { return !votes(member, others); });
+  return voters;
+}
+
 bool log_may_start(const member_report& self, const reports& others, millis waited_ms) {
   reports by_map = others;
   std::erase_if(by_map, [](const member_report& other) { return other.learner; });
@@ -117,13 +131,25 @@ std::uint64_t common_founding_id(const reports& others) {
   return others.empty() ? 0 : std::ranges::max(others, {}, &member_report::founding_id).founding_id;
 }
 
+bool standby_may_be_ahead(const reports& others) {
+  return std::ranges::any_of(others, [&](const member_report& standby) {
+    return !votes(standby, others) && standby.phase == running &&
+           std::ranges::none_of(voters_among(others), [&](const member_report& voter) {
+             return voter.phase == running && standby.last.index > 0 &&
+                    voter.last.index >= standby.last.index;
+           });
+  });
+}
+
 std::string why_waiting(const member_report& self, const reports& others) {
   const bool has_log = self.phase == doubtful || self.phase == intact;
   if (self.restored) {
     return "This member has been restored. Restore the other origin hosts too, and start them. Stop any that "
            "cannot be restored.";
   }
-  if (!has_log && count(others, {running}) == 1 && count(others, {unused, emptied}) == others.size() - 1) {
+  if (const reports voters = voters_among(others); !has_log && votes(self, others) &&
+                                                   count(voters, {running}) == 1 &&
+                                                   count(voters, {unused, emptied}) == voters.size() - 1) {
     return "Only one log is left, and it may lack the last confirmed writes. To go on from it, run "
            "'touchline recover follow-survivor' here.";
   }

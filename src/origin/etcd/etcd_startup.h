@@ -60,6 +60,10 @@ startup_step next_step(const member_report& self, const std::vector<member_repor
 /// What a member that agrees to found takes for its own: the greatest that any has. 0 if none has one.
 std::uint64_t common_founding_id(const std::vector<member_report>& others);
 
+/// etcd can go on only from a voter's log. A running learner that is ahead of it would keep entries which the
+/// others then write differently. `last` is the newest committed entry of each that runs, if it says.
+bool standby_may_be_ahead(const std::vector<member_report>& others);
+
 /// For an operator, when the step is to wait: why, and the mend.
 std::string why_waiting(const member_report& self, const std::vector<member_report>& others);
 

@@ -19,6 +19,13 @@ bool are_same(const member_list& some, const member_list& others) {
   return std::ranges::equal(some, others, {}, &address::peer_url, &address::peer_url);
 }
 
+std::optional<std::vector<listed_member>> members_named_in(const http::client_response& response) {
+  const util::json answer = util::parse_json(response.body).value_or(nullptr);
+  return response.status == 200 && answer.contains("members")
+             ? std::optional(read_members(answer.at("members")))
+             : std::nullopt;
+}
+
 }  // namespace
 
 vote_changes next_changes(const wanted_members& wanted, const std::vector<listed_member>& listed) {
@@ -59,9 +66,8 @@ void vote_keeper::list() {
   const std::string url = wanted_.voters.at(turn_++ % wanted_.voters.size()).client_url;
   http_.send(url, {.verb = "POST", .target = "/v3/cluster/member/list", .body = "{}"},
              [this, url](const http::client_response& response) {
-               const util::json answer = util::parse_json(response.body).value_or(nullptr);
-               if (response.status == 200 && answer.contains("members")) {
-                 on_list(url, read_members(answer.at("members")));
+               if (const auto listed = members_named_in(response)) {
+                 on_list(url, *listed);
                }
              });
 }
@@ -102,7 +108,13 @@ void vote_keeper::change(const std::string& url, std::string_view verb, const li
              {.verb = "POST",
               .target = fmt::format("/v3/cluster/member/{}", verb),
               .body = util::dump({{"ID", member.id}})},
-             [done](const http::client_response& /*response*/) { done(); });
+             [this, url, done, removes = verb == "remove"](const http::client_response& response) {
+               done();
+               // A standby may be waiting to give up its vote, and its region has half of them until it does.
+               if (const auto left = members_named_in(response); removes && left) {
+                 on_list(url, *left);
+               }
+             });
 }
 
 }  // namespace touchline::origin
