@@ -19,7 +19,7 @@ The others then find their signatures, as any request does whose answer from etc
 
 ## What else ignored the distance
 
-- **Waits for an upload on its way through etcd.** A twin's 300 ms is less than the live encoder's copy needs to be seen at another origin. That wait, the wait for a late track, and those before a first seal now add `sealing_ms`, which is five round trips.
+- **Waits for an upload on its way through etcd.** A twin's 300 ms is less than the live encoder's copy needs to be seen at another origin. That wait and those before a first seal now add `sealing_ms`, which is five round trips. Adding it to the wait for a late track too [was a mistake](bugs/lost-track-held-video-between-regions.md).
 - **The twin's wait began when it was staged,** which is after any election. It now begins at its arrival, so the two overlap.
 - **A second copy cost a write.** `ingest` copies an upload to the next origin after 500 ms. A copy from an encoder that sends in order is now answered from the cache.
 - **A standby's part cost a read of etcd,** only to be passed over. A part that a stale cache passes over now goes with the next.

@@ -27,7 +27,8 @@ using ::testing::ElementsAre;
 /// segments of 6 s, and V starts 1.9 s late. G has a key frame every 1.92 s, so ffmpeg's first segment of
 /// each 48 s has two. E, F and S are sound, as are the letters from a to o. Z is H in HEVC, T has one frame
 /// in 2 s, and Q is sound in AC-3. P and U are pictures, and R is sound, whose timestamps count from 1970.
-/// W is a picture that stops 0.4 s into its seventh segment.
+/// W is a picture that stops 0.4 s into its seventh segment. B has both picture and sound, and starts an hour
+/// late.
 testing::hls_output encode_stream(char name) {
   const auto picture = [](std::string_view source, double segment_s = 2) {
     return testing::encode_hls_every(
@@ -71,6 +72,8 @@ testing::hls_output encode_stream(char name) {
       return picture("-itsoffset 1.9 -i testsrc=size=64x36:rate=10");
     case 'G':
       return picture("-i testsrc=size=32x18:rate=25", 1.92);
+    case 'B':
+      return picture("-i testsrc=size=64x36:rate=5 -f lavfi -i sine=r=16000 -output_ts_offset 3600");
     case 'Z':
       return testing::encode_hls(
           "-f lavfi -i testsrc=size=256x144:rate=5 -t 24 -c:v libx265 -preset ultrafast -tune zerolatency "
@@ -148,9 +151,11 @@ struct ladder_encoder {
 
 class Ladder : public ::testing::Test {
  protected:
+  explicit Ladder(origin_layout where = {}) : rig(1, std::move(where)) {}
+
   void upload_at(millis at_ms, std::function<submission(const publish_queue&)> make) {
     plan.emplace(at_ms, [this, make = std::move(make)] {
-      const node_id id = turn++ % 3;
+      const node_id id = turn++ % origins_in_use;
       rig.send(id, make(rig.at(id)));
     });
   }
@@ -257,6 +262,7 @@ class Ladder : public ::testing::Test {
   millis began_ms = rig.wall_ms();
   std::multimap<millis, std::function<void()>> plan;
   node_id turn = 0;
+  node_id origins_in_use = 3;
   ladder_encoder main;
 };
 
@@ -358,6 +364,36 @@ auto losing(std::string_view names_by_number) {
   return [names_by_number](char name, int number) {
     return names_by_number.at(number) == name ? std::nullopt : std::optional<millis>(0);
   };
+}
+
+class LadderBetweenRegions : public Ladder {
+ protected:
+  LadderBetweenRegions() : Ladder({{"eu", "us", "asia"}, 150}) { origins_in_use = 1; }
+};
+
+TEST_F(LadderBetweenRegions, ALostSegmentOfAnyTrackMakesNoVideoTwoSecondsLate) {
+  encode({.streams = "HLE", .lateness_ms = losing(".......H...L..")}, 28);
+  ASSERT_EQ(play().at(2), names('E', 0, 13));
+  for (const segment_number lost : {7, 11}) {
+    EXPECT_LT(sealed_ms(lost) - sealed_ms(lost - 1), 2 * segment_period_ms) << lost;
+  }
+}
+
+TEST_F(Ladder, AnInitThatStartsLateKeepsItsHashThroughAnUpgrade) {
+  encode({.streams = "B"}, 14);
+  plan.emplace(5000, [this] {
+    for (const auto& machine : rig.machines) {
+      cluster::cluster_map upgraded = machine.view->map();
+      upgraded.set_epoch(upgraded.epoch() + 1);
+      upgraded.set_feature_floor(cluster::keyless_features);
+      ASSERT_TRUE(machine.view->adopt(upgraded));
+    }
+  });
+  upload_at(7990, [](const publish_queue& at) {
+    return upload_init(at, "final", {"init_0.mp4"}, stream('B').init);
+  });
+  EXPECT_EQ(play(), whole("B", 6));
+  EXPECT_NEAR(sealed_ms(3), 8000, 200);
 }
 
 constexpr const char* described =

@@ -134,6 +134,11 @@ void choose_first_leader(encoder_state& state) {
   }
 }
 
+/// Viewers pay for this wait, so a track's way between the origins is part of it.
+millis late_track_wait_ms(const encoder_state& state) {
+  return std::max<millis>(tune::late_track_ms(), state.distance_ms());
+}
+
 }  // namespace
 
 bool in_one_ladder(const encoder_run& a, const encoder_run& b) {
@@ -221,8 +226,7 @@ void choose_leader(encoder_state& state, millis now_ms) {
   }
   for (encoder_run* run : possible_leaders(state)) {
     const staged_segment* next = next_of(*run);
-    if (next != nullptr &&
-        (leader->ended() || now_ms - next->staged_ms() >= tune::late_track_ms() + state.distance_ms())) {
+    if (next != nullptr && (leader->ended() || now_ms - next->staged_ms() >= late_track_wait_ms(state))) {
       *run->mutable_sealed() = leader->sealed();
       state.set_active_run(run->id());
       state.set_sealed_run(run->id());
@@ -234,7 +238,7 @@ void choose_leader(encoder_state& state, millis now_ms) {
 bool has_waited_for_tracks(const encoder_state& state, const queued_segment& led, millis now_ms) {
   const encoder_run& leader = *find_run(state, state.active_run());
   if (!is_in_order(leader)) {
-    return now_ms - led.segment->staged_ms() >= tune::late_track_ms() + state.distance_ms();
+    return now_ms - led.segment->staged_ms() >= late_track_wait_ms(state);
   }
   millis heard_ms = 0;
   bool another_waits = false;

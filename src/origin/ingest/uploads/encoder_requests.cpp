@@ -1,5 +1,6 @@
 #include "origin/ingest/uploads/encoder_requests.h"
 
+#include "cluster/features.h"
 #include "manifest/presentation.h"
 #include "media/cenc/encrypted_input.h"
 #include "media/codecs.h"
@@ -23,8 +24,26 @@ class init_upload final : public encoder_request {
       : encoder_request(context, std::move(name), label.path),
         label_(std::move(label)),
         late_start_(media::take_late_start(bytes)),
+        as_sent_(blob::of(bytes)),
         shared_start_ms_(media::take_shared_start_ms(bytes)),
-        init_(blob::of(std::move(bytes))) {
+        from_zero_(blob::of(std::move(bytes))) {}
+
+ private:
+  struct member {
+    std::uint32_t id = 0;
+    blob init;
+  };
+
+  static bool is_known(const video_head& head, const blob& init) {
+    return std::ranges::count(head.encoders().inits(), init.hash, &encoder_init::hash) > 0;
+  }
+
+  /// An init that is sent again must have the same hash at every origin, and 0.6.0 leaves a shared start in.
+  void choose_form(const video_head& head) {
+    const bool all_take_it_out =
+        context().view.all_nodes_have(cluster::feature::stated_features) || is_known(head, from_zero_);
+    init_ = all_take_it_out && !is_known(head, as_sent_) ? from_zero_ : as_sent_;
+    members_.clear();
     if (std::vector tracks =
             label_.multiplex ? media::split_init(*init_.bytes) : std::vector<media::separate_init>();
         tracks.size() > 1) {
@@ -34,23 +53,14 @@ class init_upload final : public encoder_request {
     }
   }
 
- private:
-  struct member {
-    std::uint32_t id = 0;
-    blob init;
-  };
-
-  [[nodiscard]] bool is_known(const video_head& head) const {
-    return std::ranges::count(head.encoders().inits(), init_.hash, &encoder_init::hash) > 0;
-  }
-
   bool is_secure(const video_head& head) {
-    std::vector<blob> inits(is_known(head) ? 0 : 1, init_);
+    std::vector<blob> inits(is_known(head, init_) ? 0 : 1, init_);
     std::ranges::transform(members_, std::back_inserter(inits), &member::init);
     return secure_all(inits);
   }
 
   void prepare(const match_metadata& match) override {
+    choose_form(match.video());
     if (match.video().info().ended_ms() == 0 && !unfitness(match.video().info().choices())) {
       is_secure(match.video());
     }
@@ -58,7 +68,8 @@ class init_upload final : public encoder_request {
 
   std::optional<publish_result> add_to(head_draft& draft, const match_metadata& match) override {
     video_head& head = draft.head;
-    const bool known = is_known(head);
+    choose_form(head);
+    const bool known = is_known(head, init_);
     if (head.info().ended_ms() != 0) {
       answer(known ? accepted(200) : match_has_ended(match));
     } else if (const auto unfit = unfitness(head.info().choices())) {
@@ -118,7 +129,7 @@ class init_upload final : public encoder_request {
     const std::vector<std::string> key_tags = media::cenc::key_tags_of(*init_.bytes);
     init.mutable_key_tags()->Assign(key_tags.begin(), key_tags.end());
     init.set_late_start(late_start_);
-    init.set_shared_start_ms(shared_start_ms_);
+    init.set_shared_start_ms(init_.hash == as_sent_.hash ? 0 : shared_start_ms_);
     init.set_aac_channels(init.track_ids_size() == 1 ? media::aac_channels(*init_.bytes, init.timescale())
                                                      : 0);
     init.set_arrived_ms(arrived_ms());
@@ -137,8 +148,10 @@ class init_upload final : public encoder_request {
 
   init_label label_;
   std::uint64_t late_start_;
+  blob as_sent_;
   millis shared_start_ms_;
-  blob init_;
+  blob from_zero_;
+  blob init_;                    // one of those two
   std::vector<member> members_;  // of a multiplex
 };
 
