@@ -36,17 +36,18 @@ bool is_repeat(const splice& one, const cue_schedule& schedule) {
                              [&one](const cued_event& each) { return repeats(one, each); });
 }
 
-/// Some sources give a return an id of its own, so it is passed over only if its id is a neighbour's. One
-/// with no segmentation is a return to the network, and can end a break of any kind.
+/// A return with no segmentation is a return to the network, and can end a break of any kind.
+bool is_of_kind(const splice& end, const cued_event& event) {
+  return end.segmentation() == 0 || end.segmentation() == event.segmentation();
+}
+
+/// Some sources give a return an id of its own, so it is passed over only if its id is a neighbour's.
 bool ends_early(const splice& end, const cued_event& event, const cue_schedule& schedule) {
-  const auto is_of_kind = [&end](const cued_event& each) {
-    return end.segmentation() == 0 || end.segmentation() == each.segmentation();
-  };
   const auto is_named = [&](const cued_event& each) {
-    return media::has_id(end) && end.event_id() == each.event_id() && is_of_kind(each) &&
+    return media::has_id(end) && end.event_id() == each.event_id() && is_of_kind(end, each) &&
            each.end_ms() >= event.start_ms() - splice_tolerance_ms;
   };
-  return runs_at(event, end.time_ms()) && is_of_kind(event) &&
+  return runs_at(event, end.time_ms()) && is_of_kind(end, event) &&
          (is_named(event) || std::ranges::none_of(schedule.events(), is_named));
 }
 
@@ -110,12 +111,27 @@ class cue_player {
     const bool holds =
         outer.waiting() || is_playing(outer) || (outer.number() != 0 && (!outer.open_ended() || is_its_ad));
     const millis rounding_ms = segment_.duration_ms / 2;
-    // Each repeat of a cue that means "now" is dated a little later.
-    const millis last_ms = media::may_be_one_event(inner, outer)
-                               ? std::midpoint(inner.start_ms(), inner.end_ms())
-                               : inner.end_ms() - rounding_ms;
-    return holds && inner.start_ms() >= outer.start_ms() - rounding_ms &&
-           (inner.open_ended() ? inner.start_ms() + rounding_ms : last_ms) < outer.end_ms();
+    // Each repeat of a cue that means "now" is dated a little later. With no ids, most of it must lie within.
+    const bool may_repeat = media::may_be_one_event(inner, outer);
+    millis last_ms =
+        may_repeat ? std::midpoint(inner.start_ms(), inner.end_ms()) : inner.end_ms() - rounding_ms;
+    if (inner.open_ended() || (may_repeat && media::has_id(inner) && media::has_id(outer))) {
+      last_ms = inner.start_ms() + (is_its_ad ? splice_tolerance_ms : rounding_ms);
+    }
+    return holds && inner.start_ms() >= outer.start_ms() - rounding_ms && last_ms < outer.end_ms();
+  }
+
+  /// A source that returns from `ended` also returns from its other cues for the same stretch, and from what
+  /// began within it. One that starts about then is the next break.
+  [[nodiscard]] bool ends_with(const cued_event& other, const cued_event& ended, const splice& end) const {
+    const millis rounding_ms = segment_.duration_ms / 2;
+    const bool coincides = std::abs(other.start_ms() - ended.start_ms()) <= rounding_ms &&
+                           std::abs(other.end_ms() - ended.end_ms()) <= rounding_ms &&
+                           (!other.open_ended() || is_of_kind(end, other));
+    const bool began_within =
+        ended.number() != 0 && other.waiting() && other.start_ms() + rounding_ms < end.time_ms() &&
+        (!media::is_single_ad(ended.segmentation()) || media::is_single_ad(other.segmentation()));
+    return runs_at(other, end.time_ms()) && (coincides || began_within);
   }
 
   void start(const splice& one) {
@@ -138,8 +154,11 @@ class cue_player {
   }
 
   void end(const splice& one) {
+    std::vector<cued_event> ended;
+    std::ranges::copy_if(schedule_.events(), std::back_inserter(ended),
+                         [&](const cued_event& each) { return ends_early(one, each, schedule_); });
     for (cued_event& event : *schedule_.mutable_events()) {
-      if (ends_early(one, event, schedule_)) {
+      if (std::ranges::any_of(ended, [&](const cued_event& each) { return ends_with(event, each, one); })) {
         close(event, one.time_ms());
       }
     }

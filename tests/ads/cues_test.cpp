@@ -187,6 +187,39 @@ TEST(cues, a_return_at_the_moment_of_a_start_with_no_length_means_no_break_unles
   EXPECT_EQ(play({{1, start, 2000}, {3, end, 6000}, {3, start, 6000}, {5, end, 10'000}}), ".1122.....");
 }
 
+TEST(cues, either_return_ends_a_break_that_was_cued_twice) {
+  for (const std::uint32_t for_ms : {0, 16'000}) {
+    for (const std::uint32_t kind : {0, 0x34}) {
+      for (const millis at_ms : {1960, 2000, 2040}) {
+        EXPECT_EQ(play({{0, start, at_ms, for_ms, kind, 1},
+                        {0, start, 2000, for_ms, 0, 2},
+                        {3, end, 8000, 0, 0, 2}}),
+                  ".111......")
+            << for_ms << " " << kind << " " << at_ms;
+      }
+    }
+  }
+}
+
+TEST(cues, a_return_also_ends_what_began_within_its_break) {
+  EXPECT_EQ(
+      play(
+          {{0, start, 2000, 10'000, 0x22, 1}, {1, start, 4000, 12'000, 0x30, 2}, {3, end, 8000, 0, 0x22, 1}}),
+      ".111......");
+  EXPECT_EQ(play({{0, start, 2000, 12'000, 0, 1}, {1, start, 4000, 12'000, 0, 2}, {3, end, 8000, 0, 0, 1}}),
+            ".111......");
+  EXPECT_EQ(play({{0, start, 2000, 6000, 0x22, 1}, {2, start, 7000, 0, 0x30, 2}, {3, end, 8000, 0, 0x22, 1}}),
+            ".111......");
+}
+
+TEST(cues, an_immediate_one_that_is_repeated_throughout_its_break_does_not_lengthen_it) {
+  std::vector<sent_cue> sent;
+  for (segment_number with = 1; with < 6; ++with) {
+    sent.push_back({with, start, 2000 * millis{with}, 12'000, 0, 1});
+  }
+  EXPECT_EQ(play(sent), ".111111...");
+}
+
 TEST(cues, a_return_may_have_an_id_of_its_own) {
   EXPECT_EQ(play({{0, start, 2000, 0, 0, 1}, {2, end, 6000, 0, 0, 2}}), ".11.......");
 }
