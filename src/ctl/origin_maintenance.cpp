@@ -79,7 +79,12 @@ void maintenance::remove_origin(const std::string& name, const std::filesystem::
     }
     return staying;
   };
-  await_origin_hosts(still_staying);
+  // A lost machine is in no majority, and a new member may be unable to join until it has gone.
+  if (can_supply || std::ranges::any_of(status.at("etcd"), [&](const util::json& member) {
+        return member.at("name") == machine.back() && member.at("state") == "ok";
+      })) {
+    await_origin_hosts(still_staying);
+  }
   if (can_supply) {
     await_copies(still_staying);
   }

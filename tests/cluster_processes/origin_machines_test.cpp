@@ -156,6 +156,39 @@ TEST_F(three_regions, one_is_lost_while_its_origin_is_being_replaced) {
   EXPECT_TRUE(match.play(1)) << "origin2 and origin3 are a majority";
 }
 
+TEST_F(three_regions, a_lost_standby_is_removed_while_its_successor_waits_to_join) {
+  const cluster::settings_file settings = cluster::read_settings_file(cluster.file().settings_file);
+  const std::string region =
+      std::ranges::find(settings.nodes, "origin0", &cluster::node_section::name)->region;
+  ASSERT_NO_FATAL_FAILURE(add_fourth(region));
+  fourth.clear();
+  cluster.kill("origin0");
+  cluster.kill("etcd0");
+  const auto becomes = [&](const char* kind, const char* name, const char* state) {
+    return eventually([&] {
+      const answer status = cluster.operate("origin1", "/v1/status");
+      return status.status == 200 && std::ranges::any_of(status.json().at(kind), [&](const util::json& node) {
+               return node.at("name") == name && node.at("state") == state;
+             });
+    });
+  };
+  ASSERT_TRUE(becomes("origins", "origin0", "down") && becomes("etcd", "etcd3", "down"));
+  const outcome first = run({"remove", "origin0"});
+  ASSERT_EQ(first.status, 0) << first.output;
+  ASSERT_EQ(run_program({"init", "--dir", cluster.dir(), "--add", "--shared-hosts", "--origins",
+                         region + "=" + new_host(251)})
+                .status,
+            0);
+  for (const char* name : {"etcd4", "origin4"}) {
+    fourth.emplace_back(ctl::child_options{.argv = listed(name).argv, .log = cluster.log_file(name)});
+  }
+  ASSERT_EQ(run({"add", "--no-wait"}).status, 0);
+  ASSERT_TRUE(becomes("origins", "origin4", "unhealthy"));
+  const outcome removed = run({"remove", "origin3"});
+  EXPECT_EQ(removed.status, 0) << removed.output;
+  EXPECT_TRUE(becomes("etcd", "etcd4", "ok"));
+}
+
 TEST(five_origins, go_on_without_a_region_and_after_a_power_loss_without_a_machine) {
   running_cluster cluster({.sites = 1, .machines = 1, .origins = 5, .regions = 3});
   const auto disk = [&](const std::string& name) { return cluster.file().node(name).data_dir; };
