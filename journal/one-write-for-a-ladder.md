@@ -47,3 +47,5 @@ Both gave each frame once, with no discontinuity.
 
 Two earlier runs of nearly the same code failed, with waits of 12 and 21 s, and lost frames. All 14 commentaries then had tones, and the encoders made a segment only every 2.7 to 3.5 s on those cores.
 An encoder that falls far behind its source is no twin of one that has just joined it. In the runs above, 13 commentaries are silent, and the encoders kept pace.
+
+The model that tested ladders later saw takeovers of 4.7 to 9.4 s with whole segments, on starved cores. So on real processes, a wait of under 4 s rests on the one run above. It has not been repeated on idle cores.
