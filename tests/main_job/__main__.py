@@ -41,6 +41,7 @@ _MATCH = CATALOGUE | {
     "protection": {"scheme": "cbcs", "rotate_s": 60},
     "rewind_s": 14400,
 }
+_INGEST = "--listen --languages en --layout fit"
 _SPONSORS = ("aurora", "kestrel")
 _LATE_S = 2.3  # after the first viewer's copy: promise 4's two seconds, past the usual 300 ms
 _BREAK_SEGMENTS = 4
@@ -79,13 +80,14 @@ def _go_on_air(options: argparse.Namespace, rig: PlainRig) -> Match:
     server = rig.enter_context(http.server.ThreadingHTTPServer(("127.0.0.1", 0), _AdServer))
     threading.Thread(target=server.serve_forever, daemon=True).start()
     rig.callback(server.shutdown)
-    match, feed = Match(rig, _MATCH), f"udp://127.0.0.1:{rig.port + 97}"
+    match, feed = Match(rig, _MATCH), f"tcp://127.0.0.1:{rig.port + 97}"
     log = rig.enter_context((rig.folder / "ingest.log").open("ab"))
     start(
         rig,
-        _command(options, f"ingest --match {match.name} --input {feed} --languages en --layout fit"),
+        _command(options, f"ingest --match {match.name} --input {feed} {_INGEST}"),
         stderr=log,
     )
+    until(lambda: f"0100007F:{rig.port + 97:04X}" in Path("/proc/net/tcp").read_text())
     broadcast(rig, 720, [feed])
     match.await_video()
     match.upload_ads()
@@ -161,7 +163,8 @@ def _watch_again(match: Match, count: int) -> None:
         assert list(listed) == list(range(count))
         with ThreadPoolExecutor(os.cpu_count()) as decoders:
             frames = list(chain.from_iterable(decoders.map(partial(decode, url), listed.values())))
-        assert frames == list(range(frames[0] or 0, (frames[-1] or 0) + 1)), frames
+        wrong = [(due, shown) for due, shown in enumerate(frames, frames[0] or 0) if due != shown]
+        assert not wrong, wrong[:20]
         assert len(frames) >= 50 * (count - 1)
     print(f"After the restore, each rendition's {count} segments gave all {len(frames)} frames in order.")
 
