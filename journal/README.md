@@ -118,6 +118,7 @@ Each bug has [an entry of its own](bugs/README.md).
 | [scte-35-cues](scte-35-cues.md) | How a source's cues start and end ad breaks | |
 | [ad-breaks](ad-breaks.md) | Personal ad breaks with no discontinuity | |
 | [rehearsing-a-break](rehearsing-a-break.md) | Rehearsing an ad break | |
+| [ad-decisions](ad-decisions.md) | Agreeing on a session's ads | |
 
 ## Publishing
 
@@ -143,6 +144,8 @@ Each bug has [an entry of its own](bugs/README.md).
 | [ten-encrypted-slices](ten-encrypted-slices.md) | Ten encrypted slices, and what encryption costs | |
 | [named-events](named-events.md) | Events with their own ids | |
 | [the-archive](the-archive.md) | The archive: how a match outlives its last five minutes | |
+| [checked-copies](checked-copies.md) | Checked copies: how origins know what they hold | |
+| [one-write-for-a-ladder](one-write-for-a-ladder.md) | One write for a ladder's tracks | |
 
 ## Overlays
 
@@ -155,6 +158,7 @@ Each bug has [an entry of its own](bugs/README.md).
 | [banners-and-sponsor-checks](banners-and-sponsor-checks.md) | Banners in seals, and sponsors tried at upload | |
 | [built-in-match-video](built-in-match-video.md) | Endless video for the built-in match | |
 | [on-air](on-air.md) | A picture that could go on air | |
+| [standing-events](standing-events.md) | The match's state follows from the events that stand | |
 
 ## Operating
 
@@ -169,6 +173,8 @@ Each bug has [an entry of its own](bugs/README.md).
 | [changing-origins](changing-origins.md) | Adding, moving and removing origins | |
 | [enrolment](enrolment.md) | Edges that join by themselves | |
 | [one-viewers-complaint](one-viewers-complaint.md) | Looking into one viewer's complaint | |
+| [feature-floor](feature-floor.md) | A stored floor of features | |
+| [lasting-decisions](lasting-decisions.md) | Erasures and removals last as revocations do | |
 
 ## Testing and measuring
 

@@ -7,15 +7,32 @@ An entry that is not marked open may still end with a part that remains.
 |---|---|---|
 | [a-change-stalled-the-module](a-change-stalled-the-module.md) | On a modest line, a change of preferences stopped the picture |  |
 | [a-few-slow-lines-closed-the-network](a-few-slow-lines-closed-the-network.md) | Three viewers' own lines made every site refuse joins | Partly open |
+| [absent-edge-blocked-features](absent-edge-blocked-features.md) | One absent edge blocked blackouts, protected matches and named events |  |
+| [ad-decisions-turned-a-lost-site-into-an-outage](ad-decisions-turned-a-lost-site-into-an-outage.md) | With an ad server, one lost site took down the rest |  |
+| [ad-garbled-after-a-change-of-edge](ad-garbled-after-a-change-of-edge.md) | An ad was garbled after a change of edge | Partly open |
+| [ad-server-heard-of-ad-free-members](ad-server-heard-of-ad-free-members.md) | An ad server was asked about ad-free members |  |
+| [add-and-remove-waited-for-each-other](add-and-remove-waited-for-each-other.md) | After a region was lost during a replacement, `add` and `remove` waited for each other |  |
 | [add-beside-a-cut-stopped-totals](add-beside-a-cut-stopped-totals.md) | An `add` while one site was cut from the other edges stopped every match's totals |  |
 | [add-did-not-wait-for-a-moved-origin](add-did-not-wait-for-a-moved-origin.md) | `add` reported success while a moved origin was not running |  |
+| [admission-is-a-wrong-forecast](admission-is-a-wrong-forecast.md) | Edges take on more than their links carry, although the rate is stated | Open |
+| [ads-did-not-fit-their-break](ads-did-not-fit-their-break.md) | Ads did not fit the break that they added up to |  |
+| [ads-sound-over-the-matchs-picture](ads-sound-over-the-matchs-picture.md) | With a CDN, viewers got an ad's sound over the match, or the reverse | Partly open |
+| [ads-tail-counted-as-complete](ads-tail-counted-as-complete.md) | A viewer who came back from the CDN got an ad's tail, which counted as complete |  |
 | [alerts-that-could-not-fire](alerts-that-could-not-fire.md) | Two alerts stayed quiet in the trouble that they are for |  |
 | [alike-encoders-are-spliced](alike-encoders-are-spliced.md) | Two alike encoders were spliced |  |
+| [amended-goal-kept-its-mark](amended-goal-kept-its-mark.md) | A goal whose time was amended kept its place on the seek bar |  |
+| [amends-in-capitals-counted-twice](amends-in-capitals-counted-twice.md) | A goal that was corrected with `"Amends"` counted twice |  |
+| [archive-did-not-notice-its-losses](archive-did-not-notice-its-losses.md) | The archive did not notice missing or emptied files |  |
+| [archive-stayed-full](archive-stayed-full.md) | The archive did not resume after a shortage of room |  |
 | [back-from-an-outage-far-behind](back-from-an-outage-far-behind.md) | A viewer who was back after five minutes offline skipped, and was still 270 s behind |  |
 | [backup-across-the-final-bill](backup-across-the-final-bill.md) | A backup during which a match became final could never export that bill |  |
+| [backup-fetched-video-twice](backup-fetched-video-twice.md) | A backup fetched each segment twice |  |
 | [backup-named-an-erased-member](backup-named-an-erased-member.md) | A backup made after an erasure still tied the member to her sessions |  |
+| [backup-needed-the-bucket](backup-needed-the-bucket.md) | A backup needed the bucket |  |
 | [backup-outlasted-etcds-history](backup-outlasted-etcds-history.md) | With many events stored, a backup outlasted etcd's history |  |
 | [backup-replaces-a-bursty-encoder](backup-replaces-a-bursty-encoder.md) | A backup unseated a healthy encoder whose source comes in bursts | Partly open |
+| [backup-timed-itself-out](backup-timed-itself-out.md) | A backup timed itself out on large segments |  |
+| [backup-took-one-edge-for-another](backup-took-one-edge-for-another.md) | A backup took one edge for another |  |
 | [bands-wait-for-a-long-segment](bands-wait-for-a-long-segment.md) | In parts, a segment of over 2 s showed the old bands for more than 4 s |  |
 | [blackout-missed-by-a-cut-off-edge](blackout-missed-by-a-cut-off-edge.md) | An edge that had missed a blackout sent old video |  |
 | [browsers-playlists-were-short](browsers-playlists-were-short.md) | Browsers started with a playlist of two target durations |  |
@@ -32,8 +49,10 @@ An entry that is not marked open may still end with a part that remains.
 | [closed-requests-kept-their-places](closed-requests-kept-their-places.md) | Closed requests counted towards a session's limit |  |
 | [command-replaced-by-the-edges-map](command-replaced-by-the-edges-map.md) | After etcd went back in time, the edges' newer map replaced a confirmed revocation |  |
 | [commands-at-once](commands-at-once.md) | Two commands at once corrupted the secrets, or a pid file |  |
+| [commands-bill-had-no-ads](commands-bill-had-no-ads.md) | The bill that the command printed had no ads |  |
 | [commands-trusted-old-files](commands-trusted-old-files.md) | Commands trusted local files that the manual lets go out of date |  |
 | [commentaries-swap-on-new-pids](commentaries-swap-on-new-pids.md) | Commentaries changed places when a live source came back on other PIDs |  |
+| [complete-backup-lacked-the-archive](complete-backup-lacked-the-archive.md) | A complete backup lacked the archive |  |
 | [control-room-blamed-every-origin](control-room-blamed-every-origin.md) | The control room said "No origin answers" for one frozen origin, or a long token |  |
 | [copied-session-met-409s](copied-session-met-409s.md) | A second device's change waited through a run of 409s |  |
 | [corrected-goal-flashed-disallowed](corrected-goal-flashed-disallowed.md) | Correcting a scorer flashed "Goal disallowed" beside an unchanged score |  |
@@ -42,13 +61,23 @@ An entry that is not marked open may still end with a part that remains.
 | [corrupt-etcd-value](corrupt-etcd-value.md) | One flipped bit at one etcd member changed the score everywhere |  |
 | [corrupt-row-in-a-backup](corrupt-row-in-a-backup.md) | One flipped bit gave a complete backup that could not be restored |  |
 | [corruption-waited-for-the-next-match](corruption-waited-for-the-next-match.md) | Corruption that a backup found was not mended until the next match |  |
+| [country-dropped-after-a-restart](country-dropped-after-a-restart.md) | After a restart, edges dropped tokens' countries |  |
 | [creation-confirmed-for-a-deleted-match](creation-confirmed-for-a-deleted-match.md) | A match's creation was confirmed, and the match did not exist |  |
+| [creative-refused-for-an-odd-segment](creative-refused-for-an-odd-segment.md) | One odd segment had creatives refused |  |
+| [creative-withdrawn-as-a-break-began](creative-withdrawn-as-a-break-began.md) | In parts, a creative could be withdrawn from a break that had been started |  |
+| [cue-ended-the-operators-break](cue-ended-the-operators-break.md) | A source's return ended the operator's break |  |
 | [cut-off-edge-served-an-old-copy](cut-off-edge-served-an-old-copy.md) | A cut-off edge went on serving a copy of its ledger |  |
 | [cut-off-origin-gave-its-old-map](cut-off-origin-gave-its-old-map.md) | With the first origin cut off, `drain`, `undrain` and `add` failed, and `status` called a machine in use drained |  |
 | [cut-off-television-was-ended](cut-off-television-was-ended.md) | A phone's join ended a television whose edge had just been cut off |  |
 | [dead-link-holds-ingest](dead-link-holds-ingest.md) | A source whose link died held `touchline ingest` for good |  |
 | [default-port-had-no-standby](default-port-had-no-standby.md) | An edge on port 443 got no standby alarm |  |
+| [deleted-break-blocked-later-cues](deleted-break-blocked-later-cues.md) | A break that was ended by hand blocked later cues |  |
+| [deleted-match-hid-anothers-blob](deleted-match-hid-anothers-blob.md) | A deleted match hid another's init or logo |  |
+| [deleted-video-stayed-on-disk](deleted-video-stayed-on-disk.md) | A deleted match's video stayed on the disks |  |
 | [delivered-falls-short](delivered-falls-short.md) | `delivered` fell short after a crash, and did not say so |  |
+| [deny-let-unknown-countries-in](deny-let-unknown-countries-in.md) | A `deny` rule let in viewers whose country was unknown |  |
+| [departed-edge-came-back](departed-edge-came-back.md) | A restore brought back an edge that had joined and left since the backup |  |
+| [desks-correction-blocked-the-supplier](desks-correction-blocked-the-supplier.md) | After the desk's correction, the supplier's backlog was refused for good |  |
 | [distant-backup-never-ended](distant-backup-never-ended.md) | A backup from far away never ended, or outlasted etcd's history |  |
 | [dolby-stopped-hlsjs](dolby-stopped-hlsjs.md) | One Dolby track beside the AAC stopped hls.js |  |
 | [downloads-did-not-show-a-full-link](downloads-did-not-show-a-full-link.md) | With real video, edges filled a shared link past 100% in three ways | Partly open |
@@ -59,21 +88,29 @@ An entry that is not marked open may still end with a part that remains.
 | [drained-edge-sent-viewers-back](drained-edge-sent-viewers-back.md) | A drained edge sent viewers back to the site that they could not reach |  |
 | [drained-edge-sent-viewers-to-a-frozen-one](drained-edge-sent-viewers-to-a-frozen-one.md) | A drained edge sent viewers to a frozen machine for 20 s |  |
 | [drained-edge-served-some-parts](drained-edge-served-some-parts.md) | A drained edge served every fourth part itself, so a stock player's segments earned no impressions |  |
+| [drained-site-fired-an-alert](drained-site-fired-an-alert.md) | A site that was drained and stopped fired a critical alert |  |
 | [dropped-link-ends-the-match](dropped-link-ends-the-match.md) | With `--end`, a dropped link ended the match for good |  |
 | [early-change-of-language](early-change-of-language.md) | A change of language while the first picture loaded gave no picture, or one 30 s behind |  |
+| [early-edge-guessed-features](early-edge-guessed-features.md) | An edge that was upgraded before its origins guessed their release |  |
+| [early-request-fixed-a-stale-turn](early-request-fixed-a-stale-turn.md) | An early request fixed a whole turn from an old seal |  |
+| [edge-got-a-removed-origins-keys](edge-got-a-removed-origins-keys.md) | An edge on a removed origin's host was given etcd's key |  |
+| [edge-joined-a-drained-site](edge-joined-a-drained-site.md) | An edge that joined a draining site took viewers and shards |  |
 | [edge-stayed-slow-beside-an-idle-link](edge-stayed-slow-beside-an-idle-link.md) | With real video on a shared link, one edge stayed slow while the link was idle | Partly open |
 | [edge-that-could-not-draw-was-healthy](edge-that-could-not-draw-was-healthy.md) | An edge that could not draw was healthy, and served no video |  |
 | [edges-called-themselves-slow-with-nobody-late](edges-called-themselves-slow-with-nobody-late.md) | Edges called themselves slow with nobody late |  |
 | [empty-fragment-reordered-tracks](empty-fragment-reordered-tracks.md) | A fragment with no samples changed the order of a segment's tracks |  |
 | [ends-of-a-recording](ends-of-a-recording.md) | `touchline ingest` published other ends of a recording than the right ones |  |
 | [erased-member-locked-out-by-a-clock](erased-member-locked-out-by-a-clock.md) | A member who was erased while the clocks were ahead could not join again |  |
+| [erasure-missed-a-new-session](erasure-missed-a-new-session.md) | An erasure missed a session that had just begun |  |
+| [erasures-of-earlier-releases](erasures-of-earlier-releases.md) | Open: a restore undoes an erasure that an earlier release made |  |
 | [erasures-stop-backups](erasures-stop-backups.md) | Erasures made a slow backup fail |  |
+| [escaped-macro-was-not-filled-in](escaped-macro-was-not-filled-in.md) | A beacon's macro was not filled in if its brackets were escaped |  |
+| [etcd-member-ran-through-a-restore](etcd-member-ran-through-a-restore.md) | An etcd member that ran through a restore does not join the restored etcd | Open |
 | [export-to-a-full-disk](export-to-a-full-disk.md) | An export to a full disk exited 0 |  |
-| [failover-changed-an-ad](failover-changed-an-ad.md) | A failover changed an ad half way |  |
-| [ad-garbled-after-a-change-of-edge](ad-garbled-after-a-change-of-edge.md) | An ad was garbled after a change of edge | Partly open |
-| [ad-server-heard-of-ad-free-members](ad-server-heard-of-ad-free-members.md) | An ad server was asked about ad-free members |  |
-| [creative-refused-for-an-odd-segment](creative-refused-for-an-odd-segment.md) | One odd segment had creatives refused |  |
+| [exported-member-list-revoked-nobody](exported-member-list-revoked-nobody.md) | `revoke --members-from` reported success for an exported list, and revoked nobody |  |
+| [failed-cdn-looked-shared](failed-cdn-looked-shared.md) | When the CDN failed, viewers were named as sharers |  |
 | [failed-poll-ended-the-match](failed-poll-ended-the-match.md) | One failed poll of a live playlist ended the match for good |  |
+| [failover-changed-an-ad](failover-changed-an-ad.md) | A failover changed an ad half way |  |
 | [far-behind-commentary](far-behind-commentary.md) | A viewer over 270 s behind never got the commentary of a new language |  |
 | [far-hls-server-outran-ingest](far-hls-server-outran-ingest.md) | `ingest` fell ever further behind a distant HLS server |  |
 | [fast-clock-shows-events-late](fast-clock-shows-events-late.md) | A source whose clock is over 1.6% fast has its events shown late | Open |
@@ -86,9 +123,21 @@ An entry that is not marked open may still end with a part that remains.
 | [first-sound-published-as-picture](first-sound-published-as-picture.md) | A first segment of sound was published as picture, and the sound was then lost |  |
 | [flipped-bit-in-the-schema](flipped-bit-in-the-schema.md) | One flipped bit in the first page of `ledger.db` left an edge unhealthy for good |  |
 | [floor-waited-for-its-slowest-core](floor-waited-for-its-slowest-core.md) | The benchmark's floor waited for its slowest core |  |
+| [follow-survivor-beside-a-standby](follow-survivor-beside-a-standby.md) | `recover follow-survivor` loses writes that the standby origin still holds | Open |
+| [force-for-a-dead-edge-ended-sessions](force-for-a-dead-edge-ended-sessions.md) | The `--force` that `rotate` advised for a dead edge ended every live session |  |
+| [frozen-subtitle-server-held-up-video](frozen-subtitle-server-held-up-video.md) | A frozen server of subtitles held up the video |  |
 | [full-disk-left-a-false-loss](full-disk-left-a-false-loss.md) | A disk that was once full during a repair made a later fault stop the totals for good |  |
+| [full-disks-leave-gaps](full-disks-leave-gaps.md) | Full disks leave gaps in a replay | Open |
+| [full-disks-uploaded-pages-twice](full-disks-uploaded-pages-twice.md) | With full disks, each page was uploaded twice |  |
+| [full-list-of-revoked-sessions](full-list-of-revoked-sessions.md) | The map listed only 5,000 revoked sessions |  |
 | [gap-after-a-restart-without-sound](gap-after-a-restart-without-sound.md) | A commentary had gaps until a restarted encoder's sound came |  |
 | [gap-in-the-only-commentary](gap-in-the-only-commentary.md) | One missing segment of the only commentary stalled stock players |  |
+| [gateways-404-became-gaps](gateways-404-became-gaps.md) | A gateway's 404 became gaps |  |
+| [goal-was-never-met](goal-was-never-met.md) | A sponsor's goal was never met |  |
+| [going-back-added-to-a-met-goal](going-back-added-to-a-met-goal.md) | Viewers who went back got a sponsor whose goal was met | Partly open |
+| [haproxy-moved-waiting-players](haproxy-moved-waiting-players.md) | The packaged HAProxy moved players who were only waiting |  |
+| [haproxy-trusted-no-edge-by-address](haproxy-trusted-no-edge-by-address.md) | With hosts given by address, HAProxy reached no edge |  |
+| [hedge-erased-an-ad-decision](hedge-erased-an-ad-decision.md) | A hedge erased an ad decision, and a failover then changed the ad |  |
 | [held-numbered-change-undid-another-device](held-numbered-change-undid-another-device.md) | A numbered change that waited in a proxy undid another device's later one |  |
 | [held-reload-gave-a-cdn-url](held-reload-gave-a-cdn-url.md) | A held playlist reload gave a CDN URL to a viewer whose rights had ended |  |
 | [held-row-stopped-totals](held-row-stopped-totals.md) | One held row made a match's totals 503 at every node, and they never became final |  |
@@ -101,29 +150,54 @@ An entry that is not marked open may still end with a part that remains.
 | [ids-given-out-twice](ids-given-out-twice.md) | After etcd went back in time, a new match was billed for a lost match's impressions |  |
 | [ingest-chose-streams-by-index](ingest-chose-streams-by-index.md) | `touchline ingest` ignored programmes when it chose streams |  |
 | [ingest-could-not-read-a-catalogue-with-a-key-service](ingest-could-not-read-a-catalogue-with-a-key-service.md) | `ingest` could not publish to a match with a key service |  |
+| [ingest-took-any-certificate](ingest-took-any-certificate.md) | `ingest` took any certificate |  |
+| [input-accepted-and-misread](input-accepted-and-misread.md) | Some input is accepted, and then misread | Open |
+| [install-crashed-running-nodes](install-crashed-running-nodes.md) | Installing a release crashed the nodes of the one before |  |
 | [interrupted-commands](interrupted-commands.md) | Interrupted commands could not be run again |  |
+| [join-published-unfinished-edits](join-published-unfinished-edits.md) | A host that joined published the operator's unfinished edits |  |
 | [join-slipped-past-an-erasure](join-slipped-past-an-erasure.md) | A join that raced its member's erasure stayed live, and was on no record |  |
+| [join-token-got-an-origins-name](join-token-got-an-origins-name.md) | A join token got a certificate for an origin's name |  |
+| [joined-host-kept-its-first-files](joined-host-kept-its-first-files.md) | A host that joined by token kept its first keys and settings for ever |  |
 | [joins-ended-each-other](joins-ended-each-other.md) | Two joins at the member limit ended each other, and a third session too |  |
 | [joins-made-viewers-look-dear](joins-made-viewers-look-dear.md) | Joins made viewers look dear |  |
 | [joins-refused-once-on-clear-links](joins-refused-once-on-clear-links.md) | Joins were refused once with real video on clear links | Open |
 | [json-bodies-froze-an-edge](json-bodies-froze-an-edge.md) | A small JSON body held an edge's loop for half a second |  |
 | [kept-joiners-slowed-every-burst](kept-joiners-slowed-every-burst.md) | Joiners who were kept on a busy edge slowed every later burst |  |
 | [kept-matches-delayed-totals](kept-matches-delayed-totals.md) | With a season of matches kept, totals got 503 for most of a minute after a restart |  |
+| [kept-segments-gone-after-a-restore](kept-segments-gone-after-a-restore.md) | Kept segments got 410 after a restore |  |
+| [key-for-a-revoked-member](key-for-a-revoked-member.md) | An edge that was catching up gave a revoked member new keys |  |
+| [killed-sender-ended-the-match](killed-sender-ended-the-match.md) | With `--end`, a killed sender ended the match for good |  |
+| [ladder-began-wrongly-between-regions](ladder-began-wrongly-between-regions.md) | A ladder's first segments were lost or mixed up between regions |  |
+| [language-change-chose-the-wrong-track](language-change-chose-the-wrong-track.md) | A change of language chose another track than a join in that language does |  |
 | [large-bill-outlasted-its-time](large-bill-outlasted-its-time.md) | At full size the final bill took longer than its 15 s |  |
 | [large-segments-hid-a-full-link](large-segments-hid-a-full-link.md) | With large segments, edges did not see that their link was full |  |
 | [large-upload-looked-fresh](large-upload-looked-fresh.md) | A large upload that had lain in a frozen origin was taken for fresh |  |
 | [last-receipts-went-to-a-dead-edge](last-receipts-went-to-a-dead-edge.md) | `stop()` sent the last receipts once, to a dead edge |  |
+| [late-added-time-stayed](late-added-time-stayed.md) | The first half's added time stayed on air through the second |  |
 | [late-after-a-freeze-or-a-partial-cut](late-after-a-freeze-or-a-partial-cut.md) | Video was late just after a freeze, or at a fallback that had lost its replicas |  |
+| [late-cancel-hid-a-copy](late-cancel-hid-a-copy.md) | A request that was cancelled after its last byte was not counted |  |
+| [late-date-range-was-dropped](late-date-range-was-dropped.md) | `ingest` dropped a date range that was slightly early or late |  |
+| [late-kick-in-the-wrong-round](late-kick-in-the-wrong-round.md) | A kick that arrived late was shown in the wrong round |  |
 | [late-replica-taken-for-a-lost-disk](late-replica-taken-for-a-lost-disk.md) | A replica that missed a shard's founding was taken for a lost disk |  |
 | [late-start-of-a-track](late-start-of-a-track.md) | Sound that started over 1.5 s from its picture was dropped for the whole match |  |
+| [late-subtitle-moved-the-others](late-subtitle-moved-the-others.md) | One late subtitle moved those that came in time |  |
+| [leave-cut-off-stock-players](leave-cut-off-stock-players.md) | `leave` said "safe to stop", and cut off the players that had not moved |  |
 | [leavers-looked-like-a-cut](leavers-looked-like-a-cut.md) | When two sites' last viewers left, a third refused joins as if it were cut off |  |
 | [lifted-blackout-garbled-a-segment](lifted-blackout-garbled-a-segment.md) | A lifted blackout garbled the rest of a segment |  |
+| [listed-is-not-served](listed-is-not-served.md) | What is listed cannot always be fetched, or changes | Open |
 | [listed-segments-were-gone](listed-segments-were-gone.md) | A playlist listed segments that got 410 |  |
+| [listener-put-anyone-on-air](listener-put-anyone-on-air.md) | A listener with no key put any caller on air |  |
 | [listing-grew-without-bound](listing-grew-without-bound.md) | A season of kept matches stopped the feed, and then the whole cluster |  |
 | [live-dash-repeated-video](live-dash-repeated-video.md) | From live DASH, `touchline ingest` repeated video and showed goals early |  |
+| [live-hls-subtitles-were-late](live-hls-subtitles-were-late.md) | `ingest` showed a live HLS source's subtitles late |  |
 | [logos-held-up-video](logos-held-up-video.md) | Requests for a logo could stop all video at an edge | Partly open |
+| [long-beacons-cut-the-pod](long-beacons-cut-the-pod.md) | Long tracking URLs cut a viewer's ads without a word |  |
 | [long-burst-gave-up-its-bands](long-burst-gave-up-its-bands.md) | A long burst of HD gave up its overlays before they could be drawn |  |
 | [long-cut-dropped-deliveries](long-cut-dropped-deliveries.md) | An edge that was cut off for a minute dropped its deliveries |  |
+| [long-segments-escaped-the-screen-limit](long-segments-escaped-the-screen-limit.md) | With long segments, any number of screens could share a session |  |
+| [long-segments-lost-places](long-segments-lost-places.md) | With long segments, edges forgot stock players between them |  |
+| [long-subtitle-delayed-the-others](long-subtitle-delayed-the-others.md) | A long subtitle delayed those under it |  |
+| [lookups-in-mid-upgrade](lookups-in-mid-upgrade.md) | In an upgrade from 0.5.0, a watching session was said not to exist |  |
 | [loop-read-a-lent-stream](loop-read-a-lent-stream.md) | The loop read a stream that a write thread had |  |
 | [looping-sessions-starved-the-burst](looping-sessions-starved-the-burst.md) | Sessions that fetched old segments or playlists in a loop stopped everyone's video | Partly open |
 | [losses-that-ingest-did-not-report](losses-that-ingest-did-not-report.md) | `ingest` dropped parts of a source without a word, or with the wrong one |  |
@@ -131,121 +205,194 @@ An entry that is not marked open may still end with a part that remains.
 | [lost-end-hid-a-later-one](lost-end-hid-a-later-one.md) | An end that etcd had lost kept edges from learning of a later match's end |  |
 | [lost-end-stopped-every-edge](lost-end-stopped-every-edge.md) | After etcd went back to before a match's end, no restarted edge ever served again |  |
 | [lost-match-stopped-a-revocation](lost-match-stopped-a-revocation.md) | `revoke --session` stopped at a match that had lost impressions |  |
+| [lost-segment-dropped-subtitles](lost-segment-dropped-subtitles.md) | A lost segment dropped confirmed subtitles |  |
+| [lost-track-held-video-between-regions](lost-track-held-video-between-regions.md) | One lost file made video late between regions |  |
 | [machine-that-missed-a-rotation](machine-that-missed-a-rotation.md) | A machine that missed a rotation came back as healthy |  |
 | [many-incidents-froze-the-origins](many-incidents-froze-the-origins.md) | Tens of thousands of incidents in one segment froze all three origins |  |
 | [master-before-the-first-segment](master-before-the-first-segment.md) | A stock player that opened a match before its first segment had no sound for the whole match |  |
 | [master-misdescribed-tracks](master-misdescribed-tracks.md) | The master hid HDR and channels, and gave a still card's bit rate |  |
 | [match-created-before-the-map](match-created-before-the-map.md) | A match created at an origin that had just started forgot its members at the next `add` |  |
 | [member-limit-trusted-too-few](member-limit-trusted-too-few.md) | The member limit trusted fewer replicas than can make a receipt count |  |
+| [mended-period-lost-added-time](mended-period-lost-added-time.md) | Mending a period that was sent too soon lost the added time |  |
 | [missed-segment-never-asked-for](missed-segment-never-asked-for.md) | With many live matches, a site that missed a segment never asked for it |  |
 | [mixed-authorities](mixed-authorities.md) | Three procedures failed when edges had other names or certificates |  |
+| [module-confirmed-twice](module-confirmed-twice.md) | `onConfirmed` ran again for segments that were watched again |  |
+| [module-froze-at-the-cdn](module-froze-at-the-cdn.md) | The module froze once a stock player had opened its session |  |
+| [module-froze-in-old-video](module-froze-in-old-video.md) | The module froze after a pause in the oldest video |  |
 | [module-misread-playlists](module-misread-playlists.md) | The player module froze on a lower rendition, and skipped when it was far behind |  |
 | [module-played-no-sound](module-played-no-sound.md) | The player module played every `ingest` match with no sound |  |
+| [module-stopped-at-a-gap](module-stopped-at-a-gap.md) | The module stopped for good at a gap in the archive |  |
+| [moment-ignored-its-sponsors-countries](moment-ignored-its-sponsors-countries.md) | A moment showed a sponsor outside its countries |  |
+| [moved-or-touching-cues](moved-or-touching-cues.md) | A moved cue gave two breaks, and a touching one gave none |  |
+| [moving-viewer-flooded-the-ad-server](moving-viewer-flooded-the-ad-server.md) | A viewer who kept changing edge made the ad server be asked each time |  |
 | [native-players-used-other-sites](native-players-used-other-sites.md) | VLC and mpv depended on sites that were not theirs |  |
 | [needless-recover-lay-in-wait](needless-recover-lay-in-wait.md) | A `recover` that was not needed lay in wait, and the next restore never started |  |
+| [nested-cue-ended-its-break](nested-cue-ended-its-break.md) | A nested cue ended the break around it |  |
+| [new-ad-plan-was-ignored](new-ad-plan-was-ignored.md) | A new ad plan was ignored, or stopped the beacons of a running break |  |
+| [new-commands-at-old-origins](new-commands-at-old-origins.md) | At origins of 0.6.0, `rights --deny` misreported its rule and `erase` failed |  |
 | [new-commentary-began-at-the-live-edge](new-commentary-began-at-the-live-edge.md) | A viewer who was behind live, and chose a language not yet heard, was frozen |  |
 | [new-commentary-skipped-a-segment](new-commentary-skipped-a-segment.md) | A change of language after a pause of five minutes skipped a segment |  |
+| [new-edges-served-nobody](new-edges-served-nobody.md) | Edges that were added while one site of three was lost served nobody |  |
 | [new-init-in-an-hls-source](new-init-in-an-hls-source.md) | A new init in an HLS source made ingest publish garbage |  |
+| [new-origin-healthy-without-its-segments](new-origin-healthy-without-its-segments.md) | A new origin was healthy without its segments |  |
+| [next-break-erased-the-pod](next-break-erased-the-pod.md) | Announcing the next break erased the pod of viewers who were still in the last | Partly open |
+| [nginx-gave-up-on-every-edge](nginx-gave-up-on-every-edge.md) | After edges restarted in turn, nginx answered 502 while all were healthy |  |
+| [nginx-listed-removed-edges](nginx-listed-removed-edges.md) | nginx went on asking edges that had been removed |  |
+| [nginx-trusted-one-edge](nginx-trusted-one-edge.md) | With a certificate for each edge, nginx trusted one of them or none |  |
+| [no-house-ads-without-a-majority](no-house-ads-without-a-majority.md) | Without a majority of its replicas, an undecided viewer gets no house ads |  |
 | [no-processor-left-for-a-lost-site](no-processor-left-for-a-lost-site.md) | Edges admitted viewers until their processor was full, so a lost site made video late | Partly open |
 | [no-score-after-the-end](no-score-after-the-end.md) | The watch page had no score after the end, or waited for good |  |
 | [no-seeking-in-fmp4-playlists](no-seeking-in-fmp4-playlists.md) | `ss` and `stream_loop` failed with an HLS recording in fMP4 |  |
 | [official-taken-for-a-player](official-taken-for-a-player.md) | A referee with a numeric id was taken for the player with that number |  |
+| [old-edge-served-in-the-clear](old-edge-served-in-the-clear.md) | An edge of 0.5.0 served a protected match in the clear |  |
 | [old-match-retired-its-namesake](old-match-retired-its-namesake.md) | Work meant for a deleted match was done to a later match of the same name |  |
+| [old-pause-excused-a-held-up-segment](old-pause-excused-a-held-up-segment.md) | After one earlier pause, a held-up segment was not withdrawn |  |
 | [old-revocations-tie-in-a-restore](old-revocations-tie-in-a-restore.md) | Restoring a backup of 0.4.0 undid that release's later revocations |  |
+| [old-video-held-up-live-video](old-video-held-up-live-video.md) | Old video held up live video |  |
+| [older-folder-enrolled-hosts](older-folder-enrolled-hosts.md) | The enrolment server in an older copy of the folder stopped edges, or doubled one |  |
+| [older-folder-undid-changes](older-folder-undid-changes.md) | An older copy of the cluster's folder revived secrets, or replaced an edge |  |
 | [older-preferences-after-newer](older-preferences-after-newer.md) | The player module showed older preferences after newer ones |  |
+| [one-bad-file-stopped-a-partial-restore](one-bad-file-stopped-a-partial-restore.md) | One bad file stopped a partial restore |  |
 | [one-busy-edge-said-no-site-had-room](one-busy-edge-said-no-site-had-room.md) | One edge in trouble told joiners that no site had room |  |
 | [one-glitch-held-up-the-feed](one-glitch-held-up-the-feed.md) | One glitched tracking frame held up the whole feed |  |
+| [one-lost-file-stopped-the-refill](one-lost-file-stopped-the-refill.md) | One lost file stopped the refill of its match |  |
+| [one-new-disk-forgot-every-member](one-new-disk-forgot-every-member.md) | A restore with one new disk forgot every member |  |
+| [one-of-two-replicas-lost-its-delivery-mark](one-of-two-replicas-lost-its-delivery-mark.md) | With two edges, `delivered` was short and did not say so |  |
 | [one-player-looked-shared](one-player-looked-shared.md) | One player that retried or kept seeking back was taken for several screens |  |
 | [one-slow-burst-kept-joins-out](one-slow-burst-kept-joins-out.md) | One slow burst elsewhere made an edge with a full link say that no site had room |  |
 | [one-squeezed-site-held-back-the-others](one-squeezed-site-held-back-the-others.md) | One squeezed site holds back joins at sites that have room |  |
 | [one-stalled-host-stopped-every-join](one-stalled-host-stopped-every-join.md) | One stalled host made every edge refuse joins |  |
 | [operators-change-held-in-a-proxy](operators-change-held-in-a-proxy.md) | An operator's change that waited in a proxy undid a later one |  |
 | [operators-delay-overrode-capture-times](operators-delay-overrode-capture-times.md) | Stating the true delay made `touchline ingest`'s goals show before their picture |  |
+| [ordinary-vast-lost-ads-and-beacons](ordinary-vast-lost-ads-and-beacons.md) | Five ordinary answers of an ad server lost ads or beacons |  |
 | [origin-cut-from-an-edge](origin-cut-from-an-edge.md) | `status` was green, and `drain` never ended, if the first origin could not hear an edge |  |
 | [origin-logged-a-session-url](origin-logged-a-session-url.md) | An origin logged a session's URL that was sent to it |  |
 | [outage-ends-a-recorded-playlist](outage-ends-a-recorded-playlist.md) | A 2 s outage of a recording's server ended the match |  |
+| [outage-moved-ads-over-play](outage-moved-ads-over-play.md) | After a source's outage, ads covered the match |  |
 | [outdated-handover](outdated-handover.md) | A handover that was planned for two sites made a whole shard short after the third was back |  |
 | [own-lines-taken-for-a-full-link](own-lines-taken-for-a-full-link.md) | Viewers' own lines were taken for a full link, which refused joins and made others late |  |
 | [own-tracks-taken-for-a-backup](own-tracks-taken-for-a-backup.md) | An encoder's own tracks were dropped for arriving over 1.5 s after its first |  |
+| [paging-never-ended-in-mid-upgrade](paging-never-ended-in-mid-upgrade.md) | In an upgrade from 0.5.0, `report` never ended |  |
 | [partial-bill-dated-1970](partial-bill-dated-1970.md) | `impressions --partial` dated a bill 1970 |  |
 | [parting-draws-kept-partitions-open](parting-draws-kept-partitions-open.md) | A viewer who left at once kept a partition in memory |  |
+| [passing-fault-turned-a-slate-into-403](passing-fault-turned-a-slate-into-403.md) | A passing fault turned a slate into a 403 |  |
 | [pause-in-mpeg-ts-closed-up](pause-in-mpeg-ts-closed-up.md) | A pause in a live MPEG-TS source was closed up, not filled |  |
 | [pause-outlasted-metadata](pause-outlasted-metadata.md) | After a pause of 200 segments the module counted nothing more |  |
-| [players-dialled-without-need](players-dialled-without-need.md) | A lost site made Touchline's own players dial without need |  |
 | [plain-with-time-to-spare](plain-with-time-to-spare.md) | Edges sent plain overlays with time to spare |  |
+| [players-dialled-without-need](players-dialled-without-need.md) | A lost site made Touchline's own players dial without need |  |
 | [polled-input-dated-late](polled-input-dated-late.md) | From a live HLS source, `touchline ingest` showed goals up to 4.4 s before their picture |  |
 | [power-loss-and-an-absent-origin](power-loss-and-an-absent-origin.md) | After a power loss, one origin machine that stays away stops all publishing | Open |
+| [power-loss-during-remove](power-loss-during-remove.md) | A power loss during `remove` left etcd's members waiting for each other |  |
 | [programme-map-of-several-packets](programme-map-of-several-packets.md) | A change of codec froze a live source whose programme map spans packets |  |
 | [proxy-refusal-cleared-receipts](proxy-refusal-cleared-receipts.md) | A proxy's refusal made the module drop every receipt |  |
 | [public-certificate-broke-commands](public-certificate-broke-commands.md) | A public certificate on the edges broke `backup`, `undrain` and `watch` |  |
 | [publishing-example-followed-no-redirect](publishing-example-followed-no-redirect.md) | The manual's first example published nothing when it was run again after a deletion |  |
 | [pushed-parts-became-segments](pushed-parts-became-segments.md) | Parts that were uploaded as files became segments, and counted five times |  |
+| [queue-does-not-know-whom-it-promised](queue-does-not-know-whom-it-promised.md) | Viewers who are behind make live viewers late | Open |
 | [quicker-site-took-too-many](quicker-site-took-too-many.md) | A somewhat quicker site took 1% more viewers than its margin allows |  |
 | [radar-was-mirrored](radar-was-mirrored.md) | The radar was a mirror image of real tracking, and took any unit for metres |  |
 | [rare-collapses-in-earlier-rehearsals](rare-collapses-in-earlier-rehearsals.md) | Rare results of earlier rehearsals whose causes were not shown |  |
+| [rebuilt-index-disowned-pages](rebuilt-index-disowned-pages.md) | A rebuilt index disowned pages that came back |  |
 | [receipts-part-is-a-guess](receipts-part-is-a-guess.md) | In parts, a segment that ended early earned nothing |  |
 | [recover-took-any-folder](recover-took-any-folder.md) | `recover` took a folder that was no member's, and said that it had worked |  |
 | [recovery-waited-for-an-absent-machine](recovery-waited-for-an-absent-machine.md) | Shards waited for a machine that would never come, and `remove` could not excuse it |  |
+| [redirect-taken-for-stored](redirect-taken-for-stored.md) | A bucket's redirect was taken for "stored" |  |
 | [redirects-for-a-lease-went-to-frozen-edges](redirects-for-a-lease-went-to-frozen-edges.md) | An edge with no lease redirected its viewers to frozen or equally slow edges |  |
 | [refilled-edge-healthy-before-its-flush](refilled-edge-healthy-before-its-flush.md) | An edge was healthy before its disk held what it had recovered |  |
 | [refused-crowd-took-the-room-for-a-lost-site](refused-crowd-took-the-room-for-a-lost-site.md) | A refused crowd took the room for a lost site |  |
 | [refused-drain-was-half-done](refused-drain-was-half-done.md) | A refused drain had drained all but its last name |  |
+| [refused-origin-wrote-the-map](refused-origin-wrote-the-map.md) | An origin below the floor declared every upgraded edge dead |  |
 | [refused-post-was-counted](refused-post-was-counted.md) | An ended session's post got 403, and part of it was billed |  |
+| [region-lost-during-a-replacement](region-lost-during-a-replacement.md) | Losing a region while its origin was being replaced stopped the cluster | Partly open |
 | [rehearsal-left-a-site-drained](rehearsal-left-a-site-drained.md) | An interrupted rehearsal left a real site drained |  |
 | [rehearsal-passed-a-blackout](rehearsal-passed-a-blackout.md) | A rehearsal passed although nobody got video for 37 s |  |
+| [rejoined-host-changed-its-port](rejoined-host-changed-its-port.md) | A host that joined again got no viewer of the shared URL |  |
 | [reload-brought-back-the-commentary](reload-brought-back-the-commentary.md) | A reload brought back the old commentary |  |
 | [reload-ended-the-television](reload-ended-the-television.md) | At the member limit, a phone that reloaded ended the television about half the time |  |
 | [remove-gave-up-the-last-copy](remove-gave-up-the-last-copy.md) | `remove` gave up a machine that had the last copy of a shard |  |
+| [removed-edge-served-again](removed-edge-served-again.md) | A removed edge served again after a restore or `recover empty` |  |
 | [removed-host-got-new-secrets](removed-host-got-new-secrets.md) | `rotate` wrote the new secrets for a removed host |  |
+| [removed-host-never-joined-again](removed-host-never-joined-again.md) | After an interrupted `leave`, or a `remove`, a host never joined again |  |
+| [removed-sponsor-blanked-a-package](removed-sponsor-blanked-a-package.md) | A sponsor that had left a package left some members with none |  |
 | [renamed-hls-files-were-repeated](renamed-hls-files-were-repeated.md) | `ingest` repeated video when an HLS server renamed its files |  |
 | [renumbered-hls-source-hangs-ingest](renumbered-hls-source-hangs-ingest.md) | A live HLS source that numbers its segments anew hung ingest |  |
 | [repeated-add-did-not-wait](repeated-add-did-not-wait.md) | A repeated `add` exited with 0 before the machine served |  |
+| [repeated-key-lost-a-value](repeated-key-lost-a-value.md) | A line-up that repeated a shirt number credited a goal to an opponent |  |
+| [repeated-subtitle-shown-twice](repeated-subtitle-shown-twice.md) | A repeated upload of subtitles was shown twice |  |
+| [replaced-creative-was-not-shown](replaced-creative-was-not-shown.md) | A replaced creative was not shown to those for whom it had been chosen |  |
 | [replaced-logo-was-pruned](replaced-logo-was-pruned.md) | A replaced logo was deleted while kept segments still showed it |  |
 | [replacing-session-earned-nothing-by-rewinding](replacing-session-earned-nothing-by-rewinding.md) | A session that replaced another earned nothing by rewinding |  |
 | [replacing-session-waited-for-receipts](replacing-session-waited-for-receipts.md) | A session that replaced another could go over 3 s without a receipt |  |
 | [replay-assumed-segment-lengths](replay-assumed-segment-lengths.md) | `touchline feed --video` rounded or assumed its segments' lengths |  |
+| [replay-bill-had-its-own-periods-and-rights](replay-bill-had-its-own-periods-and-rights.md) | A replay bill had none of its match's periods, rights or marks |  |
 | [replayed-goals-came-early](replayed-goals-came-early.md) | A replayed recording showed its goals before their picture |  |
+| [reports-that-mislead](reports-that-mislead.md) | A rehearsal passes what is broken, and some reports mislead | Open |
 | [requests-dated-by-an-earlier-one](requests-dated-by-an-earlier-one.md) | A connection's requests kept the arrival time of an earlier one |  |
 | [requests-that-were-misread](requests-that-were-misread.md) | Some valid requests were misread, and some invalid ones served |  |
 | [reset-clock-refused-the-certificates](reset-clock-refused-the-certificates.md) | An origin whose clock had been reset could not use etcd |  |
+| [resets-closed-a-connection-early](resets-closed-a-connection-early.md) | HTTP/2 closed a connection at 143 resets a second, where the manual allows 1,000 |  |
 | [restart-behind-the-firewall](restart-behind-the-firewall.md) | `restart` could not run with the ports opened as the manual says |  |
 | [restart-beside-a-full-disk](restart-beside-a-full-disk.md) | `restart` took an origin down while another's disk was full |  |
-| [restart-gave-up-at-one-unanswered-poll](restart-gave-up-at-one-unanswered-poll.md) | An upgrade stopped at one unanswered poll |  |
 | [restart-froze-native-players](restart-froze-native-players.md) | An encoder's restart stopped GStreamer, VLC and mpv for 17 to 37 s |  |
+| [restart-gave-up-at-one-unanswered-poll](restart-gave-up-at-one-unanswered-poll.md) | An upgrade stopped at one unanswered poll |  |
 | [restart-left-an-edge-out](restart-left-an-edge-out.md) | `restart` called itself complete with an edge on its old process |  |
+| [restart-stranded-a-site](restart-stranded-a-site.md) | With one edge down, `restart` left its site's other edge drained |  |
+| [restart-tripped-over-an-autoscaler](restart-tripped-over-an-autoscaler.md) | `restart` failed if an edge joined or left meanwhile |  |
 | [restart-trusted-its-first-look](restart-trusted-its-first-look.md) | A rolling restart acted on what it had seen at its start |  |
 | [restart-undid-a-drain](restart-undid-a-drain.md) | `restart` put back a machine that an operator had just drained |  |
 | [restarted-edge-blamed-its-links](restarted-edge-blamed-its-links.md) | An edge that started during a pause was unhealthy until the next segment |  |
 | [restarting-backup-evicts-the-live-encoder](restarting-backup-evicts-the-live-encoder.md) | A backup that kept restarting cost the live encoder a segment, and then its languages |  |
+| [restore-brought-profiles-back](restore-brought-profiles-back.md) | A restore brought back an erased member's profiles |  |
+| [restore-deleted-video-from-the-bucket](restore-deleted-video-from-the-bucket.md) | A restore deleted video from the bucket |  |
 | [restore-dropped-revocations-of-a-full-list](restore-dropped-revocations-of-a-full-list.md) | Once the list of revocations had been full, a restore undid later ones |  |
+| [restore-failed-on-a-joined-host](restore-failed-on-a-joined-host.md) | The manual's `restore` failed on a host that joined by token |  |
 | [restore-took-another-backups-ledger](restore-took-another-backups-ledger.md) | A restore took a ledger that was no part of its backup |  |
 | [restore-undoes-a-revocation](restore-undoes-a-revocation.md) | A restore undid later revocations and erasures |  |
+| [restore-waited-for-an-absent-origin](restore-waited-for-an-absent-origin.md) | A restored cluster did not start while one origin host was down |  |
+| [restore-with-an-archive-disk](restore-with-an-archive-disk.md) | With the archive on its own disk, a restore left no origin that could start |  |
+| [restore-with-no-list](restore-with-no-list.md) | Open: a restore undoes the changes of revocations that no list has |  |
+| [restored-copy-deleted-the-originals-video](restored-copy-deleted-the-originals-video.md) | A restored copy deleted the running cluster's video |  |
 | [restored-member-refused-before-the-map](restored-member-refused-before-the-map.md) | A member who had been let back in got 403 just after a restore |  |
 | [restored-twice](restored-twice.md) | After a second restore of one backup, another match's URL played and its receipt was billed |  |
 | [resumed-replay-shows-next-goal-at-once](resumed-replay-shows-next-goal-at-once.md) | `touchline feed`, run again after Ctrl-C, showed the next goal at once |  |
 | [retracted-card-made-an-own-goal](retracted-card-made-an-own-goal.md) | A retracted card still decided its player's side, so his goal was shown as an own goal |  |
+| [retracted-kick-hid-the-clock](retracted-kick-hid-the-clock.md) | A retracted shoot-out kick took the clock off air |  |
 | [revoke-ended-nothing](revoke-ended-nothing.md) | `revoke --session` said "ended" and ended nothing |  |
 | [revoked-and-still-served](revoked-and-still-served.md) | Revoked viewers were served by a cut-off edge, and through requests that were already held |  |
 | [revoked-member-joins-after-a-restore](revoked-member-joins-after-a-restore.md) | A revoked member could join just as a restored cluster started |  |
+| [revoked-session-never-listed](revoked-session-never-listed.md) | A confirmed revocation never reached the map if its node died |  |
 | [revoking-zeros-closed-a-shard](revoking-zeros-closed-a-shard.md) | Revoking a session id of zeros stopped a whole shard earning |  |
 | [rewatching-a-break-changed-its-counts](rewatching-a-break-changed-its-counts.md) | Watching a break again changed its counts |  |
+| [rewatching-abroad-moved-impressions](rewatching-abroad-moved-impressions.md) | Watching again from another country moved confirmed impressions |  |
 | [rolled-back-sole-replica](rolled-back-sole-replica.md) | An edge whose disk went back to when it was the only replica confirmed changes alone |  |
 | [room-for-a-lost-site-given-twice](room-for-a-lost-site-given-twice.md) | A dead site's viewers were given their room twice | Partly open |
+| [rotation-ended-a-restart](rotation-ended-a-restart.md) | Rotating the operator's token ended a running `restart` |  |
+| [rotation-stopped-the-local-balancer](rotation-stopped-the-local-balancer.md) | `rotate https` stopped the balancer of `touchline up` |  |
 | [rotation-to-a-two-line-token](rotation-to-a-two-line-token.md) | `rotate` took a token that no request can carry |  |
 | [rtmp-stream-key-not-checked](rtmp-stream-key-not-checked.md) | `ingest --listen` put a caller with the wrong RTMP stream key on air |  |
+| [runbook-could-not-find-a-later-goal](runbook-could-not-find-a-later-goal.md) | The runbook's cure for a wrong event failed after 1,000 events |  |
+| [screen-limit-cannot-tell-players-apart](screen-limit-cannot-tell-players-apart.md) | Open: the screen limit cannot tell players apart |  |
 | [seal-ahead-of-its-events](seal-ahead-of-its-events.md) | An origin that had missed a backlog of events crashed at the next segment |  |
+| [second-cue-outlived-the-return](second-cue-outlived-the-return.md) | A second cue kept ads on after the source's return |  |
 | [second-fallback-was-the-lost-neighbour](second-fallback-was-the-lost-neighbour.md) | A stock player's second fallback was the other lost site |  |
 | [second-loss-of-disks-unreported](second-loss-of-disks-unreported.md) | A second loss of most of a shard's disks was not reported |  |
+| [second-yellow-stayed-on-air](second-yellow-stayed-on-air.md) | "Second yellow card" stayed on air after the first card was taken back |  |
+| [seek-changed-other-things](seek-changed-other-things.md) | A seek undid the viewer's subtitles, pause and speed |  |
 | [session-read-past-the-bill](session-read-past-the-bill.md) | A node with no totals yet gave a session's live runs, though the match had a bill |  |
 | [shaka-kept-returning-to-a-lost-site](shaka-kept-returning-to-a-lost-site.md) | In low latency, Shaka dropped half of its frames for as long as its site was down | Partly open |
 | [shaka-lost-its-first-seek](shaka-lost-its-first-seek.md) | Shaka stopped after 12 s when it was opened at the very start of a match | Partly open |
 | [shootout-goals-joined-the-score](shootout-goals-joined-the-score.md) | Goals in the shoot-out turned 3–3 into 7–5 |  |
 | [short-last-segment-of-a-twin](short-last-segment-of-a-twin.md) | A twin's short last segment cost the rest of that segment |  |
+| [short-segment-passed-a-cap](short-segment-passed-a-cap.md) | A short first segment made a package pass its cap | Partly open |
 | [short-shards](short-shards.md) | Nothing said when shards were safe again, so one site's fault lost confirmed impressions |  |
 | [short-turns-starved-handshakes](short-turns-starved-handshakes.md) | A run of very short turns starved handshakes |  |
 | [silence-beat-a-twins-sound](silence-beat-a-twins-sound.md) | A twin's silence beat the other's sound |  |
 | [silent-name-server-kept-an-origin-out](silent-name-server-kept-an-origin-out.md) | While one of two name servers was silent, a restarted origin host did not rejoin |  |
+| [silent-site-stalled-nginx](silent-site-stalled-nginx.md) | One silent site stalled nginx for every viewer |  |
+| [silent-tracker-held-up-all-beacons](silent-tracker-held-up-all-beacons.md) | One silent tracker held up everyone else's beacons |  |
 | [single-file-dash-stops-short](single-file-dash-stops-short.md) | `ingest` hung on a single-file DASH recording, or lost a segment of it |  |
+| [site-drain-missed-a-new-edge](site-drain-missed-a-new-edge.md) | `drain SITE` said "safe to stop" while a new edge there served |  |
+| [slow-bucket-lost-video](slow-bucket-lost-video.md) | A bucket that was slow or down lost video |  |
 | [slow-disk-under-etcds-leader](slow-disk-under-etcds-leader.md) | One slow disk under etcd's leader made video late for every viewer |  |
 | [slow-founder-needed-both-others](slow-founder-needed-both-others.md) | An etcd member that fell behind at the founding needed both of the others |  |
 | [slow-lines-hide-a-full-shared-link](slow-lines-hide-a-full-shared-link.md) | Viewers' slow lines hide that a shared link is full | Open |
@@ -270,32 +417,55 @@ An entry that is not marked open may still end with a part that remains.
 | [stale-read-kept-an-origin-out](stale-read-kept-an-origin-out.md) | One stale read from etcd would keep an origin out, or be believed |  |
 | [stall-closed-a-segment-short](stall-closed-a-segment-short.md) | A stall of 1.7 s lost the rest of a segment in parts |  |
 | [stall-ended-the-television](stall-ended-the-television.md) | While video stalled, a phone that reloaded ended a television that was waiting |  |
+| [standby-kept-its-vote-for-a-second](standby-kept-its-vote-for-a-second.md) | Going from five origins to four left a region half of the votes for a second |  |
 | [status-was-green-while-broken](status-was-green-while-broken.md) | The status was `ok` while edges, etcd members, totals or the feed were in trouble |  |
 | [status-was-slow-in-trouble](status-was-slow-in-trouble.md) | `touchline status` was slow just when something was wrong |  |
+| [stepping-back-looked-shared](stepping-back-looked-shared.md) | A viewer who stepped back was named as a sharer |  |
+| [stock-players-ads-were-in-no-figure](stock-players-ads-were-in-no-figure.md) | Ads that stock players got were in no figure |  |
 | [stolen-time](stolen-time.md) | A hypervisor's delays were taken for a full link |  |
 | [stretches-from-the-wrong-replica](stretches-from-the-wrong-replica.md) | A reading by stretch lacked confirmed impressions, and billed unconfirmed ones instead |  |
+| [subtitles-at-a-discontinuity](subtitles-at-a-discontinuity.md) | `ingest` lost or moved subtitles at an HLS discontinuity |  |
+| [subtitles-late-after-a-change-of-format](subtitles-late-after-a-change-of-format.md) | After a change of format, hls.js showed subtitles late |  |
+| [subtitles-late-by-the-first-timestamp](subtitles-late-by-the-first-timestamp.md) | Subtitles were late by the encoder's first timestamp |  |
 | [sudden-crowd-downloads-and-silent-site](sudden-crowd-downloads-and-silent-site.md) | A sudden crowd, others' downloads, or a site that goes silent during slow bursts | Partly open |
 | [sudden-squeeze-and-long-backlog](sudden-squeeze-and-long-backlog.md) | Video is still late after a sudden squeeze, and after a long stall on slow hosts | Partly open |
 | [survey-with-another-date](survey-with-another-date.md) | Stretches and exports were shown under a date that they were not read with |  |
+| [tags-for-no-break-showed-ads](tags-for-no-break-showed-ads.md) | Tags that mean no break put ads over play |  |
 | [takeover-began-with-silence](takeover-began-with-silence.md) | A takeover could begin with two seconds of silence |  |
 | [takeover-gap-with-long-segments](takeover-gap-with-long-segments.md) | With 6 s segments a backup's takeover lost 5 s of video |  |
 | [test-read-the-clock-too-soon](test-read-the-clock-too-soon.md) | A test read the clock before the answer that it compared with it |  |
 | [the-balancer-of-up-dropped-content-encoding](the-balancer-of-up-dropped-content-encoding.md) | The balancer of `touchline up` dropped `Content-Encoding` |  |
 | [three-replaced-origin-machines](three-replaced-origin-machines.md) | Three replaced origin machines looked like a first start |  |
+| [timeline-had-no-goals](timeline-had-no-goals.md) | The timeline listed no goals unless the match had an archive |  |
 | [tls-ends-and-old-secrets](tls-ends-and-old-secrets.md) | An end of TCP passed for the end of a TLS response, and the first secrets outlived a key update |  |
 | [token-lists-misread](token-lists-misread.md) | A token with 256 sponsors as text was refused, and three other claims were misread |  |
 | [top-speed-was-the-cap](top-speed-was-the-cap.md) | Real tracking gave most players a top speed of 45.0 km/h |  |
 | [totals-dated-by-an-old-copy](totals-dated-by-an-old-copy.md) | An origin that had just got etcd back gave totals that were dated 25 days ago |  |
 | [track-names-that-count-on](track-names-that-count-on.md) | With 11 or more tracks, viewers got another language's commentary |  |
 | [trick-play-as-a-rendition](trick-play-as-a-rendition.md) | A trick-play track was offered as a rendition |  |
+| [trimmed-page-stopped-a-restored-replay](trimmed-page-stopped-a-restored-replay.md) | A trimmed page stopped a restored replay |  |
 | [twin-far-ahead-lost-segments](twin-far-ahead-lost-segments.md) | A twin that ran far ahead lost segments |  |
+| [twin-takeover-counted-as-a-discontinuity](twin-takeover-counted-as-a-discontinuity.md) | A twin's takeover counts in a match's gauge of discontinuities |  |
 | [twins-by-a-black-frame](twins-by-a-black-frame.md) | A black frame made twins of two sources |  |
+| [twins-stalled-between-regions](twins-stalled-between-regions.md) | Losing an encoder with its region stalled viewers |  |
 | [two-clocks-closed-a-match](two-clocks-closed-a-match.md) | Two wrong clocks made a bill final, and later receipts were confirmed and never counted |  |
 | [two-functions-of-one-name](two-functions-of-one-name.md) | Two functions of one name counted a backlog |  |
+| [two-matches-shared-a-folder](two-matches-shared-a-folder.md) | After a restore, two matches shared a folder in the bucket |  |
 | [two-restarts-or-restores](two-restarts-or-restores.md) | Two `restart`s stopped two origins, and two `restore`s lost files |  |
 | [unchanged-write-lost-to-an-older-one](unchanged-write-lost-to-an-older-one.md) | A confirmed write that changed nothing was undone by an older, abandoned one |  |
 | [undecodable-picture-stops-publishing](undecodable-picture-stops-publishing.md) | A picture that did not decode stopped all publishing, and lost the sound |  |
+| [unfinished-edit-stopped-a-joined-host](unfinished-edit-stopped-a-joined-host.md) | An unfinished edit of the settings stopped a joined host at its next start |  |
 | [unknown-preferences-wait-for-plain](unknown-preferences-wait-for-plain.md) | After a loss of disks, earlier viewers waited 2 s for their first plain segment |  |
+| [unread-answers-pinned-gigabytes](unread-answers-pinned-gigabytes.md) | One session that read nothing took gigabytes of an edge's memory |  |
+| [unusable-bucket-key-was-silent](unusable-bucket-key-was-silent.md) | An unusable key lost a replay while the status was green |  |
+| [up-waited-for-each-removed-edge](up-waited-for-each-removed-edge.md) | `up` waited a second for each removed edge |  |
+| [upgrade-ends-a-splice-insert-early](upgrade-ends-a-splice-insert-early.md) | An ad's end can end a `splice_insert` early during an upgrade |  |
+| [upgrade-lost-a-breaks-return](upgrade-lost-a-breaks-return.md) | A break's early return was lost during an upgrade |  |
+| [upgrade-stalled-a-stream-that-starts-late](upgrade-stalled-a-stream-that-starts-late.md) | A rolling upgrade stalled a stream whose timestamps start late |  |
+| [upgraded-host-kept-its-token](upgraded-host-kept-its-token.md) | A host that joined under 0.6.0 lost touch when the operator's token was rotated |  |
+| [upgraded-keys-lacked-secrets](upgraded-keys-lacked-secrets.md) | After an upgrade, `secrets.json` lacked the CDN's secrets |  |
+| [usual-delay-was-critical](usual-delay-was-critical.md) | The usual delay of whole HD segments fired a critical alert |  |
+| [var-check-swallowed-a-banner](var-check-swallowed-a-banner.md) | An open VAR check swallowed a goal's banner |  |
 | [video-lost-at-a-stall](video-lost-at-a-stall.md) | Video is lost at a stall in parts, at a takeover, and in a long outage |  |
 | [video-never-ended](video-never-ended.md) | Now and then the player module never reached the end of a match |  |
 | [videojs-gives-up-before-the-first-segment](videojs-gives-up-before-the-first-segment.md) | video.js gives up if it is opened long before a match's first segment | Open |
@@ -305,8 +475,10 @@ An entry that is not marked open may still end with a part that remains.
 | [viewers-counted-twice](viewers-counted-twice.md) | The status counted a viewer who fails over twice |  |
 | [viewers-sent-into-a-crowd](viewers-sent-into-a-crowd.md) | Viewers were sent to an edge whose accept queue a crowd had filled |  |
 | [wait-outlasted-by-a-fetch](wait-outlasted-by-a-fetch.md) | A request whose base was still being fetched got no answer at the end of its `wait` |  |
+| [waiting-stream-was-a-slow-reader](waiting-stream-was-a-slow-reader.md) | Over HTTP/2, an answer that waited its turn was reset as a slow reader |  |
 | [warm-up-stayed-in-the-figures](warm-up-stayed-in-the-figures.md) | The warm-up stayed in the figures if the kick-off joined the feed over 5 s late |  |
 | [watch-left-at-an-old-segment](watch-left-at-an-old-segment.md) | `watch` left a live match when its next segment was too old |  |
+| [watch-page-dead-ends](watch-page-dead-ends.md) | The watch page had dead ends, and gave wrong reasons |  |
 | [watch-page-misstated-choices](watch-page-misstated-choices.md) | The watch page's pickers and messages disagreed with the service |  |
 | [watch-page-shut-out-tokens](watch-page-shut-out-tokens.md) | The watch page shut out members whose `sponsors` claim was `*`, or had a namespace |  |
 | [watch-saved-no-init](watch-saved-no-init.md) | `touchline watch --output` saved a file that nothing could play |  |
