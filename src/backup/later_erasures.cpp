@@ -24,7 +24,13 @@ std::function<bool(member_id, match_id)> carry_erasures(origin::stored_keys& key
     then.pages.add(share(keys.at(origin::page_key(id))));
   }
   const member_id all = cluster::erasure_key(cluster::everybody);
-  const bool lost_before = then.of(all).revoked;
+  const cluster::member_standing lost = then.of(all);
+  if (lost.revoked) {
+    cluster::merge_revocations(
+        *then.map.mutable_revocations(),
+        cluster::next_entry(then.map, then.pages, cluster::earlier_loss_key(), true, lost.changed_ms),
+        lost.epoch);
+  }
   cluster::merge_revocations(*then.map.mutable_revocations(),
                              cluster::next_entry(then.map, then.pages, all, true, 0), then.map.epoch() + 1);
   keys[origin::map_key] = cluster::stored_form(then.map);
@@ -35,8 +41,8 @@ std::function<bool(member_id, match_id)> carry_erasures(origin::stored_keys& key
     for (const auto& [id, bytes] : later->pages) {
       now.pages.add(bytes);
     }
-    // A list that began with a restore that had none lacks what was lost then.
-    if (!lost_before && !now.of(all).revoked) {
+    // A list that began since the backup, with a restore that had none, lacks what was lost then.
+    if (!now.of(all).revoked || now.of(all).changed_ms == lost.changed_ms) {
       later->merge({cluster::next_entry(then.map, then.pages, all, false, 0)});
     }
   }

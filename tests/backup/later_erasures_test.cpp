@@ -1,0 +1,54 @@
+#include "backup/later_erasures.h"
+
+#include <gtest/gtest.h>
+
+#include "cluster/lasting_decisions.h"
+#include "origin/etcd/store_locator.h"
+
+namespace touchline::backup {
+namespace {
+
+/// The map once the origins have taken in the hosts' list, ten epochs after the backup.
+cluster::cluster_map restored(const cluster::cluster_map& saved,
+                              std::optional<cluster::revocation_backup> list) {
+  origin::stored_keys keys;
+  keys[origin::map_key] = cluster::stored_form(saved);
+  carry_erasures(keys, list);
+  cluster::cluster_map map = map_in(keys);
+  if (list) {
+    cluster::merge_revocations(*map.mutable_revocations(), list->entries, map.epoch() + 1);
+  }
+  map.set_epoch(map.epoch() + 10);
+  return map;
+}
+
+cluster::cluster_map restored_with_no_list() {
+  cluster::cluster_map map;
+  map.add_nodes()->set_role(cluster::origin);
+  map.set_epoch(10);
+  return restored(map, std::nullopt);
+}
+
+bool names_its_member(const cluster::cluster_map& map, std::uint32_t join_epoch) {
+  session_id session{};
+  session.join_epoch = join_epoch;
+  return !cluster::is_erased(cluster::map_view(0, map), 7, 1, session);
+}
+
+TEST(later_erasures, a_restore_with_a_list_forgets_only_whom_an_earlier_one_with_none_forgot) {
+  cluster::cluster_map map = restored_with_no_list();
+  for (int round = 0; round < 3; ++round) {
+    map = restored(map, cluster::revocation_backup{map.revocations()});
+    EXPECT_FALSE(names_its_member(map, 10));
+    EXPECT_TRUE(names_its_member(map, 15));
+  }
+}
+
+TEST(later_erasures, a_list_that_began_after_the_backup_brings_back_no_member) {
+  const cluster::cluster_map saved = restored_with_no_list();
+  const cluster::revocation_backup list{restored(saved, std::nullopt).revocations()};
+  EXPECT_FALSE(names_its_member(restored(saved, list), 15));
+}
+
+}  // namespace
+}  // namespace touchline::backup
