@@ -26,7 +26,7 @@ class old_video : public ::testing::Test {
     const shared_bytes bytes = archived.at(asked.wanted().hash());
     link_free_ms = std::max(link_free_ms, cluster.world.now_ms()) + (std::ssize(*bytes) / 12'500);
     longest_queue_ms = std::max(longest_queue_ms, link_free_ms - cluster.world.now_ms());
-    cluster.world.at(link_free_ms, [done, bytes] { done(archive::found, bytes); });
+    cluster.world.at(link_free_ms + bucket_ms, [done, bytes] { done(archive::found, bytes); });
   }
 
   std::string store(std::string bytes) {
@@ -47,6 +47,7 @@ class old_video : public ::testing::Test {
   std::list<archive_link> servers;
   std::map<std::string, shared_bytes> archived;  // a page has no hash
   std::map<archive::outcome, int> answers;
+  millis bucket_ms = 0;
   millis link_free_ms = 0;
   millis longest_queue_ms = 0;
 };
@@ -62,6 +63,16 @@ TEST_F(old_video, never_puts_a_second_of_bytes_ahead_of_live_video) {
   EXPECT_EQ(answers[archive::found] + answers[archive::failed], 60);
 }
 
+TEST_F(old_video, keeps_up_with_ten_viewers_though_the_bucket_is_slow) {
+  bucket_ms = 550;
+  for (int number = 0; number < 50; ++number) {
+    read(cluster.edges[number % 4], store(std::to_string(number) + std::string(700'000, 'v')));
+    cluster.world.run_for(200);
+  }
+  cluster.world.run_for(4000);
+  EXPECT_EQ(answers[archive::found], 50);
+}
+
 TEST_F(old_video, comes_though_the_gateway_freezes) {
   cluster.world[cluster.edges.back()].pause();
   for (int number = 0; number < 12; ++number) {
@@ -69,6 +80,32 @@ TEST_F(old_video, comes_though_the_gateway_freezes) {
   }
   cluster.world.run_for(3000);
   EXPECT_EQ(answers[archive::found], 12);
+}
+
+TEST_F(old_video, comes_though_the_gateway_reaches_no_origin) {
+  auto& host = cluster.world[cluster.edges.back()];
+  servers.emplace_back(host, host,
+                       [](node_id /*from*/, const archive::request& /*asked*/,
+                          const archive_link::callback& done) { done(archive::lacking, nullptr); });
+  for (int number = 0; number < 36; ++number) {
+    read(cluster.edges[number % 3], store(std::to_string(number / 3)));
+  }
+  cluster.world.run_for(900);
+  EXPECT_EQ(answers[archive::found], 36);
+}
+
+TEST_F(old_video, a_gateway_that_reaches_no_origin_says_so_at_once) {
+  for (const node_id id : cluster.origins) {
+    cluster.kill(id);
+  }
+  auto& host = cluster.world[cluster.edges.front()];
+  archive::request asked;
+  *asked.mutable_wanted() = archive::item_at(first, 0);
+  servers.emplace_back(host, host, nullptr)
+      .ask(asked, {cluster.edges.back()},
+           [this](archive::outcome result, const shared_bytes& /*bytes*/) { ++answers[result]; });
+  cluster.world.run_for(100);
+  EXPECT_EQ(answers[archive::lacking], 1);
 }
 
 TEST_F(old_video, comes_from_a_site_peer_while_every_origin_is_down) {

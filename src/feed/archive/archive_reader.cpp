@@ -18,6 +18,29 @@ std::string key_of(const archive::item& wanted) {
   return wanted.hash().empty() ? wanted.SerializeAsString() : wanted.hash();
 }
 
+bool is_cut_off(const cluster::map_view& view, const rpc::transport& peers) {
+  return std::ranges::all_of(view.origins(), [&peers](node_id origin) { return peers.unreachable(origin); });
+}
+
+std::vector<node_id> origins_for(const cluster::map_view& view, const std::string& key) {
+  std::vector<node_id> origins = view.origins();
+  std::ranges::sort(origins, {}, [&key](node_id node) { return util::stable_hash(key, node); });
+  return origins;
+}
+
+/// A gateway that reaches no origin answers `lacking`, which tells the edge that asked to fetch for itself.
+/// Any other refusal stands, or a busy site would outrun its budget.
+archive_link::callback if_lacking(fetch_queue::fetch instead, archive_link::callback done) {
+  return [instead = std::move(instead), done = std::move(done)](archive::outcome result,
+                                                                const shared_bytes& bytes) {
+    if (result == archive::lacking) {
+      instead(done);
+    } else {
+      done(result, bytes);
+    }
+  };
+}
+
 }  // namespace
 
 archive_reader::archive_reader(util::scheduler& clock, rpc::transport& peers, const cluster::map_view& view,
@@ -100,11 +123,12 @@ void archive_reader::read(const archive::item& wanted, bool for_site_peer, archi
     done(archive::found, bytes);
     return;
   }
-  const auto ask = [this, wanted, key, for_site_peer](const archive_link::callback& then) {
-    archive::request asked;
-    *asked.mutable_wanted() = wanted;
-    link_.ask_among(asked, std::bind_front(&archive_reader::sources_of, this, key, for_site_peer), then);
-  };
+  const bool is_gateway = gateway() == view_.self();
+  const bool cut_off = is_cut_off(view_, peers_);
+  if (for_site_peer && is_gateway && cut_off) {
+    done(archive::lacking, nullptr);
+    return;
+  }
   auto keep = [this, key, done = std::move(done)](archive::outcome result, const shared_bytes& bytes) {
     if (bytes) {
       bytes_.put(key, bytes, bytes->size());
@@ -114,20 +138,36 @@ void archive_reader::read(const archive::item& wanted, bool for_site_peer, archi
     failures_.Increment(result == archive::failed ? 1 : 0);
     done(result, bytes);
   };
-  // A page is small, and a viewer needs it before anything else.
-  if (gateway() != view_.self() || wanted.hash().empty()) {
-    ask(std::move(keep));
-    return;
+  archive::request asked;
+  *asked.mutable_wanted() = wanted;
+  const auto ask_origins = [this, asked, key](const archive_link::callback& then) {
+    link_.ask(asked, origins_for(view_, key), then);
+  };
+  // The first may join another reader's open call to the gateway, and get its answer.
+  const auto from_origins = [ask_origins](const archive_link::callback& then) {
+    ask_origins(if_lacking(ask_origins, then));
+  };
+  const auto fetch_here = [this, wanted, key, from_origins](const archive_link::callback& then) {
+    if (wanted.hash().empty()) {  // a page is small, and a viewer needs it before anything else
+      from_origins(then);
+    } else {
+      queue_.add(wanted.SerializeAsString(),
+                 std::bind_front(&archive_reader::fetch_for_site, this, key, from_origins), then);
+    }
+  };
+  if (is_gateway && !cut_off) {
+    fetch_here(std::move(keep));
+  } else {
+    link_.ask_among(asked, std::bind_front(&archive_reader::sources_of, this, key, for_site_peer),
+                    if_lacking(fetch_here, std::move(keep)));
   }
-  queue_.add(wanted.SerializeAsString(), std::bind_front(&archive_reader::fetch_for_site, this, key, ask),
-             std::move(keep));
 }
 
 // A site that is cut off from the origins may still get recent video as it gets the feed, from its
 // neighbours.
 void archive_reader::fetch_for_site(const std::string& hash, const fetch_queue::fetch& from_origins,
                                     const archive_link::callback& done) {
-  if (std::ranges::all_of(view_.origins(), [this](node_id origin) { return peers_.unreachable(origin); })) {
+  if (is_cut_off(view_, peers_)) {
     feed_.fetch(hash,
                 [done](const shared_bytes& bytes) { done(bytes ? archive::found : archive::failed, bytes); });
   } else {
@@ -146,19 +186,21 @@ node_id archive_reader::gateway() const {
 // A site peer's request only ever goes on to a higher id, so edges that disagree about who is alive form no
 // loop.
 std::vector<node_id> archive_reader::sources_of(const std::string& key, bool for_site_peer) const {
-  const auto rank = [&key](node_id node) { return util::stable_hash(key, node); };
-  if (gateway() == view_.self()) {
-    std::vector<node_id> origins = view_.origins();
-    std::ranges::sort(origins, {}, rank);
-    return origins;
+  const bool is_gateway = gateway() == view_.self();
+  if (is_gateway && (for_site_peer || !is_cut_off(view_, peers_))) {
+    return origins_for(view_, key);
   }
-  node_id owner = view_.self();
-  for (const node_id site_peer : view_.machines_of(view_.own_site())) {
-    if (!for_site_peer && site_.alive(site_peer) && rank(site_peer) < rank(owner)) {
-      owner = site_peer;
+  std::optional<node_id> owner;
+  for (const node_id edge : view_.machines_of(view_.own_site())) {
+    if (!for_site_peer && site_.alive(edge) && (!is_gateway || edge != view_.self()) &&
+        (!owner || util::stable_hash(key, edge) < util::stable_hash(key, *owner))) {
+      owner = edge;
     }
   }
-  return {owner == view_.self() ? gateway() : owner};
+  if (owner && *owner != view_.self()) {
+    return {*owner};
+  }
+  return is_gateway ? std::vector<node_id>() : std::vector{gateway()};
 }
 
 void archive_reader::read_and_recall(const match& of, const archive::item& wanted, callback done) {

@@ -30,6 +30,7 @@ void fetch_queue::advance() {
   const millis now_ms = clock_.now_ms();
   while (!waiting_.empty()) {
     const millis left_ms = waiting_.front().added_ms + max_wait_ms - now_ms;
+    const bool alone = window_.is_idle();
     if (left_ms > 0 && !window_.try_begin()) {
       timer_.once(left_ms, [this] { advance(); });
       return;
@@ -40,10 +41,10 @@ void fetch_queue::advance() {
       finish(next.key, archive::failed, nullptr);
       continue;
     }
-    next.begin([this, key = next.key, now_ms](archive::outcome result, const shared_bytes& bytes) {
+    next.begin([this, key = next.key, now_ms, alone](archive::outcome result, const shared_bytes& bytes) {
       window_.end();
       if (bytes) {
-        on_fetched(bytes->size(), clock_.now_ms() - now_ms);
+        on_fetched(bytes->size(), clock_.now_ms() - now_ms, alone);
       }
       finish(key, result, bytes);
       timer_.once(0, [this] { advance(); });
@@ -53,11 +54,13 @@ void fetch_queue::advance() {
 
 // A fetch that was slow while nothing else is arriving waited for an origin or a bucket, and not for the
 // link.
-void fetch_queue::on_fetched(std::size_t bytes, millis took_ms) {
+void fetch_queue::on_fetched(std::size_t bytes, millis took_ms, bool began_alone) {
+  unloaded_ms_ = began_alone ? took_ms : std::min(unloaded_ms_, took_ms);
+  const millis queued_ms = took_ms - unloaded_ms_;
   window_.note_size(bytes);
-  if (const std::size_t budget = window_.budget_bytes(); took_ms <= slow_ms && !waiting_.empty()) {
+  if (const std::size_t budget = window_.budget_bytes(); queued_ms <= slow_ms && !waiting_.empty()) {
     window_.set_budget_bytes(std::min(budget + (bytes / 2), max_budget_bytes));
-  } else if (took_ms > slow_ms && peers_.receiving(rpc::channel::archive_bulk)) {
+  } else if (queued_ms > slow_ms && peers_.receiving(rpc::channel::archive_bulk)) {
     window_.set_budget_bytes(std::max(budget / 2, min_budget_bytes));
   }
 }

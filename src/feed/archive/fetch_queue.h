@@ -27,7 +27,7 @@ class fetch_queue {
   };
 
   void advance();
-  void on_fetched(std::size_t bytes, millis took_ms);
+  void on_fetched(std::size_t bytes, millis took_ms, bool began_alone);
   void finish(const std::string& key, archive::outcome result, const shared_bytes& bytes);
 
   util::scheduler& clock_;
@@ -35,6 +35,7 @@ class fetch_queue {
   rpc::fetch_window window_;
   std::deque<entry> waiting_;
   std::map<std::string, std::vector<archive_link::callback>> callers_;
+  millis unloaded_ms_ = 0;  // the quickest fetch since one last began alone
   util::timer timer_;
 };
 
