@@ -262,6 +262,20 @@ TEST_P(screens, known_issue_screens_that_play_far_apart_are_not_found) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(sent, 2), "");
 }
 
+TEST_P(screens, known_issue_screens_that_play_behind_a_segment_that_they_copied_are_not_found) {
+  crowd.run_s(70);
+  const auto behind = [this](segment_number newest) {
+    clients(12, 1)(newest - 30);
+    for (int copy = 0; newest % 4 == 0 && copy < 3; ++copy) {
+      ask(1, newest);
+    }
+  };
+  watch(4, [this](segment_number newest) { clients(12, 1)(newest); });
+  watch(30, behind);
+  const double sent = watch(10, behind);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(sent, 2), "");
+}
+
 TEST_P(screens, known_issue_one_that_goes_on_taking_every_segment_three_times_is_held) {
   watch(40, [this](segment_number newest) {
     for (const segment_number behind : {2, 1, 0}) {
