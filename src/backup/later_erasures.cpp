@@ -15,10 +15,22 @@ struct whole_list {
   }
 };
 
+whole_list opened(const std::optional<cluster::revocation_backup>& saved) {
+  whole_list list;
+  if (saved) {
+    *list.map.mutable_revocations() = saved->entries;
+    for (const auto& [id, bytes] : saved->pages) {
+      list.pages.add(bytes);
+    }
+  }
+  return list;
+}
+
 }  // namespace
 
-std::function<bool(member_id, match_id)> carry_erasures(origin::stored_keys& keys,
-                                                        std::optional<cluster::revocation_backup>& later) {
+std::function<bool(member_id, match_id)> carry_erasures(
+    origin::stored_keys& keys, std::optional<cluster::revocation_backup>& later,
+    std::optional<cluster::revocation_backup> operators_list) {
   whole_list then{map_in(keys)};
   for (const cluster::page_id id : then.map.revocation_pages()) {
     then.pages.add(share(keys.at(origin::page_key(id))));
@@ -35,17 +47,19 @@ std::function<bool(member_id, match_id)> carry_erasures(origin::stored_keys& key
                              cluster::next_entry(then.map, then.pages, all, true, 0), then.map.epoch() + 1);
   keys[origin::map_key] = cluster::stored_form(then.map);
 
-  whole_list now;
-  if (later) {
-    *now.map.mutable_revocations() = later->entries;
-    for (const auto& [id, bytes] : later->pages) {
-      now.pages.add(bytes);
-    }
-    // A list that began since the backup, with a restore that had none, lacks what was lost then.
-    if (!now.of(all).revoked || now.of(all).changed_ms == lost.changed_ms) {
-      later->merge({cluster::next_entry(then.map, then.pages, all, false, 0)});
-    }
+  // A list that began since the backup, with a restore that had none, lacks what was lost then.
+  const auto is_whole = [&](const std::optional<cluster::revocation_backup>& list) {
+    const cluster::member_standing loss = opened(list).of(all);
+    return list && (!loss.revoked || loss.changed_ms == lost.changed_ms);
+  };
+  const bool lifts = is_whole(later) || is_whole(operators_list);
+  if (operators_list) {
+    (later ? *later : later.emplace()).merge(*std::move(operators_list));
   }
+  if (later && lifts) {
+    later->merge({cluster::next_entry(then.map, then.pages, all, false, 0)});
+  }
+  whole_list now = opened(later);
   return [then = std::move(then), now = std::move(now)](member_id member, match_id match) {
     const auto is_later = [&](member_id key) { return now.of(key).changed_ms > then.of(key).changed_ms; };
     return is_later(cluster::erasure_key(member)) || is_later(cluster::erasure_key(member, match));

@@ -193,7 +193,7 @@ bool restore_backup(const fs::path& folder, const std::vector<cluster::node_sett
   owner.store = util::stable_hash(owner.store, attempt);
   std::vector<const cluster::node_settings*> unwritten;
   std::list<util::file_lock> locks;
-  std::optional<cluster::revocation_backup> later = std::move(operators_list);
+  std::optional<cluster::revocation_backup> later;
   for (const cluster::node_settings& node : nodes) {
     if (node.owner.cluster_id != owner.cluster_id) {
       throw std::runtime_error(
@@ -217,7 +217,7 @@ bool restore_backup(const fs::path& folder, const std::vector<cluster::node_sett
     }
   }
   store_contents store = read_store(from, nodes.front().roster, policy, claim);
-  store.erased_since = carry_erasures(store.keys, later);
+  store.erased_since = carry_erasures(store.keys, later, std::move(operators_list));
   if (!nodes.front().archive.url.empty() && shares_bucket(store.keys)) {
     log::warn(
         "the cluster that made this backup may still be running, so this one will delete none of those "

@@ -10,10 +10,11 @@ namespace {
 
 /// The map once the origins have taken in the hosts' list, ten epochs after the backup.
 cluster::cluster_map restored(const cluster::cluster_map& saved,
-                              std::optional<cluster::revocation_backup> list) {
+                              std::optional<cluster::revocation_backup> list,
+                              std::optional<cluster::revocation_backup> operators_list = {}) {
   origin::stored_keys keys;
   keys[origin::map_key] = cluster::stored_form(saved);
-  carry_erasures(keys, list);
+  carry_erasures(keys, list, std::move(operators_list));
   cluster::cluster_map map = map_in(keys);
   if (list) {
     cluster::merge_revocations(*map.mutable_revocations(), list->entries, map.epoch() + 1);
@@ -42,6 +43,12 @@ TEST(later_erasures, a_restore_with_a_list_forgets_only_whom_an_earlier_one_with
     EXPECT_FALSE(names_its_member(map, 10));
     EXPECT_TRUE(names_its_member(map, 15));
   }
+}
+
+TEST(later_erasures, the_operators_list_mends_an_attempt_that_had_none) {
+  const cluster::cluster_map saved = restored_with_no_list();
+  const cluster::revocation_backup list{restored(saved, std::nullopt).revocations()};
+  EXPECT_TRUE(names_its_member(restored(saved, list, cluster::revocation_backup()), 15));
 }
 
 TEST(later_erasures, a_list_that_began_after_the_backup_brings_back_no_member) {
