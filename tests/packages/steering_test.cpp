@@ -377,6 +377,19 @@ TEST(packages, a_goal_is_reached_by_its_time_and_hardly_passed) {
   }
 }
 
+TEST(packages, known_issue_a_small_goal_that_is_due_within_three_turns_is_short_at_its_time) {
+  double least = 1500;
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    sold_match match(R"({"goals_by_s":90,"sponsors":[{"sponsor":"zest","goal":1500},{"sponsor":"house"}]})",
+                     seed);
+    match.play(5);
+    match.join(100);
+    match.play(40);
+    least = std::min(least, match.total(zest));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(least, 1500), "");
+}
+
 TEST(packages, a_met_goal_gets_nothing_from_later_sessions_that_go_back) {
   sold_match match(R"({"rotate_s":4,"sponsors":[{"sponsor":"zest","goal":300},{"sponsor":"house"}]})");
   match.join(30);
