@@ -16,6 +16,8 @@ Replicas refuse nothing. The proposer reads from their answers whether it was ou
 An edge settles a viewer's decision as soon as the server answers, and so waits for nothing at the break. It offers the house ads for those who are still undecided when the break is announced.
 A viewer who arrives between breaks costs one read of a few dozen bytes from each replica, and no write. One who arrives in a break costs one or two flushes, or more if a rival outbids it.
 
+The sessions of a shard share their calls, since [a call for each viewer overloaded the edges](bugs/undecided-viewers-overloaded-a-break.md).
+
 While some replicas run 0.6.0 they forget promises, and the old race remains until they are upgraded.
 
 ## The beacons

@@ -7,6 +7,7 @@
 #include "edge/simulated_cluster.h"
 #include "edge/simulated_network.h"
 #include "media/segment_template.h"
+#include "model/tunables.h"
 #include "sessions/client/batches.h"
 #include "support/ffmpeg.h"
 
@@ -347,6 +348,44 @@ TEST(ad_failover, its_bytes_do_not_depend_on_the_servers_answer) {
   EXPECT_NEAR(bytes_with(30'000), bytes_with(0), 2000);
 }
 
+/// Every third viewer has a pod of its own already, and the replicas have never heard of the rest.
+TEST(ad_failover, a_crowd_is_settled_in_shared_calls_and_each_viewer_keeps_its_own_pod) {
+  static constexpr std::uint64_t viewers = 300;
+  const auto bytes_with = [](millis gap_ms) {
+    simulated_cluster cluster({.sites = edge_count});
+    std::uint64_t settled = 0;
+    const auto pod_of = [](std::uint64_t viewer) { return viewer % 3 == 0 ? std::to_string(viewer) : ""; };
+    const auto settle = [&](node_id at, std::uint64_t viewer, const std::string& offer) {
+      session_claims session;
+      session.match = simulated_cluster::match;
+      session.session.random = 1000 + viewer;
+      cluster.edges[at].core.context().sessions.settle_ads(
+          session, {.break_number = 1}, {.ads = offer}, [&, viewer](const sessions::ads_result& result) {
+            EXPECT_EQ(result.status, sessions::ads_status::stands);
+            EXPECT_EQ(result.decision.ads, pod_of(viewer));
+            ++settled;
+          });
+    };
+    for (std::uint64_t viewer = 0; viewer < viewers; viewer += 3) {
+      settle(1, viewer, pod_of(viewer));
+    }
+    cluster.world.run_for(1000);
+    settled = 0;
+    const std::uint64_t before = cluster.edges[0].host.bytes_sent;
+    for (std::uint64_t viewer = 0; viewer < viewers; ++viewer) {
+      settle(0, viewer, "");
+      if (gap_ms > 0) {
+        cluster.world.run_for(gap_ms);
+      }
+    }
+    cluster.world.run_for(1000);
+    EXPECT_EQ(settled, viewers);
+    cluster.world.run_for(10'000 - (gap_ms * static_cast<millis>(viewers)));  // the same idle traffic in both
+    return cluster.edges[0].host.bytes_sent - before;
+  };
+  EXPECT_LT(bytes_with(0), bytes_with(20) * 3 / 4);
+}
+
 /// What the viewer gets through a whole break, if that is all the same.
 std::string watch_break(match_with_ads& match, node_id at) {
   std::string first = match.watch(at);
@@ -465,6 +504,20 @@ TEST(ad_failover, known_issue_an_undecided_viewer_gets_no_house_ads_without_a_ma
   }
   match.begin_break();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(match.watch(0), "house"), "");
+}
+
+TEST(ad_failover, known_issue_an_undecided_viewers_video_waits_for_the_replicas) {
+  match_with_ads match(1);
+  match.server_takes_ms = 100'000;
+  match.watch(0);
+  fake_world& world = match.cluster.world;
+  world.run_for(match.cluster.published_ms(match.next - 1) + segment_period_ms - 10 - world.now_ms());
+  world.network.delay_ms = 120;
+  match.begin_break();
+  ASSERT_EQ(match.watch(0), "house");
+  const millis waited_ms = world.now_ms() - match.cluster.published_ms(match.next - 1);
+  EXPECT_LT(waited_ms, promised_ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(waited_ms, on_time_ms), "");
 }
 
 TEST(slates, a_slate_whose_base_cannot_be_had_is_no_refusal) {

@@ -1,9 +1,12 @@
 #include "sessions/client/ad_ballots.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <memory>
+#include <utility>
 
-#include "sessions/client/batches.h"
+#include "sessions/model/record_codec.h"
 #include "util/assert.h"
 
 namespace touchline::sessions {
@@ -17,34 +20,30 @@ constexpr int max_ballots = 4;
 /// Times the ballots that were lost, so that the rival's can finish.
 constexpr std::uint64_t max_pause_ms = 100;
 
+/// A busy peer is written to no more often than this in any case (rpc_channel.cpp).
+constexpr millis gather_ms = 10;
+/// A replica of 0.6.0 answers with whole records, which hold their beacons.
+constexpr std::size_t max_call_sessions = 128;
+
 }  // namespace
 
-struct ad_ballots::tally {
-  std::optional<ad_decision> best;
-  std::int64_t highest_ballot = 0;
-  bool unanimous = true;
+void ad_ballots::tally::add(const session_control& held) {
+  unanimous &= !best || *best == held.ads;
+  best = std::max(best.value_or(held.ads), held.ads);
+  highest_ballot = std::max({highest_ballot, held.ads.ballot, held.promised_ballot});
+}
 
-  void add(const wire::answer& answer) {
-    record_reader reader(answer.records());
-    reader.next();
-    const session_control& held = *reader.value().control;
-    unanimous &= !best || *best == held.ads;
-    best = std::max(best.value_or(held.ads), held.ads);
-    highest_ballot = std::max({highest_ballot, held.ads.ballot, held.promised_ballot});
+ads_result ad_ballots::tally::result(ad_opportunity at) const {
+  // A decision of 0.6.0 has no serial, and is of the first server.
+  if (best && best->break_number == at.break_number &&
+      std::max<std::int64_t>(best->ballot / one_serial, best->break_number) == at.serial() &&
+      highest_ballot / one_serial <= at.serial()) {
+    return {unanimous && best->ballot == highest_ballot ? ads_status::stands : ads_status::offered, *best};
   }
-
-  [[nodiscard]] ads_result result(ad_opportunity at) const {
-    // A decision of 0.6.0 has no serial, and is of the first server.
-    if (best && best->break_number == at.break_number &&
-        std::max<std::int64_t>(best->ballot / one_serial, best->break_number) == at.serial() &&
-        highest_ballot / one_serial <= at.serial()) {
-      return {unanimous && best->ballot == highest_ballot ? ads_status::stands : ads_status::offered, *best};
-    }
-    const bool moved_on =
-        highest_ballot / one_serial > at.serial() || (best && best->break_number > at.break_number);
-    return {moved_on ? ads_status::forgotten : ads_status::undecided};
-  }
-};
+  const bool moved_on =
+      highest_ballot / one_serial > at.serial() || (best && best->break_number > at.break_number);
+  return {moved_on ? ads_status::forgotten : ads_status::undecided};
+}
 
 void ad_ballots::read(const session_claims& session, ad_opportunity at, ads_callback done) {
   const proposal open{session.match, session.session, at, {}, std::move(done)};
@@ -86,23 +85,58 @@ void ad_ballots::retry(const proposal& open, const tally& held) {
 
 void ad_ballots::write(const proposal& open, std::int64_t promised, const ad_decision& decision,
                        std::function<void(const tally&)> next) {
-  wire::batch batch = batch_of(open.match, open.session,
-                               {.control = control_ref({.ads = decision, .promised_ballot = promised})});
+  std::vector<shared_call>& calls = gathered_[{open.session.shard, open.match}];
+  if (calls.empty() || calls.back().steps.size() == max_call_sessions) {
+    calls.emplace_back();
+  }
+  pack(calls.back().records, session_key::of(open.session),
+       record{.control = control_ref({.ads = decision, .promised_ballot = promised})});
+  calls.back().steps.push_back({open, std::move(next), {}});
+  if (!send_timer_.pending()) {
+    send_timer_.once(gather_ms, [this] { send_gathered(); });
+  }
+}
+
+void ad_ballots::send_gathered() {
+  for (auto& [to, calls] : std::exchange(gathered_, {})) {
+    for (shared_call& call : calls) {
+      send(to.first, to.second, std::move(call));
+    }
+  }
+}
+
+void ad_ballots::send(shard_id shard, match_id match, shared_call call) {
+  wire::batch batch;
+  batch.set_match(match);
+  batch.set_records(std::move(call.records));
   batch.set_query(wire::whole_records);
   batch.set_only_ads(true);
-  batch.set_flush(wire::flush_soon);  // also for a read, since only what is on disk can stand
-  const auto held = std::make_shared<tally>();
-  quorum_.call(open.session.shard, std::move(batch),
-               {.on_answer = [held](const wire::answer& answer) { held->add(answer); },
-                .on_stored =
-                    [open, held, next = std::move(next)](bool stored) {
-                      const ads_result found = stored ? held->result(open.at) : ads_result{};
-                      if (found.status == ads_status::undecided || found.status == ads_status::offered) {
-                        next(*held);
-                      } else {
-                        open.done(found);
-                      }
-                    }});
+  // A server's answer is offered ahead of its break, but video may be waiting for an offer of the house ads.
+  const bool urgent = std::ranges::any_of(
+      call.steps, [](const step& each) { return each.open.ballots > 0 && each.open.offer.ads.empty(); });
+  batch.set_flush(urgent ? wire::flush_now : wire::flush_soon);  // even a read: only what is on disk stands
+  const auto steps = std::make_shared<std::vector<step>>(std::move(call.steps));
+  const auto count = [steps](const wire::answer& answer) {
+    absl::flat_hash_map<session_key, control_ref> found;
+    found.reserve(steps->size());
+    for (record_reader reader(answer.records()); reader.next();) {
+      found[reader.key()] = reader.value().control;
+    }
+    for (step& each : *steps) {
+      each.held.add(*found[session_key::of(each.open.session)]);  // empty if the replica has no record
+    }
+  };
+  const auto go_on = [steps](bool stored) {
+    for (const step& each : std::exchange(*steps, {})) {
+      const ads_result found = stored ? each.held.result(each.open.at) : ads_result{};
+      if (found.status == ads_status::undecided || found.status == ads_status::offered) {
+        each.next(each.held);
+      } else {
+        each.open.done(found);
+      }
+    }
+  };
+  quorum_.call(shard, std::move(batch), {.on_answer = count, .on_stored = go_on});
 }
 
 }  // namespace touchline::sessions

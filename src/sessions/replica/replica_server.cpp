@@ -17,10 +17,11 @@ constexpr millis recovery_wait_ms = flush_window_ms * 11 / 10;
 
 std::string pack_ads(const partition& contents, std::string_view named) {
   std::string packed;
-  record_reader reader(named);
-  if (const record* held = reader.next() ? contents.find(reader.key()) : nullptr) {
-    const session_control ads{.ads = held->control->ads, .promised_ballot = held->control->promised_ballot};
-    pack(packed, reader.key(), record{.control = control_ref(ads)});
+  for (record_reader reader(named); reader.next();) {
+    if (const record* held = contents.find(reader.key())) {
+      const session_control ads{.ads = held->control->ads, .promised_ballot = held->control->promised_ballot};
+      pack(packed, reader.key(), record{.control = control_ref(ads)});
+    }
   }
   return packed;
 }
