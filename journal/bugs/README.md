@@ -459,7 +459,7 @@ An entry that is not marked open may still end with a part that remains.
 | [unread-answers-pinned-gigabytes](unread-answers-pinned-gigabytes.md) | One session that read nothing took gigabytes of an edge's memory |  |
 | [unusable-bucket-key-was-silent](unusable-bucket-key-was-silent.md) | An unusable key lost a replay while the status was green |  |
 | [up-waited-for-each-removed-edge](up-waited-for-each-removed-edge.md) | `up` waited a second for each removed edge |  |
-| [upgrade-ends-a-splice-insert-early](upgrade-ends-a-splice-insert-early.md) | An ad's end can end a `splice_insert` early during an upgrade |  |
+| [upgrade-ends-a-splice-insert-early](upgrade-ends-a-splice-insert-early.md) | An ad's end can end a `splice_insert` early during an upgrade | Open |
 | [upgrade-lost-a-breaks-return](upgrade-lost-a-breaks-return.md) | A break's early return was lost during an upgrade |  |
 | [upgrade-stalled-a-stream-that-starts-late](upgrade-stalled-a-stream-that-starts-late.md) | A rolling upgrade stalled a stream whose timestamps start late |  |
 | [upgraded-host-kept-its-token](upgraded-host-kept-its-token.md) | A host that joined under 0.6.0 lost touch when the operator's token was rotated |  |
