@@ -67,6 +67,7 @@ An entry that is not marked open may still end with a part that remains.
 | [creative-withdrawn-as-a-break-began](creative-withdrawn-as-a-break-began.md) | In parts, a creative could be withdrawn from a break that had been started |  |
 | [cue-ended-the-operators-break](cue-ended-the-operators-break.md) | A source's return ended the operator's break |  |
 | [cut-off-edge-served-an-old-copy](cut-off-edge-served-an-old-copy.md) | A cut-off edge went on serving a copy of its ledger |  |
+| [cut-off-gateway-stopped-old-video](cut-off-gateway-stopped-old-video.md) | One edge that reached no origin stopped its site's old video |  |
 | [cut-off-origin-gave-its-old-map](cut-off-origin-gave-its-old-map.md) | With the first origin cut off, `drain`, `undrain` and `add` failed, and `status` called a machine in use drained |  |
 | [cut-off-television-was-ended](cut-off-television-was-ended.md) | A phone's join ended a television whose edge had just been cut off |  |
 | [dead-link-holds-ingest](dead-link-holds-ingest.md) | A source whose link died held `touchline ingest` for good |  |
@@ -354,6 +355,7 @@ An entry that is not marked open may still end with a part that remains.
 | [restored-copy-deleted-the-originals-video](restored-copy-deleted-the-originals-video.md) | A restored copy deleted the running cluster's video |  |
 | [restored-member-refused-before-the-map](restored-member-refused-before-the-map.md) | A member who had been let back in got 403 just after a restore |  |
 | [restored-twice](restored-twice.md) | After a second restore of one backup, another match's URL played and its receipt was billed |  |
+| [restoring-again-with-the-list-named-nobody](restoring-again-with-the-list-named-nobody.md) | Restoring again with the operator's list still named nobody |  |
 | [resumed-replay-shows-next-goal-at-once](resumed-replay-shows-next-goal-at-once.md) | `touchline feed`, run again after Ctrl-C, showed the next goal at once |  |
 | [retracted-card-made-an-own-goal](retracted-card-made-an-own-goal.md) | A retracted card still decided its player's side, so his goal was shown as an own goal |  |
 | [retracted-kick-hid-the-clock](retracted-kick-hid-the-clock.md) | A retracted shoot-out kick took the clock off air |  |
@@ -372,10 +374,12 @@ An entry that is not marked open may still end with a part that remains.
 | [rtmp-stream-key-not-checked](rtmp-stream-key-not-checked.md) | `ingest --listen` put a caller with the wrong RTMP stream key on air |  |
 | [runbook-could-not-find-a-later-goal](runbook-could-not-find-a-later-goal.md) | The runbook's cure for a wrong event failed after 1,000 events |  |
 | [screen-limit-cannot-tell-players-apart](screen-limit-cannot-tell-players-apart.md) | Open: the screen limit cannot tell players apart |  |
+| [screens-behind-a-copied-segment](screens-behind-a-copied-segment.md) | Open: screens that play behind a segment that they copied are held late, or not at all | Open |
 | [seal-ahead-of-its-events](seal-ahead-of-its-events.md) | An origin that had missed a backlog of events crashed at the next segment |  |
 | [second-cue-outlived-the-return](second-cue-outlived-the-return.md) | A second cue kept ads on after the source's return |  |
 | [second-fallback-was-the-lost-neighbour](second-fallback-was-the-lost-neighbour.md) | A stock player's second fallback was the other lost site |  |
 | [second-loss-of-disks-unreported](second-loss-of-disks-unreported.md) | A second loss of most of a shard's disks was not reported |  |
+| [second-restore-forgot-every-member](second-restore-forgot-every-member.md) | After one restore with no list, every later restore forgot every member |  |
 | [second-yellow-stayed-on-air](second-yellow-stayed-on-air.md) | "Second yellow card" stayed on air after the first card was taken back |  |
 | [seek-changed-other-things](seek-changed-other-things.md) | A seek undid the viewer's subtitles, pause and speed |  |
 | [session-read-past-the-bill](session-read-past-the-bill.md) | A node with no totals yet gave a session's live runs, though the match had a bill |  |
@@ -393,6 +397,7 @@ An entry that is not marked open may still end with a part that remains.
 | [single-file-dash-stops-short](single-file-dash-stops-short.md) | `ingest` hung on a single-file DASH recording, or lost a segment of it |  |
 | [site-drain-missed-a-new-edge](site-drain-missed-a-new-edge.md) | `drain SITE` said "safe to stop" while a new edge there served |  |
 | [slow-bucket-lost-video](slow-bucket-lost-video.md) | A bucket that was slow or down lost video |  |
+| [slow-bucket-served-one-segment-at-a-time](slow-bucket-served-one-segment-at-a-time.md) | With a slow bucket, a site fetched one old segment at a time |  |
 | [slow-disk-under-etcds-leader](slow-disk-under-etcds-leader.md) | One slow disk under etcd's leader made video late for every viewer |  |
 | [slow-founder-needed-both-others](slow-founder-needed-both-others.md) | An etcd member that fell behind at the founding needed both of the others |  |
 | [slow-lines-hide-a-full-shared-link](slow-lines-hide-a-full-shared-link.md) | Viewers' slow lines hide that a shared link is full | Open |
@@ -404,6 +409,7 @@ An entry that is not marked open may still end with a part that remains.
 | [slowed-edges-are-still-late](slowed-edges-are-still-late.md) | Edges that lose most of their processor were sometimes late, where plain would fit | |
 | [small-faults-of-commands](small-faults-of-commands.md) | Small faults of the commands |  |
 | [small-faults-of-the-pages](small-faults-of-the-pages.md) | Five small faults of the watch page and the control room |  |
+| [small-goal-is-short-at-its-time](small-goal-is-short-at-its-time.md) | A small goal that is due within a few turns is short at its time | Open |
 | [small-leads-in-players-and-playlists](small-leads-in-players-and-playlists.md) | Leads in the player module, the playlists and `ingest` |  |
 | [sound-given-to-the-wrong-picture](sound-given-to-the-wrong-picture.md) | With a key frame every 1.92 s, whole sound got gaps or the other language |  |
 | [sound-published-as-the-picture](sound-published-as-the-picture.md) | Sound that came two segments before its picture was published as the video |  |
@@ -453,6 +459,7 @@ An entry that is not marked open may still end with a part that remains.
 | [two-matches-shared-a-folder](two-matches-shared-a-folder.md) | After a restore, two matches shared a folder in the bucket |  |
 | [two-restarts-or-restores](two-restarts-or-restores.md) | Two `restart`s stopped two origins, and two `restore`s lost files |  |
 | [unchanged-write-lost-to-an-older-one](unchanged-write-lost-to-an-older-one.md) | A confirmed write that changed nothing was undone by an older, abandoned one |  |
+| [undecided-viewers-overloaded-a-break](undecided-viewers-overloaded-a-break.md) | A break with many undecided viewers overloaded the edges | Partly open |
 | [undecodable-picture-stops-publishing](undecodable-picture-stops-publishing.md) | A picture that did not decode stopped all publishing, and lost the sound |  |
 | [unfinished-edit-stopped-a-joined-host](unfinished-edit-stopped-a-joined-host.md) | An unfinished edit of the settings stopped a joined host at its next start |  |
 | [unknown-preferences-wait-for-plain](unknown-preferences-wait-for-plain.md) | After a loss of disks, earlier viewers waited 2 s for their first plain segment |  |
