@@ -25,3 +25,15 @@ The fixes were 3 to 5% lower in each pair, which is within the search's own step
 
 The benchmark has one site, so its edges have no lost site to leave room for. On three or six sites, a host that
 is short of processor [admits about a third fewer](bugs/no-processor-left-for-a-lost-site.md).
+
+## The fixes after 0.6.0
+
+`touchline rehearse scenarios/ad-break.toml` was played on 7e6ba0cf and on 4386985c in turn, on 32 AMD EPYC cores that did nothing else.
+
+| Seed | Headline, 0.6.0 | Headline, with the fixes | Processor time of the whole run, 0.6.0 | With the fixes |
+|---|---|---|---|---|
+| 9101 | 104 ms | 99 ms | 211 s | 214 s |
+| 9102 | 121 ms | 99 ms | 220 s | 219 s |
+| 9103 | 110 ms | 102 ms | 219 s | 227 s |
+
+With the fixes no run had a violation. 0.6.0 had nine of the kind `preferences` on seed 9102, which were not traced. Rewinding, revoking and publishing between regions have not been timed.

@@ -147,7 +147,10 @@ class Degraded(Planting):
             self.serves(5, plain, *rules)
 
     def test_a_yellow_card_is_marked_only_while_an_earlier_one_stands(self) -> None:
-        one, two, other = ({"seq": seq, "colour": "yellow", "player": who} for seq, who in enumerate("aab"))
+        one, two, other = (
+            {"seq": seq, "time": 5, "colour": "yellow", "player": who} for seq, who in enumerate("aab")
+        )
         marked = ["second_yellow" in as_listed(card, [one, two, other]) for card in (one, two, other)]
         self.assertEqual(marked, [False, True, False])
         self.assertEqual(as_listed(two, [two, other]), two)
+        self.assertIn("second_yellow", as_listed(one, [one, two | {"time": 4}]))
