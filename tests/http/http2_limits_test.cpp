@@ -79,6 +79,7 @@ TEST_F(http2_limits, an_answer_that_waits_its_turn_is_no_slow_reader) {
   http2_client client(events, address, 1 << 18);
   const int waiting = hold(client);
   std::vector<int> ahead;
+  ahead.reserve(90);
   for (int n = 0; n < 90; ++n) {
     ahead.push_back(hold(client));
   }

@@ -33,7 +33,7 @@ TEST_F(text_file, is_refused_with_the_cause) {
                               {"zo\xEB", "not UTF-8"},
                               {"\uFEFF\r\n", "is empty"},
                               {"key\nsecret", "only one line"}}) {
-    EXPECT_THAT([&] { line_in(refused.first); },
+    EXPECT_THAT([&] { return line_in(refused.first); },
                 ThrowsMessage<std::runtime_error>(HasSubstr(refused.second)));
   }
 }
