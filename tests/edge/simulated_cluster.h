@@ -1,14 +1,16 @@
 // Sites of simulated edges with the real session client and replicas, an origin that adds up their load and
-// their totals, and one match. All that the edges send to viewers passes one queue.
+// their totals, and one match. All that the edges send to viewers passes one queue, unless each has a link.
 #pragma once
 
 #include "cluster/features.h"
 #include "edge/queued_transport.h"
 #include "edge/routes/join_handler.h"
 #include "edge/simulated_edge.h"
+#include "feed/origin/feed_publisher.h"
 #include "placement/load_aggregator.h"
 #include "sessions/origin_sessions.h"
 #include "sessions/test_map.h"
+#include "support/agreed_feed.h"
 #include "support/seeded_randomness.h"
 
 namespace touchline::testing {
@@ -24,6 +26,8 @@ struct cluster_layout {
   std::uint64_t seed = 1;
   bool all_shards = false;  // else each edge has one, and so one first fallback
   bool video_by_cdn = false;
+  bool real_feed = false;  // with the real gossip, router and playlists, which stock players need
+  bool own_links = false;  // as `edge_costs` describes them
 };
 
 class simulated_cluster final : cluster::broadcaster {
@@ -37,9 +41,13 @@ class simulated_cluster final : cluster::broadcaster {
         origin_(layout.sites * layout.machines),
         view_(origin_, draw_map(layout)),
         time_(world[origin_]),
-        loads_(world[origin_], view_, *this),
+        shipper_(layout.real_feed ? std::make_unique<feed::feed_publisher>(world[origin_], world[origin_],
+                                                                           view_, time_, agreed_)
+                                  : nullptr),
+        broadcaster_(shipper_ ? static_cast<cluster::broadcaster&>(*shipper_) : *this),
+        loads_(world[origin_], view_, broadcaster_),
         totals_(sessions::make_origin_sessions({world[origin_], world[origin_], view_, time_, world.random()},
-                                               *this)) {
+                                               broadcaster_)) {
     totals_->set_played({});
     world.network.distance_ms = [this](node_id from, node_id to) {
       return std::lround(cluster::round_trip_ms(view_.map(), view_.node(from).site(), view_.node(to).site()) /
@@ -49,7 +57,7 @@ class simulated_cluster final : cluster::broadcaster {
       add_edge(id, layout);
     }
     set_costs(https_costs);
-    heartbeat();
+    shipper_ ? create_match(layout.segment_bytes) : heartbeat();
     world.run_for(4000);
     publish();
   }
@@ -84,11 +92,26 @@ class simulated_cluster final : cluster::broadcaster {
     });
   }
 
-  /// What edge::router does for a live player's requests. A member's token is its number.
+  // These three are for the real feed.
+  void change_match(const std::function<void(model::match_info&)>& change);
+  /// Edges can then fetch it by the hash that this gives.
+  std::string store(const std::string& bytes) { return agreed_.store(bytes); }
+  /// Of each later segment.
+  void set_video(const std::string& bytes);
+
+  [[nodiscard]] std::string token_of(std::uint64_t person) const;
+  [[nodiscard]] member_id member_of(std::uint64_t person) const;
+  /// With the fake feed, it does what edge::router does for a live player's requests.
   void route(node_id at, const http::request& request, const http::response_handle& reply) {
     simulated_edge& machine = edges[at];
-    if (request.verb == http::method::post) {
+    if (request.path.ends_with("/sessions")) {
       machine.spend(machine.costs.join_us);
+    }
+    if (shipper_) {
+      routers_[at](request, reply);
+      return;
+    }
+    if (request.verb == http::method::post) {
       joins_[at].join(machine.feed.match(match), {.id = std::stoul(std::string(request.bearer()))},
                       request.body, reply);
       return;
@@ -106,8 +129,14 @@ class simulated_cluster final : cluster::broadcaster {
   seeded_randomness randomness;
   fake_world world;
   bottleneck queue;
+  model::seal in_each_seal;  // of the real feed
 
  private:
+  void create_match(std::size_t segment_bytes);
+  void add_router(simulated_edge& machine);
+  void seal();
+  void tell_shipper();
+
   static cluster::cluster_map draw_map(const cluster_layout& layout) {
     cluster::cluster_map map = test_map(layout.sites, layout.machines, layout.seed);
     for (int site = 0; site < map.sites_size(); ++site) {
@@ -135,12 +164,17 @@ class simulated_cluster final : cluster::broadcaster {
     simulated_edge& added = edges.emplace_back(
         world, id, view_.map(), edges, signer_, 4000,
         edge_surroundings{
-            .queue = &queue,
+            .queue = layout.own_links ? nullptr : &queue,
             .peers = layout.nodes_in_queue ? &transports_.emplace_back(world, id, queue) : nullptr,
             .disk = &disks_.back(),
             .tell_origins = tell_origin,
             .cdn = layout.video_by_cdn ? cluster::cdn_settings{.url = "http://cdn", .carries = "video"}
-                                       : cluster::cdn_settings{}});
+                                       : cluster::cdn_settings{},
+            .real_feed = layout.real_feed});
+    if (layout.real_feed) {
+      add_router(added);
+      return;
+    }
     added.feed.base = share(std::string(layout.segment_bytes, 'x'));
     added.feed.match(match);
     joins_.emplace_back(added.core.context(), 3);
@@ -156,6 +190,10 @@ class simulated_cluster final : cluster::broadcaster {
   void flush() {
     for (; !stalled_ && owed_ > 0; --owed_) {
       published_ms_.push_back(world.now_ms());
+      if (shipper_) {
+        seal();
+        continue;
+      }
       for (simulated_edge& each : edges) {
         const millis trip_ms = world.network.distance_ms(origin_, each.view.self()) + world.between(0, 10);
         each.host.after(trip_ms, [&each] { each.feed.publish(match); });
@@ -184,6 +222,11 @@ class simulated_cluster final : cluster::broadcaster {
   cluster::map_view view_;
   cluster::cluster_clock time_;
   std::map<cluster::topic, cluster::gossip_handler> on_report_;
+  cluster::node_settings settings_;
+  std::shared_ptr<io::loop> unused_loop_;
+  feed::agreed_feed agreed_;
+  std::unique_ptr<feed::feed_publisher> shipper_;
+  cluster::broadcaster& broadcaster_;
   placement::load_aggregator loads_;
   std::unique_ptr<sessions::origin_sessions> totals_;
   std::deque<queued_transport> transports_;
@@ -197,6 +240,7 @@ class simulated_cluster final : cluster::broadcaster {
 
  private:
   std::deque<edge::join_handler> joins_;
+  std::vector<std::function<void(const http::request&, const http::response_handle&)>> routers_;
 };
 
 }  // namespace touchline::testing

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <ostream>
+#include <set>
 
 #include "edge/simulated_https.h"
 #include "player/viewer.h"
@@ -20,7 +21,9 @@ class simulated_crowd {
     std::uint64_t joins_failed = 0;
     std::uint64_t connections = 0;
     std::uint64_t hedges = 0;
-    std::uint64_t moves = 0;  // segments that came from another machine than the last
+    std::uint64_t moves = 0;                // segments that came from another machine than the last
+    std::uint64_t first_late = UINT64_MAX;  // of those late or behind, by the order of their admission
+    std::uint64_t ads = 0;
     millis longest_ms = 0;
     millis totals_age_ms = 0;  // the most
     double goodput = 0;        // the share of the queue's speed that went on those segments
@@ -46,6 +49,7 @@ class simulated_crowd {
   }
   /// That many people come over that span, evenly over the machines. One who is refused keeps trying.
   void join(std::uint32_t people, millis span_ms, player::player_kind kind = player::player_kind::live) {
+    network().has_stock_players |= kind == player::player_kind::stock;
     for (std::uint32_t index = 0; index < people; ++index) {
       clock_.after(span_ms * index / people,
                    [this, kind] { people_.emplace_back(*this, people_.size() + 1, kind); });
@@ -53,7 +57,13 @@ class simulated_crowd {
   }
 
   void drop_connections() { std::ranges::for_each(people_, &person::lose_connection); }
-  void reset_all_connections() { dynamic_cast<simulated_https&>(group_.network()).reset_all(); }
+  void reset_all_connections() { network().reset_all(); }
+
+  // These two name a viewer by the order of admission, and act after its next segment.
+  /// It fetches all that it has gone back over, as fast as it can, and is not judged until it has.
+  void seek_back(std::size_t viewer, segment_number segments) { audience_.at(viewer)->seeks_back = segments; }
+  /// It asks for nothing meanwhile, and goes on from the live edge.
+  void pause(std::size_t viewer, millis for_ms) { audience_.at(viewer)->pauses_ms = for_ms; }
 
   /// What happens in that many seconds.
   counts run_s(millis seconds) {
@@ -62,15 +72,14 @@ class simulated_crowd {
       servers.world.run_for(1000);
       for (const simulated_edge& each : servers.edges) {
         for (const admin::shared_session& held : each.core.context().screens.report()) {
-          EXPECT_GT(held.member(), people_.size()) << "one screen was taken for several";
+          EXPECT_FALSE(members_.contains(held.member())) << "one screen was taken for several";
         }
       }
       if (const auto totals = servers.totals()) {
         seen_.totals_age_ms = std::max(seen_.totals_age_ms, clock_.wall_ms() - totals->complete_as_of_ms);
       }
     }
-    seen_.behind =
-        std::ranges::count_if(people_, [](const person& each) { return each.waited_ms() > promised_ms; });
+    seen_.behind = std::ranges::count_if(people_, &person::note_if_late);
     seen_.on_the_way = std::ranges::count_if(
         people_, [](const person& each) { return each.waited_ms() > 0 && each.waited_ms() <= on_time_ms; });
     seen_.goodput = mbit_s_for(static_cast<double>(seen_.segments) * 2 / static_cast<double>(seconds)) /
@@ -86,27 +95,40 @@ class simulated_crowd {
   class person final : player::viewer_observer {
    public:
     person(simulated_crowd& crowd, member_id member, player::player_kind kind)
-        : crowd_(crowd), member_(member), player_(crowd.group_, *this, kind) {
+        : crowd_(crowd),
+          member_(member),
+          lag_(kind == player::player_kind::stock ? player::stock_lag_segments + 1 : 0),
+          player_(crowd.group_, *this, kind) {
       fake_world& world = crowd.servers.world;
       const auto skewed = [&world] { return world.between(0, world.between(0, 5)); };
       const std::string language = "en-" + std::to_string(100 + skewed());
-      player_.join(std::to_string(member), {language, "none", "sponsor" + std::to_string(skewed())});
+      crowd.members_.insert(crowd.servers.member_of(member));
+      player_.join(crowd.servers.token_of(member), {language, "none", "sponsor" + std::to_string(skewed())});
     }
 
     void lose_connection() { player_.lose_connection(); }
     /// For its next segment.
     [[nodiscard]] millis waited_ms() const {
-      return joined_ms_ == 0 || next_ >= crowd_.servers.published()
+      return joined_ms_ == 0 || catching_up_ || next_ + lag_ >= crowd_.servers.published()
                  ? 0
-                 : crowd_.clock_.now_ms() - std::max(crowd_.servers.published_ms(next_), joined_ms_);
+                 : crowd_.clock_.now_ms() - std::max(crowd_.servers.published_ms(next_ + lag_), joined_ms_);
     }
+    bool note_if_late() {
+      const bool late = waited_ms() > promised_ms;
+      crowd_.seen_.first_late = std::min(crowd_.seen_.first_late, late ? order_ : UINT64_MAX);
+      return late;
+    }
+
+    segment_number seeks_back = 0;
+    millis pauses_ms = 0;
 
    private:
     std::string join_origin(unsigned attempt) override {
       return "https://" + std::to_string((member_ + attempt) % crowd_.servers.edges.size());
     }
     void joined(std::string_view /*session*/, std::string_view origin, segment_number next) override {
-      ++crowd_.admitted;
+      order_ = crowd_.admitted++;
+      crowd_.audience_.push_back(this);
       joined_ms_ = crowd_.clock_.now_ms();
       next_ = next;
       origin_ = origin;
@@ -116,16 +138,32 @@ class simulated_crowd {
       ++crowd_.seen_.joins_failed;
     }
     void delivered(const player::delivery& got) override {
-      ASSERT_TRUE(got.box);
+      ASSERT_TRUE(got.box && got.parts);
       EXPECT_EQ(got.box->segment, next_);
       counts& seen = crowd_.seen_;
       ++seen.segments;
       seen.plain += got.box->receipt.empty() ? 1 : 0;
       seen.without_preferences += got.box->preferences ? 0 : 1;
-      seen.late += waited_ms() > promised_ms ? 1 : 0;
+      seen.late += note_if_late() ? 1 : 0;
+      seen.ads += got.parts->viewer_json.find("\"ads\"") != std::string_view::npos ? 1 : 0;
       seen.moves += std::exchange(origin_, got.origin) != got.origin ? 1 : 0;
       seen.longest_ms = std::max(seen.longest_ms, waited_ms());
       ++next_;
+      use_controls();
+    }
+    void use_controls() {
+      const segment_number live = crowd_.servers.published() - std::min(crowd_.servers.published(), lag_);
+      if (seeks_back > 0) {
+        catching_up_ = true;
+        next_ -= std::min(next_, std::exchange(seeks_back, 0));
+        player_.return_to_live(next_);
+      } else if (pauses_ms > 0) {
+        next_ = live + static_cast<segment_number>(pauses_ms / segment_period_ms);
+        player_.return_to_live(next_);
+        joined_ms_ = crowd_.clock_.now_ms() + pauses_ms;
+        player_.stall(std::exchange(pauses_ms, 0), false);
+      }
+      catching_up_ = catching_up_ && next_ < live;
     }
     void undelivered(segment_number /*number*/, int status, std::string_view /*origin*/) override {
       EXPECT_FALSE(player::is_final_refusal(status)) << status;
@@ -136,16 +174,23 @@ class simulated_crowd {
 
     simulated_crowd& crowd_;
     member_id member_;
+    segment_number lag_;  // behind the newest, with the period between two polls
     player::viewer player_;
     std::string origin_;
     millis joined_ms_ = 0;
     segment_number next_ = 0;
+    bool catching_up_ = false;
+    std::uint64_t order_ = 0;
   };
+
+  simulated_https& network() { return dynamic_cast<simulated_https&>(group_.network()); }
 
   double response_bytes_;
   util::scheduler& clock_;
   player::viewer_group group_;
   std::deque<person> people_;
+  std::vector<person*> audience_;
+  std::set<member_id> members_;
   counts seen_;
 };
 

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "edge/delivery/delivery_core.h"
+#include "feed/subscriber/feed_subscriber.h"
 #include "sessions/edge_sessions.h"
 #include "sessions/fake_disk.h"
 #include "support/fake_rendering.h"
@@ -131,6 +132,7 @@ struct edge_surroundings {
   disk_media* disk = nullptr;  // with one, it runs the real session client and replicas
   std::function<void(cluster::topic, const std::string&)> tell_origins = [](auto, const auto&) {};
   cluster::cdn_settings cdn;
+  bool real_feed = false;  // it then has the real gossip too
 };
 
 /// What the server knows of a connection before it reads from it.
@@ -154,16 +156,20 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
         reads_{.timer = util::timer(host, util::priority::reads)},
         accepts_{.timer = util::timer(host, util::priority::handshakes)},
         link_(around_.queue != nullptr ? *around_.queue : own_link_),
+        real_feed_(around_.real_feed
+                       ? std::make_unique<feed::feed_subscriber>(host, peers_, view, time_, world.random())
+                       : nullptr),
+        gossip_(real_feed_ ? static_cast<cluster::gossip&>(*real_feed_) : *this),
         real_sessions_(around_.disk == nullptr ? nullptr
                                                : sessions::make_edge_sessions(
-                                                     {host, peers_, view, time_, world.random()}, *this,
+                                                     {host, peers_, view, time_, world.random()}, gossip_,
                                                      std::make_unique<fake_disk>(world, id, *around_.disk))),
         core({host,
               peers_,
               view,
-              *this,
-              feed,
-              feed,
+              gossip_,
+              real_feed_ ? static_cast<feed::follower&>(*real_feed_) : feed,
+              real_feed_ ? static_cast<feed::outage_monitor&>(*real_feed_) : feed,
               real_sessions_ ? static_cast<sessions::session_store&>(*real_sessions_) : sessions,
               time_,
               signer,
@@ -252,10 +258,13 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
   void send(simulated_socket& socket, std::size_t bytes, bool media, const simulated_socket::passed& done,
             std::uint32_t viewer = 0) {
     spend(costs.write_us);
-    own_link_.mbit_s = costs.link_mbit_s;
     window_.sending(socket, 0, bytes,
                     media ? congestion::traffic_class::video : congestion::traffic_class::other, viewer);
-    socket.send(world_, link_, host.now_ms(), bytes, done);
+    socket.send(world_, link(), host.now_ms(), bytes, done);
+  }
+  bottleneck& link() {
+    own_link_.mbit_s = costs.link_mbit_s;
+    return link_;
   }
 
   /// A heartbeat has come from an origin.
@@ -313,6 +322,8 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
   fake_compositor compositor;
 
  private:
+  friend class simulated_cluster;
+
   struct reader {
     std::deque<std::function<void()>> unread;
     util::timer timer;
@@ -369,6 +380,8 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
   bottleneck own_link_;
   bottleneck& link_;
   congestion::send_window window_{host};
+  std::unique_ptr<feed::feed_subscriber> real_feed_;
+  cluster::gossip& gossip_;
   std::unique_ptr<sessions::edge_sessions> real_sessions_;
 
  public:

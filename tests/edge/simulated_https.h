@@ -5,6 +5,8 @@
 #include <absl/strings/str_split.h>
 #include <gtest/gtest.h>
 
+#include <list>
+
 #include "edge/simulated_cluster.h"
 #include "media/emsg.h"
 #include "player/edge_connection.h"
@@ -28,8 +30,13 @@ class simulated_https final : public player::edge_network {
     return std::make_unique<client_end>(*this, std::move(origin));
   }
   void send(std::string_view origin, const http::client_request& request,
-            http::http_connection::callback /*done*/) override {
-    ADD_FAILURE() << "a live player that stays has no need of " << origin << request.target;
+            http::http_connection::callback done) override {
+    ASSERT_TRUE(has_stock_players) << "a live player that stays has no need of " << origin << request.target;
+    const auto line = lone_requests_.insert(lone_requests_.end(), connect(std::string(origin), {}, 0));
+    (*line)->send(request, [this, line, done = std::move(done)](const http::client_response& answer) {
+      clock_.after(0, [this, line] { lone_requests_.erase(line); });
+      done(answer);
+    });
   }
   /// Breaks every connection, standbys too.
   void reset_all() {
@@ -39,6 +46,8 @@ class simulated_https final : public player::edge_network {
       }
     }
   }
+
+  bool has_stock_players = false;
 
  private:
   /// A request or an answer that owns its bytes. An answer with no status is a reset.
@@ -106,12 +115,13 @@ class simulated_https final : public player::edge_network {
     void respond(const http::response& whole) override {
       ++serial_;
       read_promptly_ = whole.read_next_promptly;
-      const bool media = !whole.chain.empty();
+      const bool media = whole.traffic != http::traffic_class::other && !whole.chain.empty();
       // The player reads only the boxes, so the video is counted and not copied.
-      message answer{.status = whole.status,
-                     .headers = std::string(whole.headers),
-                     .body = std::string(whole.body) + (media ? network_.overlay_box_ : ""),
-                     .number = newest_};
+      message answer{
+          .status = whole.status,
+          .headers = std::string(whole.headers),
+          .body = std::string(whole.body) + (media ? network_.overlay_box_ : shared_text_of(whole)),
+          .number = newest_};
       edge_.spend_later(whole.on_delivered ? edge_.costs.overlay_us : 0);
       edge_.send(socket_, head_bytes + whole.headers.size() + whole.body_bytes(), media,
                  on_arrival([this, answer = std::move(answer), delivered = whole.on_delivered] {
@@ -124,6 +134,13 @@ class simulated_https final : public player::edge_network {
     }
 
    private:
+    static std::string shared_text_of(const http::response& whole) {
+      std::string text = whole.tail ? *whole.tail : "";
+      for (const shared_bytes& piece : whole.chain) {
+        text += *piece;
+      }
+      return text;
+    }
     simulated_socket::passed on_arrival(std::function<void()> at_client) {
       return [this, at_client = std::move(at_client)](double passed_ms) {
         world_.at(std::lround(passed_ms) + one_way_ms, [this, at_client] {
@@ -135,7 +152,7 @@ class simulated_https final : public player::edge_network {
     }
     void send_handshake(std::size_t bytes, std::function<void()> at_client) {
       if (!closed_) {
-        socket_.send(world_, network_.servers_.queue, now_ms(), bytes, on_arrival(std::move(at_client)));
+        socket_.send(world_, edge_.link(), now_ms(), bytes, on_arrival(std::move(at_client)));
       }
     }
     /// The client's packet, the kernel's answer of that size, and the client's next packet.
@@ -252,6 +269,7 @@ class simulated_https final : public player::edge_network {
   util::scheduler& clock_;
   std::string overlay_box_;
   std::deque<server_end> server_ends_;
+  std::list<std::unique_ptr<player::edge_connection>> lone_requests_;
 };
 
 }  // namespace touchline::testing

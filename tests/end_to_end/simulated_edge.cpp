@@ -1,11 +1,8 @@
 #include "admin/status.h"
-#include "edge/delivery/delivery_core.h"
-#include "edge/routes/match_lookup.h"
-#include "edge/routes/router.h"
 #include "end_to_end/simulated_nodes.h"
 #include "feed/subscriber/feed_subscriber.h"
 #include "render/metadata_compositor.h"
-#include "sessions/edge_sessions.h"
+#include "support/edge_routes.h"
 
 namespace touchline::testing {
 namespace {
@@ -36,20 +33,10 @@ class whole_edge final : public simulated_node, edge::viewer_link {
                .run = std::bind_front(&whole_edge::composite, this),
                .placement = {.capacity = capacity, .seed = world.random()},
                .on_wait = [this](millis wait_ms) { status_.record_wait(wait_ms); }}),
-        playlists_(edge_),
-        joins_(edge_, context.settings.sign_in.max_sessions, &playlists_.timelines()),
-        sessions_(edge_),
-        sign_in_(context),
-        operations_(context.settings.secrets, sign_in_, store_->impressions(), facts()),
-        territories_(edge_, context.settings.geo),
-        router_(
-            edge_, sign_in_,
-            {core_.segments(), core_.standbys(), playlists_, joins_, sessions_, operations_, territories_}) {
-    feed_.watch([this](const feed::match& match) { playlists_.match_changed(match); });
-  }
+        routes_(context, core_, *store_) {}
 
   void handle(const http::request& request, const http::response_handle& reply) override {
-    router_.handle(request, reply);
+    routes_.handle(request, reply);
   }
   [[nodiscard]] bool healthy() const override { return feed_.current() && store_->ready(); }
 
@@ -69,19 +56,6 @@ class whole_edge final : public simulated_node, edge::viewer_link {
     host_.after(1, [done = std::move(done)] { done(0.01); });
   }
 
-  admin::node_facts facts() {
-    return {.time = edge_.time,
-            .view = edge_.view,
-            .with_match =
-                [this](std::string_view name, freshness needed, http::response_handle reply,
-                       std::function<void(const model::match_info&)> found) {
-                  edge::with_match(
-                      host_, feed_, name, needed, reply,
-                      [found = std::move(found)](const feed::match& match) { found(match.info); });
-                },
-            .matches_age_ms = [this] { return host_.now_ms() - feed_.confirmed_ms().value_or(0); }};
-  }
-
   fake_world::node& host_;
   congestion::send_window window_{host_};
   feed::feed_subscriber feed_;
@@ -90,14 +64,7 @@ class whole_edge final : public simulated_node, edge::viewer_link {
   admin::edge_status status_;
   render::metadata_compositor compositor_;
   edge::delivery_core core_;
-  const edge::edge_context& edge_ = core_.context();
-  edge::playlist_handler playlists_;
-  edge::join_handler joins_;
-  edge::session_routes sessions_;
-  auth::sign_in sign_in_;
-  admin::routes operations_;
-  edge::territory_gate territories_;
-  edge::router router_;
+  edge_routes routes_;
 };
 
 }  // namespace

@@ -9,40 +9,10 @@
 #include "feed/origin/feed_publisher.h"
 #include "feed/subscriber/feed_subscriber.h"
 #include "model/types.h"
+#include "support/agreed_feed.h"
 #include "support/fake_world.h"
-#include "util/bytes.h"
 
 namespace touchline::feed {
-
-/// What the origins have agreed on.
-class agreed_feed : public source {
- public:
-  [[nodiscard]] bool current() const override { return vouching; }
-  [[nodiscard]] std::optional<millis> confirmed_ms() const override { return last_read_ms; }
-  [[nodiscard]] std::vector<match_head> heads() const override { return matches; }
-  [[nodiscard]] std::optional<match_head> head(match_id match) const override {
-    const auto found =
-        std::ranges::find(matches, match, [](const match_head& each) { return each.info.id(); });
-    return found == matches.end() ? std::nullopt : std::optional(*found);
-  }
-  [[nodiscard]] std::shared_ptr<const model::seal> find(match_id match,
-                                                        segment_number number) const override {
-    const auto found = seals.find({match, number});
-    return found == seals.end() ? nullptr : found->second;
-  }
-  void read(std::string_view hash, std::function<void(shared_bytes)> done) override {
-    done(blobs[std::string(hash)]);
-  }
-  void watch(std::function<void(match_id)> on_change) override { watchers[starting] = std::move(on_change); }
-
-  bool vouching = true;
-  std::optional<millis> last_read_ms;  // if not at this moment
-  std::vector<match_head> matches;
-  std::map<std::pair<match_id, segment_number>, std::shared_ptr<const model::seal>> seals;
-  std::map<std::string, shared_bytes> blobs;
-  std::map<node_id, std::function<void(match_id)>> watchers;
-  node_id starting = 0;  // the origin that is being built
-};
 
 class simulated_feed {
  public:
@@ -124,7 +94,7 @@ class simulated_feed {
   }
   void set_init(match_id match, const std::string& bytes) {
     match_head& head = agreed.matches.at(match - 1);
-    head.init_hash = store(bytes);
+    head.init_hash = agreed.store(bytes);
     ++head.init_revision;
     tell_origins();
   }
@@ -135,7 +105,7 @@ class simulated_feed {
     sealed.set_match(match);
     sealed.set_number(head.next);
     sealed.set_sealed_ms(world[0].wall_ms());
-    sealed.set_base_hash(store(std::to_string(agreed.seals.size()) + std::string(size, 'v')));
+    sealed.set_base_hash(agreed.store(std::to_string(agreed.seals.size()) + std::string(size, 'v')));
     agreed.seals[{match, head.next++}] = std::make_shared<const model::seal>(sealed);
     head.first = head.next - std::min(head.next, retained);
     tell_origins();
@@ -235,11 +205,6 @@ class simulated_feed {
   [[nodiscard]] site_id site_of(node_id id) const { return roster_.nodes(static_cast<int>(id)).site(); }
   [[nodiscard]] double place_of(node_id id) const {
     return id < origins.size() ? id * origin_gap_ms_ : roster_.sites(static_cast<int>(site_of(id))).x();
-  }
-  std::string store(const std::string& bytes) {
-    std::string hash = util::sha256(bytes);
-    agreed.blobs[hash] = share(bytes);
-    return hash;
   }
   void tell_origins() {
     for (const auto& [id, watcher] : agreed.watchers) {

@@ -15,7 +15,17 @@
 
 namespace touchline::testing {
 
-/// Every match has 20 languages, 20 sponsors and one stats layer.
+/// Languages and sponsors, with one stats layer.
+inline model::catalogue twenty_by_twenty() {
+  model::catalogue choices;
+  choices.add_stats("none");
+  for (int index = 0; index < 20; ++index) {
+    choices.add_languages("en-" + std::to_string(100 + index));
+    choices.add_sponsors("sponsor" + std::to_string(index));
+  }
+  return choices;
+}
+
 class fake_feed final : public feed::follower, public feed::outage_monitor {
  public:
   explicit fake_feed(util::scheduler& clock) : clock_(clock) {}
@@ -25,12 +35,7 @@ class fake_feed final : public feed::follower, public feed::outage_monitor {
     if (found.info.id() == 0) {
       found.info.set_id(id);
       found.info.set_name("match" + std::to_string(id));
-      model::catalogue& choices = *found.info.mutable_choices();
-      choices.add_stats("none");
-      for (int index = 0; index < 20; ++index) {
-        choices.add_languages("en-" + std::to_string(100 + index));
-        choices.add_sponsors("sponsor" + std::to_string(index));
-      }
+      *found.info.mutable_choices() = twenty_by_twenty();
     }
     return found;
   }
