@@ -6,8 +6,6 @@
 
 | Trigger | What happens | Cause |
 |---|---|---|
-| Every init or ad is ruined alike, the CDN has no sound, or a node dies unbidden | A rehearsal passes. | It compares answers with each other, and excuses what it does not know. |
-| A rehearsal ends while the first origin is down | Its match stays live, and later joins are refused. | It asks for the end once. |
 | Players come through the shared URL | `touchline viewer` says that they failed over. | The edge guesses where they came from. |
 | A goal is stored just before the end | The result lacks it. | It is the last segment's score. |
 | A sponsor's report | A long Arabic name fails, and an old frame is reused. | File names are percent-encoded, and keyed by name. |

@@ -1,10 +1,11 @@
-// The module that decodes H.264 with libavcodec, for the origins to verify segments.
+// The module that decodes H.264 and AAC with libavcodec, for origins and rehearsals to verify segments.
 extern "C" {
 #include <libavcodec/avcodec.h>
 }
 #include <xxhash.h>
 
 #include <algorithm>
+#include <cstring>
 #include <memory>
 #include <stdexcept>
 
@@ -21,8 +22,28 @@ using owned = std::unique_ptr<Object, decltype([](Object* object) { Free(&object
 
 void check(bool succeeded) {
   if (!succeeded) {
-    throw std::runtime_error("libavcodec could not start to decode H.264");
+    throw std::runtime_error("libavcodec could not start to decode");
   }
+}
+
+/// An empty sample is the end. False after an error.
+template <class Take>
+bool decode_sample(AVCodecContext& context, std::string_view sample, const Take& take) {
+  const owned<AVPacket, av_packet_free> packet(av_packet_alloc());
+  const owned<AVFrame, av_frame_free> frame(av_frame_alloc());
+  check(packet && frame);
+  if (!sample.empty()) {
+    check(av_new_packet(packet.get(), static_cast<int>(sample.size())) == 0);
+    std::ranges::copy(sample, packet->data);
+  }
+  int result = avcodec_send_packet(&context, packet.get());
+  while (result == 0 && (result = avcodec_receive_frame(&context, frame.get())) == 0) {
+    if (frame->decode_error_flags != 0 || (frame->flags & AV_FRAME_FLAG_CORRUPT) != 0) {
+      return false;
+    }
+    take(*frame);
+  }
+  return result == AVERROR(EAGAIN);
 }
 
 decoded_picture summarise(const AVFrame& frame, int split, bool first) {
@@ -51,7 +72,7 @@ class session final : public stream_decoder {
  public:
   /// Each thread after the first holds back one picture.
   session(std::string_view configuration, int split, int threads) : split_(split) {
-    check(context_ && packet_ && frame_);
+    check(context_ != nullptr);
     context_->extradata =
         static_cast<std::uint8_t*>(av_mallocz(configuration.size() + AV_INPUT_BUFFER_PADDING_SIZE));
     check(context_->extradata != nullptr);
@@ -70,27 +91,14 @@ class session final : public stream_decoder {
 
   /// An empty sample is the end. False after an error.
   bool send(std::string_view sample, std::vector<decoded_picture>& out) {
-    av_packet_unref(packet_.get());
-    if (!sample.empty()) {
-      check(av_new_packet(packet_.get(), static_cast<int>(sample.size())) == 0);
-      std::ranges::copy(sample, packet_->data);
-    }
-    int result = avcodec_send_packet(context_.get(), packet_.get());
-    while (result == 0 && (result = avcodec_receive_frame(context_.get(), frame_.get())) == 0) {
-      if (frame_->decode_error_flags != 0 || (frame_->flags & AV_FRAME_FLAG_CORRUPT) != 0) {
-        return false;
-      }
-      out.push_back(summarise(*frame_, split_, out.empty()));
-    }
-    return result == AVERROR(EAGAIN);
+    return decode_sample(*context_, sample,
+                         [&](const AVFrame& frame) { out.push_back(summarise(frame, split_, out.empty())); });
   }
 
  private:
   int split_;
   owned<AVCodecContext, avcodec_free_context> context_{
       avcodec_alloc_context3(avcodec_find_decoder(AV_CODEC_ID_H264))};
-  owned<AVPacket, av_packet_free> packet_{av_packet_alloc()};
-  owned<AVFrame, av_frame_free> frame_{av_frame_alloc()};
 };
 
 class avcodec_decoder final : public decoder {
@@ -111,6 +119,29 @@ class avcodec_decoder final : public decoder {
   [[nodiscard]] std::unique_ptr<stream_decoder> open(std::string_view configuration,
                                                      int split) const override {
     return std::make_unique<session>(configuration, split, 1);
+  }
+
+  [[nodiscard]] std::vector<float> decode_sound(std::span<const std::string_view> frames, int sample_rate,
+                                                int channels) const override {
+    const owned<AVCodecContext, avcodec_free_context> context(
+        avcodec_alloc_context3(avcodec_find_decoder(AV_CODEC_ID_AAC)));
+    check(context != nullptr);
+    context->sample_rate = sample_rate;
+    av_channel_layout_default(&context->ch_layout, channels);
+    context->err_recognition = AV_EF_EXPLODE;
+    check(avcodec_open2(context.get(), nullptr, nullptr) == 0 && context->sample_fmt == AV_SAMPLE_FMT_FLTP);
+    std::vector<float> levels;
+    const auto append = [&levels](const AVFrame& frame) {
+      const auto count = static_cast<std::size_t>(frame.nb_samples);
+      levels.resize(levels.size() + count);
+      std::memcpy(std::span(levels).last(count).data(), frame.data[0], count * sizeof(float));
+    };
+    for (const std::string_view frame : frames) {
+      if (!decode_sample(*context, frame, append)) {
+        break;
+      }
+    }
+    return levels;
   }
 };
 

@@ -61,6 +61,9 @@ class decoder {
                                                             int split) const = 0;
   [[nodiscard]] virtual std::unique_ptr<stream_decoder> open(std::string_view configuration,
                                                              int split) const = 0;
+  /// The first channel of frames of AAC-LC. It stops at the first error.
+  [[nodiscard]] virtual std::vector<float> decode_sound(std::span<const std::string_view> frames,
+                                                        int sample_rate, int channels) const = 0;
 };
 
 /// Each throws, naming what to install, if its module cannot be loaded.

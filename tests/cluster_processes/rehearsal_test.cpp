@@ -105,6 +105,36 @@ TEST(Rehearsal, FailsWhenVideoIsLate) {
   const util::json longest = run.report()["by_segment"]["video_max_ms"];
   ASSERT_TRUE(longest.is_array());
   EXPECT_GT(*std::ranges::max_element(longest), 2300) << "the plot shows what the findings say";
+  EXPECT_LT(run.report()["on_time_share"], 0.9) << "and so do the tiles";
+  const util::json headline = run.report()["worst_window_p99_ms"];
+  EXPECT_TRUE(headline.is_null() || headline > 2300) << headline;
+}
+
+TEST(Rehearsal, FailsWhenOneOfItsNodesDiesUnbidden) {
+  const scratch_folder folder;
+  program_run run(
+      {"rehearse", scenario_with(folder, ""), "--duration", "4", "--dir", folder.path() / "cluster"});
+  ASSERT_TRUE(eventually([&] { return run.output().find("second 0 is") != std::string::npos; }, 120000));
+  const int pid = ctl::read_cluster_file(folder.path() / "cluster").node("s1-m1").pid;
+  ASSERT_GT(pid, 0);
+  kill(pid, SIGKILL);
+  ASSERT_EQ(run.status(), 1) << run.output();
+  EXPECT_EQ(run.report()["violations"]["error"], 1);
+  EXPECT_THAT(run.page(), HasSubstr("s1-m1 had died"));
+}
+
+TEST(Rehearsal, EndsItsMatchThoughItsTerminalAndTheFirstOriginHaveGone) {
+  running_cluster cluster(1, 1);
+  const scratch_folder folder;
+  program_run run({"rehearse", scenario_with(folder, ""), "--cluster", cluster.dir(), "--duration", "5000"});
+  ASSERT_TRUE(eventually([&] { return run.output().find("second 0 is") != std::string::npos; }, 120000));
+  cluster.kill("origin0");
+  run.signal(SIGHUP);
+  ASSERT_LE(run.status(), 2) << run.output();
+  EXPECT_THAT(run.output(), HasSubstr("origin0 did not answer"));
+  program_run listing({"matches", "--cluster", cluster.dir()});
+  listing.status();
+  EXPECT_THAT(listing.output(), ::testing::ContainsRegex("rehearsal-[0-9a-f]+ +ended"));
 }
 
 TEST(Rehearsal, AnInterruptedRunShowsHowLongItPlayed) {

@@ -1,12 +1,12 @@
 // Each test takes a real answer with its overlay in the picture, plants one fault, and sees just that caught.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "ads/preparation.h"
 #include "media/cenc/encryption.h"
 #include "media/fmp4.h"
 #include "media/parts.h"
 #include "media/retiming.h"
+#include "media/segment_template.h"
 #include "pixels/real_video.h"
 #include "rehearsal/checker/picture_check.h"
 #include "rehearsal/checker/response_checker.h"
@@ -91,8 +91,6 @@ struct LadderCheck : ::testing::Test {
   void start_afresh() {
     results = counters();
     checker.emplace(names, facts, results, "final", false, settings().ladder, true);
-    checker->tracks().take_init(pixels::composite_init(init(0)), 0);
-    checker->tracks().take_init(pixels::composite_init(init(1)), 0);
   }
 
   static answer rendered(const pixels::banded_match& from, std::optional<combination> choice, int rung = 0,
@@ -133,7 +131,7 @@ struct LadderCheck : ::testing::Test {
     checker->check_some(never, true);
     for (const sampled_answer& each : checker->tracks().take_samples()) {
       ++decoded;
-      if (const auto wrong = check_pictures({*each.init, *each.video, each.descriptor, each.base_pictures})) {
+      if (const auto wrong = each.check(true)) {
         results.find(wrong->about, [&] { return wrong->detail; });
       }
     }
@@ -143,7 +141,7 @@ struct LadderCheck : ::testing::Test {
   std::string commentary(int status, const std::string& bytes, millis taken_ms = 0) {
     start_afresh();
     checker->tracks().take_commentary(
-        {"S", 0, 1, 0, status, digest_of_sound(bytes), kick_off_ms, kick_off_ms + taken_ms});
+        {"S", 0, 1, 0, status, digest_of_sound(bytes), kick_off_ms, kick_off_ms + taken_ms, bytes});
     checker->check_some(never, true);
     return broken(results);
   }
@@ -176,10 +174,23 @@ TEST_F(LadderCheck, PassesEveryLayerAndPlainAtEitherRung) {
 TEST_F(LadderCheck, InABreakPassesOnlyTheViewersOwnAdAtItsOwnSecond) {
   const std::vector<marked_ad> files = encode_marked_ads(2);
   const std::string rung_init = init(1);
+  const std::string sound_init = file(0, "a1_init.mp4");
+  bool ruined = false;
+  const auto ruin = [&ruined](std::string segment) {
+    const std::string_view frame = media::samples_of(segment, 1).at(5);
+    return ruined
+               ? segment.replace(frame.data() - segment.data() + 5, frame.size() / 2, frame.size() / 2, 'U')
+               : segment;
+  };
   std::vector<std::shared_ptr<const ads::creative_media>> creatives;
   for (const marked_ad& each : std::span(files).first(2)) {
     creatives.push_back(std::make_shared<const ads::creative_media>(
-        ads::prepare(each.file, {{{rung_init, "init", base(1)}}, "", true}, [] { return true; }).media));
+        ads::prepare(each.file,
+                     {{{rung_init, "init", base(1)}, {sound_init, "sound", file(0, "a1_0.m4s"), 32000}},
+                      sound_init + file(0, "a1_0.m4s"),
+                      true},
+                     [] { return true; })
+            .media));
   }
   const auto with_ad = [&](std::size_t creative, std::uint32_t slot, const json& box,
                            segment_number timed_as = 0) {
@@ -190,6 +201,7 @@ TEST_F(LadderCheck, InABreakPassesOnlyTheViewersOwnAdAtItsOwnSecond) {
                                                  .slot_s = 1,
                                                  .first_slot = slot,
                                                  .creatives = std::span(creatives).subspan(creative, 1)});
+    made.video = ruin(made.video);
     made.requested = 1;
     made.more_of_box = box;
     return hand_in(made);
@@ -214,6 +226,24 @@ TEST_F(LadderCheck, InABreakPassesOnlyTheViewersOwnAdAtItsOwnSecond) {
   EXPECT_THAT(hand_in(rendered(match, chosen)), HasSubstr("the match in place of ad-0"));
   EXPECT_THAT(commentary(200, file(0, "a1_0.m4s")), StartsWith("bytes"));
   EXPECT_THAT(commentary(200, file(1, "a1_1.m4s")), StartsWith("bytes"));
+
+  // Each of these is the first copy that its checker sees.
+  const auto with_sound = [&](std::size_t creative, std::uint32_t slot) {
+    return commentary(200, ruin(ads::stitch(file(0, "a1_0.m4s"),
+                                            {.init = sound_init,
+                                             .init_hash = "sound",
+                                             .segment_start_s = 2,
+                                             .slot_s = 1,
+                                             .first_slot = slot,
+
+                                             .creatives = std::span(creatives).subspan(creative, 1)})));
+  };
+  EXPECT_EQ(with_sound(0, 0), "none") << findings();
+  EXPECT_EQ(with_sound(1, 0), "bytes 1");
+  EXPECT_EQ(with_sound(0, 1), "bytes 1");
+  ruined = true;
+  EXPECT_EQ(with_sound(0, 0), "bytes 1");
+  EXPECT_THAT(with_ad(0, 0, due), HasSubstr("does not decode"));
 }
 
 TEST_F(LadderCheck, PassesAnEncryptedAnswerOnlyUnderTheMatchsKey) {
@@ -366,21 +396,26 @@ TEST_F(LadderCheck, PassesLiveFiguresAndABannerAndCatchesARadarThatIsAhead) {
   EXPECT_EQ(verdict(announced, announced), "");
 }
 
-TEST_F(LadderCheck, CatchesAnInitThatDiffersBetweenViewers) {
-  checker->tracks().take_init(pixels::composite_init(init(1)), 1);
-  EXPECT_EQ(broken(results), "none");
-  checker->tracks().take_init(init(1), 1);
-  checker->tracks().take_init("rubbish", 1);
-  EXPECT_EQ(broken(results), "bytes 2");
-}
-
-TEST_F(LadderCheck, KnownIssueCatchesAnInitThatIsWrongForEveryone) {
-  std::string ruined = pixels::composite_init(init(1));
+TEST_F(LadderCheck, CatchesAnInitThatIsNotThePublishedOneEvenIfAllGetIt) {
+  const auto verdict_on = [&](track_id track, const std::string& bytes, const match_key* key = nullptr) {
+    start_afresh();
+    checker->tracks().take_init(track, bytes, key, 1);
+    return broken(results);
+  };
+  const std::string right = pixels::composite_init(init(1));
+  std::string ruined = right;
   ruined.replace(ruined.find("avcC") + 12, 8, 8, '\0');  // the start of its sequence parameters
-  checker.emplace(names, facts, results, "final", false, settings().ladder, true);
-  checker->tracks().take_init(ruined, 1);
-  const std::string found = broken(results);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found, "bytes 1"), "none");
+  EXPECT_EQ(verdict_on(1, right), "none");
+  for (const std::string& wrong :
+       {ruined, init(1), pixels::composite_init(init(0)), std::string("rubbish")}) {
+    EXPECT_EQ(verdict_on(1, wrong), "bytes 1");
+  }
+  EXPECT_EQ(verdict_on(3, file(0, "a1_init.mp4")), "none");
+  EXPECT_EQ(verdict_on(3, right), "bytes 1");
+  const match_key key({"0123456789abcdef", "an IV, 16 bytes."});
+  EXPECT_EQ(verdict_on(1, key.protect(right), &key), "none");
+  EXPECT_EQ(verdict_on(1, key.protect(ruined), &key), "bytes 1");
+  EXPECT_EQ(verdict_on(1, right, &key), "bytes 1");
 }
 
 TEST_F(LadderCheck, CatchesACommentaryThatIsWrongMissingOrLate) {

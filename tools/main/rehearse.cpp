@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include <fstream>
+#include <iostream>
 
 #include "main/command.h"
 #include "main/tool_summaries.h"
@@ -37,7 +38,7 @@ void save(const std::filesystem::path& path, const std::string& text) {
   if (!(std::ofstream(path) << text << std::flush)) {
     throw std::runtime_error(fmt::format("{} could not be written", path.string()));
   }
-  fmt::print("saved {}\n", path.string());
+  std::cout << "saved " << path.string() << '\n';
 }
 
 int run(rehearse_options options) {
@@ -54,7 +55,7 @@ int run(rehearse_options options) {
   check_writable(options.report);
   check_writable(options.page);
   const util::json report = rehearsal::run_rehearsal(options.run);
-  fmt::print("\n{}", rehearsal::report_summary(report));
+  std::cout << '\n' << rehearsal::report_summary(report);
   save(options.report, util::dump(report) + "\n");
   save(options.page, rehearsal::report_page(report));
   return rehearsal::exit_status(report);

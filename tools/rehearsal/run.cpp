@@ -8,8 +8,8 @@
 
 #include <algorithm>
 #include <csignal>
-#include <cstdio>
 #include <deque>
+#include <iostream>
 
 #include "ctl/child_process.h"
 #include "ctl/operator_client.h"
@@ -36,9 +36,9 @@ std::string shared_url_for(const scenario& settings) {
 
 constexpr millis start_timeout_ms = 180'000;
 
+/// It does not throw, so a run whose terminal has gone still ends its matches.
 void print(const std::string& line) {
-  fmt::print("{}\n", line);
-  static_cast<void>(std::fflush(stdout));
+  std::cout << line << '\n' << std::flush;
 }
 
 std::size_t peak_audience(const scenario& settings) {
@@ -265,8 +265,11 @@ util::json run_coordinator(coordinator_options plan, const run_options& options,
       coordinating.abort("a worker failed");
     }
   });
-  for (const int signal : {SIGINT, SIGTERM}) {
-    loop.on_signal(signal, [&] { coordinating.abort("it was interrupted"); });
+  const auto interrupt = [&] { coordinating.abort("it was interrupted"); };
+  loop.on_signal(SIGINT, interrupt);
+  loop.on_signal(SIGTERM, interrupt);
+  if (const bool under_nohup = std::signal(SIGHUP, SIG_IGN) == SIG_IGN; !under_nohup) {
+    loop.on_signal(SIGHUP, interrupt);
   }
   return coordinating.run();
 }

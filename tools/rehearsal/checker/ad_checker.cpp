@@ -5,10 +5,14 @@
 #include <algorithm>
 
 #include "ads/pod.h"
+#include "media/fmp4.h"
 #include "media/h264/slices.h"
+#include "media/init_format.h"
 #include "media/segment_template.h"
+#include "media/silence.h"
 #include "media/unsupported.h"
 #include "model/session_text.h"
+#include "pixels/modules.h"
 #include "rehearsal/checker/feed_log.h"
 
 namespace touchline::rehearsal {
@@ -28,6 +32,10 @@ std::uint64_t digest_of_play(std::span<const std::string_view> frames) {
 
 std::string in_words(const std::optional<ad_second>& shown) {
   return shown ? fmt::format("second {} of {}", shown->second, creative_name(shown->creative)) : "black";
+}
+
+violation wrong_ad(const media::unsupported& cause) {
+  return {topic::bytes, fmt::format("its ad is wrong: {}", cause.what())};
 }
 
 }  // namespace
@@ -95,12 +103,38 @@ std::optional<violation> ad_checker::check_video(cached_overlay& overlay, const 
   overlay.ads_found = due;
   return std::nullopt;
 } catch (const media::unsupported& cause) {
-  return violation{topic::bytes, fmt::format("its ad is wrong: {}", cause.what())};
+  return wrong_ad(cause);
 }
 
-bool ad_checker::is_usual_sound(segment_number number, std::uint32_t commentary, const ad_window& due,
-                                std::uint64_t digest) {
-  return sounds_.try_emplace({number, commentary, due}, digest).first->second == digest;
+std::optional<violation> ad_checker::check_sound(std::string_view sound, const ad_window& due,
+                                                 std::string_view init, segment_number number,
+                                                 std::uint32_t commentary) try {
+  const wire::track& replaced = facts_.segment(number)->commentaries(static_cast<int>(commentary));
+  media::require(digest_of_timing(sound) == replaced.timing(), "its timing is not the match's");
+  const std::tuple key(number, commentary, due);
+  if (const auto usual = sounds_.find(key); usual != sounds_.end()) {
+    media::require(usual->second == digest_of_sound(sound), "its sound differs from another viewer's");
+    return std::nullopt;
+  }
+  const media::stream_format format = media::read_format(init).streams.at(0);
+  const std::vector<std::string_view> frames = media::samples_of(sound, format.track_id);
+  const std::vector<float> levels = pixels::load_decoder().decode_sound(
+      frames, static_cast<int>(format.timescale), static_cast<int>(format.aac_channels));
+  media::require(levels.size() == frames.size() * media::aac_frame_samples, "its sound does not decode");
+  // Sound is cut a little apart from the picture, and fades, so only the middle half of a second is judged.
+  const std::size_t quarter = format.timescale / 4;
+  for (std::uint32_t slot = 0; ((4 * slot) + 3) * quarter <= levels.size(); ++slot) {
+    const long heard_hz =
+        read_tone_hz(std::span(levels).subspan(((4 * slot) + 1) * quarter, 2 * quarter), format.timescale);
+    if (const auto wanted = second_due(due, slot); heard_hz != tone_hz_of(wanted)) {
+      return violation{topic::bytes, fmt::format("its sound has {} Hz, where {} has {}", heard_hz,
+                                                 in_words(wanted), tone_hz_of(wanted))};
+    }
+  }
+  sounds_.emplace(key, digest_of_sound(sound));
+  return std::nullopt;
+} catch (const media::unsupported& cause) {
+  return wrong_ad(cause);
 }
 
 }  // namespace touchline::rehearsal

@@ -1,6 +1,6 @@
 // Checks what viewers get in an ad break: that each second is the one that their own pod has there, by the
-// mark in its picture, and that it has the match's timing. A key frame is decoded once for each second of
-// each ad in each rendition, and every other copy of that second must have the same slices.
+// mark in its picture and the pitch of its sound, and that it has the match's timing. Each second of each ad
+// is decoded once in each track, and every other copy of it must have the same samples.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -28,9 +28,10 @@ class ad_checker {
   /// The overlay has its `ad_video`.
   std::optional<violation> check_video(cached_overlay& overlay, const ad_window& due, std::string_view init,
                                        const wire::track& replaced);
-  /// Whether all others with those ads in that segment and commentary have had the same sound.
-  bool is_usual_sound(segment_number number, std::uint32_t commentary, const ad_window& due,
-                      std::uint64_t digest);
+  /// It rises when check_video() meets frames for the first time. That decodes only their key frame.
+  [[nodiscard]] std::size_t seconds_seen() const { return seconds_.size(); }
+  std::optional<violation> check_sound(std::string_view sound, const ad_window& due, std::string_view init,
+                                       segment_number number, std::uint32_t commentary);
   void forget_before(segment_number number) {
     sounds_.erase(sounds_.begin(), sounds_.lower_bound({number, 0, {}}));
   }

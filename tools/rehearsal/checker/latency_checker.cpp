@@ -197,10 +197,12 @@ void latency_checker::time_due(const response_record& response, const wire::segm
   const viewer_record& who = *response.who;
   const auto arrival =
       arrivals_.find(std::pair(response.number, names_.site_of(response.node).value_or(unknown_node)));
-  // A site that names no arrival, or one after the answer, is not believed.
+  // A site that names no arrival, or one after the answer, is not believed. Nor does its late arrival there
+  // shorten the wait for video that broke the promise.
   constexpr millis clock_slack_ms = 20;
   const bool by_site = !who.catching_up && arrival != arrivals_.end() &&
-                       arrival->second <= response.received_ms + clock_slack_ms;
+                       arrival->second <= response.received_ms + clock_slack_ms &&
+                       facts_.judged_ms(published.published_ms(), response.received_ms) <= promised_video_ms;
   const millis from_publish_ms = response.received_ms - published.published_ms();
   const millis video_ms = by_site ? response.received_ms - arrival->second : from_publish_ms;
   const bool arrived = got == outcome::own_overlay;

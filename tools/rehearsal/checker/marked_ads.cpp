@@ -7,6 +7,7 @@
 #include <array>
 #include <cmath>
 #include <filesystem>
+#include <utility>
 
 #include "ctl/child_process.h"
 #include "media/h264/avc_track.h"
@@ -26,6 +27,8 @@ constexpr int base = 8;
 constexpr int luma_step = 24;
 constexpr int black_luma = 16;  // one step below the digit 0
 constexpr long max_seconds = 60;
+constexpr long lowest_tone_hz = 300;
+constexpr long tone_step_hz = 50;
 
 /// The rest of the picture costs as many bits as the match's does. The outer bars are wide, since a small
 /// rendition shrinks the picture to make room for bands.
@@ -35,8 +38,10 @@ std::string source_of(std::size_t index) {
   return fmt::format(
       "color=s=12x2:r=25,geq=lum='{}+{}*(1+{})':cb=128:cr=128,scale=384:360:flags=neighbor[mark];"
       "testsrc2=s=640x360:r=25,scroll=h=0.003:v=0.01,noise=c0s=10:c0f=t[play];"
-      "[play][mark]overlay=128:0[out0];anoisesrc=seed={}:color=pink[out1]",
-      black_luma, luma_step, digit, index);
+      "[play][mark]overlay=128:0[out0];"
+      "aevalsrc='sin(2*PI*t*({}+{}*mod(floor(t),{})))/8':s=48000[out1]",
+      black_luma, luma_step, digit, tone_hz_of(ad_second{static_cast<std::uint32_t>(index), 0}), tone_step_hz,
+      base);
 }
 
 }  // namespace
@@ -82,6 +87,23 @@ std::optional<ad_second> read_ad_mark(std::string_view init, std::string_view ke
   media::require(std::ranges::min(digits) >= 0, "it is no picture of an ad");
   return ad_second{static_cast<std::uint32_t>(digits[0]),
                    static_cast<std::uint32_t>((digits[1] * base) + digits[2])};
+}
+
+long tone_hz_of(const std::optional<ad_second>& second) {
+  return second ? lowest_tone_hz + (tone_step_hz * ((second->creative * base) + (second->second % base))) : 0;
+}
+
+long read_tone_hz(std::span<const float> levels, std::uint32_t sample_rate) {
+  constexpr float audible = 0.01F;
+  int cycles = 0;
+  bool high = false;
+  for (const float level : levels) {
+    if (std::abs(level) > audible && !std::exchange(high, level > 0) && high) {
+      ++cycles;
+    }
+  }
+  const double seconds = static_cast<double>(levels.size()) / sample_rate;
+  return std::lround(cycles / seconds / tone_step_hz) * tone_step_hz;
 }
 
 }  // namespace touchline::rehearsal

@@ -21,19 +21,23 @@ bool is_protected(const cenc::subsample_map& map) {
 
 }  // namespace
 
+std::string match_key::file() const {
+  return "keys/" + util::to_hex(id_);
+}
+
 void match_key::fetch(std::string_view origin, const std::string& session_path,
                       const http::http_client_options& options) {
-  const auto get = [&](const std::string& file) {
+  const auto get = [&](const std::string& name) {
     const http::fetched answer =
-        http::fetch(origin, {.target = session_path + "/" + file, .timeout_ms = timeout_ms}, options);
+        http::fetch(origin, {.target = session_path + "/" + name, .timeout_ms = timeout_ms}, options);
     return answer.status == 200 ? answer.body : "";
   };
   const std::string init = get("init.mp4");
   // After the type of `tenc` come eight bytes, the key's id, the size of its IV and the IV.
   media::field_reader fields(std::string_view(init).substr(std::min(init.find("tenc"), init.size())));
-  file_ = "keys/" + util::to_hex(fields.skip(12).rest().substr(0, cenc::block_bytes));
+  id_ = fields.skip(12).rest().substr(0, cenc::block_bytes);
   const cenc::cipher_key found{
-      get(file_), std::string(fields.skip(cenc::block_bytes + 1).rest().substr(0, cenc::block_bytes))};
+      get(file()), std::string(fields.skip(cenc::block_bytes + 1).rest().substr(0, cenc::block_bytes))};
   if (found.key.size() == cenc::block_bytes && found.iv.size() == cenc::block_bytes) {
     secret_ = found;
   }
@@ -50,15 +54,17 @@ std::string match_key::decrypt(std::string_view segment) const {
   }
 }
 
+std::string match_key::protect(std::string_view init) const {
+  model::content_key key;
+  key.set_id(id_);
+  key.set_iv(secret_ ? secret_->iv : "");
+  return cenc::protect_init(init, key);
+}
+
 std::string as_decrypted(std::string_view segment) {
   return media::protect_samples(segment, [](std::uint32_t /*track_id*/, std::span<char> /*sample*/) {
     return std::optional<cenc::subsample_map>();
   });
-}
-
-std::string as_clear_init(std::string_view init) {
-  const std::size_t type_at = init.find("encv");
-  return type_at == std::string_view::npos ? "" : std::string(init).replace(type_at, 4, "avc1");
 }
 
 }  // namespace touchline::rehearsal

@@ -19,25 +19,23 @@ class match_key {
   [[nodiscard]] bool known() const { return secret_.has_value(); }
   [[nodiscard]] bool is(std::string_view key) const { return secret_ && secret_->key == key; }
   /// Under a session's URL.
-  [[nodiscard]] const std::string& file() const { return file_; }
+  [[nodiscard]] std::string file() const;
 
   /// Blocks for two requests. A worker does that once, with its first viewer's session.
   void fetch(std::string_view origin, const std::string& session_path,
              const http::http_client_options& options);
   /// Empty unless the key is known and every sample is encrypted.
   [[nodiscard]] std::string decrypt(std::string_view segment) const;
+  /// As edges serve this initialisation segment under the key.
+  [[nodiscard]] std::string protect(std::string_view init) const;
 
  private:
   std::optional<media::cenc::cipher_key> secret_;
-  std::string file_;
+  std::string id_;
 };
 
 /// What decrypt() makes of this clear segment once it has been encrypted: the same samples, in rewritten
 /// boxes.
 std::string as_decrypted(std::string_view segment);
-
-/// An initialisation segment of encrypted H.264, for a decoder that is given clear samples. Empty if it is of
-/// anything else.
-std::string as_clear_init(std::string_view init);
 
 }  // namespace touchline::rehearsal

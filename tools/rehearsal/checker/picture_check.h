@@ -33,4 +33,7 @@ constexpr topic promise_of(pixels::band_slot slot) {
 }
 std::string_view name_of(pixels::band_slot slot);
 
+/// Of video whose pictures are not known beforehand, as an ad's are not.
+std::optional<violation> check_that_it_decodes(std::string_view init, std::string_view video);
+
 }  // namespace touchline::rehearsal

@@ -4,8 +4,6 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
-#include "rehearsal/checker/picture_check.h"
-
 namespace touchline::rehearsal {
 namespace {
 
@@ -24,29 +22,26 @@ picture_sampler::picture_sampler(io::loop& owner, counters& results, const wire:
 }
 
 void picture_sampler::check(sampled_answer answer) {
-  if (waiting_ == max_waiting) {
+  if (waiting_ >= max_waiting && !answer.is_ad()) {
     return;
   }
   ++waiting_;
-  const bool whole = answer.number >= next_turn_;
+  const bool whole = !answer.is_ad() && answer.number >= next_turn_;
   if (whole) {
     next_turn_ += ((answer.number - next_turn_) / workers_ + 1) * workers_;
   }
   const auto wrong = std::make_shared<std::optional<violation>>();
   std::string label = std::move(answer.label);
-  thread_.run(
-      [answer = std::move(answer), wrong, whole] {
-        *wrong = check_pictures({*answer.init, *answer.video, answer.descriptor,
-                                 whole ? std::optional(answer.base_pictures) : std::nullopt});
-      },
-      [this, wrong, whole, label = std::move(label)] {
-        --waiting_;
-        results_.add(count::decoded);
-        results_.add(count::decoded_whole, 0, whole ? 1 : 0);
-        if (*wrong) {
-          results_.find((*wrong)->about, [&] { return fmt::format("{}: {}", label, (*wrong)->detail); });
-        }
-      });
+  thread_.run([answer = std::move(answer), wrong, whole] { *wrong = answer.check(whole); },
+              [this, wrong, whole, label = std::move(label)] {
+                --waiting_;
+                results_.add(count::decoded);
+                results_.add(count::decoded_whole, 0, whole ? 1 : 0);
+                if (*wrong) {
+                  results_.find((*wrong)->about,
+                                [&] { return fmt::format("{}: {}", label, (*wrong)->detail); });
+                }
+              });
 }
 
 }  // namespace touchline::rehearsal

@@ -1,6 +1,6 @@
-// Decodes the answers that were sampled, on a thread of low priority. While that is behind, it takes no more.
-// Viewers' answers differ only in the key frame's bands, which track_checker sees to, so that frame is enough
-// of most samples. The workers take turns to decode one answer of each segment whole.
+// Decodes the answers that were sampled, on a thread of low priority. While that is behind, it takes only
+// ads. Viewers' answers differ only in the key frame's bands, which track_checker sees to, so that frame is
+// enough of most samples. The workers take turns to decode one answer of each segment whole.
 #pragma once
 
 #include <memory>

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <array>
 
-#include "media/fmp4.h"
 #include "media/h264/avc_track.h"
+#include "media/init_format.h"
 #include "rehearsal/checker/latency_checker.h"
 #include "rehearsal/checker/picture_check.h"
 #include "util/bytes.h"
@@ -47,16 +47,29 @@ std::array<std::uint64_t, slots + 1> choices_by_slot(const std::optional<combina
 
 }  // namespace
 
+std::optional<violation> sampled_answer::check(bool whole) const {
+  return is_ad() ? check_that_it_decodes(init, *video)
+                 : check_pictures(
+                       {init, *video, descriptor, whole ? std::optional(base_pictures) : std::nullopt});
+}
+
+const std::string& track_checker::published_init(std::size_t track) const {
+  const wire::segment& first = *facts_.segment(0);
+  const auto index = static_cast<int>(track);
+  const int renditions = first.renditions_size();
+  return (index < renditions ? first.renditions().at(index) : first.commentaries().at(index - renditions))
+      .init();
+}
+
 std::uint32_t track_checker::width_of(std::uint32_t rendition) const {
   return pixels::width_for_height(ladder_.rungs.at(rendition).height);
 }
 
 std::optional<violation> track_checker::check_video(cached_overlay& overlay, const wire::segment& published) {
   auto found = std::ranges::find(published.renditions(), overlay.base_digest, &wire::track::digest);
-  if (found == published.renditions().end() && overlay.spliced && overlay.unlike_any_whole && overlay.base &&
-      !inits_.empty()) {
+  if (found == published.renditions().end() && overlay.spliced && overlay.unlike_any_whole && overlay.base) {
     // The rungs' slice headers are all read alike.
-    const auto stream = media::h264::read_first_stream(*inits_.begin()->second);
+    const auto stream = media::h264::read_first_stream(published_init(0));
     found = std::ranges::find(published.renditions(), digest_of_slice_data(*overlay.base, stream),
                               &wire::track::slice_data);
   }
@@ -71,10 +84,15 @@ std::optional<violation> track_checker::check_video(cached_overlay& overlay, con
 std::optional<violation> track_checker::check_ads(cached_overlay& overlay, const ad_window& due,
                                                   std::uint32_t rendition, const wire::segment& published) {
   overlay.rendition = rendition;
-  const auto init = inits_.find(width_of(rendition));
-  return init == inits_.end() ? std::nullopt
-                              : ads_.check_video(overlay, due, *init->second,
-                                                 published.renditions(static_cast<int>(rendition)));
+  const std::string& init = published_init(rendition);
+  const std::size_t seen = ads_.seconds_seen();
+  auto wrong = ads_.check_video(overlay, due, init, published.renditions(static_cast<int>(rendition)));
+  if (ads_.seconds_seen() > seen) {
+    samples_.push_back(
+        {fmt::format("{} in segment {} of rendition {}", names_of(due), published.number(), rendition), init,
+         overlay.ad_video});
+  }
+  return wrong;
 }
 
 std::optional<violation> track_checker::compare_bands(const cached_overlay& overlay, segment_number number) {
@@ -101,27 +119,18 @@ std::optional<violation> track_checker::compare_bands(const cached_overlay& over
 
 void track_checker::sample(cached_overlay& overlay, const wire::segment& published,
                            const std::string& label) {
-  shared_bytes video = std::exchange(overlay.base, nullptr);
-  if (const auto init = inits_.find(width_of(overlay.rendition)); init != inits_.end()) {
-    samples_.push_back({label, init->second, std::move(video), overlay.descriptor,
-                        published.renditions(static_cast<int>(overlay.rendition)).pictures(),
-                        published.number()});
-  }
+  samples_.push_back(
+      {label, published_init(overlay.rendition), std::exchange(overlay.base, nullptr), overlay.descriptor,
+       published.renditions(static_cast<int>(overlay.rendition)).pictures(), published.number()});
 }
 
-void track_checker::take_init(std::string_view bytes, node_index node) {
-  const std::uint32_t width = media::read_init(bytes).value_or(media::init_info{}).width;
-  const bool of_a_rung = std::ranges::any_of(ladder_.rungs, [width](const ingest::rung& each) {
-    return pixels::width_for_height(each.height) == width;
-  });
-  shared_bytes& known = inits_[width];
-  if (!known) {
-    known = share(std::string(bytes));
-  }
-  if (!of_a_rung || *known != bytes) {
+void track_checker::take_init(track_id track, std::string_view bytes, const match_key* key, node_index node) {
+  const std::string& published = published_init(track);
+  if (media::read_format(bytes).digest !=
+      media::read_format(key != nullptr ? key->protect(published) : published).digest) {
     results_.find(topic::bytes, [&] {
-      return fmt::format("{} gave an initialisation segment {} pixels wide that is not the ladder's",
-                         names_.name(node), width);
+      return fmt::format("{} gave an initialisation segment of track {} that is not the one published",
+                         names_.name(node), track);
     });
   }
 }
@@ -144,17 +153,6 @@ void track_checker::check_commentaries(bool publishing_ended) {
   }
 }
 
-std::optional<violation> track_checker::check_ad_sound(const commentary_answer& answer, const ad_window& due,
-                                                       const wire::segment& published) {
-  if (answer.timing != published.commentaries(static_cast<int>(answer.commentary)).timing()) {
-    return violation{topic::bytes, "its ad's timing is not the match's"};
-  }
-  if (!ads_.is_usual_sound(answer.number, answer.commentary, due, answer.digest)) {
-    return violation{topic::bytes, "it differs from that of another viewer of " + names_of(due)};
-  }
-  return std::nullopt;
-}
-
 std::optional<violation> track_checker::check_commentary(const commentary_answer& answer) {
   const wire::segment* published = facts_.segment(answer.number);
   if (published == nullptr) {
@@ -168,9 +166,10 @@ std::optional<violation> track_checker::check_commentary(const commentary_answer
   const auto found = std::ranges::find(published->commentaries(), answer.digest, &wire::track::digest);
   if (const ad_window due = ads_due(facts_, answer.session, answer.number); due && answer.status == 200) {
     if (found == published->commentaries().end()) {
-      return check_ad_sound(answer, due, *published);
+      return ads_.check_sound(answer.sound, due, published_init(ladder_.rungs.size() + answer.commentary),
+                              answer.number, answer.commentary);
     }
-    if (!answer.has_cdn && !facts_.under_fault(answer.node, answer.wanted_ms, answer.received_ms)) {
+    if (!answer.picture_from_cdn && !facts_.under_fault(answer.node, answer.wanted_ms, answer.received_ms)) {
       return violation{topic::bytes, "it is the match's, in place of " + names_of(due)};
     }
   }

@@ -12,17 +12,22 @@
 #include <vector>
 
 #include "rehearsal/checker/ad_checker.h"
+#include "rehearsal/checker/match_key.h"
 #include "rehearsal/scenario/scenario.h"
 
 namespace touchline::rehearsal {
 
 struct sampled_answer {
   std::string label;
-  shared_bytes init;
+  std::string init;
   shared_bytes video;
-  std::string descriptor;
+  std::string descriptor;  // empty for ads
   std::uint64_t base_pictures = 0;
   segment_number number = 0;
+
+  [[nodiscard]] bool is_ad() const { return descriptor.empty(); }
+  /// Decodes it. Unless `whole`, the key frame is enough of the match's video.
+  [[nodiscard]] std::optional<violation> check(bool whole) const;
 };
 
 /// Times are by the coordinator's clock.
@@ -35,8 +40,8 @@ struct commentary_answer {
   std::uint64_t digest = 0;
   millis wanted_ms = 0;
   millis received_ms = 0;
-  std::uint64_t timing = 0;
-  bool has_cdn = false;  // which carries no ads
+  std::string sound;              // kept only where there are breaks
+  bool picture_from_cdn = false;  // which carries no ads
 };
 
 class track_checker {
@@ -53,9 +58,9 @@ class track_checker {
   void sample(cached_overlay& overlay, const wire::segment& published, const std::string& label);
   std::vector<sampled_answer> take_samples() { return std::exchange(samples_, {}); }
 
-  /// The initialisation segment of a rendition.
-  void take_init(std::string_view bytes, node_index node);
-  void take_commentary(const commentary_answer& answer) { commentaries_.push_back(answer); }
+  /// The initialisation segment of a rendition or a commentary. `key` is null unless the match is encrypted.
+  void take_init(track_id track, std::string_view bytes, const match_key* key, node_index node);
+  void take_commentary(commentary_answer answer) { commentaries_.push_back(std::move(answer)); }
   /// Checks those whose segments are known to have been published.
   void check_commentaries(bool publishing_ended);
   [[nodiscard]] bool idle() const { return commentaries_.empty(); }
@@ -68,18 +73,17 @@ class track_checker {
   /// A rendition, a column, and the choices that the column depends on.
   using band_key = std::tuple<std::uint32_t, std::size_t, std::uint64_t>;
 
+  /// The renditions come first, and then the commentaries.
+  [[nodiscard]] const std::string& published_init(std::size_t track) const;
   [[nodiscard]] std::uint32_t width_of(std::uint32_t rendition) const;
   std::optional<violation> compare_bands(const cached_overlay& overlay, segment_number number);
   std::optional<violation> check_commentary(const commentary_answer& answer);
-  std::optional<violation> check_ad_sound(const commentary_answer& answer, const ad_window& due,
-                                          const wire::segment& published);
 
   const name_table& names_;
   const match_facts& facts_;
   counters& results_;
   ladder_settings ladder_;
   ad_checker ads_{facts_};
-  absl::flat_hash_map<std::uint32_t, shared_bytes> inits_;  // by width
   std::map<segment_number, absl::flat_hash_map<band_key, std::uint64_t>> bands_;
   std::deque<commentary_answer> commentaries_;
   std::vector<sampled_answer> samples_;

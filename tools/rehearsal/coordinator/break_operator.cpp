@@ -9,10 +9,7 @@
 namespace touchline::rehearsal {
 namespace {
 
-constexpr std::size_t max_attempts = 30;
-constexpr millis retry_ms = 250;
 constexpr millis upload_timeout_ms = 600'000;
-constexpr millis start_timeout_ms = 3000;
 /// Half of the rate at which edges fetch a creative.
 constexpr millis fetched_bytes_a_ms = 6000;
 
@@ -29,22 +26,25 @@ void break_operator::upload_next() {
   if (uploaded_ == ads_.size()) {
     return;
   }
-  send({"PUT", fmt::format("/v1/matches/{}/creatives/{}", context_.match, creative_name(uploaded_)),
-        share(std::exchange(ads_[uploaded_].file, {})), upload_timeout_ms,
-        [this](const http::client_response& response) {
-          if (response.status / 100 != 2) {
-            return;
-          }
-          if (++uploaded_ == ads_.size()) {
-            const auto bytes = util::json::parse(response.body).at("bytes").get<millis>();
-            context_.loop.after(segment_period_ms + (bytes / fetched_bytes_a_ms), [this] {
-              context_.print(fmt::format("{:6.1f} s  ** the creatives are ready",
-                                         context_.seconds(context_.loop.wall_ms())));
-              start_next();
-            });
-          }
-          upload_next();
-        }});
+  context_.ask_origins(
+      {.verb = "PUT",
+       .target = fmt::format("/v1/matches/{}/creatives/{}", context_.match, creative_name(uploaded_)),
+       .body = share(std::exchange(ads_[uploaded_].file, {})),
+       .timeout_ms = upload_timeout_ms,
+       .done = [this](const http::client_response& response) {
+         if (response.status / 100 != 2) {
+           return;
+         }
+         if (++uploaded_ == ads_.size()) {
+           const auto bytes = util::json::parse(response.body).at("bytes").get<millis>();
+           context_.loop.after(segment_period_ms + (bytes / fetched_bytes_a_ms), [this] {
+             context_.print(fmt::format("{:6.1f} s  ** the creatives are ready",
+                                        context_.seconds(context_.loop.wall_ms())));
+             start_next();
+           });
+         }
+         upload_next();
+       }});
 }
 
 void break_operator::start(const happening& pause) {
@@ -52,7 +52,8 @@ void break_operator::start(const happening& pause) {
   if (ready_) {
     start_next();
   } else {
-    note(fmt::format("the break at {:.0f} s was put off, since the creatives were not ready", pause.at_s));
+    context_.note(
+        fmt::format("the break at {:.0f} s was put off, since the creatives were not ready", pause.at_s));
   }
 }
 
@@ -66,54 +67,25 @@ void break_operator::start_next() {
   wire::update asking;
   asking.mutable_ad_break()->set_asking(true);
   context_.workers.broadcast(std::move(asking));
-  send({"POST", fmt::format("/v1/matches/{}/breaks", context_.match),
-        share(util::dump({{"duration_s", duration_s}})), start_timeout_ms,
-        [this, duration_s](const http::client_response& response) {
-          wire::update update;
-          wire::ad_break& pause = *update.mutable_ad_break();
-          const util::json begun =
-              response.status / 100 == 2 ? util::json::parse(response.body) : util::json::object();
-          if (begun.value("break", 0U) > context_.workers.facts().advertising().latest_break().number()) {
-            pause.set_first_segment(begun.at("first_segment").get<segment_number>());
-            pause.set_duration_ms(std::llround(duration_s * 1000));
-            for (const marked_ad& each : ads_) {
-              pause.add_creatives_s(each.seconds);
-            }
-          }
-          context_.workers.broadcast(std::move(update));
-          start_next();
-        }});
-}
-
-void break_operator::send(const change& asked, std::size_t attempt) {
-  const std::vector<node_index>& origins = context_.names.origins();
-  const std::string header = "Authorization: Bearer " + context_.names.file().operator_token + "\r\n";
-  context_.http.send(
-      context_.names.url(origins[attempt % origins.size()]),
-      {.verb = asked.verb,
-       .target = asked.target,
-       .headers = header,
-       .body = *asked.body,
-       .timeout_ms = asked.timeout_ms},
-      [this, again = asked, attempt](const http::client_response& response) mutable {
-        if (const std::string_view to = response.header("Location"); to.find('?') != std::string_view::npos) {
-          again.target = again.target.substr(0, again.target.find('?')).append(to.substr(to.find('?')));
-        }
-        if ((response.status == 0 || response.status == 307 || response.status == 503) &&
-            attempt < max_attempts) {
-          context_.loop.after(response.status == 307 ? 0 : retry_ms, [=, this] { send(again, attempt + 1); });
-          return;
-        }
-        if (response.status / 100 != 2) {
-          note(fmt::format("{} {} got {}: {}", again.verb, again.target, response.status, response.body));
-        }
-        again.done(response);
-      });
-}
-
-void break_operator::note(const std::string& condition) {
-  context_.conditions.push_back(condition);
-  context_.print(condition);
+  context_.ask_origins(
+      {.verb = "POST",
+       .target = fmt::format("/v1/matches/{}/breaks", context_.match),
+       .body = share(util::dump({{"duration_s", duration_s}})),
+       .done = [this, duration_s](const http::client_response& response) {
+         wire::update update;
+         wire::ad_break& pause = *update.mutable_ad_break();
+         const util::json begun =
+             response.status / 100 == 2 ? util::json::parse(response.body) : util::json::object();
+         if (begun.value("break", 0U) > context_.workers.facts().advertising().latest_break().number()) {
+           pause.set_first_segment(begun.at("first_segment").get<segment_number>());
+           pause.set_duration_ms(std::llround(duration_s * 1000));
+           for (const marked_ad& each : ads_) {
+             pause.add_creatives_s(each.seconds);
+           }
+         }
+         context_.workers.broadcast(std::move(update));
+         start_next();
+       }});
 }
 
 }  // namespace touchline::rehearsal

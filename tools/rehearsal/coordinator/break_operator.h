@@ -21,17 +21,7 @@ class break_operator {
   void end() { due_.clear(); }
 
  private:
-  struct change {
-    std::string_view verb;
-    std::string target;
-    shared_bytes body;
-    millis timeout_ms = 0;
-    std::function<void(const http::client_response&)> done;
-  };
-
   void start_next();
-  void send(const change& asked, std::size_t attempt = 0);
-  void note(const std::string& condition);
 
   coordinator_context& context_;
   std::vector<marked_ad> ads_;

@@ -42,9 +42,15 @@ class coordinator::state {
     step_timer_.every(step_period_ms, [this] { step(); });
     progress_timer_.every(progress_period_ms, [this] { show_progress(); });
     loop_.run();
+    for (const match_run& match : matches_) {
+      if (match.may_be_live && options_.own_cluster == nullptr) {
+        fail(fmt::format("its match could not be ended; run `touchline end {}`", match.context.match));
+      }
+    }
     if (workers_.facts().start_ms() == 0) {
       throw std::runtime_error(failure_);
     }
+    faults_.check_for_deaths();
     for (std::size_t index = 1; index < matches_.size(); ++index) {
       wire::counters_delta counted;
       matches_[index].results.drain(counted);
@@ -53,7 +59,7 @@ class coordinator::state {
     }
     show_notes();
     return make_report(
-        {context_, sampler_, matches_, faults_.history(), options_.workers, failure_.empty(), played_s_});
+        {context_, sampler_, matches_, faults_.history(), options_.workers, failure_, played_s_});
   }
 
   void abort(const std::string& why) {
@@ -61,8 +67,10 @@ class coordinator::state {
     fail(why);
     if (phase_ == phase::playing) {
       stop_playing();
-    } else if (again || phase_ < phase::playing) {
+    } else if (phase_ == phase::gathering || phase_ == phase::ending) {
       loop_.stop();
+    } else if (again || phase_ == phase::starting) {
+      end_matches();
     }
   }
 
@@ -74,7 +82,8 @@ class coordinator::state {
     finishing_feed,
     last_responses,
     leaving,
-    auditing
+    auditing,
+    ending
   };
 
   std::deque<match_run> make_matches() {
@@ -86,10 +95,12 @@ class coordinator::state {
   }
 
   void fail(const std::string& why) {
-    failure_ = why;
+    if (failure_.find(why) != std::string::npos) {
+      return;
+    }
+    failure_ += (failure_.empty() ? "" : ", and ") + why;
     if (workers_.facts().start_ms() != 0) {
-      context_.conditions.push_back(why);
-      context_.print(why);
+      context_.note(why);
     }
   }
 
@@ -107,12 +118,14 @@ class coordinator::state {
     } else if (phase_ == phase::playing && context_.seconds(loop_.wall_ms()) >= settings_.duration_s) {
       stop_playing();
     } else if (phase_ == phase::finishing_feed && waited_ms > publisher_timeout_ms) {
-      abort("publishing failed: the origins did not take the last segments in 30 s");
+      fail("publishing failed: the origins did not take the last segments in 30 s");
       await_last_responses();
     } else if (phase_ == phase::last_responses && waited_ms > promised_video_ms + step_period_ms) {
       dismiss_viewers();
     } else if (phase_ == phase::leaving && std::ranges::all_of(matches_, &match_run::workers_finished)) {
       audit();
+    } else if (phase_ == phase::ending && matches_ending_ == 0) {
+      loop_.stop();
     }
   }
 
@@ -129,6 +142,10 @@ class coordinator::state {
       enter(phase::starting);
       for (std::size_t index = 0; index < matches_.size(); ++index) {
         loop_.after(publishing_delay_ms(index), [this, &match = matches_[index]] {
+          if (phase_ == phase::ending) {
+            return;
+          }
+          match.may_be_live = true;
           match.feed.emplace(
               match.context, options_.ladder.get(), [this] { start_playing(); },
               [this, &match](const std::string& error) { feed_ended(match, error); });
@@ -147,7 +164,7 @@ class coordinator::state {
     const auto on_started = [this](const match_run& match) {
       return match.workers.facts().segment_count() > first_timed_segment(settings_);
     };
-    if (!std::ranges::all_of(matches_, on_started)) {
+    if (phase_ != phase::starting || !std::ranges::all_of(matches_, on_started)) {
       return;
     }
     enter(phase::playing);
@@ -185,7 +202,7 @@ class coordinator::state {
     if (!error.empty()) {
       abort("publishing failed: " + error);
     }
-    if (std::ranges::all_of(matches_, &match_run::feed_ended)) {
+    if (phase_ != phase::ending && std::ranges::all_of(matches_, &match_run::feed_ended)) {
       await_last_responses();
     }
   }
@@ -210,7 +227,7 @@ class coordinator::state {
     if (workers_.workers_lost() > 0) {
       fail(fmt::format("{} workers went silent, so their last records are missing", workers_.workers_lost()));
     } else if (results_.total(count::answers) == 0 && audience(settings_).slots() > 0) {
-      fail("no viewer got a segment");
+      fail(results_.total(count::joins) == 0 ? "no viewer was admitted" : "no viewer got a segment");
     } else if (longest_break_s(settings_) > 0 && !workers_.facts().advertising().has_latest_break()) {
       fail("no ad break began");
     }
@@ -222,9 +239,9 @@ class coordinator::state {
     for (match_run& match : matches_) {
       match.results.allow_more_notes();
       if (options_.peer) {
-        end_match(match);
+        audited();
       } else {
-        match.totals.conclude([this, &match] { end_match(match); });
+        match.totals.conclude([this] { audited(); });
       }
     }
   }
@@ -251,12 +268,20 @@ class coordinator::state {
     }
   }
 
-  void end_match(match_run& match) {
-    match.end([this] {
-      if (++matches_ended_ == matches_.size()) {
-        loop_.stop();
+  void audited() {
+    if (++matches_audited_ == matches_.size() && phase_ == phase::auditing) {
+      end_matches();
+    }
+  }
+
+  void end_matches() {
+    enter(phase::ending);
+    for (match_run& match : matches_) {
+      if (match.may_be_live) {
+        ++matches_ending_;
+        match.end([this] { --matches_ending_; });
       }
-    });
+    }
   }
 
   void show_progress() {
@@ -266,6 +291,8 @@ class coordinator::state {
                                  options_.workers));
     } else if (phase_ == phase::playing) {
       context_.print(progress_line());
+    } else if (phase_ == phase::ending) {
+      context_.print("waiting for an origin to end the match");
     } else if (phase_ >= phase::leaving) {
       context_.print(phase_ == phase::leaving ? "viewers are leaving"
                                               : "waiting for the last impressions to be counted");
@@ -323,7 +350,8 @@ class coordinator::state {
   millis entered_ms_ = 0;
   millis notes_allowed_ms_ = 0;
   std::size_t notes_shown_ = 0;
-  std::size_t matches_ended_ = 0;
+  std::size_t matches_audited_ = 0;
+  std::size_t matches_ending_ = 0;
   double played_s_ = 0;
   std::string failure_;
 };

@@ -47,7 +47,8 @@ class coordinator {
   [[nodiscard]] std::uint16_t port() const;
   /// Runs the loop to the end and returns the report. Throws if the rehearsal could not start.
   util::json run();
-  /// Ends the run early, and still reports. A second call stops waiting for anything.
+  /// Ends the run early, and still reports. After a second call it only ends its matches, and a third stops
+  /// it.
   void abort(const std::string& why);
 
  private:

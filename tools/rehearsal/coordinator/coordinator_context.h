@@ -19,6 +19,16 @@ class shared_network;
 
 class local_cdn;
 
+/// A request that any origin can answer.
+struct origin_request {
+  std::string_view verb;
+  std::string target;
+  std::string token;  // the operator's if empty
+  shared_bytes body = share({});
+  millis timeout_ms = 3000;
+  std::function<void(const http::client_response&)> done = [](const http::client_response&) {};
+};
+
 struct coordinator_context {
   io::loop& loop;
   const scenario& settings;
@@ -43,6 +53,10 @@ struct coordinator_context {
     http.send(names.url(node), {.verb = verb, .target = target, .headers = header, .timeout_ms = 3000},
               std::move(done));
   }
+  /// Tries them in turn for some seconds, and notes a failure.
+  void ask_origins(const origin_request& asked, std::size_t attempt = 0);
+  /// Prints it, and adds it to the conditions.
+  void note(const std::string& condition);
   [[nodiscard]] double seconds(millis at_ms) const {
     return static_cast<double>(at_ms - workers.facts().start_ms()) / 1000;
   }

@@ -71,6 +71,7 @@ bool fault_scheduler::running(node_index node) const {
 void fault_scheduler::begin(match_publisher& feed) {
   feed_ = &feed;
   breaks_.upload_next();
+  deaths_timer_.every(1000, [this] { check_for_deaths(); });
   for (std::uint32_t index = 0; index < progress_.size(); ++index) {
     const happening& each = context_.settings.happenings[index];
     if (from_outside(each)) {
@@ -115,9 +116,7 @@ faults::fault_injector::callback fault_scheduler::note_problem(std::uint32_t ind
   return [this, index](const std::string& problem) {
     if (!problem.empty()) {
       const happening& each = context_.settings.happenings[index];
-      context_.conditions.push_back(
-          fmt::format("{} at {:.0f} s: {}", name_of(each.what), each.at_s, problem));
-      context_.print(context_.conditions.back());
+      context_.note(fmt::format("{} at {:.0f} s: {}", name_of(each.what), each.at_s, problem));
     }
   };
 }
@@ -236,6 +235,8 @@ void fault_scheduler::apply(std::uint32_t index) {
     drain(index);
   } else if (faults_) {
     broadcast_fault(index);
+    state.stops_nodes =
+        each.what == action::kill || each.what == action::wipe || each.what == action::rollback;
     state.applied = faults_->apply({.kind = kind_of(each.what),
                                     .nodes = names_of(state.hit->nodes),
                                     .share = each.share,
@@ -268,7 +269,10 @@ void fault_scheduler::undo(std::uint32_t index) {
   } else if (each.target == target_kind::cdn) {
     context_.cdn->recover();
   } else if (faults_ && hits_machines(each.what)) {
-    faults_->undo(state.applied, note_problem(index));
+    faults_->undo(state.applied, [&state, note = note_problem(index)](const std::string& problem) {
+      state.stops_nodes = false;
+      note(problem);
+    });
   }
   if (std::exchange(state.in_force, false)) {
     state.message.set_until_ms(context_.loop.wall_ms() + (from_outside(each) ? to_ms(notice_s) : 0));
@@ -356,21 +360,31 @@ void fault_scheduler::end() {
 }
 
 void fault_scheduler::operate(std::string_view verb, const std::string& target,
-                              const std::function<void(std::string_view)>& done, std::size_t attempt) {
-  constexpr std::size_t max_attempts = 30;
-  const std::vector<node_index>& origins = context_.names.origins();
-  context_.operate(verb, origins[attempt % origins.size()], target,
-                   [=, this](const http::client_response& response) {
-                     if ((response.status == 0 || response.status == 503) && attempt < max_attempts) {
-                       context_.loop.after(250, [=, this] { operate(verb, target, done, attempt + 1); });
-                     } else if (response.status != 200) {
-                       context_.conditions.push_back(
-                           fmt::format("{} {} got {}: {}", verb, target, response.status, response.body));
-                       context_.print(context_.conditions.back());
-                     } else if (done) {
-                       done(response.body);
-                     }
-                   });
+                              const std::function<void(std::string_view)>& done) {
+  context_.ask_origins(
+      {.verb = verb, .target = target, .done = [done](const http::client_response& response) {
+         if (response.status == 200 && done) {
+           done(response.body);
+         }
+       }});
+}
+
+void fault_scheduler::check_for_deaths() {
+  for (node_index node = 0; faults_ && node < context_.names.file().nodes.size(); ++node) {
+    const std::string name(context_.names.name(node));
+    const auto explains = [node](const progress& each) {
+      return each.stops_nodes && std::ranges::count(each.message.nodes(), node) > 0;
+    };
+    if (!context_.own_cluster->running(name) && std::ranges::none_of(progress_, explains) &&
+        died_.insert(node).second) {
+      context_.results.allow_more_notes();
+      context_.results.find(topic::error, [&] {
+        return fmt::format("{} had died by {:.0f} s, though no happening stopped it; its log is {}", name,
+                           context_.seconds(context_.loop.wall_ms()),
+                           context_.own_cluster->log_file(name).string());
+      });
+    }
+  }
 }
 
 std::vector<happening_record> fault_scheduler::history() const {

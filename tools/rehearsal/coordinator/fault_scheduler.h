@@ -4,6 +4,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -34,6 +35,8 @@ class fault_scheduler {
   void begin(match_publisher& feed);
   /// Nothing more happens. What is in force stays, except that someone else's cluster is undrained.
   void end();
+  /// Counts a violation for each of the rehearsal's own nodes that has died unbidden. It runs every second.
+  void check_for_deaths();
   [[nodiscard]] std::vector<happening_record> history() const;
 
  private:
@@ -44,6 +47,7 @@ class fault_scheduler {
     std::vector<std::string> drained;  // the routes of the site or machines that it has drained
     bool in_force = false;
     bool begun = false;
+    bool stops_nodes = false;  // until they have been started again
   };
 
   void at(double at_s, std::function<void()> task);
@@ -62,7 +66,7 @@ class fault_scheduler {
   void drain(std::uint32_t index);
   void undrain(std::uint32_t index);
   void operate(std::string_view verb, const std::string& target,
-               const std::function<void(std::string_view)>& done = {}, std::size_t attempt = 0);
+               const std::function<void(std::string_view)>& done = {});
   [[nodiscard]] combination unused_combination() const;
   [[nodiscard]] std::vector<std::string> names_of(const std::vector<node_index>& nodes) const;
   [[nodiscard]] std::string label_of(std::uint32_t index) const;
@@ -74,6 +78,8 @@ class fault_scheduler {
   targets targets_;
   break_operator breaks_{context_};
   std::vector<progress> progress_;
+  std::set<node_index> died_;
+  util::timer deaths_timer_{context_.loop};
   bool ended_ = false;
 };
 

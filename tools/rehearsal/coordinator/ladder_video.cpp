@@ -167,7 +167,8 @@ void ladder_video::add(stream read) {
   }
   for (const auto& [id, video, init] : media::split_init(read.init)) {
     read.timescales[id] = media::read_init(init).value().timescale;
-    track& added = tracks_.emplace_back(track{streams_.size(), id, video});
+    track& added = tracks_.emplace_back(
+        track{streams_.size(), id, video, pixels_ && video ? pixels::composite_init(init) : init});
     if (pixels_ && video) {
       added.parameters = media::h264::read_first_stream(init);
     }
@@ -269,6 +270,7 @@ void ladder_video::describe(wire::segment& published, std::uint32_t parts_kept) 
             : media::retime(kept, {&each.moved, 1}, streams_[each.stream].timescales.at(each.id));
     each.moved.clear_lead();
     wire::track& listed = each.video ? *published.add_renditions() : *published.add_commentaries();
+    listed.set_init(published.number() == 0 ? each.served_init : "");
     listed.set_timing(digest_of_timing(bytes, each.id));
     if (!each.video) {
       listed.set_digest(digest_of_sound(bytes, each.id));

@@ -42,6 +42,7 @@ class ladder_video final : public publishing::video_source {
     std::size_t stream = 0;
     std::uint32_t id = 0;
     bool video = false;
+    std::string served_init;
     /// With pixels: for each of the clip's segments, a digest of its first 1, 2, 3... pictures.
     std::vector<std::vector<std::uint64_t>> pictures;
     media::h264::parameter_sets parameters;  // with pixels

@@ -67,14 +67,13 @@ bool match_run::workers_finished() const {
 }
 
 void match_run::end(std::function<void()> done) {
-  const std::vector<node_index>& origins = context.names.origins();
-  const auto healthy = std::ranges::find_if(origins, [&](node_index node) { return context.healthy(node); });
-  const std::string target = fmt::format("/v1/matches/{}/end", context.match);
-  const std::string header =
-      fmt::format("Authorization: Bearer {}\r\n", context.names.file().publisher_token);
-  context.http.send(context.names.url(healthy == origins.end() ? origins.front() : *healthy),
-                    {.verb = "POST", .target = target, .headers = header},
-                    [done = std::move(done)](const http::client_response&) { done(); });
+  context.ask_origins({.verb = "POST",
+                       .target = fmt::format("/v1/matches/{}/end", context.match),
+                       .token = context.names.file().publisher_token,
+                       .done = [this, done = std::move(done)](const http::client_response& response) {
+                         may_be_live = response.status / 100 != 2;
+                         done();
+                       }});
 }
 
 }  // namespace touchline::rehearsal

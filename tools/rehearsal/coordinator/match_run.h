@@ -17,7 +17,7 @@ struct match_run {
 
   /// Whether every worker has finished with this match, or has been lost.
   [[nodiscard]] bool workers_finished() const;
-  /// Tells an origin that no more segments follow.
+  /// Tells the origins that no more segments follow.
   void end(std::function<void()> done);
 
   scenario settings;
@@ -28,6 +28,7 @@ struct match_run {
   totals_poller totals;
   std::optional<match_publisher> feed;
   bool feed_ended = false;
+  bool may_be_live = false;  // from when publishing begins until an origin has confirmed its end
 };
 
 }  // namespace touchline::rehearsal

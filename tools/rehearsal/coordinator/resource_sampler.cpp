@@ -35,9 +35,17 @@ void resource_sampler::scrape() {
   read_own_cluster();
   for (node_index node = 0; node < context_.names.file().nodes.size(); ++node) {
     if (context_.names.file().nodes[node].role != ctl::process_role::etcd) {
-      context_.operate("GET", node, "/metrics", [this, node](const http::client_response& response) {
-        take_metrics(node, response.body);
-      });
+      context_.operate(
+          "GET", node, "/metrics",
+          [this, node, asked_ms = context_.loop.wall_ms()](const http::client_response& response) {
+            if (response.status == 0 &&
+                !context_.workers.facts().under_fault(node, asked_ms, context_.loop.wall_ms()) &&
+                silent_.insert(node).second) {
+              context_.note(
+                  fmt::format("{} did not answer, though no happening held it", context_.names.name(node)));
+            }
+            take_metrics(node, response.body);
+          });
     }
   }
 }

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string_view>
 #include <vector>
 
@@ -64,6 +65,7 @@ class resource_sampler {
   std::map<node_index, std::uint32_t> capacities_;
   std::map<node_index, double> rss_mib_;
   std::optional<double> peak_rss_mib_;
+  std::set<node_index> silent_;  // those that the conditions name
 };
 
 }  // namespace touchline::rehearsal

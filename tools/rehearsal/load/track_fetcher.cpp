@@ -81,10 +81,14 @@ void track_fetcher::on_response(const http::client_response& response) {
     return;
   }
   const std::string location = http::split_url(response.header("Location")).origin;
+  retry_at(location.empty() ? after(connection_->origin()) : location);
+}
+
+void track_fetcher::retry_at(std::string origin) {
   const auto round = static_cast<unsigned>(std::max<std::size_t>(session_.urls().count(), 2));
   ++failures_;
   timer_.once(failures_ % round == 0 ? group_.backoff_ms(failures_ / round) : 0,
-              [this, origin = location.empty() ? after(connection_->origin()) : location] { send(origin); });
+              [this, origin = std::move(origin)] { send(origin); });
 }
 
 void track_fetcher::follow_to_cdn(const http::url_parts& url) {
@@ -92,10 +96,12 @@ void track_fetcher::follow_to_cdn(const http::url_parts& url) {
   open(cdn_, url.origin);
   cdn_->send({.target = url.target, .timeout_ms = player::plain_deadline_ms},
              [this](const http::client_response& response) {
-               if (response.status != 200) {
-                 observer_.cdn_failed(response.status);
+               if (response.status == 200) {
+                 finish(response);
+                 return;
                }
-               finish(response.status == 200 ? response : http::client_response{});
+               observer_.cdn_failed(response.status);
+               retry_at(connection_->origin());
              });
 }
 

@@ -15,7 +15,7 @@ namespace touchline::rehearsal {
 
 class track_fetcher {
  public:
-  /// The status is 200, a refusal that no other machine would mend, or 0 after stop() or if the CDN failed.
+  /// The status is 200, a refusal that no other machine would mend, or 0 after stop().
   using callback = std::function<void(int status, std::string_view body, std::string_view origin)>;
 
   track_fetcher(player::viewer_group& group, player::viewer_session& session,
@@ -38,6 +38,7 @@ class track_fetcher {
   void send(const std::string& origin);
   void hedge();
   void on_response(const http::client_response& response);
+  void retry_at(std::string origin);
   void follow_to_cdn(const http::url_parts& url);
   void finish(const http::client_response& response);
   /// The URL after this one, going round.

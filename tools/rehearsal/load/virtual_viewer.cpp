@@ -253,7 +253,7 @@ void virtual_viewer::delivered(const player::delivery& response) {
                          got.from_cdn ? 0 : wire_bytes(each));
   }
   if (!context_.settings.ladder.rungs.empty()) {
-    follow_ladder(got.number);
+    follow_ladder(got);
   }
   if (has_receipt &&
       rng_.fork(repeats).fork(got.number).chance(context_.settings.audience.repeat_ack_share)) {
@@ -293,31 +293,35 @@ void virtual_viewer::choose_rendition(rng from) {
   has_init_ = false;
 }
 
-void virtual_viewer::follow_ladder(segment_number delivered) {
+void virtual_viewer::follow_ladder(const player::delivery& got) {
   if (!std::exchange(has_init_, true)) {
-    fetch_init();
+    fetch_init(record_.rendition);
+    fetch_key();
   }
   if (context_.settings.ladder.commentaries > 0) {
-    fetch_commentary(delivered);
+    fetch_commentary(got);
   }
   constexpr double segments_an_hour = 3.6e6 / segment_period_ms;
-  if (rng own = rng_.fork(renditions).fork(delivered);
+  if (rng own = rng_.fork(renditions).fork(got.number);
       own.chance(context_.settings.audience.rendition_changes_per_hour / segments_an_hour)) {
     choose_rendition(own);
   }
 }
 
-void virtual_viewer::fetch_init() {
-  tracks_.fetch(player::track_folder(record_.rendition) + "init.mp4",
-                [this](int status, std::string_view body, std::string_view origin) {
+void virtual_viewer::fetch_init(track_id track) {
+  tracks_.fetch(player::track_folder(track) + "init.mp4",
+                [this, track](int status, std::string_view body, std::string_view origin) {
                   if (status == 200) {
                     context_.checker.tracks().take_init(
-                        context_.settings.match.encrypted ? as_clear_init(body) : body,
+                        track, body, context_.settings.match.encrypted ? &context_.key : nullptr,
                         context_.names.node_at(origin));
                   } else if (status != 0) {
                     report_finding(topic::bytes, origin, fmt::format("init.mp4 got {}", status));
                   }
                 });
+}
+
+void virtual_viewer::fetch_key() {
   if (context_.key.known()) {
     tracks_.fetch(context_.key.file(), [this](int status, std::string_view body, std::string_view origin) {
       if (status != 0 && !context_.key.is(body)) {
@@ -328,16 +332,19 @@ void virtual_viewer::fetch_init() {
 }
 
 /// In the viewer's language if there is one, and otherwise the first.
-void virtual_viewer::fetch_commentary(segment_number number) {
+void virtual_viewer::fetch_commentary(const player::delivery& picture) {
   const auto& [rungs, commentaries] = context_.settings.ladder;
   const std::uint32_t language = record_.preferences.confirmed.back().choice.language;
   commentary_answer answer{.session = record_.session,
-                           .number = number,
+                           .number = picture.number,
                            .commentary = language < commentaries ? language : 0,
                            .wanted_ms = context_.time.now_ms(),
-                           .has_cdn = !context_.settings.network.cdn.empty()};
+                           .picture_from_cdn = picture.from_cdn};
   const auto track = static_cast<track_id>(rungs.size() + answer.commentary);
-  tracks_.fetch(fmt::format("{}{}.m4s", player::track_folder(track), number),
+  if (std::exchange(commentary_track_, track) != track) {
+    fetch_init(track);
+  }
+  tracks_.fetch(fmt::format("{}{}.m4s", player::track_folder(track), picture.number),
                 [this, answer](int status, std::string_view body, std::string_view origin) mutable {
                   answer.node = context_.names.node_at(origin);
                   answer.status = status;
@@ -345,10 +352,10 @@ void virtual_viewer::fetch_commentary(segment_number number) {
                       context_.settings.match.encrypted ? context_.key.decrypt(body) : "";
                   body = context_.settings.match.encrypted ? decrypted : body;
                   answer.digest = digest_of_sound(body);
-                  answer.timing = digest_of_timing(body);
+                  answer.sound = longest_break_s(context_.settings) > 0 ? body : "";
                   answer.received_ms = context_.time.now_ms();
                   if (record_.stranded_ms < answer.wanted_ms) {
-                    context_.checker.tracks().take_commentary(answer);
+                    context_.checker.tracks().take_commentary(std::move(answer));
                   }
                 });
 }
@@ -366,9 +373,9 @@ void virtual_viewer::cdn_failed(int status) {
   context_.results.add(count::cdn_failures);
   if (cdn_is_down_at(context_.settings, static_cast<double>(now_ms - context_.facts.start_ms()) / 1000)) {
     record_.stranded_ms = now_ms;
-  } else {
-    report_finding(topic::error, {},
-                   fmt::format("the CDN gave {}", status == 0 ? "no answer" : std::to_string(status)));
+  } else if (status != 0 && status != 503) {  // as with an edge, those are judged by the wait
+    report_finding(status == 404 || status == 410 ? topic::sequence : topic::error, {},
+                   fmt::format("the CDN gave {}", status));
   }
 }
 

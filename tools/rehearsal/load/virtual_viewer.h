@@ -118,10 +118,11 @@ class virtual_viewer final : private player::viewer_observer {
   void plan_change(std::uint32_t nth);
   void plan_stall(std::uint32_t nth);
   void choose_rendition(rng from);
-  void follow_ladder(segment_number delivered);
+  void follow_ladder(const player::delivery& got);
   void seek_after(segment_number delivered);
-  void fetch_init();
-  void fetch_commentary(segment_number number);
+  void fetch_init(track_id track);
+  void fetch_key();
+  void fetch_commentary(const player::delivery& picture);
   void send_change();
   void change_confirmed(combination choice, std::uint64_t version, millis sent_ms);
   [[nodiscard]] std::string peer_path(combination choice) const;
@@ -143,7 +144,8 @@ class virtual_viewer final : private player::viewer_observer {
   std::optional<rewinder> rewinder_;
   std::optional<combination> wanted_;  // a change that has not been sent yet
   segment_number listed_end_ = 0;
-  bool has_init_ = false;  // of its rendition
+  track_id commentary_track_ = 0;  // whose init it has; 0 for none
+  bool has_init_ = false;          // of its rendition
   bool changing_ = false;
   bool present_ = false;  // it has joined and not left
 };

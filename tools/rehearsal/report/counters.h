@@ -18,7 +18,7 @@ namespace wire {
 class counters_delta;
 }
 
-/// The six kinds of violation, and then what is worth telling but breaks no promise.
+/// The seven kinds of violation, and then what is worth telling but breaks no promise.
 enum class topic : std::uint8_t {
   bytes,
   events,
@@ -26,16 +26,16 @@ enum class topic : std::uint8_t {
   impressions,
   delay,
   sequence,
+  error,
   bystander,
   displaced,
   plain,
-  error,
   rendition
 };
-constexpr std::array<std::string_view, 11> topic_names = {"bytes", "events",   "preferences", "impressions",
-                                                          "delay", "sequence", "bystander",   "displaced",
-                                                          "plain", "error",    "rendition"};
-constexpr std::size_t violation_kinds = 6;
+constexpr std::array<std::string_view, 11> topic_names = {
+    "bytes", "events",    "preferences", "impressions", "delay",    "sequence",
+    "error", "bystander", "displaced",   "plain",       "rendition"};
+constexpr std::size_t violation_kinds = 7;
 
 /// The step in which acknowledgements and confirmations are dated.
 constexpr millis tick_ms = 100;

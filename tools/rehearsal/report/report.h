@@ -18,7 +18,7 @@ struct report_inputs {
   const std::deque<match_run>& matches;
   std::vector<happening_record> history;
   std::size_t workers = 0;
-  bool complete = true;  // false if it was cut short, or a worker's records are missing
+  std::string failure;  // why it proves nothing, such as that it was cut short; empty if it is complete
   double played_s = 0;
 };
 

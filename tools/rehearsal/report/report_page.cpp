@@ -115,7 +115,10 @@ std::string tiles(const json& report) {
   };
   const auto wait = [&](std::string_view name, std::string_view key, double goal_ms) {
     const json& value = report[key];
-    tile(name, value.is_null() ? "never" : util::dump(value) + " ms", value.is_number() && value <= goal_ms);
+    if (report["due"] > 0) {
+      tile(name, value.is_null() ? "never" : util::dump(value) + " ms",
+           value.is_number() && value <= goal_ms);
+    }
   };
   const auto share = [&](std::string_view name, std::string_view key, double goal) {
     const json& value = report[key];
@@ -128,8 +131,11 @@ std::string tiles(const json& report) {
   share("Good share, worst 10 s", "worst_window_good_share", 0.99);
   wait("Displaced, at worst", "displaced_max_ms", 1000);
   tile("Peak viewers", util::dump(report["peak_viewers"]), true);
-  tile("On time", fmt::format("{:.2f}%", 100 * report["on_time_share"].get<double>()),
-       report["on_time_share"] >= 0.99);
+  if (report["due"] > 0) {
+    tile("On time", fmt::format("{:.2f}%", 100 * report["on_time_share"].get<double>()),
+         report["on_time_share"] >= 0.99);
+  }
+  tile("Late segments", util::dump(report["late"]), report["late"] == 0);
   tile("Plain", fmt::format("{:.2f}%", 100 * report["plain_share"].get<double>()),
        report["plain_share"] == 0);
   tile("Joins refused", util::dump(report["joins_refused"]), report["joins_refused_with_room"] == 0);
@@ -158,13 +164,14 @@ std::string finding_in_words(const json& each) {
 }
 
 /// The promise that each kind of violation breaks.
-constexpr std::array<std::pair<std::string_view, std::string_view>, 6> promises = {{
+constexpr std::array<std::pair<std::string_view, std::string_view>, 7> promises = {{
     {"events", "Promise 1: a segment shows only events stamped at or before its own time, in feed order"},
     {"preferences", "Promise 2: a confirmed preference change is in every segment after 4 s"},
     {"impressions", "Promise 3: an acknowledged impression is never lost or counted twice"},
     {"delay", "Promise 4: video is never more than 2 s late"},
     {"sequence", "Promise 5: no viewer sees a skipped or repeated segment number"},
     {"bytes", "A segment is the published video, with the viewer's own boxes before it"},
+    {"error", "No node dies and no request is refused, unless a happening or overload explains it"},
 }};
 
 std::string broken_promises(const json& violations) {
@@ -180,8 +187,8 @@ std::string broken_promises(const json& violations) {
 }  // namespace
 
 std::string report_page(const json& report) {
-  constexpr std::array verdicts = {"every promise kept", "not every promise was kept",
-                                   "it did not run to its end"};
+  const std::array<std::string, 3> verdicts = {"every promise kept", "not every promise was kept",
+                                               report["failure"].get<std::string>()};
   const json& settings = report["scenario"];
   const auto duration_s = settings["duration_s"].get<double>();
   const auto played_s = report["played_s"].get<double>();
@@ -203,7 +210,7 @@ std::string report_page(const json& report) {
 )",
       fmt::arg("name", escape_html(settings["name"].get<std::string>())),
       fmt::arg("style", embedded::report_style()[0].bytes), fmt::arg("mood", status == 0 ? "good" : "bad"),
-      fmt::arg("verdict", verdicts.at(static_cast<std::size_t>(status))),
+      fmt::arg("verdict", escape_html(verdicts.at(static_cast<std::size_t>(status)))),
       fmt::arg("sites", util::dump(settings["network"]["sites"])),
       fmt::arg("machines", util::dump(settings["network"]["machines_per_site"])),
       fmt::arg("length", played_s < duration_s ? fmt::format("{:g} s of {:g} s", played_s, duration_s)

@@ -8,9 +8,9 @@
 namespace touchline::rehearsal {
 namespace {
 
-constexpr std::array<std::string_view, 12> left_out = {
-    "format",   "match",     "start_ms",   "scenario",   "conditions", "happenings",
-    "findings", "by_second", "by_segment", "violations", "complete",   "worst_window_p99_ms"};
+constexpr std::array<std::string_view, 13> left_out = {
+    "failure",  "format",    "match",      "start_ms",   "scenario", "conditions",         "happenings",
+    "findings", "by_second", "by_segment", "violations", "complete", "worst_window_p99_ms"};
 
 std::string in_words(const util::json& value) {
   if (value.is_number_float()) {
