@@ -41,11 +41,10 @@ bool is_of_kind(const splice& end, const cued_event& event) {
   return end.segmentation() == 0 || end.segmentation() == event.segmentation();
 }
 
-/// Some sources give a return an id of its own, so it is passed over only if its id is a neighbour's.
+/// Some sources give a return an id of its own, so it is passed over only if its id is another event's.
 bool ends_early(const splice& end, const cued_event& event, const cue_schedule& schedule) {
   const auto is_named = [&](const cued_event& each) {
-    return media::has_id(end) && end.event_id() == each.event_id() && is_of_kind(end, each) &&
-           each.end_ms() >= event.start_ms() - splice_tolerance_ms;
+    return media::has_id(end) && end.event_id() == each.event_id() && is_of_kind(end, each);
   };
   return runs_at(event, end.time_ms()) && is_of_kind(end, event) &&
          (is_named(event) || std::ranges::none_of(schedule.events(), is_named));
@@ -84,13 +83,19 @@ class cue_player {
     outcome_.changed |= end_break(*choices_.mutable_advertising(), from);
   }
 
+  void stop_waiting() {
+    for (cued_event& event : *schedule_.mutable_events()) {
+      event.set_waiting(false);
+    }
+  }
+
   /// No cue has acted on this segment yet, so only the operator can have ended a break early at it.
   void heed_operator() {
     const model::ad_break& last = latest_break();
     if (last.end_segment() == segment_.number &&
         (last.end_segment() - last.first_segment()) * choices_.advertising().slots_per_segment() <
             last.slots()) {
-      std::ranges::for_each(*schedule_.mutable_events(), &cued_event::clear_waiting);
+      stop_waiting();
     }
   }
 
@@ -121,6 +126,14 @@ class cue_player {
     return holds && inner.start_ms() >= outer.start_ms() - rounding_ms && last_ms < outer.end_ms();
   }
 
+  /// An event with no length holds none of its own kind, other than its repeats.
+  [[nodiscard]] bool has_lost_its_return(const cued_event& earlier, const cued_event& next) const {
+    return earlier.open_ended() && earlier.segmentation() == next.segmentation() &&
+           next.start_ms() > earlier.start_ms() + segment_.duration_ms &&
+           next.start_ms() < earlier.end_ms() &&
+           (!next.open_ended() || !media::may_be_one_event(next, earlier));
+  }
+
   /// A source that returns from `ended` also returns from its other cues for the same stretch, and from what
   /// began within it. One that starts about then is the next break.
   [[nodiscard]] bool ends_with(const cued_event& other, const cued_event& ended, const splice& end) const {
@@ -143,8 +156,14 @@ class cue_player {
     event.set_open_ended(one.duration_ms() == 0);
     event.set_end_ms(one.time_ms() + (event.open_ended() ? max_break_ms : millis{one.duration_ms()}));
     event.set_segmentation(one.segmentation());
+    event.set_number(0);
     event.set_event_id(one.event_id());
     auto& events = *schedule_.mutable_events();
+    for (cued_event& each : events) {
+      if (has_lost_its_return(each, event)) {
+        close(each, event.start_ms());
+      }
+    }
     event.set_waiting(
         std::ranges::none_of(events, [&](const cued_event& each) { return is_nested(event, each); }));
     if (events.size() >= max_events) {
@@ -179,8 +198,8 @@ class cue_player {
 
   void close(cued_event& event, millis end_ms) {
     event.set_end_ms(end_ms);
-    event.clear_open_ended();
-    event.clear_waiting();
+    event.set_open_ended(false);
+    event.set_waiting(false);
     if (is_playing(event)) {
       return_to_match(segment_.number);
     }
@@ -195,7 +214,7 @@ class cue_player {
     if (event == events.end() || !event->waiting() || covers(latest_break(), segment_.number)) {
       return;
     }
-    std::ranges::for_each(events, &cued_event::clear_waiting);
+    stop_waiting();
     const bool follows_ads = segment_.number > 0 && covers(latest_break(), segment_.number - 1);
     const bool is_late = -event->start_ms() >
                          segment_.duration_ms + (follows_ads ? -splice_tolerance_ms : splice_tolerance_ms);

@@ -3,8 +3,9 @@
 // next boundary.
 //
 // Sources repeat their cues, nest one event within another, and may give every event one id. So each event is
-// kept by its kind, its id and its time. Only its own return ends it, and that ends only the break that it
-// began. One that lies within another begins none, and one that outlasts a running break gets the rest.
+// kept by its kind, its id and its time. Its own return ends it, and that ends only the break that it
+// began. One with no length also ends at the next of its kind. One that lies within another begins none, and
+// one that outlasts a running break gets the rest.
 #pragma once
 
 #include <span>

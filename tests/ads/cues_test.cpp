@@ -1,7 +1,6 @@
 #include "ads/cues.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -123,11 +122,12 @@ TEST(cues, a_break_with_an_ad_within_it_keeps_its_return_during_an_upgrade) {
   }
 }
 
-TEST(cues, known_issue_an_ads_end_does_not_end_a_splice_insert_during_an_upgrade) {
+TEST(cues, an_ads_end_does_not_end_a_splice_insert_during_an_upgrade) {
   const std::vector<sent_cue> sent{
       {0, start, 2000, 10'000, 0, 1}, {1, start, 4000, 4000, 0x30, 2}, {3, end, 8000, 0, 0x30, 2}};
-  EXPECT_EQ(play(sent), ".11111....");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(play(sent, {}, 0, 3), ".11111...."), "");
+  for (segment_number at = 0; at < 10; ++at) {
+    EXPECT_EQ(play(sent, {}, 0, at), ".11111....") << at;
+  }
 }
 
 TEST(cues, breaks_can_follow_each_other_at_once) {
@@ -168,6 +168,25 @@ TEST(cues, a_break_whose_return_is_lost_holds_up_no_other_once_it_is_ended_by_ha
   EXPECT_EQ(play({{0, start, 2000}, {5, start, 10'000, 0, 0, media::continuing_event}}, by_hand),
             ".11.......");
   EXPECT_EQ(play({{0, start, 2000, 0, 0x22, 1}, {5, start, 12'000, 4000, 0x30, 2}}, by_hand), ".11.......");
+}
+
+TEST(cues, a_break_whose_return_is_lost_ends_at_the_next_of_its_kind) {
+  for (const std::uint32_t kind : {0, 0x22}) {
+    EXPECT_EQ(play({{0, start, 2000, 0, kind, 1}, {3, start, 8000, 4000, kind, 2}}), ".11122....");
+    EXPECT_EQ(
+        play({{0, start, 2000, 0, kind, 1}, {3, start, 8000, 0, kind, 2}, {5, end, 12'000, 0, kind, 2}}),
+        ".11122....");
+    EXPECT_EQ(play({{0, start, 2000, 0, kind}, {3, start, 8000, 4000, kind}}), ".11122....");
+  }
+  EXPECT_EQ(play({{0, start, 2000, 0, 0x22, 1}, {3, start, 8000, 4000, 0x30, 2}}), ".111111111");
+}
+
+TEST(cues, the_return_of_an_earlier_break_ends_no_other) {
+  EXPECT_EQ(play({{0, start, 2000, 12'000, 0, 1},
+                  {2, end, 6000, 0, 0, 1},
+                  {4, start, 10'000, 8000, 0, 2},
+                  {6, end, 14'000, 0, 0, 1}}),
+            ".11..2222.");
 }
 
 TEST(cues, one_that_is_sent_again_with_another_time_moves_unless_it_has_taken_effect) {
