@@ -13,8 +13,8 @@ The options that lost were judged by reading, and not built.
 | **Paxos on the old register, with one new field for the promise** | Chosen. Both fields merge by maximum, so the log, snapshots and repair need no change. A decision of 0.6.0 is one with a low ballot. |
 
 Replicas refuse nothing. The proposer reads from their answers whether it was outbid. A ballot begins with the sum of the break's number and the server's revision, so a straggler cannot overwrite a later decision.
-An edge settles a viewer's decision as soon as the server answers, and so waits for nothing at the break. It offers the house ads for those who are still undecided when the break is announced.
-A viewer who arrives between breaks costs one read of a few dozen bytes from each replica, and no write. One who arrives in a break costs one or two flushes, or more if a rival outbids it.
+An edge settles a viewer's decision as soon as the server answers, and so waits for nothing at the break. Those who are still undecided get the house ads [on the strength of their leases](bugs/undecided-viewer-waited-for-the-replicas.md).
+A viewer who arrives between breaks costs one call of a few dozen bytes to each replica. One who arrives in a break costs one or two flushes, or more if a rival outbids it.
 
 The sessions of a shard share their calls, since [a call for each viewer overloaded the edges](bugs/undecided-viewers-overloaded-a-break.md).
 

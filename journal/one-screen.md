@@ -13,7 +13,7 @@ edges, and must never touch a real viewer, who may hedge, fail over, catch up fi
 | Bytes, or seconds of video, a second | Catching up five minutes at three times the speed looks like three screens for 150 s. Not built. |
 | The same, near the live edge only | A crowd would only have to play half a minute behind. Not built. |
 | Copies at each edge alone | It misses one client on each of 25 edges. Not built. |
-| **Copies of each segment number, added up by the session's replicas** | Chosen. |
+| **Copies of each segment number, added up by the session's replicas** | Chosen at first. The replicas now match the same draws to [cursors](bugs/screens-behind-a-copied-segment.md). |
 
 Catching up never repeats a number, and a balancer only spreads the numbers out. A hedge makes two copies, so the third is the first that counts. The cost is that two screens on
 one session are never caught. Refetching a buffer does make third copies, so an edge leaves out up to two a segment after a change of rendition or preferences.

@@ -2,10 +2,10 @@
 
 **Found by** the model that wrote the limit, and the model that tested rights.
 
-**How it showed.** Screens that play far apart are not found. One player that goes on taking every segment three times is held. The last player of a crowd stays held while it retries to fill its buffer.
+**How it showed.** One player that goes on taking every segment three times is held. The last player of a crowd stays held if it tries another edge after each refusal.
 
-**Cause.** Requests do not say which player made them, so the limit counts copies within a short memory, and counts refusals too.
+**Cause.** Requests do not say which player made them.
 
-**Why it is open.** These were judged by reading, and none was built. A memory of the whole match would find distant screens, but also a viewer who watches a half three times, and would cost every session a counter for each segment. A limit on the rate would stop a viewer who catches up. Not counting retries fails because one player that fails over across three edges looks like three screens. Ending each hold after a while would give a crowd its video back until it was found again.
+**Why it is open.** [Counting cursors](screens-behind-a-copied-segment.md) ended the cases in which the requests differ from those of several screens. In these two they are the same requests, so no rule on them can hold the screens and spare the player.
 
-**Test.** The three `known_issue` cases of `screens_test.cpp` are expected to fail.
+**Test.** `screens.known_issue_one_that_goes_on_taking_every_segment_three_times_is_held` is expected to fail.

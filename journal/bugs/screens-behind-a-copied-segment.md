@@ -1,10 +1,18 @@
-# Open: screens that play behind a segment that they copied are held late, or not at all
+# Screens that played apart, or behind a segment that they had copied, were not held
 
-The model that tested screens had twelve screens share a session. When they watched live for 4 s and then went back, they were held after 48 s. When the session also took a live segment three times every 6 s,
-they were not held in 70 s. Release 0.6.0 held them after about 18 s.
+**Found by** the model that tested screens. Twelve screens that watched live for 4 s and then went back were held after 48 s, where 0.6.0 took 18. If they also took a live segment three times every 6 s, they were never held.
+Screens that played over 12 s apart had always escaped. A seeded test then showed the opposite fault: one player that sought at random was held, in five seeds of six.
 
-To spare one viewer who keeps stepping back, `copy_counter` requires the newest copied segment to move on. Play behind that segment counts as no progress.
+**Cause.** The replicas counted copies of a segment, and took the newest copied one for the session's position. A session on several screens has several positions.
 
-No fix was built. By reading, counting progress from wherever the copies go on would again hold the viewer who steps back, since each refill of a buffer runs forward too.
+**Fix.** The replicas match each draw to a cursor, and count the cursors that keep moving as play does. A hold is renewed by second copies, or by requests for three places. Retries of a refused request are no longer copies, so the last player of a crowd is released.
 
-The test `screens.known_issue_screens_that_play_behind_a_segment_that_they_copied_are_not_found` is expected to fail.
+**Wrong guesses.**
+- Matching a draw to the cursor that was nearest in time cut three screens, a segment apart, into bursts. It now goes to the cursor for which it is most nearly due.
+- One player's refills kept three old cursors alive in turn. A cursor now counts for less if it idles, or runs at over 1.5 times the pace of play.
+- Cursors alone passed every simulation, and named a real video.js after eight steps back. Its refills were 27 segments long, so a cursor could take one segment from each. The front of the stretch in which a cursor lies must now move on too.
+- With retries left out, renewing only by third copies let four screens go free for 7 s a minute.
+
+**Cost.** Three to six screens that each fetch only every 10 s now escape. A session that draws 2.5 screens' worth while it catches up is suspected, which costs its edge a system call for each answer.
+
+**Tests.** `screens.screens_that_play_far_apart_are_held`, `screens_that_play_behind_a_segment_that_they_copied_are_held`, `screens_that_ask_again_until_they_are_served_stay_held`, `one_may_seek_anywhere_at_any_time` and `the_last_of_a_crowd_is_released_while_it_retries_to_fill_its_buffer`.

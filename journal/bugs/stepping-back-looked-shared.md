@@ -10,4 +10,6 @@
 
 **A wrong guess.** The first try counted every step of that segment. One refilled buffer then passed for 12 s of play, and video.js was still named after 9 presses. Steps now count no faster than time passes.
 
+The rule now applies to [each stretch that the session plays](screens-behind-a-copied-segment.md).
+
 **Test.** `screens.one_may_keep_stepping_back_and_fill_its_buffer_each_time`.

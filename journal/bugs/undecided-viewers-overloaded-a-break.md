@@ -15,8 +15,6 @@
 
 The host was busy, and less so in the later runs, so the urgent flush's own gain is not certain.
 
-**Not built.** Showing the house ads at once to a viewer who was read as undecided would cost nothing. But another edge may have stored the server's answer since, and a failover would then change the ad.
+That left [a wait for the replicas](undecided-viewer-waited-for-the-replicas.md), whose fix also ended these calls for all but those who arrive in a break.
 
-**Still open.** If a break is announced just before its first segment, an undecided viewer's video waits for two round trips to the replicas, for about a second at most. The work also still goes before video, at about 0.08 ms for each viewer, down from 0.3.
-
-**Tests.** `ad_failover.a_crowd_is_settled_in_shared_calls_and_each_viewer_keeps_its_own_pod`, and for what is open, `ad_failover.known_issue_an_undecided_viewers_video_waits_for_the_replicas`.
+**Test.** `ad_failover.a_crowd_is_settled_in_shared_calls_and_each_viewer_keeps_its_own_pod`.

@@ -32,7 +32,6 @@ bool is_behind_another_break(const feed::match& match, const model::ad_break& pa
   return false;
 }
 
-/// Edges of 0.6.0 go by this date, and a viewer may move between the two.
 bool came_in_time(const ad_decision& decision, const model::ad_break& pause) {
   return decision.decided_ms < pause.began_ms();
 }
@@ -61,6 +60,14 @@ const ad_decisions::choice* ad_decisions::find(const session_id& session,
   return found == known->second->choices.end() ? nullptr : &found->second;
 }
 
+bool ad_decisions::has_no_ballot(const session_id& session, ad_opportunity at) const {
+  const auto known = viewers_.find(session);
+  const viewer_slot* slot = edge_.viewers.find(session);
+  return known != viewers_.end() && slot != nullptr &&
+         std::max({known->second->balloted_serial.value_or(at.serial()), known->second->offered_serial,
+                   edge_.sessions.balloted_serial(slot->lease)}) < at.serial();
+}
+
 void ad_decisions::follow(const session_request& request, const viewer_slot& slot, segment_number number) {
   if (request.session.sponsors.allows_none()) {
     return;
@@ -82,20 +89,31 @@ void ad_decisions::follow(const session_request& request, const viewer_slot& slo
   const std::optional<segment_number> before = std::exchange(known->last_picture, number);
   if (!slot.place.displaced || (before && number == *before + 1)) {
     ask_if_due(known, number);
+    if (!std::exchange(known->was_queued, true)) {  // the next break may come before any asking is due
+      matches_[request.match.info.id()].to_read.emplace_back(known, ad_opportunity{});
+    }
   }
 }
 
 void ad_decisions::settle_if_near(const viewer_ref& of, const model::ad_break& pause, segment_number number) {
-  if (number + segments_ahead >= pause.first_segment() && number < pause.end_segment() &&
-      needs_decision(of->session, of->advertising(), pause) &&
-      !is_behind_another_break(*of->match, pause, number)) {
-    settle(of, ads::opportunity_of(pause));
+  if (number + segments_ahead < pause.first_segment() || number >= pause.end_segment() ||
+      !needs_decision(of->session, of->advertising(), pause) ||
+      is_behind_another_break(*of->match, pause, number)) {
+    return;
+  }
+  const ad_opportunity at = ads::opportunity_of(pause);
+  if (!has_no_ballot(of->session.session, at)) {
+    settle(of, at);
+  } else if (const viewer_slot& slot = *edge_.viewers.find(of->session.session);
+             slot.quorum_lost || edge_.sessions.leased(slot.lease, edge_.clock.now_ms())) {
+    conclude(*of, at, {sessions::ads_status::stands});
   }
 }
 
 void ad_decisions::settle(const viewer_ref& of, ad_opportunity at) {
   choice& known = of->choices[at];
   if (!known.settled && !std::exchange(known.proposing, true)) {
+    of->offered_serial = std::max(of->offered_serial, known.chosen.empty() ? 0 : at.serial());
     edge_.sessions.settle_ads(of->session, at, known.decision,
                               [this, of, at](const sessions::ads_result& result) {
                                 of->choices[at].proposing = false;
@@ -133,7 +151,8 @@ void ad_decisions::adopt(const viewer& of, choice& known, const ad_decision& dec
 bool ad_decisions::is_awaited(const session_claims& session, const model::advertising& all,
                               const model::ad_break& pause) const {
   const choice* known = find(session.session, pause);
-  return needs_decision(session, all, pause) && (known == nullptr || (!known->settled && !known->overdue));
+  return needs_decision(session, all, pause) && (known == nullptr || (!known->settled && !known->overdue)) &&
+         !has_no_ballot(session.session, ads::opportunity_of(pause));
 }
 
 void ad_decisions::await(const session_claims& session, const feed::match& match,
@@ -172,7 +191,10 @@ void ad_decisions::tick() {
   }
   if (edge_.clock.now_ms() - swept_ms_ >= sweep_ms) {
     swept_ms_ = edge_.clock.now_ms();
-    absl::erase_if(viewers_, [this](const auto& each) { return edge_.viewers.find(each.first) == nullptr; });
+    absl::erase_if(viewers_, [this](const auto& each) {
+      return edge_.viewers.find(each.first) == nullptr &&
+             std::ranges::none_of(each.second->choices, [](const auto& one) { return one.second.proposing; });
+    });
   }
   if (viewers_.empty()) {
     matches_.clear();
@@ -185,7 +207,9 @@ std::optional<ads::pod> ad_decisions::pod_of(const session_claims& session, cons
   if (needs_decision(session, all, pause)) {
     const choice* known = find(session.session, pause);
     if (known == nullptr || !known->settled) {
-      return std::nullopt;
+      return has_no_ballot(session.session, ads::opportunity_of(pause))
+                 ? std::optional(ads::planned_pod(all, pause, session))
+                 : std::nullopt;
     }
     if (ads::pod chosen = ads::fitting_pod(all, pause, known->chosen);
         !chosen.empty() && came_in_time(known->decision, pause)) {

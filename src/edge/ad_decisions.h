@@ -2,10 +2,11 @@
 //
 // Invariants:
 // - An edge shows only a decision that stands (sessions/client/ad_ballots.h). So a session has one pod for
-// each
-//   break, however many edges serve it or ask about it.
-// - A viewer who is undecided when the break begins is offered the house ads, in the same way.
-// - Video in a break waits for the replicas, beside the viewer's lease, and never for the ad server.
+//   each break, however many edges serve it or ask about it.
+// - A viewer who has had no ballot when the break begins gets the house ads, which its lease is enough to
+//   show. Like its video, they go on if no majority answers.
+// - Video in a break waits for the replicas only if the viewer has just come or a ballot is under way, and
+//   never for the ad server.
 // - Only a viewer's own request repeats what has failed, and it has one proposal open for a break.
 #pragma once
 
@@ -75,6 +76,9 @@ class ad_decisions {
     std::map<ad_opportunity, choice> choices;
     inquiry asking;
     std::optional<segment_number> last_picture;
+    std::optional<std::uint32_t> balloted_serial;  // as it was read
+    std::uint32_t offered_serial = 0;              // of the last answer that this edge has proposed
+    bool was_queued = false;                       // to be read
 
     [[nodiscard]] const model::advertising& advertising() const {
       return match->info.choices().advertising();
@@ -91,6 +95,7 @@ class ad_decisions {
   // ad_decisions.cpp: settling and showing.
   const viewer_ref& enter(const session_claims& session, const feed::match& match);
   [[nodiscard]] const choice* find(const session_id& session, const model::ad_break& pause) const;
+  [[nodiscard]] bool has_no_ballot(const session_id& session, ad_opportunity at) const;
   void follow(const session_request& request, const viewer_slot& slot, segment_number number);
   void settle_if_near(const viewer_ref& of, const model::ad_break& pause, segment_number number);
   void settle(const viewer_ref& of, ad_opportunity at);

@@ -72,6 +72,7 @@ void ad_decisions::ask_if_due(const viewer_ref& of, segment_number number) {
   }
   if (of->asking.due_ms && *of->asking.due_ms <= edge_.clock.now_ms()) {
     of->asking.due_ms.reset();
+    of->was_queued = true;
     matches_[of->match->info.id()].to_read.emplace_back(of, of->asking.at);
   }
 }
@@ -93,6 +94,7 @@ void ad_decisions::read_in_turn(match_state& state) {
     ++reading_;
     edge_.sessions.read_ads(of->session, at, [this, of, at](const sessions::ads_result& result) {
       --reading_;
+      of->balloted_serial = std::max(of->balloted_serial, result.balloted_serial);
       if (!is_open(*of, at)) {
         return;
       }

@@ -42,8 +42,15 @@ void screen_limit::count(viewer_slot& viewer, segment_number number, track_id tr
   }
   const session_id& session = viewer.place.session.session;
   if (suspects_.empty() || !suspects_.contains(session)) {
-    sessions_.note_draw(viewer.lease, number);
+    sessions_.note_draw(viewer.lease, number, 1);
     return;
+  }
+  if (const auto held = held_.find(session); held != held_.end()) {
+    held->second.sent = number;
+    if (std::exchange(held->second.retried, {}) == number) {
+      sessions_.note_draw(viewer.lease, number, 0);
+      return;
+    }
   }
   copy.on_delivered = [this, session, number, also = std::move(copy.on_delivered)] {
     if (const auto found = suspects_.find(session); found != suspects_.end()) {
@@ -59,7 +66,7 @@ void screen_limit::count(viewer_slot& viewer, segment_number number, track_id tr
 void screen_limit::report_arrivals(const session_id& session, suspect& watched) {
   if (const viewer_slot* viewer = viewers_.find(session)) {
     for (const segment_number number : std::exchange(watched.arrived, {})) {
-      sessions_.note_draw(viewer->lease, number);
+      sessions_.note_draw(viewer->lease, number, 1);
     }
   }
 }
@@ -73,7 +80,8 @@ bool screen_limit::admits(viewer_slot& viewer, const model::seal& sealed, track_
   if (part > 1 ? held.parts_paid_for == 0 : held.used_until_ms > now_ms + segment_period_ms) {
     refused_.Increment();
     if (is_copy(viewer, sealed.number(), track, part)) {
-      sessions_.note_draw(viewer.lease, sealed.number());
+      sessions_.note_draw(viewer.lease, sealed.number(), held.retried == sealed.number() ? 0 : 1);
+      held.retried = held.sent == sealed.number() ? std::nullopt : std::optional(sealed.number());
     }
     return false;
   }

@@ -20,7 +20,8 @@ class screen_limit {
   screen_limit(util::scheduler& clock, sessions::session_store& sessions, viewer_table& viewers,
                const feed::follower& feed);
 
-  /// Whether the viewer may have a segment of video, or a part (from 1). A refusal counts as a copy.
+  /// Whether the viewer may have a segment of video, or a part (from 1). A refusal counts as a copy, and
+  /// then its retries do not.
   bool admits(viewer_slot& viewer, const model::seal& sealed, track_id track, int part);
   /// Counts the copy that this response is about to carry or point to.
   void count(viewer_slot& viewer, segment_number number, track_id track, int part, http::response& copy);
@@ -35,7 +36,9 @@ class screen_limit {
     std::uint32_t edges = 1;
     millis until_ms = 0;
     millis used_until_ms = 0;
-    int parts_paid_for = 0;  // later ones, of segments whose first part has been sent
+    int parts_paid_for = 0;                 // later ones, of segments whose first part has been sent
+    std::optional<segment_number> sent;     // last
+    std::optional<segment_number> retried;  // it was refused, and nothing else has been asked for since
   };
 
   struct suspect {

@@ -20,11 +20,14 @@ struct ad_opportunity {
   auto operator<=>(const ad_opportunity&) const = default;
 };
 
+/// A ballot is its opportunity's serial times this, plus what makes it unique.
+constexpr std::int64_t ballots_a_serial = std::int64_t{1} << 42;
+
 /// Of two copies, the greater is kept.
 struct ad_decision {
   std::int64_t ballot = 0;         // 0.6.0 wrote a date here, which is below every ballot
   std::uint32_t break_number = 0;  // 0 if there is none
-  millis decided_ms = 0;           // cluster time
+  millis decided_ms = 0;           // cluster time; a break that has begun by then has the house ads
   std::string ads;                 // an ads.decided_ads; empty for the house ads
 
   auto operator<=>(const ad_decision&) const = default;

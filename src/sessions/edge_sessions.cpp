@@ -77,7 +77,9 @@ class edge_sessions_impl final : public edge_sessions {
   }
   void detach(lease_id lease) override { leases_.detach(lease); }
   void describe(lease_id lease, const viewer_profile& viewer) override { leases_.describe(lease, viewer); }
-  void note_draw(lease_id lease, segment_number number) override { leases_.note_draw(lease, number); }
+  void note_draw(lease_id lease, segment_number number, std::uint32_t copies) override {
+    leases_.note_draw(lease, number, copies);
+  }
   void on_sharing(std::function<void(lease_id, sharing)> handler) override {
     leases_.on_sharing(std::move(handler));
   }
@@ -91,6 +93,9 @@ class edge_sessions_impl final : public edge_sessions {
   }
   [[nodiscard]] millis lease_ends_ms(lease_id lease) const override { return leases_.lease_ends_ms(lease); }
   [[nodiscard]] preferences last_known(lease_id lease) const override { return leases_.last_known(lease); }
+  [[nodiscard]] std::uint32_t balloted_serial(lease_id lease) const override {
+    return leases_.balloted_serial(lease);
+  }
   [[nodiscard]] bool ended(lease_id lease) const override { return leases_.ended(lease); }
   [[nodiscard]] bool preferences_lost(lease_id lease) const override {
     return leases_.preferences_lost(lease);
@@ -183,7 +188,7 @@ class edge_sessions_impl final : public edge_sessions {
   session_client client_;
   posted_receipts posted_;
   std::mt19937_64 random_;
-  ad_ballots ballots_{context_.clock, quorum_, random_};
+  ad_ballots ballots_{context_, quorum_, random_};
   beacon_copies beacons_{context_.clock, channel_, shards_, context_.view.self()};
   replica_server replicas_;
   totals_reporter reporter_;

@@ -81,6 +81,9 @@ enum class ads_status : std::uint8_t {
 struct ads_result {
   ads_status status = ads_status::no_quorum;
   ad_decision decision;  // if it is offered, or stands
+  /// Of a read: the highest serial that has had a ballot. The session's lease here tells of any later one
+  /// before it can give a break other ads than the house's. Nothing if the replicas cannot promise that.
+  std::optional<std::uint32_t> balloted_serial;
 };
 using ads_callback = std::function<void(const ads_result&)>;
 /// They are empty if no replica gave them.
@@ -146,8 +149,9 @@ class session_store {
   virtual void describe(lease_id /*lease*/, const viewer_profile& /*viewer*/) {}
   /// The viewer has asked for a segment. Of a member's sessions, one that has not lately is ended first.
   virtual void note_fetch(lease_id lease) = 0;
-  /// The viewer wants a copy of that segment's video, which is ready. The next round tells the replicas.
-  virtual void note_draw(lease_id lease, segment_number number) = 0;
+  /// The viewer wants that segment's video, which is ready. A retry is 0 copies. The next round tells the
+  /// replicas.
+  virtual void note_draw(lease_id lease, segment_number number, std::uint32_t copies) = 0;
   /// Runs whenever a replica says so of a session that is served here, which it does in every round.
   virtual void on_sharing(std::function<void(lease_id, sharing)> handler) = 0;
   /// The viewer is still waiting for a late segment, so it is idle for no longer than one that watches.
@@ -161,6 +165,8 @@ class session_store {
   [[nodiscard]] virtual millis lease_ends_ms(lease_id lease) const = 0;
   /// The newest known here, lease or no lease: good for predicting demand and nothing else.
   [[nodiscard]] virtual preferences last_known(lease_id lease) const = 0;
+  /// The highest serial of an ad opportunity that a round has shown to have a ballot.
+  [[nodiscard]] virtual std::uint32_t balloted_serial(lease_id /*lease*/) const { return 0; }
   /// The session has been ended, so leased() has no answer for good.
   [[nodiscard]] virtual bool ended(lease_id lease) const = 0;
   /// The replicas answer, but may have lost its choice. No machine has a lease for it until it chooses again.

@@ -58,12 +58,16 @@ class match_with_ads {
       equip(edge, edge.view.self() != without_creatives);
     }
     announce();
+    join();
+    next = cluster.published();
+  }
+
+  void join() {
     cluster.edges[0].core.context().placement.join(
-        simulated_cluster::match, nth(0), [this](const auto& place) {
+        simulated_cluster::match, nth(joins_++), [this](const auto& place) {
           token_ = cluster.edges[0].core.context().signer.token_for(place.value().session);
         });
     cluster.world.run_for(5000);
-    next = cluster.published();
   }
 
   void begin_break() {
@@ -232,6 +236,7 @@ class match_with_ads {
   }
 
   model::advertising all_;
+  int joins_ = 0;
   std::string token_;
   std::deque<simulated_connection> connections_;
 };
@@ -248,10 +253,11 @@ TEST(ad_failover, slow_replicas_change_no_ad) {
   }
 }
 
-/// The edge that asked reaches only some of the others, until some time in the break.
+/// The edge that asked reaches only some of the others, until some time in the break. The later seeds
+/// leave time for the answer that the next edge gets.
 TEST(ad_failover, a_decision_that_was_not_stored_changes_no_ad) {
   std::set<std::string> in_any_run;
-  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 60; ++seed) {
     match_with_ads match(seed);
     fake_world& world = match.cluster.world;
     match.server_takes_ms = world.between(10, 2900);
@@ -264,7 +270,7 @@ TEST(ad_failover, a_decision_that_was_not_stored_changes_no_ad) {
     };
     match.watch(0);
     match.watch(0);
-    for (millis more = world.between(0, 3); more > 0; --more) {
+    for (millis more = world.between(0, 3) + (seed > 40 ? 2 : 0); more > 0; --more) {
       match.watch(1);
     }
     match.begin_break();
@@ -432,7 +438,7 @@ TEST(ad_failover, each_edge_asks_once_however_often_the_viewer_moves) {
 TEST(ad_failover, an_ad_whose_start_was_missed_is_neither_shown_nor_counted) {
   match_with_ads match(1);
   match.server_takes_ms = 100'000;
-  match.watch(0);
+  match.watch(1);  // so the first edge must ask the replicas
   match.cluster.world.network.delay_ms = 800;
   match.begin_break();
   EXPECT_EQ(match.watch(0), "");
@@ -448,7 +454,7 @@ TEST(ad_failover, a_segments_sound_and_picture_are_both_the_ads_or_both_the_matc
     match_with_ads match(1);
     match.separate_the_sound();
     match.server_takes_ms = 100'000;
-    match.watch(0);
+    match.watch(1);  // so the first edge must ask the replicas
     match.cluster.world.network.delay_ms = sound_misses_it ? 800 : 1;
     match.begin_break();
     ASSERT_EQ(match.get_track(1).status, 200);
@@ -495,29 +501,92 @@ TEST(ad_failover, the_next_break_leaves_the_pod_of_a_viewer_who_is_still_in_the_
   EXPECT_EQ(match.watch(1), "a");
 }
 
-TEST(ad_failover, known_issue_an_undecided_viewer_gets_no_house_ads_without_a_majority) {
-  match_with_ads match(1);
-  match.server_takes_ms = 100'000;
-  match.watch(0);
-  for (site_id site = 1; site < edge_count - 1; ++site) {
-    match.cluster.silence(site);
+TEST(ad_failover, an_undecided_viewer_gets_the_house_ads_without_a_majority) {
+  for (const int segments_before_break : {0, 1, 10}) {
+    match_with_ads match(1);
+    match.server_takes_ms = 100'000;
+    match.watch(0);
+    match.cluster.world.run_for(5000);  // an edge that has just started does not serve without a majority
+    for (site_id site = 1; site < edge_count - 1; ++site) {
+      match.cluster.silence(site);
+    }
+    match.next = match.cluster.published();
+    for (int index = 0; index < segments_before_break; ++index) {
+      match.watch(0);
+    }
+    match.begin_break();
+    EXPECT_EQ(watch_break(match, 0), "house") << segments_before_break;
   }
-  match.begin_break();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(match.watch(0), "house"), "");
 }
 
-TEST(ad_failover, known_issue_an_undecided_viewers_video_waits_for_the_replicas) {
+TEST(ad_failover, an_undecided_viewers_video_does_not_wait_for_the_replicas) {
   match_with_ads match(1);
   match.server_takes_ms = 100'000;
   match.watch(0);
   fake_world& world = match.cluster.world;
-  world.run_for(match.cluster.published_ms(match.next - 1) + segment_period_ms - 10 - world.now_ms());
-  world.network.delay_ms = 120;
-  match.begin_break();
-  ASSERT_EQ(match.watch(0), "house");
-  const millis waited_ms = world.now_ms() - match.cluster.published_ms(match.next - 1);
-  EXPECT_LT(waited_ms, promised_ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(waited_ms, on_time_ms), "");
+  for (int breaks = 0; breaks < 2; ++breaks) {  // the second comes before anyone is asked about it
+    world.run_for(match.cluster.published_ms(match.next - 1) + segment_period_ms - 10 - world.now_ms());
+    world.network.delay_ms = 120;
+    match.begin_break();
+    for (int index = 0; index < ad_segments; ++index) {
+      ASSERT_EQ(match.watch(0), "house");
+      EXPECT_LE(world.now_ms() - match.cluster.published_ms(match.next - 1), on_time_ms) << breaks;
+    }
+  }
+}
+
+/// The server answers an edge that the viewer has left, at each moment around the start of the break.
+TEST(ad_failover, an_answer_at_another_edge_changes_no_house_ad_that_has_begun) {
+  std::set<std::string> in_any_run;
+  for (millis answer_ms = 200; answer_ms < 10'000; answer_ms += 400) {
+    match_with_ads match(1);
+    match.server_takes_ms = answer_ms;
+    match.watch(0);
+    match.server_takes_ms = 100'000;
+    for (int index = 0; index < 4; ++index) {
+      match.watch(1);
+    }
+    match.begin_break();
+    const std::string first = match.watch(1);
+    EXPECT_EQ(match.watch(0), first) << answer_ms;
+    EXPECT_EQ(match.watch(2), first) << answer_ms;
+    in_any_run.insert(first);
+  }
+  EXPECT_THAT(in_any_run, ElementsAre("a", "house"));
+}
+
+TEST(ad_failover, the_tail_of_an_ad_earns_nothing_after_a_join_or_a_seek) {
+  for (const std::optional<int> seeks_from : {std::optional<int>(), {-1}, {ad_segments + 4}}) {
+    match_with_ads match(1);
+    match.begin_break();
+    match.cluster.world.run_for((seeks_from ? 14 : 7) * segment_period_ms);
+    if (seeks_from) {
+      match.get(0, match.next + *seeks_from, "");
+    } else {
+      match.join();
+    }
+    for (const segment_number into : {5, 6, 7}) {
+      EXPECT_THAT(match.get(0, match.next + into, "").viewer_box,
+                  ::testing::AllOf(HasSubstr("house"), Not(HasSubstr("receipt"))))
+          << seeks_from.value_or(0);
+    }
+    for (int index = 1; index < ad_segments; ++index) {
+      match.watch(0);
+    }
+    EXPECT_THAT(match.get(0, match.next, "").viewer_box, HasSubstr("receipt")) << "it went back to the start";
+  }
+}
+
+TEST(ad_failover, an_ad_that_was_begun_at_another_edge_earns_to_its_end) {
+  for (const node_id last : {0, 2}) {
+    match_with_ads match(1);
+    match.watch(0);
+    match.begin_break();
+    for (int index = 1; index < ad_segments; ++index) {
+      match.watch(1);
+    }
+    EXPECT_THAT(match.get(last, match.next, "").viewer_box, HasSubstr("receipt"));
+  }
 }
 
 TEST(slates, a_slate_whose_base_cannot_be_had_is_no_refusal) {

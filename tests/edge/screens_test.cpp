@@ -33,14 +33,17 @@ struct screens : ::testing::TestWithParam<std::uint64_t> {
     world.run_for(world.between(0, segment_period_ms));
   }
 
-  void ask(node_id at, segment_number number, bool given_up = false) {
+  void ask(node_id at, segment_number number, bool given_up = false, const dated_reply** reply = nullptr) {
     simulated_edge& edge = crowd.servers.edges[at % crowd.servers.edges.size()];
-    edge.host.after(0, [this, &edge, number, given_up] {
+    edge.host.after(0, [this, &edge, number, given_up, reply] {
       edge.core.segments().get({{},
                                 {replies.emplace_back(edge.host, download_ms, given_up), 0},
                                 session,
                                 edge.feed.match(session.match)},
                                number);
+      if (reply != nullptr) {
+        *reply = &replies.back();
+      }
     });
   }
   static bool send(const edge::edge_context& edge, edge::viewer_slot& slot, const model::seal& sealed,
@@ -250,7 +253,39 @@ TEST_P(screens, one_may_keep_stepping_back_and_fill_its_buffer_each_time) {
   EXPECT_TRUE(report(1).empty());
 }
 
-TEST_P(screens, known_issue_screens_that_play_far_apart_are_not_found) {
+TEST_P(screens, one_may_step_back_by_little_with_a_long_buffer_on_a_fast_line) {
+  crowd.run_s(220);
+  segment_number position = crowd.servers.published() - 30;
+  for (int press = 0; press < 12; ++press, position -= GetParam()) {
+    for (segment_number ahead = 0; ahead < 28; ++ahead) {
+      ask(1, position + ahead);
+      world.run_for(20);
+    }
+    world.run_for(2400);
+  }
+  EXPECT_FALSE(was_refused());
+}
+
+/// Each seek empties its buffer, which it fills at once and then keeps full.
+TEST_P(screens, one_may_seek_anywhere_at_any_time) {
+  crowd.run_s(200);
+  const std::int64_t buffer = 3 * static_cast<std::int64_t>(GetParam());
+  std::int64_t position = 50;
+  for (int seek = 0; seek < 40; ++seek) {
+    position = std::clamp<std::int64_t>(position + world.between(-8, 8), crowd.servers.published() - 90,
+                                        crowd.servers.published() - buffer);
+    const std::int64_t played = world.between(0, 4);
+    for (std::int64_t ahead = 0; ahead < buffer + played; ++ahead) {
+      world.run_for(ahead < buffer ? 200 : segment_period_ms);
+      ask(1, static_cast<segment_number>(position + ahead));
+    }
+    position += played;
+    world.run_for(500);
+  }
+  EXPECT_FALSE(was_refused());
+}
+
+TEST_P(screens, screens_that_play_far_apart_are_held) {
   crowd.run_s(70);
   const auto far_apart = [this](segment_number newest) {
     for (const segment_number behind : {0, 10, 20, 30}) {
@@ -258,11 +293,42 @@ TEST_P(screens, known_issue_screens_that_play_far_apart_are_not_found) {
     }
   };
   watch(30, far_apart);
-  const double sent = watch(10, far_apart);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(sent, 2), "");
+  EXPECT_NEAR(watch(60, far_apart), 1.1, 0.2);
 }
 
-TEST_P(screens, known_issue_screens_that_play_behind_a_segment_that_they_copied_are_not_found) {
+TEST_P(screens, three_are_found_however_many_segments_lie_between_them) {
+  crowd.run_s(30);
+  watch(30, [this](segment_number newest) {
+    for (segment_number each = 0; each < 3; ++each) {
+      world.at(world.now_ms() + world.between(0, 1500),
+               [=, this] { ask(1 + each, newest - (each * static_cast<segment_number>(GetParam()))); });
+    }
+  });
+  EXPECT_EQ(report(1).size(), 1);
+}
+
+TEST_P(screens, screens_that_ask_again_until_they_are_served_stay_held) {
+  crowd.run_s(200);
+  const auto apart = static_cast<segment_number>(GetParam() % 3 * 4);
+  const std::size_t edges = GetParam() > 3 ? 3 : 1;
+  std::vector<std::pair<segment_number, const dated_reply*>> players(10);
+  for (segment_number each = 0; each < players.size(); ++each) {
+    players[each].first = each * apart;
+  }
+  const auto ask_again = [&](segment_number /*newest*/) {
+    for (std::size_t each = 0; each < players.size(); ++each) {
+      world.at(world.now_ms() + world.between(0, 1500), [&, each] {
+        auto& [number, last] = players[each];
+        number += last != nullptr && last->status == 200 ? 1 : 0;
+        ask(static_cast<node_id>(1 + (each % edges)), number, false, &last);
+      });
+    }
+  };
+  watch(30, ask_again);
+  EXPECT_NEAR(watch(90, ask_again), 1.1, 0.2);
+}
+
+TEST_P(screens, screens_that_play_behind_a_segment_that_they_copied_are_held) {
   crowd.run_s(70);
   const auto behind = [this](segment_number newest) {
     clients(12, 1)(newest - 30);
@@ -272,8 +338,7 @@ TEST_P(screens, known_issue_screens_that_play_behind_a_segment_that_they_copied_
   };
   watch(4, [this](segment_number newest) { clients(12, 1)(newest); });
   watch(30, behind);
-  const double sent = watch(10, behind);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(sent, 2), "");
+  EXPECT_NEAR(watch(60, behind), 1.1, 0.2);
 }
 
 TEST_P(screens, known_issue_one_that_goes_on_taking_every_segment_three_times_is_held) {
@@ -285,16 +350,17 @@ TEST_P(screens, known_issue_one_that_goes_on_taking_every_segment_three_times_is
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(was_refused()), "");
 }
 
-TEST_P(screens, known_issue_the_last_of_a_crowd_stays_held_while_it_retries_to_fill_its_buffer) {
+TEST_P(screens, the_last_of_a_crowd_is_released_while_it_retries_to_fill_its_buffer) {
   crowd.run_s(60);
   watch(30, clients(10, 1));
   segment_number next = 0;
   for (int tries = 0; tries < 200; ++tries) {
     ask(1, next);
     world.run_for(300);
+    world.run_until([this] { return replies.back().status != 0; }, 3000);
     next += replies.back().status == 200 ? 1 : 0;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(report(1).empty()), "");
+  EXPECT_TRUE(report(1).empty());
 }
 
 TEST_P(screens, one_may_try_the_same_segment_for_a_minute) {

@@ -56,7 +56,7 @@ class fake_session_store final : public sessions::session_store {
     return leases_.size() - 1;
   }
   void detach(sessions::lease_id) override {}
-  void note_draw(sessions::lease_id, segment_number) override {}
+  void note_draw(sessions::lease_id, segment_number, std::uint32_t) override {}
   void on_sharing(std::function<void(sessions::lease_id, sessions::sharing)>) override {}
   void note_fetch(sessions::lease_id) override {}
   void note_waiting(sessions::lease_id) override { ++noted_waiting; }

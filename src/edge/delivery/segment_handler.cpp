@@ -64,6 +64,8 @@ void segment_handler::get(const session_request& request, std::uint64_t number) 
   decisions_.note(request, *viewer, static_cast<segment_number>(number));
   if (!model::is_separate_audio(request.match.newest_seal(), request.track)) {
     playback_.requested(request, *viewer);
+    viewer->begun.note_request(static_cast<segment_number>(number), edge_.clock.now_ms(),
+                               request.match.newest_seal().duration_ms());
   }
   // Parts are not cached, nor is old video.
   query->cdn = viewer->parts || query->part != 0 || is_rewound(request.match, number)

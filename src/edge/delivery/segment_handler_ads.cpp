@@ -2,6 +2,7 @@
 #include "ads/breaks.h"
 #include "ads/pod.h"
 #include "edge/delivery/segment_handler.h"
+#include "edge/routes/join_handler.h"
 
 namespace touchline::edge {
 namespace {
@@ -29,10 +30,25 @@ bool track_carries_ads(const segment_request& request) {
   return request.track >= sealed.tracks_size() || ads::carries_ads(sealed.tracks(request.track));
 }
 
-/// The viewer was sent something else for a part of the ad that the window begins with.
+/// Of the ad that the window begins with.
+segment_number first_of_ad(const segment_request& request, const ad_window& due) {
+  return ads::first_segment_of(request.match->info.choices().advertising(), due, request.number);
+}
+
+/// The viewer was sent something else for a part of that ad.
 bool missed_start(const segment_request& request, const ad_window& due) {
-  const std::uint32_t slots = request.match->info.choices().advertising().slots_per_segment();
-  return request.viewer->ads.missed_any(request.number - (due.first_slot / slots), request.number);
+  return request.viewer->ads.missed_any(first_of_ad(request, due), request.number);
+}
+
+bool played_from_start(const segment_request& request, const ad_window& due) {
+  const session_claims& session = request.viewer->place.session;
+  const segment_number first = first_of_ad(request, due);
+  const segment_number joined = session.joined != 0 || session.first_receipt == 0
+                                    ? session.joined
+                                    : session.first_receipt + max_receipts_before_join;
+  const bool ran_at_join = first < joined && joined <= request.number + max_receipts_before_join;
+  return !missed_start(request, due) &&
+         (first == request.number || request.viewer->begun.began(first, ran_at_join));
 }
 
 /// A segment's sound and picture go together, so whichever is sent first decides for both.
@@ -85,13 +101,17 @@ void segment_handler::ask_for_ads(const segment_request& request, std::function<
 // earns what the viewer's pod says, or nothing.
 bool segment_handler::may_earn(const segment_request& request, const render::delivery& ready) const {
   const model::ad_break* pause = break_of(request);
-  return pause == nullptr || (ready.ads == ads_due(request, *pause) && !missed_start(request, ready.ads) &&
-                              decisions_.knows_pod(request.viewer->place.session.session, *pause));
+  return pause == nullptr ||
+         (ready.ads == ads_due(request, *pause) && (!ready.ads || played_from_start(request, ready.ads)) &&
+          decisions_.knows_pod(request.viewer->place.session.session, *pause));
 }
 
 void segment_handler::note_ads_sent(const segment_request& request, const render::delivery& ready) {
   if (!ready.body.empty() && break_of(request) != nullptr && track_carries_ads(request)) {
     request.viewer->ads.note(request.number, request.is_audio(), static_cast<bool>(ready.ads));
+    if (ready.ads && request.may_earn && !request.is_audio()) {
+      request.viewer->begun.note_begun(first_of_ad(request, ready.ads));
+    }
   }
 }
 

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "edge/cdn/cdn_state.h"
+#include "edge/delivery/ads_begun.h"
 #include "edge/delivery/ads_sent.h"
 #include "edge/delivery/country_stay.h"
 #include "edge/delivery/parts_sent.h"
@@ -48,6 +49,7 @@ struct viewer_slot {
   std::optional<node_id> moving_to;
   std::optional<segment_number> last_slate;
   ads_sent ads;
+  ads_begun begun;
   millis heard_ms = 0;
   millis period_ms = segment_period_ms;  // a player may be silent for this long between segments
   millis lease_wanted_ms = 0;            // 0 unless a segment is waiting for its lease

@@ -12,9 +12,11 @@
 namespace touchline::sessions {
 namespace {
 
-// A ballot is its opportunity's serial, then a round, then a random number that makes it unique.
-constexpr std::int64_t one_serial = std::int64_t{1} << 42;
+// After its serial, a ballot has a round and then a random number.
 constexpr std::int64_t one_round = std::int64_t{1} << 30;
+
+/// A lease, and a second for the difference between clocks.
+constexpr millis notice_ms = lease_ms + 1000;
 
 constexpr int max_ballots = 4;
 /// Times the ballots that were lost, so that the rival's can finish.
@@ -30,67 +32,92 @@ constexpr std::size_t max_call_sessions = 128;
 void ad_ballots::tally::add(const session_control& held) {
   unanimous &= !best || *best == held.ads;
   best = std::max(best.value_or(held.ads), held.ads);
-  highest_ballot = std::max({highest_ballot, held.ads.ballot, held.promised_ballot});
+  highest_ballot = std::max(highest_ballot, held.highest_ballot());
+  readers = merged_ad_readers(readers, held.ad_readers);
 }
 
 ads_result ad_ballots::tally::result(ad_opportunity at) const {
   // A decision of 0.6.0 has no serial, and is of the first server.
   if (best && best->break_number == at.break_number &&
-      std::max<std::int64_t>(best->ballot / one_serial, best->break_number) == at.serial() &&
-      highest_ballot / one_serial <= at.serial()) {
+      std::max<std::int64_t>(best->ballot / ballots_a_serial, best->break_number) == at.serial() &&
+      highest_ballot / ballots_a_serial <= at.serial()) {
     return {unanimous && best->ballot == highest_ballot ? ads_status::stands : ads_status::offered, *best};
   }
   const bool moved_on =
-      highest_ballot / one_serial > at.serial() || (best && best->break_number > at.break_number);
+      highest_ballot / ballots_a_serial > at.serial() || (best && best->break_number > at.break_number);
   return {moved_on ? ads_status::forgotten : ads_status::undecided};
 }
 
 void ad_ballots::read(const session_claims& session, ad_opportunity at, ads_callback done) {
   const proposal open{session.match, session.session, at, {}, std::move(done)};
-  write(open, 0, {}, [open](const tally& held) { open.done(held.result(open.at)); });
+  // A node of 0.6.0 knows no readers. That feature came in the same release as they did.
+  const bool named = node_.view.all_nodes_have(cluster::feature::archive_folders);
+  write(open, {.ad_readers = named ? own_name() : 0}, [open, named](const tally& held) {
+    ads_result found = held.result(open.at);
+    if (named) {
+      found.balloted_serial = std::max<std::int64_t>(held.highest_ballot / ballots_a_serial,
+                                                     held.best.value_or(ad_decision{}).break_number);
+    }
+    open.done(found);
+  });
 }
 
 void ad_ballots::settle(const session_claims& session, ad_opportunity at, ad_decision offer,
                         ads_callback done) {
   TOUCHLINE_ASSERT(at.break_number > 0);
   offer.break_number = at.break_number;
-  promise({session.match, session.session, at, std::move(offer), std::move(done)}, at.serial() * one_serial);
+  promise({session.match, session.session, at, std::move(offer), std::move(done)},
+          at.serial() * ballots_a_serial);
 }
 
 void ad_ballots::promise(proposal open, std::int64_t above) {
   ++open.ballots;
   const std::int64_t round =
-      std::min((above / one_round) + 1, ((open.at.serial() + 1) * (one_serial / one_round)) - 1);
+      std::min((above / one_round) + 1, ((open.at.serial() + 1) * (ballots_a_serial / one_round)) - 1);
   const std::int64_t ballot = (round * one_round) + static_cast<std::int64_t>(random_() % one_round);
-  write(open, ballot, {}, [this, open, ballot](const tally& held) {
+  write(open, {.promised_ballot = ballot}, [this, open, ballot](const tally& held) {
+    const ads_result found = held.result(open.at);
     if (held.highest_ballot > ballot) {
-      retry(open, held);
+      finish_or_retry(open, held);
       return;
     }
-    const ads_result found = held.result(open.at);
-    ad_decision decision = found.status == ads_status::offered ? found.decision : open.offer;
+    ad_decision decision = found.status == ads_status::offered ? found.decision : dated(open.offer, held);
     decision.ballot = ballot;
-    write(open, 0, decision, std::bind_front(&ad_ballots::retry, this, open));
+    write(open, {.ads = decision}, std::bind_front(&ad_ballots::finish_or_retry, this, open));
   });
 }
 
-void ad_ballots::retry(const proposal& open, const tally& held) {
+ad_decision ad_ballots::dated(ad_decision offer, const tally& promised) const {
+  if (offer.ads.empty() || merged_ad_readers(promised.readers, own_name()) == own_name()) {
+    return offer;
+  }
+  const std::optional<millis> now_ms = node_.time.now_ms();
+  offer.decided_ms = now_ms ? *now_ms + notice_ms : std::numeric_limits<millis>::max();
+  return offer;
+}
+
+void ad_ballots::finish_or_retry(const proposal& open, const tally& held) {
+  if (const ads_result found = held.result(open.at);
+      found.status == ads_status::stands || found.status == ads_status::forgotten) {
+    open.done(found);
+    return;
+  }
   if (open.ballots == max_ballots) {
     open.done({ads_status::no_quorum});
     return;
   }
-  clock_.after(static_cast<millis>(random_() % (max_pause_ms * open.ballots)),
-               [this, open, above = held.highest_ballot] { promise(open, above); });
+  node_.clock.after(static_cast<millis>(random_() % (max_pause_ms * open.ballots)),
+                    [this, open, above = held.highest_ballot] { promise(open, above); });
 }
 
-void ad_ballots::write(const proposal& open, std::int64_t promised, const ad_decision& decision,
+void ad_ballots::write(const proposal& open, session_control written,
                        std::function<void(const tally&)> next) {
   std::vector<shared_call>& calls = gathered_[{open.session.shard, open.match}];
   if (calls.empty() || calls.back().steps.size() == max_call_sessions) {
     calls.emplace_back();
   }
   pack(calls.back().records, session_key::of(open.session),
-       record{.control = control_ref({.ads = decision, .promised_ballot = promised})});
+       record{.control = control_ref(std::move(written))});
   calls.back().steps.push_back({open, std::move(next), {}});
   if (!send_timer_.pending()) {
     send_timer_.once(gather_ms, [this] { send_gathered(); });
@@ -128,12 +155,7 @@ void ad_ballots::send(shard_id shard, match_id match, shared_call call) {
   };
   const auto go_on = [steps](bool stored) {
     for (const step& each : std::exchange(*steps, {})) {
-      const ads_result found = stored ? each.held.result(each.open.at) : ads_result{};
-      if (found.status == ads_status::undecided || found.status == ads_status::offered) {
-        each.next(each.held);
-      } else {
-        each.open.done(found);
-      }
+      stored ? each.next(each.held) : each.open.done({ads_status::no_quorum});
     }
   };
   quorum_.call(shard, std::move(batch), {.on_answer = count, .on_stored = go_on});

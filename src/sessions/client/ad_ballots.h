@@ -7,7 +7,12 @@
 // Invariant: a decision *stands* once a majority have held it with no higher promise. Every later ballot for
 // its opportunity then carries the same decision.
 //
-// A break makes an edge settle all of its undecided viewers at once, so a shard's writes share their calls.
+// The house ads need no ballot at an edge that has read the record, and holds a lease that shows none. A read
+// leaves the reader's name, and its majority meets that of any promise. So either the reader sees the
+// promise, or the proposer sees the name, and dates its decision after every lease that can have missed the
+// promise.
+//
+// A shard's writes share their calls, since a failover in a break brings many at once.
 #pragma once
 
 #include <map>
@@ -16,6 +21,7 @@
 
 #include "sessions/client/quorum_client.h"
 #include "sessions/model/session_control.h"
+#include "sessions/session_context.h"
 #include "sessions/session_store.h"
 
 namespace touchline::sessions {
@@ -23,8 +29,8 @@ namespace touchline::sessions {
 /// The methods are session_store's read_ads and settle_ads.
 class ad_ballots {
  public:
-  ad_ballots(util::scheduler& clock, quorum_client& quorum, std::mt19937_64& random)
-      : clock_(clock), quorum_(quorum), random_(random), send_timer_(clock) {}
+  ad_ballots(const session_context& node, quorum_client& quorum, std::mt19937_64& random)
+      : node_(node), quorum_(quorum), random_(random), send_timer_(node.clock) {}
 
   void read(const session_claims& session, ad_opportunity at, ads_callback done);
   void settle(const session_claims& session, ad_opportunity at, ad_decision offer, ads_callback done);
@@ -42,6 +48,7 @@ class ad_ballots {
   struct tally {
     std::optional<ad_decision> best;
     std::int64_t highest_ballot = 0;
+    std::uint32_t readers = 0;
     bool unanimous = true;
 
     void add(const session_control& held);
@@ -59,14 +66,15 @@ class ad_ballots {
   };
 
   void promise(proposal open, std::int64_t above);
-  void retry(const proposal& open, const tally& held);
-  /// `next` runs unless the answers end the proposal.
-  void write(const proposal& open, std::int64_t promised, const ad_decision& decision,
-             std::function<void(const tally&)> next);
+  [[nodiscard]] std::uint32_t own_name() const { return node_.view.self() + 1; }
+  [[nodiscard]] ad_decision dated(ad_decision offer, const tally& promised) const;
+  void finish_or_retry(const proposal& open, const tally& held);
+  /// The proposal ends if no majority stores it.
+  void write(const proposal& open, session_control written, std::function<void(const tally&)> next);
   void send_gathered();
   void send(shard_id shard, match_id match, shared_call call);
 
-  util::scheduler& clock_;
+  const session_context& node_;
   quorum_client& quorum_;
   std::mt19937_64& random_;
   std::map<std::pair<shard_id, match_id>, std::vector<shared_call>> gathered_;

@@ -59,6 +59,7 @@ lease_id lease_table::attach(const session_claims& session, bool just_joined) {
   taken.ended = ends != relayed_ends_.end() && ends->second.contains(taken.key);
   taken.preferences_lost = false;
   taken.horizon = 0;
+  taken.balloted_serial = 0;
   taken.untold = {};
   taken.asked_until_ms = taken.valid_until_ms;
   taken.in = joined;
@@ -99,12 +100,12 @@ void lease_table::note_fetch(lease_id lease) {
   }
 }
 
-void lease_table::note_draw(lease_id lease, segment_number number) {
+void lease_table::note_draw(lease_id lease, segment_number number, std::uint32_t copies) {
   draw_list& draws = slots_[lease].draws;
   if (auto* const known = std::ranges::find(draws, number, &draw::number); known != draws.end()) {
-    ++known->copies;
+    known->copies += copies;
   } else if (draws.size() < max_draws) {
-    draws.push_back({number, 1});
+    draws.push_back({number, copies});
   }
 }
 

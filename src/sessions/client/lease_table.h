@@ -42,7 +42,7 @@ class lease_table {
   void detach(lease_id lease);
   void describe(lease_id lease, const viewer_profile& viewer) { slots_[lease].untold = viewer; }
   void note_fetch(lease_id lease);
-  void note_draw(lease_id lease, segment_number number);
+  void note_draw(lease_id lease, segment_number number, std::uint32_t copies);
   void on_sharing(std::function<void(lease_id, sharing)> handler) { on_sharing_ = std::move(handler); }
   void note_waiting(lease_id lease);
   void ask_if_hung_up(std::function<bool(lease_id)> hung_up) { hung_up_ = std::move(hung_up); }
@@ -55,6 +55,7 @@ class lease_table {
   }
   [[nodiscard]] millis lease_ends_ms(lease_id lease) const { return slots_[lease].valid_until_ms; }
   [[nodiscard]] preferences last_known(lease_id lease) const { return slots_[lease].known; }
+  [[nodiscard]] std::uint32_t balloted_serial(lease_id lease) const { return slots_[lease].balloted_serial; }
   [[nodiscard]] bool ended(lease_id lease) const { return slots_[lease].ended; }
   [[nodiscard]] bool preferences_lost(lease_id lease) const { return slots_[lease].preferences_lost; }
   [[nodiscard]] bool replicas_silent(lease_id lease) const { return quorum_.silent(slots_[lease].in->shard); }
@@ -137,6 +138,7 @@ class lease_table {
     std::uint32_t generation = 0;
     std::uint32_t ack_place = 0;  // among the group's acks, if the entry there is its own
     segment_number horizon = 0;   // the highest that a round which renewed it has told the replicas
+    std::uint32_t balloted_serial = 0;
     bool ended = false;
     bool preferences_lost = false;
     viewer_profile untold;  // until a read quorum has answered a round that carried it
@@ -200,6 +202,7 @@ class lease_table {
   static void add_draws(round& batch, draw_list& draws);
   void send(round batch, std::function<void()> on_renewed = nullptr);
   void learn(round& batch, const wire::answer& answer);
+  void learn_ballots(const round& batch, const wire::answer& answer);
   void learn_sharing(const round& batch, const wire::answer& answer);
   void extend(const round& batch);
 

@@ -225,6 +225,7 @@ void lease_table::send(round batch, std::function<void()> on_renewed) {
 
 void lease_table::learn(round& batch, const wire::answer& answer) {
   batch.emptied_mark = std::max(batch.emptied_mark, answer.emptied_mark());
+  learn_ballots(batch, answer);
   for (const wire::record_update& update : answer.updates()) {
     const std::size_t index = update.index();
     if (update.session_ended() && batch.deferred.erase(index) > 0) {
@@ -252,6 +253,14 @@ void lease_table::learn(round& batch, const wire::answer& answer) {
     }
     if (newer || held->ended) {
       on_change_(batch.leases[index].lease);
+    }
+  }
+}
+
+void lease_table::learn_ballots(const round& batch, const wire::answer& answer) {
+  for (int index = 0; index < answer.ad_serials_size() && index < std::ssize(batch.leases); ++index) {
+    if (slot* held = resolve(batch.leases[index])) {
+      held->balloted_serial = std::max(held->balloted_serial, answer.ad_serials(index));
     }
   }
 }

@@ -74,6 +74,7 @@ session_control merged(session_control a, const session_control& b) {
   // A promise that has been kept is dropped, so that the record is again one that 0.6.0 holds whole.
   const std::int64_t promised = std::max(a.promised_ballot, b.promised_ballot);
   a.promised_ballot = promised > a.ads.ballot ? promised : 0;
+  a.ad_readers = merged_ad_readers(a.ad_readers, b.ad_readers);
   return a;
 }
 
@@ -107,6 +108,7 @@ std::string encode(const session_control& control) {
     message.mutable_ads()->set_ads(control.ads.ads);
   }
   message.set_promised_ballot(control.promised_ballot);
+  message.set_ad_readers(control.ad_readers);
   return message.SerializeAsString();
 }
 
@@ -126,6 +128,7 @@ bool decode(std::string_view bytes, session_control& out) {
     out.ads = {ads.ballot(), ads.break_number(), ads.decided_ms(), ads.ads()};
   }
   out.promised_ballot = message.promised_ballot();
+  out.ad_readers = message.ad_readers();
   out.billed.bill = message.billed().bill();
   return decode_runs(message.delivered(), out.delivered) &&
          decode_runs(message.billed().runs(), out.billed.runs);

@@ -3,6 +3,7 @@
 // their records stay small. Like the rest of the record, it only grows.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <limits>
 #include <memory>
@@ -43,6 +44,13 @@ struct billed_runs {
   bool operator==(const billed_runs&) const = default;
 };
 
+/// The edges that have read a session's ad decision: 0 for none, one more than the only one's id, or this.
+constexpr std::uint32_t several_ad_readers = std::numeric_limits<std::uint32_t>::max();
+
+inline std::uint32_t merged_ad_readers(std::uint32_t a, std::uint32_t b) {
+  return a == 0 || b == 0 || a == b ? std::max(a, b) : several_ad_readers;
+}
+
 struct session_control {
   /// Receipts for this segment and later ones are no longer taken.
   segment_number ended_from = never_ended;
@@ -54,29 +62,33 @@ struct session_control {
   viewer_profile viewer;
   ad_decision ads;
   std::int64_t promised_ballot = 0;  // 0 unless it is above the decision's
+  std::uint32_t ad_readers = 0;
 
+  [[nodiscard]] std::int64_t highest_ballot() const { return std::max(ads.ballot, promised_ballot); }
   [[nodiscard]] bool ended() const { return ended_from != never_ended; }
   [[nodiscard]] bool empty() const {
     return !ended() && reserved_version == 0 && attempts.empty() && delivered.empty() && billed.bill == 0 &&
-           ads == ad_decision{} && promised_ballot == 0 && viewer.empty();
+           ads == ad_decision{} && promised_ballot == 0 && ad_readers == 0 && viewer.empty();
   }
   /// Another request has used this attempt's number or a higher one.
   [[nodiscard]] bool supersedes(const last_attempt& attempt) const;
   bool operator==(const session_control&) const = default;
 };
 
-/// A session_control kept on the heap. Rounds merge millions of records and need only a session's end from
+/// A session_control kept on the heap. Rounds merge millions of records and need only two numbers from
 /// it, so this keeps records small.
 class control_ref {
  public:
   control_ref() = default;
   explicit control_ref(session_control value)
       : ended_from_(value.ended_from),
+        ad_serial_(static_cast<std::uint32_t>(value.highest_ballot() / ballots_a_serial)),
         value_(value.empty() ? nullptr : std::make_shared<const session_control>(std::move(value))) {}
 
   [[nodiscard]] bool empty() const { return !value_; }
   [[nodiscard]] segment_number ended_from() const { return ended_from_; }
   [[nodiscard]] bool ended() const { return ended_from_ != never_ended; }
+  [[nodiscard]] std::uint32_t ad_serial() const { return ad_serial_; }
   const session_control& operator*() const {
     static const session_control none;
     return value_ ? *value_ : none;
@@ -86,6 +98,7 @@ class control_ref {
 
  private:
   segment_number ended_from_ = never_ended;
+  std::uint32_t ad_serial_ = 0;
   std::shared_ptr<const session_control> value_;
 };
 

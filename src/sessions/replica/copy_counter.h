@@ -1,12 +1,12 @@
 // Finds the sessions that are played on several screens, wherever their edges are. Every lease round says
 // which segments of video each session has drawn, and a replica adds them up.
 //
-// It counts copies of one segment, and not bytes. One screen may draw at any rate, to catch up or to rewind,
-// and from any number of edges. It may take a segment twice, for a hedge, and now and then more often. A
-// session is *suspected* from its first third copy, and edges then report only the copies that reach it
-// whole. It is *shared* only once it has gone on taking most of its segments three times or more, and clearly
-// more video than two screens would play, while the newest such segment moves on as play does. One player
-// that steps back fetches its buffer again each time, but gets no further.
+// One screen may draw at any rate, to catch up or to rewind, and from any number of edges. It may take a
+// segment twice, for a hedge, and now and then more often. A session is *suspected* from a third copy, or
+// from several screens' worth of draws. Edges then report only the copies that reach it whole, and its draws
+// are kept for longer. It is *shared* once those show several screens (play_cursors.h). A hold stalls them,
+// so it stays shared for as long as it asks for second copies, retries aside, or for several places in the
+// match.
 //
 // It lives in memory, since a few rounds rebuild it. A round that is lost or late only lowers the count.
 #pragma once
@@ -17,6 +17,7 @@
 #include <map>
 
 #include "sessions/model/record.h"
+#include "sessions/replica/play_cursors.h"
 #include "sessions/sessions.pb.h"
 #include "util/scheduler.h"
 
@@ -30,21 +31,22 @@ class copy_counter {
   void observe(shard_id shard, const wire::batch& batch, wire::answer& answer);
 
  private:
-  struct drawn_segment {
+  struct draw {
     segment_number number = 0;
     std::uint16_t copies = 0;
-    std::uint16_t last_second = 0;  // in which it is remembered; it wraps round
+    std::uint16_t tick = 0;  // it wraps round
   };
-  /// From a session's first third copy, for as long as more follow.
-  struct streak {
-    millis since_ms = 0;
+  struct history {
+    absl::InlinedVector<draw, 8> draws;  // oldest first
     millis until_ms = 0;
-    segment_number front = 0;  // the newest segment that reached a third copy
-    millis advanced_ms = 0;    // of video, by which that has moved on
-    std::uint32_t segments = 0;
-    std::uint32_t copied_segments = 0;  // those that reached a third copy
-    millis drawn_ms = 0;                // of video, in all copies
-    bool shared = false;
+  };
+  struct suspect {
+    millis until_ms = 0;
+    millis shared_until_ms = 0;
+    millis judged_ms = 0;
+    millis segment_ms = 0;
+    bool has_drawn = false;  // since it was judged
+    std::uint32_t most_copies = 0;
     std::map<node_id, millis> edges;  // with when each loses its share
   };
   struct last_report {
@@ -54,14 +56,17 @@ class copy_counter {
 
   void count(const session_key& key, const wire::draw_report& report, segment_number number,
              std::uint32_t copies);
-  void name_if_suspected(const session_key& key, std::uint32_t index, wire::answer& answer);
+  [[nodiscard]] millis age_of(const draw& one) const;
+  [[nodiscard]] std::vector<timed_draw> draws_within(const session_key& key, millis age_ms);
+  void judge(const session_key& key, suspect& watched);
+  void name(const suspect& watched, std::uint32_t index, wire::answer& answer) const;
   void forget_old();
 
   const util::scheduler& clock_;
   millis now_ms_ = 0;  // of the batch in hand
   millis swept_ms_ = 0;
-  absl::flat_hash_map<session_key, absl::InlinedVector<drawn_segment, 8>> recent_;
-  absl::flat_hash_map<session_key, streak> streaks_;
+  absl::flat_hash_map<session_key, history> recent_;
+  absl::flat_hash_map<session_key, suspect> suspects_;
   absl::flat_hash_map<std::pair<node_id, shard_id>, last_report> reports_;
 };
 

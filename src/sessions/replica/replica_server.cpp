@@ -19,7 +19,9 @@ std::string pack_ads(const partition& contents, std::string_view named) {
   std::string packed;
   for (record_reader reader(named); reader.next();) {
     if (const record* held = contents.find(reader.key())) {
-      const session_control ads{.ads = held->control->ads, .promised_ballot = held->control->promised_ballot};
+      const session_control ads{.ads = held->control->ads,
+                                .promised_ballot = held->control->promised_ballot,
+                                .ad_readers = held->control->ad_readers};
       pack(packed, reader.key(), record{.control = control_ref(ads)});
     }
   }

@@ -163,6 +163,10 @@ bool partition::merge(std::string_view records, const merge_options& options) {
     if (options.answer && (outranks(held.chosen, given.chosen) || held.control.ended() || refused_from)) {
       add_update(*options.answer, index, held, refused_from);
     }
+    if (options.answer && held.control.ad_serial() != 0) {
+      options.answer->mutable_ad_serials()->Resize(static_cast<int>(index), 0);
+      options.answer->add_ad_serials(held.control.ad_serial());
+    }
   }
   return learned;
 }
