@@ -75,6 +75,19 @@ function showTeams({ teams: { home, away } = {} }) {
   if (home?.name && away?.name) byId("match").textContent = `${home.name} – ${away.name}`;
 }
 
+/**
+ * A goal in the last moments can be in no segment.
+ * @param {import('./metadata.js').Overlay} last
+ * @param {import('./metadata.js').Result} result
+ * @param {string} [edge]
+ */
+function showFinalScore(last, result, edge) {
+  const { score, shootout } = result;
+  if (!score || JSON.stringify([score, shootout]) === JSON.stringify([last.score, last.shootout])) return;
+  byId("overlay").classList.remove("in-picture");
+  showScore({ ...last, score, shootout, shootout_kicks: result.shootout_kicks }, edge);
+}
+
 class Viewing {
   #link;
   #match;
@@ -134,10 +147,7 @@ class Viewing {
       this.#sendChoices();
     });
     for (const id of ["stats", "sponsor"]) byId(id).addEventListener("focus", () => this.#refreshMatch());
-    video.addEventListener("ended", () => {
-      this.#finished = true;
-      if (!this.#seekBar) this.#disableChoices();
-    });
+    video.addEventListener("ended", () => this.#finish());
     if (saved?.unsaved) this.#sendChoices();
 
     // A phone may discard a hidden page without another event.
@@ -163,6 +173,13 @@ class Viewing {
       result: this.#finished ? this.#overlay : undefined,
       closed: this.#closed,
     });
+  }
+
+  async #finish() {
+    this.#finished = true;
+    if (!this.#seekBar) this.#disableChoices();
+    const result = await this.#session.result().catch(() => null);
+    if (result && this.#finished && this.#overlay) showFinalScore(this.#overlay, result, this.#view.edge);
   }
 
   #disableChoices() {
@@ -299,6 +316,7 @@ async function recallMatch(match, session) {
 function showEnd(match, saved, choices) {
   if (saved) save({ ...saved, match });
   if (saved?.result) new OverlayView().show({ ...saved.result, compositor: undefined, sponsor: undefined });
+  if (saved?.result) showFinalScore(saved.result, match);
   else if (match.score) showScore({ ...match, score: match.score });
   byId("impressions").textContent = String(saved?.session?.confirmed?.length ?? "–");
   if (!match.rewind_s) return notify(ENDED);

@@ -311,15 +311,17 @@ void http2_connection::remove_finished() {
 
 bool http2_connection::account_for_buffers() {
   std::size_t request_bytes = 0;
+  std::size_t whole_heads_bytes = 0;  // the limits on streams and on one head bound these
   std::size_t copied_bytes = stream_.copied_bytes();
   for (const http2_stream& each : streams()) {
     request_bytes += sizeof each + each.request_bytes();
+    whole_heads_bytes += each.whole_head_bytes();
     copied_bytes += each.unframed().copied_bytes();
   }
   // Streams themselves count only here, or a server whose buffers are full could hold no long poll.
   const std::size_t held_bytes = request_bytes - (streams().size() * sizeof(http2_stream)) + copied_bytes;
   return account_for(held_bytes, stream_.queued_bytes() > 0 || unframed_bytes() > 0) &&
-         request_bytes <= max_held_bytes;
+         request_bytes - whole_heads_bytes <= max_held_bytes;
 }
 
 void http2_connection::for_each_shared(io::buffer_visitor visit) const {

@@ -57,6 +57,7 @@ class http2_stream final : public transport {
   [[nodiscard]] urgency rank() const { return rank_; }
   [[nodiscard]] const io::write_queue& unframed() const { return unframed_; }
   [[nodiscard]] std::size_t request_bytes() const { return head_.size() + body_.size(); }
+  [[nodiscard]] std::size_t whole_head_bytes() const { return whole_ ? head_.size() : 0; }
 
   void handle(const io::ip_address& peer);
   void proceed();

@@ -23,8 +23,6 @@ namespace {
 using segments = std::span<const listed_segment>;
 using media::xml::escape;
 
-/// FFmpeg starts a minute before the timeline's end, which this makes three segments.
-constexpr int counted_segment_s = 15;
 /// One more than in HLS, since a player learns of a segment only when it next reloads.
 constexpr millis segments_behind = 4;
 /// Sound ends up to a frame before or after the picture. dash.js pauses for good if it plays past the last
@@ -54,6 +52,19 @@ std::string frame_rate_of(const model::track& track) {
                             : attribute("frameRate", fmt::format("{}/1000", frames));
 }
 
+/// Shaka pairs renditions across periods by their codecs, and does so again at each reload, by those that it
+/// is playing then. If that gives another pairing, it stops fetching the picture. A level is only an upper
+/// bound.
+std::string with_highest_level(std::string codecs, std::span<const rendition> set) {
+  constexpr std::size_t level_at = std::string_view("avc1.6400").size();
+  for (const rendition& each : set) {
+    if (codecs.starts_with("avc") && each.track.codecs().starts_with(codecs.substr(0, level_at))) {
+      codecs = std::max(codecs, each.track.codecs());
+    }
+  }
+  return codecs;
+}
+
 /// Players start with the main one.
 std::string roles_of(const model::track& track, bool is_default) {
   const auto descriptor = [](std::string_view name, std::string_view value) {
@@ -76,16 +87,26 @@ class period_writer {
     const model::seal& oldest = *rest.front().sealed;
     const millis start_ms = presentation_ms(oldest.period(), media_start_ms(oldest));
     const millis zero_ms = options_.starts_at_zero && list_of(0).ended ? start_ms : 0;
-    const track_selection offered = selection_of(present(match_, options_.viewer));
+    const track_selection offered = options_.viewer.only ? *options_.viewer.only : first_offer(oldest);
+    std::vector<segments> runs;
     while (!rest.empty()) {
-      const segments run = alike(rest, rest.front());
+      const segments same =
+          std::ranges::equal_range(rest, rest.front().discontinuities, {}, &listed_segment::discontinuities);
+      const bool lost = is_lost(same.front());
+      const segments run(same.begin(),
+                         std::ranges::find(same, !lost, std::bind_front(&period_writer::is_lost, this)));
       rest = rest.subspan(run.size());
-      if (rest.empty() || !options_.counts_until) {
-        write_period(run, zero_ms);
+      if (!lost) {
+        runs.push_back(run);
+      }
+    }
+    for (const segments& run : runs) {
+      if (&run == &runs.back() || !options_.counts_segments) {
+        write_period(run, offered, zero_ms);
       }
     }
     return {.pieces = absl::StrSplit(text_, licence_mark),
-            .offered = options_.viewer.only.value_or(offered),
+            .offered = offered,
             .ended = list_of(0).ended,
             .epoch_ms = newest.period().epoch_ms() + zero_ms,
             .start_ms = start_ms - zero_ms,
@@ -103,9 +124,32 @@ class period_writer {
     fmt::format_to(std::back_inserter(text_), format, std::forward<Arguments>(arguments)...);
   }
 
-  /// Those of the same period.
-  static segments alike(segments all, const listed_segment& one) {
-    return std::ranges::equal_range(all, one.discontinuities, {}, &listed_segment::discontinuities);
+  /// Those of the period that is being written.
+  [[nodiscard]] segments in_period(segments all) const {
+    return {std::ranges::lower_bound(all, period_.front().number, {}, &listed_segment::number),
+            std::ranges::upper_bound(all, period_.back().number, {}, &listed_segment::number)};
+  }
+
+  /// No track has it. A player that keeps to one period is left to pass over it by itself.
+  [[nodiscard]] bool is_lost(const listed_segment& one) const {
+    return one.gap && options_.follows_periods && one.sealed->tracks(0).media().hashes().empty();
+  }
+
+  /// A Representation has one init, so a rendition that began in mid-period must be able to share its
+  /// stand-in's.
+  track_selection first_offer(const model::seal& oldest) {
+    track_selection offered =
+        options_.lists_all ? selection_from(match_, oldest) : selection_of(present(match_, options_.viewer));
+    for (const rendition& each : present(match_, {.only = offered}).renditions) {
+      const auto begins = [](const listed_segment& before, const listed_segment& after) {
+        return before.discontinuities == after.discontinuities && before.served != after.served;
+      };
+      if (const segments listed = list_of(each.id).segments;
+          !options_.shares_inits && std::ranges::adjacent_find(listed, begins) != listed.end()) {
+        offered.tracks &= ~(std::uint64_t{1} << each.id);
+      }
+    }
+    return offered;
   }
 
   /// Whole segments, since the last that an earlier release sealed.
@@ -114,8 +158,7 @@ class period_writer {
     if (is_new) {
       listing_options wanted{.track = track};
       if (options_.lists_all) {
-        wanted.exactly = std::ranges::count_if(
-            match_.seals, [track](const auto& held) { return model::has_track(held->sealed, track); });
+        wanted.exactly = match_.seals.size();
       }
       entry->second = list_segments(match_, wanted);
       std::erase_if(entry->second.segments, [this](const listed_segment& each) {
@@ -127,26 +170,56 @@ class period_writer {
 
   /// In the period that is being written. None if the track has nothing to play there.
   segments segments_of(track_id track) {
-    const segments own = alike(list_of(track).segments, period_.front());
+    const segments own = in_period(list_of(track).segments);
     return std::ranges::all_of(own, &listed_segment::gap) ? segments() : own;
   }
 
-  void write_period(segments run, millis zero_ms) {
-    period_ = run;
-    const model::period& period = run.back().sealed->period();
+  void begin_period(millis zero_ms) {
+    const model::seal& first = *period_.front().sealed;
+    const model::seal& last = *period_.back().sealed;
+    const segments all = list_of(0).segments;
+    const auto is_lost_at = [&](segment_number number) {
+      const std::size_t index = number - all.front().number;
+      return index < all.size() && is_lost(all[index]);
+    };
+    model::period period = last.period();
+    std::string id = std::to_string(period_.front().discontinuities);
+    if (is_lost_at(first.number() - 1)) {
+      id += fmt::format("-{}", first.number());
+      period.set_start_ms(presentation_ms(period, media_start_ms(first)));
+      period.set_media_start_ms(media_start_ms(first));
+    }
     const millis start_ms = static_cast<millis>(period.start_ms()) - zero_ms;
     media_start_ms_ = static_cast<millis>(period.media_start_ms()) - std::min<millis>(start_ms, 0);
-    print(R"(<Period id="{}" start="{}")", run.front().discontinuities,
-          duration_text(std::max<millis>(start_ms, 0)));
-    if (const model::seal& last = *run.back().sealed;
-        list_of(0).ended && last.number() + 1 == match_.next()) {
+    print(R"(<Period id="{}" start="{}")", id, duration_text(std::max<millis>(start_ms, 0)));
+    if (is_lost_at(last.number() + 1) || (list_of(0).ended && last.number() + 1 == match_.next())) {
       const millis end_ms = presentation_ms(period, media_end_ms(last)) - zero_ms + sound_overhang_ms;
       text_ += attribute("duration", duration_text(end_ms - std::max<millis>(start_ms, 0)));
     }
     text_ += ">\n";
-    viewer_wishes viewer = options_.viewer;
-    viewer.as_of = run.back().sealed;
-    presentation offered = present(match_, viewer);
+  }
+
+  /// The period's last seal, with the tracks that came after it too. Shaka cannot play a match that has sound
+  /// in only some periods.
+  [[nodiscard]] model::seal tracks_of_period() const {
+    model::seal all = *period_.back().sealed;
+    const auto& known = match_.newest_seal().tracks();
+    if (all.tracks().empty() && !known.empty()) {
+      *all.add_tracks() = present(match_, {.as_of = period_.back().sealed}).renditions.front().track;
+    }
+    while (all.tracks_size() < known.size()) {
+      const model::track& later = known[all.tracks_size()];
+      *all.add_tracks() = later;
+    }
+    return all;
+  }
+
+  void write_period(segments run, track_selection tracks, millis zero_ms) {
+    period_ = run;
+    begin_period(zero_ms);
+    const model::seal described = tracks_of_period();
+    presentation offered =
+        present(match_, {.language = options_.viewer.language, .only = tracks, .as_of = &described});
     std::erase_if(offered.renditions, [this](const rendition& each) { return segments_of(each.id).empty(); });
     for (std::span rest(offered.renditions); !rest.empty();) {
       const auto others =
@@ -186,9 +259,10 @@ class period_writer {
     text_ += "<InbandEventStream schemeIdUri=\"https://aomedia.org/emsg/ID3\" value=\"\"/>\n";
     for (const auto& [id, track, rates] : renditions) {
       print("<Representation id=\"{}\" bandwidth=\"{}\"{}{}{}{}>\n", id, rates.peak,
-            attribute("codecs", track.codecs()), attribute("width", track.width()),
-            attribute("height", track.height()), frame_rate_of(track));
-      end_representation(id, "", options_.takes_stand_ins ? "?rendition=any" : "");
+            attribute("codecs", options_.states_one_level ? with_highest_level(track.codecs(), renditions)
+                                                          : track.codecs()),
+            attribute("width", track.width()), attribute("height", track.height()), frame_rate_of(track));
+      end_representation(id, "", options_.follows_periods && options_.shares_inits ? "?rendition=any" : "");
     }
     text_ += "</AdaptationSet>\n";
   }
@@ -212,7 +286,7 @@ class period_writer {
     if (!subtitles_) {
       subtitles_ = derived_list(list_of(0), {list_content::type::subtitles});
     }
-    const segments listed = alike(subtitles_->segments, period_.front());
+    const segments listed = in_period(subtitles_->segments);
     begin_set(first_subtitles_id + choice.index, choice.track, choice.is_default);
     print("{}<Representation id=\"{}\" bandwidth=\"2000\" codecs=\"wvtt\">\n",
           roles_of(choice.track, choice.is_default), first_subtitles_id + choice.index);
@@ -227,11 +301,12 @@ class period_writer {
     const listed_segment& own = *std::ranges::min_element(listed, {}, [](const listed_segment& each) {
       return std::tuple(each.gap, each.init_hash.empty(), each.substituted);
     });
-    write_template(listed, own.media.timescale,
-                   own.init_hash.empty() ? ""
-                                         : fmt::format("{}init.mp4?v={}{}", folder_of(id),
-                                                       util::to_hex(own.init_hash), init_query),
-                   fmt::format("{}$Number$.m4s{}", folder_of(id), query));
+    write_template(
+        listed, own.media.timescale,
+        own.init_hash.empty()
+            ? ""
+            : fmt::format("{}init.mp4?v={}{}", folder_of(id), util::to_hex(own.init_hash), init_query),
+        fmt::format("{}$Number$.m4s{}", folder_of(id), options_.counts_segments ? "?counted=1" : query));
     text_ += "</Representation>\n";
   }
 
@@ -240,9 +315,8 @@ class period_writer {
     print("<SegmentTemplate{}{}", attribute("initialization", init), attribute("media", media));
     // Shaka cannot seek past the suggested delay, and takes a new one only from a manifest that has this.
     text_ += options_.lists_all && !list_of(0).ended ? " availabilityTimeOffset=\"0.001\"" : "";
-    if (options_.counts_until) {
-      print(" timescale=\"1\" startNumber=\"0\">\n<SegmentTimeline><S t=\"0\" d=\"{}\" r=\"{}\"/>",
-            counted_segment_s, *options_.counts_until);
+    if (options_.counts_segments) {
+      write_count();
     } else {
       print(" timescale=\"{}\" presentationTimeOffset=\"{}\" startNumber=\"{}\">\n<SegmentTimeline>",
             timescale, media::rescale(media_start_ms_, 1000, timescale),
@@ -250,6 +324,23 @@ class period_writer {
       write_timeline(listed, timescale);
     }
     text_ += "</SegmentTimeline>\n</SegmentTemplate>\n";
+  }
+
+  /// FFmpeg starts a minute before the end of the last entry, wherever that lies. At each reload it finds its
+  /// place again by time, which keeps its number if both timelines list that, or if the new one ends earlier.
+  /// So this one runs far past the newest segment, and lies after any real timestamp, which the manifest has
+  /// once the match has ended. No edge need know where the player is.
+  void write_count() {
+    constexpr std::int64_t zero_s = std::int64_t{1} << 54;
+    constexpr std::int64_t minute_s = 60;
+    constexpr std::int64_t ahead = 1000;
+    const std::int64_t oldest = list_of(0).segments.front().number;
+    const std::int64_t first =
+        options_.lists_all ? oldest : std::max<std::int64_t>(oldest, match_.next() - (segments_behind - 1));
+    print(
+        " timescale=\"1\" startNumber=\"0\">\n<SegmentTimeline><S t=\"{}\" d=\"1\" r=\"{}\"/><S t=\"{}\" "
+        "d=\"{}\"/>",
+        zero_s, match_.next() + ahead, zero_s + first - 1, minute_s);
   }
 
   void write_timeline(segments listed, std::uint32_t timescale) {

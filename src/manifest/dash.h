@@ -1,7 +1,8 @@
 // Prints a presentation and its lists of segments as a DASH manifest. Its periods are the same for many
 // viewers, and only its head, its tail and its licence's URL are a session's own.
 //
-// - A match is one period. Only a discontinuity starts another, since a Representation has one init.
+// - A match is one period. A discontinuity starts another, since a Representation has one init. So does the
+// end of a run of lost segments, since a period's numbers are consecutive.
 // - Its clock is the match's, which stops during an outage as the timeline does. So the live edge is always
 //   where a player works out that it must be.
 #pragma once
@@ -18,13 +19,16 @@ struct dash_options {
   viewer_wishes viewer;
   /// Every seal that the match holds, and not only the newest.
   bool lists_all = false;
-  /// An edge may send a lower rendition's segments, which need no init of their own.
-  bool takes_stand_ins = false;
+  /// Any rendition's segments can be played with another's init.
+  bool shares_inits = false;
+  /// The player can change period and rendition. If inits are shared, a full edge may send it a lower one.
+  bool follows_periods = true;
   /// Commentaries other than the default are asked for with `alternative=1`.
   bool marks_alternatives = false;
-  /// The timeline only counts segments, from 0 to this one, for a player that takes a place in it for a
-  /// number.
-  std::optional<segment_number> counts_until;
+  /// Renditions of one H.264 profile all state the highest of their levels.
+  bool states_one_level = false;
+  /// The timeline only counts segments from 0, for a player that takes a place in it for a number.
+  bool counts_segments = false;
   /// If the match has ended, the first listed segment is at time 0. Not for a player that saw it live.
   bool starts_at_zero = false;
 };

@@ -17,6 +17,8 @@ struct playlist_urls {
   segment_number from = 0;
   /// The media playlists are asked to play from there.
   std::optional<segment_number> start;
+  /// The last segment, if they play from `start` and the match has ended.
+  std::optional<segment_number> until;
   /// Commentaries other than the default are asked for with `alternative=1`.
   bool marks_alternatives = false;
   /// The media playlists are asked for with `keys=clearkey`.
@@ -27,8 +29,8 @@ std::string master_playlist(const presentation& offered, const playlist_urls& ur
 
 /// Names are relative: `N.m4s`, `N.m4s?part=INDEX`, `iframes/N.mp4` and `init.mp4?v=HASH`. Those of a
 /// stand-in's segments also have `rendition=ID`, and those of an alternative's inits `alternative=1`. A
-/// protected match's inits have `key=ID`, and its keys are `keys/ID` under the session's URL. `keys` matters
-/// only if the list offers them.
+/// protected match's inits have `key=ID`, with `iv=IV` under a key service, and its keys are `keys/ID` under
+/// the session's URL. `keys` matters only if the list offers them.
 std::string media_playlist(const segment_list& list, bool alternative = false,
                            key_tags keys = key_tags::identity);
 

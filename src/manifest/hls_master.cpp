@@ -31,6 +31,7 @@ struct route {
   [[nodiscard]] std::string url_of(std::string_view path, bool alternative = false) const {
     std::string query = urls.from == 0 ? "" : fmt::format("&from={}", urls.from);
     query += urls.start ? fmt::format("&start={}", *urls.start) : "";
+    query += urls.until ? fmt::format("&until={}", *urls.until) : "";
     query += alternative && urls.marks_alternatives ? "&alternative=1" : "";
     query += urls.asks_for_clear_key ? "&keys=clearkey" : "";
     return fmt::format("{}/{}{}", urls.sessions[index], path, query.empty() ? "" : query.replace(0, 1, "?"));

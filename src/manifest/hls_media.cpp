@@ -58,6 +58,8 @@ class playlist_writer {
     }
     // Shaka takes an offset of 0 for none.
     text_ += list_.is_long ? "\n#EXT-X-START:TIME-OFFSET=0.001" : "";
+    // Shaka takes any other live list for a window that slides with the clock, and jumps clear of its head.
+    text_ += list_.has_its_start && list_.for_script ? "\n#EXT-X-PLAYLIST-TYPE:EVENT" : "";
     const listed_segment first = list_.segments.empty() ? listed_segment{} : list_.segments.front();
     print("\n#EXT-X-MEDIA-SEQUENCE:{}\n", list_.skipped ? list_.skipped->first : first.number);
     // Shaka gives parts the sequence of a playlist that states none, and shows no cues of another sequence.
@@ -80,7 +82,8 @@ class playlist_writer {
       text_ += "#EXT-X-DISCONTINUITY\n";
     }
     const bool new_key = segment.key != nullptr && (previous == nullptr || previous->key == nullptr ||
-                                                    segment.key->id() != previous->key->id());
+                                                    segment.key->id() != previous->key->id() ||
+                                                    segment.key->iv() != previous->key->iv());
     write_encoder_keys(segment);
     if (new_key) {
       write_keys("#EXT-X-KEY:", *segment.key);
@@ -94,7 +97,7 @@ class playlist_writer {
     write_parts(segment);
     if (!segment.open) {
       print("#EXTINF:{}.{:03},\n{}\n", segment.duration_ms / 1000, segment.duration_ms % 1000,
-            segment.url.empty() ? name_of(segment) : segment.url);
+            name_of(segment));
     }
   }
 
@@ -120,8 +123,11 @@ class playlist_writer {
   }
 
   void write_map(const std::string& init_hash, const model::content_key* key) {
-    print("#EXT-X-MAP:URI=\"init.mp4?v={}{}{}\"\n", util::to_hex(init_hash),
-          key == nullptr ? "" : "&key=" + util::to_hex(key->id()), alternative_ ? "&alternative=1" : "");
+    std::string query = key == nullptr ? "" : "&key=" + util::to_hex(key->id());
+    // The init holds the IV, and a key service may give the same id again with another.
+    query += key == nullptr || list_.offers_keys ? "" : "&iv=" + util::to_hex(key->iv());
+    print("#EXT-X-MAP:URI=\"init.mp4?v={}{}{}\"\n", util::to_hex(init_hash), query,
+          alternative_ ? "&alternative=1" : "");
   }
 
   void write_encoder_keys(const listed_segment& segment) {

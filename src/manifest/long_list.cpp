@@ -12,8 +12,8 @@ millis skip_boundary_ms(const feed::match& match) {
 
 }  // namespace
 
-segment_list list_all(const feed::match& match, track_id track) {
-  segment_list list = list_segments(match, {.track = track, .exactly = match.seals.size()});
+segment_list list_all(const feed::match& match, track_id track, const model::seal* latest) {
+  segment_list list = list_segments(match, {.track = track, .exactly = match.seals.size(), .latest = latest});
   list.is_long = true;
   return list;
 }

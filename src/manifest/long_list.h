@@ -8,8 +8,8 @@ namespace touchline::manifest {
 /// An update may leave out segments that are this many target durations from the end (RFC 8216bis, 4.4.3.8).
 constexpr std::uint32_t skip_boundary_targets = 6;
 
-/// Every seal that the match holds, the first of which must have the track.
-segment_list list_all(const feed::match& match, track_id track);
+/// Every seal that the match holds. If it is a copy that ends early, `latest` is the original's newest seal.
+segment_list list_all(const feed::match& match, track_id track, const model::seal* latest = nullptr);
 
 /// Whether list_changes() is worth offering: the match goes on, and the live store reaches the skip boundary.
 bool can_skip(const feed::match& match);

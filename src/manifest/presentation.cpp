@@ -4,8 +4,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 
 #include "manifest/targets.h"
+#include "manifest/track_source.h"
 #include "media/fmp4.h"
 #include "media/track_details.h"
 #include "model/key_schedule.h"
@@ -208,8 +210,34 @@ track_selection selection_of(const presentation& offered) {
   return all;
 }
 
+track_selection selection_from(const feed::match& match, const model::seal& first) {
+  const model::seal& newest = match.newest_seal();
+  track_selection all{.tracks = newest.tracks().empty() ? bit_of(0) : 0};
+  for (const model::track_kind kind : {model::video_track, model::audio_track}) {
+    // By the number of ends. Sound or a picture for part of the time is still better than none.
+    std::array<std::uint64_t, 3> playing{};
+    for (track_id id = 0; std::cmp_less(id, newest.tracks_size()); ++id) {
+      const auto plays_in = [&](const model::seal& sealed) -> std::size_t {
+        return source_of(sealed, id, newest).of == track_source::type::gap ? 0 : 1;
+      };
+      const bool had_gone =
+          newest.tracks(id).absent() && id < first.tracks_size() && first.tracks(id).absent();
+      playing.at(plays_in(first) + plays_in(newest)) |=
+          newest.tracks(id).kind() == kind && !had_gone ? bit_of(id) : 0;
+    }
+    all.tracks |= playing[2] != 0 ? playing[2] : playing[1];
+  }
+  for (int index = 0; index < newest.subtitles_size(); ++index) {
+    const bool had_gone = newest.subtitles(index).track().absent() && index < first.subtitles_size() &&
+                          first.subtitles(index).track().absent();
+    all.subtitles |= had_gone ? 0 : bit_of(index);
+  }
+  return all;
+}
+
 bool depends_on_language(const feed::match& match) {
-  return commentaries_in(match.newest_seal(), {}).size() > 1 || !match.newest_seal().subtitles().empty();
+  return commentaries_in(match.newest_seal(), {.only = track_selection{UINT64_MAX}}).size() > 1 ||
+         !match.newest_seal().subtitles().empty();
 }
 
 std::string_view language_of(const model::track& track) {

@@ -70,6 +70,10 @@ struct viewer_wishes {
 
 presentation present(const feed::match& match, const viewer_wishes& viewer = {});
 
+/// For a viewer who plays from that seal to the newest: the tracks that have something to play at both ends,
+/// whether or not the live encoder makes them.
+track_selection selection_from(const feed::match& match, const model::seal& first);
+
 track_selection selection_of(const presentation& offered);
 
 /// Of its own media. A player is told only once, perhaps while the match is still a card that takes no bits.

@@ -6,6 +6,7 @@
 
 #include "manifest/periods.h"
 #include "manifest/targets.h"
+#include "manifest/track_source.h"
 #include "model/key_schedule.h"
 #include "model/timeline.h"
 #include "model/tracks.h"
@@ -33,7 +34,7 @@ std::size_t listed_count(const feed::match& match, const listing_options& option
   for (const auto& held : match.seals | std::views::reverse | std::views::take(most)) {
     const bool enough =
         listed_ms > max_listed_ms || (count >= usual_listed_segments && listed_ms >= required_ms);
-    if ((enough && count >= options.least) || !model::has_track(held->sealed, options.track)) {
+    if (enough && count >= options.least) {
       break;
     }
     ++count;
@@ -42,29 +43,33 @@ std::size_t listed_count(const feed::match& match, const listing_options& option
   return count;
 }
 
-listed_segment describe(const feed::match& match, const model::seal& sealed, track_id track) {
-  const model::track_media* media = sealed.tracks().empty() ? nullptr : &sealed.tracks(track).media();
+listed_segment describe(const feed::match& match, const model::seal& sealed, track_id wanted,
+                        const model::seal& latest) {
+  const auto [source, track, init_hash] = source_of(sealed, wanted, latest);
+  const bool has_media = source == track_source::type::media;
+  const model::track_media* media =
+      has_media && !sealed.tracks().empty() ? &sealed.tracks(track).media() : nullptr;
   listed_segment listed{
       .sealed = &sealed,
       .number = sealed.number(),
       .served = track,
-      .init_hash = model::init_hash(sealed, track),
+      .init_hash = init_hash,
       .key = sealed.has_keys() ? &sealed.keys().current() : nullptr,
       .discontinuities = model::discontinuities(sealed),
       .date_ms = sealed.time_ms() + sealed.date_offset_ms() + (media != nullptr ? media->offset_ms() : 0),
       .duration_ms = media != nullptr ? media->duration_ms() : sealed.duration_ms(),
-      .media = track == 0 || model::is_gap(sealed, track) ? span_of(sealed)
-                                                          : span_of(sealed.tracks(track).media()),
-      .gap = model::is_gap(sealed, track),
-      .substituted = media != nullptr && sealed.tracks(track).substituted(),
+      .media = track == 0 || media == nullptr ? span_of(sealed) : span_of(*media),
+      .gap = source == track_source::type::gap,
+      .substituted = track != wanted || (media != nullptr && sealed.tracks(track).substituted()),
       .open = sealed.number() == match.next()};
-  const auto& key_tags = track == 0 ? sealed.key_tags() : sealed.tracks(track).media().key_tags();
+  const auto& key_tags = track == 0 || media == nullptr ? sealed.key_tags() : media->key_tags();
   listed.key_tags.assign(key_tags.begin(), key_tags.end());
   if (sealed.number() + segments_with_parts >= match.next() && is_low_latency(match) &&
       parts_fit_target(sealed)) {
     for (int index = 0; index < sealed.parts_size(); ++index) {
-      listed.parts.push_back({model::duration_us(sealed.parts(index), model::id_in_multiplex(sealed, track)),
-                              model::is_gap(sealed, track, index + 1)});
+      listed.parts.push_back(
+          {model::duration_us(sealed.parts(index), has_media ? model::id_in_multiplex(sealed, track) : 0),
+           has_media ? model::is_gap(sealed, track, index + 1) : listed.gap});
     }
   }
   return listed;
@@ -133,8 +138,9 @@ segment_list list_segments(const feed::match& match, const listing_options& opti
   const auto track_at = [&options](segment_number number) {
     return options.stand_in ? options.stand_in(number) : options.track;
   };
+  const model::seal& latest = options.latest != nullptr ? *options.latest : match.newest_seal();
   for (const auto& held : match.seals | std::views::drop(match.seals.size() - listed_count(match, options))) {
-    list.segments.push_back(describe(match, held->sealed, track_at(held->sealed.number())));
+    list.segments.push_back(describe(match, held->sealed, track_at(held->sealed.number()), latest));
   }
   list.init_came_late =
       match.newest_init && (list.segments.empty() || list.segments.front().init_hash.empty());
@@ -147,8 +153,8 @@ segment_list list_segments(const feed::match& match, const listing_options& opti
     list.part_target_ms = part_target_ms(match);
   }
   if (list.part_target_ms && !list.ended) {
-    if (match.open_parts() > 0 && model::has_track(match.open->sealed, options.track)) {
-      list.segments.push_back(describe(match, match.open->sealed, track_at(match.next())));
+    if (match.open_parts() > 0) {
+      list.segments.push_back(describe(match, match.open->sealed, track_at(match.next()), latest));
     }
     list.edge = edge_of(match, options.track, track_at(match.next()));
   }

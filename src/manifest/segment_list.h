@@ -1,6 +1,6 @@
 // The segments of one track that a player is told of, in the terms of no particular manifest format. It is a
 // function of the seals alone, so a player can change node between two reloads. Only a node whose link is
-// full lists anything else: a lower rendition, or URLs at the CDN.
+// full lists anything else: a lower rendition.
 #pragma once
 
 #include <functional>
@@ -43,10 +43,9 @@ struct listed_segment {
   std::uint32_t duration_ms = 0;
   media_span media;
   bool gap = false;
-  bool substituted = false;        // as in model::track
+  bool substituted = false;        // its media are not the track's own
   bool open = false;               // only some of its parts have come
   std::vector<listed_part> parts;  // only near the live edge
-  std::string url;                 // of the whole segment, unless that is under the session's
 };
 
 struct part_position {
@@ -98,8 +97,9 @@ struct segment_list {
   bool offers_keys = false;  // a session can fetch them. Otherwise only DRM systems have them.
   std::optional<coming_key> next_key;
   bool for_script = false;  // the player is a page's script
-  // These three are for long_list.h.
+  // These four are for long_list.h.
   bool is_long = false;
+  bool has_its_start = false;  // no segment has left its head
   bool can_skip = false;
   std::optional<skipped_segments> skipped;
   bool ended = false;
@@ -111,11 +111,12 @@ struct listing_options {
   std::function<track_id(segment_number)> stand_in;
   std::size_t most = SIZE_MAX;
   std::size_t least = 0;
-  std::optional<std::size_t> exactly;  // in place of those two, and whatever has passed retention
+  std::optional<std::size_t> exactly;   // in place of those two, and whatever has passed retention
+  const model::seal* latest = nullptr;  // the match's newest, if the list ends before that
 };
 
-/// The 30 newest segments, or three target durations if that is more. It starts no earlier than the track
-/// did, and lists nothing that has passed retention.
+/// The 30 newest segments, or three target durations if that is more. It lists nothing that has passed
+/// retention.
 segment_list list_segments(const feed::match& match, const listing_options& options = {});
 
 /// The list of what is made from those segments. Only whole ones count for anything but their media.

@@ -44,6 +44,10 @@ bool are_like(const track& a, const track& b) {
   return same_format(a, b) && a.role() == b.role() && is_for_accessibility(a) == is_for_accessibility(b);
 }
 
+bool is_better_than_nothing(const track& chosen, const track& other) {
+  return are_like(chosen, other) || (same_format(chosen, other) && !is_for_accessibility(other));
+}
+
 bool is_for_accessibility(const track& one) {
   return is_audio(one) && (one.role() == description_role || one.role() == intelligibility_role ||
                            std::ranges::any_of(one.characteristics(), [](const std::string& tag) {

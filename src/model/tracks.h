@@ -29,6 +29,9 @@ bool same_format(const track& a, const track& b);
 /// Whether they also serve the same purpose, so that one can stand in for the other.
 bool are_like(const track& a, const track& b);
 
+/// Whether those who chose `chosen` can play `other`, and would rather have it than nothing.
+bool is_better_than_nothing(const track& chosen, const track& other);
+
 /// Whether it is for those who cannot see or hear well. Nobody gets such a track without asking for it.
 bool is_for_accessibility(const track& one);
 

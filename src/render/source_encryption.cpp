@@ -3,12 +3,14 @@
 #include "feed/blobs/base_reader.h"
 #include "media/cenc/encryption.h"
 #include "media/cenc/key_groups.h"
-#include "model/tracks.h"
 #include "util/log.h"
 #include "util/metrics.h"
 
 namespace touchline::render {
 namespace {
+
+/// Whether the bytes name their key, as media/cenc/key_groups.h has it.
+enum class key_naming : std::uint8_t { none, by_id, with_systems };
 
 shared_bytes encrypt(const feed::follower& feed, const model::seal& sealed, const std::string& init,
                      const std::string& clear, key_naming naming) {
@@ -37,19 +39,25 @@ media::cenc::cipher_key cipher_key_of(const feed::follower& feed, const model::s
   return {*std::move(key), sealed.keys().current().iv()};
 }
 
-std::function<void(shared_bytes)> encrypting(feed::follower& feed,
-                                             std::shared_ptr<const feed::held_seal> held, track_id track,
-                                             key_naming naming, std::function<void(shared_bytes)> done) {
-  return [&feed, held = std::move(held), track, naming, done = std::move(done)](const shared_bytes& clear) {
-    if (!clear) {
-      done(nullptr);
-      return;
-    }
-    feed::read_joined(feed, {model::init_hash(held->sealed, track)},
-                      [&feed, held, clear, naming, done](const shared_bytes& init) {
-                        done(init ? encrypt(feed, held->sealed, *init, *clear, naming) : nullptr);
-                      });
-  };
+std::function<void(shared_bytes)> encrypting(feed::follower& feed, const model::catalogue& choices,
+                                             std::shared_ptr<const feed::held_seal> held,
+                                             const std::string& init_hash, int part,
+                                             std::function<void(shared_bytes)> done) {
+  if (!choices.has_protection()) {
+    return done;
+  }
+  const key_naming if_rotating = part <= 1 ? key_naming::with_systems : key_naming::by_id;
+  const key_naming naming = choices.protection().rotate_s() == 0 ? key_naming::none : if_rotating;
+  return
+      [&feed, held = std::move(held), init_hash, naming, done = std::move(done)](const shared_bytes& clear) {
+        if (!clear) {
+          done(nullptr);
+          return;
+        }
+        feed::read_joined(feed, {init_hash}, [&feed, held, clear, naming, done](const shared_bytes& init) {
+          done(init ? encrypt(feed, held->sealed, *init, *clear, naming) : nullptr);
+        });
+      };
 }
 
 }  // namespace touchline::render

@@ -10,15 +10,14 @@
 
 namespace touchline::render {
 
-/// Whether the bytes name their key, as media/cenc/key_groups.h has it.
-enum class key_naming : std::uint8_t { none, by_id, with_systems };
-
 /// Throws if the seal has no key, or this node cannot unwrap it.
 media::cenc::cipher_key cipher_key_of(const feed::follower& feed, const model::seal& sealed);
 
-/// Takes a clear source of that track, or null, and gives `done` the encrypted one, or null.
-std::function<void(shared_bytes)> encrypting(feed::follower& feed,
-                                             std::shared_ptr<const feed::held_seal> held, track_id track,
-                                             key_naming naming, std::function<void(shared_bytes)> done);
+/// Takes a clear segment or part that goes with that init, or null, and gives `done` the encrypted one, or
+/// null. For a match with no protection it is `done` itself.
+std::function<void(shared_bytes)> encrypting(feed::follower& feed, const model::catalogue& choices,
+                                             std::shared_ptr<const feed::held_seal> held,
+                                             const std::string& init_hash, int part,
+                                             std::function<void(shared_bytes)> done);
 
 }  // namespace touchline::render

@@ -104,12 +104,8 @@ void read_source(feed::follower& feed, const feed::match& match, const source_ke
   }
   const read_callback last = done;
   // The steps run in the reverse order, so this one sees whatever any other has made.
-  if (match.info.choices().has_protection()) {
-    const key_naming naming = key.part <= 1 ? key_naming::with_systems : key_naming::by_id;
-    done = encrypting(feed, held, key.track,
-                      match.info.choices().protection().rotate_s() == 0 ? key_naming::none : naming,
-                      std::move(done));
-  }
+  done = encrypting(feed, match.info.choices(), held, model::init_hash(held->sealed, key.track), key.part,
+                    std::move(done));
   if (key.slate) {
     done = slating(feed, model::init_hash(held->sealed, key.track),
                    [last, next = std::move(done)](const shared_bytes& slate) {

@@ -1,6 +1,5 @@
 #include "edge/cdn/cdn_urls.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace touchline::edge {
@@ -16,14 +15,10 @@ model::seal sealed_at(millis sealed_ms) {
 }
 
 // The token was made with Python's hmac.
-TEST(cdn_urls, can_be_signed_with_an_hmac) {
+TEST(cdn_urls, can_be_signed_with_an_hmac_that_lets_a_player_add_parameters) {
   EXPECT_EQ(signed_query("hmac-sha256", "secret", "/v1/shared/1/2/0/3.m4s", 1'800'000'000),
-            "?token=HS256-0xPsBQzZh04XRwolzavteGPNijMuDxqfHwPxRZQ_9YQ&expires=1800000000");
-}
-
-TEST(cdn_urls, known_issue_an_hmac_should_let_a_player_add_its_own_parameters) {
-  const std::string query = signed_query("hmac-sha256", "secret", "/v1/shared/1/2/0/3.m4s", 1'800'000'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(query.find("token_ignore_params=true"), std::string::npos), "");
+            "?token=HS256-dH5Mlz3E7UV8q-ptg-nx2c9GZN8oKgTEgTk1XdGQRl4&expires=1800000000"
+            "&token_ignore_params=true");
 }
 
 TEST(cdn_urls, give_an_object_one_spelling) {

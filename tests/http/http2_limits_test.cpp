@@ -60,6 +60,15 @@ TEST_F(http2_limits, no_more_streams_are_held_than_were_offered) {
   EXPECT_EQ(held.size(), http2_session::max_streams);
 }
 
+TEST_F(http2_limits, every_stream_that_was_offered_may_have_a_large_head) {
+  http2_client client(events, address);
+  for (std::size_t n = 0; n < http2_session::max_streams; ++n) {
+    client.ask("/v1/hold", "GET", {{"cookie", std::string(3000, 'x')}});
+  }
+  ASSERT_TRUE(holds(http2_session::max_streams));
+  EXPECT_TRUE(held.front().open());
+}
+
 TEST_F(http2_limits, streams_that_are_never_read_cannot_keep_buffers_without_bound) {
   serve({.max_buffered_bytes = 4 << 20});
   http2_client client(events, address, 0);

@@ -2,7 +2,6 @@
 
 #include <absl/strings/str_join.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "manifest/hls.h"
 #include "manifest/periods.h"
@@ -68,13 +67,43 @@ struct dash : ::testing::Test {
   feed::match match;
 };
 
-TEST_F(dash, known_issue_a_lost_segment_should_not_be_listed) {
+TEST_F(dash, lost_segments_lie_between_two_periods) {
   for (const bool lost : {false, true, false}) {
     next.mutable_tracks(0)->set_absent(lost);
     add(2);
   }
-  const std::string listed = text();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(listed, Not(HasSubstr(R"(d="180000" r="5")"))), "");
+  EXPECT_THAT(text(), AllOf(Not(HasSubstr(R"(d="180000" r="5")")),
+                            HasSubstr(R"(<Period id="0" start="PT0.000S" duration="PT4.050S">)"),
+                            HasSubstr(R"(<S t="9000000" d="180000" r="1"/></)"),
+                            HasSubstr(R"(<Period id="0-4" start="PT8.000S">)"),
+                            HasSubstr(R"(presentationTimeOffset="9720000" startNumber="4")")));
+}
+
+TEST_F(dash, a_rendition_that_began_in_mid_period_is_offered_only_if_inits_are_shared) {
+  add(2);
+  model::track& added = *next.add_tracks();
+  added.set_kind(model::video_track);
+  added.mutable_media()->add_hashes("b");
+  added.mutable_media()->set_init_hash("w");
+  added.mutable_media()->set_timescale(90'000);
+  add(2);
+  EXPECT_THAT(text({.lists_all = true}), Not(HasSubstr("tracks/3/")));
+  EXPECT_THAT(text({.lists_all = true, .shares_inits = true}),
+              AllOf(HasSubstr("tracks/3/init.mp4?v=77"), Not(HasSubstr(R"(startNumber="2")"))));
+}
+
+TEST_F(dash, a_browser_is_told_of_one_level_for_each_profile) {
+  next.mutable_tracks(0)->set_codecs("avc1.64000d");
+  for (const char* codecs : {"avc1.64000c", "avc1.42c00b"}) {
+    model::track& lower = *next.add_tracks();
+    lower.set_kind(model::video_track);
+    lower.set_codecs(codecs);
+    lower.mutable_media()->add_hashes("b");
+  }
+  add(1);
+  EXPECT_THAT(text(), HasSubstr("avc1.64000c"));
+  EXPECT_THAT(text({.states_one_level = true}),
+              AllOf(Not(HasSubstr("avc1.64000c")), HasSubstr("avc1.42c00b")));
 }
 
 TEST_F(dash, the_window_slides_under_one_period_with_exact_times) {

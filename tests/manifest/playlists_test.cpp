@@ -66,6 +66,19 @@ TEST(playlists, a_restarted_encoder_gives_a_discontinuity_and_its_own_init) {
 )");
 }
 
+TEST(playlists, a_key_id_that_comes_again_with_another_iv_has_another_init) {
+  feed::match match;
+  match.info.mutable_choices()->mutable_protection()->set_cpix_url("https://keys.example");
+  for (const char* iv : {"1", "2"}) {
+    model::seal& added = add_segment(match);
+    added.set_init_hash("v");
+    added.mutable_keys()->mutable_current()->set_id("k");
+    added.mutable_keys()->mutable_current()->set_iv(iv);
+  }
+  EXPECT_THAT(live_playlist(match),
+              ::testing::AllOf(HasSubstr("v=76&key=6b&iv=31"), HasSubstr("v=76&key=6b&iv=32")));
+}
+
 TEST(playlists, a_delta_update_keeps_the_first_segments_numbers_and_a_discontinuity_after_the_skip) {
   feed::match match;
   while (match.next() < 400) {

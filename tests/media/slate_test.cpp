@@ -31,7 +31,8 @@ struct slate : ::testing::TestWithParam<const char*> {};
 INSTANTIATE_TEST_SUITE_P(encoders, slate,
                          ::testing::Values("-c:v libx264 -ac 2", "-c:v libx264 -profile:v baseline",
                                            "-c:v libx264 -coder 0 -x264-params cqm=jvt:slices=3:keyint=13",
-                                           "-c:v libx264 -tune zerolatency"));
+                                           "-c:v libx264 -tune zerolatency",
+                                           "-c:v libx264 -tag:v avc3 -x264-params repeat-headers=1 -ac 6"));
 
 TEST_P(slate, stands_in_for_one_segment_and_leaves_every_time_and_other_frame_as_it_was) {
   const testing::hls_output real = encode_hls(match_of("testsrc2") + GetParam());
@@ -66,8 +67,9 @@ TEST(slate_of, a_base_takes_bands) {
 }
 
 TEST(slate_of, what_it_cannot_replace_is_refused_and_never_passed_on) {
-  for (const char* codecs : {"-c:v libx264 -c:a ac3", "-c:v libx264 -ac 6", "-c:v libx264 -flags +ildct",
-                             "-c:v libx264 -pix_fmt yuv420p10le", "-c:v mpeg4"}) {
+  for (const char* codecs :
+       {"-c:v libx264 -c:a ac3", "-c:v libx264 -c:a mp3", "-c:v libx264 -ac 4", "-c:v libx264 -flags +ildct",
+        "-c:v libx264 -pix_fmt yuv420p10le", "-c:v mpeg4"}) {
     const testing::hls_output real = encode_hls(match_of("testsrc2", "128x96") + "-t 1 " + codecs);
     EXPECT_THROW(slate_of(real.init, real.segments[0]), unsupported) << codecs;
   }

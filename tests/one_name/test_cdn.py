@@ -49,11 +49,12 @@ class Overflow(unittest.TestCase):
         """An edge revises its limit once a period, so stock players may still fit just after a crowd."""
         sessions: list[str] = []
 
-        def newest_for_another() -> str:
+        def newest_for_another() -> int:
             sessions.append(self.rig.enter(f"stock-{len(sessions)}")["urls"][0])
-            return listed(self.rig.get(sessions[-1] + "/live.m3u8"))[-1]
+            name = listed(self.rig.get(sessions[-1] + "/live.m3u8"))[-1]
+            return self.rig.get(f"{sessions[-1]}/{name}").status
 
-        until(newest_for_another, lambda name: name.startswith(self.rig.spare_url))
+        until(newest_for_another, lambda status: status == 307)
         return sessions
 
     def test_those_who_do_not_fit_get_plain_video_there_until_they_do(self) -> None:
@@ -70,16 +71,18 @@ class Overflow(unittest.TestCase):
         self.check_signed_url(answers[-1].headers["Touchline-Video"])
 
         sessions = self.take_the_room_left() + sessions
-        self.check_revocation_during_a_held_reload()
+        self.check_revocation_during_a_held_request()
 
-        stock = self.rig.enter("television")["urls"][0] + "/live.m3u8"
-        before = listed(self.rig.get(stock))
-        self.assertTrue(before[-1].startswith(self.rig.spare_url))
-        self.assertIn(b'"plain":true', self.rig.get(before[-1]).body)
+        stock = self.rig.enter("television")["urls"][0]
+        before = listed(self.rig.get(stock + "/live.m3u8"))
+        self.assertEqual([name for name in before if "/" in name], [])
+        elsewhere = self.rig.get(f"{stock}/{before[-1]}").headers["Location"]
+        self.assertTrue(elsewhere.startswith(self.rig.spare_url))
+        self.assertIn(b'"plain":true', self.rig.get(elsewhere).body)
         for each in sessions[:-2]:
             self.rig.request("DELETE", each)
-        after = until(lambda: listed(self.rig.get(stock)), lambda names: "/" not in names[-1])
-        self.assertEqual(after[: len(before)], before)
+        until(lambda: self.rig.get(f"{stock}/{self.newest(stock) + 1}.m4s"), is_ok)
+        self.assertEqual(listed(self.rig.get(stock + "/live.m3u8"))[: len(before)], before)
         # One who was sent to the CDN because the link was behind stays there for 10 s.
         until(
             lambda: viewer_box(self.segment(sessions[-1], self.newest(sessions[-1]) + 1)),
@@ -111,21 +114,20 @@ class Overflow(unittest.TestCase):
         # One who had come back only because there is room would stay.
         self.assertEqual(self.rig.get(f"{shared}{int(Path(coming).stem) + 1}.m4s").status, 307)
 
-    def check_revocation_during_a_held_reload(self) -> None:
+    def check_revocation_during_a_held_request(self) -> None:
         joined = self.rig.enter("pirate")
         playlist = joined["urls"][0] + "/live.m3u8"
         with closing(self.rig.connect(playlist)) as held:
             self.rig.feed.send_signal(signal.SIGSTOP)
             time.sleep(0.5)  # for an upload that is under way
             newest = listed(self.rig.get(playlist))[-1]
-            self.assertTrue(newest.startswith(self.rig.spare_url))
-            number = int(Path(urlsplit(newest).path).stem) + 1
-            self.rig.send(held, "GET", f"{playlist}?_HLS_msn={number}")
+            self.assertEqual(self.rig.get(f"{joined['urls'][0]}/{newest}").status, 307)
+            self.rig.send(held, "GET", f"{joined['urls'][0]}/{int(Path(newest).stem) + 1}.m4s")
             revoke = f"{self.edge.url}{MATCH}/sessions/{joined['session']}"
             self.rig.request("DELETE", revoke, token=self.rig.cluster.operator_token)
             until(lambda: self.rig.get(playlist).status == 403)
             self.rig.feed.send_signal(signal.SIGCONT)
-            self.assertNotIn(f"/{number}.m4s?token=", held.getresponse().read().decode())
+            self.assertEqual(held.getresponse().status, 403)
 
     def check_signed_url(self, url: str) -> None:
         parts = urlsplit(url)

@@ -221,7 +221,7 @@ test("a protected match", async (t) => {
       assert.deepEqual(formatsIn(await text(playlist), "#EXT-X-SESSION-KEY"), formats);
       assert.deepEqual(formatsIn(listed, "#EXT-X-KEY").slice(0, 6), [...formats, ...formats]);
 
-      const [, map, id] = [...listed.matchAll(/#EXT-X-MAP:URI="(.*key=(\w+))"/g)].at(-1);
+      const [, map, id] = [...listed.matchAll(/#EXT-X-MAP:URI="(.*key=(\w+).*)"/g)].at(-1);
       assert.equal((await fetch(`${urls[0]}/keys/${id}`)).status, 404);
       const init = await bytes(`${urls[0]}/${map}`);
       assert.equal(init.toString("latin1").match(/pssh/g).length, 2);

@@ -75,6 +75,36 @@ test("a match that can be rewound", async (t) => {
     await showsSegment(page, ALREADY_PLAYED - 5, SEGMENTS);
   });
 
+  await t.test(
+    "it is still live after an outage, and catches up on a goal that came meanwhile",
+    async (t) => {
+      const derby = await createMatch(cluster, "derby", video, { rewind_s: 3600 });
+      await derby.publish(10);
+      await derby.report({ type: "goal", team: "home" });
+      await derby.publish(20);
+      const own = await openPage(t, derby.link);
+      await own.waitForSelector('#notice:has-text("interrupted")');
+      await own.evaluate(() => {
+        const now = performance.now.bind(performance);
+        performance.now = () => now() + 16_000;
+      });
+      await derby.publish(2);
+      await showsSegment(own, 30, 31);
+      await own.waitForSelector("#live");
+      assert.equal(await own.textContent("#live"), "● Live");
+
+      await own.click("#from-start");
+      await showsSegment(own, 0, 1);
+      await derby.report({ type: "goal", team: "away" });
+      await derby.publish(20);
+      await fetch(`${(await cluster.join("derby")).urls[0]}/live.m3u8?_HLS_msn=${derby.next - 1}`);
+      await own.click("#catch-up");
+      await showsSegment(own, 5, 9);
+      await own.evaluate(() => (document.querySelector("video").playbackRate = 8));
+      await showsSegment(own, 27, 31);
+    },
+  );
+
   await t.test("stock players start where they are told, and take delta updates", async (t) => {
     const { playlist } = await cluster.join("cup");
     const lost = cluster.edges[1];
@@ -92,6 +122,9 @@ test("a match that can be rewound", async (t) => {
         own.evaluate(() => document.querySelector("video").played.length),
       );
       assertConsecutive([2, ...segments]);
+      await own.waitForFunction(() => document.querySelector("video").currentTime > 2);
+      assert.equal(await own.evaluate(() => document.querySelector("video").played.length), 1, name);
+      assert.ok((await own.evaluate(() => document.querySelector("video").played.start(0))) < 1, name);
       const beyond = Math.max(...segments) + 1;
       await own.evaluate(() => {
         const shown = document.querySelector("video");

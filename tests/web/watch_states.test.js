@@ -107,6 +107,20 @@ test("the watch page through a match", async (t) => {
     assert.equal(await page.textContent("#segment"), "–");
   });
 
+  await t.test("ends on the final score, although no segment has the last goal", async (t) => {
+    const match = await createMatch(cluster, "last-kick", video);
+    await match.publish(2);
+    const page = await openPage(t, match.link);
+    await reaches(page, 0);
+    await match.report({ type: "goal", team: "home" });
+    await match.end();
+    await notice(page, "The match has ended");
+    await page.waitForSelector('.scorebug:has-text("1 – 0")', { timeout: 20_000 });
+    await page.reload();
+    await notice(page, "The match has ended");
+    assert.equal(await page.textContent(".scorebug"), "1 – 0");
+  });
+
   await t.test("says why the picture has stopped, and offers a way back to live", async (t) => {
     const match = await createMatch(cluster, "stopped", video);
     const page = await openPage(t, match.link);

@@ -24,13 +24,14 @@ struct up_options {
   const CLI::Option* port = nullptr;
 };
 
-void print_links(const ctl::cluster_file& file, const std::string& shared_url, const up_options& options) {
+void print_links(const ctl::cluster_file& file, const std::string& shared_url, bool balances,
+                 const up_options& options) {
   const std::string edge = file.urls(process_role::edge).front();
   const std::string origin = file.urls(process_role::origin).front();
   fmt::print("{} sites, {} edges and {} origins are up. Ctrl-C stops them.\n\n", file.sites.size(),
              file.urls(process_role::edge).size(), file.urls(process_role::origin).size());
   if (!options.no_feed) {
-    fmt::print("  Watch         {}/ui/watch.html#match=final&token={}\n", edge,
+    fmt::print("  Watch         {}/ui/watch.html#match=final&token={}\n", balances ? shared_url : edge,
                ctl::mint_member_token(file.member_secret, "guest"));
   }
   fmt::print("  Control room  {}/ui/control.html#token={}\n", origin, file.operator_token);
@@ -97,7 +98,7 @@ int run(const up_options& options) {
     }
     feed = std::make_unique<ctl::child_process>(ctl::child_options{argv, cluster.log_file("feed")});
   }
-  print_links(cluster.file(), settings.shared_url, options);
+  print_links(cluster.file(), settings.shared_url, balancer.has_value(), options);
   watch(cluster, feed.get(), stop);
   stop_successors(cluster, options.cluster.dir / "cluster.json");
   return 0;

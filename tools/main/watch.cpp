@@ -73,6 +73,9 @@ class console final : public player::viewer_observer {
   void save(const player::delivery& response) {
     const std::string playlist =
         read(response.origin, fmt::format("live.m3u8?movable=1&from={0}&since={0}", response.number));
+    if (playlist.find("#EXT-X-KEY:") != std::string::npos) {
+      throw std::runtime_error("this match is encrypted, so a saved copy would not play; leave out --output");
+    }
     constexpr std::string_view map_tag = "#EXT-X-MAP:URI=\"";
     if (const std::size_t tag_at = playlist.find(map_tag); tag_at != std::string::npos) {
       const std::size_t name_at = tag_at + map_tag.size();

@@ -46,9 +46,6 @@ std::optional<playlist_span> read_playlist(std::string_view text) {
       if (!absl::SimpleAtoi(name.substr(0, name.find(".m4s")), &number) || number != span.end++) {
         return std::nullopt;
       }
-      if (name != line) {
-        span.urls.emplace_back(number, std::string_view(line.data(), line.size()));
-      }
     }
   }
   return text.starts_with("#EXTM3U") ? std::optional(span) : std::nullopt;
@@ -82,7 +79,6 @@ void viewer::rewind_to(segment_number start) {
 
 void viewer::return_to_live(segment_number next) {
   rewound_.reset();
-  listed_urls_.clear();
   timeouts_ = timeouts();
   next_ = next;
 }
@@ -184,10 +180,6 @@ void viewer::request_live_segment(millis unread_ms) {
 void viewer::request_stock_segment() {
   if (session_.unconfirmed() >= stock_receipts_per_post) {
     session_.post_acks();
-  }
-  if (const auto listed = listed_urls_.find(next_); listed != listed_urls_.end() && connection_) {
-    fetch_from_cdn(listed->second, {.status = 200});
-    return;
   }
   connect_stock();
   send<&viewer::segment_answered>(
@@ -320,7 +312,6 @@ void viewer::take_segment(const http::client_response& response, bool from_cdn) 
     got.box = got.parts ? read_viewer_box(got.parts->viewer_json) : std::nullopt;
   }
   got.from_cdn = from_cdn;
-  listed_urls_.erase(got.number);
   got.track = takes_any_rendition_ ? to_number(response.header("Touchline-Track")) : std::nullopt;
   if (got.parts && got.box && got.box->preferences && !got.box->receipt.empty()) {
     session_.keep_receipt(got.number, got.box->receipt, sponsor_in(got.parts->descriptor));
@@ -347,11 +338,6 @@ void viewer::playlist_answered(const http::client_response& response) {
   }
   failures_ = 0;
   heed_move(response);
-  for (const auto& [number, url] : span->urls) {
-    if (number >= next_) {
-      listed_urls_.try_emplace(number, url);
-    }
-  }
   if (rewound_) {
     rewound_->has_playlist = true;
   }

@@ -5,7 +5,6 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -137,7 +136,6 @@ class viewer : private hedger::owner {
   hedger hedger_;
   std::unique_ptr<edge_connection> connection_;
   std::unique_ptr<edge_connection> cdn_;
-  std::map<segment_number, std::string> listed_urls_;  // at the CDN, of a stock player's coming segments
   millis avoids_cdn_until_ms_ = 0;
   std::string detour_;                     // where a stock player has been sent, for one request
   std::optional<unsigned> reconnections_;  // of a player that has only one URL

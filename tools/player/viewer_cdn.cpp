@@ -59,7 +59,6 @@ void viewer::fetch_from_cdn(std::string_view url, const http::client_response& f
 void viewer::cdn_failed(int status) {
   const millis now_ms = group_.loop().now_ms();
   cdn_.reset();
-  listed_urls_.erase(next_);
   observer_.cdn_failed(status);
   request_after(std::exchange(avoids_cdn_until_ms_, now_ms + avoid_ms) > now_ms ? retry_ms : 0);
 }

@@ -39,7 +39,6 @@ struct playlist_span {
   segment_number first = 0;
   segment_number end = 0;  // one past the last
   bool ended = false;
-  std::vector<std::pair<segment_number, std::string_view>> urls;  // of those that are at the CDN
 };
 
 /// Whether asking again, here or elsewhere, would get the same answer.

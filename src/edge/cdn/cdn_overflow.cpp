@@ -17,7 +17,7 @@ constexpr millis stay_ms = 5 * segment_period_ms;
 /// A period brings back one viewer for this many who are here. A budget that has just risen is a guess, and
 /// the link must be seen to carry each step.
 constexpr std::uint32_t returns_one_in = 10;
-/// A stock player fetches a segment this long after it was first listed, at most.
+/// A player fetches a segment this long after it was given the URL, at most.
 constexpr millis time_to_use_ms = 20'000;
 
 }  // namespace
@@ -149,37 +149,6 @@ bool cdn_overflow::shed(viewer_slot& viewer, cdn_use use, const feed::match& mat
   move(viewer, video_source::cdn);
   viewer.cdn.stays_until_ms = clock_.now_ms() + stay_ms;
   return true;
-}
-
-const listed_runs& cdn_overflow::list(viewer_slot& viewer, cdn_use use, const feed::match& match) {
-  cdn_state& state = viewer.cdn;
-  if (state.listed_until == 0 && viewer.connected) {
-    state.listed_until = match.next();  // it had a playlist before it had this slot
-  }
-  const video_source source = choose(viewer, use, match);
-  listed_runs& runs = state.listed;
-  if (source != (runs.empty() ? video_source::edge : runs.back().source)) {
-    const auto first = std::ranges::find_if(match.seals, [&](const auto& held) {
-      return held->sealed.number() >= state.listed_until &&
-             (source != video_source::cdn || can_point_to(held->sealed));
-    });
-    if (first != match.seals.end()) {
-      runs.push_back({(*first)->sealed.number(), source});
-    }
-  }
-  if (source == video_source::cdn && state.listed_until < match.next()) {
-    note_pointed();
-  }
-  state.listed_until = match.next();
-  // So that viewers whose lists are alike share their text.
-  const segment_number oldest = match.seals.empty() ? 0 : match.seals.front()->sealed.number();
-  if (!runs.empty() && runs.front().first <= oldest) {
-    runs.front().first = 0;
-    if (runs.front().source == video_source::edge || (runs.size() > 1 && runs[1].first <= oldest)) {
-      runs.erase(runs.begin());
-    }
-  }
-  return runs;
 }
 
 }  // namespace touchline::edge

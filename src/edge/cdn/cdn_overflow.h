@@ -3,9 +3,8 @@
 // - A newcomer has video from the edge if that fits, and otherwise from the CDN until it does.
 // - One who has it from the edge keeps it, unless the link could not carry it in time.
 // - If the CDN fails, its viewers come back only as far as they fit, so nobody else is hurt.
-// - What a playlist has named for a segment, it names for as long as the viewer has its slot.
-// - Under a shared URL the next playlist may come from any edge, so none names the CDN. Segments are
-//   redirected.
+// - No playlist names the CDN, since a listed URL can neither change nor expire. A stock player asks the edge
+//   for each segment, and is redirected.
 #pragma once
 
 #include "edge/cdn/cdn_urls.h"
@@ -29,8 +28,6 @@ class cdn_overflow {
   /// Sends the viewer to the CDN, and says so, if the link cannot carry what its viewers are due in time, or
   /// if a queue that will last until `queued_ms` after its segment came is too long.
   bool shed(viewer_slot& viewer, cdn_use use, const feed::match& match, millis queued_ms = 0);
-  /// Fixes the source of each segment that a stock player has not been told of yet.
-  const listed_runs& list(viewer_slot& viewer, cdn_use use, const feed::match& match);
 
   /// The viewer gets its own overlay from the edge, although its video comes from the CDN.
   [[nodiscard]] bool keeps_overlay(cdn_use use, const feed::match& match) const;

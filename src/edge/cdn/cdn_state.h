@@ -3,7 +3,6 @@
 
 #include <cstdint>
 #include <optional>
-#include <vector>
 
 #include "model/types.h"
 
@@ -18,19 +17,10 @@ enum class video_source : std::uint8_t {
 /// What a request says of its player.
 enum class cdn_use : std::uint8_t {
   cannot,
-  by_url,     // a stock player, which takes a URL from its playlist or a redirect
+  by_url,     // a stock player, which follows a redirect
   by_header,  // it sent `cdn=1`, and puts the edge's boxes in front of what Touchline-Video names
   failed,     // it sent `cdn=failed`
 };
-
-/// The source of each segment from `first` on, until the next run.
-struct listed_run {
-  segment_number first = 0;
-  video_source source = video_source::edge;
-
-  auto operator<=>(const listed_run&) const = default;
-};
-using listed_runs = std::vector<listed_run>;
 
 struct track_segment {
   segment_number number = 0;
@@ -46,9 +36,6 @@ struct cdn_state {
   video_source source = video_source::edge;
   bool decided = false;
   millis stays_until_ms = 0;  // at the CDN
-  /// Of a stock player. The edge is the source before the first run.
-  listed_runs listed;
-  segment_number listed_until = 0;
   std::optional<track_segment> video_redirected;
   std::optional<track_segment> sound_redirected;
 };

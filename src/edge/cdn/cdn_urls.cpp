@@ -62,8 +62,11 @@ std::string signed_query(std::string_view signing, std::string_view secret, std:
     return fmt::format("?token={}&expires={}&key={}", util::to_base64url(md5(std::string(secret) + message)),
                        expires_s, cluster::cdn_key_id(secret));
   }
-  return fmt::format("?token=HS256-{}&expires={}", util::to_base64url(util::hmac_sha256(secret, message)),
-                     expires_s);
+  // Without this, the signature would have to cover whatever a player adds, such as CMCD.
+  constexpr std::string_view others = "token_ignore_params=true";
+  return fmt::format("?token=HS256-{}&expires={}&{}",
+                     util::to_base64url(util::hmac_sha256(secret, message + std::string(others))), expires_s,
+                     others);
 }
 
 const std::string& cdn_urls::of(const model::seal& sealed, track_id track, bool init) {

@@ -4,7 +4,7 @@
 //   a number to another segment.
 // - A URL is the same for every viewer and at every edge, and its token is in the query, outside the cache
 // key.
-// - It expires when its segment leaves the playlists.
+// - It expires thirty segments' time after its seal.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -48,7 +48,7 @@ class cdn_urls {
   cdn_urls(cluster::cdn_settings settings, std::function<std::string()> secret)
       : settings_(std::move(settings)), secret_(std::move(secret)) {}
 
-  /// The first that is made for an object is kept, so a rotation changes none that has been listed.
+  /// The first that is made for an object is kept, so a rotation changes none that has been given out.
   const std::string& of(const model::seal& sealed, track_id track, bool init = false);
   void forget_expired(millis now_ms);
 

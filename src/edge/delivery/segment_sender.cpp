@@ -7,6 +7,7 @@
 #include "edge/delivery/request_pause.h"
 #include "edge/delivery/response_expiry.h"
 #include "edge/load/backlog.h"
+#include "edge/served_gap.h"
 #include "manifest/segment_list.h"
 #include "media/boxes.h"
 #include "overlay/input/catalogue.h"
@@ -44,7 +45,8 @@ bool refuse_missing(const edge_context& edge, const segment_request& request, co
   if (seal != nullptr && request.match->lacks_part(request.number, request.part)) {
     refuse_absent_part(edge, request, seal->sealed);
   } else if (seal != nullptr && model::is_gap(seal->sealed, request.track, request.part)) {
-    request.reply.problem(404, "The encoder sent nothing for this track and number. Go on to the next.");
+    answer_gap(edge, *request.match, request.seal(), {.track = request.track, .part = request.part},
+               request.reply);
   } else if (!request.reply.open() || ready.body.empty() || seal == nullptr) {
     request.reply.problem(503, "This machine could not get that segment's video. Ask the next URL.");
   } else {
@@ -258,7 +260,7 @@ void segment_sender::describe_video(http::response& response, const segment_requ
     responses_.add_header(response, "Touchline-Blackout", request.number);
   }
   add_load(response, *request.match, request.number + (request.completes(seal) ? 1 : 0));
-  if (!seal.sealed.tracks().empty()) {
+  if (!request.match->newest_seal().tracks().empty()) {
     responses_.add_header(response, "Touchline-Track", request.track);
   }
 }

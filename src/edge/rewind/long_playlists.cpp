@@ -49,13 +49,14 @@ void long_playlists::get(const feed::match& match, form wanted, callback done) {
     return;
   }
   timelines_.read(
-      match, wanted.track, {wanted.start, wanted.delta ? 0 : wanted.until, wanted.until != UINT32_MAX},
+      match, {wanted.start, wanted.delta ? 0 : wanted.until, wanted.until != UINT32_MAX},
       [this, &match, wanted, now](const feed::match* longer) {
         std::shared_ptr<http::shared_text> text;
         if (longer != nullptr) {
           manifest::segment_list list =
               wanted.delta ? manifest::list_changes(match, wanted.track, longer->seals.front()->sealed)
-                           : manifest::list_all(*longer, wanted.track);
+                           : manifest::list_all(*longer, wanted.track, &match.newest_seal());
+          list.has_its_start = longer->seals.front()->sealed.number() == wanted.start;
           list.for_script = wanted.for_script;
           list.can_skip = manifest::can_skip(match);
           std::string printed = manifest::media_playlist(

@@ -5,7 +5,6 @@
 
 #include "feed/retention.h"
 #include "model/replay.h"
-#include "model/tracks.h"
 
 namespace touchline::edge {
 namespace {
@@ -27,18 +26,16 @@ void strip(model::seal& sealed) {
   google::protobuf::RepeatedPtrField<model::part>().Swap(sealed.mutable_parts());
 }
 
-bool may_be_first(const feed::match& match, track_id track, const model::seal& sealed,
-                  std::uint64_t margin_ms) {
+bool may_be_first(const feed::match& match, const model::seal& sealed, std::uint64_t margin_ms) {
   if (!model::has_archive(match.info)) {
     millis behind_ms = 0;
     for (const auto& later :
          match.seals | std::views::reverse | std::views::take(match.next() - 1 - sealed.number())) {
       behind_ms += later->sealed.duration_ms();
     }
-    return model::has_track(sealed, track) && behind_ms + margin_ms <= feed::retention_ms;
+    return behind_ms + margin_ms <= feed::retention_ms;
   }
-  const std::uint64_t listed_ms = model::rewind_ms(match.info) - (match.info.ended_ms() == 0 ? margin_ms : 0);
-  return model::has_track(sealed, track) && sealed.played_ms() + listed_ms >= match.newest_seal().played_ms();
+  return sealed.played_ms() + model::rewind_ms(match.info) - margin_ms >= match.newest_seal().played_ms();
 }
 
 /// Segments that never reached the archive are listed as gaps, which share out the time that they took.
@@ -86,12 +83,12 @@ long_timelines::long_timelines(util::scheduler& clock, feed::follower& feed)
   sweep_.every(idle_ms / 10, [this] { outlines_.drop_unused_for(idle_ms); });
 }
 
-void long_timelines::read(const feed::match& match, track_id track, extent wanted, callback done) {
+void long_timelines::read(const feed::match& match, extent wanted, callback done) {
   const segment_number oldest = model::has_archive(match.info) ? match.newest_seal().first_archived()
                                                                : match.seals.front()->sealed.number();
   const segment_number start = std::min(std::max(wanted.start, oldest), match.next() - 1);
   enqueue(std::make_shared<reading>(
-      reading{match, track, start, wanted.until, wanted.is_playing ? 0 : unlisted_ms, std::move(done)}));
+      reading{match, start, wanted.until, wanted.to_the_edge ? 0 : unlisted_ms, std::move(done)}));
 }
 
 void long_timelines::enqueue(std::shared_ptr<reading> job) {
@@ -134,7 +131,7 @@ bool long_timelines::advance(const std::shared_ptr<reading>& job) {
       if (!job->seals.empty() && job->seals.back()->sealed.number() + 2 != job->next) {
         fill_hole(job->seals, held->sealed);
       }
-      if (!job->seals.empty() || may_be_first(job->match, job->track, held->sealed, job->margin_ms)) {
+      if (!job->seals.empty() || may_be_first(job->match, held->sealed, job->margin_ms)) {
         job->seals.push_back(held);
       }
     }

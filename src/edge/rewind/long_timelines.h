@@ -20,20 +20,20 @@ class long_timelines {
   struct extent {
     segment_number start = 0;
     segment_number until = 0;
-    /// Its player is at `start` already, and so needs no time to get there before it leaves the window.
-    bool is_playing = false;
+    /// It may begin at the window's very edge: its player is there already, or the window no longer moves.
+    /// Every reload of one list must say the same, or the list would gain segments at its head.
+    bool to_the_edge = false;
   };
 
-  /// The match must have a seal. The timeline begins at `start`, or at the nearest segment that
-  /// has the track and that viewers may have. It ends at `until` or at the newest, but always has one seal.
-  void read(const feed::match& match, track_id track, extent wanted, callback done);
+  /// The match must have a seal. The timeline begins at `start`, or at the nearest segment that viewers may
+  /// have. It ends at `until` or at the newest, but always has one seal.
+  void read(const feed::match& match, extent wanted, callback done);
 
  private:
   using page_key = std::pair<match_id, feed::page_number>;
   using outline = std::shared_ptr<const feed::held_page>;  // empty for a page that the archive lacks
   struct reading {
     const feed::match& match;
-    track_id track;
     segment_number next;
     segment_number until;
     std::uint64_t margin_ms;

@@ -5,6 +5,7 @@
 #include "edge/delivery/availability.h"
 #include "edge/routes/kept_request.h"
 #include "feed/archive/archive_reader.h"
+#include "manifest/track_source.h"
 #include "model/replay.h"
 #include "model/tracks.h"
 
@@ -19,7 +20,7 @@ void read_bases(feed::follower& feed, const shared_request& kept, segment_number
                 std::vector<std::string> hashes, const request_handler& then) {
   std::erase_if(hashes, [&feed](const std::string& hash) { return feed.held(hash) != nullptr; });
   if (hashes.empty()) {
-    then(kept->get());
+    then(as_listed(kept->get(), number));
     return;
   }
   const std::string hash = std::move(hashes.back());
@@ -54,12 +55,20 @@ const model::seal* find_seal(const feed::match& match, absl::FunctionRef<bool(co
   return nullptr;
 }
 
+session_request as_listed(session_request request, std::uint64_t number) {
+  if (const auto held =
+          request.track == 0 ? nullptr : request.match.find(static_cast<segment_number>(number))) {
+    request.track = manifest::source_of(held->sealed, request.track, request.match.newest_seal()).track;
+  }
+  return request;
+}
+
 void with_old_segment(const edge_context& edge, const session_request& request, segment_number number,
                       request_handler then, bool with_video) {
   const auto kept = std::make_shared<const kept_request>(request);
   const auto with_seal = [&feed = edge.feed, kept, number, with_video,
                           then = std::move(then)](archive::outcome result) {
-    const session_request asked = kept->get();
+    const session_request asked = as_listed(kept->get(), number);
     if (result == archive::absent) {
       refuse(asked.reply, availability::lost, asked.match);
     } else if (with_video && availability_of(asked.match, number, true) == availability::present) {

@@ -15,12 +15,15 @@ using request_handler = std::function<void(const session_request&)>;
 /// The newest seal here, live or recalled, that passes the test. Null if none does.
 const model::seal* find_seal(const feed::match& match, absl::FunctionRef<bool(const model::seal&)> passes);
 
+/// The same request, for the track whose media the playlists list for that segment.
+session_request as_listed(session_request request, std::uint64_t number);
+
 /// For a segment that is_old(). `then` runs once its seal and its video are here, or else the request is
 /// refused.
 void with_old_segment(const edge_context& edge, const session_request& request, segment_number number,
                       request_handler then, bool with_video = true);
 
-/// For any number. It costs a live viewer nothing.
+/// For any number. `then` gets the request as_listed(). It costs a live viewer nothing.
 template <class Handler>
 void with_segment(const edge_context& edge, const session_request& request, std::uint64_t number,
                   Handler then, bool with_video = true) {
@@ -29,7 +32,7 @@ void with_segment(const edge_context& edge, const session_request& request, std:
   } else if (is_old(request.match, number) && edge.feed.archive() != nullptr) {
     with_old_segment(edge, request, static_cast<segment_number>(number), std::move(then), with_video);
   } else {
-    then(request);
+    then(as_listed(request, number));
   }
 }
 

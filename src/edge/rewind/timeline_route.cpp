@@ -2,6 +2,7 @@
 
 #include "edge/delivery/availability.h"
 #include "manifest/targets.h"
+#include "model/replay.h"
 #include "overlay/match/goal_marks.h"
 
 namespace touchline::edge {
@@ -12,7 +13,7 @@ void serve_timeline(long_timelines& timelines, const session_request& request) {
                           "Retry-After: 1\r\n");
     return;
   }
-  timelines.read(request.match, 0, {},
+  timelines.read(request.match, {.to_the_edge = model::is_replay(request.match.info)},
                  [reply = request.reply, &match = request.match](const feed::match* oldest) {
                    if (oldest == nullptr) {
                      refuse(reply, availability::archived, match);

@@ -17,8 +17,6 @@ namespace {
 
 constexpr millis longest_hold_ms = feed::retention_ms;
 constexpr std::size_t max_body_bytes = std::size_t{8} << 20;
-/// A player that counts segments starts this many before the last that is listed.
-constexpr segment_number counted_lead = 2;
 
 /// Whether any rendition's segments can be played with another's init.
 bool renditions_share_inits(const feed::follower& feed, const model::seal& sealed) {
@@ -37,26 +35,23 @@ std::optional<std::uint64_t> number_in(const session_request& request, std::stri
 
 dash_handler::dash_handler(const edge_context& edge, long_timelines& timelines)
     : edge_(edge), timelines_(timelines), bodies_(edge.clock, max_body_bytes), sweep_(edge.clock) {
-  sweep_.every(longest_hold_ms, [this] {
-    bodies_.drop_unused_for(segment_period_ms);
-    absl::erase_if(counting_, [now_ms = edge_.clock.now_ms()](const auto& each) {
-      return now_ms - each.second.heard_ms > 2 * longest_hold_ms;
-    });
-  });
+  sweep_.every(longest_hold_ms, [this] { bodies_.drop_unused_for(segment_period_ms); });
 }
 
-bool dash_handler::answered_segment(const session_request& request, std::uint64_t number) {
-  const model::match_info& info = request.match.info;
-  if (info.ended_ms() != 0 && number >= info.segment_count() && quirks_of(request.http).counts_segments) {
-    counting_.erase(request.session.session);
-    request.reply.respond({.status = 204, .headers = http::no_store});
-    return true;
+bool dash_handler::answered_segment(const session_request& request, std::uint64_t number) const {
+  if (number < request.match.next() || !request.http.parameter("counted")) {
+    return false;
   }
-  if (const auto found = counting_.empty() ? counting_.end() : counting_.find(request.session.session);
-      found != counting_.end()) {
-    found->second.next = number + 1;
-  }
-  return false;
+  const auto answer = [number, &match = request.match, reply = request.reply] {
+    if (number >= match.next()) {
+      reply.respond({.status = 204, .headers = http::no_store});
+    } else {  // a segment's deadlines run from its request's arrival, so it needs a new one
+      reply.respond(
+          {.status = 307, .headers = fmt::format("Location: {}.m4s\r\n{}", number, http::no_store)});
+    }
+  };
+  hold_until(edge_, request.match, number, std::nullopt, request.reply, answer, longest_hold_ms);
+  return true;
 }
 
 void dash_handler::manifest(const session_request& request) {
@@ -68,7 +63,9 @@ void dash_handler::manifest(const session_request& request) {
   const player_quirks player = quirks_of(request.http);
   form wanted{.language = number_in(request, "language").value_or(0),
               .keeps_init = player.keeps_init,
-              .marks_alternatives = player.reads_default_from_init};
+              .marks_alternatives = player.reads_default_from_init,
+              .in_browser = player.in_browser,
+              .counts_segments = player.counts_segments};
   if (const auto tracks = number_in(request, "tracks")) {
     wanted.tracks = {*tracks, number_in(request, "subtitles").value_or(0)};
   }
@@ -85,21 +82,7 @@ void dash_handler::manifest(const session_request& request) {
       });
     }
   };
-  if (player.counts_segments &&
-      (request.match.info.ended_ms() == 0 || counting_.contains(request.session.session))) {
-    hold_for_next(request, std::move(with_choice));
-  } else {
-    hold_until(edge_, request.match, 0, std::nullopt, request.reply, std::move(with_choice));
-  }
-}
-
-void dash_handler::hold_for_next(const session_request& request, std::function<void()> answer) {
-  // One that is new here may have had the newest segment from another edge.
-  counting_player& player = counting_[request.session.session];
-  player.heard_ms = edge_.clock.now_ms();
-  hold_until(edge_, request.match,
-             std::min<std::uint64_t>(player.next.value_or(UINT64_MAX), request.match.next()), std::nullopt,
-             request.reply, std::move(answer), longest_hold_ms);
+  hold_until(edge_, request.match, 0, std::nullopt, request.reply, std::move(with_choice));
 }
 
 void dash_handler::answer(const std::shared_ptr<kept_request>& kept, form wanted) {
@@ -113,12 +96,6 @@ void dash_handler::answer(const std::shared_ptr<kept_request>& kept, form wanted
     return;
   }
   wanted.start = start_of(match, wanted.start);
-  if (const auto counting = counting_.find(request.session.session);
-      counting != counting_.end() && quirks_of(request.http).counts_segments) {
-    const segment_number start = std::exchange(wanted.start, std::nullopt).value_or(newest(match));
-    wanted.counts_until = std::min<std::uint64_t>(
-        std::max<std::uint64_t>(start + counted_lead, counting->second.next.value_or(0)), newest(match));
-  }
   with_body(match, wanted, [this, kept, wanted](shared_body* body) {
     if (const session_request asked = kept->get(); body != nullptr) {
       send(asked, wanted, *body);
@@ -158,7 +135,7 @@ void dash_handler::with_body(const feed::match& match, const form& wanted, body_
     }
   };
   if (wanted.start) {
-    timelines_.read(match, 0, {*wanted.start, UINT32_MAX}, write);
+    timelines_.read(match, {*wanted.start, UINT32_MAX, match.info.ended_ms() != 0 && !wanted.tracks}, write);
   } else {
     write(&match);
   }
@@ -169,9 +146,11 @@ manifest::dash_options dash_handler::options_for(const feed::match& match, const
   const auto only = wanted.keeps_init ? manifest::track_selection{UINT64_MAX, 0} : wanted.tracks;
   return {.viewer = {.language = language_tag(match, wanted.language), .only = only},
           .lists_all = wanted.start.has_value(),
-          .takes_stand_ins = !wanted.keeps_init && renditions_share_inits(edge_.feed, match.newest_seal()),
+          .shares_inits = renditions_share_inits(edge_.feed, match.newest_seal()),
+          .follows_periods = !wanted.keeps_init,
           .marks_alternatives = wanted.marks_alternatives,
-          .counts_until = wanted.counts_until,
+          .states_one_level = wanted.in_browser,
+          .counts_segments = wanted.counts_segments && match.info.ended_ms() == 0,
           .starts_at_zero = !wanted.tracks};
 }
 

@@ -4,8 +4,6 @@
 // viewer's language, so that no reload, at any edge, adds to a period or takes from it.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <map>
 
 #include "edge/edge_context.h"
@@ -23,9 +21,9 @@ class dash_handler {
 
   void manifest(const session_request& request);
   void clock(const session_request& request) const;
-  /// Is told of each request for a segment. A player that counts them sees no end in its manifest, and passes
-  /// over any error, so this answers 204 for one after the last.
-  bool answered_segment(const session_request& request, std::uint64_t number);
+  /// Takes a request with `counted=1` for a segment that does not exist. Such a player takes any error for a
+  /// reason to skip a number, so it is redirected once the segment has come, and gets 204 after the last.
+  [[nodiscard]] bool answered_segment(const session_request& request, std::uint64_t number) const;
 
  private:
   /// What the periods depend on, besides the match.
@@ -34,7 +32,8 @@ class dash_handler {
     std::uint64_t language = 0;
     bool keeps_init = false;
     bool marks_alternatives = false;
-    std::optional<segment_number> counts_until;
+    bool in_browser = false;
+    bool counts_segments = false;
     std::optional<segment_number> start;
 
     auto operator<=>(const form&) const = default;
@@ -47,13 +46,7 @@ class dash_handler {
   using key = std::tuple<match_id, segment_number, bool, form>;
   /// Gets null if the archive could not be read.
   using body_callback = std::function<void(shared_body*)>;
-  /// A player that counts segments reloads before it asks for each, and loses count if that is not listed.
-  struct counting_player {
-    std::optional<std::uint64_t> next;
-    millis heard_ms = 0;
-  };
 
-  void hold_for_next(const session_request& request, std::function<void()> answer);
   void answer(const std::shared_ptr<kept_request>& kept, form wanted);
   void with_body(const feed::match& match, const form& wanted, body_callback done);
   [[nodiscard]] manifest::dash_options options_for(const feed::match& match, const form& wanted) const;
@@ -64,7 +57,6 @@ class dash_handler {
   long_timelines& timelines_;
   util::lru_cache<key, std::shared_ptr<shared_body>> bodies_;
   std::map<key, std::vector<body_callback>> awaited_;
-  absl::flat_hash_map<session_id, counting_player> counting_;
   util::timer sweep_;
 };
 

@@ -201,7 +201,7 @@ void join_handler::conclude(pending_join join, const sessions::admission_result&
       join.claims.joined = model::is_replay(match->info) ? packages::after_the_end : newest(*match);
     }
     if (model::is_replay(match->info) && !match->seals.empty()) {
-      timelines_->read(*match, 0, {}, [this, join, match](const feed::match* oldest) {
+      timelines_->read(*match, {.to_the_edge = true}, [this, join, match](const feed::match* oldest) {
         welcome(join, *match, oldest != nullptr ? newest(*oldest) : match->newest_seal().first_archived());
       });
     } else {

@@ -101,6 +101,10 @@ bool find_key_of_init(const edge_context& edge, const session_request& request,
       named ? util::from_hex(*named).value_or("") : request.match.newest_seal().keys().current().id());
   if (found != nullptr) {
     key = *found;
+    if (const auto iv = util::from_hex(request.http.parameter("iv").value_or(""));
+        iv && iv->size() == key->iv().size()) {
+      key->set_iv(*iv);
+    }
   }
   return found != nullptr;
 }

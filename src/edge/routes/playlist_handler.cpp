@@ -3,12 +3,12 @@
 #include <fmt/format.h>
 
 #include "admin/numbers.h"
-#include "edge/access.h"
 #include "edge/balancing.h"
 #include "edge/cdn/cdn_overflow.h"
 #include "edge/delivery/availability.h"
 #include "edge/rewind/recall.h"
 #include "edge/routes/join_handler.h"
+#include "edge/routes/kept_request.h"
 #include "edge/routes/key_routes.h"
 #include "edge/routes/match_lookup.h"
 #include "edge/routes/stock_players.h"
@@ -26,13 +26,12 @@ namespace {
 
 constexpr std::string_view playlist_type = "application/vnd.apple.mpegurl";
 
-bool uses_init(const feed::match& match, track_id track, const std::string& hash) {
+bool uses_init(const feed::match& match, const std::string& hash) {
   return !hash.empty() &&
          nullptr != find_seal(match, [&](const model::seal& sealed) {
            // A playlist may name another rendition's.
            const auto is_its = [&](const model::track& each) { return each.media().init_hash() == hash; };
-           return std::ranges::any_of(sealed.tracks(), is_its) ||
-                  (model::has_track(sealed, track) && model::init_hash(sealed, track) == hash);
+           return std::ranges::any_of(sealed.tracks(), is_its) || sealed.init_hash() == hash;
          });
 }
 
@@ -50,27 +49,6 @@ segment_number first_listed_for_script(const feed::match& match, const session_c
 
 }  // namespace
 
-listed_runs playlist_handler::sources_for(const session_id& session, cdn_use use,
-                                          const feed::match& match) const {
-  if (use ==
-      cdn_use::failed) {  // such a player keeps the names that it has, and is given URLs with its segments
-    return {{0, video_source::lowest}};
-  }
-  viewer_slot* viewer = edge_.viewers.find(session);
-  if (use == cdn_use::by_header || viewer == nullptr || !viewer->uses_playlist ||
-      edge_.sessions.ended(viewer->lease)) {
-    return {};
-  }
-  // Parts are not cached.
-  const listed_runs& runs = edge_.cdn.list(*viewer, viewer->parts ? cdn_use::cannot : use, match);
-  if (viewer->cdn.source == video_source::cdn) {  // it asks for nothing else here
-    edge_.sessions.note_fetch(viewer->lease);
-    viewer->visit.note_request(edge_.clock.now_ms());
-    edge_.viewers.stop_expecting(*viewer);
-  }
-  return runs;
-}
-
 // A player reads its master only once, and only a seal says which tracks there are.
 void playlist_handler::master(const session_request& request) {
   mark_stock_player(edge_, request);
@@ -78,21 +56,29 @@ void playlist_handler::master(const session_request& request) {
   if (!read_start(request, start)) {
     return;
   }
-  const feed::match& match = request.match;
-  hold_until(edge_, match, 0, std::nullopt, request.reply,
-             [this, &match, start, player = quirks_of(request.http), session = request.session,
-              reply = request.reply, shared_url = edge_.urls.shared_url_of(request.http)] {
-               find_choice(edge_, session, match, [=, this, &match](combination choice) {
-                 send_master(reply, session, match, player, shared_url, choice, start_of(match, start));
-               });
-             });
+  const auto kept = std::make_shared<const kept_request>(request);
+  const auto with_choice = [this, kept, start](combination choice) {
+    const feed::match& match = kept->get().match;
+    const std::optional<segment_number> from = start_of(match, start);
+    if (!from || match.newest_seal().tracks_size() + match.newest_seal().subtitles_size() == 0) {
+      send_master(kept->get(), choice, from, nullptr);
+      return;
+    }
+    timelines_.read(match, {*from, *from, true}, [=, this, &match](const feed::match* oldest) {
+      oldest != nullptr ? send_master(kept->get(), choice, from, &oldest->newest_seal())
+                        : refuse(kept->get().reply, availability::archived, match);
+    });
+  };
+  hold_until(edge_, request.match, 0, std::nullopt, request.reply, [this, kept, with_choice] {
+    find_choice(edge_, kept->get().session, kept->get().match, with_choice);
+  });
 }
 
-void playlist_handler::send_master(const http::response_handle& reply, const session_claims& session,
-                                   const feed::match& match, player_quirks player,
-                                   std::string_view shared_url, combination choice,
-                                   std::optional<segment_number> start) {
-  auto urls = urls_for(edge_, session, player, shared_url);
+void playlist_handler::send_master(const session_request& request, combination choice,
+                                   std::optional<segment_number> start, const model::seal* first) {
+  const feed::match& match = request.match;
+  const player_quirks player = quirks_of(request.http);
+  auto urls = urls_for(edge_, request.session, player, edge_.urls.shared_url_of(request.http));
   // hls.js shuns an entry for five minutes once it has failed, and stops when none is left.
   if (urls.size() > 1 && player.in_browser) {
     const auto again = urls;
@@ -102,16 +88,18 @@ void playlist_handler::send_master(const http::response_handle& reply, const ses
   const auto withdrawn = [&](track_id track) {
     return player.keeps_init && edge_.renditions.is_withdrawn(match, track);
   };
-  const manifest::presentation offered =
-      manifest::present(match, {language_tag(match, choice.language), withdrawn});
+  const manifest::presentation offered = manifest::present(
+      match, {language_tag(match, choice.language), withdrawn,
+              first != nullptr ? std::optional(manifest::selection_from(match, *first)) : std::nullopt});
   const manifest::playlist_urls listed{
       .sessions = std::move(urls),
-      .from = player.in_page && !start ? first_listed_for_script(match, session) : 0,
+      .from = player.in_page && !start ? first_listed_for_script(match, request.session) : 0,
       .start = start,
+      .until = start && match.info.ended_ms() != 0 ? std::optional(newest(match)) : std::nullopt,
       .marks_alternatives = player.reads_default_from_init,
       .asks_for_clear_key = player.needs_clear_key && model::makes_own_keys(match.info.choices())};
   http::shared_text(manifest::master_playlist(offered, listed))
-      .send(reply, {.content_type = playlist_type, .headers = http::no_store}, player.accepts_gzip);
+      .send(request.reply, {.content_type = playlist_type, .headers = http::no_store}, player.accepts_gzip);
 }
 
 void playlist_handler::live(const session_request& request, manifest::list_content content) {
@@ -132,7 +120,8 @@ void playlist_handler::live(const session_request& request, manifest::list_conte
       .from = admin::parse_number(request.http.parameter("from").value_or("0")).value_or(0),
       .since = admin::parse_number(request.http.parameter("since").value_or("")),
       .delta = request.http.parameter("_HLS_skip") == "YES" || request.http.parameter("_HLS_skip") == "v2",
-      .until = admin::parse_number(request.http.parameter("until").value_or("")).value_or(UINT32_MAX)};
+      .until = admin::parse_number(request.http.parameter("until").value_or("")).value_or(UINT32_MAX),
+      .lowest = edge_.cdn.use_by(edge_, request) == cdn_use::failed};
   if (!read_start(request, listed.start)) {
     return;
   }
@@ -160,20 +149,7 @@ void playlist_handler::live(const session_request& request, manifest::list_conte
   const bool of_subtitles = content.of == manifest::list_content::type::subtitles;
   hold_until(edge_, match, of_subtitles ? manifest::seal_completing_subtitles(match, *wanted) : *wanted,
              content.is_media() ? part : std::nullopt, request.reply,
-             [this, &match, listed, move_on, reply = request.reply, session = request.session,
-              country = request.country, shared, use = edge_.cdn.use_by(edge_, request)] {
-               // The viewer's rights may have ended while the request was held.
-               const bool allowed =
-                   use != cdn_use::cannot && !is_revoked(edge_, session) &&
-                   may_fetch_elsewhere(edge_,
-                                       {.http = {}, .session = session, .match = match, .country = country});
-               form now = listed;
-               // Under a shared URL, the next edge could not know what this one had listed.
-               if (listed.content.is_media() && !listed.start && (!shared || use != cdn_use::by_url)) {
-                 now.sources = sources_for(session.session, allowed ? use : cdn_use::cannot, match);
-               }
-               send(reply, match, now, move_on);
-             });
+             [this, &match, listed, move_on, reply = request.reply] { send(reply, match, listed, move_on); });
 }
 
 void playlist_handler::init(const session_request& request) {
@@ -202,14 +178,14 @@ void playlist_handler::init(const session_request& request) {
                                    : model::init_hash(request.match.newest_seal(), request.track);
   if (!version && request.track == 0 && request.match.newest_init) {
     read_served_init(edge_, request.match, std::nullopt, std::move(key), answer);
-  } else if (uses_init(request.match, request.track, hash)) {
+  } else if (uses_init(request.match, hash)) {
     read_served_init(edge_, request.match, hash, std::move(key), answer);
   } else {
     refuse_once_confirmed(
         edge_, request.reply, 404,
         "There is no such initialisation segment. Use the name in the playlist, once one is published.",
-        [&match = request.match, track = request.track, hash, init = request.match.newest_init] {
-          return !uses_init(match, track, hash) && match.newest_init == init;
+        [&match = request.match, hash, init = request.match.newest_init] {
+          return !uses_init(match, hash) && match.newest_init == init;
         });
   }
 }
@@ -220,25 +196,14 @@ void playlist_handler::match_changed(const feed::match& match) {
 
 manifest::segment_list playlist_handler::list(const feed::match& match, const form& wanted, std::size_t most,
                                               std::size_t least) const {
-  const auto source_of = [&wanted](segment_number number) {
-    const auto after = std::ranges::upper_bound(wanted.sources, number, {}, &listed_run::first);
-    return after == wanted.sources.begin() ? video_source::edge : std::prev(after)->source;
-  };
   const auto stand_in = [&](segment_number number) {
-    const video_source source = source_of(number);
-    if (wanted.keeps_init || !wanted.content.is_media() || source == video_source::cdn) {
+    if (wanted.keeps_init || !wanted.content.is_media()) {
       return wanted.track;
     }
-    return source == video_source::lowest ? lowest_rendition(match, number, wanted.track)
-                                          : edge_.renditions.track_for(match, number, wanted.track);
+    return wanted.lowest ? lowest_rendition(match, number, wanted.track)
+                         : edge_.renditions.track_for(match, number, wanted.track);
   };
-  manifest::segment_list listed = manifest::list_segments(match, {wanted.track, stand_in, most, least});
-  for (manifest::listed_segment& each : listed.segments) {
-    if (!each.open && !each.gap && source_of(each.number) == video_source::cdn) {
-      each.url = edge_.cdn.url_of(match.find(each.number)->sealed, each.served);
-    }
-  }
-  return listed;
+  return manifest::list_segments(match, {wanted.track, stand_in, most, least});
 }
 
 void playlist_handler::send(const http::response_handle& reply, const feed::match& match, const form& wanted,
@@ -270,7 +235,7 @@ void playlist_handler::send(const http::response_handle& reply, const feed::matc
   const std::size_t least = wanted.since ? count_from(*wanted.since) : 0;
   auto& text =
       playlists_[match.info.id()][{wanted.track, wanted.content, wanted.keeps_init, wanted.alternative,
-                                   wanted.clear_key, wanted.for_script, most, least, wanted.sources}];
+                                   wanted.clear_key, wanted.for_script, most, least, wanted.lowest}];
   if (!text) {
     manifest::segment_list listed = manifest::derived_list(list(match, wanted, most, least), wanted.content);
     listed.for_script = wanted.for_script;

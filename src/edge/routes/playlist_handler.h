@@ -40,15 +40,12 @@ class playlist_handler {
     std::optional<segment_number> start;  // of a long playlist
     bool delta = false;
     std::uint64_t until = 0;
-    listed_runs sources;  // the edge, if there are none
+    bool lowest = false;  // the CDN has failed its player
   };
 
-  /// Where the player is to get each segment. That is fixed now for those that it has not been told of.
-  [[nodiscard]] listed_runs sources_for(const session_id& session, cdn_use use,
-                                        const feed::match& match) const;
-  void send_master(const http::response_handle& reply, const session_claims& session,
-                   const feed::match& match, player_quirks player, std::string_view shared_url,
-                   combination choice, std::optional<segment_number> start);
+  /// `first` is the seal at `start`, or the nearest that is kept.
+  void send_master(const session_request& request, combination choice, std::optional<segment_number> start,
+                   const model::seal* first);
   [[nodiscard]] manifest::segment_list list(const feed::match& match, const form& wanted, std::size_t most,
                                             std::size_t least) const;
   void send(const http::response_handle& reply, const feed::match& match, const form& wanted, bool move_on);
@@ -58,7 +55,7 @@ class playlist_handler {
   long_playlists long_playlists_{edge_.clock, timelines_};
   /// Every viewer of a match gets the same text, by its form and by its greatest and least length.
   absl::flat_hash_map<match_id, std::map<std::tuple<track_id, manifest::list_content, bool, bool, bool, bool,
-                                                    std::size_t, std::size_t, listed_runs>,
+                                                    std::size_t, std::size_t, bool>,
                                          std::optional<http::shared_text>>>
       playlists_;
 };

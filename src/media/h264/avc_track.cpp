@@ -25,7 +25,7 @@ struct located_track {
   std::vector<std::string_view> ancestors;
 };
 
-located_track locate(std::string_view init) {
+located_track locate(std::string_view init, std::string_view entry_type = "avc1") {
   const std::string_view moov = find_box(init, {"moov"});
   std::vector<std::string_view> video;
   for (std::string_view rest = moov; const auto child = take_box(rest);) {
@@ -43,7 +43,7 @@ located_track locate(std::string_view init) {
   for (const std::string_view type : {"mdia", "minf", "stbl", "stsd"}) {
     enter(type);
   }
-  track.entry = enter("avc1", entry_list_header_bytes);
+  track.entry = enter(entry_type, entry_list_header_bytes);
   track.configuration = enter("avcC", visual_entry_bytes);
   require(!track.configuration.empty() && track.header.size() >= 8, "it is not H.264 in an avc1 track");
   return track;
@@ -99,6 +99,13 @@ std::vector<parameter_sets> read_configuration(std::string_view configuration) {
 
 parameter_sets read_first_stream(std::string_view init) {
   return read_configuration(locate(init).configuration).front();
+}
+
+std::vector<std::string_view> parameter_sets_in(std::string_view init) {
+  const bool in_band = read_init(init).value_or(init_info{}).codecs.starts_with("avc3");
+  auto [units, pictures] = split_configuration(locate(init, in_band ? "avc3" : "avc1").configuration);
+  units.insert(units.end(), pictures.begin(), pictures.end());
+  return units;
 }
 
 std::string parameter_set_units(std::string_view init) {

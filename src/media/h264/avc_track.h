@@ -27,6 +27,9 @@ std::vector<parameter_sets> read_configuration(std::string_view configuration);
 /// The first of those, for the only video track.
 parameter_sets read_first_stream(std::string_view init);
 
+/// Each SPS and then each PPS of the only video track. It may be an `avc3` track, which need have none.
+std::vector<std::string_view> parameter_sets_in(std::string_view init);
+
 /// Every SPS and PPS of the only video track, as an MP4 sample holds them.
 std::string parameter_set_units(std::string_view init);
 

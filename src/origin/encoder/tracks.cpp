@@ -100,12 +100,6 @@ bool same_variety(const model::track& a, const model::track& b) {
                             : a.language() == b.language() && a.channels() == b.channels();
 }
 
-/// Whether those who chose `chosen` can play `other`, and would rather have it than nothing.
-bool is_better_than_nothing(const model::track& chosen, const model::track& other) {
-  return model::are_like(chosen, other) ||
-         (model::same_format(chosen, other) && !model::is_for_accessibility(other));
-}
-
 /// The playlist that gives a run's role may come after its first seals.
 void release_mistaken_tracks(encoder_state& state, const std::vector<supplier>& suppliers) {
   for (published_track& known : *state.mutable_tracks()) {
@@ -302,7 +296,7 @@ void fill_gaps(const encoder_state& state, const std::vector<supplier>& supplier
     };
     const bool filled = borrowed(is_twin) ||
                         (from != nullptr && from->member < 0 && silenced(&from->init())) ||
-                        borrowed(is_better_than_nothing) ||
+                        borrowed(model::is_better_than_nothing) ||
                         (from == nullptr && !in_parts && silenced(former_init(state, known)));
     if (!filled) {
       track.mutable_media()->set_duration_ms(static_cast<std::uint32_t>(duration_ms(led)));
@@ -377,7 +371,7 @@ track_set take_tracks(encoder_state& state, const queued_segment& led) {
       return std::ranges::count(each.media().hashes(), led.segment->hash()) > 0 && !each.substituted();
     });
     borrow(set, 0, base);
-    set.tracks[0].set_absent(!is_better_than_nothing(set.tracks[0], base));
+    set.tracks[0].set_absent(!model::is_better_than_nothing(set.tracks[0], base));
   }
   set.first = *find_in(set.taken, [&set](const taken_segment& each) {
     return each.segment.hash() == set.tracks[0].media().hashes(0) &&

@@ -1,0 +1,92 @@
+"""What is listed is what is served."""
+import array
+import re
+import subprocess
+import time
+from pathlib import Path
+
+from encoder.rig import until
+from independent.segment import listed_numbers
+from known_issues.case import H264, PICTURE, Case
+from takeover.processes import start
+
+from .players import Player, hls_entries, playlists_in
+
+
+class ChangingTracks(Case):
+    def test_tracks_that_only_part_of_the_match_has(self) -> None:
+        self.start(sites=2, rewind_s=3600, protection={"scheme": "cbcs"})
+        edges = [edge.url for edge in self.rig.cluster.edges]
+        players = [Player(seed, self.join(f"fan-{seed}"), edges, self.get) for seed in range(4)]
+        session, silent = self.join(), self.make("silent.mp4", f"{PICTURE} -t 4 {H264}")
+        loud = self.make("loud.mp4", f"{PICTURE} -f lavfi -i sine -t 10 {H264}")
+        for source, options in (
+            (silent, "--rungs=180"),
+            (loud, "--rungs=240,180"),
+            (silent, "--rungs=180 --input-option=stream_loop=2 --end"),
+        ):
+            self.ingest(source, options)
+            newest = listed_numbers(self.get(session + "/live.m3u8").decode())[-1]
+            for player in players:
+                player.resume()
+                player.seek(max(newest - 1, 0))
+        ended = until(lambda: self.get(session + "/live.m3u8").decode(), lambda got: "ENDLIST" in got)
+        master = self.get(session + "/master.m3u8")
+        self.assertEqual(len(playlists_in(master)), 3)
+
+        sound = re.findall(r'TYPE=AUDIO.*URI="(.*)"', master.decode())[0]
+        entries = hls_entries(sound, self.get(sound))
+        self.assertEqual(list(entries), listed_numbers(ended))
+        key = self.get(f"{session}/keys/{entries[0][0].split('key=')[1]}").hex()
+        decode = f"ffmpeg -v error -xerror -decryption_key {key} -i - -ac 1 -ar 8000 -f s16le -".split()
+        heard = [
+            array.array("h", subprocess.check_output(decode, input=self.get(init) + self.get(segment)))
+            for init, segment in entries.values()
+        ]
+        self.assertRegex("".join("x" if max(each) > 100 else "." for each in heard), r"^\.+x+\.+$")
+        length_s = sum(map(float, re.findall(r"EXTINF:([\d.]+)", ended)))
+        self.assertAlmostEqual(sum(map(len, heard)) / 8000, length_s, delta=0.2)
+
+
+class Windows(Case):
+    def record(self, url: str, name: str) -> "tuple[subprocess.Popen[bytes], Path]":
+        frames = self.rig.folder / name
+        words = f"ffmpeg -nostdin -v error -i {url} -c copy -copyts -flush_packets 1 -f framecrc {frames}"
+        return start(self.rig, words.split()), frames
+
+    def frames_in(self, frames: Path) -> list[int]:
+        rows = re.findall(r"^0, +(\d+), +\d+, +(\d+),", frames.read_text() if frames.exists() else "", re.M)
+        return [int(at) // int(length) for at, length in rows]
+
+    def test_each_player_starts_where_it_asks_and_goes_on_through_a_stall_to_the_end(self) -> None:
+        self.start(rewind_s=300)
+        self.encode(164)
+        session = self.join()
+        self.get(f"{session}/{self.publish(160)}.m4s")
+        long = session + "/live.m3u8?start=0"
+        first = listed_numbers(self.get(long).decode())[0]
+        live = self.record(session + "/manifest.mpd", "live")
+        until(lambda: 159 * 20 in self.frames_in(live[1]))
+        back = self.record(session + "/manifest.mpd?start=150", "back")
+        until(lambda: 159 * 20 in self.frames_in(back[1]))
+        time.sleep(7)  # longer than any other request for a segment is held
+        self.publish(4)
+        self.upload("POST", "/end")
+        for (player, frames), number in ((live, 157), (back, 150)):
+            self.assertEqual(player.wait(60), 0)
+            self.assertEqual(self.frames_in(frames), list(range(20 * number, 20 * 164)))
+
+        ended = until(lambda: self.get(long).decode(), lambda got: "ENDLIST" in got)
+        self.assertEqual(listed_numbers(ended)[0], first + 4)
+        (replay,) = playlists_in(self.get(session + "/master.m3u8"))
+        self.assertEqual(listed_numbers(self.get(self.rig.cluster.edges[0].url + replay).decode())[0], 13)
+
+    def test_watch_saves_nothing_that_would_not_play(self) -> None:
+        self.start(protection={"scheme": "cbcs"}, rewind_s=300)
+        self.encode(3)
+        self.publish(3)
+        self.upload("POST", "/end")
+        until(lambda: "replay" in self.rig.join(self.match.path, self.rig.cluster.edges[0]))
+        done = self.command(f"watch --match {self.match.name} --segments 2 --output {self.rig.folder}/a.mp4")
+        self.assertNotEqual(done.returncode, 0)
+        self.assertIn("encrypted", done.stderr)
