@@ -83,45 +83,67 @@ class period_writer {
 
   dash_body write() && {
     const model::seal& newest = match_.newest_seal();
-    segments rest = list_of(0).segments;
-    const model::seal& oldest = *rest.front().sealed;
-    const millis start_ms = presentation_ms(oldest.period(), media_start_ms(oldest));
+    const std::vector<period_run> runs = period_runs();
+    const model::seal& oldest = *list_of(0).segments.front().sealed;
+    const millis start_ms = starts_ms(oldest) + (runs.empty() ? 0 : runs.front().later_ms);
     const millis zero_ms = options_.starts_at_zero && list_of(0).ended ? start_ms : 0;
     const track_selection offered = options_.viewer.only ? *options_.viewer.only : first_offer(oldest);
-    std::vector<segments> runs;
-    while (!rest.empty()) {
+    for (const period_run& run : runs) {
+      if (&run == &runs.back() || !options_.counts_segments) {
+        write_period(run.listed, offered, zero_ms - run.later_ms);
+      }
+    }
+    return {
+        .pieces = absl::StrSplit(text_, licence_mark),
+        .offered = offered,
+        .ended = list_of(0).ended,
+        .epoch_ms = newest.period().epoch_ms() + zero_ms,
+        .start_ms = start_ms - zero_ms,
+        .end_ms = presentation_ms(newest.period(), media_end_ms(newest)) - zero_ms,
+        .outages_ms = std::max<millis>(newest.time_ms() - newest.period().epoch_ms() - starts_ms(newest), 0) /
+                      1000 * 1000,
+        .segment_ms = usual_segment_ms(match_)};
+  }
+
+ private:
+  struct period_run {
+    segments listed;
+    millis later_ms = 0;  // than its seals say
+  };
+
+  template <class... Arguments>
+  void print(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    fmt::format_to(std::back_inserter(text_), format, std::forward<Arguments>(arguments)...);
+  }
+
+  static millis starts_ms(const model::seal& sealed) {
+    return presentation_ms(sealed.period(), media_start_ms(sealed));
+  }
+
+  /// dash.js and Shaka both stop at a hole between periods, so those before lost segments move up to close
+  /// it.
+  std::vector<period_run> period_runs() {
+    std::vector<period_run> runs;
+    for (segments rest = list_of(0).segments; !rest.empty();) {
       const segments same =
           std::ranges::equal_range(rest, rest.front().discontinuities, {}, &listed_segment::discontinuities);
       const bool lost = is_lost(same.front());
       const segments run(same.begin(),
                          std::ranges::find(same, !lost, std::bind_front(&period_writer::is_lost, this)));
       rest = rest.subspan(run.size());
-      if (!lost) {
-        runs.push_back(run);
+      if (lost) {
+        continue;
       }
-    }
-    for (const segments& run : runs) {
-      if (&run == &runs.back() || !options_.counts_segments) {
-        write_period(run, offered, zero_ms);
+      if (!runs.empty() && runs.back().listed.back().number + 1 != run.front().number) {
+        const model::seal& last = *runs.back().listed.back().sealed;
+        for (period_run& earlier : runs) {
+          earlier.later_ms +=
+              starts_ms(*run.front().sealed) - presentation_ms(last.period(), media_end_ms(last));
+        }
       }
+      runs.push_back({run});
     }
-    return {.pieces = absl::StrSplit(text_, licence_mark),
-            .offered = offered,
-            .ended = list_of(0).ended,
-            .epoch_ms = newest.period().epoch_ms() + zero_ms,
-            .start_ms = start_ms - zero_ms,
-            .end_ms = presentation_ms(newest.period(), media_end_ms(newest)) - zero_ms,
-            .outages_ms = std::max<millis>(newest.time_ms() - newest.period().epoch_ms() -
-                                               presentation_ms(newest.period(), media_start_ms(newest)),
-                                           0) /
-                          1000 * 1000,
-            .segment_ms = usual_segment_ms(match_)};
-  }
-
- private:
-  template <class... Arguments>
-  void print(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-    fmt::format_to(std::back_inserter(text_), format, std::forward<Arguments>(arguments)...);
+    return runs;
   }
 
   /// Those of the period that is being written.
@@ -178,13 +200,9 @@ class period_writer {
     const model::seal& first = *period_.front().sealed;
     const model::seal& last = *period_.back().sealed;
     const segments all = list_of(0).segments;
-    const auto is_lost_at = [&](segment_number number) {
-      const std::size_t index = number - all.front().number;
-      return index < all.size() && is_lost(all[index]);
-    };
     model::period period = last.period();
     std::string id = std::to_string(period_.front().discontinuities);
-    if (is_lost_at(first.number() - 1)) {
+    if (first.number() > all.front().number && is_lost(all[first.number() - all.front().number - 1])) {
       id += fmt::format("-{}", first.number());
       period.set_start_ms(presentation_ms(period, media_start_ms(first)));
       period.set_media_start_ms(media_start_ms(first));
@@ -192,7 +210,7 @@ class period_writer {
     const millis start_ms = static_cast<millis>(period.start_ms()) - zero_ms;
     media_start_ms_ = static_cast<millis>(period.media_start_ms()) - std::min<millis>(start_ms, 0);
     print(R"(<Period id="{}" start="{}")", id, duration_text(std::max<millis>(start_ms, 0)));
-    if (is_lost_at(last.number() + 1) || (list_of(0).ended && last.number() + 1 == match_.next())) {
+    if (list_of(0).ended && last.number() + 1 == match_.next()) {
       const millis end_ms = presentation_ms(period, media_end_ms(last)) - zero_ms + sound_overhang_ms;
       text_ += attribute("duration", duration_text(end_ms - std::max<millis>(start_ms, 0)));
     }

@@ -72,11 +72,11 @@ TEST_F(dash, lost_segments_lie_between_two_periods) {
     next.mutable_tracks(0)->set_absent(lost);
     add(2);
   }
-  EXPECT_THAT(text(), AllOf(Not(HasSubstr(R"(d="180000" r="5")")),
-                            HasSubstr(R"(<Period id="0" start="PT0.000S" duration="PT4.050S">)"),
-                            HasSubstr(R"(<S t="9000000" d="180000" r="1"/></)"),
-                            HasSubstr(R"(<Period id="0-4" start="PT8.000S">)"),
-                            HasSubstr(R"(presentationTimeOffset="9720000" startNumber="4")")));
+  EXPECT_THAT(text(),
+              AllOf(Not(HasSubstr(R"(d="180000" r="5")")), HasSubstr(R"(<Period id="0" start="PT4.000S">)"),
+                    HasSubstr(R"(<S t="9000000" d="180000" r="1"/></)"),
+                    HasSubstr(R"(<Period id="0-4" start="PT8.000S">)"),
+                    HasSubstr(R"(presentationTimeOffset="9720000" startNumber="4")")));
 }
 
 TEST_F(dash, a_rendition_that_began_in_mid_period_is_offered_only_if_inits_are_shared) {

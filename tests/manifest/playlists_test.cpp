@@ -257,14 +257,14 @@ b/live.m3u8
   EXPECT_THAT(master_of(match, "fr"), HasSubstr(R"("pt-PT",DEFAULT=YES)"));
 }
 
-TEST(playlists, a_track_is_listed_from_its_first_seal_and_marks_a_gap) {
+TEST(playlists, a_track_with_no_stand_in_has_gaps_before_it_began_and_where_it_is_missing) {
   feed::match match;
   add_segment(match);
   model::seal& sealed = add_segment(match);
   add_track(sealed, 720, 1);
   add_track(sealed, 0, 1);
   EXPECT_THAT(live_playlist(match, {1}),
-              HasSubstr("SEQUENCE:1\n#EXT-X-DISCONTINUITY-SEQUENCE:0\n#EXT-X-GAP\n"));
+              HasSubstr("SEQUENCE:0\n#EXT-X-DISCONTINUITY-SEQUENCE:0\n#EXT-X-GAP\n"));
 }
 
 TEST(playlists, each_track_of_a_multiplex_lists_its_parts_and_reports_on_the_others) {

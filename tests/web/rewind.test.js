@@ -31,8 +31,8 @@ async function openStockPlayer(t, cluster, name, playlist) {
   const [segments, reloads] = [new Set(), []];
   page.on("response", (answer) => {
     const number = answer.url().match(/(\d+)\.m4s/)?.[1];
-    // Shaka first looks into a few segments from the middle.
-    const probes = name === "Shaka" && segments.size === 0 && Number(number) >= 50;
+    // Shaka first looks for captions in the first segment, and in two later ones.
+    const probes = name === "Shaka" && segments.size <= 1 && Number(number) >= 50;
     if (answer.ok() && number && !probes) segments.add(Number(number));
     if (answer.ok() && answer.url().includes("live.m3u8")) reloads.push(answer.url());
   });

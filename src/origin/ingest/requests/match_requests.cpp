@@ -17,7 +17,7 @@
 namespace touchline::origin {
 namespace {
 
-/// How long the end waits for an encoder's staged segments to be sealed.
+/// How long the end waits for an encoder's staged segments to be sealed, and for stored events to be read.
 constexpr millis max_drain_ms = 8000;
 constexpr millis max_key_service_ms = 3000;
 
@@ -193,14 +193,31 @@ class ending final : public closing {
     if (encoder::has_segments_to_seal(head.encoders()) && age_ms() < max_drain_ms) {
       return;
     }
+    if (match.loaded_through() < match.stored_through() && age_ms() < max_drain_ms) {
+      return;
+    }
     head.mutable_encoders()->clear_staged();
     head.mutable_info()->set_ended_ms(cluster_time_ms());
     head.mutable_info()->set_segment_count(head.next());
-    if (const auto last_shown = overlay::match_tracker::restore(head.snapshot())) {
-      head.mutable_info()->set_result(last_shown->result());
-    }
-    commit(match.id(), replace_head(match, head), ended);
+    // A goal in the last moments is in no segment, and still counts.
+    const std::uint64_t feed_seq = prefix_for(
+        match, std::max(cluster_time_ms(), head.previous().time_ms() + head.previous().duration_ms()));
+    compute(context().video_worker,
+            event_applier(match, context().checkpoints.nearest(match, feed_seq), feed_seq),
+            then([this, &match, head, ended, from = match.video_at()](const event_applier::result& applied) {
+              video_head with_result = head;
+              if (const auto whole = overlay::match_tracker::restore(applied.snapshot);
+                  whole && head.next() > 0) {
+                with_result.mutable_info()->set_result(whole->result());
+              }
+              if (match.video_at() == from) {
+                commit(match.id(), replace_head(match, with_result), ended);
+              }
+            }));
   }
+
+  /// Another origin may just have confirmed a goal.
+  [[nodiscard]] freshness needs() const override { return freshness::since_request; }
 };
 
 class retirement final : public operation {
