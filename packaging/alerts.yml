@@ -128,8 +128,12 @@ groups:
           summary: "The video has a discontinuity ({{ $labels.cause }}). Check the encoder and its link."
 
       # The median, so that one slow burst does not fire it and one quick burst does not clear it.
+      # Whole HD segments take longer by their size, which is well while there is time for a lost site's too.
       - alert: TouchlineSegmentsLate
-        expr: max by (site) (quantile_over_time(0.5, touchline_delay_seconds[1m])) > 0.3
+        expr: >
+          max by (site) (quantile_over_time(0.5, touchline_delay_seconds[1m]) > 0.3
+          unless quantile_over_time(0.5, touchline_delay_seconds[1m])
+          < touchline_bytes_delay_seconds + 0.3 < 2.3 * touchline_load_share_ratio)
         for: 10s
         labels: { severity: warning }
         annotations:
@@ -163,7 +167,8 @@ groups:
 
       - alert: TouchlineNoRoomToLoseASite
         expr: >
-          sum(touchline_viewers) > sum(touchline_capacity) - max(sum by (site) (touchline_capacity))
+          sum(touchline_viewers) > sum(touchline_load_limit_with_reserve or touchline_capacity)
+          - max(sum by (site) (touchline_load_limit_with_reserve or touchline_capacity))
         for: 1m
         labels: { severity: warning }
         annotations:

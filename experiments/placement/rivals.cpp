@@ -65,6 +65,8 @@ class rival final : public placement::placement_service {
   }
 
   [[nodiscard]] bool refused_with_room() const override { return false; }
+  [[nodiscard]] std::uint32_t limit_with_reserve() const override { return capacity(); }
+  [[nodiscard]] double free_share() const override { return 1; }
 
   std::optional<node_id> redirect_unplaced(const session_claims& session, std::optional<site_id> /*avoids*/,
                                            bool /*redirected*/, std::uint64_t /*resource*/) override {

@@ -28,7 +28,7 @@ With the fix it had [44 at one edge, 7 s after the return](../the-whole-final.md
 
 ## An edge with few of the displaced
 
-This part is open. When [the crowd's simulation was tried on the real feed](../upload-to-viewer.md#the-crowd-on-the-real-feed), 18 joined where the test allows 13. The usual rig failed too, on 10 seeds of 20, so its one seed had hidden the bug.
+When [the crowd's simulation was tried on the real feed](../upload-to-viewer.md#the-crowd-on-the-real-feed), 18 joined where the test allows 13. The usual rig failed too, on 10 seeds of 20, so its one seed had hidden the bug.
 
 Each edge's counts, printed once a second, gave the cause. Three edges had taken the displaced, and had 70 to 75 viewers. The fourth had 54.
 When the share rose, its plain limit rose to 68, and it filled up. The freed room is taken out of only the limit beside guests, which an edge consults once the plain limit is used up.
@@ -38,7 +38,8 @@ Nobody is late then. But the 283 viewers no longer fit when a second site goes s
 |---|---|---|
 | None | 277 to 288 | 38 segments late, and 5 viewers still behind after 20 s |
 | Always take `any_slot` from the limit beside guests | The same, seed for seed. The easier levels of room still let joins in. | Not played |
-| [Cap every level but the reserve at that limit](../../experiments/placement/freed_room_at_every_edge.patch) | 271 or 272 | 12 late, with a longest wait of 8 s, and none behind |
+| Cap every level but the reserve at that limit | 271 or 272 | 12 late, with a longest wait of 8 s, and none behind |
 
-The last passes the edge's other simulations, but is not merged. It leaves late video that we have not traced, and it walks an edge's shards each time that its load is asked for, at a cost to joins that we have not timed.
-The test keeps its seed and its limit. The usual rig's worst seed, which admits 287, is an expected failure beside it.
+The last was not kept, since it walks an edge's shards each time that its load is asked for.
+
+**Fix.** Joins now stop at [the sum of the network's limits](returned-edge-gave-away-the-reserve.md), so one edge's free places are kept for the others' excess. The test plays the worst seed too.

@@ -40,6 +40,7 @@ void machine_summary::add(const machine_status& machine) {
 void machine_summary::add_load(const status_report& report) {
   capacity_ += report.capacity();
   limit_ += report.has_limit() ? report.limit() : report.capacity();
+  limit_with_reserve_ += report.has_limit_with_reserve() ? report.limit_with_reserve() : report.capacity();
   delay_ms_ = std::max<millis>(delay_ms_, report.delay_ms());
   if (report.short_of() != 0 && report.short_of() <= static_cast<std::uint32_t>(shortage::network)) {
     viewers_short_of_[static_cast<shortage>(report.short_of())] += report.viewers();
@@ -100,6 +101,7 @@ json machine_summary::to_json() const {
           {"viewers", viewers_},
           {"capacity", capacity_},
           {"limit", limit_},
+          {"limit_with_reserve", limit_with_reserve_},
           {"delay_ms", serving_ == 0 ? json() : json(delay_ms_)},
           {"wait_p50_ms", wait_ms(0.5)},
           {"wait_p99_ms", wait_ms(0.99)},

@@ -30,7 +30,7 @@ class machine_summary {
   /// Machines in service that lack the feed, as all do while the origins are slow or down.
   [[nodiscard]] std::uint32_t without_feed() const { return without_feed_; }
   [[nodiscard]] std::uint64_t viewers() const { return viewers_; }
-  [[nodiscard]] std::uint64_t capacity() const { return capacity_; }
+  [[nodiscard]] std::uint64_t limit_with_reserve() const { return limit_with_reserve_; }
   /// Viewers served here whose nearest site is another, by that site.
   [[nodiscard]] const std::map<site_id, std::uint64_t>& guests() const { return guests_; }
 
@@ -48,6 +48,7 @@ class machine_summary {
   std::uint32_t without_feed_ = 0;
   std::uint64_t capacity_ = 0;
   std::uint64_t limit_ = 0;
+  std::uint64_t limit_with_reserve_ = 0;
   millis delay_ms_ = 0;  // the slowest machine's
   /// For each shortage, the viewers of the machines that have it.
   std::map<shortage, std::uint64_t> viewers_short_of_;

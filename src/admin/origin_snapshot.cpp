@@ -31,7 +31,8 @@ bool fits_without_any_site(const machine_summary& network, const json& sites) {
          std::ranges::all_of(
              sites,
              [&](const json& site) {
-               return network.viewers() + site.at("capacity").get<std::uint64_t>() <= network.capacity();
+               return network.viewers() + site.at("limit_with_reserve").get<std::uint64_t>() <=
+                      network.limit_with_reserve();
              });
 }
 

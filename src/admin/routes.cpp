@@ -38,7 +38,8 @@ void serve_health(const http::response_handle& reply, const node_facts& node, bo
   if (const std::optional<millis> cluster_ms = node.time.now_ms()) {
     clocks += fmt::format("Touchline-Cluster-Time: {}\r\n", *cluster_ms);
   }
-  if (const std::string problem = node.problem(); !problem.empty()) {
+  const bool as_good_as_any = for_joins && node.only_awaits_origins && node.only_awaits_origins();
+  if (const std::string problem = node.problem(); !problem.empty() && !as_good_as_any) {
     reply.problem(503, problem, clocks);
   } else if (for_joins && node.draining && node.draining()) {
     reply.problem(503, "This edge has been drained. Use another, or run 'touchline undrain'.", clocks);

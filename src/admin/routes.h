@@ -60,6 +60,9 @@ struct node_facts {
   std::function<bool()> draining;
   /// Edges only. For a load balancer: how much it can still take, from 1 to 100.
   std::function<std::uint32_t()> weight;
+  /// Edges only. Its one problem is that no site has the feed, so its viewers would be no better off
+  /// elsewhere.
+  std::function<bool()> only_awaits_origins;
 };
 
 class routes {

@@ -73,6 +73,9 @@ status_report summarise(const std::deque<reading>& window) {
   if (now.figures.limit < now.figures.capacity) {
     report.set_limit(now.figures.limit);
   }
+  if (now.figures.limit_with_reserve < now.figures.capacity) {
+    report.set_limit_with_reserve(now.figures.limit_with_reserve);
+  }
   // The worst of the window, so that a machine near 300 ms does not change colour with every burst.
   const edge_figures& worst =
       std::ranges::max_element(window, {}, [](const reading& each) {

@@ -26,7 +26,8 @@ struct edge_figures {
   std::uint32_t viewers = 0;
   std::uint32_t capacity = 0;
   std::uint32_t limit = capacity;  // where joins stop
-  millis delay_ms = 0;             // see edge/load/load_controller.h
+  std::uint32_t limit_with_reserve = capacity;
+  millis delay_ms = 0;  // see edge/load/load_controller.h
   shortage short_of = shortage::none;
   /// Viewers served here whose nearest site is another one, by that site.
   std::map<site_id, std::uint32_t> guests;

@@ -31,8 +31,6 @@ using media::require;
 constexpr std::int64_t max_slots_per_segment = 6;
 /// EBU R 128, for a match that is silent so far.
 constexpr double usual_lufs = -23;
-/// Before kick-off a match may show a still picture, whose rate would ruin an ad.
-constexpr double min_bits_a_pixel = 0.04;
 constexpr std::uint32_t encoded_track_id = 1;
 
 /// One `trak` of one of the match's tracks.
@@ -169,9 +167,7 @@ class creative_encoder {
             "constrained-intra={:d}:chroma-qp-offset={}",
             per_slot, wanted.cabac, wanted.tools.transform_8x8, wanted.tools.constrained_intra,
             wanted.tools.chroma_qp_offsets.front());
-    const auto rate = std::max(stream.track.bits_per_s,
-                               static_cast<std::uint64_t>(min_bits_a_pixel * rendition.width *
-                                                          rendition.height * stream.samples_a_second()));
+    const std::uint64_t rate = stream.track.bits_per_s;
     std::vector<std::string> options = encoding.arguments();
     options.insert(options.end(), {"-map", "0:V:0", "-b:v", std::to_string(rate * 4 / 5), "-maxrate",
                                    std::to_string(rate * 4 / 5), "-bufsize", std::to_string(rate * 2 / 5)});

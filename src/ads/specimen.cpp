@@ -7,6 +7,7 @@
 
 #include "ads/pod.h"
 #include "media/init_format.h"
+#include "media/planned_rate.h"
 #include "media/retiming.h"
 #include "media/segment_template.h"
 #include "media/unsupported.h"
@@ -102,10 +103,8 @@ match_specimen specimen_order::assemble(const blob_table& read) const {
   match_specimen match{.takes_bands = takes_bands_};
   for (const track_id track : tracks_) {
     const std::string& hash = model::init_hash(usual_, track);
-    const model::track& listed = usual_.tracks().empty() ? usual_.sole_track() : usual_.tracks(track);
-    const std::uint64_t seen = usual_.tracks().empty() ? usual_.peak_bits_per_s() : listed.peak_bits_per_s();
     match.tracks.push_back({bytes_of(read, hash), hash, segment_of(usual_, track, read),
-                            std::max(seen, listed.stated_peak_bits_per_s())});
+                            media::planned_bits_per_s(usual_, track, bytes_of(read, hash))});
   }
   const std::string& init = bytes_of(read, model::init_hash(usual_, sound_track_));
   if (std::ranges::any_of(media::read_format(init).streams, &media::stream_format::sound)) {

@@ -95,6 +95,7 @@ void send_window::charge_segment(connection& to, std::size_t bytes, millis now_m
   const double slot_ms = static_cast<double>(bytes) * ms_per_byte(bytes);
   // A queue that holds only a few responses overflows whenever several servers send one at once.
   to.cap_pace(slot_ms > pace_lead_ms ? std::optional(1 / ms_per_byte(bytes)) : std::nullopt);
+  slot_ms_per_byte_ = ms_per_byte(bytes);
   // Turns that came while the hypervisor had this core are made up for.
   paced_until_ms_ = std::max(paced_until_ms_, static_cast<double>(now_ms) - model_.host_delay_ms()) + slot_ms;
 }
@@ -214,7 +215,13 @@ bool send_window::take_spare(std::size_t bytes) {
 void send_window::note_wait(millis now_ms) {
   model_.waited(now_ms);
   const millis since_ms = now_ms - std::exchange(shut_ms_, now_ms);
-  const std::uint64_t bytes = stats_.bytes - std::exchange(bytes_when_shut_, stats_.bytes);
+  std::uint64_t bytes = stats_.bytes - std::exchange(bytes_when_shut_, stats_.bytes);
+  // Behind the stated pace, bytes leave at that pace. Those that were handed over meanwhile would say less,
+  // since a short queue waits for a response that was handed over before it formed.
+  if (least_ms_per_byte_ > 0 && slot_ms_per_byte_ <= least_ms_per_byte_ &&
+      static_cast<double>(now_ms) < paced_until_ms_) {
+    bytes = std::llround(static_cast<double>(since_ms) / least_ms_per_byte_);
+  }
   if (since_ms < util::running_clock::max_turn_ms) {
     stats_.waited_ms += since_ms;
     stats_.bytes_while_waiting += bytes;

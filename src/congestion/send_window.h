@@ -165,6 +165,7 @@ class send_window {
   millis idle_from_ms_ = 0;  // with nothing more sent, nothing is in flight from then on
   millis trip_ms_ = 0;       // of the newest probe
   double paced_until_ms_ = 0;
+  double slot_ms_per_byte_ = 0;  // the pace of the last segment
   double heads_until_ms_ = 0;
   double spare_until_ms_ = 0;
   double longest_head_ms_ = std::numeric_limits<double>::infinity();  // of the pace, for each

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "io/listener.h"
 
@@ -24,9 +25,7 @@ bool should_move_on(const edge_context& edge, const session_claims& session) {
 }
 
 std::uint32_t balancer_weight(const edge_context& edge) {
-  const std::uint64_t limit = edge.placement.limit();
-  const std::uint64_t room = limit - std::min<std::uint64_t>(limit, edge.viewers.count());
-  return std::clamp<std::uint64_t>(100 * room / std::max(edge.placement.capacity(), 1U), 1, 100);
+  return std::max<std::uint32_t>(std::lround(100 * edge.placement.free_share()), 1);
 }
 
 balancer_agent::balancer_agent(io::loop& loop, const std::string& host_and_port,

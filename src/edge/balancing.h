@@ -25,7 +25,7 @@ void refuse_newcomer(const http::response_handle& reply);
 /// room.
 bool should_move_on(const edge_context& edge, const session_claims& session);
 
-/// The percentage of its capacity that a ready edge can still take. It is at least 1: a balancer whose edges
+/// A ready edge's free_share(), in percent. It is at least 1: a balancer whose edges
 /// all said 0 would turn away a lost site's players, for whom each edge keeps a reserve.
 std::uint32_t balancer_weight(const edge_context& edge);
 

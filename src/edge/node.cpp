@@ -221,6 +221,11 @@ class node final : viewer_link {
     return edge_.placement.should_be_avoided() ? painter_problem() : "";
   }
 
+  [[nodiscard]] bool only_awaits_origins() const {
+    return !feed_->current() && !edge_.outage.cut_off() && feed_->confirmed_ms() && session_store_->ready() &&
+           !status_.missed_a_rotation() && !edge_.placement.should_be_avoided();
+  }
+
   admin::node_facts facts(const cluster::cluster_clock& time) {
     return {.problem = [this] { return problem(); },
             .time = time,
@@ -240,7 +245,8 @@ class node final : viewer_link {
                   });
                 },
             .draining = [this] { return edge_.view.leaving(); },
-            .weight = [this] { return balancer_weight(edge_); }};
+            .weight = [this] { return balancer_weight(edge_); },
+            .only_awaits_origins = [this] { return only_awaits_origins(); }};
   }
 
   [[nodiscard]] admin::edge_figures figures() const {
@@ -250,6 +256,7 @@ class node final : viewer_link {
     return {.viewers = edge_.viewers.count(),
             .capacity = edge_.placement.capacity(),
             .limit = edge_.placement.limit(),
+            .limit_with_reserve = edge_.placement.limit_with_reserve(),
             .delay_ms = core_.load().delay_ms(),
             .short_of = core_.load().short_of(),
             .guests = std::move(guests),

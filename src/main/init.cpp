@@ -9,6 +9,7 @@
 #include "cluster/config/settings_edits.h"
 #include "ctl/cluster_layout.h"
 #include "ctl/host_plan.h"
+#include "ctl/public_host.h"
 #include "main/command.h"
 #include "util/files.h"
 
@@ -23,6 +24,7 @@ struct init_options {
   std::uint32_t numbered_sites = 0;
   std::vector<std::string> hosts;
   std::pair<double, double> rtt_ms{10, 80};
+  std::optional<double> link_mbit_s;
   bool add = false;
   bool again = false;
   bool shared_hosts = false;
@@ -52,6 +54,25 @@ void check_spread(const init_options& options, const cluster::settings_file& fil
   }
 }
 
+/// An edge that has to estimate its link's rate can admit too many.
+void require_link_rate(const cluster::settings_file& file) {
+  std::vector<std::string> hosts;
+  for (const cluster::node_section& node : file.nodes) {
+    hosts.push_back(node.host);
+  }
+  if (const std::size_t scheme = file.shared_url.find("//"); scheme != std::string::npos) {
+    const std::string rest = file.shared_url.substr(scheme + 2);
+    hosts.push_back(rest.substr(0, rest.find_first_of(":/")));
+  }
+  if (const auto reached = std::ranges::find_if(hosts, ctl::looks_public); reached != hosts.end()) {
+    throw std::runtime_error(
+        fmt::format("viewers can reach {}, so give --link-mbit-s, which is what one edge's link carries to "
+                    "them. Give 0 if "
+                    "you will state link_mbit_s for each site or node in the settings",
+                    *reached));
+  }
+}
+
 /// Every interface, unless all hosts are loopback. Only a socket for IPv6 takes both families.
 std::string default_listen(const cluster::settings_file& file) {
   if (std::ranges::all_of(file.nodes, cluster::is_loopback, &cluster::node_section::host)) {
@@ -67,6 +88,10 @@ cluster::settings_file create(const init_options& options, const ctl::host_plan&
   file.path = path;
   ctl::apply_plan(plan, file);
   check_spread(options, file);
+  if (!options.link_mbit_s) {
+    require_link_rate(file);
+  }
+  file.link_mbit_s = options.link_mbit_s.value_or(0);
   if (file.listen.empty()) {
     file.listen = default_listen(file);
   }
@@ -172,6 +197,9 @@ int run(const init_options& options) {
       !std::ranges::all_of(plan.sites, [](const auto& site) { return site.place.has_value(); })) {
     fmt::print("New sites without @X,Y were placed at random. Set their x and y before the first start.\n");
   }
+  if (!options.add && !options.link_mbit_s && !default_listen(file).empty()) {
+    fmt::print("Set link_mbit_s before viewers come. Edges that must estimate it can admit too many.\n");
+  }
   fmt::print(
       "Copy {} and hosts/HOST/keys to each {}host, and run there:\n  touchline start --settings {} --host "
       "HOST\n",
@@ -192,8 +220,8 @@ void declare_new_cluster_options(CLI::App& app, init_options& options, CLI::Opti
            app.add_option("--etcd", file.etcd.endpoints, "URLs of an existing etcd")->delimiter(','),
            app.add_option("--capacity", file.capacity, "Viewers that one edge admits (what its cores allow)"),
            app.add_option("--threads", file.threads, "Threads of one edge (its share of the host's cores)"),
-           app.add_option("--link-mbit-s", file.link_mbit_s,
-                          "What one edge's link carries to viewers (it reads its card, and estimates)"),
+           app.add_option("--link-mbit-s", options.link_mbit_s,
+                          "What one edge's link carries to viewers. Public hosts require it"),
            app.add_option("--burst-mbit-s", file.burst_mbit_s,
                           "Caps the pace of an edge's responses (it finds its own)"),
            app.add_option(
@@ -247,9 +275,9 @@ action declare(CLI::App& app) {
   app.add_flag("--again", options->again, "Add them although an earlier addition was the same")->needs(add);
   declare_new_cluster_options(app, *options, add->excludes(sites));
   app.footer(R"(Examples:
-  touchline init --dir live --origins o1,o2,o3 --site london=a1,a2@0,0 --site paris=b1,b2@8,-6 --site oslo=c1,c2@9,22
-  touchline init --dir big --origins o1,o2,o3 --sites 40 --machines 25 --hosts edge{1..120}
-  touchline init --dir wide --origins eu=o1,us=o2,asia=o3 --origin-rtt-ms 150 --sites 5 --hosts edge{1..5}
+  touchline init --dir live --link-mbit-s 10000 --origins o1,o2,o3 --site london=a1,a2@0,0 --site paris=b1,b2@8,-6 --site oslo=c1,c2@9,22
+  touchline init --dir big --link-mbit-s 25000 --origins o1,o2,o3 --sites 40 --machines 25 --hosts edge{1..120}
+  touchline init --dir wide --link-mbit-s 10000 --origins eu=o1,us=o2,asia=o3 --origin-rtt-ms 150 --sites 5 --hosts edge{1..5}
   touchline init --dir live --add --site london=a3)");
   return [options] { return run(*options); };
 }

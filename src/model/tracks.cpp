@@ -112,6 +112,7 @@ seal seal_of_track(const seal& sealed, track_id id) {
     one.set_media_time(media.media_time());
     *one.mutable_retimings() = media.retimings();
     one.set_peak_bits_per_s(sealed.tracks(id).peak_bits_per_s());
+    *one.mutable_rates() = sealed.tracks(id).rates();
   }
   return one;
 }

@@ -1,5 +1,7 @@
 #include "placement/admission_controller.h"
 
+#include <cmath>
+
 #include "model/tunables.h"
 #include "util/assert.h"
 #include "util/bytes.h"
@@ -50,6 +52,9 @@ std::optional<session_id> admission_controller::admit(const admission_request& v
       (viewer.avoids_impaired && machine_.painter() == painter_state::impaired)) {
     return std::nullopt;
   }
+  if (viewer.joining && !network_has_room()) {
+    return std::nullopt;
+  }
   if (wanted == need::roomy) {
     optional_moves_.spend(clock_.now_ms());
   }
@@ -59,13 +64,34 @@ std::optional<session_id> admission_controller::admit(const admission_request& v
   } else {
     movers_.push_back({session.session, clock_.now_ms() + move_within_ms});
   }
-  machine_.reserve({.session = session, .choice = viewer.choice, .avoids = viewer.avoids}, viewer.joining);
+  // One who is given a place in the reserve is still displaced, so it moves on when there is a better one.
+  machine_.reserve({.session = session,
+                    .choice = viewer.choice,
+                    .displaced = wanted == need::reserve,
+                    .avoids = viewer.avoids},
+                   viewer.joining);
   TOUCHLINE_ASSERT(machine_.viewer_count() <= bounds_.capacity());
   return session.session;
 }
 
+void admission_controller::set_network(const load& network, const load& own, std::uint32_t edges) {
+  // The viewers of absent machines are in the room that was kept for them, so those machines' limits stand.
+  const double whole = (1 - machine_.freed_share()) * edges / std::max(network.machines, 1U);
+  mean_limit_ = static_cast<std::int64_t>(network.limit / std::max(network.machines, 1U));
+  others_room_ = std::llround(static_cast<double>(network.limit) * std::max(whole, 1.0)) - network.viewers -
+                 (static_cast<std::int64_t>(own.limit) - own.viewers);
+}
+
+bool admission_controller::network_has_room() const {
+  // An empty machine's own limit is for the dearest match, which may not be what people watch.
+  const std::int64_t viewers = machine_.viewer_count();
+  return others_room_ + std::max<std::int64_t>(fitting(), viewers == 0 ? mean_limit_ : 0) > viewers;
+}
+
 load admission_controller::own_load() const {
   load own = own_places();
+  own.limit = own.machines > 0 || own.bound > 0 ? fitting() : 0;
+  own.link_mbit_s = own.machines * std::llround(machine_.link_mbit_s());
   own.full_links = own.link_room < 0 ? 1 : 0;
   const painter_state painter = machine_.painter();
   own.sound = painter == painter_state::sound ? own.machines : 0;
@@ -87,7 +113,11 @@ load admission_controller::own_places() const {
   const std::uint32_t slots = under(most);
   const std::uint32_t bound = std::min(bounds_.bound(), most);
   if (machine_.joins_must_wait()) {
-    return {.viewers = viewers, .bound = bound, .machines = 1, .link_room = machine_.link_room()};
+    return {.viewers = viewers,
+            .bound = bound,
+            .machines = 1,
+            .room = {0, 0, 0, 0, under(machine_.limit_with_reserve())},
+            .link_room = machine_.link_room()};
   }
   if (!machine_.serving()) {
     return {.viewers = viewers, .bound = bound, .room = {0, 0, 0, slots}};
@@ -114,6 +144,9 @@ void admission_controller::find_home_shards() {
 
 void admission_controller::show_capacity() const {
   const bool in_service = map_.node(map_.self()).state() == cluster::active;
+  util::gauge("touchline_load_limit_with_reserve",
+              "Viewers that this machine can carry once others are lost: none while it is out of service.")
+      .Set(in_service ? std::min(machine_.limit_with_reserve(), bounds_.capacity()) : 0);
   util::gauge("touchline_capacity", "Viewers that this machine admits: none while it is out of service.")
       .Set(in_service ? bounds_.capacity() : 0);
 }
@@ -130,6 +163,7 @@ void admission_controller::measure() {
   bounds_.observe(window, machine_.viewer_count());
   bound_gauge().Set(bound());
   limit_gauge_.Set(limit());
+  show_capacity();
   if (bounds_.bound() < before) {
     log::warn("running late, so the load bound falls",
               {{"bound", bounds_.bound()}, {"join_limit", limit()}, {"late_ms", window.late_ms}});

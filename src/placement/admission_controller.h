@@ -41,6 +41,17 @@ class admission_controller {
     machine_.set_others_link_room(viewers, on_full_links);
   }
 
+  void set_link_rates(const std::vector<double>& mbit_s) { machine_.set_link_rates(mbit_s); }
+  /// The sum of all machines that report, this one's `own` included, and how many edges the network should
+  /// have.
+  void set_network(const load& network, const load& own, std::uint32_t edges);
+
+  /// Room is signed: the viewers that one machine has too many need the free places of others.
+  [[nodiscard]] bool network_has_room() const;
+  /// Viewers who turn up beyond this are sent on. Its files allow twice its capacity.
+  [[nodiscard]] std::uint64_t most_carried() const {
+    return std::min<std::uint64_t>(machine_.limit_with_slack(), 2ULL * bounds_.capacity());
+  }
   [[nodiscard]] load own_load() const;
   [[nodiscard]] const adaptive_limit& bounds() const { return bounds_; }
   /// Where joins stop.
@@ -59,6 +70,7 @@ class admission_controller {
   };
 
   [[nodiscard]] load own_places() const;
+  [[nodiscard]] std::uint32_t fitting() const { return std::min(bounds_.capacity(), machine_.fitting()); }
   void release_no_shows();
   void find_home_shards();
   void show_capacity() const;
@@ -73,6 +85,8 @@ class admission_controller {
   std::vector<shard_id> home_shards_;
   std::deque<expected> movers_;
   std::size_t joins_ = 0;
+  std::int64_t others_room_ = 0;
+  std::int64_t mean_limit_ = 0;
   util::timer measurer_;
   prometheus::Gauge& limit_gauge_ = util::gauge("touchline_load_limit", "Viewers at which joins stop here.");
 };

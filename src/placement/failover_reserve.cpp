@@ -53,17 +53,19 @@ class fault_domains {
   [[nodiscard]] bool two_at_once() const { return sites_.size() >= 5; }
   [[nodiscard]] domain of(node_id machine) const { return by_site() ? map_.node(machine).site() : machine; }
 
-  [[nodiscard]] double least_surviving() const {
+  /// With no `weights`, by node, all edges count alike.
+  [[nodiscard]] double least_surviving(const std::vector<double>& weights = {}) const {
     std::map<domain, double> machines;
+    double all = 0;
     for (const node_id edge : edges_) {
-      ++machines[of(edge)];
+      const double weight = weights.empty() ? 1 : weights[edge];
+      machines[of(edge)] += weight;
+      all += weight;
     }
     std::vector<double> sizes;
     std::ranges::transform(machines, std::back_inserter(sizes), [](const auto& each) { return each.second; });
     std::ranges::sort(sizes, std::greater{});
-    return sizes.size() < 2
-               ? 1
-               : 1 - ((sizes[0] + (two_at_once() ? sizes[1] : 0)) / static_cast<double>(edges_.size()));
+    return sizes.size() < 2 ? 1 : 1 - ((sizes[0] + (two_at_once() ? sizes[1] : 0)) / all);
   }
 
  private:
@@ -201,6 +203,13 @@ void failover_reserve::update() {
     stock_shares_ = worst_has_come ? std::vector<double>()
                                    : stock_shares_of(loss_model(map_, serving), map_.map().nodes_size());
   }
+}
+
+double failover_reserve::for_sizes(const std::vector<double>& sizes) const {
+  const fault_domains serving(map_, is_serving);
+  const bool known = std::ranges::all_of(
+      serving.edges(), [&](node_id edge) { return edge < sizes.size() && sizes[edge] > 0; });
+  return known && surviving_ < 1 ? std::min(serving.least_surviving(sizes) / surviving_, 1.0) : 1;
 }
 
 double failover_reserve::share(node_id edge, double stock_share) const {

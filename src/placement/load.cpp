@@ -22,6 +22,8 @@ load& load::operator+=(const load& other) {
   full_links += other.full_links;
   sound += other.sound;
   impaired += other.impaired;
+  limit += other.limit;
+  link_mbit_s += other.link_mbit_s;
   std::ranges::transform(room, other.room, room.begin(), std::plus{});
   return *this;
 }
@@ -35,6 +37,8 @@ wire::load to_wire(const load& known) {
   message.set_full_links(known.full_links == 1 && known.link_room < 0 ? 0 : known.full_links);
   message.set_sound(known.sound);
   message.set_impaired(known.impaired);
+  message.set_limit(std::min<std::uint64_t>(known.limit, UINT32_MAX));
+  message.set_link_mbit_s(known.link_mbit_s);
   message.mutable_room()->Add(known.room.begin(), known.room.end());
   return message;
 }
@@ -49,6 +53,8 @@ load from_wire(const wire::load& message) {
              .impaired = message.impaired()};
   std::copy_n(message.room().begin(), std::min<std::size_t>(message.room_size(), need_count),
               known.room.begin());
+  known.limit = message.has_limit() ? message.limit() : known.viewers + known.room_for(need::any_slot);
+  known.link_mbit_s = message.link_mbit_s();
   return known;
 }
 

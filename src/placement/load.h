@@ -32,6 +32,8 @@ struct load {
   /// Machines that have passed a trial of their painter, and that have failed it. See viewer_host.
   std::uint32_t sound = 0;
   std::uint32_t impaired = 0;
+  std::uint64_t limit = 0;        // the viewers who fit beside the room for lost sites. There may be more.
+  std::uint64_t link_mbit_s = 0;  // as stated
 
   [[nodiscard]] std::uint32_t room_for(need wanted) const {
     return room.at(static_cast<std::size_t>(wanted));

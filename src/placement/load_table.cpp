@@ -147,7 +147,32 @@ void load_table::publish() {
     notes_.tell_origins(cluster::topic::placement, to_wire(of_own_site()).SerializeAsString());
   }
   pass_on_link_room(own);
+  pass_on_network_room();
+  if (rounds_ % rounds_per_repeat == 0) {
+    pass_on_link_rates();
+  }
   ++rounds_;
+}
+
+void load_table::pass_on_network_room() {
+  const auto edges = std::ranges::count_if(map_.map().nodes(), [](const cluster::node_entry& node) {
+    return node.role() == cluster::edge && node.state() != cluster::removed && !node.unstarted();
+  });
+  admission_.set_network(of_network(), admission_.own_load(), edges);
+}
+
+void load_table::pass_on_link_rates() {
+  link_rates_.resize(map_.map().nodes_size());
+  for (site_id site = 0; site < static_cast<site_id>(map_.map().sites_size()); ++site) {
+    const hint* about = fresh_hint(site);
+    const load of_site = about != nullptr ? about->known : load{};
+    for (const node_id machine : map_.machines_of(site)) {
+      if (const load known = site == map_.own_site() ? of_peer(machine) : of_site; known.machines > 0) {
+        link_rates_[machine] = static_cast<double>(known.link_mbit_s) / known.machines;
+      }
+    }
+  }
+  admission_.set_link_rates(link_rates_);
 }
 
 void load_table::pass_on_link_room(const load& own) {
@@ -188,6 +213,7 @@ void load_table::read_broadcast(std::string_view bytes) {
       about.heard_ms = broadcast_ms_;
     }
   }
+  pass_on_network_room();
 }
 
 void load_table::watch_for_faults() {

@@ -53,6 +53,8 @@ class load_table {
 
   void publish();
   void pass_on_link_room(const load& own);
+  void pass_on_network_room();
+  void pass_on_link_rates();
   [[nodiscard]] bool reports_for_site() const;
   void read_broadcast(std::string_view bytes);
   void watch_for_faults();
@@ -68,6 +70,7 @@ class load_table {
   std::optional<millis> broadcast_ms_;
   millis unsettled_until_ms_ = 0;
   load published_;
+  std::vector<double> link_rates_;  // by node, as last heard
   std::uint64_t rounds_ = 0;
   util::timer publisher_;
 };

@@ -13,9 +13,6 @@
 namespace touchline::placement {
 namespace {
 
-/// Displaced viewers may fill a machine to this many times its join limit before they are redirected.
-constexpr double reserve_factor = 2;
-
 constexpr int min_retry_s = 2;
 constexpr int min_retry_spread_s = 6;
 constexpr int max_retry_spread_s = 28;
@@ -48,6 +45,13 @@ plan join_plan_for_full_network() {
           {.wanted = need::slot, .late_sites_only = true},
           {.wanted = need::on_time, .rate_limited = true},
           {.wanted = need::any_slot, .own_site_only = true, .accepts_impaired = true}};
+}
+
+/// Some machines may have free places, but others' excess needs them. Only one that a viewer has just left
+/// knows better.
+plan join_plan_without_room() {
+  return {{.wanted = need::any_slot, .own_site_only = true, .accepts_impaired = true},
+          {.wanted = need::any_slot, .doubts_hints = true, .accepts_impaired = true}};
 }
 
 class bounded_placement final : public placement_service {
@@ -96,8 +100,9 @@ class bounded_placement final : public placement_service {
     const bool leaving = state == cluster::draining || state == cluster::removed;
     if (leaving) {
       to = failover_.successor(session.session, avoids);
-    } else if (!redirected && machine_.viewer_count() >= reserve_factor * limit()) {
+    } else if (!redirected && machine_.viewer_count() >= admission_.most_carried()) {
       to = failover_.overflow(session.session, avoids, need::slot);
+      to = to ? to : failover_.overflow(session.session, avoids, need::reserve);
     }
     // A stock player brings every part back here, and only the same request coming back is a loop.
     if (to && failover_.may_redirect(session.session, leaving ? resource : 0)) {
@@ -148,6 +153,15 @@ class bounded_placement final : public placement_service {
   }
   [[nodiscard]] std::uint32_t capacity() const override { return admission_.bounds().capacity(); }
   [[nodiscard]] std::uint32_t limit() const override { return admission_.limit(); }
+  [[nodiscard]] std::uint32_t limit_with_reserve() const override {
+    return std::min(machine_.limit_with_reserve(), capacity());
+  }
+  [[nodiscard]] double free_share() const override {
+    const load network = loads_.of_network();
+    const double own = limit();
+    return std::max(own - machine_.viewer_count(), 0.0) /
+           std::max({own, static_cast<double>(network.limit) / std::max(network.machines, 1U), 1.0});
+  }
   [[nodiscard]] std::uint32_t bound() const override { return admission_.bound(); }
 
  private:
@@ -165,11 +179,19 @@ class bounded_placement final : public placement_service {
         place(join);
       } else {
         count_refusal();
-        refused_with_room_ = loads_.may_have_room(machine_.network_is_full() ? need::roomy : need::slot);
+        refused_with_room_ = admission_.network_has_room() &&
+                             loads_.may_have_room(machine_.network_is_full() ? need::roomy : need::slot);
         join.done(std::nullopt);
         refused_with_room_ = false;
       }
     });
+  }
+
+  [[nodiscard]] plan plan_for_join() const {
+    if (machine_.network_is_full()) {
+      return join_plan_for_full_network();
+    }
+    return admission_.network_has_room() ? join_plan(loads_.own_site_is_late()) : join_plan_without_room();
   }
 
   void place(const pending_join& join) {
@@ -180,9 +202,7 @@ class bounded_placement final : public placement_service {
         .connected = true,
         .key = random_(),
         .owner = surge_.fills_loop() ? map_.self() : machine_.owner_of(join.match, join.choice)};
-    const plan passes =
-        machine_.network_is_full() ? join_plan_for_full_network() : join_plan(loads_.own_site_is_late());
-    search_.find(joiner, passes, {}, [this, join](std::optional<placed> found) {
+    search_.find(joiner, plan_for_join(), {}, [this, join](std::optional<placed> found) {
       if (!found && machine_.joins_must_wait()) {
         queue(join);  // others' joins came in during the search
         return;

@@ -52,7 +52,14 @@ class viewer_host {
   [[nodiscard]] virtual bool needs_painter(match_id /*match*/) const { return false; }
   /// The viewers that its loop and the network can serve within the promise, whatever its capacity says.
   [[nodiscard]] virtual std::uint32_t limit() const = 0;
-  /// The same with the room that it keeps for lost sites.
+  /// The same, but it does not count viewers as fitting merely because they are here.
+  [[nodiscard]] virtual std::uint32_t fitting() const { return limit(); }
+  /// As failover_reserve::freed().
+  [[nodiscard]] virtual double freed_share() const { return 0; }
+  /// Its link's stated rate, and those of all edges by node, as last heard. 0 is unknown.
+  [[nodiscard]] virtual double link_mbit_s() const { return 0; }
+  virtual void set_link_rates(const std::vector<double>& /*mbit_s*/) {}
+  /// Its limit with the room that it keeps for lost sites.
   [[nodiscard]] virtual std::uint32_t limit_with_reserve() const { return limit(); }
   /// Viewers whose own machines are lost take that room, so they keep no joiner from the place of one who has
   /// left. This is where such joins stop.
@@ -90,6 +97,9 @@ class viewer_host {
   virtual void move(const session_id& session, node_id to) = 0;
   /// The viewer is no longer displaced: it stays here.
   virtual void settle(const session_id& session) = 0;
+  /// A displaced viewer stops avoiding the site that it left, if that has since been seen to have had a
+  /// fault.
+  virtual void review_avoidance(const session_id& /*session*/) {}
   /// The viewer has a place elsewhere. Frees the one here, if any, unless it has a request held here or has
   /// made one within a segment's time.
   virtual void release(const session_id& session) = 0;
@@ -143,6 +153,10 @@ class placement_service {
   [[nodiscard]] virtual std::uint32_t capacity() const = 0;
   /// Where joins stop: the capacity, or fewer if the loop or the network is short.
   [[nodiscard]] virtual std::uint32_t limit() const = 0;
+  /// What it can carry once others are lost.
+  [[nodiscard]] virtual std::uint32_t limit_with_reserve() const = 0;
+  /// Its free places, as a part of its limit or of the mean edge's, whichever is higher.
+  [[nodiscard]] virtual double free_share() const = 0;
   /// The viewers that it can serve on time: the capacity, or fewer while it is running late.
   [[nodiscard]] virtual std::uint32_t bound() const = 0;
 };

@@ -85,6 +85,8 @@ void rebalancer::tick() {
     drain();
     return;
   }
+  has_displaced_ =
+      has_displaced_ || (ticks_ % ticks_per_second == 0 && machine_.viewer_count() > admission_.limit());
   // Looking through every slot is work too, so a slow machine does it only once a second.
   if (has_displaced_ && (machine_.on_time() || ticks_ % ticks_per_second == 0)) {
     relocate_displaced();
@@ -148,7 +150,7 @@ void rebalancer::release_at_returned_machines() {
 void rebalancer::drain() {
   for (const viewer_slot& viewer : slots_where([](const viewer_slot&) { return true; })) {
     if (viewer.movable) {
-      if (!start(viewer, reason::drain, {{need::on_time}, {need::slot}, last_resort}) &&
+      if (!start(viewer, reason::drain, {{need::on_time}, {need::slot}, last_resort, {need::reserve}}) &&
           !searching_.empty()) {
         return;
       }
@@ -184,6 +186,10 @@ void rebalancer::relocate_displaced() {
   const plan relief = relief_plan(loads_.of_own_site());
   bool hopeful = true;
   for (const viewer_slot& viewer : displaced) {
+    const bool has_landed = clock_.now_ms() - viewer.since_ms >= settle_after_ms;
+    if (has_landed && viewer.avoids) {
+      machine_.review_avoidance(viewer.session.session);
+    }
     if (hopeful && over_bound + over_reserve > 0 && viewer.movable) {
       plan passes = over_limit > 0 ? plan{{need::on_time}, {need::slot}, last_resort} : relief;
       if (over_reserve > 0) {
@@ -193,8 +199,7 @@ void rebalancer::relocate_displaced() {
       over_reserve -= hopeful && over_reserve > 0 ? 1 : 0;
       over_bound -= hopeful && over_bound > 0 ? 1 : 0;
       over_limit -= hopeful && over_limit > 0 ? 1 : 0;
-    } else if (over_limit + over_reserve == 0 && searching_.empty() &&
-               clock_.now_ms() - viewer.since_ms >= settle_after_ms) {
+    } else if (over_limit + over_reserve == 0 && searching_.empty() && has_landed) {
       machine_.settle(viewer.session.session);
     }
   }

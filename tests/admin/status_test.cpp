@@ -489,6 +489,13 @@ TEST_F(Status, AnAudienceThatNeedsEverySiteIsAProblem) {
   EXPECT_THAT(snapshot()["problems"].dump(), HasSubstr("would not fit"));
 }
 
+TEST_F(Status, AnAudienceMustFitTheLinksAndProcessorsThatWouldRemain) {
+  others[1].set_viewers(30);
+  others[1].set_limit_with_reserve(29);
+  run_with_all(5);
+  EXPECT_THAT(snapshot()["problems"].dump(), HasSubstr("would not fit"));
+}
+
 TEST_F(Status, AnEdgeStandsDownOnlyForKeysThatTheOriginsRequire) {
   origin_keys = {.generation = 4, .required_generation = 1};
   edge_keys.generation = 1;

@@ -24,6 +24,18 @@ TEST(Specimen, TheFirstCreativeWaitsForALengthThatMostSegmentsHave) {
   EXPECT_EQ(usual_ms({}, {1200, 2000, 2000, 2000, 400}), 2000);
 }
 
+TEST(Specimen, AdsAreEncodedWithinThePlannedRate) {
+  model::seal sealed;
+  sealed.set_init_hash("init");
+  sealed.set_base_hash("base");
+  sealed.set_peak_bits_per_s(3'000'000);
+  sealed.mutable_rates()->set_latest(8000);
+  sealed.mutable_rates()->set_sustained(1'100'000);
+  const match_specimen made =
+      specimen_order({}, {sealed}).assemble({{"init", share("")}, {"base", share("")}});
+  EXPECT_EQ(made.tracks.at(0).bits_per_s, 1'100'000);
+}
+
 TEST(Specimen, ALaterCreativeKeepsTheLengthOfTheFirstWhileAnySegmentHasIt) {
   model::catalogue choices;
   choices.mutable_advertising()->set_slots_per_segment(2);

@@ -347,6 +347,24 @@ tests:
           - { labels: '{alertname="TouchlineJoinsRefused"}', value: 1 }
           - { labels: '{alertname="TouchlineNoRoomToLoseASite"}', value: 1 }
 
+  - name: links limit the audience, and whole segments take their usual time
+    interval: 10s
+    input_series:
+      - { series: 'touchline_origin_current{node="origin0", role="origin"}', values: 3x60 }
+      - { series: 'touchline_delay_seconds{node="s0-m0", site="s0"}', values: 1.2x20 }
+      - { series: 'touchline_bytes_delay_seconds{node="s0-m0", site="s0"}', values: 1.1x20 }
+      - { series: 'touchline_load_share_ratio{node="s0-m0", site="s0"}', values: 0.67x20 }
+      - { series: 'touchline_viewers{node="s0-m0", site="s0"}', values: 84x20 }
+      - { series: 'touchline_capacity{node="s0-m0", site="s0"}', values: 4000x20 }
+      - { series: 'touchline_capacity{node="s1-m0", site="s1"}', values: 4000x20 }
+      - { series: 'touchline_load_limit_with_reserve{node="s0-m0", site="s0"}', values: 47x20 }
+      - { series: 'touchline_load_limit_with_reserve{node="s1-m0", site="s1"}', values: 47x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="TouchlineNoRoomToLoseASite"}', value: 1 }
+
   - name: the delay is in the network, where the edge's own waits do not show it
     interval: 10s
     input_series:

@@ -39,6 +39,20 @@ class OperatorsFolder : public ::testing::Test {
   fs::path live = folder.path() / "live";
 };
 
+TEST(Init, RequiresALinksRateForHostsThatViewersCanReach) {
+  const auto init = [](std::vector<std::string> words) {
+    const scratch_folder folder;
+    words.insert(words.begin(), {"init", "--dir", folder.path(), "--origins", "o1,o2,o3", "--site"});
+    return run_program(words).status;
+  };
+  EXPECT_EQ(init({"a=192.0.2.1"}), 1);
+  EXPECT_EQ(init({"a=a1", "--shared-url", "https://live.pitchside.tv"}), 1);
+  EXPECT_EQ(init({"a=a1.pitchside.tv"}), 1);
+  EXPECT_EQ(init({"a=192.0.2.1", "--link-mbit-s", "1000"}), 0);
+  EXPECT_EQ(init({"a=192.0.2.1", "--link-mbit-s", "0"}), 0);
+  EXPECT_EQ(init({"a=10.0.0.1"}), 0);
+}
+
 TEST_F(OperatorsFolder, RotationsAtOnceAreAllRecorded) {
   const std::vector<std::string> secrets{"member_secret", "session_key", "mesh_key", "operator_token",
                                          "publisher_token"};

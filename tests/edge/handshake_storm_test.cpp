@@ -29,6 +29,20 @@ TEST(handshake_storm, four_thousand_viewers_a_core_can_if_they_keep_their_standb
   EXPECT_EQ(late_when_all_reconnect(400, false), 0);
 }
 
+TEST(handshake_storm, edges_with_no_capacity_set_admit_only_as_many_as_can_all_reconnect) {
+  simulated_crowd crowd({.sites = 3, .all_shards = true});
+  crowd.servers.set_costs(costs);
+  for (simulated_edge& each : crowd.servers.edges) {
+    each.core.load().keep_time_for_reconnecting(true);
+  }
+  crowd.join(3 * 400, 16'000);
+  crowd.run_s(20);
+  EXPECT_GT(crowd.admitted, 3 * 180);
+  crowd.reset_all_connections();
+  const auto seen = crowd.run_s(8);
+  EXPECT_EQ(seen.late + seen.behind, 0) << seen;
+}
+
 TEST(handshake_storm, known_issue_four_thousand_viewers_a_core_who_lose_them_too_cannot) {
   const std::uint64_t late = late_when_all_reconnect(400, true);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "");

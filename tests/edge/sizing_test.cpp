@@ -32,6 +32,13 @@ TEST(sizing, it_finds_the_fewest_machines_that_admit_an_audience) {
   EXPECT_EQ(edge::size_for(inputs).value().machines_per_site, 8);
 }
 
+TEST(sizing, longer_segments_divide_what_a_link_admits) {
+  edge::sizing_inputs inputs = three_sites();
+  const std::uint64_t usual = edge::size_with(inputs, 1).admitted;
+  inputs.segment_s = 6;
+  EXPECT_EQ(edge::size_with(inputs, 1).admitted, usual / 3);
+}
+
 TEST(sizing, a_link_that_carries_no_viewer_has_no_plan) {
   edge::sizing_inputs inputs = three_sites();
   inputs.viewers = 100;

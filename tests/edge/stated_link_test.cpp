@@ -123,13 +123,9 @@ double growth_when_a_silent_site_is_marked_dead(std::uint64_t seed) {
 }
 
 TEST(stated_link, a_waiting_crowd_gets_no_more_room_when_a_silent_site_is_marked_dead) {
-  EXPECT_NEAR(growth_when_a_silent_site_is_marked_dead(1), 1, 0.05);
-}
-
-TEST(stated_link, known_issue_it_gets_more_at_an_edge_that_has_few_of_the_displaced) {
-  const double growth = growth_when_a_silent_site_is_marked_dead(7);
-  EXPECT_LT(growth, 1.09);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(growth, 1, 0.05), "");
+  for (const std::uint64_t seed : {1, 7}) {  // with 7, one edge gets few of the displaced
+    EXPECT_NEAR(growth_when_a_silent_site_is_marked_dead(seed), 1, 0.05) << seed;
+  }
 }
 
 /// The slowest lines need 800 ms, and a burst takes 1.8 s once a site is lost.
@@ -158,11 +154,6 @@ std::uint64_t late_on_slow_lines() {
 
 TEST(stated_link, slow_lines_start_first_so_that_a_full_link_makes_hardly_any_late) {
   EXPECT_LE(late_on_slow_lines(), 36);  // of 7,200
-}
-
-TEST(stated_link, known_issue_a_few_of_them_are_late_by_a_moment) {
-  const std::uint64_t late = late_on_slow_lines();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "");
 }
 
 /// Joins fill 61% of each link, so three segments need 3.7 s of it.
@@ -254,14 +245,13 @@ TEST_F(few_viewers, a_stated_link_is_full_by_arithmetic_however_quick_or_slow_do
 TEST_F(few_viewers, a_viewer_whose_video_comes_from_elsewhere_reserves_none_of_the_link) {
   machine.costs.stated_mbit_s = 20;
   play(3, 100);
-  EXPECT_EQ(load.room().with_video, 0);
-  EXPECT_GT(load.room().without_video, 1000);
+  EXPECT_EQ(load.limit(), parts.viewers.count());
   edge::viewer_slot& fifth = parts.viewers.take({.session = {.random = 5}}, false);
   EXPECT_FALSE(load.video_fits());
   parts.viewers.set_video_elsewhere(fifth, true);
   EXPECT_TRUE(load.video_fits());
   parts.viewers.set_video_elsewhere(*slots[0], true);
-  EXPECT_EQ(load.room().with_video, 1);
+  EXPECT_EQ(load.limit(), parts.viewers.count() + 1);
   load.admit_without_video(true);
   EXPECT_GT(load.limit(), 1000);
 }

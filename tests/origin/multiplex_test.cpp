@@ -235,6 +235,8 @@ TEST(Multiplex, EveryTrackHasItsOwnInitLanguageAndRate) {
   EXPECT_EQ(closed.tracks(3).language(), "pt-BR");
   EXPECT_LT(closed.tracks(1).peak_bits_per_s(), closed.tracks(0).peak_bits_per_s());
   EXPECT_LT(closed.tracks(0).peak_bits_per_s(), closed.peak_bits_per_s());
+  EXPECT_LT(closed.tracks(1).rates().latest(), closed.tracks(0).rates().latest());
+  EXPECT_GT(closed.tracks(1).rates().sustained(), 0U);
 }
 
 TEST(Multiplex, AStallInMidSegmentLosesNothing) {

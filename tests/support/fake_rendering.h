@@ -10,6 +10,8 @@
 #include "cluster/gossip.h"
 #include "feed/follower.h"
 #include "feed/relay/outage_monitor.h"
+#include "model/bit_rates.h"
+#include "model/tracks.h"
 #include "render/render_scheduler.h"
 #include "support/fake_world.h"
 
@@ -47,7 +49,9 @@ class fake_feed final : public feed::follower, public feed::outage_monitor {
     held->sealed.set_number(match(id).next());
     held->sealed.set_duration_ms(segment_ms);
     held->sealed.set_timescale(1000);
-    held->sealed.set_peak_bits_per_s(base ? base->size() * 8000 / segment_period_ms : 0);
+    held->sealed.set_peak_bits_per_s(base ? model::bits_per_s(base->size(), segment_ms) : 0);
+    *held->sealed.mutable_rates() =
+        model::with_segment(match(id).newest_seal().rates(), 0, held->sealed.peak_bits_per_s());
     held->arrived_local_ms = clock_.now_ms();
     match(id).seals.push_back(held);
     changed(id);

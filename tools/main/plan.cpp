@@ -63,17 +63,23 @@ edge::sizing_inputs inputs_of(const plan_options& options) {
     inputs.sites.emplace_back().set_x(place.x);
     inputs.sites.back().set_y(place.y);
   }
+  inputs.capacity_is_set = inputs.capacity != 0;
+  if (!inputs.capacity_is_set) {
+    inputs.capacity = static_cast<std::uint32_t>(tune::viewers_per_core());
+  }
   inputs.media_bits_per_s = media_bits_per_s(options);
   inputs.sound_share = options.sound_kbit_s > 0 ? 1 : 0;
   if (inputs.viewer_ms == 0) {
     inputs.viewer_ms =
-        usual_viewer_ms + (usual_ms_a_megabyte * edge::bytes_a_period(inputs.media_bits_per_s) / 1e6);
+        usual_viewer_ms +
+        (usual_ms_a_megabyte *
+         (edge::burst_bytes(inputs.media_bits_per_s, segment_period_ms) + edge::usual_overhead_bytes) / 1e6);
   }
   return inputs;
 }
 
 void print(const edge::sizing_inputs& inputs, const edge::sizing& sized, bool json) {
-  const double bytes = edge::bytes_a_period(inputs.media_bits_per_s);
+  const double bytes = inputs.viewer_bytes();
   const double least = std::min({sized.link_limit, sized.loop_limit, static_cast<double>(inputs.capacity)});
   const char* limited_by = "capacity";
   if (least < inputs.capacity) {
@@ -138,7 +144,6 @@ CLI::Validator between(double least, double most) {
 action declare(CLI::App& app) {
   auto options = std::make_shared<plan_options>();
   edge::sizing_inputs& inputs = options->inputs;
-  inputs.capacity = static_cast<std::uint32_t>(tune::viewers_per_core());
   CLI::Option* viewers =
       app.add_option("--viewers", inputs.viewers, "The audience at its peak")->check(between(1, 1e9));
   app.add_option("--machines", options->machines, "Edges in each site, to find the viewers that they admit")
@@ -157,6 +162,9 @@ action declare(CLI::App& app) {
   app.add_option("--sound-kbit-s", options->sound_kbit_s, "The rate of one commentary")
       ->capture_default_str()
       ->check(between(0, 1e5));
+  app.add_option("--segment-s", inputs.segment_s, "The length of a segment")
+      ->capture_default_str()
+      ->check(between(0.1, 60));
   app.add_option("--stock-share", inputs.stock_share, "The part of the audience that has stock players")
       ->capture_default_str()
       ->check(between(0, 1));
@@ -166,8 +174,7 @@ action declare(CLI::App& app) {
   app.add_option("--handshake-ms", inputs.handshake_ms, "What a new connection takes of it")
       ->capture_default_str()
       ->check(between(0, 2000));
-  app.add_option("--capacity", inputs.capacity, "The edges' setting of that name")
-      ->capture_default_str()
+  app.add_option("--capacity", inputs.capacity, "The edges' setting of that name, if they have it")
       ->check(between(1, 1e8));
   app.add_flag("--json", options->json, "Print JSON");
   app.footer(examples);

@@ -95,6 +95,11 @@ void cdn_overflow::move_if_it_fits(viewer_slot& viewer, video_source to) {
 video_source cdn_overflow::choose(viewer_slot& viewer, cdn_use use, const feed::match& match) {
   cdn_state& state = viewer.cdn;
   const bool newcomer = !std::exchange(state.decided, true);
+  // A stock player shows that it takes parts only by asking for one.
+  if (use != cdn_use::by_url || match.newest_seal().parts().empty() ||
+      clock_.now_ms() - viewer.place.since_ms > 2 * viewer.period_ms) {
+    viewers_.set_can_use_cdn(viewer, use != cdn_use::cannot);
+  }
   // A stock player cannot say that the CDN has failed it.
   const bool failed = use == cdn_use::failed || (use == cdn_use::by_url && !working_);
   if (use == cdn_use::cannot || (newcomer && use != cdn_use::failed && !working_)) {

@@ -29,6 +29,7 @@ delivery_core::delivery_core(const delivery_context& context)
                  context.compositor, context.run, context.threads, context.placement.cores},
                 context.link, load_, stats_),
       keepalive_targets_timer_(context.clock) {
+  load_.keep_time_for_reconnecting(context.placement.capacity == 0);
   health_.report_overload([this] { return load_.short_of_processor(); });
   context.feed.watch([this](const feed::match& match) {
     segments_.match_changed(match);
@@ -94,7 +95,10 @@ void delivery_core::reserve(const placement::viewer_slot& viewer, bool just_join
     slot->place.choice = viewer.choice;
   }
   slot->moving_to.reset();
-  slot->place.displaced = false;
+  slot->place.displaced = viewer.displaced;
+  if (const cluster::shard_entry* shard = placement::shard_of(edge_.view, viewer.session.session)) {
+    slot->came_from = shard->home();
+  }
   slot->place.avoids = viewer.avoids;
   slot->place.since_ms = slot->heard_ms = clock_.now_ms();
 }
@@ -109,11 +113,16 @@ void delivery_core::move(const session_id& session, node_id to) {
 }
 
 void delivery_core::settle(const session_id& session) {
+  if (viewer_slot* viewer = viewers_.find(session)) {
+    viewer->place.displaced = false;
+  }
+}
+
+void delivery_core::review_avoidance(const session_id& session) {
   viewer_slot* viewer = viewers_.find(session);
   if (viewer == nullptr) {
     return;
   }
-  viewer->place.displaced = false;
   // If the machine that it left had a fault, the viewer can go back once that has passed. If that machine was
   // well all along, the fault is between the two of them, and nobody else can see when it ends.
   const millis away_ms = clock_.now_ms() - viewer->place.since_ms;

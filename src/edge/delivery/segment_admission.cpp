@@ -83,12 +83,18 @@ viewer_slot* segment_admission::admit(const session_request& request, segment_nu
   std::optional<node_id> elsewhere;
   node_id previous = 0;
   std::optional<site_id> avoids;
+  const bool by_shared_url = !edge_.urls.shared_url_of(request.http).empty();
   if (viewer == nullptr) {
     previous = previous_machine(request);
-    if (const site_id site = edge_.view.node(previous).site(); site != edge_.view.own_site()) {
-      avoids = site;
+    // A viewer whom a drain or a balancer sent here has nothing against the site that it left.
+    if (const cluster::node_entry& left = edge_.view.node(previous);
+        left.site() != edge_.view.own_site() && left.state() == cluster::active && !by_shared_url) {
+      avoids = left.site();
     }
-    elsewhere = edge_.placement.redirect_unplaced(request.session, avoids, redirected,
+    // One who can be moved is better served now, and then sent to a place that is reserved for it.
+    const bool stays = redirected || (!by_shared_url && request.http.parameter("wait") &&
+                                      edge_.viewers.count() < 2 * edge_.placement.limit());
+    elsewhere = edge_.placement.redirect_unplaced(request.session, avoids, stays,
                                                   absl::HashOf(request.track, number, part));
   } else if (viewer->place.movable && !viewer->moving_to && !redirected && load_.overfull()) {
     elsewhere = edge_.placement.relief(request.session);
@@ -96,7 +102,6 @@ viewer_slot* segment_admission::admit(const session_request& request, segment_nu
              is_rewound(request.match, number)) {  // a move waits for a late viewer to catch up
     elsewhere = viewer->moving_to;
   }
-  const bool by_shared_url = !edge_.urls.shared_url_of(request.http).empty();
   if (elsewhere && by_shared_url && viewer == nullptr && !edge_.view.leaving()) {
     placed_elsewhere_.Increment();
     refuse_newcomer(request.reply);

@@ -57,21 +57,58 @@ viewer_slot& viewer_table::take(const session_claims& session, bool just_joined)
   joins_ += just_joined ? 1 : 0;
   ++by_match_[session.match];
   ++by_shard_[session.session.shard];
+  tally(taken, 1);
   viewers_.Set(count());
   return taken;
 }
 
-void viewer_table::set_video_elsewhere(viewer_slot& held, bool elsewhere) {
-  if (held.taken && std::exchange(held.video_elsewhere, elsewhere) != elsewhere) {
-    video_elsewhere_ = elsewhere ? video_elsewhere_ + 1 : video_elsewhere_ - 1;
+void viewer_table::tally(const viewer_slot& held, int sign) {
+  if (held.can_use_cdn) {
+    (*held.can_use_cdn ? with_cdn_ : without_cdn_) += sign;
+  }
+  if (held.video_elsewhere) {
+    video_elsewhere_ += sign;
+    return;
+  }
+  const auto entry = demand_.try_emplace({held.place.session.match, held.rendition}).first;
+  entry->second += sign;
+  if (entry->second == 0) {
+    demand_.erase(entry);
+  }
+  ++demand_version_;
+}
+
+template <class Field>
+void viewer_table::set_tallied(viewer_slot& held, Field& field, Field value) {
+  if (held.taken && field != value) {
+    tally(held, -1);
+    field = value;
+    tally(held, 1);
   }
 }
 
+void viewer_table::set_video_elsewhere(viewer_slot& held, bool elsewhere) {
+  set_tallied(held, held.video_elsewhere, elsewhere);
+}
+
+void viewer_table::set_rendition(viewer_slot& held, track_id wanted) {
+  set_tallied(held, held.rendition, {wanted});
+}
+
+void viewer_table::set_can_use_cdn(viewer_slot& held, bool can) {
+  set_tallied(held, held.can_use_cdn, {can});
+}
+
+std::optional<double> viewer_table::share_without_cdn() const {
+  const double known = with_cdn_ + without_cdn_;
+  return known > 0 ? std::optional(without_cdn_ / known) : std::nullopt;
+}
+
 void viewer_table::release(viewer_slot& held) {
-  set_video_elsewhere(held, false);
   if (!std::exchange(held.taken, false)) {
     return;
   }
+  tally(held, -1);
   stop_expecting(held);
   by_session_.erase(held.place.session.session);
   --by_nearest_site_[held.place.session.nearest_site];

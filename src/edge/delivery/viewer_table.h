@@ -38,14 +38,16 @@ struct viewer_slot {
   bool connected = false;  // until then it is only a reservation
   bool arriving = false;   // it has just joined, and its first request is expected
   bool uses_playlist = false;
-  bool described = false;        // to the session store
-  bool video_elsewhere = false;  // as set_video_elsewhere() left it
-  bool by_shared_url = false;    // its last request came that way, so it is not to be redirected
-  bool quorum_lost = false;      // its replicas could not be reached when last asked
-  bool redirect_due = false;     // it got plain for want of a lease, with no time to try another machine
-  bool in_ads = false;           // its last picture was an ad's
-  bool told_to_retry = false;    // its last answer was a 204 for a segment that existed
-  node_id came_from = 0;         // if it is displaced
+  bool described = false;             // to the session store
+  bool video_elsewhere = false;       // as set_video_elsewhere() left it
+  bool by_shared_url = false;         // its last request came that way, so it is not to be redirected
+  bool quorum_lost = false;           // its replicas could not be reached when last asked
+  bool redirect_due = false;          // it got plain for want of a lease, with no time to try another machine
+  bool in_ads = false;                // its last picture was an ad's
+  bool told_to_retry = false;         // its last answer was a 204 for a segment that existed
+  node_id came_from = 0;              // if it is displaced
+  std::optional<track_id> rendition;  // as set_rendition() left it
+  std::optional<bool> can_use_cdn;    // as set_can_use_cdn() left it
   std::optional<node_id> moving_to;
   std::optional<segment_number> last_slate;
   ads_sent ads;
@@ -90,6 +92,9 @@ class viewer_table {
   void stop_expecting(viewer_slot& held) { arriving_ -= std::exchange(held.arriving, false) ? 1 : 0; }
   /// A viewer whose video comes from elsewhere reserves none of the link.
   void set_video_elsewhere(viewer_slot& held, bool elsewhere);
+  /// Until it has asked for one, a viewer reserves the dearest.
+  void set_rendition(viewer_slot& held, track_id wanted);
+  void set_can_use_cdn(viewer_slot& held, bool can);
 
   [[nodiscard]] std::uint32_t count() const { return by_session_.size(); }
   /// Without those who seem to have left and said no goodbye. They keep a slot, but cost no write.
@@ -107,6 +112,12 @@ class viewer_table {
 
   [[nodiscard]] const std::map<shard_id, std::uint32_t>& by_shard() const { return by_shard_; }
   [[nodiscard]] const std::map<match_id, std::uint32_t>& by_match() const { return by_match_; }
+  /// How many of those whose video comes from here want each rendition. None is 0.
+  using demand_counts = std::map<std::pair<match_id, std::optional<track_id>>, std::uint32_t>;
+  [[nodiscard]] const demand_counts& demand() const { return demand_; }
+  [[nodiscard]] std::uint64_t demand_version() const { return demand_version_; }
+  /// Of those who have shown whether they can use a CDN, the part who cannot.
+  [[nodiscard]] std::optional<double> share_without_cdn() const;
   /// Since the start. Viewers who came from another machine are not counted.
   [[nodiscard]] std::uint64_t joins() const { return joins_; }
   /// Spare ones included.
@@ -114,6 +125,10 @@ class viewer_table {
   [[nodiscard]] const std::deque<handover>& recent_handovers() const { return handovers_; }
 
  private:
+  /// Adds it to the counts that follow from its fields, or with -1 takes it out.
+  void tally(const viewer_slot& held, int sign);
+  template <class Field>
+  void set_tallied(viewer_slot& held, Field& field, Field value);
   void recycle_if_done(viewer_slot& held);
   void release_silent();
 
@@ -127,6 +142,10 @@ class viewer_table {
   std::map<site_id, std::uint32_t> by_nearest_site_;
   std::map<shard_id, std::uint32_t> by_shard_;  // none is 0
   std::map<match_id, std::uint32_t> by_match_;  // likewise
+  demand_counts demand_;
+  std::uint64_t demand_version_ = 0;
+  std::uint32_t with_cdn_ = 0;
+  std::uint32_t without_cdn_ = 0;
   std::uint64_t joins_ = 0;
   std::uint32_t quiet_ = 0;  // at the last sweep
   std::uint32_t quiet_here_ = 0;

@@ -6,12 +6,6 @@
 #include "util/assert.h"
 
 namespace touchline::edge {
-namespace {
-
-/// Heads, the overlay's boxes and a playlist.
-constexpr double overhead_bytes = 2000;
-
-}  // namespace
 
 std::uint32_t viewers_for_loop(double viewer_ms, double share) {
   TOUCHLINE_ASSERT(share > 0 && share <= 1);
@@ -27,13 +21,17 @@ std::uint32_t viewers_for_arrival(double viewer_ms, double arrival_ms, double sh
                        : no_limit;
 }
 
+std::uint32_t viewers_for_reconnecting(double viewer_ms, double handshake_ms, double sound_share) {
+  return viewers_for_loop(viewer_ms + (handshakes_if_displaced(1, sound_share) * handshake_ms), 1);
+}
+
 double reservable_bytes(double link_mbit_s, double share) {
   TOUCHLINE_ASSERT(share > 0 && share <= 1);
   return link_mbit_s * 125 * segment_period_ms * tune::max_link_fill() * share;
 }
 
-double bytes_a_period(double media_bits_per_s) {
-  return (media_bits_per_s / 8000 * segment_period_ms) + overhead_bytes;
+double burst_bytes(double media_bits_per_s, millis segment_ms) {
+  return media_bits_per_s / 8000 * static_cast<double>(std::max(segment_ms, segment_period_ms));
 }
 
 std::uint32_t with_half_the_slack(std::uint32_t viewers, double fill) {

@@ -4,8 +4,6 @@
 #include <cmath>
 
 #include "edge/load/capacity.h"
-#include "model/replay.h"
-#include "model/tracks.h"
 #include "model/tunables.h"
 #include "util/log.h"
 
@@ -25,24 +23,10 @@ constexpr millis doubt_ms = 30'000;
 constexpr millis review_ms = segment_period_ms / 4;
 /// What a new connection is sent outside the send window, which is mostly its certificates.
 constexpr double handshake_bytes = 3000;
-util::tunable<double> unseen_video_mbit_s(
-    {"unseen_video_mbit_s", 6.2, "Mbit/s", 0, 1000,
-     "What a viewer reserves of the link until its match's first segment."});
 
 /// Of those that are known, which 0 is not.
 double lower_rate(double one, double other) {
   return one == 0 || other == 0 ? one + other : std::min(one, other);
-}
-
-/// Of its highest rendition, with its dearest sound.
-double peak_bits_per_s(const model::seal& sealed) {
-  std::uint64_t video = sealed.peak_bits_per_s();
-  std::uint64_t sound = 0;
-  for (const model::track& each : sealed.tracks()) {
-    std::uint64_t& most = model::is_video(each) ? video : sound;
-    most = std::max(most, each.peak_bits_per_s());
-  }
-  return static_cast<double>(video + sound);
 }
 
 }  // namespace
@@ -73,22 +57,6 @@ void link_budget::read_rates() {
     known_mbit_s_ = lower_rate(known_mbit_s_, link_.window().seen_mbit_s() / payload_share);
   }
   link_.window().set_link_rate(stated_mbit_s_ * payload_share);
-}
-
-void link_budget::match_changed(const feed::match& match) {
-  if (match.seals.empty() && !match.info.deleted() && match.info.ended_ms() == 0) {
-    unstarted_.insert(match.info.id());
-  } else {
-    unstarted_.erase(match.info.id());
-  }
-  if (match.seals.empty() || match.info.deleted() ||
-      (match.info.ended_ms() != 0 && !model::is_replay(match.info))) {
-    dearest_bytes_.erase(match.info.id());
-    return;
-  }
-  const double bytes = bytes_a_period(peak_bits_per_s(match.newest_seal()));
-  dearest_bytes_[match.info.id()] = bytes;
-  newcomer_bytes_ = std::max(newcomer_bytes_, bytes);
 }
 
 void link_budget::segment_sent(millis duration_ms) {
@@ -125,10 +93,10 @@ void link_budget::review() {
 void link_budget::end_period(double share) {
   share_ = share;
   read_rates();
+  const std::uint32_t throughout = std::min(served_, viewers_.watching_here());
   served_ = viewers_.watching_here();
   joins_ = viewers_.joins();
   handshakes_ms_ /= 2;
-  const double bytes = estimate_.bytes_per_viewer();
   if (const double speed = estimate_.bytes_per_ms(); !corrected() || speed > 0) {
     speed_gauge_.Set(std::round(corrected() ? speed * 8000 : stated_mbit_s_ * 1e6));
   }
@@ -137,18 +105,18 @@ void link_budget::end_period(double share) {
     served = {.busy_ms = time_to_carry_ms(served_), .queued = true};
   }
   wanted_over_served_ = renditions_.observe(served);
-  wanted_bytes_.add(bytes * wanted_over_served_ * served_, served_);
-  newcomer_bytes_ = 0;
-  for (const auto& [match, dearest] : dearest_bytes_) {
-    newcomer_bytes_ = std::max(newcomer_bytes_, dearest);
-  }
+  const double planned = reserved_.bytes() / std::max(viewers_.count_here(), 1U);
+  const double unplanned = std::max((estimate_.bytes_per_viewer() * wanted_over_served_) - planned,
+                                    estimate_.other_bytes_per_viewer());
+  // What newcomers were sent as they joined does not recur.
+  unplanned_bytes_.add(unplanned * throughout, served_);
 }
 
 double link_budget::stated_ms_per_viewer() const {
   const double seen_bytes = estimate_.bytes_per_viewer();
-  return stated_mbit_s_ > 0
-             ? (seen_bytes > 0 ? seen_bytes : newcomer_bytes_) / (stated_mbit_s_ * payload_share * 125)
-             : 0;
+  return stated_mbit_s_ > 0 ? (seen_bytes > 0 ? seen_bytes : reserved_.playing_bytes()) /
+                                  (stated_mbit_s_ * payload_share * 125)
+                            : 0;
 }
 
 millis link_budget::time_to_carry_ms(std::size_t viewers) const {
@@ -165,32 +133,25 @@ std::uint32_t link_budget::limit() const {
 }
 
 std::uint32_t link_budget::limit_with_reserve() const {
-  return with_half_the_slack(std::min(reserved_limit(1), corrected() ? delivered_limit(1) : no_limit),
-                             tune::max_link_fill());
-}
-
-std::uint32_t link_budget::waiting() const {
-  std::uint32_t sum = 0;
-  for (const auto& [match, viewers] : viewers_.by_match()) {
-    sum += unstarted_.contains(match) ? viewers : 0;
-  }
-  return std::min(sum, viewers_.count_here());
+  // The slack goes on the error of an estimate.
+  return corrected() ? std::min(reserved_limit(1), delivered_limit(1))
+                     : with_half_the_slack(reserved_limit(1), tune::max_link_fill());
 }
 
 std::uint32_t link_budget::reserved_limit(double share) const {
-  const std::uint32_t early = waiting();
-  const double unseen_bytes = early > 0 ? bytes_a_period(unseen_video_mbit_s() * 1e6) : 0;
-  // Joins go by the renditions that viewers want, or they would use up the room that a lower one makes.
-  const double seen_bytes = wanted_bytes_.each();
-  const double known_bytes = seen_bytes > 0 ? seen_bytes : newcomer_bytes_;
-  const double each_bytes = known_bytes > 0 ? known_bytes : unseen_bytes;
-  if (known_mbit_s_ == 0 || each_bytes == 0) {
+  const double here = viewers_.count_here();
+  const double measured = unplanned_bytes_.each();
+  if (known_mbit_s_ == 0 || reserved_.newcomer_bytes() + measured == 0) {
     return no_limit;
   }
-  const double left_bytes = reservable_bytes(known_mbit_s_, share) - (served_ * each_bytes) -
-                            (early * std::max(unseen_bytes - each_bytes, 0.0));
-  const double next_bytes = left_bytes > 0 ? std::max(each_bytes, newcomer_bytes_) : each_bytes;
-  return std::max(whole_viewers(served_ + (left_bytes / next_bytes)), 1U);
+  const double overhead = measured > 0 ? measured : usual_overhead_bytes;
+  const double newcomer = reserved_.newcomer_bytes() + overhead;
+  const double taken = reserved_.bytes() + (here * overhead);
+  const double left = reservable_bytes(known_mbit_s_, share) - taken;
+  // Room is counted in viewers like those who are here, but there is none unless any newcomer would fit.
+  const double room =
+      left >= 0 && left < newcomer ? 0 : left / (reserved_.bytes() > 0 ? taken / here : newcomer);
+  return std::max(whole_viewers(here + room), 1U);
 }
 
 std::uint32_t link_budget::delivered_limit(double share) const {

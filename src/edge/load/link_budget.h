@@ -1,22 +1,20 @@
 // How many viewers' video the link can carry.
 //
-// Where its rate is known, that is arithmetic. A viewer who has been served reserves what viewers have lately
-// been sent, and a newcomer the dearest rendition that it might ask for. One who waits for a match's first
-// segment reserves HD video. Responses leave at a stated rate, so the queue for a burst is in the edge.
+// Where its rate is known, that is arithmetic. Viewers take what they reserve (reservations.h), and what they
+// have lately been sent beyond that, such as playlists. Responses leave at a stated rate, so the queue for a
+// burst is in the edge.
 //
 // One correction covers a rate that is wrong or has shrunk. When a burst outlasts its share, and the stated
 // rate cannot explain that, the budget falls to what link_estimate has seen delivered. It recovers by the
 // clock. A link with no stated rate is always under that correction.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
-
 #include "cluster/map_view.h"
 #include "edge/delivery/viewer_table.h"
 #include "edge/load/link_estimate.h"
 #include "edge/load/recent_cost.h"
 #include "edge/load/rendition_cap.h"
+#include "edge/load/reservations.h"
 #include "edge/load/viewer_link.h"
 
 namespace touchline::edge {
@@ -27,15 +25,21 @@ class link_budget {
   link_budget(util::scheduler& clock, const cluster::map_view& view, viewer_link& link,
               const viewer_table& viewers, rendition_cap& renditions, double share);
 
-  void match_changed(const feed::match& match);
+  void match_changed(const feed::match& match) { reserved_.match_changed(match); }
   /// A viewer has been sent the last of a segment's video.
   void segment_sent(millis duration_ms);
   void end_period(double share);
 
+  [[nodiscard]] double stated_mbit_s() const { return stated_mbit_s_; }
   /// Of viewers whose video comes from here.
   [[nodiscard]] std::uint32_t limit() const;
   /// The same for the whole link.
   [[nodiscard]] std::uint32_t limit_with_reserve() const;
+  /// The part of the audience that a CDN cannot take, since it carries no parts and no old video, and since
+  /// some apps do not follow it.
+  [[nodiscard]] double share_without_cdn() const {
+    return viewers_.share_without_cdn().value_or(reserved_.in_parts() ? 1 : 0);
+  }
   [[nodiscard]] millis time_to_carry_ms(std::size_t viewers) const;
   /// For their segments alone, without their part of the edge's other answers.
   [[nodiscard]] millis time_for_segments_ms(std::size_t viewers) const;
@@ -59,8 +63,6 @@ class link_budget {
   void review();
   /// By the stated rate alone.
   [[nodiscard]] double stated_ms_per_viewer() const;
-  /// For their match's first segment.
-  [[nodiscard]] std::uint32_t waiting() const;
   [[nodiscard]] std::uint32_t reserved_limit(double share) const;
   [[nodiscard]] std::uint32_t delivered_limit(double share) const;
   [[nodiscard]] std::uint32_t corrected_limit() const;
@@ -74,8 +76,7 @@ class link_budget {
   rendition_cap& renditions_;
   link_estimate estimate_;
   util::timer reviewer_;
-  absl::flat_hash_map<match_id, double> dearest_bytes_;  // of each live match, for a period
-  absl::flat_hash_set<match_id> unstarted_;
+  reservations reserved_{viewers_};
   millis doubted_until_ms_ = 0;
   millis segment_ms_ = segment_period_ms;
   std::uint64_t accepted_ = 0;  // connections, at the last review
@@ -88,11 +89,10 @@ class link_budget {
   double share_;
   double stated_mbit_s_ = 0;
   double known_mbit_s_ = 0;  // that, the card's, or what pairs of responses show
-  double newcomer_bytes_ = 0;
   std::uint32_t served_ = 0;
   std::uint64_t joins_ = 0;
   double wanted_over_served_ = 1;  // bytes, while lower renditions stand in
-  recent_cost wanted_bytes_;
+  recent_cost unplanned_bytes_;
 
   prometheus::Gauge& speed_gauge_ = util::gauge("touchline_link_bits_per_second",
                                                 "The link's stated rate or, if that is unknown or doubted, "

@@ -13,6 +13,7 @@ namespace {
 /// limit.
 constexpr double min_waited_ms = on_time_ms;
 constexpr double max_drain_factor = 1.5;
+constexpr double mostly = 0.6;
 
 }  // namespace
 
@@ -22,8 +23,16 @@ void link_estimate::segment_sent(millis duration_ms, std::uint32_t viewers) {
 }
 
 double link_estimate::bytes_per_viewer() const {
-  const double bytes = bytes_ + static_cast<double>(window_.stats().bytes - at_period_start_.bytes);
-  return periods_sent_ < 1 ? 0 : bytes / periods_sent_;
+  const double bytes =
+      segment_bytes_ + static_cast<double>(window_.stats().segment_bytes - at_period_start_.segment_bytes);
+  return periods_sent_ < 1 ? 0 : (bytes / periods_sent_) + other_bytes_per_viewer();
+}
+
+double link_estimate::other_bytes_per_viewer() const {
+  const auto other = [](const congestion::link_stats& stats) { return stats.bytes - stats.segment_bytes; };
+  const double bytes = other_bytes_ + static_cast<double>(other(window_.stats()) - other(at_period_start_));
+  // Playlists go on while an encoder is away.
+  return bytes / std::max({periods_sent_, viewer_periods_, 1.0});
 }
 
 double link_estimate::bytes_per_ms() const {
@@ -65,11 +74,13 @@ link_use link_estimate::end_period(std::uint32_t viewers) {
   waited_ms_ = kept * (waited_ms_ + waited_ms);
   bytes_while_waiting_ = kept * (bytes_while_waiting_ +
                                  static_cast<double>(now.bytes_while_waiting - before.bytes_while_waiting));
-  bytes_ = (bytes_ + bytes) / 2;
   const auto segment_bytes = static_cast<double>(now.segment_bytes - before.segment_bytes);
   segment_share_ = segment_bytes > 0 ? segment_bytes / bytes : 1;
   const double served = periods_sent_ - periods_before_;
   periods_before_ = periods_sent_ /= 2;
+  segment_bytes_ = (segment_bytes_ + segment_bytes) / 2;
+  other_bytes_ = (other_bytes_ + bytes - segment_bytes) / 2;
+  viewer_periods_ = (viewer_periods_ + viewers) / 2;
 
   const congestion::download_stats downloads = window_.downloads();
   const double leaving_ms = speed > 0 ? bytes / speed : 0;
@@ -77,8 +88,10 @@ link_use link_estimate::end_period(std::uint32_t viewers) {
   // downloads show that, but also viewers' own links, so they count only so far.
   const double draining_ms = waited_ms + static_cast<double>(downloads.fastest_quarter_ms);
   drain_factor_ = leaving_ms > 0 ? std::clamp(draining_ms / leaving_ms, 1.0, max_drain_factor) : 1;
-  // A share of a link varies from one burst to the next, and whoever has been admitted stays.
-  worst_ms_per_viewer_ *= speed > 0 ? 0.9 : 0.5;
+  // A share of a link varies from one burst to the next, and whoever has been admitted stays. Where the link
+  // is mostly busy, one quick burst may use only half of its slack.
+  const double remembered = waited_ms > mostly * period_ms ? (1 + tune::max_link_fill()) / 2 : 0.9;
+  worst_ms_per_viewer_ *= speed > 0 ? remembered : 0.5;
   if (served >= 1) {
     const double took_ms = std::min(draining_ms, leaving_ms * drain_factor_);
     // That nobody more fits is all there is to remember of a squeeze or a stall, however bad it was.

@@ -29,6 +29,8 @@ class link_estimate {
 
   /// These three include the period under way, so that a surge cannot outrun them.
   [[nodiscard]] double bytes_per_viewer() const;
+  /// The part of that which is playlists and other answers.
+  [[nodiscard]] double other_bytes_per_viewer() const;
   /// 0 unless responses have lately waited for long enough to tell.
   [[nodiscard]] double bytes_per_ms() const;
   [[nodiscard]] double ms_per_viewer() const;
@@ -54,7 +56,9 @@ class link_estimate {
   // Each period counts half as much as the next.
   double periods_sent_ = 0;
   double periods_before_ = 0;  // of those, before the period under way
-  double bytes_ = 0;
+  double segment_bytes_ = 0;
+  double other_bytes_ = 0;
+  double viewer_periods_ = 0;
   double waited_ms_ = 0;
   double bytes_while_waiting_ = 0;
   double segment_share_ = 1;

@@ -49,8 +49,8 @@ void load_controller::match_changed(const feed::match& match) {
   const std::size_t segments = backlog_of(match, clock_.now_ms() - (segment_period_ms / 2));
   const auto audience = viewers_.by_match().find(match.info.id());
   if (segments > 0 && audience != viewers_.by_match().end()) {
-    backlog_ = segments * audience->second;
-    backlog_due_ms_ = match.seals.back()->arrived_local_ms + promised_ms;
+    backlogs_[match.info.id()] = {segments * audience->second,
+                                  match.seals.back()->arrived_local_ms + promised_ms};
   }
 }
 
@@ -89,10 +89,11 @@ placement::pressure load_controller::end_period(double compositing_ms) {
   measured_ms_ = waits_.end_period();
   reserve_.update();
   const double stock_share = stock_share_of(viewers_);
-  const double sound_share = std::min(std::exchange(sounds_, 0) / std::max(viewers_.watching(), 1U), 1.0);
-  handshakes_each_ = handshakes_if_displaced(stock_share, sound_share);
+  sound_share_ = std::min(std::exchange(sounds_, 0) / std::max(viewers_.watching(), 1U), 1.0);
+  handshakes_each_ = handshakes_if_displaced(stock_share, sound_share_);
   share_ = reserve_.share(view_.self(), stock_share);
-  network_.end_period(share_);
+  network_.end_period(share_ * reserve_.for_sizes(link_rates_));
+  absl::erase_if(backlogs_, [this](const auto& each) { return each.second.due_ms <= clock_.now_ms(); });
   processor_.end_period(compositing_ms);
   if (saturated()) {
     limit_backlog();
@@ -108,21 +109,34 @@ bool load_controller::loses_overlays() const {
   return plain_helps() && (clock_.now_ms() < sending_plain_until_ms_ || plain_only());
 }
 
+std::uint32_t load_controller::processor_fits() const {
+  return std::min(processor_.limit(share_, handshakes_each_),
+                  keeps_time_for_reconnecting_ ? processor_.reconnecting_limit(sound_share_) : no_limit);
+}
+
 std::uint32_t load_controller::processor_limit() const {
   if (loses_overlays()) {
     return viewers_.watching();
   }
   // It is no fewer than it has, since nobody is turned out.
-  return std::max(processor_.limit(share_, handshakes_each_), processor_.served());
+  return std::max(processor_fits(), processor_.served());
 }
 
-std::uint32_t load_controller::link_limit() const {
+std::uint32_t load_controller::sessions_for(std::uint32_t carried) const {
   TOUCHLINE_ASSERT(viewers_.count_here() <= viewers_.count());
-  return network_.limit() + (viewers_.count() - viewers_.count_here());
+  if (!admits_without_video_) {
+    return carried + (viewers_.count() - viewers_.count_here());
+  }
+  const double staying = network_.share_without_cdn();
+  return staying > 0 ? whole_viewers(carried / staying) : no_limit;
 }
 
 std::uint32_t load_controller::limit() const {
-  return std::min(processor_limit(), admits_without_video_ ? no_limit : link_limit());
+  return std::min(processor_limit(), sessions_for(network_.limit()));
+}
+
+std::uint32_t load_controller::fitting() const {
+  return std::min(limit(), processor_fits());
 }
 
 std::uint32_t load_controller::limit_with_reserve() const {
@@ -130,21 +144,14 @@ std::uint32_t load_controller::limit_with_reserve() const {
 }
 
 std::uint32_t load_controller::limit_with_slack() const {
-  const std::uint32_t elsewhere = viewers_.count() - viewers_.count_here();
   return std::min(with_half_the_slack(processor_.limit(1, 0), tune::max_loop_fill()),
-                  admits_without_video_ ? no_limit : network_.limit_with_reserve() + elsewhere);
+                  sessions_for(network_.limit_with_reserve()));
 }
 
 std::uint32_t load_controller::limit_beside(std::uint32_t guests) const {
-  const std::uint32_t own = std::min(limit(), processor_.limit(share_, handshakes_each_));
+  const std::uint32_t own = fitting();
   const auto freed = static_cast<std::uint32_t>(own * reserve_.freed());
   return std::min(own - freed + (loses_overlays() ? 0 : guests), limit_with_reserve());
-}
-
-room load_controller::room() const {
-  const auto under = [this](std::uint32_t most) { return most - std::min(most, viewers_.count()); };
-  return {.with_video = under(std::min(processor_limit(), link_limit())),
-          .without_video = under(processor_limit())};
 }
 
 bool load_controller::more_than_fit() const {
@@ -266,9 +273,11 @@ bool load_controller::plain_only() const {
 }
 
 bool load_controller::over_budget() const {
-  const double backlog_ms = backlog_ > 0 && clock_.now_ms() < backlog_due_ms_
-                                ? static_cast<double>(backlog_) * processor_.segment_ms()
-                                : 0;
+  double backlog_ms = 0;
+  for (const auto& [match, owed] : backlogs_) {
+    backlog_ms +=
+        clock_.now_ms() < owed.due_ms ? static_cast<double>(owed.responses) * processor_.segment_ms() : 0;
+  }
   return processor_.viewers_ms() + (shared_loop_factor * backlog_ms) >
          tune::saturated_above() * segment_period_ms;
 }
@@ -282,6 +291,9 @@ void load_controller::report() {
   state_gauge_.Set(static_cast<double>(now));
   shortage_gauge_.Set(static_cast<double>(short_of()));
   delay_gauge_.Set(static_cast<double>(delay_ms()) / 1000);
+  const millis writing_ms = processor_.plain_saves_time() ? 0 : std::lround(processor_.viewers_ms());
+  bytes_delay_gauge_.Set(
+      static_cast<double>(std::max(writing_ms, time_to_carry_ms(viewers_.watching_here()))) / 1000);
   busy_gauge_.Set(busy_.share(segment_period_ms));
   overloaded_gauge_.Set(plain_helps() ? 1 : 0);
   share_gauge_.Set(share_);

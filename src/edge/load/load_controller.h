@@ -21,24 +21,23 @@
 
 namespace touchline::edge {
 
-/// How many more an edge can take.
-struct room {
-  std::uint32_t with_video = 0;     // viewers whose video comes from it
-  std::uint32_t without_video = 0;  // sessions whose video comes from elsewhere
-};
-
 class load_controller {
  public:
   load_controller(util::scheduler& clock, const cluster::map_view& view, viewer_link& link,
                   const viewer_table& viewers, rendition_cap& renditions);
 
-  /// Viewers whose video does not fit the link can get it elsewhere, so only the processor limits joins.
+  /// Viewers whose video does not fit the link can get it elsewhere, so it limits only those who cannot.
   void admit_without_video(bool allowed) { admits_without_video_ = allowed; }
+  /// Unless the operator has set a capacity, it admits no more than could all reconnect at once.
+  void keep_time_for_reconnecting(bool keep) { keeps_time_for_reconnecting_ = keep; }
   void match_changed(const feed::match& match);
   /// As link_budget::set_others_room().
   void set_others_link_room(std::int64_t viewers, std::uint32_t on_full_links) {
     network_.set_others_room(viewers, on_full_links);
   }
+  /// The stated rates of all edges' links, by node. 0 is unknown.
+  void set_link_rates(std::vector<double> mbit_s) { link_rates_ = std::move(mbit_s); }
+  [[nodiscard]] double stated_mbit_s() const { return network_.stated_mbit_s(); }
 
   void burst_began();
   /// The delivery queue had work for that long, and wrote that many responses.
@@ -57,13 +56,16 @@ class load_controller {
   // Admission.
   /// Where joins stop.
   [[nodiscard]] std::uint32_t limit() const;
+  /// The same, but below its viewers if they take more of the processor than its share.
+  [[nodiscard]] std::uint32_t fitting() const;
   /// The same with the room that is kept for lost sites.
   [[nodiscard]] std::uint32_t limit_with_reserve() const;
   /// The same with half of the loop's slack. Displaced viewers may stay in that, but none is sent to it.
   [[nodiscard]] std::uint32_t limit_with_slack() const;
   /// Where joins stop if that many of its viewers are in the room for lost sites.
   [[nodiscard]] std::uint32_t limit_beside(std::uint32_t guests) const;
-  [[nodiscard]] edge::room room() const;
+  /// As failover_reserve::freed().
+  [[nodiscard]] double freed_share() const { return reserve_.freed(); }
   /// The link carries the video of all who have a place here, reservations included.
   [[nodiscard]] bool video_fits() const { return viewers_.count_here() <= network_.limit(); }
   /// The same with half of the room for lost sites. All of it would fill the link so far that others'
@@ -133,9 +135,10 @@ class load_controller {
   [[nodiscard]] bool over_budget() const;
   /// For want of processor. Its viewers then look cheaper than they are, so joins stop.
   [[nodiscard]] bool loses_overlays() const;
+  [[nodiscard]] std::uint32_t processor_fits() const;
   [[nodiscard]] std::uint32_t processor_limit() const;
-  /// With the sessions whose video comes from elsewhere.
-  [[nodiscard]] std::uint32_t link_limit() const;
+  /// The sessions that it can have, if its link carries the video of that many.
+  [[nodiscard]] std::uint32_t sessions_for(std::uint32_t carried) const;
   [[nodiscard]] bool more_than_fit() const;
   void limit_backlog();
   void report();
@@ -150,6 +153,8 @@ class load_controller {
   processor_budget processor_;
   link_budget network_;
   bool admits_without_video_ = false;
+  bool keeps_time_for_reconnecting_ = false;
+  std::vector<double> link_rates_;
 
   // Of the period under way.
   millis write_ms_ = 0;
@@ -158,6 +163,7 @@ class load_controller {
   // As of the last.
   millis measured_ms_ = 0;
   double handshakes_each_ = 0;  // that its viewers would need if they were displaced
+  double sound_share_ = 0;
   bool was_overfull_ = false;
   load_state reported_ = load_state::on_time;
 
@@ -165,8 +171,12 @@ class load_controller {
   double burst_began_processor_ms_ = 0;
   millis sending_plain_until_ms_ = 0;
   millis backlog_limited_ms_ = 0;
-  std::size_t backlog_ = 0;  // responses, for the segments that came with another
-  millis backlog_due_ms_ = 0;
+  /// Responses, for the segments that came with another.
+  struct backlog {
+    std::size_t responses = 0;
+    millis due_ms = 0;
+  };
+  absl::flat_hash_map<match_id, backlog> backlogs_;
 
   prometheus::Gauge& state_gauge_ = util::gauge("touchline_load_state", "0 on time, 1 slow, 2 full.");
   prometheus::Gauge& shortage_gauge_ =
@@ -175,6 +185,8 @@ class load_controller {
   prometheus::Gauge& delay_gauge_ =
       util::gauge("touchline_delay_seconds",
                   "From a base's arrival until the slowest 1% of this machine's viewers have it.");
+  prometheus::Gauge& bytes_delay_gauge_ = util::gauge(
+      "touchline_bytes_delay_seconds", "The part of the delay that the size of the segments explains.");
   prometheus::Gauge& busy_gauge_ =
       util::gauge("touchline_loop_busy_ratio", "The share of the last 2 s in which the event loop had work.");
   prometheus::Gauge& overloaded_gauge_ =

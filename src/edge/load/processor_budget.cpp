@@ -91,7 +91,8 @@ void processor_budget::end_period(double compositing_ms) {
   if (besides_ms >= remembered_ms) {
     besides_writing_ = {besides_ms, viewers};
   }
-  plain_saves_time_ = std::max(besides_ms, remembered_ms) > writing_ms;
+  // Plain segments would not shorten the wait for the write threads either.
+  plain_saves_time_ = std::max(besides_ms, remembered_ms) > writing_ms + seen.writers_ms;
   if (viewers < min_viewers) {
     viewers_alone_ = viewers_with_peers_ = {};
     return;
@@ -123,6 +124,11 @@ std::uint32_t processor_budget::limit(double share, double handshakes_each) cons
   const double peers_ms = (viewers_with_peers_.each_ms() - alone_ms) * served_;
   return std::min(steady_limit(share),
                   viewers_for_arrival(alone_ms, handshakes_each * handshake_ms(), share, peers_ms));
+}
+
+std::uint32_t processor_budget::reconnecting_limit(double sound_share) const {
+  const double alone_ms = viewers_alone_.each_ms();
+  return alone_ms > 0 ? viewers_for_reconnecting(alone_ms, handshake_ms(), sound_share) : no_limit;
 }
 
 std::uint32_t processor_budget::steady_limit(double share) const {

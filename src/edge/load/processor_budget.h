@@ -33,6 +33,8 @@ class processor_budget {
   /// The viewers for whom there is time, if they may fill that share of the edge and the displaced get the
   /// rest. Each who is displaced brings that many handshakes too.
   [[nodiscard]] std::uint32_t limit(double share, double handshakes_each) const;
+  /// As viewers_for_reconnecting().
+  [[nodiscard]] std::uint32_t reconnecting_limit(double sound_share) const;
   /// Who were watching when the last period ended.
   [[nodiscard]] std::uint32_t served() const { return served_; }
   /// Of a period, for all that one viewer needs. 0 until that has been timed.

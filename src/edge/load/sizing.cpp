@@ -1,6 +1,7 @@
 #include "edge/load/sizing.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "edge/load/capacity.h"
 #include "placement/failover_reserve.h"
@@ -23,14 +24,17 @@ cluster::cluster_map map_of(const sizing_inputs& inputs, std::uint32_t machines_
 }
 
 std::uint32_t link_limit(const sizing_inputs& inputs, double share) {
-  return whole_viewers(reservable_bytes(inputs.link_mbit_s, share) / bytes_a_period(inputs.media_bits_per_s));
+  return whole_viewers(reservable_bytes(inputs.link_mbit_s, share) / inputs.viewer_bytes());
 }
 
 std::uint32_t loop_limit(const sizing_inputs& inputs, double share) {
   const double arrival_ms =
       handshakes_if_displaced(inputs.stock_share, inputs.sound_share) * inputs.handshake_ms;
-  return std::min(viewers_for_loop(inputs.viewer_ms, share),
-                  viewers_for_arrival(inputs.viewer_ms, arrival_ms, share));
+  return std::min(
+      {viewers_for_loop(inputs.viewer_ms, share), viewers_for_arrival(inputs.viewer_ms, arrival_ms, share),
+       inputs.capacity_is_set
+           ? no_limit
+           : viewers_for_reconnecting(inputs.viewer_ms, inputs.handshake_ms, inputs.sound_share)});
 }
 
 std::uint32_t limit(const sizing_inputs& inputs, double share) {
@@ -38,6 +42,10 @@ std::uint32_t limit(const sizing_inputs& inputs, double share) {
 }
 
 }  // namespace
+
+double sizing_inputs::viewer_bytes() const {
+  return burst_bytes(media_bits_per_s, std::lround(segment_s * 1000)) + usual_overhead_bytes;
+}
 
 sizing size_with(const sizing_inputs& inputs, std::uint32_t machines_per_site) {
   const cluster::map_view map(0, map_of(inputs, machines_per_site));

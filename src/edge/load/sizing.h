@@ -19,6 +19,11 @@ struct sizing_inputs {
   double viewer_ms = 0;
   double handshake_ms = 0;
   std::uint32_t capacity = 0;  // the setting
+  bool capacity_is_set = true;
+  double segment_s = 2;
+
+  /// What one viewer reserves of the link.
+  [[nodiscard]] double viewer_bytes() const;
 };
 
 /// The figures of one edge are means, since some keep more room for lost sites than others.

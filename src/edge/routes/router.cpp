@@ -10,6 +10,7 @@
 #include "edge/routes/subtitle_routes.h"
 #include "io/processor_time.h"
 #include "media/subtitles/cues.h"
+#include "model/tracks.h"
 #include "overlay/descriptors.h"
 #include "util/bytes.h"
 
@@ -195,9 +196,14 @@ void router::segment(session_request request, std::string_view name) {
     return;
   } else if (const auto served = rendition_for(request, *number, edge_.renditions)) {
     // One whom the CDN has failed reserves only what it gets.
-    edge_.renditions.requested(request.match,
-                               request.http.parameter("cdn") == "failed" ? *served : request.track, *served,
-                               request.http.parameter("part").has_value());
+    const track_id wanted = request.http.parameter("cdn") == "failed" ? *served : request.track;
+    edge_.renditions.requested(request.match, wanted, *served, request.http.parameter("part").has_value());
+    if (const model::seal& newest = request.match.newest_seal();
+        !newest.tracks().empty() && !model::is_separate_audio(newest, wanted)) {
+      if (viewer_slot* viewer = edge_.viewers.find(request.session.session)) {
+        edge_.viewers.set_rendition(*viewer, wanted);
+      }
+    }
     request.track = *served;
     with_segment(edge_, request, *number,
                  [this, number](const session_request& again) { throttle_.segment(again, *number); });

@@ -5,6 +5,7 @@
 
 #include "media/silence.h"
 #include "media/track_details.h"
+#include "model/bit_rates.h"
 #include "model/tracks.h"
 #include "model/tunables.h"
 #include "origin/encoder/description.h"
@@ -207,8 +208,10 @@ void fill(encoder_state& state, model::track& track, const supplier& from,
       run.set_sealed_sequence(segment->last_sequence());
     }
   }
-  track.set_peak_bits_per_s(
-      std::max(carries_on ? before.peak_bits_per_s() : 0, model::bits_per_s(bytes, media.duration_ms())));
+  const model::track& past = carries_on ? before : model::track::default_instance();
+  *track.mutable_rates() = model::with_segment(past.rates(), past.peak_bits_per_s(),
+                                               model::bits_per_s(bytes, media.duration_ms()));
+  track.set_peak_bits_per_s(std::max(past.peak_bits_per_s(), track.rates().latest()));
 }
 
 /// Of those that `may_lend` allows, the next lower rendition, or else the next higher. For sound, one in the
@@ -411,8 +414,8 @@ std::vector<model::track> extend_tracks(encoder_state& state, const staged_segme
     }
     if (!media.hashes().empty() && !track.substituted()) {
       const std::size_t bytes = bytes_of(grown, media.id_in_multiplex());
-      track.set_peak_bits_per_s(
-          std::max(track.peak_bits_per_s(), model::bits_per_s(bytes, media.duration_ms())));
+      track.mutable_rates()->set_latest(model::bits_per_s(bytes, media.duration_ms()));
+      track.set_peak_bits_per_s(std::max(track.peak_bits_per_s(), track.rates().latest()));
     }
     tracks.push_back(track);
   }

@@ -23,6 +23,7 @@ using util::json;
 using name_list = google::protobuf::RepeatedPtrField<std::string>;
 
 constexpr std::uint32_t max_declared_segment_s = 60;
+constexpr std::uint32_t max_declared_kbit_s = 1'000'000;
 
 /// The shape of a BCP 47 tag. The language need not exist.
 bool is_language(const std::string& text) {
@@ -147,15 +148,17 @@ parsed_catalogue parse_catalogue(std::string_view body) {
   model::catalogue choices;
   std::uint32_t cost = default_cost;
   std::uint32_t max_segment_s = 0;
+  std::uint32_t max_kbit_s = 0;
   std::string error = first_error(
       {check_keys(*object, "the catalogue",
                   {"languages", "stats", "sponsors", "cost", "teams", "players", "max_segment_s",
-                   "compositor", "protection", "rewind_s"}),
+                   "max_kbit_s", "compositor", "protection", "rewind_s"}),
        read_list(*object, language_rule, *choices.mutable_languages()),
        read_list(*object, stats_rule, *choices.mutable_stats()),
        read_list(*object, sponsor_rule, *choices.mutable_sponsors()),
        read_count(*object, "cost", "rounds", max_cost, cost),
        read_count(*object, "max_segment_s", "seconds", max_declared_segment_s, max_segment_s),
+       read_count(*object, "max_kbit_s", "kilobits a second", max_declared_kbit_s, max_kbit_s),
        read_teams(object->value("teams", json::object()), *choices.mutable_home(), *choices.mutable_away()),
        read_players(object->value("players", json::object()), *choices.mutable_players()),
        read_compositor(*object, choices), read_protection(*object, choices), read_rewind(*object, choices)});
@@ -164,6 +167,7 @@ parsed_catalogue parse_catalogue(std::string_view body) {
   }
   choices.set_cost(cost);
   choices.set_max_segment_s(max_segment_s);
+  choices.set_max_kbit_s(max_kbit_s);
   return {.choices = std::move(choices)};
 }
 
@@ -181,6 +185,9 @@ std::string catalogue_json(const model::catalogue& choices) {
   }
   if (choices.max_segment_s() != 0) {
     object["max_segment_s"] = choices.max_segment_s();
+  }
+  if (choices.max_kbit_s() != 0) {
+    object["max_kbit_s"] = choices.max_kbit_s();
   }
   if (choices.rewind_s() != 0) {
     object["rewind_s"] = choices.rewind_s();

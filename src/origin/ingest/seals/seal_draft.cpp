@@ -11,6 +11,7 @@
 #include "manifest/periods.h"
 #include "manifest/targets.h"
 #include "media/track_details.h"
+#include "model/bit_rates.h"
 #include "model/replay.h"
 #include "model/timeline.h"
 #include "model/tracks.h"
@@ -91,8 +92,9 @@ model::seal make_seal(const video_head& head, const seal_facts& facts, const eve
   sealed.set_duration_ticks(place.timing ? place.timing->duration : sealed.duration_ms());
   sealed.set_media_time(place.timing ? place.timing->presentation_time
                                      : static_cast<std::uint64_t>(place.time_ms));
-  sealed.set_peak_bits_per_s(std::max(head.previous().peak_bits_per_s(),
-                                      model::bits_per_s(facts.segment.bytes, sealed.duration_ms())));
+  *sealed.mutable_rates() = model::with_segment(head.previous().rates(), head.previous().peak_bits_per_s(),
+                                                model::bits_per_s(facts.segment.bytes, sealed.duration_ms()));
+  sealed.set_peak_bits_per_s(std::max(head.previous().peak_bits_per_s(), sealed.rates().latest()));
   sealed.set_target_duration_s(
       head.previous().target_duration_s() != 0
           ? head.previous().target_duration_s()
@@ -145,6 +147,7 @@ previous_segment as_previous(const video_head& head, const model::seal& sealed,
   previous.set_source_discontinuities(sealed.source_discontinuities());
   previous.set_bridged_discontinuities(sealed.bridged_discontinuities());
   previous.set_peak_bits_per_s(sealed.peak_bits_per_s());
+  *previous.mutable_rates() = sealed.rates();
   previous.set_target_duration_s(sealed.target_duration_s());
   if (place.timing) {
     previous.set_decode_start(place.timing->decode_time);

@@ -1,0 +1,212 @@
+// What viewers reserve of a link with a stated rate, and the room that this leaves in the whole network.
+#include "edge/balancing.h"
+#include "edge/simulated_crowd.h"
+#include "edge/simulated_network.h"
+
+namespace touchline::testing {
+namespace {
+
+constexpr std::size_t play_bytes = 100'000;
+constexpr std::size_t fit = 90;  // three links of 20 Mbit/s, times 92%, times two thirds, over 0.4 Mbit/s
+
+void set_state(std::deque<simulated_edge>& edges, int machine, cluster::node_state state) {
+  for (simulated_edge& each : edges) {
+    cluster::cluster_map map = each.view.map();
+    map.set_epoch(map.epoch() + 1);
+    map.mutable_nodes(machine)->set_state(state);
+    each.view.adopt(map);
+  }
+}
+
+struct three_links : simulated_network {
+  explicit three_links(network_layout layout = {.sites = 3, .machines = 1, .shards_each = 2})
+      : simulated_network(layout) {
+    set_costs({.link_mbit_s = 20, .stated_mbit_s = 20});
+    set_segment_bytes(play_bytes);
+    patient = true;
+    start_match(1);
+    run_s(4);
+  }
+  std::uint32_t limit() { return edges[0].core.load().limit(); }
+};
+
+struct three_sites : simulated_crowd {
+  three_sites() : simulated_crowd({.sites = 3, .segment_bytes = play_bytes, .all_shards = true}) {
+    servers.queue.mbit_s = 1000;
+    edge_costs costs = https_costs;
+    costs.stated_mbit_s = 20;
+    servers.set_costs(costs);
+    run_s(2);
+  }
+};
+
+TEST(room, those_who_join_during_a_still_picture_reserve_the_rate_of_play) {
+  three_links net;
+  net.set_segment_bytes(2000);
+  net.run_s(330);
+  net.join(1, 240, 16'000);
+  net.run_s(18);
+  EXPECT_NEAR(net.viewers.size(), fit, 3);
+  net.set_segment_bytes(play_bytes);
+  EXPECT_EQ(net.run_s(12).late, 0);
+}
+
+TEST(room, one_busy_segment_is_forgotten_but_a_second_is_planned_for) {
+  three_links net;
+  const auto limit_after_a_busy_segment = [&] {
+    net.set_segment_bytes(3 * play_bytes);
+    net.run_s(2);
+    net.set_segment_bytes(play_bytes);
+    net.run_s(20);
+    return net.limit();
+  };
+  EXPECT_EQ(limit_after_a_busy_segment(), fit / 3);
+  EXPECT_EQ(limit_after_a_busy_segment(), fit / 9);
+}
+
+TEST(room, those_who_wait_for_kick_off_reserve_what_the_catalogue_states) {
+  const auto limit_with = [](std::uint32_t segment_s, std::uint32_t kbit_s) {
+    simulated_network net{{.sites = 3, .machines = 1}};
+    simulated_edge& machine = net.edges[0];
+    machine.costs.stated_mbit_s = 1000;
+    net.run_s(2);
+    feed::match& match = machine.feed.match(7);
+    match.info.mutable_choices()->set_max_segment_s(segment_s);
+    match.info.mutable_choices()->set_max_kbit_s(kbit_s);
+    machine.core.load().match_changed(match);
+    machine.core.context().viewers.take({.match = 7}, true);
+    return machine.core.load().limit();
+  };
+  EXPECT_EQ(limit_with(0, 0), 98);
+  EXPECT_EQ(limit_with(6, 0), 32);
+  EXPECT_EQ(limit_with(2, 1000), 608);
+  EXPECT_EQ(limit_with(2, 20'000), 30);
+}
+
+TEST(room, a_dear_match_does_not_slow_joins_to_a_cheap_one) {
+  simulated_network net{{.sites = 3, .machines = 1}};
+  simulated_edge& machine = net.edges[0];
+  machine.costs.stated_mbit_s = 20;
+  net.run_s(2);
+  for (const auto& [match, bytes] : {std::pair(1, 1'000'000), std::pair(2, 18'000)}) {
+    net.set_segment_bytes(bytes);
+    machine.feed.publish(match);
+  }
+  edge::viewer_table& viewers = machine.core.context().viewers;
+  viewers.take({.match = 1}, true);
+  while (viewers.count() < machine.core.load().limit()) {
+    viewers.take({.session = {.random = viewers.count()}, .match = 2}, true);
+  }
+  EXPECT_EQ(viewers.count(), 1 + 54);  // of 3,067 KB, until another dear viewer would not fit
+}
+
+TEST(room, playlists_in_an_encoders_outage_are_charged_to_all_who_fetch_them) {
+  three_links net;
+  net.join(1, 45, 4000);
+  net.run_s(8);
+  net.stalled = true;
+  simulated_socket socket;
+  for (int reloads = 0; reloads < 15 * 24; ++reloads) {
+    net.edges[0].send(socket, 3000, false);
+    net.world.run_for(1000 / 15);
+    ASSERT_GE(net.limit(), 27) << reloads;
+  }
+}
+
+TEST(room, short_queues_behind_an_edges_own_pace_say_nothing_of_its_link) {
+  simulated_network net{{.sites = 3, .machines = 1}};
+  simulated_edge& machine = net.edges[0];
+  machine.costs.stated_mbit_s = 50;
+  const edge::edge_context& parts = machine.core.context();
+  std::array<simulated_socket, 24> sockets;
+  for (std::uint64_t viewer = 0; viewer < sockets.size(); ++viewer) {
+    parts.viewers.take({.session = {.random = viewer}}, false).requests = 1;
+  }
+  net.run_s(2);
+  // Stock players ask at moments of their own. These come in twos, so one waits for the other.
+  for (std::size_t sent = 0; sent < 6 * sockets.size(); ++sent) {
+    net.world.run_for(sent % 2 == 0 ? 126 : 0);
+    while (!machine.window().is_open()) {
+      machine.send(sockets.front(), 50, false);  // playlists
+      net.world.run_for(1);
+    }
+    machine.send(sockets.at(sent % sockets.size()), 250'000, true);
+    machine.core.load().segment_sent(segment_period_ms, 0, false);
+  }
+  EXPECT_EQ(machine.core.load().limit(), 30);
+}
+
+TEST(room, plain_segments_save_nothing_while_the_loop_mostly_waits_for_its_write_threads) {
+  three_links net;
+  edge::processor_budget budget(net.edges[0], net.edges[0].core.context().viewers);
+  for (const millis waited_ms : {900, 0}) {
+    budget.wrote(1, 1, 1);
+    budget.waited_for_writers(waited_ms);
+    budget.end_period(200);
+    EXPECT_EQ(budget.plain_saves_time(), waited_ms == 0);
+  }
+}
+
+TEST(room, a_cdn_lifts_the_limit_only_for_those_who_can_use_it) {
+  three_links net;
+  edge::load_controller& load = net.edges[0].core.load();
+  const edge::edge_context& parts = net.edges[0].core.context();
+  edge::cdn_overflow cdn(parts.clock, parts.time, parts.viewers, load, {.url = "https://cdn.test"},
+                         [] { return "secret"; });
+  cdn.set_working(true);
+  for (std::uint64_t viewer = 0; viewer < 500 && parts.viewers.count() < load.limit(); ++viewer) {
+    cdn.carries(parts.viewers.take({.session = {.random = viewer}, .match = 1}, true),
+                viewer % 3 == 0 ? edge::cdn_use::cannot : edge::cdn_use::by_header,
+                net.edges[0].feed.match(1), {});
+  }
+  EXPECT_NEAR(parts.viewers.count(), fit, 3);
+}
+
+TEST(room, an_edge_that_comes_back_empty_keeps_its_room_for_the_excess_of_others) {
+  three_sites crowd;
+  crowd.join(6 * fit, 60'000);
+  crowd.run_s(16);
+  ASSERT_NEAR(crowd.admitted, fit, 3);
+  for (int machine = 0; machine < 3; ++machine) {
+    set_state(crowd.servers.edges, machine, cluster::draining);
+    crowd.run_s(8);
+    set_state(crowd.servers.edges, machine, cluster::active);
+    crowd.run_s(4);
+  }
+  EXPECT_LE(crowd.admitted, fit + 2);
+}
+
+TEST(room, those_who_turn_up_beyond_the_link_go_to_an_edge_that_has_some_of_its_reserve) {
+  three_sites crowd;
+  crowd.join(fit, 8000);
+  crowd.run_s(14);
+  const edge::edge_context& parts = crowd.servers.edges[0].core.context();
+  session_claims next{.match = simulated_cluster::match};
+  for (; parts.viewers.count() < fit && !parts.placement.redirect_unplaced(next, std::nullopt, false, 0);
+       ++next.session.random) {
+    parts.viewers.take(next, false);
+  }
+  EXPECT_NEAR(parts.viewers.count(), 46, 1);
+}
+
+TEST(room, small_links_must_hold_the_viewers_of_a_large_one) {
+  three_sites crowd;
+  crowd.servers.edges[0].costs.stated_mbit_s = 100;
+  crowd.run_s(8);
+  crowd.join(3 * fit, 10'000);
+  crowd.run_s(14);
+  EXPECT_NEAR(crowd.admitted, fit, 3);
+}
+
+TEST(room, a_balancers_weight_is_the_part_of_the_limit_that_is_free) {
+  three_sites crowd;
+  const edge::edge_context& parts = crowd.servers.edges[0].core.context();
+  crowd.run_s(4);
+  EXPECT_EQ(edge::balancer_weight(parts), 100);
+  crowd.join(fit / 2, 4000);
+  crowd.run_s(8);
+  EXPECT_NEAR(edge::balancer_weight(parts), 50, 5);
+}
+
+}  // namespace
+}  // namespace touchline::testing
