@@ -115,7 +115,7 @@ This is `perf` on one Zen 5 core for 8 s, with 300 viewers on loopback, at 6f53d
 
 ### Why four threads may send plain
 
-This comes from reading 6f3f297e. No run or simulation has tested it, and nothing was changed.
+This comes from reading 6f3f297e. [The change was made later](bugs/write-threads-made-plain-look-cheap.md).
 
 An edge sends only plain if that saves time and its loop is short of time. `processor_budget::end_period` decides the first by comparing the loop's own time for writes with the rest of what viewers cost, compositing included.
 With write threads, the loop only hands a response over. The cipher and the kernel run on those threads, and their time is left out of the comparison. So writing HD looks like the smaller part, and plain seems to save time.

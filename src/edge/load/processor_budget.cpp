@@ -18,6 +18,8 @@ constexpr auto callers_work = {priority::handshakes, priority::upkeep};
 constexpr std::uint32_t min_viewers = 100;
 /// With fewer in a period, the work of their class is not their doing.
 constexpr double min_callers = 10;
+/// Of processor. The dearest that has been measured is 0.7.
+constexpr double max_handshake_ms = 1;
 /// Of what viewers have cost, from one period to the next. A dear burst is paid for from the slack.
 constexpr double kept_a_period = 0.75;
 
@@ -128,7 +130,13 @@ std::uint32_t processor_budget::limit(double share, double handshakes_each) cons
 
 std::uint32_t processor_budget::reconnecting_limit(double sound_share) const {
   const double alone_ms = viewers_alone_.each_ms();
-  return alone_ms > 0 ? viewers_for_reconnecting(alone_ms, handshake_ms(), sound_share) : no_limit;
+  if (alone_ms == 0 || write_ms_ == 0) {
+    return no_limit;
+  }
+  // The handshakes' class also serves those who are behind, which reconnecting adds nothing to.
+  const double slowdown = std::max(at_least_a_write({}) / write_ms_, 1.0);
+  return viewers_for_reconnecting(alone_ms, std::min(handshake_ms(), max_handshake_ms * slowdown),
+                                  sound_share);
 }
 
 std::uint32_t processor_budget::steady_limit(double share) const {
