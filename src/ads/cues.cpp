@@ -172,10 +172,25 @@ class cue_player {
     events.Add(std::move(event));
   }
 
+  /// Those that have been announced become events now, so that their repeats begin no break either.
+  void pass_over_ads_within(const cued_event& ended) {
+    for (const splice& each : schedule_.pending()) {
+      if (each.type() == splice::break_start && media::is_single_ad(each.segmentation()) &&
+          !media::is_single_ad(ended.segmentation()) && runs_at(ended, each.time_ms()) &&
+          !is_repeat(each, schedule_)) {
+        start(each);
+        schedule_.mutable_events()->rbegin()->set_waiting(false);
+      }
+    }
+  }
+
   void end(const splice& one) {
     std::vector<cued_event> ended;
     std::ranges::copy_if(schedule_.events(), std::back_inserter(ended),
                          [&](const cued_event& each) { return ends_early(one, each, schedule_); });
+    for (const cued_event& each : ended) {
+      pass_over_ads_within(each);
+    }
     for (cued_event& event : *schedule_.mutable_events()) {
       if (std::ranges::any_of(ended, [&](const cued_event& each) { return ends_with(event, each, one); })) {
         close(event, one.time_ms());

@@ -6,10 +6,13 @@
 #include <absl/time/time.h>
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <array>
 #include <chrono>
 #include <thread>
 
 #include "ctl/child_process.h"
+#include "media/colour.h"
 #include "media/unsupported.h"
 #include "util/bytes.h"
 #include "util/files.h"
@@ -25,18 +28,51 @@ constexpr const char* containers = "mov,matroska,mpegts,mpeg,mxf,avi,flv";
 /// The meter reports -70 for silence.
 constexpr double quietest_lufs = -60;
 
-/// Matroska has a stream's only in a tag, and FLV has only the file's.
+/// Matroska has only a tag for when a stream ends, and FLV has only the file's.
 double duration_of(util::json& stream, util::json& file) {
   absl::Time tagged;
   if (const util::json& tag = stream["tags"]["DURATION"];
       tag.is_string() && absl::ParseTime("%H:%M:%E*S", tag.get<std::string>(), &tagged, nullptr)) {
-    return absl::ToDoubleSeconds(tagged - absl::UnixEpoch());
+    double start_s = 0;
+    const bool has_start = absl::SimpleAtod(stream.value("start_time", ""), &start_s);
+    return absl::ToDoubleSeconds(tagged - absl::UnixEpoch()) - (has_start ? start_s : 0);
   }
   const util::json& stated = stream.contains("duration") ? stream["duration"] : file["duration"];
   double seconds = 0;
   media::require(stated.is_string() && absl::SimpleAtod(stated.get<std::string>(), &seconds),
                  "it does not say how long it is");
   return seconds;
+}
+
+colour_facts colour_of(const util::json& stream) {
+  return {media::matrix_of(stream.value("color_space", ""), stream.value("height", 0)),
+          stream.value("color_range", "") == "pc"};
+}
+
+/// By the rules of `ingest` (tools/transcoder/downmix.h): every channel is heard, and those with no labels
+/// are pairs of left and right. Broadcasters' files have a stream for each channel.
+std::string stereo_mix(const std::vector<util::json>& streams) {
+  const auto mono_streams =
+      std::ranges::find_if(streams, [](const util::json& each) { return each.value("channels", 0) != 1; }) -
+      streams.begin();
+  const auto channels = std::max<std::ptrdiff_t>(mono_streams, streams.front().value("channels", 0));
+  if (channels < 2 || (mono_streams == 0 && streams.front().contains("channel_layout"))) {
+    return "[0:a:0]aresample=lfe_mix_level=0.707,aformat=fltp:channel_layouts=stereo";
+  }
+  std::string graph;
+  for (int stream = 0; stream < mono_streams; ++stream) {
+    graph += fmt::format("[0:a:{}]", stream);
+  }
+  graph += mono_streams == 0 ? "[0:a:0]" : fmt::format("amerge=inputs={},", mono_streams);
+  std::array<std::vector<std::string>, 2> sides;
+  for (int channel = 0; channel < channels / 2 * 2; ++channel) {
+    sides.at(channel % 2).push_back(fmt::format("c{}", channel));
+  }
+  for (std::vector<std::string>& side : sides) {
+    side.resize((channels + 1) / 2, fmt::format("0.707*c{}", channels - 1));
+  }
+  return fmt::format("{}aformat=fltp,pan=stereo|c0={}|c1={}", graph, fmt::join(sides[0], "+"),
+                     fmt::join(sides[1], "+"));
 }
 
 }  // namespace
@@ -83,31 +119,43 @@ void ffmpeg::run(std::vector<std::string> command, const fs::path& input,
   }
 }
 
-file_facts ffmpeg::probe(const fs::path& input) const {
+std::string ffmpeg::describe(const fs::path& input) const {
   constexpr const char* entries =
-      "stream=codec_type,channels,duration,color_transfer:stream_tags=DURATION:"
-      "stream_disposition=attached_pic:format=duration";
+      "stream=codec_type,channels,channel_layout,start_time,duration,height,color_transfer,color_space,"
+      "color_range:stream_tags=DURATION:stream_disposition=attached_pic:format=duration";
   run({"ffprobe", "-v", "error", "-of", "json", "-o", folder_ / "facts", "-show_entries", entries}, input,
       {});
-  util::json found = util::parse_json(util::read_file(folder_ / "facts")).value_or(nullptr);
+  return util::read_file(folder_ / "facts");
+}
+
+colour_facts ffmpeg::probe_colour(const fs::path& input) const {
+  util::json found = util::parse_json(describe(input)).value_or(nullptr);
+  for (util::json& stream : found["streams"]) {
+    if (stream["codec_type"] == "video") {
+      return colour_of(stream);
+    }
+  }
+  throw media::unsupported("the match has no picture");
+}
+
+file_facts ffmpeg::probe(const fs::path& input) const {
+  util::json found = util::parse_json(describe(input)).value_or(nullptr);
   file_facts facts;
-  std::vector<util::json> channels;
+  std::vector<util::json> sounds;
   for (util::json& stream : found["streams"]) {
     if (stream["codec_type"] == "audio") {
-      channels.push_back(stream["channels"]);
+      sounds.push_back(stream);
     }
     if (stream["codec_type"] == "video" && stream["disposition"]["attached_pic"] != 1 &&
         facts.duration_s == 0) {
       media::require(stream["color_transfer"] != "smpte2084" && stream["color_transfer"] != "arib-std-b67",
                      "it is HDR, and ads must be SDR");
       facts.duration_s = duration_of(stream, found["format"]);
+      facts.colour = colour_of(stream);
     }
   }
   media::require(facts.duration_s > 0, "it has no picture");
-  if (!channels.empty()) {  // broadcasters' files have left and right in a stream each
-    const bool is_pair = channels.size() > 1 && channels[0] == 1 && channels[1] == 1;
-    facts.sound = is_pair ? "[0:a:0][0:a:1]join=inputs=2:channel_layout=stereo" : first_sound;
-  }
+  facts.sound = sounds.empty() ? "" : stereo_mix(sounds);
   return facts;
 }
 

@@ -9,6 +9,7 @@
 
 #include "ads/ffmpeg.h"
 #include "media/cenc/encrypted_input.h"
+#include "media/colour.h"
 #include "media/h264/avc_track.h"
 #include "media/h264/slices.h"
 #include "media/h264/transplant.h"
@@ -121,10 +122,10 @@ class creative_encoder {
   }
 
   prepared_creative run() && {
-    const std::optional<double> gain_db = gain();
+    const double wanted_lufs = match_loudness();
     const stream_specimen& first = streams_.front();
     for (const stream_specimen& stream : streams_) {
-      clip& made = made_.media.clips.emplace_back(stream.format.sound ? encode_sound(stream, gain_db)
+      clip& made = made_.media.clips.emplace_back(stream.format.sound ? encode_sound(stream, wanted_lufs)
                                                                       : encode_picture(stream));
       made.set_init_hash(stream.track.init_hash);
       made.set_track_id(stream.format.track_id);
@@ -140,13 +141,21 @@ class creative_encoder {
   }
 
  private:
-  /// What makes the ad as loud as the match. Nothing if it is silent.
-  [[nodiscard]] std::optional<double> gain() const {
-    const auto own = facts_.sound.empty() ? std::nullopt : ffmpeg_.loudness(input_, facts_.sound);
-    const auto wanted = own && !match_.recent_sound.empty()
-                            ? ffmpeg_.loudness(ffmpeg_.keep("match", match_.recent_sound))
-                            : std::nullopt;
-    return own ? std::optional(wanted.value_or(usual_lufs) - *own) : std::nullopt;
+  [[nodiscard]] double match_loudness() const {
+    return facts_.sound.empty() || match_.recent_sound.empty()
+               ? usual_lufs
+               : ffmpeg_.loudness(ffmpeg_.keep("match", match_.recent_sound), "[0:a:0]anull")
+                     .value_or(usual_lufs);
+  }
+
+  /// The ad is decoded under the match's headers. It is then labelled so that the framing converts nothing.
+  [[nodiscard]] std::string colour_filters(const track_specimen& track) const {
+    const colour_facts wanted = ffmpeg_.probe_colour(ffmpeg_.keep("match", track.init + track.segment));
+    return media::matrix_filters(facts_.colour.matrix, wanted.matrix) +
+           (wanted.full_range ? ",scale=in_color_matrix=bt709:out_color_matrix=bt709:in_range=tv:out_range="
+                                "pc,format=yuv420p"
+                              : "") +
+           ",setparams=range=tv:colorspace=bt709";
   }
 
   [[nodiscard]] clip encode_picture(const stream_specimen& stream) const {
@@ -158,9 +167,9 @@ class creative_encoder {
     // The last frame is held to the end of its slot, and a black slot follows.
     encoding.filter = fmt::format(
         "bwdif=mode=send_frame:deint=interlaced,fps={}/{}:start_time=0,tpad=stop_mode=clone:stop={},"
-        "trim=end_frame={},tpad=stop={},setpts=N/FRAME_RATE/TB,{}",
+        "trim=end_frame={},tpad=stop={},setpts=N/FRAME_RATE/TB,{},{}",
         stream.samples.samples * stream.format.timescale, stream.duration(), 2 * per_slot, frames, per_slot,
-        encoding.filter);
+        colour_filters(stream.track), encoding.filter);
     std::ranges::find(encoding.options, "x264-params", [](const auto& each) { return each.first; })->second +=
         fmt::format(
             ":bframes=0:ref=1:weightp=0:scenecut=0:psy=0:keyint={}:cabac={:d}:8x8dct={:d}:"
@@ -187,17 +196,21 @@ class creative_encoder {
   }
 
   /// The fades hide the join, where an AAC frame overlaps with one of other sound.
-  [[nodiscard]] clip encode_sound(const stream_specimen& stream, std::optional<double> gain_db) const {
+  [[nodiscard]] clip encode_sound(const stream_specimen& stream, double wanted_lufs) const {
     clip made;
     made.set_sample_rate(std::lround(stream.samples_a_second() * media::aac_frame_samples / 25) * 25);
-    if (!gain_db) {
+    // It is measured as it will be heard, since a mix to mono changes its loudness.
+    const std::string sound = fmt::format("{},aformat=channel_layouts={}", facts_.sound,
+                                          stream.format.aac_channels == 1 ? "mono" : "stereo");
+    const auto own_lufs = facts_.sound.empty() ? std::nullopt : ffmpeg_.loudness(input_, sound);
+    if (!own_lufs) {
       return made;
     }
     const std::string filter = fmt::format(
         "{},aresample=async=1:first_pts=0,volume={}dB,alimiter=limit=0.89:level="
         "0:latency=1,"
         "afade=in:d=0.03,afade=out:st={}:d=0.03",
-        facts_.sound, *gain_db, (made_.media.slots * made_.slot_s) - 0.06);
+        sound, wanted_lufs - *own_lufs, (made_.media.slots * made_.slot_s) - 0.06);
     const std::string file = ffmpeg_.encode(
         input_, {"-filter_complex", filter, "-vn", "-sn", "-t",
                  std::to_string(made_.media.slots * made_.slot_s), "-c:a", "aac", "-ar",

@@ -181,6 +181,14 @@ TEST(cues, a_break_whose_return_is_lost_ends_at_the_next_of_its_kind) {
   EXPECT_EQ(play({{0, start, 2000, 0, 0x22, 1}, {3, start, 8000, 4000, 0x30, 2}}), ".111111111");
 }
 
+TEST(cues, an_ad_that_was_announced_within_a_break_goes_with_its_early_return) {
+  const sent_cue ad{2, start, 10'000, 8000, 0x30, 2};
+  sent_cue repeat = ad;
+  repeat.with = 4;
+  EXPECT_EQ(play({{0, start, 2000, 16'000, 0x22, 1}, ad, {3, end, 6000, 0, 0x22, 1}, repeat}), ".11.......");
+  EXPECT_EQ(play({{0, start, 2000, 16'000, 0x22, 1}, {3, end, 6000, 0, 0x22, 1}, repeat}), ".11..2222.");
+}
+
 TEST(cues, the_return_of_an_earlier_break_ends_no_other) {
   EXPECT_EQ(play({{0, start, 2000, 12'000, 0, 1},
                   {2, end, 6000, 0, 0, 1},

@@ -193,5 +193,58 @@ TEST(Creatives, SilentOnesAndThoseWithAStreamForEachChannelPlay) {
       "-f lavfi -i aevalsrc=0:d=6 -f lavfi -i sine=d=6 -map 0 -map 1 -map 2 -c:a pcm_s16le -f matroska"));
 }
 
+/// The match's first segment, with that ad in it.
+std::string with_ad(const testing::hls_output& match, const std::string& arguments) {
+  const std::array ads{through_pages(prepared(made_by_ffmpeg(arguments), match).media)};
+  EXPECT_EQ(ads.front()->slots, 2);
+  return match.init + stitch(match.segments[0], {match.init, "init", 0, true, 1, 0, ads});
+}
+
+TEST(Creatives, HaveTheMatchsColoursHoweverEitherIsTagged) {
+  const auto green = [](const char* size, const char* conversion) {
+    return fmt::format("-f lavfi -i color=0x20c020:s={}:r=2,format=rgb24 -vf scale={} ", size, conversion);
+  };
+  const auto colour_of = [](const std::string& video) {
+    return made_by_ffmpeg("-vf crop=2:2 -frames:v 1 -f rawvideo", video);
+  };
+  const std::array pictures{
+      green("64x720", "out_color_matrix=bt709,format=yuv420p"),
+      green("320x180", "out_color_matrix=bt601,format=yuv420p"),
+      green("320x180", "out_color_matrix=bt709:out_range=pc,format=yuvj420p -colorspace bt709"),
+      green("320x180", "320:180 -c:v png")};
+  for (const auto& [of_match, of_ad] : {std::pair(0, 0), {1, 2}, {2, 3}}) {
+    const auto match =
+        testing::encode_hls_every(2, pictures.at(of_match) + "-t 4 -c:v libx264 -preset ultrafast");
+    const std::string wanted = colour_of(match.init + match.segments[0]);
+    const std::string shown = colour_of(with_ad(match, pictures.at(of_ad) + "-t 2 -f mov"));
+    for (std::size_t index = 0; index < 6; ++index) {
+      EXPECT_NEAR(static_cast<unsigned char>(shown.at(index)), static_cast<unsigned char>(wanted.at(index)),
+                  3)
+          << of_match << " " << of_ad;
+    }
+  }
+}
+
+TEST(Creatives, AreAsLoudAsTheMatchWhateverTheirChannels) {
+  const auto level_db = [](const std::string& video) {
+    double energy = 1;
+    for (const char sample : made_by_ffmpeg("-ss 0.5 -t 1 -af volume=4 -f s8", video)) {
+      energy += std::pow(static_cast<signed char>(sample), 2);
+    }
+    return 10 * std::log10(energy);
+  };
+  const std::string picture = "-f lavfi -i color=s=64x36:r=2 ";
+  const auto match = testing::encode_hls_every(2, picture + "-f lavfi -i sine=500:r=48000 -t 6 -c:v libx264");
+  for (const char* sound :
+       {"-f lavfi -i 'aevalsrc=0.3*sin(3142*t)|0'", "-f lavfi -i 'aevalsrc=0|0|0|0.3*sin(3142*t)|0|0:c=5.1'",
+        "-f lavfi -i 'aevalsrc=0|0|0|0|0|0|0|0|0.3*sin(3142*t)|0'",
+        "-f lavfi -i aevalsrc=0 -f lavfi -i sine=500 -map 0 -map 1 -map 1 -map 2",
+        "-f lavfi -i sine=500 -output_ts_offset 10"}) {
+    EXPECT_NEAR(level_db(with_ad(match, picture + sound + " -t 2 -c:a pcm_s16le -f matroska")),
+                level_db(match.init + match.segments[0]), 1)
+        << sound;
+  }
+}
+
 }  // namespace
 }  // namespace touchline::ads

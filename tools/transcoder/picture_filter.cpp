@@ -11,10 +11,11 @@ extern "C" {
 #include <algorithm>
 #include <cmath>
 
+#include "media/colour.h"
+
 namespace touchline::ingest {
 namespace {
 
-constexpr int max_standard_definition_height = 576;
 /// A container may count either frames or fields.
 constexpr double max_interlaced_frame_rate = 31;
 
@@ -23,39 +24,19 @@ bool is_rgb(const picture_format& format) {
           (AV_PIX_FMT_FLAG_RGB | AV_PIX_FMT_FLAG_PAL)) != 0;
 }
 
-/// By a name that both `scale` and `colormatrix` know. Without a tag the size decides, as it does in players.
 std::string_view matrix_of(const picture_format& format) {
-  if (is_rgb(format)) {
-    return "bt709";
-  }
-  switch (format.matrix) {
-    case AVCOL_SPC_BT709:
-      return "bt709";
-    case AVCOL_SPC_BT470BG:
-    case AVCOL_SPC_SMPTE170M:
-      return "bt601";
-    case AVCOL_SPC_FCC:
-      return "fcc";
-    case AVCOL_SPC_SMPTE240M:
-      return "smpte240m";
-    case AVCOL_SPC_BT2020_NCL:
-    case AVCOL_SPC_BT2020_CL:
-      return "bt2020";
-    default:
-      return format.height * (format.fields ? 2 : 1) <= max_standard_definition_height ? "bt601" : "bt709";
-  }
+  const char* tag = av_color_space_name(static_cast<AVColorSpace>(format.matrix));
+  return is_rgb(format)
+             ? "bt709"
+             : media::matrix_of(tag != nullptr ? tag : "", format.height * (format.fields ? 2 : 1));
 }
 
-/// What is done once, for all rungs. Converting the matrix in each rung's scaler would go through RGB.
+/// What is done once, for all rungs.
 std::string common_filters(const picture_format& format) {
-  const std::string_view matrix = matrix_of(format);
-  // An odd last line or column goes: 4:2:0 has no place for it, and colormatrix would write past the frame.
   return fmt::format(
-      "{0}bwdif=mode=send_frame:deint=interlaced,{1}crop=2*trunc(iw/2):2*trunc(ih/2),"
-      "scale=in_color_matrix={2}:out_color_matrix={2}:out_range=tv,format=yuv420p,{3}"
-      "setparams=range=tv:colorspace=bt709:field_mode=prog",
-      format.fields ? "weave=first_field=top," : "", format.turned.filters(), matrix,
-      matrix == "bt709" ? "" : fmt::format("colormatrix={}:bt709,", matrix));
+      "{}bwdif=mode=send_frame:deint=interlaced,{}{},setparams=range=tv:colorspace=bt709:field_mode=prog",
+      format.fields ? "weave=first_field=top," : "", format.turned.filters(),
+      media::matrix_filters(matrix_of(format), "bt709"));
 }
 
 pixels::base_encoding ordinary_encoding(const source_info& source, int height) {
