@@ -651,6 +651,20 @@ TEST(ad_failover, an_edge_that_lacks_the_ad_ends_anothers_segment_with_a_slate) 
   EXPECT_EQ(slates_sent(), before + 1) << "it sent all of that segment itself";
 }
 
+TEST(ad_failover, a_segment_that_began_with_the_match_ends_with_it) {
+  match_with_ads match(1);
+  match.begin_break_in_two_parts();
+  const double before = slates_sent();
+  match.cluster.world.network.delay_ms = 800;
+  EXPECT_THAT(match.get(1, match.next, "part=0").viewer_box, Not(HasSubstr("ads")));
+  match.cluster.world.network.delay_ms = 1;
+  for (int tries = 0; tries < 2; ++tries) {
+    match.cluster.world.run_for(3000);
+    EXPECT_THAT(match.get(1, match.next, "part=1").viewer_box, Not(HasSubstr("ads")));
+  }
+  EXPECT_EQ(slates_sent(), before);
+}
+
 /// The second edge cannot know that the first part showed the match.
 TEST(ad_failover, an_ads_part_has_a_lead_in_unless_its_edge_sent_the_earlier_ones) {
   match_with_ads match(1, 1);

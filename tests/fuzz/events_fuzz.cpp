@@ -24,6 +24,12 @@ void fuzz_one(std::string_view input) {
   overlay::match_tracker folded;
   overlay::event_batch batch = overlay::parse_with_glitches(input);
   if (batch.named) {
+    for (const overlay::event& event : batch.events) {
+      auto again = overlay::parse_with_glitches(event.canonical).events;
+      require(again.size() == 1);
+      again.front().seq = event.seq;  // its place in the batch
+      require(again.front() == event);
+    }
     overlay::event_register names;
     overlay::source_list sources;
     const overlay::event_batch named = std::exchange(batch, names.number(batch, 1, sources));

@@ -95,6 +95,15 @@ TEST(match_day, a_second_yellow_card_stands_only_while_the_first_does) {
   EXPECT_FALSE(shown(match)["events"][2].contains("second_yellow"));
 }
 
+TEST(match_day, a_second_yellow_card_goes_when_the_first_is_amended_to_another_player) {
+  folded_match match;
+  match.add(1, R"("type":"card","team":"home","player":9,"colour":"yellow")");
+  match.add(2, R"("type":"card","team":"home","player":9,"colour":"yellow")");
+  ASSERT_NE(shown(match).dump().find("Segunda amarilla"), std::string::npos);
+  match.add(1, R"("type":"card","team":"home","player":8,"colour":"yellow","amends":1)");
+  EXPECT_EQ(shown(match).dump().find("Segunda amarilla"), std::string::npos);
+}
+
 // a79dc75 stored these as they are, and showed what is expected here.
 TEST(match_day, events_stored_by_a79dc75_keep_their_meaning) {
   folded_match match;

@@ -51,9 +51,15 @@ bool played_from_start(const segment_request& request, const ad_window& due) {
          (first == request.number || request.viewer->begun.began(first, ran_at_join));
 }
 
-/// A segment's sound and picture go together, so whichever is sent first decides for both.
+/// A segment's sound and picture go together, so whichever is sent first decides for both. Its later
+/// parts would not decode unless they followed the earlier ones.
 bool takes_ads(const segment_request& request, const ad_window& due) {
   const viewer_slot& viewer = *request.viewer;
+  if (request.part > 1 && !request.is_audio()) {
+    if (const std::optional<ad_window> begun = request.earlier_parts().ads_in(request.number)) {
+      return static_cast<bool>(*begun);
+    }
+  }
   const bool at_cdn =
       request.by_cdn || (request.cdn != cdn_use::cannot && viewer.cdn.source == video_source::cdn);
   const bool next_ad_begins = due.count > 1;
