@@ -28,7 +28,7 @@ At first a place that was only reserved took the mark too. After a rolling upgra
 
 On real processes, a joiner got two segments from an edge that had just been cut off, and was then killed. 28c9a5b counted 0 and called that complete. Now it is marked.
 
-The quorum has the mark in memory, and flushes it a moment later. So a loss of power everywhere in that moment can still hide the first responses. With only two replicas, a read quorum is one, which [can be the edge itself](one-of-two-replicas-lost-its-delivery-mark.md).
+The first lease also [waits a moment for the mark's flush](power-loss-hid-the-first-deliveries.md). With only two replicas, a read quorum is one, which [can be the edge itself](one-of-two-replicas-lost-its-delivery-mark.md).
 
 **Options, by reading.** Writing each delivery at once would cost a write for each segment sent, for a figure that is no part of a bill. Having the origins
 note which edges restarted would blame matches that such an edge never served, and miss a batch that was given up on.

@@ -30,7 +30,7 @@ again, and so do those who joined in the second or two before the map recorded t
 had begun. An edge is now healthy only once the map records its shards' marks. Dating the mark instead would have rested on clocks agreeing to
 well under that second.
 
-**Left.** A disk that is rolled back looks intact. A session that joined under 0.4.0 is never doubted.
+**Left.** A disk that is rolled back [needs a witness](rolled-back-disks-looked-intact.md). A session that joined under 0.4.0 is never doubted.
 
 **Tests.** `Accounts.WhenMostDisksAreLostBeforeAnythingWasCountedEveryNodeSaysSo`, `Accounts.PreferencesThatMayHaveBeenLost…` and
 `Accounts.AMatchThatBeginsOnceEveryEdgeIsReady…`. The seeded simulations fail on a false alarm.

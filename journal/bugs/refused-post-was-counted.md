@@ -8,7 +8,9 @@ A single receipt that raced the end could be refused and counted too.
 **Cause.** Replicas keep the part of a run that is allowed, but any refusal became the whole answer.
 
 **Fix.** A post that meets an end asks every replica. It confirms the receipts from before the end, and those that any replica took in
-time, after writing them to the others. The rest are not sent. It answers 403 only if none is left. A receipt that only a silent
-replica took can still count later, like any that got no confirmation.
+time, after writing them to the others. The rest are not sent. It answers 403 only if none is left.
 
-**Test.** `Acknowledgement.AnEndedSessionsPostConfirmsExactlyWhatIsCounted`.
+A receipt that only a silent replica had taken could still get 403 and count later. A post that may have sent its receipts now gets 503 unless every replica answers.
+Its retry sends nothing and gets 403, so only a request that had no definite answer can count later. Answering 503 to every post of an ended session while a replica is silent would have kept its player retrying.
+
+**Tests.** `Acknowledgement.AnEndedSessionsPostConfirmsExactlyWhatIsCounted` and `APostThatASilentReplicaMayHaveTakenIsNotCalledRefused`.

@@ -22,8 +22,6 @@ that is posted without a lease reads first anyway, so its horizon covers only it
 
 **What remains.** A horizon cannot be taken back. If the encoder stalls just then, the segment that was due gets no receipt when it comes. The manual says so.
 
-A horizon is also one for all of a shard's sessions, so it covers a session that nobody ever used. A player whose joins time out five times while a replica is silent therefore loses those 3 s too.
-That would explain four segments with no receipt in starved rehearsals that lost a region and two sites, though those were never traced. A horizon for each session would end it, and would cost every replica a record for each viewer, so it was not built.
-`MemberLimit.WithAReplicaSilentAJoinThatTimedOutFiveTimesEarnsAtOnce` is its expected failure.
+The last line of `MemberLimit.WithAReplicaSilentARewindingJoinEarnsWhatCameBeforeTheEndedSessionBegan` is its expected failure. A session that acknowledged nothing [no longer costs any](unused-session-cost-its-successor-receipts.md).
 
 **Test.** `MemberLimit.WithAReplicaSilentASixthJoinEarnsEverySegmentThatComesOver3sLater`.

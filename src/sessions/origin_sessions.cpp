@@ -99,6 +99,8 @@ class origin_sessions_impl final : public origin_sessions {
   struct disk_report {
     millis heard_ms = 0;
     std::vector<shard_id> intact_shards;
+    std::optional<std::uint64_t> stamp;
+    std::uint64_t highest_stamp = 0;
   };
 
   bool record_erasures(cluster::cluster_map& next) {
@@ -163,7 +165,11 @@ class origin_sessions_impl final : public origin_sessions {
     if (!report.revocation_pages().empty()) {
       collecting_until_ms_ = context_.clock.now_ms() + report_lifetime_ms;
     }
-    disks_[from] = {context_.clock.now_ms(), {report.intact_shards().begin(), report.intact_shards().end()}};
+    const std::uint64_t highest_stamp = std::max(disks_[from].highest_stamp, report.ledger_stamp());
+    disks_[from] = {context_.clock.now_ms(),
+                    {report.intact_shards().begin(), report.intact_shards().end()},
+                    report.has_ledger_stamp() ? std::optional(report.ledger_stamp()) : std::nullopt,
+                    highest_stamp};
     planner_.note_learned(from, {report.learned_shards().begin(), report.learned_shards().end()});
     for (const auto& [shard, term] : report.ready_terms()) {
       planner_.note_ready(shard, term, from, context_.clock.now_ms());
@@ -215,8 +221,13 @@ class origin_sessions_impl final : public origin_sessions {
       for (const cluster::loss& loss : map.losses()) {
         aggregator_.withdraw(loss.match(), *now_ms);
       }
-      broadcaster_.announce(cluster::topic::sessions,
-                            aggregator_.publish(map.shards_size(), *now_ms).SerializeAsString());
+      wire::broadcast news = aggregator_.publish(map.shards_size(), *now_ms);
+      for (const auto& [edge, disk] : disks_) {
+        if (disk.stamp && (*disk.stamp == 0 || *disk.stamp < disk.highest_stamp)) {
+          (*news.mutable_ledger_stamps())[edge] = disk.highest_stamp;
+        }
+      }
+      broadcaster_.announce(cluster::topic::sessions, news.SerializeAsString());
     }
     update_metrics();
   }

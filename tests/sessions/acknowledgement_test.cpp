@@ -163,6 +163,23 @@ TEST_F(Acknowledgement, AnEndedSessionsPostConfirmsExactlyWhatIsCounted) {
   EXPECT_EQ(totals(home), counts{3});
 }
 
+TEST_F(Acknowledgement, APostThatASilentReplicaMayHaveTakenIsNotCalledRefused) {
+  const sessions::lease_id lease = at(outsider()).attach(viewer, true);
+  at(outsider()).acknowledge(lease, {7, 0, 0});
+  world.run_for(1000);
+  for (const node_id node : {replicas[0], replicas[1], replicas[2], replicas[3]}) {
+    world.cut({node}, {replicas[4]});
+    world.cut({replicas[4]}, {node});
+  }
+  world.cut({replicas[4]}, {outsider()});
+  ASSERT_TRUE(await<std::optional<sessions::end_result>>(
+      [&](const auto& done) { at(home).end(match, viewer.session, 8, done); }));
+  ASSERT_TRUE(leased(outsider(), lease));
+  EXPECT_EQ(post(outsider(), {8, 0, 0}), outcome::no_quorum);
+  EXPECT_EQ(post(outsider(), {9, 0, 0}), outcome::session_ended) << "that one was sent nowhere";
+  EXPECT_EQ(post(replicas[1], {9, 0, 0}), outcome::session_ended);
+}
+
 TEST_F(Acknowledgement, AnEndedSessionsPostIsNotConfirmedBeyondTheHorizonOfACutOffEdge) {
   const sessions::lease_id lease = at(replicas[4]).attach(viewer, true);
   cut_off_last_two();

@@ -118,6 +118,21 @@ TEST_P(cut_off_edge, has_left_its_mark_if_the_match_got_its_first_ad_after_the_j
   expect_a_mark_if_it_could_deliver(lease);
 }
 
+TEST_F(delivery_writing, is_incomplete_if_the_power_fails_as_soon_as_an_edge_can_deliver) {
+  const lease_id lease = at(outsider()).attach(viewer, true);
+  ASSERT_LT(world.run_until([&] { return leased(outsider(), lease).has_value(); }, 1000), 1000);
+  restart_edges();
+  EXPECT_TRUE(incomplete());
+}
+
+TEST_F(delivery_writing, goes_on_while_the_disks_are_full) {
+  for (const node_id node : replicas) {
+    cluster[node].media.full = true;
+  }
+  const lease_id lease = at(outsider()).attach(viewer, true);
+  EXPECT_LT(world.run_until([&] { return leased(outsider(), lease).has_value(); }, 1000), 300);
+}
+
 TEST(deliveries, are_incomplete_once_one_of_two_replicas_has_lost_its_disk) {
   testing::sim_cluster cluster{1, {.sites = 2}};
   cluster.counts_deliveries = true;

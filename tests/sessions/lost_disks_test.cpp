@@ -1,4 +1,6 @@
-// A loss is reported when most of a shard's disks have been emptied or corrupted, and only then.
+// A loss is reported when most of a shard's disks have been emptied, corrupted or rolled back, and only then.
+#include <gtest/gtest-spi.h>
+
 #include "sessions/simulated_shard.h"
 
 namespace touchline::testing {
@@ -81,14 +83,66 @@ TEST_F(LostDisks, CorruptionOfMostDisksIsReportedThoughTheirEdgesStopAsTheyFindI
   EXPECT_FALSE(at(outsider()).impressions().totals_of(match).has_value());
 }
 
+TEST_F(LostDisks, ARollbackOfMostDisksIsReportedThoughNothingHadBeenCounted) {
+  std::map<node_id, disk_media::contents> earlier;
+  for (const node_id node : replicas) {
+    earlier[node] = cluster[node].media.stored;
+  }
+  cluster.kill(replicas[3]);
+  cluster.kill(replicas[4]);
+  ASSERT_TRUE(change(home));
+  world.run_for(2000);
+  ASSERT_TRUE(record(home, {5, 0, 0}));
+  for (const node_id node : {replicas[0], replicas[1], replicas[2]}) {
+    cluster.kill(node);
+    cluster[node].media.stored = earlier[node];
+  }
+  start_replicas();
+  world.run_for(10'000);
+  EXPECT_EQ(lost(), 0);
+  EXPECT_FALSE(at(outsider()).impressions().totals_of(match).has_value());
+  EXPECT_FALSE(read(home).has_value());
+}
+
+TEST_F(LostDisks, KnownIssueARollbackThatNoOriginCouldWitnessGoesUnnoticed) {
+  world.run_for(5000);
+  std::map<node_id, disk_media::contents> earlier;
+  for (const node_id node : replicas) {
+    earlier[node] = cluster[node].media.stored;
+  }
+  confirm_at_three();
+  for (const node_id node : replicas) {
+    cluster[node].media.stored = earlier[node];
+  }
+  start_replicas();
+  world.run_for(10'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost(), 0), "");
+}
+
 TEST_F(LostDisks, CorruptionThatRunningEdgesFindIsReported) {
-  world.run_for(1000);
+  ASSERT_TRUE(record(home, {4, 0, 0}));
+  world.run_for(40'000);  // so that the match is only on the disks
   for (const node_id node : {replicas[0], replicas[1], replicas[2]}) {
     corrupt_records(node);
   }
   post(home, {5, 0, 0});
   world.run_for(10'000);
   EXPECT_EQ(lost(), 0);
+}
+
+TEST_F(LostDisks, CorruptionOfWhatRunningEdgesHaveInMemoryIsNoLoss) {
+  ASSERT_TRUE(record(home, {4, 0, 0}));
+  world.run_for(1000);
+  for (const node_id node : replicas) {
+    corrupt_records(node);
+  }
+  post(home, {5, 0, 0});
+  world.run_for(10'000);
+  ASSERT_TRUE(record(home, {5, 0, 0}));
+  restart_edges();
+  world.run_for(5000);
+  ASSERT_EQ(lost(), std::nullopt);
+  EXPECT_EQ(totals(outsider()), counts{2});
 }
 
 TEST_F(LostDisks, CorruptionThatABackupFindsIsMendedWithoutWaitingForAWrite) {

@@ -143,6 +143,7 @@ TEST_F(MemberLimitWithRewinding, PastSixteenStretchesOnlyTheShortestGapsAreForgo
 TEST_F(MemberLimitWithRewinding, ASessionEarnsNothingThatASilentReplicaHasTaken) {
   const session_claims first = rejoin();
   const sessions::lease_id lease = at(replicas[4]).attach(first, true);
+  at(replicas[4]).acknowledge(lease, {2, 0, 0});  // so that its floor lets 7 be sent
   at(replicas[4]).acknowledge(lease, {35, 0, 0});
   world.run_for(1000);
   cut_off_last_two();
@@ -151,6 +152,9 @@ TEST_F(MemberLimitWithRewinding, ASessionEarnsNothingThatASilentReplicaHasTaken)
   const session_claims second = rejoin();
   EXPECT_FALSE(second.earns(7));
   EXPECT_TRUE(second.earns(37));
+  world.heal();
+  world.run_for(10'000);
+  EXPECT_EQ(totals(home), counts{3});
 }
 
 TEST_F(MemberLimitWithRewinding, AnErasureForgetsWhatWasWatched) {
@@ -318,7 +322,29 @@ TEST_F(MemberLimit, WithAReplicaSilentASixthJoinEarnsEverySegmentThatComesOver3s
   }
 }
 
-// KNOWN ISSUE: a horizon is one for all of a shard's sessions, so it also covers those that nobody ever used.
+TEST_F(MemberLimit, WithAReplicaSilentARewindingJoinEarnsWhatCameBeforeTheEndedSessionBegan) {
+  const session_claims oldest{.session = viewer.session, .match = match, .member = member};
+  ASSERT_EQ(join(home, oldest).status, admission_status::admitted);
+  const sessions::lease_id lease = at(replicas[4]).attach(oldest, true);
+  at(replicas[4]).acknowledge(lease, {newest, 0, 0});
+  world.run_for(1000);
+  cut_off_last_two();
+  at(replicas[4]).acknowledge(lease, {1, 0, 0});
+  sessions::admission_request request = request_for(home, new_session());
+  request.max_sessions = 1;
+  request.first_receipt = 0;
+  request.rewinds = true;
+  const auto next = await<admission_result>([&](const auto& done) { at(home).admit(request, done); });
+  const session_claims earning{.first_receipt = next.first_receipt, .claimed = next.claimed};
+  EXPECT_TRUE(earning.earns(1) && earning.earns(newest - 6));
+  EXPECT_FALSE(earning.earns(newest));
+  world.heal();
+  world.run_for(10'000);
+  EXPECT_EQ(totals(home), counts{1}) << "the ended session cannot have gone back unnoticed";
+  // KNOWN ISSUE: the next segment was due within 3 s, but an encoder that has stalled sends it only now.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(earning.earns(newest + 1)), "");
+}
+
 TEST_F(MemberLimit, WithAReplicaSilentAJoinThatTimedOutFiveTimesEarnsAtOnce) {
   ASSERT_EQ(acknowledge(viewer, newest), outcome::confirmed);
   cut_off_last_two();
@@ -327,7 +353,7 @@ TEST_F(MemberLimit, WithAReplicaSilentAJoinThatTimedOutFiveTimesEarnsAtOnce) {
     last = join(home, {.session = {viewer.session.shard, 0, random()}, .match = match, .member = member});
   }
   ASSERT_EQ(last.ended.size(), 1U);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(last.first_receipt, newest), "");
+  EXPECT_EQ(last.first_receipt, newest - 5);
 }
 
 TEST_F(MemberLimit, WithAReplicaSilentASessionThatNeverAcknowledgedEarnsNothingThatTheSixthMay) {

@@ -9,7 +9,8 @@
 // round's read, and then has a round of its own (model/receipt_horizon.h).
 //
 // In a match that counts deliveries, only a round that carries this machine's delivery mark gives a lease. So
-// a read quorum has the mark before any overlay is sent, however soon the machine is cut off and lost. When a
+// a read quorum has the mark before any overlay is sent, however soon the machine is cut off and lost. The
+// first such round also waits a moment for its flush, in case the power fails. When a
 // group's viewers stop fetching it gives up the mark, and their leases with it.
 #pragma once
 
@@ -36,7 +37,7 @@ class lease_table {
  public:
   lease_table(util::scheduler& clock, node_id self, quorum_client& quorum, origin_relay& relay,
               delivery_writer& deliveries, std::function<bool(match_id)> counts_deliveries,
-              std::function<millis(match_id)> segment_ms);
+              std::function<millis(match_id)> segment_ms, std::function<bool()> keeps_floors);
 
   lease_id attach(const session_claims& session, bool just_joined);
   void detach(lease_id lease);
@@ -84,7 +85,8 @@ class lease_table {
     session_key key;
     lease_ref of;
     run_list runs;
-    bool beyond_horizon = false;
+    bool beyond_horizon = false;          // or below the floor
+    std::optional<segment_number> floor;  // that its round tells the replicas
   };
   struct draw {
     segment_number number = 0;
@@ -136,8 +138,9 @@ class lease_table {
     std::shared_ptr<group> in;
     std::uint32_t place = 0;  // among the group's members
     std::uint32_t generation = 0;
-    std::uint32_t ack_place = 0;  // among the group's acks, if the entry there is its own
-    segment_number horizon = 0;   // the highest that a round which renewed it has told the replicas
+    std::uint32_t ack_place = 0;         // among the group's acks, if the entry there is its own
+    segment_number horizon = 0;          // the highest that a round which renewed it has told the replicas
+    segment_number floor = never_ended;  // likewise, the lowest
     std::uint32_t balloted_serial = 0;
     bool ended = false;
     bool preferences_lost = false;
@@ -160,6 +163,7 @@ class lease_table {
     posted_acks deferred_posted;
     std::uint64_t emptied_mark = 0;  // the highest in any answer
     std::optional<delivery_mark> mark;
+    bool mark_is_new = false;
   };
   struct waiter {
     lease_ref of;
@@ -197,10 +201,12 @@ class lease_table {
   void ask_for_ends(const group& lapsed, millis now_ms);
   [[nodiscard]] round begin_round(const group& from, millis now_ms) const;
   void add_record(round& batch, lease_ref ref, const session_key& key, std::span<const run> runs = {},
-                  viewer_profile untold = {});
+                  session_control told = {});
   /// Moves them to the newest record.
   static void add_draws(round& batch, draw_list& draws);
   void send(round batch, std::function<void()> on_renewed = nullptr);
+  /// Puts off `on_read` until the flush, unless that is slow.
+  void await_flush(call_handlers& handlers);
   void learn(round& batch, const wire::answer& answer);
   void learn_ballots(const round& batch, const wire::answer& answer);
   void learn_sharing(const round& batch, const wire::answer& answer);
@@ -213,6 +219,7 @@ class lease_table {
   delivery_writer& deliveries_;
   std::function<bool(match_id)> counts_deliveries_;
   std::function<millis(match_id)> segment_ms_;
+  std::function<bool()> keeps_floors_;
   std::vector<slot> slots_;
   std::vector<lease_id> free_;
   absl::flat_hash_map<lease_id, run_list> unleased_acks_;

@@ -4,6 +4,7 @@
 
 #include "sessions/client/batches.h"
 #include "sessions/client/lease_table.h"
+#include "sessions/model/receipt_horizon.h"
 
 namespace touchline::sessions {
 namespace {
@@ -59,7 +60,7 @@ void lease_table::queue_ack(lease_id lease, impression seen) {
     held.in->schedule->count_ack();
   }
   insert_if_room(acks[held.ack_place].runs, seen);
-  acks[held.ack_place].beyond_horizon |= seen.segment >= held.horizon;
+  acks[held.ack_place].beyond_horizon |= seen.segment >= held.horizon || seen.segment < held.floor;
   held.in->highest_ack = std::max(held.in->highest_ack.value_or(0), seen.segment);
 }
 
@@ -80,8 +81,9 @@ bool lease_table::post(match_id match, shard_id shard, const session_key& key, c
     group& waiting = *slots_[lease].in;
     waiting.first_ack_ms = waiting.acks.empty() ? now_ms : waiting.first_ack_ms;
     waiting.posted[waiting.acks.size()] = std::move(done);
-    waiting.acks.emplace_back(key, lease_ref{lease, slots_[lease].generation}, runs,
-                              last >= slots_[lease].horizon);
+    waiting.acks.emplace_back(
+        key, lease_ref{lease, slots_[lease].generation}, runs,
+        last >= slots_[lease].horizon || (!runs.empty() && runs.front().first < slots_[lease].floor));
     waiting.highest_ack = std::max(waiting.highest_ack.value_or(0), last);
     waiting.schedule->send_acks_by(now_ms + posted_wait_ms());
     return true;
@@ -101,7 +103,12 @@ lease_table::round lease_table::take_acks(group& from, millis now_ms) {
   for (queued_acks& queued : from.acks) {
     const std::size_t index = batch.acks.size();
     if (queued.beyond_horizon) {
-      add_record(batch, queued.of, queued.key);
+      if (const slot* held = resolve(queued.of);
+          !queued.runs.empty() && (held == nullptr || queued.runs.front().first < held->floor)) {
+        queued.floor = floor_below(queued.runs.front().first);
+      }
+      add_record(batch, queued.of, queued.key, {},
+                 {.receipt_floor = keeps_floors_() ? queued.floor : std::nullopt});
       batch.acks.emplace_back();
       batch.deferred.emplace(index, std::move(queued));
       batch.deferred_posted.insert(batch.posted.extract(index));
@@ -122,6 +129,9 @@ void lease_table::send_deferred(round& read) {
   for (auto& [index, queued] : std::exchange(read.deferred, {})) {
     if (auto posted = read.deferred_posted.extract(index)) {
       batch.posted[batch.acks.size()] = std::move(posted.mapped());
+    }
+    if (slot* held = resolve(queued.of); held != nullptr && queued.floor) {
+      held->floor = std::min(held->floor, *queued.floor);
     }
     add_record(batch, queued.of, queued.key, queued.runs);
     batch.acks.push_back(std::move(queued.runs));

@@ -16,6 +16,8 @@ namespace {
 /// Only a frozen machine holds acknowledgements this long. The match's receipts may have closed meanwhile.
 constexpr millis max_ack_age_ms = 5000;
 
+/// Overlays must go on while disks are full or slow.
+constexpr millis mark_flush_wait_ms = 100;
 constexpr millis gather_urgent_ms = 2;
 /// A late answer still renews a lease, and a late flush still confirms.
 constexpr millis round_timeout_ms = 10'000;
@@ -84,18 +86,20 @@ void lease_table::renew_urgent() {
 }
 
 void lease_table::add_record(round& batch, lease_ref ref, const session_key& key, std::span<const run> runs,
-                             viewer_profile untold) {
+                             session_control told) {
   slot* held = resolve(ref);
   if (held) {
     held->asked_until_ms = batch.sent_ms + lease_ms;
     // An ended session draws nothing, so its URL cannot bring back a member who has been erased.
-    untold = held->draws.empty() && runs.empty() ? viewer_profile{} : held->untold;
+    told.viewer = held->draws.empty() && runs.empty() ? viewer_profile{} : held->untold;
   }
   const preferences known = held ? held->known : preferences{};
-  if (untold.empty()) {
+  if (told.empty()) {
     pack(batch.records, key, known, runs);
   } else {
-    pack(batch.records, key, record{known, {runs.begin(), runs.end()}, control_ref({.viewer = untold})});
+    pack(batch.records, key, record{known, {runs.begin(), runs.end()}, control_ref(told)});
+  }
+  if (!told.viewer.empty()) {
     batch.described.push_back(ref);
   }
   batch.idle += pack_idle(held ? time_since(held->fetched_ms, batch.sent_ms) : std::nullopt);
@@ -119,7 +123,8 @@ lease_table::round lease_table::begin_round(const group& from, millis now_ms) co
           .match = from.match,
           .horizon = from.highest_ack ? horizon_above(*from.highest_ack, segment_ms_(from.match)) : 0,
           .sent_ms = now_ms,
-          .mark = mark_of(from)};
+          .mark = mark_of(from),
+          .mark_is_new = from.holds_mark && !from.quorum_has_mark};
 }
 
 void lease_table::renew_all(const std::shared_ptr<group>& due, millis now_ms) {
@@ -137,7 +142,7 @@ void lease_table::renew_all(const std::shared_ptr<group>& due, millis now_ms) {
     }
   }
   for (parting_draws& each : std::exchange(due->parted, {})) {
-    add_record(batch, each.of, each.key, {}, each.untold);
+    add_record(batch, each.of, each.key, {}, {.viewer = each.untold});
     add_draws(batch, each.draws);
   }
   if (now_ms - due->renewed_ms >= lease_ms) {
@@ -220,7 +225,41 @@ void lease_table::send(round batch, std::function<void()> on_renewed) {
     };
     handlers.timeout_ms = round_timeout_ms;
   }
+  if (sent->mark_is_new) {
+    request.set_flush(wire::flush_now);
+    await_flush(handlers);
+  }
   quorum_.call(sent->shard, std::move(request), std::move(handlers));
+}
+
+void lease_table::await_flush(call_handlers& handlers) {
+  struct progress {
+    std::function<void(bool)> on_read;
+    std::optional<bool> answered;
+    bool may_go_on = false;
+
+    void go_on() {
+      if (answered && may_go_on && on_read) {
+        std::exchange(on_read, nullptr)(*answered);
+      }
+    }
+    void stop_waiting() {
+      may_go_on = true;
+      go_on();
+    }
+  };
+  const auto state = std::make_shared<progress>(std::move(handlers.on_read));
+  handlers.on_read = [this, state](bool answered) {
+    state->answered = answered;
+    state->go_on();
+    clock_.after(mark_flush_wait_ms, [state] { state->stop_waiting(); });
+  };
+  handlers.on_stored = [state, also = std::move(handlers.on_stored)](bool stored) {
+    state->stop_waiting();
+    if (also) {
+      also(stored);
+    }
+  };
 }
 
 void lease_table::learn(round& batch, const wire::answer& answer) {

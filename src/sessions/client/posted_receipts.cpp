@@ -28,12 +28,13 @@ void posted_receipts::record(const session_claims& session, std::vector<impressi
   posted.seen = std::move(seen);
   posted.done = std::move(done);
   const bool riding = leases_.post(session.match, session.session.shard, session_key::of(session.session),
-                                   runs, std::bind_front(&posted_receipts::conclude, this, id)) ||
+                                   runs, std::bind_front(&posted_receipts::conclude, this, id, true)) ||
                       send_home(id, runs);
   if (riding) {
-    posted.timeout.once(leases_.posted_wait_ms() + confirm_within_ms, [this, id] { conclude(id, false); });
+    posted.timeout.once(leases_.posted_wait_ms() + confirm_within_ms,
+                        [this, id] { conclude(id, true, false); });
   } else {
-    conclude(id, false);
+    conclude(id, false, false);
   }
 }
 
@@ -46,8 +47,9 @@ bool posted_receipts::send_home(std::uint64_t id, const run_list& runs) {
       !is_member(*entry, entry->home()) || channel_.peers().unreachable(entry->home())) {
     return false;
   }
-  posted.reply_to.emplace(channel_,
-                          [this, id](node_id, const wire::reply& reply) { conclude(id, reply.stored()); });
+  posted.reply_to.emplace(channel_, [this, id](node_id, const wire::reply& reply) {
+    conclude(id, reply.sent_on(), reply.stored());
+  });
   wire::request request;
   request.set_id(posted.reply_to->id());
   request.set_shard(session.shard);
@@ -59,21 +61,22 @@ bool posted_receipts::send_home(std::uint64_t id, const run_list& runs) {
 void posted_receipts::take_from_peer(node_id from, const wire::request& request) {
   const auto answer = [this, from, reply = reply_to(request)](bool confirmed) {
     wire::reply sent = reply;
+    sent.set_sent_on(true);
     sent.set_stored(confirmed);
     channel_.send(from, std::move(sent));
   };
   record_reader reader(request.posted().records());
   if (!reader.next() ||
       !leases_.post(request.posted().match(), request.shard(), reader.key(), reader.value().runs, answer)) {
-    answer(false);
+    channel_.send(from, reply_to(request));
   }
 }
 
-void posted_receipts::conclude(std::uint64_t id, bool confirmed) {
+void posted_receipts::conclude(std::uint64_t id, bool was_sent, bool confirmed) {
   if (auto ended = open_.extract(id); ended && confirmed) {
     ended.mapped().done({outcome::confirmed, std::move(ended.mapped().seen)});
   } else if (ended) {
-    alone_.record(ended.mapped().session, ended.mapped().seen, std::move(ended.mapped().done));
+    alone_.record(ended.mapped().session, ended.mapped().seen, was_sent, std::move(ended.mapped().done));
   }
 }
 

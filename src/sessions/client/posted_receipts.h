@@ -34,7 +34,7 @@ class posted_receipts {
   /// False if there is no home worth asking.
   [[nodiscard]] bool send_home(std::uint64_t id, const run_list& runs);
   void take_from_peer(node_id from, const wire::request& request);
-  void conclude(std::uint64_t id, bool confirmed);
+  void conclude(std::uint64_t id, bool was_sent, bool confirmed);
 
   util::scheduler& clock_;
   rpc_channel& channel_;

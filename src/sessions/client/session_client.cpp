@@ -20,6 +20,7 @@ void unite_with_answer(run_list& runs, const wire::answer& answer, bill_id bill)
 /// An end is reported once it is stored and the slower replicas have had time to answer.
 struct pending_end {
   std::function<void(std::optional<end_result>)> done;
+  segment_number floor = 0;
   run_list runs;
   segment_number horizon = 0;
   std::optional<bool> stored;
@@ -31,6 +32,9 @@ struct pending_end {
       if (const auto* above = reader.mark() ? std::get_if<receipt_horizon>(&*reader.mark()) : nullptr) {
         horizon = std::max(horizon, above->segment);
       }
+      // Receipts from before an upgrade have no floor of their own.
+      floor = std::min({floor, held.control->receipt_floor.value_or(floor),
+                        held.runs.empty() ? floor : held.runs.front().first});
       runs = united(united(runs, held.runs), held.control->delivered);
     }
   }
@@ -40,8 +44,8 @@ struct pending_end {
     for (const run& each : runs) {
       held.push_back({each.first, each.last});
     }
-    if (!heard_all && horizon > 0) {
-      held.push_back({0, horizon - 1});
+    if (!heard_all && horizon > floor) {
+      held.push_back({floor, horizon - 1});
     }
     end_result ended;
     add_ranges(ended.earned, held);
@@ -62,7 +66,9 @@ class posting : public std::enable_shared_from_this<posting> {
   posting(quorum_client& quorum, session_claims session, std::vector<impression> seen, receipts_callback done)
       : quorum_(quorum), session_(std::move(session)), seen_(std::move(seen)), done_(std::move(done)) {}
 
-  void start() {
+  void start(bool was_sent, bool keeps_floors) {
+    was_sent_ = was_sent;
+    keeps_floors_ = keeps_floors;
     read({.on_read = then([](posting& self) {
             const bool in_time =
                 std::ranges::all_of(self.seen_, std::bind_front(&posting::is_before_end, &self));
@@ -89,7 +95,11 @@ class posting : public std::enable_shared_from_this<posting> {
   }
 
   void read(call_handlers handlers) {
-    wire::batch batch = batch_of(session_.match, session_.session);
+    session_control told;
+    if (keeps_floors_ && !seen_.empty()) {
+      told.receipt_floor = std::ranges::min(seen_, {}, &impression::segment).segment;
+    }
+    wire::batch batch = batch_of(session_.match, session_.session, {.control = control_ref(std::move(told))});
     if (!seen_.empty()) {
       pack_mark(*batch.mutable_records(),
                 receipt_horizon{std::ranges::max(seen_, {}, &impression::segment).segment + 1});
@@ -105,7 +115,10 @@ class posting : public std::enable_shared_from_this<posting> {
   }
 
   void ask_every_replica() {
-    read({.on_all_answered = [self = shared_from_this()](bool /*all*/) { self->write_what_counts(); }});
+    read({.on_all_answered = [self = shared_from_this()](bool all) {
+      self->may_count_ = self->was_sent_ && !all && self->ended_from_ != never_ended;
+      self->write_what_counts();
+    }});
   }
 
   void write_what_counts() {
@@ -122,6 +135,7 @@ class posting : public std::enable_shared_from_this<posting> {
   }
 
   void write(void (posting::*if_refused)()) {
+    was_sent_ = true;
     run_list runs;
     for (const impression& each : seen_) {
       insert(runs, each);
@@ -137,7 +151,7 @@ class posting : public std::enable_shared_from_this<posting> {
                           bool stored) { *refused ? std::invoke(if_refused, *self) : confirm(stored); }});
   }
 
-  void refuse() { done_({outcome::session_ended}); }
+  void refuse() { done_({may_count_ ? outcome::no_quorum : outcome::session_ended}); }
 
   quorum_client& quorum_;
   session_claims session_;
@@ -145,6 +159,9 @@ class posting : public std::enable_shared_from_this<posting> {
   receipts_callback done_;
   segment_number ended_from_ = never_ended;
   run_list held_;
+  bool keeps_floors_ = false;
+  bool was_sent_ = false;
+  bool may_count_ = false;  // a silent replica may have taken them
 };
 
 }  // namespace
@@ -175,9 +192,9 @@ void session_client::read(const session_claims& session, preferences_callback do
        }});
 }
 
-void session_client::record(const session_claims& session, const std::vector<impression>& seen,
+void session_client::record(const session_claims& session, const std::vector<impression>& seen, bool was_sent,
                             receipts_callback done) {
-  std::make_shared<posting>(quorum_, session, seen, std::move(done))->start();
+  std::make_shared<posting>(quorum_, session, seen, std::move(done))->start(was_sent, keeps_floors_());
 }
 
 void session_client::end(match_id match, session_id session, segment_number from,
@@ -186,7 +203,7 @@ void session_client::end(match_id match, session_id session, segment_number from
   pack_mark(*batch.mutable_records(), receipt_horizon{});
   batch.set_query(wire::whole_records);
   batch.set_flush(wire::flush_soon);
-  const auto pending = std::make_shared<pending_end>(std::move(done));
+  const auto pending = std::make_shared<pending_end>(std::move(done), keeps_floors_() ? never_ended : 0);
   const auto note = [pending](std::optional<bool> pending_end::* step) {
     return [pending, step](bool success) {
       (*pending).*step = success;

@@ -11,12 +11,17 @@ namespace touchline::sessions {
 /// The methods are those of `session_store` and `accounts`.
 class session_client {
  public:
-  explicit session_client(quorum_client& quorum) : quorum_(quorum) {}
+  /// `keeps_floors` says whether every node does (model/receipt_horizon.h).
+  explicit session_client(
+      quorum_client& quorum, std::function<bool()> keeps_floors = [] { return false; })
+      : quorum_(quorum), keeps_floors_(std::move(keeps_floors)) {}
 
   void read(const session_claims& session, preferences_callback done);
   /// Reads the session's end first, and sends it with the runs. Otherwise a replica that had missed the end
-  /// would take them, and repair would spread what the majority had refused.
-  void record(const session_claims& session, const std::vector<impression>& seen, receipts_callback done);
+  /// would take them, and repair would spread what the majority had refused. `was_sent` says that this
+  /// request may have put them into a round already.
+  void record(const session_claims& session, const std::vector<impression>& seen, bool was_sent,
+              receipts_callback done);
   void end(match_id match, session_id session, segment_number from,
            std::function<void(std::optional<end_result>)> done);
   void runs_of(match_id match, bill_id bill, session_id session,
@@ -24,6 +29,7 @@ class session_client {
 
  private:
   quorum_client& quorum_;
+  std::function<bool()> keeps_floors_;
 };
 
 }  // namespace touchline::sessions

@@ -4,7 +4,8 @@
 // and has been told of a *horizon* above the receipt's segment. An end is stored at a majority, which meets
 // that quorum. So either the sender hears of the end, or whoever ends the session hears of the horizon.
 //
-// There is one for each partition. The highest wins.
+// There is one for each partition, and the highest wins. In the same way each session has a *floor*, at or
+// below all of its receipts, and the lowest wins. A session with no floor has sent none.
 #pragma once
 
 #include <algorithm>
@@ -32,6 +33,12 @@ constexpr millis horizon_reach_ms = 2500;
 
 inline segment_number horizon_above(segment_number segment, millis segment_ms) {
   return segment + 1 + static_cast<segment_number>(horizon_reach_ms / segment_ms);
+}
+
+/// A player acknowledges its first segments in any order.
+inline segment_number floor_below(segment_number segment) {
+  constexpr segment_number reach = 5;
+  return segment - std::min(segment, reach);
 }
 
 }  // namespace touchline::sessions

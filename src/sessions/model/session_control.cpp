@@ -69,6 +69,9 @@ session_control merged(session_control a, const session_control& b) {
   if (b.billed.bill > a.billed.bill) {
     a.billed = b.billed;
   }
+  if (b.receipt_floor) {
+    a.receipt_floor = std::min(a.receipt_floor.value_or(*b.receipt_floor), *b.receipt_floor);
+  }
   a.viewer = merged(a.viewer, b.viewer);
   a.ads = std::max(a.ads, b.ads);
   // A promise that has been kept is dropped, so that the record is again one that 0.6.0 holds whole.
@@ -109,6 +112,9 @@ std::string encode(const session_control& control) {
   }
   message.set_promised_ballot(control.promised_ballot);
   message.set_ad_readers(control.ad_readers);
+  if (control.receipt_floor) {
+    message.set_receipt_floor(*control.receipt_floor);
+  }
   return message.SerializeAsString();
 }
 
@@ -129,6 +135,9 @@ bool decode(std::string_view bytes, session_control& out) {
   }
   out.promised_ballot = message.promised_ballot();
   out.ad_readers = message.ad_readers();
+  if (message.has_receipt_floor()) {
+    out.receipt_floor = message.receipt_floor();
+  }
   out.billed.bill = message.billed().bill();
   return decode_runs(message.delivered(), out.delivered) &&
          decode_runs(message.billed().runs(), out.billed.runs);

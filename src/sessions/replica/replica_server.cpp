@@ -8,6 +8,7 @@
 #include "sessions/model/idle_time.h"
 #include "sessions/model/record_codec.h"
 #include "sessions/replica/diff_page.h"
+#include "util/log.h"
 
 namespace touchline::sessions {
 namespace {
@@ -93,6 +94,18 @@ std::uint64_t replica_server::highest_version(const session_claims& session) {
   const partition* contents = partitions_.open({session.session.shard, session.match});
   const record* held = contents ? contents->find(session_key::of(session.session)) : nullptr;
   return held ? held->highest_version() : 0;
+}
+
+void replica_server::compare_stamp(std::uint64_t witnessed) {
+  if (!partitions_.loaded() || !partitions_.stamp().compare(witnessed)) {
+    return;
+  }
+  log::error("the session store's disk has been rolled back, and is refilled from other replicas");
+  for (const auto& [shard, each] : replicas_) {
+    if (!each.counts()) {
+      partitions_.set_emptied(shard);
+    }
+  }
 }
 
 void replica_server::tick() {
@@ -285,7 +298,7 @@ void replica_server::compare(node_id from, const wire::request& request, bool co
   if (request.compare().reporting()) {
     on_reporter_(request.shard(), from);
   }
-  if (!counts && !request.compare().even_if_recovering()) {
+  if (!counts && (!request.compare().even_if_recovering() || partitions_.in_doubt())) {
     return;
   }
   wire::reply reply = vote_on(request);

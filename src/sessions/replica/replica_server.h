@@ -37,6 +37,9 @@ class replica_server {
   /// The highest version of the session that is reserved here; 0 if none is known.
   [[nodiscard]] std::uint64_t highest_version(const session_claims& session);
 
+  /// With the highest that an origin has had from this machine (storage/ledger_stamp.h).
+  void compare_stamp(std::uint64_t witnessed);
+
   /// Call it several times a second.
   void tick();
 

@@ -73,7 +73,8 @@ void shard_replica::check_recovered() {
     return;
   }
   const bool recovered = in_each_voter_set(entry_, [this](const node_list& voters) {
-    return meets_every_majority(voters, fetch_->counted()) || heard_from_everyone(voters) ||
+    return meets_every_majority(voters, fetch_->counted()) ||
+           (!context_.partitions.in_doubt() && heard_from_everyone(voters)) ||
            (is_known_founding(entry_, context_.view) && is_majority(voters, fetch_->finished()));
   });
   if (recovered && !counts_ && (fetched_every_write() || mark_as_emptied()) &&

@@ -41,6 +41,11 @@ class image_reader : public std::enable_shared_from_this<image_reader> {
 
   void take_damage(items&& found) {
     image_.damaged = !found.empty();
+    read({disk_keys::opened}, store::fetch::values, &image_reader::take_stamp);
+  }
+
+  void take_stamp(items&& found) {
+    image_.stamp = found.empty() ? 0 : disk_keys::number_at<std::uint64_t>(found.front().value, 1);
     read({disk_keys::log}, store::fetch::values, &image_reader::take_log);
   }
 

@@ -5,7 +5,7 @@
 //   summary  shard, match          of the snapshot with the same numbers
 //   snapshot shard, match          a whole partition
 //   log      serial, shard, match  records that may be in no snapshot yet
-//   opened                         empty, and written again each time that the disk is read
+//   opened                         see ledger_stamp.h; it is written again each time that the disk is read
 //   beacons  match, break, session, hash   see beacon_store.h
 #pragma once
 

@@ -13,6 +13,8 @@ namespace {
 using action = store::edit::action;
 
 constexpr millis load_retry_ms = 1000;
+/// An edge that starts has normally heard from the origins within a second or two.
+constexpr millis max_doubt_ms = 3000;
 /// How long a partition stays open after a repair has needed it.
 constexpr millis repair_hold_ms = 10'000;
 constexpr millis compaction_step_ms = 100;
@@ -78,6 +80,9 @@ bool partition_store::merge(const partition_id& name, std::string_view records,
     target.unsaved = true;
     target.quiet_from_ms = clock_.now_ms() + quiet_after_ms;
     log_bytes_ += records.size();
+    if (!wal_.has_waiting_rows()) {
+      stamp_.raise();
+    }
     wal_.log(disk_keys::make(disk_keys::log, log_serial_++, name.first, name.second),
              refused ? target.contents->pack_named(records) : std::string(records));
   } else if (is_new) {
@@ -102,8 +107,7 @@ void partition_store::keep_open(const partition_id& name) {
 summaries partition_store::describe(shard_id shard) const {
   summaries all;
   for (const auto& [name, each] : partitions_of(cache_, shard)) {
-    wire::summary& summary = all[name.second] =
-        each.contents ? each.contents->summary() : each.closed_summary;
+    wire::summary& summary = all[name.second] = each.summary();
     summary.set_quiet(!each.contents || clock_.now_ms() >= each.quiet_from_ms);
   }
   return all;
@@ -125,19 +129,21 @@ std::uint64_t partition_store::emptied_mark(shard_id shard) const {
 
 void partition_store::set_emptied(shard_id shard) {
   emptied_.insert(shard);
+  salvaged_.erase(shard);
   wal_.edit({action::put, disk_keys::make(disk_keys::emptied, shard)});
 }
 
 /// It takes two flushes, since a failed one drops its log rows and keeps its edits.
 void partition_store::flush_recovered(shard_id shard, std::function<void()> done) {
   wal_.when_flushed(false, [this, shard, done = std::move(done)] {
-    if (!emptied(shard)) {
+    if (!emptied_.contains(shard)) {
       done();
       return;
     }
     wal_.edit({action::erase_prefix, disk_keys::make(disk_keys::emptied, shard)});
     wal_.when_flushed(false, [this, shard, done] {
       emptied_.erase(shard);
+      salvaged_.erase(shard);
       done();
     });
   });
@@ -210,10 +216,12 @@ void partition_store::restore(disk_image image) {
   }
   log_serial_ = std::max(log_serial_, image.next_log_serial);
   log_bytes_ = image.log_bytes;
+  check_salvage();
   drop_erased();
   // What a killed process wrote and never flushed can be read back. A commit flushes it, and every
   // confirmation waits for this one, even that of a repeat which changes nothing.
-  wal_.edit({action::put, disk_keys::make(disk_keys::opened), ""});
+  wal_.edit(stamp_.load(image.stamp));
+  doubt_ends_ms_ = clock_.now_ms() + max_doubt_ms;
   loaded_ = true;
   on_loaded_();
 }
@@ -250,16 +258,34 @@ void partition_store::handle_damage() {
   loaded_ = false;
   checkpoint_.reset();
   wal_.open_gap();
+  for (const auto& [name, each] : cache_) {
+    if (!each.contents) {
+      closed_before_damage_[name] = each.closed_summary.digest();
+    }
+  }
   std::erase_if(cache_, [](const auto& each) { return !each.second.contents; });
   for (auto& [name, each] : cache_) {
     each.unsaved = true;
   }
   for (const auto& [shard, entry] : entries_) {
+    if (!emptied(shard)) {
+      intact_before_damage_.insert(shard);
+    }
     save_entry(shard, entry);
     set_emptied(shard);
   }
   on_damage_();
   retry_timer_.once(load_retry_ms, [this] { load(); });
+}
+
+void partition_store::check_salvage() {
+  salvaged_ = std::exchange(intact_before_damage_, {});
+  for (const auto& [name, digest] : std::exchange(closed_before_damage_, {})) {
+    const auto found = cache_.find(name);
+    if (found == cache_.end() || found->second.summary().digest() != digest) {
+      salvaged_.erase(name.first);
+    }
+  }
 }
 
 void partition_store::compact() {

@@ -15,6 +15,7 @@
 #include "model/types.h"
 #include "sessions/session_context.h"
 #include "sessions/storage/disk_image.h"
+#include "sessions/storage/ledger_stamp.h"
 #include "sessions/storage/partition.h"
 #include "sessions/storage/write_ahead_log.h"
 
@@ -32,6 +33,9 @@ class partition_store {
   [[nodiscard]] bool loaded() const { return loaded_; }
   write_ahead_log& wal() { return wal_; }
   [[nodiscard]] const write_ahead_log& wal() const { return wal_; }
+  ledger_stamp& stamp() { return stamp_; }
+  /// The disk may yet prove to have been rolled back. Origins that stay silent are not waited for.
+  [[nodiscard]] bool in_doubt() const { return stamp_.awaits_origins() && clock_.now_ms() < doubt_ends_ms_; }
 
   /// Null while the partition is being read back. An unknown partition is empty.
   const partition* open(const partition_id& name);
@@ -45,8 +49,10 @@ class partition_store {
 
   [[nodiscard]] const std::map<shard_id, cluster::shard_entry>& entries() const { return entries_; }
   void save_entry(shard_id shard, const cluster::shard_entry& entry);
-  /// Whether the disk may lack writes of the shard, from before it came or was damaged.
-  [[nodiscard]] bool emptied(shard_id shard) const { return emptied_.contains(shard); }
+  /// Whether this may lack writes of the shard, from before the disk came, or was damaged or rolled back.
+  [[nodiscard]] bool emptied(shard_id shard) const {
+    return emptied_.contains(shard) && !salvaged_.contains(shard);
+  }
   /// As in model/emptied_mark.h. 0 if the shard has none.
   [[nodiscard]] std::uint64_t emptied_mark(shard_id shard) const;
   void set_emptied(shard_id shard);
@@ -67,6 +73,8 @@ class partition_store {
     millis needed_until_ms = 0;
     millis quiet_from_ms = 0;
     std::vector<std::function<void()>> waiters;  // while it is being read back
+
+    [[nodiscard]] wire::summary summary() const { return contents ? contents->summary() : closed_summary; }
   };
   struct checkpoint {
     std::uint64_t log_serial = 0;
@@ -80,6 +88,7 @@ class partition_store {
   void restore(disk_image image);
   void read_back(const partition_id& name);
   void handle_damage();
+  void check_salvage();
 
   /// Takes one short step of saving and closing partitions.
   void compact();
@@ -94,9 +103,14 @@ class partition_store {
   std::function<void()> on_loaded_;
   std::function<void()> on_damage_;
   write_ahead_log wal_;
+  ledger_stamp stamp_{wal_};
+  millis doubt_ends_ms_ = 0;
   std::map<partition_id, cached_partition> cache_;
   std::map<shard_id, cluster::shard_entry> entries_;
-  std::set<shard_id> emptied_;
+  std::set<shard_id> emptied_;   // as the disk says
+  std::set<shard_id> salvaged_;  // of those, the ones of which damage took nothing that is not in memory
+  std::set<shard_id> intact_before_damage_;                     // until the disk has been read again
+  std::map<partition_id, std::uint64_t> closed_before_damage_;  // likewise, with their digests
   std::set<match_id> erased_;
   bool log_holds_erased_ = false;
   bool loaded_ = false;

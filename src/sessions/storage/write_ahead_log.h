@@ -27,6 +27,7 @@ class write_ahead_log {
   [[nodiscard]] bool flushed() const { return !has_gap() && idle(); }
   /// No edit waits or is being written.
   [[nodiscard]] bool idle() const { return !writing_ && next_.edits.empty() && next_.log_rows.empty(); }
+  [[nodiscard]] bool has_waiting_rows() const { return !next_.log_rows.empty(); }
   /// These two leave out log rows.
   [[nodiscard]] bool has_edits() const { return !next_.edits.empty() || !current_.edits.empty(); }
   [[nodiscard]] std::size_t backlog_bytes() const { return next_.edit_bytes + current_.edit_bytes; }

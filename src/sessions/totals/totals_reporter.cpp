@@ -114,6 +114,10 @@ void totals_reporter::on_broadcast(std::string_view bytes) {
   if (!now_ms || !broadcast.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     return;
   }
+  if (const auto own = broadcast.ledger_stamps().find(server_.context().view.self());
+      own != broadcast.ledger_stamps().end()) {
+    server_.compare_stamp(own->second);
+  }
   totals_.take(broadcast.totals(), *now_ms);
   overdue_ = {broadcast.overdue_shards().begin(), broadcast.overdue_shards().end()};
 }
@@ -162,6 +166,7 @@ void totals_reporter::forget_old(shard_state& state) {
 void totals_reporter::report() {
   wire::report note;
   note.set_shard_count(server_.context().view.map().shards_size());
+  note.set_ledger_stamp(server_.context().partitions.stamp().to_report());
   note.set_highest_match(highest_match_());
   for (const auto& [shard, state] : shards_) {
     if (state.row) {
