@@ -10,6 +10,7 @@ import { readStream, versionShownBy } from "./metadata.js";
 import {
   MediaPlaylist,
   asSubtitles,
+  commentariesIn,
   defaultsIn,
   firstPlayable,
   ladderOf,
@@ -98,6 +99,9 @@ export async function join({ edge, match, token, choices, signal, onWait }) {
   }
 }
 
+/** @param {Answer} answer A playlist. */
+const tracksIn = ({ headers }) => Number(headers.get("Touchline-Tracks"));
+
 /** Old video does not go on from what has been listed: it has a gap there, or has left the match's window. */
 export class Gap extends Error {
   /**
@@ -110,6 +114,9 @@ export class Gap extends Error {
     this.next = next;
   }
 }
+
+/** The match has gained a commentary, which a player takes up only by starting again from the master playlist. */
+export class NewCommentary extends Gap {}
 
 export class Session {
   /** @type {(server: Server) => void} Told which node serves, at first and when it changes. */
@@ -159,6 +166,8 @@ export class Session {
   /** How long the line took over the last live segment. */
   #downloadMs = 0;
   #wantsStream = false;
+  /** How many tracks the match had when that was last checked, and the commentaries that the player knows of. */
+  #offered = { tracks: 0, commentaries: commentariesIn("") };
   /** @type {Map<number, string>} Unconfirmed receipts, by segment. */
   #receipts;
   /** With the attempt's number, it keeps a change that was held up from replacing a later one. */
@@ -248,14 +257,15 @@ export class Session {
   async master(signal) {
     const early = this.#newest >= 0 ? await this.#readMaster(signal) : undefined;
     await this.#awaitNext(signal);
-    const text = early ?? (await this.#readMaster(signal));
+    const { text, tracks } = early ?? (await this.#readMaster(signal));
+    this.#offered = { tracks, commentaries: commentariesIn(text) };
     this.adaptation.choose(); // for the segments before that one, which the player fetches first
     return topRenditionOf(text);
   }
 
   /** The commentary and the subtitles that a player would start with, in the viewer's present language. */
   async defaults() {
-    return defaultsIn(await this.#readMaster(this.#left.signal));
+    return defaultsIn((await this.#readMaster(this.#left.signal)).text);
   }
 
   /**
@@ -270,6 +280,7 @@ export class Session {
     const isFirst = playlist.newest < 0;
     const answer = await this.#readPlaylist(0, least, signal, usable);
     if (this.#start !== undefined && playlist.oldest > this.#newest + 1) throw new Gap(-1, playlist.oldest);
+    if (!isFirst && tracksIn(answer) > this.#offered.tracks) await this.#checkCommentaries(signal);
     // A player that must skip anyway may go on from the oldest that is listed.
     if (playlist.oldest > this.#newest + 1 && !playlist.ended) playlist.keepNewest(SEGMENTS_IN_USE + 1);
     // A player begins a playlist that has ended at its start, which a resumed session has played.
@@ -580,10 +591,22 @@ export class Session {
    * @param {AbortSignal} signal
    */
   async #readMaster(signal) {
-    const text = textOf(insist(await this.#read("/master.m3u8?movable=1", signal)));
+    const answer = insist(await this.#read("/master.m3u8?movable=1", signal));
+    const text = textOf(answer);
     this.#routes.learn(urlsIn(text));
     this.adaptation.ladder = ladderOf(text);
-    return text;
+    return { text, tracks: tracksIn(answer) };
+  }
+
+  /**
+   * Throws if the player lacks one.
+   * @param {AbortSignal} signal
+   */
+  async #checkCommentaries(signal) {
+    const { text, tracks } = await this.#readMaster(signal);
+    if (commentariesIn(text).some((each) => !this.#offered.commentaries.includes(each)))
+      throw new NewCommentary(this.#newest, this.#newest + 1);
+    this.#offered.tracks = tracks;
   }
 
   /** @param {AbortSignal} signal */

@@ -95,7 +95,7 @@ def main() -> None:
     parser.add_argument(
         "--catalogue", default='{"compositor": "pixels"}', help="more of the match's catalogue"
     )
-    parser.add_argument("--ingest", default="--layout fit", help="more options for the encoder")
+    parser.add_argument("--ingest", default="", help="more options for the encoder")
     options = parser.parse_args()
     with PlainRig(options.program, None, balancer=True) as rig, ExitStack() as stack:
         faults = _play(rig, stack, options)

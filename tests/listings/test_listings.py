@@ -1,8 +1,10 @@
 """What is listed is what is served."""
 import array
 import re
+import select
 import subprocess
 import time
+from contextlib import closing
 from pathlib import Path
 
 from encoder.rig import until
@@ -80,6 +82,18 @@ class Windows(Case):
         self.assertEqual(listed_numbers(ended)[0], first + 4)
         (replay,) = playlists_in(self.get(session + "/master.m3u8"))
         self.assertEqual(listed_numbers(self.get(self.rig.cluster.edges[0].url + replay).decode())[0], 13)
+
+    def test_vlc_waits_for_three_target_durations(self) -> None:
+        self.start()
+        self.encode(9)
+        self.publish(2)
+        master = self.join() + "/master.m3u8"
+        self.get(master)
+        with closing(self.rig.connect(master)) as held:
+            self.rig.send(held, "GET", master, headers={"User-Agent": "VLC/3.0.21"})
+            self.assertEqual(select.select([held.sock], [], [], 1)[0], [])
+            self.publish(7)
+            self.assertEqual(held.getresponse().status, 200)
 
     def test_watch_saves_nothing_that_would_not_play(self) -> None:
         self.start(protection={"scheme": "cbcs"}, rewind_s=300)

@@ -204,7 +204,6 @@ def _play(rig: _NamedRig, stack: ExitStack, options: argparse.Namespace) -> list
     feed = "udp://127.0.0.1:9000"
     ingest = (
         f"{rig.program} ingest --cluster {rig.folder}/cluster --match {match.rsplit('/', 1)[1]} "
-        "--layout fit "
         f"--input {feed} --languages en,es --rungs 180 {options.ingest}"
     )
     log = stack.enter_context((rig.folder / "ingest.log").open("wb"))

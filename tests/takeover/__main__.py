@@ -116,7 +116,6 @@ def _play(rig: PlainRig, stack: ExitStack, options: argparse.Namespace) -> list[
     def ingest(feed: str, log: Path) -> Any:
         command = (
             f"{options.program} ingest --cluster {rig.folder}/cluster --match {match.rsplit('/', 1)[1]} "
-            "--layout fit "
             f"--input {feed} --languages en,es --rungs {','.join(rungs)} {options.ingest}"
         )
         output = stack.enter_context(log.open("wb"))

@@ -59,7 +59,7 @@ def frames_in(video: bytes) -> list[int | None]:
 
 
 def _frame_number(row: bytes) -> int | None:
-    """It needs black margins, which `--layout fit` gives. Each rendition has them in another width."""
+    """The bars lie between black margins, which have another width in each rendition and layout."""
     lit = [at for at, level in enumerate(row) if level > 127]
     if not lit or lit[0] == 0:
         return None

@@ -10,11 +10,11 @@ TONES_HZ = {"en": 500, "es": 1500}
 
 
 def numbered_frames(height: int, first: int = 0) -> str:
-    """The upper half has the number's bits between two white bars, and the lower half moves."""
+    """The upper half has the number's bits between white bars and black margins, and the lower half moves."""
     half = f"{height * 16 // 9}x{height // 2}"
     return (
-        f"color=size={BARS}x2:rate={FRAMES_PER_S},format=gray,"
-        f"geq='255*gt(bitand(1+2*(N+{first})+2^{BARS - 1},2^X),0)',"
+        f"color=size={BARS + 2}x2:rate={FRAMES_PER_S},format=gray,"
+        f"geq='255*gt(bitand(2+4*(N+{first})+2^{BARS},2^X),0)',"
         f"scale={half}:flags=neighbor,setsar=1,format=yuv420p[bars];"
         f"testsrc2=size={half}:rate={FRAMES_PER_S}[play];[bars][play]vstack"
     )

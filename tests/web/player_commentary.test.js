@@ -42,6 +42,21 @@ test("the player module", async (t) => {
     return page;
   }
 
+  await t.test("takes up commentaries that begin after it has, and misses no segment", async (t) => {
+    const silent = join(cluster.dir, "silent.mp4");
+    await run("ffmpeg", "-v", "error", "-i", input, "-an", "-t", "6", "-c", "copy", silent);
+    const catalogue = { languages: ["en", "es"], stats: ["score"], sponsors: ["aurora"], cost: 10 };
+    assert.ok((await callOrigin(cluster, "operator", "PUT", "gained", JSON.stringify(catalogue))).ok);
+    await cluster.join("gained");
+    const page = await startPlaying(t, cluster, "gained", { ...CHOICES, language: "es" });
+    await cluster.command("ingest", "--match", "gained", "--input", silent);
+    const ingest = cluster.start("ingest", "--match", "gained", "--input", input);
+    t.after(() => ingest.kill());
+    await plays(page, 5);
+    assert.deepEqual(await page.evaluate(() => [...new Set(window.heard)]), ["es"]);
+    assertConsecutive((await played(page)).map(({ segment }) => segment));
+  });
+
   await t.test("plays the commentary in the viewer's language, and follows a change", async (t) => {
     const page = await withCommentaries(t, "sound");
     assert.ok(await page.evaluate(() => window.video.webkitAudioDecodedByteCount > 0));

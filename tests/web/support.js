@@ -49,10 +49,15 @@ export function assertConsecutive(numbers) {
 }
 
 /** Runs `touchline up`, with one machine a site, until the test ends. */
-export const startCluster = (t, sites, ...options) => launch(t, process.env, sites, options);
+export const startCluster = (t, sites, ...options) =>
+  launch(t, process.env, sites, ["--no-balancer", ...options]);
 
 /** The same, with nodes that wait longer before they degrade. */
 export const startPatientCluster = (t, sites, ...options) =>
+  launch(t, { ...process.env, TOUCHLINE_TUNABLES: PATIENT_TUNABLES }, sites, ["--no-balancer", ...options]);
+
+/** A patient one with the balancer that `up` runs by default. */
+export const startBalancedCluster = (t, sites, ...options) =>
   launch(t, { ...process.env, TOUCHLINE_TUNABLES: PATIENT_TUNABLES }, sites, options);
 
 async function launch(t, env, sites, options) {
@@ -73,7 +78,7 @@ async function launch(t, env, sites, options) {
 
   const shape = ["--sites", sites, "--machines", 1, "--threads", 1, "--capacity", 100];
   let printed = "";
-  start("up", "--dir", dir, "--own-addresses", "--no-balancer", ...shape, ...options).stdout.on(
+  start("up", "--dir", dir, "--own-addresses", ...shape, ...options).stdout.on(
     "data",
     (text) => (printed += text),
   );

@@ -28,7 +28,7 @@ constexpr auto native_players = std::to_array<native_player>({
       .survives_reset = never}},
     {"libmpv", mpv},
     {"mpv ", mpv},
-    {"VLC/", {.takes_one_url = true, .survives_reset = never}},
+    {"VLC/", {.takes_one_url = true, .needs_full_list = true, .survives_reset = never}},
     {"GStreamer", {.takes_one_url = true, .survives_reset = before_first_byte}},
     {"AppleCoreMedia", of_a_device},
     {"ExoPlayer", of_a_device},

@@ -23,6 +23,9 @@ struct player_quirks {
   /// It never fails over. It takes every variant for a rung, and would use other sites with nothing wrong. No
   /// form of playlist stops that and still lets video.js fail over.
   bool takes_one_url = false;
+  /// If its first playlist is shorter than three target durations, it runs dry before each reload, and skips
+  /// rather than fall further behind.
+  bool needs_full_list = false;
   /// The players in a browser cannot be told apart, so each gets what any of them needs.
   bool in_browser = false;
   /// It is a page's script, and not the browser's or the television's own player.

@@ -35,6 +35,21 @@ bool uses_init(const feed::match& match, const std::string& hash) {
          });
 }
 
+/// A player that sees it rise can read the master again.
+std::string tracks_header(const feed::match& match) {
+  const int count = match.newest_seal().tracks_size();
+  return count == 0 ? "" : fmt::format("Touchline-Tracks: {}\r\n", count);
+}
+
+/// How much a young match's playlists lack of three target durations.
+millis unlisted_ms(const feed::match& match) {
+  millis lacking_ms = millis{manifest::target_duration_s(match)} * 3000;
+  for (const auto& held : match.seals) {
+    lacking_ms -= held->sealed.duration_ms();
+  }
+  return match.info.ended_ms() == 0 ? std::max<millis>(lacking_ms, 0) : 0;
+}
+
 /// video.js starts three target durations behind whatever the playlists say. Where that is before the
 /// session's first receipt, its playlists begin there, and grow. Otherwise this is 0.
 segment_number first_listed_for_script(const feed::match& match, const session_claims& session) {
@@ -70,7 +85,17 @@ void playlist_handler::master(const session_request& request) {
     });
   };
   hold_until(edge_, request.match, 0, std::nullopt, request.reply, [this, kept, with_choice] {
-    find_choice(edge_, kept->get().session, kept->get().match, with_choice);
+    const session_request asked = kept->get();
+    const auto go_on = [this, kept, with_choice] {
+      find_choice(edge_, kept->get().session, kept->get().match, with_choice);
+    };
+    if (!quirks_of(asked.http).needs_full_list) {
+      go_on();
+      return;
+    }
+    edge_.feed_waiters.wait(
+        [&match = asked.match, reply = asked.reply] { return unlisted_ms(match) == 0 || !reply.open(); },
+        std::min(unlisted_ms(asked.match), max_hold_ms - default_hold_ms(asked.match)), go_on);
   });
 }
 
@@ -99,7 +124,9 @@ void playlist_handler::send_master(const session_request& request, combination c
       .marks_alternatives = player.reads_default_from_init,
       .asks_for_clear_key = player.needs_clear_key && model::makes_own_keys(match.info.choices())};
   http::shared_text(manifest::master_playlist(offered, listed))
-      .send(request.reply, {.content_type = playlist_type, .headers = http::no_store}, player.accepts_gzip);
+      .send(request.reply,
+            {.content_type = playlist_type, .headers = tracks_header(match).append(http::no_store)},
+            player.accepts_gzip);
 }
 
 void playlist_handler::live(const session_request& request, manifest::list_content content) {
@@ -216,7 +243,7 @@ void playlist_handler::send(const http::response_handle& reply, const feed::matc
     }
     text->send(reply,
                {.content_type = playlist_type,
-                .headers = reload_headers(edge_, move_on),
+                .headers = reload_headers(edge_, move_on) + tracks_header(match),
                 .read_next_promptly = true},
                gzip);
   };
