@@ -9,7 +9,7 @@
 | Question | Chosen | Not chosen, and why |
 |---|---|---|
 | How does the module learn where? | The usual held request, answered with the viewer's box and a header. | A redirect means a move to the module, and would lose the box, the confirmed receipts and the failover. |
-| How does a stock player? | URLs in its playlist, remembered as a few runs for each slot. Viewers with the same runs share the text. | A redirect for every segment costs the edge a request and the viewer a round trip. It is used for segments that were listed before the link shrank, and [under a shared URL](#redirects-under-a-shared-url). |
+| How does a stock player? | URLs in its playlist, remembered as a few runs for each slot. Viewers with the same runs share the text. [Redirects later replaced this](bugs/listed-cdn-urls-changed-or-expired.md). | A redirect for every segment costs the edge a request and the viewer a round trip. It is used for segments that were listed before the link shrank, and [under a shared URL](#redirects-under-a-shared-url). |
 | Is a URL the viewer's own? | No. One signature serves everyone. | A token for each viewer would make each playlist personal, and a CDN could still not check a session. |
 | Which signature? | MD5 by default, since Debian's nginx checks nothing else. HMAC-SHA256 for bunny.net, which has deprecated MD5. | Varnish 7.1 has no digest without a module from elsewhere. |
 | How does nginx take two secrets? | A `key` parameter chooses one. | A second `location`, reached by `error_page`, refused every old URL: nginx keeps `$secure_link` for the whole request. |
@@ -191,4 +191,3 @@ So it is not shipped. It could keep both promises for the module, which asks the
 ## What remains
 
 - The link's budget divides all bytes sent by the viewers whose video is sent, so boxes and the CDN's pulls are charged to those. The sum is right. But with very few of them each looks dear, and the budget then grows only in steps of 10 s.
-- At one edge's own URL, a stock player cannot ask the edge for a segment that was listed at a CDN that then failed.

@@ -45,8 +45,8 @@ Each player connects to the first address that it is given, and waits long for o
 ## A wrong guess
 
 In the first run VLC skipped 12 frames every 4 s, and we blamed the faults. A control with no fault did the same. The players had started when the playlist had four segments.
-With ten, VLC skipped nothing. So VLC stutters if it is opened in a match's first seconds, under any URL. Its log says that its clock reference comes too late at each reload. That is a known issue,
-and the test now waits for ten segments, as `takeover` does. `--listed 4 --faults well` shows it.
+With ten, VLC skipped nothing. So VLC stutters if it is opened in a match's first seconds, under any URL. Its log says that its clock reference comes too late at each reload.
+[VLC's master now waits](bugs/vlc-stuttered-from-kick-off.md) until enough is listed. `--listed 2 --faults well` plays that case.
 
 ## No stand-in renditions
 

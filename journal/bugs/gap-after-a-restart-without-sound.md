@@ -10,7 +10,7 @@ since a backup that lacks one commentary for good should give its listeners anot
 
 **Options.** Keeping each track's init in the stored state would also cover a backup with no sound at all, for as long as it plays. It was not tried.
 It would make the head that every seal writes larger, and would hide from `status` that the track is empty. So silence lasts while the old run is remembered.
-Segments in parts still get a gap, as they do for any missing sound.
+[Edges make the silence](tracks-of-part-of-a-match.md) after that, and for segments in parts.
 
 **A wrong guess.** The first simulation restarted with the very same streams, and its sound had not come back by the end. With other bytes, as a real
 restart has, it does. We take the first to be repeats of stored segments being dropped, but did not trace it.

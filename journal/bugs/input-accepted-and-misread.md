@@ -11,8 +11,6 @@
 | RTMP's text | A track is offered, with no lines. | Its cues have no length. |
 | ASS drawings and `\h`; a label in lower case | They are shown as text; two languages share a track. | Unknown parts are passed over. |
 | An HD ad with no colour tags; a Matroska ad that starts late | Its colours change; it is refused. | Ads have rules of their own. |
-| A blackout of `avc3` video, or of MP3 | 403; or AAC in the MP3 track. | Slates have rules of their own. |
-| `watch --output` of a protected match | The file does not play. | It ignores the key. |
 
 **Fix to try.** A reader should use, list or refuse every part of its input, and ads and slates should share the rules of `ingest`.
 

@@ -1,24 +1,26 @@
-# What is listed cannot always be fetched, or changes
+# Some players still skip, or do not start
 
-**Open.** No fix has been tried.
+**Open.**
 
-**Found by** the models that tested viewing, playback, protocols and where features meet.
+**Found by** the models that tested playback and where features meet.
 
-| Trigger | What happens | Cause |
+| Trigger | What was seen | What was tried |
 |---|---|---|
-| A rendition or commentary starts late | Players cannot go back to before it. | Nothing stands in for a track before it existed. |
-| The last encoder lacks a track | The whole replay lacks it. | Only the newest seal's tracks are offered. |
-| A long playlist is open as the match ends | It gains 30 segments at its head. | The window's margin ends with the match. |
-| ffmpeg opens `manifest.mpd?start=` in a session that has played | It gets the live edge. | The edge takes it for a reload. |
-| Shaka opens `master.m3u8?start=` in a live match | It skips 5 s. | The list begins exactly at the start. |
-| The archive has a gap | DASH lists the lost segments. | `write_timeline` ignores gaps. |
-| A player at the CDN is away for 30 s, or the encoder for 60 s | Listed URLs change, or get 403. | They live in the viewer's slot, and expire by the clock. |
-| A key service uses a key id again | Earlier segments do not decode. | An init's URL names the key id and not the IV. |
-| A player adds CMCD to URLs signed by `hmac-sha256` | The CDN refuses it. | That signature covers every parameter. |
-| A new DASH period has fewer renditions; or Shaka starts in parts | Shaka freezes, or skips a segment. | Not traced. |
-| Protected video has its sound in the same files | dash.js does not start. | Not confirmed. |
-| The manual's hls.js settings, with parts | It stalls, and plays 2 s later. | They strip `_HLS_part`. |
+| Shaka starts in parts | It skips a segment. | In ten starts it played without a jump. Each time it first fetched three earlier segments out of order, to look for captions, which a record of its requests would show as a skip. |
+| Protected video has its sound in the same files | dash.js does not start. | It is denied the key system. On a blank page, Chromium denies a request that names both codecs as video, and grants one with the picture's alone. Shaka plays the same manifest. |
 
-**Fix to try.** One function should decide both what is listed and what is served, from the seals and the URL alone.
+## The players' own faults
 
-**Test.** Expected failures in `tests/known_issues/test_listings.py`, `dash_test.cpp` and `cdn_urls_test.cpp` show the first four, the gap and the signature.
+These were played from ffmpeg's own files, on two ports of a plain file server, with no Touchline program running. Each was played once, unless the row says otherwise.
+
+| Player | Trigger | What it did |
+|---|---|---|
+| Shaka 5.3 | The first server fails, with subtitles on | The picture moved to the second, and the subtitles stopped. |
+| Shaka | One commentary is in the video's files, and one in its own | It failed with error 3014. |
+| hls.js 1.7 | The first server fails, with subtitles on | It missed a cue in one play of three. |
+| hls.js | Each listed server fails once | It stopped, although the first was back. |
+| hls.js | The top rendition fails for 6 s | It was still on the lower one 22 s later. |
+| video.js 8.24 | The master gets one 503 | It never asked again. |
+| video.js | The chosen commentary fails at the first server | It went back to the first commentary. |
+| dash.js 5.3 | The first server fails | It took segments from the second, and never the manifest. |
+| ffmpeg 5.1 | A manifest has two periods | It played only one. |

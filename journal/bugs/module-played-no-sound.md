@@ -26,6 +26,4 @@ newest preferences that any segment states.
 **Options.** Handing hls.js the whole ladder would let it choose by the viewer's line. But each rendition would need its own
 `wait`, and the edge already puts a lower one in the top one's place when it must.
 
-**What remains.** A commentary that first appears after the viewer has started is not heard until they reload, as in stock players.
-
 **Test.** "plays the commentary in the viewer's language, and follows a change", in `tests/web/player_commentary.test.js`.

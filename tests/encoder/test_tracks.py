@@ -214,6 +214,8 @@ class Ladder(unittest.TestCase):
         self.assertEqual(variants({}), 3)
         self.assertEqual(variants(chromium), 6)
         self.assertEqual(variants(chromium | {"Range": "bytes=0-"}), 1)
+        # In a live match this young, VLC's master would wait for more.
+        self.rig.request_anywhere("POST", f"{self.match}/end", b"", self.rig.cluster.publisher_token)
         for agent in "Lavf/59.27.100", "libmpv", "VLC/3.0.21 LibVLC/3.0.21", "GStreamer souphttpsrc 1.22.0":
             self.assertEqual(variants({"User-Agent": agent}), 1)
         self.assertEqual(self.rig.request("GET", f"{self.session}/live.m3u8?_HLS_part=1").status, 400)

@@ -83,16 +83,16 @@ class Windows(Case):
         (replay,) = playlists_in(self.get(session + "/master.m3u8"))
         self.assertEqual(listed_numbers(self.get(self.rig.cluster.edges[0].url + replay).decode())[0], 13)
 
-    def test_vlc_waits_for_three_target_durations(self) -> None:
+    def test_vlc_waits_for_enough_video_to_start_behind(self) -> None:
         self.start()
-        self.encode(9)
+        self.encode(10)
         self.publish(2)
         master = self.join() + "/master.m3u8"
         self.get(master)
         with closing(self.rig.connect(master)) as held:
             self.rig.send(held, "GET", master, headers={"User-Agent": "VLC/3.0.21"})
             self.assertEqual(select.select([held.sock], [], [], 1)[0], [])
-            self.publish(7)
+            self.publish(8)
             self.assertEqual(held.getresponse().status, 200)
 
     def test_watch_saves_nothing_that_would_not_play(self) -> None:

@@ -23,7 +23,7 @@ struct player_quirks {
   /// It never fails over. It takes every variant for a rung, and would use other sites with nothing wrong. No
   /// form of playlist stops that and still lets video.js fail over.
   bool takes_one_url = false;
-  /// If its first playlist is shorter than three target durations, it runs dry before each reload, and skips
+  /// If it starts nearer the newest segment than it usually does, it runs dry before each reload, and skips
   /// rather than fall further behind.
   bool needs_full_list = false;
   /// The players in a browser cannot be told apart, so each gets what any of them needs.

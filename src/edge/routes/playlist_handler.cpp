@@ -41,9 +41,10 @@ std::string tracks_header(const feed::match& match) {
   return count == 0 ? "" : fmt::format("Touchline-Tracks: {}\r\n", count);
 }
 
-/// How much a young match's playlists lack of three target durations.
+/// How much a young match's playlists lack for VLC to start its usual 15 s behind. It passes over the first
+/// two segments.
 millis unlisted_ms(const feed::match& match) {
-  millis lacking_ms = millis{manifest::target_duration_s(match)} * 3000;
+  millis lacking_ms = 15'000 + (2 * manifest::usual_segment_ms(match));
   for (const auto& held : match.seals) {
     lacking_ms -= held->sealed.duration_ms();
   }
@@ -95,7 +96,7 @@ void playlist_handler::master(const session_request& request) {
     }
     edge_.feed_waiters.wait(
         [&match = asked.match, reply = asked.reply] { return unlisted_ms(match) == 0 || !reply.open(); },
-        std::min(unlisted_ms(asked.match), max_hold_ms - default_hold_ms(asked.match)), go_on);
+        std::min(unlisted_ms(asked.match), max_hold_ms), go_on);
   });
 }
 
