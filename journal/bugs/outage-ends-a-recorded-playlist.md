@@ -16,7 +16,7 @@ came before its last byte. Opening and ending moved from `demuxer` to `container
 position with an HLS playlist's duration would refuse whole recordings whose `EXTINF`s are rounded. Its DASH demuxer opens segments
 by itself, so nothing can ask again there.
 
-**Not covered.** An MPEG-TS segment that breaks off midway, or a DASH segment that is skipped, is still filled like a pause.
+**Not covered.** An MPEG-TS segment that breaks off midway, or a DASH segment that is skipped, is still filled like a pause. `status` now lists any such hole in a recording's timestamps. MPEG-TS states no length, so a file of it that lacks its end cannot be told from a whole one.
 
 **Tests.** `test_a_recording_…` and `test_a_file_whose_download_stops_short…`, in `tests/encoder/test_playlists.py`.
 

@@ -21,9 +21,10 @@ A segment that still waits takes its newest name, so an expired session or a hal
 
 **Tried.** Comparing after every pause too. In a test whose sound had its last, short segment rewritten, that repeated 15 s of it.
 
-**Not covered.** A packager that reuses its names and is never seen to go back, as when it restarts after one segment, has that many skipped.
-A server that gives each session both other names and other bytes, as for a watermark, still repeats a few segments at a new session.
-Nothing tells that from a restart with the same numbers, and it has an expected failure.
+**Time settles the two cases that bytes could not.** A server that gives each session other names and other bytes had a few segments repeated, and a packager that restarted under
+its old names, and was never seen to go back, had some skipped. I had written that nothing tells the first from a restart. But a new run counts from the beginning at the pace of play,
+so it cannot have reached a number that the time since the last segment does not allow, and one that carries its count on has a shorter playlist. Bytes are now compared whenever a new run is possible, and only then.
+A packager that starts from a high number, and restarts within one playlist's length of it, still loses those few segments.
 
 **A lasting move to a cache that is behind** looks like a restart during a slate, and was taken for one after two segments. The two mistakes do not cost the same: one
 repeats play, and the other pauses a slate. So a playlist whose bytes we have had is now waited for if it is at most a minute behind.

@@ -8,4 +8,4 @@
 
 **Fix.** Each file keeps its discontinuity sequence number. An early one waits for its pictures, and a late one is moved by the jump.
 
-**Test.** `SubtitleAligner.EachCueKeepsItsPlaceOnWhicheverSideOfADiscontinuityItsFileComes`.
+**Test.** `SubtitleQueue.EachCueKeepsItsPlace…`. The count of discontinuities [has since been replaced](subtitles-moved-at-a-jump.md).

@@ -41,4 +41,16 @@ void append_box(std::string& out, std::string_view type, const Write& write_cont
   add_to_u32(out, start, out.size() - start);
 }
 
+/// Copies `boxes`, and has `rewrite` append the content of each of that type.
+template <class Rewrite>
+void copy_boxes(std::string& out, std::string_view boxes, std::string_view type, const Rewrite& rewrite) {
+  while (const auto next = take_box(boxes)) {
+    if (next->type == type) {
+      append_box(out, type, [&] { rewrite(next->content); });
+    } else {
+      out += next->whole;
+    }
+  }
+}
+
 }  // namespace touchline::media

@@ -123,9 +123,23 @@ void describe_variant(track_listing& listed, std::string_view tag,
 
 }  // namespace
 
+model::track read_media_tag(std::string_view tag) {
+  return read_alternative(tag).rendition.listed.track;
+}
+
+bool are_media_attributes(std::string_view attributes) {
+  constexpr auto names = std::to_array<std::string_view>(
+      {"TYPE", "URI", "GROUP-ID", "LANGUAGE", "ASSOC-LANGUAGE", "NAME", "STABLE-RENDITION-ID", "DEFAULT",
+       "AUTOSELECT", "FORCED", "CHARACTERISTICS"});
+  const std::string tag = std::string(":").append(attributes);
+  return attributes.find('=') != std::string_view::npos &&
+         std::ranges::all_of(attributes_of(tag), [&](const hls_attribute& each) {
+           return each.name.empty() || std::ranges::count(names, each.name) > 0;
+         });
+}
+
 model::track read_subtitle_attributes(std::string_view attributes) {
-  return read_alternative(std::string("#EXT-X-MEDIA:TYPE=SUBTITLES,").append(attributes))
-      .rendition.listed.track;
+  return read_media_tag(std::string("#EXT-X-MEDIA:TYPE=SUBTITLES,").append(attributes));
 }
 
 std::vector<hls_rendition> read_renditions(const std::vector<std::string_view>& lines) {

@@ -175,17 +175,19 @@ std::optional<splice_info> read_splice_info(std::string_view section) {
 }
 
 std::string write_splice_info(const splice& one) {
-  TOUCHLINE_ASSERT(one.type() != splice::cancellation);
-  const bool is_insert = one.segmentation() == 0;
+  const bool cancels = one.type() == splice::cancellation;
+  const bool is_insert = one.segmentation() == 0 || cancels;
   const bool starts = one.type() == splice::break_start;
   const bool has_duration = one.duration_ms() != 0;
   std::string event;
   append_number(event, one.event_id(), 4);
-  append_number(event, 0x7f, 1);  // not cancelled; reserved bits are all ones
+  append_number(event, cancels ? 0xff : 0x7f, 1);  // reserved bits are all ones
   const std::uint64_t ticks = one.duration_ms() * ticks_a_ms;
   std::string command = "\x7f";  // a time signal with no time
   std::string descriptors;
-  if (is_insert) {
+  if (cancels) {
+    command = event;
+  } else if (is_insert) {
     append_number(event, (starts ? 0x80 : 0) | (has_duration ? 0x20 : 0) | 0x5f, 1);
     append_number(event, std::uint64_t{0xfe} << 32 | ticks, has_duration ? 5 : 0);
     append_number(event, 0, 4);  // no programme id or avail numbers

@@ -4,18 +4,20 @@
 #include <cmath>
 #include <numeric>
 
-#include "media/boxes.h"
+#include "media/box_writer.h"
 #include "media/cenc/encrypted_input.h"
 #include "media/codecs.h"
 #include "media/track_listing.h"
+#include "util/assert.h"
 
 namespace touchline::media {
 namespace {
 
 /// A `kind` box has a scheme and a value, each ended by a zero (ISO 14496-12, 8.10.4).
+using std::literals::operator""sv;
+constexpr std::string_view scheme = "urn:mpeg:dash:role:2011\0"sv;
+
 void add_roles(model::track& track, std::string_view udta) {
-  using std::literals::operator""sv;
-  constexpr std::string_view scheme = "urn:mpeg:dash:role:2011\0"sv;
   while (const auto child = take_box(udta)) {
     std::string_view text = field_reader(child->content).skip(4).rest();
     if (child->type == "kind" && text.starts_with(scheme)) {
@@ -67,6 +69,25 @@ void add_measures(model::track& track, const segment_timing& timing, std::uint32
       std::max(track.frames_per_1000_s(),
                static_cast<std::uint32_t>(std::lround(1000 * std::min(rate, max_frames_a_second)))));
   track.set_independent(track.independent() && timing.independent);
+}
+
+std::string with_roles(std::string_view init, std::span<const model::track_role> roles) {
+  std::string out;
+  copy_boxes(out, init, "moov", [&](std::string_view moov) {
+    copy_boxes(out, moov, "trak", [&](std::string_view trak) {
+      TOUCHLINE_ASSERT(!roles.empty());
+      model::track track;
+      track.set_role(std::exchange(roles, roles.subspan(1)).front());
+      out += trak;
+      if (track.role() != model::main_role) {
+        append_box(out, "udta", [&] {
+          append_box(out, "kind",
+                     [&] { out.append(4, '\0').append(scheme).append(dash_role_of(track)) += '\0'; });
+        });
+      }
+    });
+  });
+  return out;
 }
 
 std::string as_alternative(std::string init) {

@@ -1,6 +1,7 @@
 // What the files of a track say of it for a master playlist, beyond what sealing needs.
 #pragma once
 
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -17,5 +18,8 @@ void add_measures(model::track& track, const segment_timing& timing, std::uint32
 
 /// The init with its first track not enabled, which is how a file marks one that is not its default.
 std::string as_alternative(std::string init);
+
+/// States the role of each of its tracks, in order.
+std::string with_roles(std::string_view init, std::span<const model::track_role> roles);
 
 }  // namespace touchline::media

@@ -96,6 +96,7 @@ def _check_totals(rig: Rig, match: str, viewers: list[Viewer]) -> list[str]:
 
 def _run(rig: Rig, seconds: int) -> list[str]:
     match, token = rig.create_match(), rig.cluster.publisher_token
+    rig.request_anywhere("PUT", match + "/delay", {"delay_ms": 350}, rig.cluster.operator_token)
     edges = rig.cluster.edges
     viewers = [Viewer(rig, match, edges[index % len(edges)], index) for index in range(_VIEWERS)]
     camera = Camera(

@@ -117,7 +117,6 @@ class Carriage(SourceCase):
             "-c:v ffv1 -pix_fmt yuva420p": "alpha channel",
             "-map 0" + 16 * " -map 1": "audio streams beyond 16 tracks in all",
             "-map 0 -map 0": "further video streams",
-            "-disposition:a visual_impaired": "the label of audio description (offered as a commentary)",
         }.items():
             with self.subTest(phrase):
                 self.new_match()
@@ -128,6 +127,16 @@ class Carriage(SourceCase):
         askew = self.make("askew.mp4", f"-i {flat} -c copy -metadata:s:v rotate=30")
         self.expect_exit(self.ingest(askew, "--end"), 0)
         self.expect_left_out("rotation by other than right angles")
+
+    def test_a_hole_in_a_recording_is_in_the_status(self) -> None:
+        for hole_s in (4, 20):
+            self.new_match()
+            first, second = (
+                ffmpeg(f"{PICTURE} -t 2 {H264} -output_ts_offset {at} {TS}") for at in (10, 12 + hole_s)
+            )
+            (self.folder / "holed.ts").write_bytes(first + second)
+            self.expect_exit(self.ingest(str(self.folder / "holed.ts"), "--end"), 0)
+            self.expect_left_out("video that the recording lacks")
 
     def test_coded_sound_in_the_guise_of_pcm_is_in_the_status(self) -> None:
         preamble = "|".join(

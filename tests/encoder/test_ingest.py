@@ -83,7 +83,7 @@ class Case(unittest.TestCase):
     def ingest_live(self, seconds: int, *options: str, first_number: int = 0) -> tuple[Any, Camera]:
         port = reserve_ports()
         url = f"srt://127.0.0.1:{port}"
-        process = self.ingest(url, "--listen", *options)
+        process = self.ingest(url, "--listen", "--delay-ms=1000", *options)
         until(lambda: is_bound(port, "udp"))
         # Without `linger`, SRT drops what it has not yet delivered when the sender closes.
         sender = f"ffmpeg -v fatal {FROM_CAMERA} -t {seconds} {CODECS} -f mpegts '{url}?linger=5&tlpktdrop=0'"

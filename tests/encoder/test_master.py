@@ -29,6 +29,26 @@ class Master(Case):
     def test_ingest_states_its_rates_in_parts(self) -> None:
         self.expect_the_rates_of_play_during_a_still_card("--parts", "5")
 
+    def test_ingest_carries_an_audio_description_that_comes_first_as_such(self) -> None:
+        inputs = (
+            "-f lavfi -i testsrc=s=320x180:r=10 -f lavfi -i sine -t 4 -map 0 -map 1 -map 1 -c:v libx264 "
+            "-pix_fmt yuv420p -preset ultrafast -g 20 -c:a aac -metadata:s:a language=eng"
+        )
+        flagged = self.make("flagged.ts", f"{inputs} -disposition:a:0 visual_impaired")
+        dash = self.make("roles.mpd", f"{inputs} -metadata:s:1 role=description -hls_playlist 1")
+        hls = self.folder / "master.m3u8"
+        described = "public.accessibility.describes-video"
+        hls.write_text(hls.read_text().replace("TYPE=AUDIO", f'TYPE=AUDIO,CHARACTERISTICS="{described}"', 1))
+        for source, parts in ((flagged, 1), (flagged, 5), (dash, 1), (str(hls), 1)):
+            with self.subTest(source=source, parts=parts):
+                self.match = self.rig.create_match()
+                self.session = self.rig.join(self.match, self.rig.cluster.edges[0])["urls"][0]
+                self.expect_exit(self.ingest(source, "--end", "--parts", str(parts)), 0)
+                self.assertCountEqual(
+                    [(each["DEFAULT"], each.get("CHARACTERISTICS")) for each in self.listed("MEDIA")],
+                    [("YES", None), ("NO", described)],
+                )
+
     def test_dash_roles_are_carried_or_listed_as_left_out(self) -> None:
         files = dict(
             encoded(

@@ -51,6 +51,17 @@ class Redialling(SourceCase):
                 source.close_call()
                 self.expect_one_run_that_ends_with(process, 400)
 
+    def test_an_rtp_sender_may_start_again_with_lower_numbers(self) -> None:
+        port = reserve_ports()
+        process = self.ingest(f"rtp://127.0.0.1:{port}")
+        until(lambda: is_bound(port, "udp"))
+        output = f"-f rtp_mpegts -rtp_muxer_options seq={{}} rtp://127.0.0.1:{port}"
+        self.sender(output.format(20000), 16, "-readrate 4").wait()
+        time.sleep(3)
+        self.sender(output.format(10000), 60, "-readrate 4")
+        until(lambda: self.published() >= 12)
+        self.assertIsNone(process.poll())
+
     def test_commentaries_keep_their_languages_on_a_new_connection(self) -> None:
         def feed(english: int) -> bytes:
             return ffmpeg(

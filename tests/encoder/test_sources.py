@@ -89,16 +89,23 @@ class SourceCase(PatientCase):
 
 class OwnTimes(SourceCase):
     def test_a_live_source_over_http_with_a_backlog_is_never_ahead(self) -> None:
-        source, process = self.start(scheme="http")
+        source, process = self.start("--delay-ms=1000", scheme="http")
         filmed_ms = source.play(frames_of_ts(ffmpeg(f"{PICTURE} -t 10 {H264} {TS}")), backlog=100)
         source.close()
         self.expect_exit(process, 0)
         self.assertLessEqual(max(self.errors_ms(filmed_ms)), 0)
         self.assertIn('"live":"true"', self.log(process))
 
+    def test_a_camera_may_be_far_away_unless_the_delay_is_stated(self) -> None:
+        source, process = self.start()
+        sent_ms = source.play(frames_of_ts(ffmpeg(f"{PICTURE} -t 10 {H264} {TS}")))
+        source.close()
+        self.expect_exit(process, 0, "--delay-ms")
+        self.assertLessEqual(max(self.errors_ms([each - 10_000 for each in sent_ms])), 0)
+
     def test_own_times_catch_up_after_a_gap(self) -> None:
         frames = frames_of_ts(ffmpeg(f"{PICTURE} -t 60 {H264} {TS}"))
-        source, process = self.start()
+        source, process = self.start("--delay-ms=1000")
         filmed_ms = source.play(frames[:100])
         time.sleep(6)
 

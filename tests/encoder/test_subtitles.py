@@ -75,3 +75,23 @@ class Subtitles(ServedCase):
     def test_ingest_reads_ttml_in_mp4(self) -> None:
         self.expect_exit(self.ingest(self.make("ttml.mp4", f"{self.inputs} -c:s ttml"), "--end"), 0)
         self.expect_cues([(start, end, re.sub("<.*?>", "", text)) for start, end, text in CUES])
+
+    def test_text_in_flv_shows_until_the_next(self) -> None:
+        self.expect_exit(self.ingest(self.make("text.flv", f"{self.inputs} -c:s text"), "--end"), 0)
+        times = ["00:00:00.500", "00:00:02.000", "00:00:02.500", "00:00:04.000"]
+        self.expect_cues(list(zip(times, times[1:], ["Olé", "Olé", "Two\nlines"])))
+
+    def test_a_drawing_in_ass_is_not_shown_as_text(self) -> None:
+        styled = self.folder / self.make("cues.ass", f"-i {self.folder}/cues.srt")
+        styled.write_text(styled.read_text().replace("lines", r"lines{\p1}m 0 0 l 9 0 9 9{\p0}"))
+        inputs = self.inputs.replace("cues.srt", "cues.ass")
+        self.expect_exit(self.ingest(self.make("ass.mkv", f"{inputs} -c:s copy"), "--end"), 0)
+        self.expect_cues(CUES)
+
+    def test_a_label_whose_names_are_not_known_is_refused(self) -> None:
+        url, token = (
+            f"{self.rig.cluster.origins[0].url}{self.match}/hls/a.vtt",
+            self.rig.cluster.publisher_token,
+        )
+        answer = self.rig.request("PUT", url, b"WEBVTT", token, {"Touchline-Subtitles": 'language="en"'})
+        self.assertEqual(answer.status, 400)

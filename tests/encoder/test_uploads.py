@@ -313,7 +313,7 @@ class OwnTimes(Case):
             12,
         )
         for index, each in enumerate(self.expect_every_frame(camera)):
-            self.assertAlmostEqual(each.overlay["time"], camera.filmed_ms(50 * index), delta=500)
+            self.assertAlmostEqual(each.overlay["time"], camera.filmed_ms(50 * index) - 10_000, delta=500)
 
     def test_no_segment_of_a_bunch_ends_after_it_arrived(self) -> None:
         self.upload("init.mp4", *(f"live{number}.m4s" for number in range(4)))

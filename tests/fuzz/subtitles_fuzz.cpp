@@ -2,6 +2,7 @@
 #include <array>
 
 #include "harness.h"
+#include "media/subtitles/ass.h"
 #include "media/subtitles/files.h"
 #include "media/subtitles/webvtt.h"
 #include "media/unsupported.h"
@@ -9,6 +10,7 @@
 void fuzz_one(std::string_view input) {
   namespace media = touchline::media;
   media::cue_list list;
+  require(media::without_drawings(input, list).size() <= input.size());
   try {
     media::is_subtitle_file(input);
     list = media::read_subtitle_file(input, {.timescale = 1000});

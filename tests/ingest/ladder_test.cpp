@@ -51,12 +51,12 @@ TEST(Ladder, RefusesOptionsThatMakeNoSense) {
   for (const char* text : {"", "hd", "721", "90", "720:fast", "720:3", "720:3000:1"}) {
     EXPECT_THROW(parse_rung(text), std::runtime_error) << text;
   }
-  EXPECT_THROW(plan_ladder({1280, 720, {}, {"eng"}}, {.languages = {"en", "es"}}), std::runtime_error);
+  EXPECT_THROW(plan_ladder({1280, 720, {}, {{"eng"}}}, {.languages = {"en", "es"}}), std::runtime_error);
 }
 
 TEST(Ladder, KeepsATrackForALiveCommentaryThatHasNotStarted) {
-  EXPECT_THAT(plan_ladder({1280, 720, {}, {"eng"}, true}, {.languages = {"en", "es"}}).languages,
-              ElementsAre("en", "es"));
+  EXPECT_THAT(plan_ladder({1280, 720, {}, {{"eng"}}, true}, {.languages = {"en", "es"}}).languages(),
+              "en,es");
 }
 
 TEST(Source, TakesOnlyHarmlessLanguageTags) {
@@ -67,6 +67,15 @@ TEST(Source, TakesOnlyHarmlessLanguageTags) {
 TEST(Input, IsShownWithoutSecrets) {
   EXPECT_EQ(input_options{"srt://host:9000?passphrase=secret"}.shown(), "srt://host:9000");
   EXPECT_EQ(input_options{"rtmp://ann:secret@host/live/key"}.shown(), "rtmp://host");
+}
+
+TEST(Commentaries, KeepTheirRolesWhenASourceReturnsInAnotherOrder) {
+  const sound_label main{"en", model::main_role};
+  const sound_label described{"eng", model::description_role};
+  EXPECT_THAT(match_commentaries({main, described}, {described, main}), ElementsAre(1, 0));
+  EXPECT_THAT(match_commentaries({main}, {described, main}), ElementsAre(std::nullopt, 0));
+  EXPECT_THAT(match_commentaries({described, main}, {main, main}), ElementsAre(1, 0));
+  EXPECT_THAT(match_commentaries({{}, {}}, {described, main}), ElementsAre(0, 1));
 }
 
 }  // namespace

@@ -2,7 +2,6 @@
 
 #include <absl/strings/str_join.h>
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -157,10 +156,17 @@ TEST_F(FetchingFollower, FollowsARestartDuringALongSlate) {
 }
 
 /// A packager that restarts with the same numbers looks just the same.
-TEST_F(FetchingFollower, KnownIssueRepeatsNothingWhenANewSessionHasOtherNamesAndOtherBytes) {
+TEST_F(FetchingFollower, RepeatsNothingWhenANewSessionHasOtherNamesAndOtherBytes) {
   poll(window(0, 3, "a{}"));
-  const std::string given = poll(window(1, 4, "b{}"), 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(given, "b4"), "");
+  EXPECT_EQ(poll(window(1, 4, "b{}"), 1), "b4");
+  EXPECT_EQ(poll(window(1, 4, "c{}"), 2), "");
+  EXPECT_EQ(poll(window(2, 5, "c{}"), 2), "c5");
+}
+
+TEST_F(FetchingFollower, FollowsARestartUnderTheSameNamesThatIsNeverSeenToGoBack) {
+  poll(window(0, 1));
+  now_us += 8 * second_us;
+  EXPECT_EQ(poll(window(0, 3), 1), "|0 1 2 3");
 }
 
 TEST_F(FetchingFollower, FollowsAnEarlyRestartUnderTheSameNames) {

@@ -51,7 +51,8 @@ radio.m3u8
 #EXT-X-STREAM-INF:BANDWIDTH=600,RESOLUTION=640x360,AUDIO="low"
 360.m3u8)");
   EXPECT_EQ(chosen->uri, "720.m3u8");
-  EXPECT_THAT(chosen->sounds, testing::ElementsAre(testing::FieldsAre("en.m3u8", "en")));
+  EXPECT_THAT(chosen->sounds,
+              testing::ElementsAre(testing::FieldsAre("en.m3u8", sound_label{"en", model::main_role})));
   EXPECT_THAT(chosen->sound_only_uris, testing::ElementsAre("radio.m3u8"));
   EXPECT_THAT(chosen->left_out, testing::UnorderedElementsAre(further_video, further_sound));
 }

@@ -1,8 +1,8 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "media/fragment_builder.h"
+#include "media/subtitles/ass.h"
 #include "media/subtitles/files.h"
 #include "media/subtitles/webvtt.h"
 #include "media/unsupported.h"
@@ -25,9 +25,10 @@ std::vector<std::string> cues_in(std::string_view file, const init_info& init = 
 std::string ttml(std::string_view body) {
   return fmt::format(R"(<?xml version="1.0"?>
 <tt xmlns="http://www.w3.org/ns/ttml" xmlns:tts="http://www.w3.org/ns/ttml#styling"
-    xmlns:ttp="http://www.w3.org/ns/ttml#parameter" ttp:frameRate="25" ttp:tickRate="10000000">
+    xmlns:ttp="http://www.w3.org/ns/ttml#parameter" ttp:frameRate="25" ttp:tickRate="10000000" tts:extent="1920px 1080px">
   <head>
-    <styling><style xml:id="yellow" tts:color="#FFFF00FF"/><style xml:id="both" style="yellow" tts:fontStyle="italic"/></styling>
+    <styling><style xml:id="early" style="both"/><style xml:id="circle" style="circle"/>
+      <style xml:id="yellow" tts:color="#FFFF00FF"/><style xml:id="both" style="yellow" tts:fontStyle="italic"/></styling>
     <layout>
       <region xml:id="top" tts:origin="10% 5%" tts:extent="80% 20%"/>
       <region xml:id="all" tts:origin="10% 10%" tts:extent="80% 80%" tts:displayAlign="after"/>
@@ -73,11 +74,43 @@ TEST(subtitles, ttml_keeps_its_words_times_and_simple_styles) {
               ElementsAre("subtitles that are pictures"));
 }
 
-TEST(subtitles, known_issue_ttml_has_other_spellings_of_a_colour_and_can_hide_words) {
-  const auto cues =
-      cues_in(ttml(R"x(<div><p begin="1s" end="2s"><span tts:color="rgb(255,255,0)">Goal</span>)x"
-                   R"(<span tts:display="none">hidden</span></p></div>)"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(cues, ElementsAre("1000-2000 [] <c.yellow>Goal</c>")), "Goalhidden");
+TEST(subtitles, ttml_means_the_same_however_it_is_spelt) {
+  const auto shown = [](std::string_view attributes) {
+    return cues_in(ttml(fmt::format(R"(<div><p begin="1s" end="2s" {}>Goal</p></div>)", attributes)));
+  };
+  for (const char* colour :
+       {"cyan", "Aqua", "#00FFFF", "#00ffffff", "rgb(0,255,255)", "rgba(0, 255, 255, 255)"}) {
+    EXPECT_THAT(shown(fmt::format("tts:color='{}'", colour)), ElementsAre("1000-2000 [] <c.cyan>Goal</c>"));
+  }
+  for (const char* place : {"origin='192px 54px'", "origin='2c 1c'", "origin='5rw 5rh'",
+                            "position='center top'", "position='top 5%'"}) {
+    EXPECT_THAT(shown(fmt::format("tts:{}", place)), ElementsAre("1000-2000 [line:0] Goal")) << place;
+  }
+  for (const char* place : {"origin='192px 900px'", "origin='2c 13c'", "position='center bottom 5%'"}) {
+    EXPECT_THAT(shown(fmt::format("tts:{}", place)), ElementsAre("1000-2000 [] Goal")) << place;
+  }
+  EXPECT_THAT(shown("style='early'"), ElementsAre("1000-2000 [] <c.yellow><i>Goal</i></c>"));
+  EXPECT_THROW(shown("style='circle'"), unsupported);
+  EXPECT_THAT(shown("tts:display='none'"), ElementsAre());
+  EXPECT_THAT(shown("tts:visibility='hidden'"), ElementsAre());
+}
+
+TEST(subtitles, what_cues_cannot_hold_is_listed_or_refused) {
+  const std::string file =
+      ttml(R"(<div><p begin="1s" end="2s" tts:color="orange" tts:display="none">)"
+           R"(<set tts:display="auto"/>Base<span tts:ruby="text">gloss</span></p></div>)");
+  EXPECT_THAT(cues_in(file), ElementsAre("1000-2000 [] Base"));
+  EXPECT_THAT(read_subtitle_file(file, {}).left_out,
+              ElementsAre("colours of subtitles, other than teletext's", "ruby text in subtitles",
+                          "the animation of subtitles"));
+  EXPECT_THAT(read_webvtt("WEBVTT\n\n00:02.000 --> 00:01.000\nOne").left_out,
+              ElementsAre("subtitles that end before they show"));
+  EXPECT_THROW(read_webvtt("WEBVTT\n\n00:01.000 -> 00:02.000\nOne"), unsupported);
+  EXPECT_NO_THROW(read_webvtt("WEBVTT\n\nNOTE\n00:01 -> 00:02 was cut"));
+  cue_list list;
+  EXPECT_EQ(without_drawings(R"({\pos(1,2)}one\htwo{\b1\p1}m 0 0 l 9 9{\p0}!)", list),
+            R"({\pos(1,2)}one two{\b1\p1}{\p0}!)");
+  EXPECT_THAT(list.left_out, ElementsAre("drawings in subtitles"));
 }
 
 TEST(subtitles, ttml_in_mp4_shows_only_while_its_sample_lasts) {

@@ -30,6 +30,10 @@ class ScriptedBucket : public ::testing::Test {
   /// The last answer is repeated.
   void answer(const http::request& request, const http::response_handle& reply) {
     authorization = request.header("authorization");
+    if (answers.empty()) {
+      unanswered.push_back(reply);
+      return;
+    }
     reply.json(answers.front().first, answers.front().second);
     if (answers.size() > 1) {
       answers.pop_front();
@@ -52,6 +56,7 @@ class ScriptedBucket : public ::testing::Test {
   testing::scratch_folder folder;
   std::filesystem::path key_file = folder.path() / "archive.txt";
   std::deque<std::pair<int, std::string>> answers{{200, ""}};
+  std::vector<http::response_handle> unanswered;
   std::string authorization;
   std::shared_ptr<const shelf> bucket;
 };
@@ -59,6 +64,17 @@ class ScriptedBucket : public ::testing::Test {
 TEST_F(ScriptedBucket, ARedirectIsNotStored) {
   answers = {{301, "<Error><Code>PermanentRedirect</Code></Error>"}};
   EXPECT_THAT(put(), HasSubstr("301 PermanentRedirect"));
+}
+
+TEST_F(ScriptedBucket, NoReadWaitsForOneThatHasGoneSilent) {
+  const auto get = [this] { static_cast<void>(bucket->get({})); };
+  answers = {};
+  EXPECT_NE(failure_of(get), "");
+  EXPECT_THAT(failure_of(get), HasSubstr("stopped answering"));
+  EXPECT_EQ(unanswered.size(), 1);
+  answers = {{200, ""}};
+  EXPECT_EQ(put(), "");
+  EXPECT_EQ(failure_of(get), "");
 }
 
 TEST_F(ScriptedBucket, APassingRefusalIsRepeated) {

@@ -119,7 +119,7 @@ class Encoder : public ::testing::Test {
   millis own_time_ms(segment_number number) { return rig.seal(0, number).time_ms() - began_ms; }
   /// For an encoder that states no delay, of which the origins assume one.
   void expect_own_times(segment_number first, segment_number last, millis first_ms, millis step_ms = 2000) {
-    expect_stated_times(first, last, first_ms - 350, step_ms);
+    expect_stated_times(first, last, first_ms - 10'350, step_ms);
   }
   void expect_stated_times(segment_number first, segment_number last, millis first_ms,
                            millis step_ms = 2000) {
@@ -519,7 +519,13 @@ TEST_P(SlowStart, PutsNoOwnTimeAhead) {
 INSTANTIATE_TEST_SUITE_P(, SlowStart,
                          ::testing::Values(std::pair(0, 0), std::pair(190, 2), std::pair(100, 2),
                                            std::pair(150, 20), std::pair(50, 24), std::pair(300, 20),
-                                           std::pair(900, 5)));
+                                           std::pair(900, 5), std::pair(600, 25), std::pair(30, 25)));
+
+TEST_F(Encoder, ADelayThatNobodyHasStatedPutsNoOwnTimeAhead) {
+  on_time({'A', 9000}, 0, 5);
+  EXPECT_EQ(play(), names('A', 0, 5));
+  expect_none_ahead(5);
+}
 
 TEST_F(Encoder, AStepInTheDelayIsReportedAndNotTakenForAPause) {
   on_time(main, 0, 3);
@@ -600,7 +606,7 @@ TEST_F(Encoder, KnownIssueAClockThatIsFivePerCentFastIsNotFollowed) {
   millis worst_ms = 0;
   for (segment_number number = 0; number < 60; ++number) {
     EXPECT_LE(own_time_ms(number), millis{1900} * number);
-    worst_ms = std::max(worst_ms, std::abs(own_time_ms(number) - ((millis{1900} * number) - 350)));
+    worst_ms = std::max(worst_ms, std::abs(own_time_ms(number) - ((millis{1900} * number) - 10'350)));
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(worst_ms, 250), "");
 }

@@ -501,7 +501,7 @@ TEST_F(Ladder, APictureThatStartsLateKeepsItsSoundAndItsPlaceBesideIt) {
   EXPECT_EQ(play().at(1), names('E', 1, 5) + " -");
   for (segment_number number = 0; number < 5; ++number) {
     EXPECT_NEAR(served_ms(number, 0).first, 1900 + (2000 * number), 200);
-    EXPECT_NEAR(rig.seal(0, number).time_ms() - began_ms, 1900 + (2000 * number) - 350, 250);
+    EXPECT_NEAR(rig.seal(0, number).time_ms() - began_ms, 1900 + (millis{2000} * number) - 10'350, 250);
   }
 }
 

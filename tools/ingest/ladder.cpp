@@ -1,6 +1,7 @@
 #include "ingest/ladder.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
@@ -64,27 +65,32 @@ int usual_kbit_s(int height, frame_rate rate) {
   return std::max(static_cast<int>(std::lround(kbit_s / 10)) * 10, min_kbit_s);
 }
 
-std::vector<std::string> choose_languages(const source_info& source, const ladder_options& options) {
+std::vector<sound_label> choose_commentaries(const source_info& source, const ladder_options& options) {
   if (options.languages.empty()) {
-    if (source.languages.size() > 1 && std::ranges::count(source.languages, "") > 0) {
+    if (source.sounds.size() > 1 && std::ranges::count(source.sounds, "", &sound_label::language) > 0) {
       log::warn("an audio stream has no language, so no viewer gets it by default; give --languages");
     }
-    return source.languages;
+    return source.sounds;
   }
-  if (options.languages.size() > source.languages.size()) {
+  if (options.languages.size() > source.sounds.size()) {
     const std::string lack = fmt::format("--languages names {} audio streams, and the input has {}",
-                                         options.languages.size(), source.languages.size());
+                                         options.languages.size(), source.sounds.size());
     if (!source.live) {
       throw std::runtime_error(lack);
     }
     log::warn("a commentary is silent until its stream starts", {{"cause", lack}});
   }
-  return options.languages;
+  std::vector<sound_label> named = source.sounds;
+  named.resize(options.languages.size());
+  for (std::size_t index = 0; index < named.size(); ++index) {
+    named[index].language = options.languages[index];
+  }
+  return named;
 }
 
 /// In parts, all tracks of a segment are one upload.
 void check_total_rate(const ladder& plan, int max_kbit_s) {
-  int kbit_s = commentary_kbit_s * static_cast<int>(plan.languages.size());
+  int kbit_s = commentary_kbit_s * static_cast<int>(plan.commentaries.size());
   for (const rung& each : plan.rungs) {
     kbit_s += each.kbit_s;
   }
@@ -117,9 +123,14 @@ int target_duration_s(const ladder_options& options) {
   return std::max(static_cast<int>(options.segment_s + std::min(options.segment_s, 4.0)), 1);
 }
 
+std::string ladder::languages() const {
+  return absl::StrJoin(commentaries, ",",
+                       [](std::string* out, const sound_label& each) { *out += each.language; });
+}
+
 ladder plan_ladder(const source_info& source, const ladder_options& options) {
   ladder plan{.source = source,
-              .languages = choose_languages(source, options),
+              .commentaries = choose_commentaries(source, options),
               .rate = source.rate,
               .pixels = options.pixels,
               .whole_playlists = options.whole_playlists,

@@ -45,7 +45,7 @@ int target_duration_s(const ladder_options& options);
 struct ladder {
   source_info source;
   std::vector<rung> rungs;  // highest first
-  std::vector<std::string> languages;
+  std::vector<sound_label> commentaries;
   frame_rate rate;
   std::int64_t segment_frames = 0;
   bool pixels = false;
@@ -53,6 +53,8 @@ struct ladder {
   bool whole_playlists = false;
   bool uncropped = false;
 
+  /// Of the commentaries, with commas between them.
+  [[nodiscard]] std::string languages() const;
   [[nodiscard]] bool is_low_latency() const { return in_parts() && !whole_playlists; }
   [[nodiscard]] bool in_parts() const { return part_frames != 0; }
   /// To declare for a segment of this length. One part would make it a whole segment.

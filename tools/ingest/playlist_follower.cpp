@@ -16,6 +16,7 @@ constexpr std::int64_t max_poll_period_us = 5'000'000;
 /// A playlist that is no further behind, with bytes that we have had, is waited for. If it was a restart
 /// after all, that costs only a slate that viewers have seen.
 constexpr std::int64_t max_cache_lag_us = 60'000'000;
+constexpr std::int64_t max_segments_in_hand = 3;
 constexpr std::size_t max_hashes = 10'000;
 
 std::int64_t longest_us(const std::vector<listed_segment>& listed) {
@@ -120,7 +121,16 @@ bool playlist_follower::has_restarted(const media_playlist& playlist, std::int64
   const std::int64_t last_number = playlist.segments.back().number;
   const bool is_renamed = is_contradicted(playlist.segments);
   const bool is_behind = last_number < known_.back().number;
-  const evidence found = is_renamed || is_behind ? compare(playlist.segments) : evidence::none;
+  // A packager that has started again counts from the beginning, and makes video no faster than it is played,
+  // once it has sent what it had in hand. One that carries its count on has lost its older segments.
+  const std::int64_t segment_us = std::max<std::int64_t>(longest_us(playlist.segments), 1);
+  const std::int64_t made_since = (asked_us - news_at_us_ + (segment_us / 2)) / segment_us;
+  const bool may_be_new_run = last_number < made_since + (is_renamed ? max_segments_in_hand : 0) ||
+                              (is_renamed && playlist.segments.size() < known_.size());
+  if (!is_behind && !may_be_new_run && (!is_renamed || !hashes_.empty())) {
+    return false;
+  }
+  const evidence found = compare(playlist.segments);
   if (found == evidence::other_bytes ||
       (found == evidence::none && (is_renamed || last_number < known_.front().number))) {
     return true;

@@ -1,8 +1,8 @@
 // Says which segments to fetch, from the versions of one media playlist. Each is given once, in order. A
 // packager that restarts may number its segments anew, and is followed. A cache may serve an older version,
 // which also seems to go back, and that is ignored. A server may rename its files for each session or poll.
-// What tells these apart is whether a number that we have had still has the same bytes. Times are monotonic
-// microseconds.
+// What tells these apart is whether a new run could have counted so far by now, and whether a number that we
+// have had still has the same bytes. Times are monotonic microseconds.
 #pragma once
 
 #include <deque>

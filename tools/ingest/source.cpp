@@ -11,6 +11,10 @@ namespace {
 
 constexpr std::size_t max_tag_bytes = 35;
 
+bool has_special_role(const sound_label& sound) {
+  return sound.role.value_or(model::main_role) != model::main_role;
+}
+
 }  // namespace
 
 bool is_language_tag(std::string_view text) {
@@ -23,16 +27,25 @@ std::string stated_language(std::string_view tag) {
   return std::string(is_language_tag(tag) && tag != "und" ? tag : "");
 }
 
-std::vector<std::optional<std::size_t>> match_commentaries(const std::vector<std::string>& commentaries,
-                                                           const std::vector<std::string>& streams) {
+bool may_fill(const sound_label& commentary, const sound_label& stream) {
+  const std::string wants = media::canonical_language(commentary.language);
+  const std::string has = media::canonical_language(stream.language);
+  return (wants.empty() || has.empty() || wants == has) &&
+         (!commentary.role || !has_special_role(stream) || commentary.role == stream.role);
+}
+
+std::vector<std::optional<std::size_t>> match_commentaries(const std::vector<sound_label>& commentaries,
+                                                           const std::vector<sound_label>& streams) {
   std::vector<std::optional<std::size_t>> matches(streams.size());
   std::vector<bool> filled(commentaries.size());
-  for (const bool by_language : {true, false}) {
+  for (const auto& [by_language, by_role] :
+       {std::pair(true, true), std::pair(true, false), std::pair(false, true), std::pair(false, false)}) {
     for (std::size_t stream = 0; stream < streams.size(); ++stream) {
-      const std::string has = media::canonical_language(streams[stream]);
+      const sound_label& has = streams[stream];
       for (std::size_t index = 0; index < commentaries.size() && !matches[stream]; ++index) {
-        const std::string wants = media::canonical_language(commentaries[index]);
-        if (!filled[index] && (by_language ? !has.empty() && has == wants : has.empty() || wants.empty())) {
+        const sound_label& wants = commentaries[index];
+        if (!filled[index] && may_fill(wants, has) && (!by_role || wants.role == has.role) &&
+            (!by_language || (!wants.language.empty() && !has.language.empty()))) {
           matches[stream] = index;
           filled[index] = true;
         }
@@ -42,8 +55,14 @@ std::vector<std::optional<std::size_t>> match_commentaries(const std::vector<std
   return matches;
 }
 
-std::vector<std::string> commentaries_after(const wanted_commentaries& wanted,
-                                            std::vector<std::string> first) {
+sound_label completed(sound_label label, const sound_label& more) {
+  label.language = label.language.empty() ? more.language : label.language;
+  label.role = has_special_role(label) || !more.role ? label.role : more.role;
+  return label;
+}
+
+std::vector<sound_label> commentaries_after(const wanted_commentaries& wanted,
+                                            std::vector<sound_label> first) {
   first.resize(wanted ? wanted->size() : first.size());
   return first;
 }

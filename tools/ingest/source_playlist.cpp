@@ -11,8 +11,8 @@
 #include <stdexcept>
 #include <utility>
 
-#include "ingest/source.h"
 #include "media/hls_attributes.h"
+#include "media/hls_master.h"
 #include "media/hls_playlist.h"
 #include "util/bytes.h"
 
@@ -141,11 +141,8 @@ void add_alternatives(const std::vector<std::string>& tags, const variant& best,
     const std::string language = attribute_of(tag, "LANGUAGE");
     const std::string uri = attribute_of(tag, "URI") == best.uri ? "" : attribute_of(tag, "URI");
     if (type == "AUDIO" && group == sound_group) {
-      chosen.sounds.push_back({uri, stated_language(language)});
+      chosen.sounds.push_back({uri, {stated_language(language), media::read_media_tag(tag).role()}});
       languages.insert(language);
-      if (absl::StrContains(attribute_of(tag, "CHARACTERISTICS"), "describes-video")) {
-        chosen.left_out.insert(unlabelled_description);
-      }
     } else if (type == "AUDIO") {
       elsewhere.insert(language);
     } else if (type == "SUBTITLES" && group == attribute_of(best.tag, "SUBTITLES") && !uri.empty()) {
@@ -167,12 +164,9 @@ media_playlist read_media_playlist(std::string_view text) {
   media_playlist playlist;
   segment_tags tags;
   std::int64_t number = 0;
-  std::int64_t discontinuities = 0;
   for (const std::string_view line : media::lines_of(text)) {
     if (line.starts_with("#EXT-X-MEDIA-SEQUENCE:")) {
       number = number_of(split_at(line, ':').second);
-    } else if (line.starts_with("#EXT-X-DISCONTINUITY-SEQUENCE:")) {
-      discontinuities = number_of(split_at(line, ':').second);
     } else if (line.starts_with('#')) {
       playlist.ended |= line == "#EXT-X-ENDLIST";
       tags.read(line);
@@ -182,7 +176,6 @@ media_playlist read_media_playlist(std::string_view text) {
   }
   for (listed_segment& each : playlist.segments) {
     each.number = number++;
-    each.discontinuities = discontinuities += each.discontinuity ? 1 : 0;
   }
   media::hls_playlist whole = media::read_playlist(text);
   share_out(whole.cues, playlist.segments);

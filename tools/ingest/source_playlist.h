@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "ingest/source.h"
 #include "media/splice.pb.h"
 
 namespace touchline::ingest {
@@ -40,7 +41,6 @@ struct listed_segment {
   bool discontinuity = false;
   bool gap = false;                    // it has no file
   std::vector<media::splice> splices;  // their times are from its start
-  std::int64_t discontinuities = 0;    // its discontinuity sequence number
 };
 
 struct media_playlist {
@@ -54,7 +54,7 @@ media_playlist read_media_playlist(std::string_view text);
 
 struct sound_rendition {
   std::string uri;  // empty if it is in the picture's segments
-  std::string language;
+  sound_label label;
 };
 
 /// A master playlist's largest variant.

@@ -1,5 +1,5 @@
-// Carries a source's splices to the origins, in `emsg` boxes. Each goes with the segment in which it falls,
-// or the first to start after it is known, and with the next too, in case a takeover loses that one.
+// Carries a source's splices to the origins, in `emsg` boxes. Each goes with every segment from when it
+// is known until the one after it, so that neither a restart nor a takeover loses it.
 #pragma once
 
 #include "media/scte35.h"
@@ -29,8 +29,11 @@ class splice_queue {
   std::string take_boxes(const segment_times& segment);
 
  private:
+  std::string take_cancellations(const segment_times& segment);
+
   std::vector<media::splice> pending_;
-  std::vector<media::splice> running_;  // starts that have been sent, until their stated ends
+  std::vector<media::splice> running_;    // starts that have been sent, until they end
+  std::vector<media::splice> announced_;  // those that have been sent before their times
 };
 
 }  // namespace touchline::ingest

@@ -1,7 +1,8 @@
 #include "ingest/track_files.h"
 
-#include <absl/strings/str_join.h>
 #include <fmt/format.h>
+
+#include "media/track_details.h"
 
 namespace touchline::ingest {
 namespace {
@@ -21,13 +22,17 @@ std::string playlist_name(const ladder& plan, std::size_t track) {
 
 }  // namespace
 
-hls_file init_file(const ladder& plan, std::size_t track, std::string bytes) {
+hls_file init_file(const ladder& plan, std::size_t track, std::string_view bytes) {
+  std::vector<model::track_role> roles(plan.rungs.size(), model::main_role);
+  for (const sound_label& each : plan.commentaries) {
+    roles.push_back(each.role.value_or(model::main_role));
+  }
   return {.name = init_name(plan, track),
-          .bytes = std::move(bytes),
-          .headers = plan.in_parts()
-                         ? fmt::format("Touchline-Tracks: separate\r\nTouchline-Languages: {}\r\n",
-                                       absl::StrJoin(plan.languages, ","))
-                         : ""};
+          .bytes = media::with_roles(bytes, std::span(roles).subspan(track)),
+          .headers =
+              plan.in_parts()
+                  ? fmt::format("Touchline-Tracks: separate\r\nTouchline-Languages: {}\r\n", plan.languages())
+                  : ""};
 }
 
 std::string segment_name(const ladder& plan, std::size_t track, std::int64_t index) {
@@ -42,14 +47,14 @@ hls_file media_playlist(const ladder& plan, std::size_t track, std::int64_t inde
 
 hls_file master_playlist(const ladder& plan) {
   std::string text = "#EXTM3U\n";
-  for (std::size_t index = 0; index < plan.languages.size(); ++index) {
-    const std::string& language = plan.languages[index];
+  for (std::size_t index = 0; index < plan.commentaries.size(); ++index) {
+    const std::string& language = plan.commentaries[index].language;
     text += fmt::format("#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"commentary\",DEFAULT={},{}URI=\"{}\"\n",
                         index == 0 ? "YES" : "NO",
                         language.empty() ? "" : fmt::format("LANGUAGE=\"{}\",", language),
                         playlist_name(plan, plan.rungs.size() + index));
   }
-  const bool has_sound = !plan.languages.empty();
+  const bool has_sound = !plan.commentaries.empty();
   for (std::size_t track = 0; track < plan.rungs.size(); ++track) {
     // A tenth over the mean, as ffmpeg states it.
     const int bits_per_s = (plan.rungs[track].kbit_s + (has_sound ? commentary_kbit_s : 0)) * 1100;

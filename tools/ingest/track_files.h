@@ -10,7 +10,7 @@
 
 namespace touchline::ingest {
 
-hls_file init_file(const ladder& plan, std::size_t track, std::string bytes);
+hls_file init_file(const ladder& plan, std::size_t track, std::string_view bytes);
 std::string segment_name(const ladder& plan, std::size_t track, std::int64_t index);
 /// It lists only that segment.
 hls_file media_playlist(const ladder& plan, std::size_t track, std::int64_t index, bool ended);

@@ -2,12 +2,15 @@
 
 #include <fmt/format.h>
 
+#include <span>
+
 #include "media/dash_manifest.h"
 #include "transcoder/file_client.h"
+#include "transcoder/sound_labels.h"
 
 namespace touchline::ingest {
 
-void check_dash(const AVFormatContext& opened, const read_settings& settings, omissions& left_out) {
+void check_dash(AVFormatContext& opened, const read_settings& settings, omissions& left_out) {
   const input_options& input = settings.input;
   const auto refuse = [&input](std::string_view cause) {
     throw std::runtime_error(fmt::format("{} {}", input.shown(), cause));
@@ -33,6 +36,12 @@ void check_dash(const AVFormatContext& opened, const read_settings& settings, om
   if (const auto representations = media::read_manifest(manifest.bytes)) {
     for (const media::dash_representation& each : *representations) {
       left_out.add_all(each.files.left_out);
+      for (AVStream* stream : std::span(opened.streams, opened.nb_streams)) {
+        const AVDictionaryEntry* id = av_dict_get(stream->metadata, "id", nullptr, 0);
+        if (id != nullptr && id->value == each.id) {
+          set_role(*stream, each.listed.track);
+        }
+      }
     }
   }
 }

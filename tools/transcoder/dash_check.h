@@ -1,4 +1,5 @@
-// Refuses the DASH that FFmpeg would misread, and notes what the manifest has that viewers will not get.
+// Refuses the DASH that FFmpeg would misread, notes what the manifest has that viewers will not get,
+// and gives the streams their roles.
 #pragma once
 
 #include "transcoder/omissions.h"
@@ -7,6 +8,6 @@
 namespace touchline::ingest {
 
 /// Throws, saying how to mend the source.
-void check_dash(const AVFormatContext& opened, const read_settings& settings, omissions& left_out);
+void check_dash(AVFormatContext& opened, const read_settings& settings, omissions& left_out);
 
 }  // namespace touchline::ingest

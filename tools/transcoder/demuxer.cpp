@@ -13,9 +13,9 @@ extern "C" {
 #include <span>
 #include <utility>
 
-#include "media/language.h"
 #include "transcoder/key_frame.h"
 #include "transcoder/picture_losses.h"
+#include "transcoder/sound_labels.h"
 
 namespace touchline::ingest {
 namespace {
@@ -26,20 +26,6 @@ using av::is_sound;
 /// A track that has had nothing for this long can take another stream.
 constexpr std::int64_t stopped_after_us = 1'000'000;
 constexpr std::uint32_t scte35_stream_type = 0x86;
-
-std::string language_of(const AVStream& stream) {
-  const AVDictionaryEntry* tag = av_dict_get(stream.metadata, "language", nullptr, 0);
-  return tag != nullptr ? stated_language(tag->value) : "";
-}
-
-/// The same for each way to write one language.
-std::string tag_of(const AVStream& stream) {
-  return media::canonical_language(language_of(stream));
-}
-
-bool may_carry(const std::string& track_language, const AVStream& stream) {
-  return track_language.empty() || tag_of(stream).empty() || track_language == tag_of(stream);
-}
 
 /// FLV's header announces sound, whose stream does not exist until its first packet.
 bool awaits_sound(AVFormatContext& context) {
@@ -186,27 +172,24 @@ std::vector<const AVStream*> demuxer::find_sounds() {
 void demuxer::choose_sounds(const input_options& input, const wanted_commentaries& wanted) {
   const std::vector<const AVStream*> sounds = find_sounds();
   for (const AVStream* stream : sounds) {
-    contents_.languages.push_back(language_of(*stream));
+    contents_.sounds.push_back(label_of(*stream));
   }
   if (awaits_sound(*container_) && input.is_always_live()) {
-    contents_.languages.emplace_back();
+    contents_.sounds.emplace_back();
   }
-  const std::vector<std::string> languages = wanted.value_or(contents_.languages);
-  for (const std::string& language : languages) {
-    tracks_.push_back({.language = media::canonical_language(language)});
+  const std::vector<sound_label> labels = wanted.value_or(contents_.sounds);
+  for (const sound_label& label : labels) {
+    tracks_.push_back({.label = label});
   }
-  const auto commentaries = match_commentaries(languages, contents_.languages);
+  const auto commentaries = match_commentaries(labels, contents_.sounds);
   for (std::size_t index = 0; index < sounds.size(); ++index) {
     if (commentaries[index]) {
-      tracks_[picture_track + 1 + *commentaries[index]] = {sounds[index]->index, tag_of(*sounds[index])};
-    }
-    if (commentaries[index] && (sounds[index]->disposition & AV_DISPOSITION_VISUAL_IMPAIRED) != 0) {
-      left_out_.add(unlabelled_description);
+      tracks_[picture_track + 1 + *commentaries[index]] = {sounds[index]->index, contents_.sounds[index]};
     }
   }
 }
 
-/// Streams that are new in a programme map take the tracks that have left it: by language, or else in order.
+/// Streams that are new in a programme map take the tracks that have left it.
 demuxer::track* demuxer::track_by_programme_map(const AVStream& stream) {
   const AVProgram* programme = programme_of(stream.index);
   if (programme == nullptr) {
@@ -217,30 +200,23 @@ demuxer::track* demuxer::track_by_programme_map(const AVStream& stream) {
     return has_left(tracks_[picture_track]) ? &tracks_[picture_track] : nullptr;
   }
   std::vector<track*> vacated;
+  std::vector<sound_label> wanted;
   for (track& each : std::span(tracks_).subspan(picture_track + 1) | std::views::filter(has_left)) {
     vacated.push_back(&each);
+    wanted.push_back(each.label);
   }
-  std::vector<const AVStream*> added;
+  std::vector<sound_label> added;
+  std::optional<std::size_t> own;
   for (const unsigned index : std::span(programme->stream_index, programme->nb_stream_indexes)) {
     const AVStream* each = container_->streams[index];
     if (is_sound(*each) && !further_.contains(each->index) &&
         std::ranges::count(tracks_, each->index, &track::stream) == 0) {
-      added.push_back(each);
+      own = each == &stream ? added.size() : own;
+      added.push_back(label_of(*each));
     }
   }
-  const auto has_its_language = [&](const AVStream* each) {
-    return !tag_of(*each).empty() && std::ranges::count(vacated, tag_of(*each), &track::language) > 0;
-  };
-  std::ranges::stable_partition(added, has_its_language);
-  for (const AVStream* each : added) {
-    const auto match = has_its_language(each) ? std::ranges::find(vacated, tag_of(*each), &track::language)
-                                              : vacated.begin();
-    if (match == vacated.end() || each == &stream) {
-      return match != vacated.end() && may_carry((*match)->language, stream) ? *match : nullptr;
-    }
-    vacated.erase(match);
-  }
-  return nullptr;
+  const std::optional<std::size_t> place = own ? match_commentaries(wanted, added)[*own] : std::nullopt;
+  return place ? vacated[*place] : nullptr;
 }
 
 /// For a stream of which no programme map says what it replaces.
@@ -248,7 +224,7 @@ demuxer::track* demuxer::stopped_track_for(const AVStream& stream) {
   const auto found = std::ranges::find_if(tracks_, [&](const track& each) {
     const bool of_its_kind = &each == &tracks_[picture_track] ? is_picture(stream) : is_sound(stream);
     const bool map_decides = programme_of(stream.index) != nullptr && programme_of(each.stream) == nullptr;
-    return of_its_kind && !map_decides && may_carry(each.language, stream) &&
+    return of_its_kind && !map_decides && may_fill(each.label, label_of(stream)) &&
            (each.stream < 0 || av_gettime_relative() - each.heard_us > stopped_after_us);
   });
   return found == tracks_.end() ? nullptr : &*found;
@@ -271,7 +247,7 @@ demuxer::track* demuxer::track_of(const AVStream& stream) {
   if (found->stream != stream.index) {
     replaced_.insert(std::exchange(found->stream, stream.index));
     found->format.reset();
-    found->language = is_sound(stream) && found->language.empty() ? tag_of(stream) : found->language;
+    found->label = is_sound(stream) ? completed(found->label, label_of(stream)) : found->label;
   }
   if (!found->format || found->format->codec->codec_id != stream.codecpar->codec_id) {
     found->format = format_of(stream);

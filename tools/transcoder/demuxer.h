@@ -42,7 +42,7 @@ class demuxer final : public packet_source {
  private:
   struct track {
     int stream = -1;
-    std::string language;  // the last that a stream of it has had
+    sound_label label;  // the last that a stream of it has had
     std::shared_ptr<const stream_format> format;
     std::int64_t heard_us = 0;
   };

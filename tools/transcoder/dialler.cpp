@@ -100,7 +100,7 @@ void dialler::put_on_air() {
   if (std::exchange(was_on_air_, true)) {
     log::info("the input is back");
   } else {
-    wanted_ = commentaries_after(wanted_, call_->source->contents().languages);
+    wanted_ = commentaries_after(wanted_, call_->source->contents().sounds);
     observer_.answered(call_->source->contents());
   }
   call_->is_on_air = true;
@@ -127,11 +127,14 @@ bool dialler::may_redial() const {
 }
 
 void dialler::watch_silence() {
-  if (call_->line.silent_us() < (settings_.input.listen ? listen_again_after_us : settings_.max_silence_us)) {
+  // FFmpeg drops the packets of an RTP sender that has started again with lower numbers, and holds the port.
+  const bool holds_rtp_port = call_->is_on_air && call_->line.is("rtp,sdp");
+  if (call_->line.silent_us() <
+      (settings_.input.listen || holds_rtp_port ? listen_again_after_us : settings_.max_silence_us)) {
     spare_.reset();
     return;
   }
-  if (!may_redial()) {
+  if (!may_redial() || holds_rtp_port) {
     call_->line.hang_up();
   } else if (!spare_) {
     spare_ = av_gettime_relative() - dialled_us_ >= dial_period_us ? dial() : nullptr;

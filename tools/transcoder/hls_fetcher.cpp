@@ -181,10 +181,8 @@ bool hls_fetcher::fetch_next() {
   if (due.listed.discontinuity || due.offered_us - last_offered_us_ > 2 * due.listed.duration_us) {
     init_ = key_ = {};
   }
-  fetched_segment segment{.duration_us = due.listed.duration_us,
-                          .offered_us = due.offered_us,
-                          .skip_us = skip_us_,
-                          .discontinuities = due.listed.discontinuities};
+  fetched_segment segment{
+      .duration_us = due.listed.duration_us, .offered_us = due.offered_us, .skip_us = skip_us_};
   const std::int64_t began_us = av_gettime_relative();
   const int error = due.listed.gap ? 0 : download(due.listed, segment);
   lacks_its_end_ = error < 0;

@@ -21,7 +21,6 @@ struct fetched_segment {
   std::int64_t offered_us = 0;         // as in due_segment
   std::int64_t skip_us = 0;            // of it, to reach the start that was asked for
   std::vector<media::splice> splices;  // their times are from its start
-  std::int64_t discontinuities = 0;    // as in listed_segment
 };
 
 struct playlist_address {

@@ -45,7 +45,7 @@ std::optional<source_contents> hls_rendition::open(patience keeps_waiting) {
   begin_run();
   source_contents contents = run_->contents();
   contents.is_recording = fetcher_->is_recording();
-  tracks_.commentaries = commentaries_after(tracks_.commentaries, contents.languages);
+  tracks_.commentaries = commentaries_after(tracks_.commentaries, contents.sounds);
   return contents;
 }
 
@@ -140,6 +140,7 @@ std::int64_t hls_rendition::seek(std::int64_t offset, int whence) {
 
 void hls_rendition::adjust(source_packet& packet) {
   packet.offered_us = segment_.offered_us;
+  packet.segment_us = segment_.duration_us;
   av::shift(*packet.data, start_us_);
   while (packet.track == picture_track && !splices_.empty() && splices_.begin()->first <= packet.data->pos) {
     std::ranges::move(splices_.extract(splices_.begin()).mapped(), std::back_inserter(packet.splices));

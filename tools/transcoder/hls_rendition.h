@@ -25,8 +25,6 @@ class hls_rendition {
 
   [[nodiscard]] const hls_fetcher& fetcher() const { return *fetcher_; }
   [[nodiscard]] std::int64_t segment_us() const { return segment_.duration_us; }
-  /// Of the packet that was read last. A run never spans a discontinuity.
-  [[nodiscard]] std::int64_t discontinuities() const { return segment_.discontinuities; }
 
  private:
   bool await_segment();

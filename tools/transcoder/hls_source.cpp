@@ -30,12 +30,12 @@ std::vector<sound_rendition> sounds_of(const chosen_variant& variant, bool pictu
 /// The URI of the one that has taken the place of `former[index]`, or empty.
 std::string successor_of(const std::vector<sound_rendition>& former, std::size_t index,
                          const std::vector<sound_rendition>& now) {
-  const auto languages_of = [](const std::vector<sound_rendition>& sounds) {
-    std::vector<std::string> languages;
-    std::ranges::transform(sounds, std::back_inserter(languages), &sound_rendition::language);
-    return languages;
+  const auto labels_of = [](const std::vector<sound_rendition>& sounds) {
+    std::vector<sound_label> labels;
+    std::ranges::transform(sounds, std::back_inserter(labels), &sound_rendition::label);
+    return labels;
   };
-  const auto places = match_commentaries(languages_of(former), languages_of(now));
+  const auto places = match_commentaries(labels_of(former), labels_of(now));
   const auto found = std::ranges::find(places, std::optional(index));
   return found == places.end() ? "" : now[found - places.begin()].uri;
 }
@@ -79,32 +79,32 @@ void hls_source::open_picture(playlist_address address, const fetched_file& play
     throw std::runtime_error(fmt::format("no segment of {} could be read", settings_.input.shown()));
   }
   contents_ = *contents;
-  picture.tracks.resize(wanted.value_or(contents_.languages).size());
+  picture.tracks.resize(wanted.value_or(contents_.sounds).size());
 }
 
-void hls_source::open_sound(playlist_address address, const std::string& language) {
+void hls_source::open_sound(playlist_address address, const sound_label& listed) {
   const fetched_file playlist = client_.get(address.url);
   lane& sound = add_lane(std::move(address), playlist,
-                         {.commentaries = std::vector<std::string>(1), .has_picture = false});
+                         {.commentaries = std::vector<sound_label>(1), .has_picture = false});
   sound.tracks.resize(1);
   const auto contents = sound.rendition.open(
       [&] { return !line_.is_hung_up() && av_gettime_relative() - playlist.asked_us < max_hole_us; });
-  const bool says_itself = language.empty() && contents && !contents->languages.empty();
-  contents_.languages.push_back(says_itself ? contents->languages.front() : language);
+  contents_.sounds.push_back(
+      contents && !contents->sounds.empty() ? completed(listed, contents->sounds.front()) : listed);
 }
 
 /// The audio streams are in ffprobe's order: those with playlists of their own, and then the picture's.
 void hls_source::open_variant(const chosen_variant& variant, const std::string& master_url) {
   const std::string url = resolve_uri(master_url, variant.uri);
   open_picture({url, &chosen_variant::uri}, client_.get(url), std::nullopt);
-  std::vector<std::string> with_picture = std::exchange(contents_.languages, {});
+  std::vector<sound_label> with_picture = std::exchange(contents_.sounds, {});
   const bool has_sound = !with_picture.empty();
   const std::vector<sound_rendition> sounds = sounds_of(variant, has_sound);
   auto unnamed = with_picture.begin();
   for (std::size_t index = 0; index < sounds.size(); ++index) {
-    const auto& [uri, language] = sounds[index];
+    const auto& [uri, label] = sounds[index];
     if (uri.empty() && unnamed != with_picture.end()) {
-      *unnamed = language.empty() ? *unnamed : language;
+      *unnamed = completed(label, *unnamed);
       ++unnamed;
     } else if (lanes_.size() == max_tracks) {
       left_out_.add(further_sound);
@@ -112,10 +112,10 @@ void hls_source::open_variant(const chosen_variant& variant, const std::string& 
       const auto find = [sounds, index, has_sound](const chosen_variant& now) {
         return successor_of(sounds, index, sounds_of(now, has_sound));
       };
-      open_sound({resolve_uri(master_url, uri), find}, language);
+      open_sound({resolve_uri(master_url, uri), find}, label);
     }
   }
-  std::ranges::move(with_picture, std::back_inserter(contents_.languages));
+  std::ranges::move(with_picture, std::back_inserter(contents_.sounds));
 }
 
 void hls_source::open_subtitles(const chosen_variant& variant, const std::string& master_url) {
@@ -145,7 +145,7 @@ void hls_source::open_subtitles(const chosen_variant& variant, const std::string
 }
 
 void hls_source::assign_tracks(const wanted_commentaries& wanted) {
-  const auto commentaries = match_commentaries(wanted.value_or(contents_.languages), contents_.languages);
+  const auto commentaries = match_commentaries(wanted.value_or(contents_.sounds), contents_.sounds);
   auto commentary = commentaries.begin();
   for (std::size_t index = 1; index <= lanes_.size(); ++index) {
     for (std::optional<std::size_t>& track : lanes_[index % lanes_.size()].tracks) {
@@ -201,16 +201,12 @@ void hls_source::advance_sound(lane& sound) {
 }
 
 void hls_source::add_subtitles(source_packet& packet) {
-  const lane& picture = lanes_.front();
   picture_us_ += packet.data->duration;
   if (!contents_.is_recording && std::exchange(offered_us_, packet.offered_us) != packet.offered_us) {
     std::ranges::for_each(subtitles_, &hls_subtitles::expect_more);
   }
-  const subtitle_aligner::picture newest{picture.rendition.discontinuities(),
-                                         (picture.turn_us.value_or(0) - picture.shift_us) / 1000,
-                                         packet.data->duration / 1000};
   for (hls_subtitles& each : subtitles_) {
-    each.read(newest, picture_us_, packet.subtitles);
+    each.read(picture_us_, packet.subtitles);
   }
 }
 

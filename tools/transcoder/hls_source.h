@@ -40,7 +40,7 @@ class hls_source final : public packet_source {
   lane& add_lane(playlist_address address, const fetched_file& playlist, track_choice tracks);
   void open_picture(playlist_address address, const fetched_file& playlist,
                     const wanted_commentaries& wanted);
-  void open_sound(playlist_address address, const std::string& language);
+  void open_sound(playlist_address address, const sound_label& listed);
   void open_variant(const chosen_variant& variant, const std::string& master_url);
   void open_subtitles(const chosen_variant& variant, const std::string& master_url);
   void assign_tracks(const wanted_commentaries& wanted);

@@ -22,8 +22,7 @@ void hls_subtitles::expect_more() {
   }
 }
 
-void hls_subtitles::read(const subtitle_aligner::picture& newest, std::int64_t picture_us,
-                         std::vector<subtitle_batch>& into) {
+void hls_subtitles::read(std::int64_t picture_us, std::vector<subtitle_batch>& into) {
   if (!std::exchange(announced_, true)) {
     into.push_back({attributes_});
   }
@@ -34,18 +33,17 @@ void hls_subtitles::read(const subtitle_aligner::picture& newest, std::int64_t p
     if (!segment) {
       continue;
     }
+    const bool may_jump = !segment->follows && read_us_ > 0;
     read_us_ += segment->duration_us - segment->skip_us;
     try {
       media::cue_list list = media::read_subtitle_file(
           segment->bytes, media::read_init(segment->init).value_or(media::init_info{}));
       left_out_.add_all(list.left_out);
-      aligner_.add(segment->discontinuities, std::move(list.cues));
+      into.push_back(
+          {attributes_, std::move(list.cues), std::nullopt, segment->duration_us / 1000, may_jump});
     } catch (const media::unsupported&) {
       left_out_.add(unreadable_subtitles);
     }
-  }
-  if (std::vector<model::cue> cues = aligner_.take(newest); !cues.empty()) {
-    into.push_back({attributes_, std::move(cues)});
   }
 }
 

@@ -1,7 +1,6 @@
 // The cues of one playlist of subtitles. The picture of a live source waits only a moment for them.
 #pragma once
 
-#include "ingest/subtitle_aligner.h"
 #include "ingest/subtitle_queue.h"
 #include "transcoder/hls_fetcher.h"
 
@@ -15,14 +14,12 @@ class hls_subtitles {
   /// A live source has a new segment of pictures, whose subtitles are likely to be listed too.
   void expect_more();
   /// Adds what has come. Of a recording, that is what starts within the picture that has been read.
-  void read(const subtitle_aligner::picture& newest, std::int64_t picture_us,
-            std::vector<subtitle_batch>& into);
+  void read(std::int64_t picture_us, std::vector<subtitle_batch>& into);
 
  private:
   std::string attributes_;
   std::unique_ptr<hls_fetcher> fetcher_;
   omissions& left_out_;
-  subtitle_aligner aligner_;
   std::int64_t wait_until_us_ = 0;
   bool announced_ = false;
   std::int64_t read_us_ = 0;

@@ -33,7 +33,7 @@ muxer::muxer(ladder plan, const rung_frames& first, file_callback on_file)
   for (std::size_t index = 0; index < first.size(); ++index) {
     add_rung(plan_.rungs[index], *first[index]);
   }
-  for (std::size_t index = 0; index < plan_.languages.size(); ++index) {
+  for (std::size_t index = 0; index < plan_.commentaries.size(); ++index) {
     add_commentary();
   }
   const std::size_t tracks_a_file = plan_.in_parts() ? encoders_.size() : 1;

@@ -29,6 +29,7 @@ struct source_packet {
   std::shared_ptr<const stream_format> format;
   /// Of a source that is polled: a monotonic time before which it could not have been fetched.
   std::optional<std::int64_t> offered_us;
+  std::int64_t segment_us = 0;  // the length of what was offered then
   /// Of a picture: those that have been read since the last one. They have its timestamps.
   std::vector<subtitle_batch> subtitles;
   /// Likewise, but their times are from its presentation time.
@@ -37,9 +38,9 @@ struct source_packet {
 
 /// What it held when it was opened.
 struct source_contents {
-  std::optional<frame_rate> rate;      // nothing if the picture had not started
-  std::vector<std::string> languages;  // of the audio streams
-  bool is_recording = false;           // it can be read at any speed: it has an end, or is generated
+  std::optional<frame_rate> rate;  // nothing if the picture had not started
+  std::vector<sound_label> sounds;
+  bool is_recording = false;  // it can be read at any speed: it has an end, or is generated
 };
 
 class packet_source {

@@ -34,8 +34,8 @@ void log_plan(const ladder& plan) {
                          {"live", plan.source.live},
                          {"frames_a_second", fmt::format("{:.4g}", plan.rate.value())},
                          {"rungs", absl::StrJoin(plan.rungs, ",", describe)},
-                         {"audio_streams", plan.languages.size()},
-                         {"languages", absl::StrJoin(plan.languages, ",")},
+                         {"audio_streams", plan.commentaries.size()},
+                         {"languages", plan.languages()},
                          {"parts", plan.in_parts() ? plan.parts_in(plan.segment_frames) : 1},
                          {"pixels", plan.pixels}});
 }
@@ -63,10 +63,13 @@ void pipeline::run() {
     return;
   }
   source_ = *started;
+  if (source_.live && !job_.delay_ms) {
+    log::warn("unless the match has a delay, events are held back 10 s for an unknown one; give --delay-ms");
+  }
   decoders_.emplace_back(decoder_threads(job_, source_.rate), left_out_,
                          std::bind_front(&pipeline::add_picture, this));
   const std::size_t count =
-      (job_.ladder.languages.empty() ? source_.languages : job_.ladder.languages).size();
+      job_.ladder.languages.empty() ? source_.sounds.size() : job_.ladder.languages.size();
   for (std::size_t index = 0; index < count; ++index) {
     commentaries_.emplace_back(index + 1);
     decoders_.emplace_back(1, left_out_, [this, index](AVFrame& sound, const stream_format& stream) {
@@ -98,11 +101,21 @@ void pipeline::run() {
 
 void pipeline::add(const timed_packet& next) {
   position_us_ = next.position_us;
+  if (next.packet.track == picture_track) {
+    const std::int64_t in_source_us = next.time_us - next.shift_us;
+    const auto due_us = std::exchange(picture_end_us_, in_source_us + next.packet.data->duration);
+    if (!source_.live && due_us && in_source_us - *due_us > max_interleave_us) {
+      left_out_.add("video that the recording lacks");
+    }
+  }
   if (next.packet.track == picture_track && next.lost_us > lost_us_) {
     splices_.skip({next.time_us / 1000, (next.lost_us - std::exchange(lost_us_, next.lost_us)) / 1000});
   }
+  if (next.packet.track == picture_track) {
+    subtitles_.advance((next.time_us - next.shift_us) / 1000, next.shift_us / 1000);
+  }
   for (const subtitle_batch& batch : next.packet.subtitles) {
-    subtitles_.add(batch, (next.time_us - next.shift_us) / 1000, next.shift_us / 1000);
+    subtitles_.add(batch);
   }
   splices_.add(next.packet.splices, std::max(next.packet.data->pts, next.time_us) / 1000);
   if (splices_.is_full()) {
@@ -145,8 +158,8 @@ void pipeline::add_picture(AVFrame& picture, const stream_format& stream) {
     }
     format.describe(source_);
     plan_ = plan_ladder(source_, job_.ladder);
-    if (plan_.rungs.size() + plan_.languages.size() > max_tracks) {
-      plan_.languages.resize(max_tracks - std::min(plan_.rungs.size(), max_tracks));
+    if (plan_.rungs.size() + plan_.commentaries.size() > max_tracks) {
+      plan_.commentaries.resize(max_tracks - std::min(plan_.rungs.size(), max_tracks));
       left_out_.add(fmt::format("audio streams beyond {} tracks in all", max_tracks));
     }
     log_plan(plan_);
@@ -276,7 +289,7 @@ void pipeline::encode_frame() {
 }
 
 void pipeline::encode_sound(bool ending) {
-  for (std::size_t index = 0; index < plan_.languages.size(); ++index) {
+  for (std::size_t index = 0; index < plan_.commentaries.size(); ++index) {
     while (const av::frame frame = commentaries_[index].take(start_us_, length_us(), ending)) {
       if (source_.live && commentaries_[index].was_muted()) {
         muxer_->mark_muted(plan_.rungs.size() + index, frame->pts);
@@ -300,6 +313,9 @@ void pipeline::publish(hls_file file, const segment_plan* starts) {
     const millis received_ms = reader_.arrival_ms(start_us_ + plan_.time_us(starts->first_frame));
     file.captured_ms = received_ms - job_.delay_ms.value_or(source_.live ? default_live_delay_ms : 0);
     file.headers += fmt::format("Touchline-Received: {}\r\n{}", received_ms, left_out_.header());
+    if (source_.live && !job_.delay_ms) {
+      file.headers += "Touchline-Delay-Unknown: 1\r\n";
+    }
     if (!starts->source_frame.empty()) {
       file.headers += fmt::format("Touchline-Source-Frame: {}\r\n", starts->source_frame);
     }

@@ -58,6 +58,7 @@ class pipeline {
   picture_digester digester_;
   subtitle_queue subtitles_;
   splice_queue splices_;
+  std::optional<std::int64_t> picture_end_us_;    // of the last packet, by the source's own timestamps
   std::int64_t lost_us_ = 0;                      // as in timed_packet
   ladder plan_;                                   // from the first picture on
   std::optional<orientation> coded_orientation_;  // which holds until the next key frame

@@ -70,7 +70,7 @@ void reader::run(std::size_t commentaries, omissions& left_out) {
 void reader::on_answer(const source_contents& contents) {
   const std::scoped_lock lock(mutex_);
   source_ = source_info{.rate = contents.rate.value_or(frame_rate{}),
-                        .languages = contents.languages,
+                        .sounds = contents.sounds,
                         .rate_known = contents.rate.has_value()};
   live_ = contents.is_recording ? std::optional(false) : std::nullopt;
   opened_us_ = av_gettime_relative();
@@ -102,11 +102,10 @@ void reader::add(source_packet packet) {
 
 /// For how long a live source gave nothing before this picture, if that is more than its ordinary pauses.
 std::int64_t reader::outage_us(const source_packet& picture, std::int64_t now_us) const {
-  const std::int64_t silence_us = picture.offered_us
-                                      ? *picture.offered_us - offered_us_ - (picture_us_ - offered_at_us_)
-                                      : now_us - pictures_heard_us_.front();
-  return live_.value_or(false) && silence_us > (picture.offered_us ? max_hole_us : second_us) ? silence_us
-                                                                                              : 0;
+  const std::int64_t silence_us = picture.offered_us ? *picture.offered_us - offered_us_ - picture.segment_us
+                                                     : now_us - pictures_heard_us_.front();
+  const std::int64_t usual_us = std::max({second_us, segment_us_, picture.segment_us});
+  return live_.value_or(false) && silence_us > usual_us ? silence_us : 0;
 }
 
 /// Moves the packet's timestamps to the timeline, and gives its place there.
@@ -138,9 +137,8 @@ std::int64_t reader::place(const source_packet& packet, std::int64_t now_us) {
     const std::int64_t jump_us = former_shift_us - shift_us;
     lost_us_ += jump_us > 0 ? std::min(jump_us, outage_us(packet, now_us)) : outage_us(packet, now_us);
   }
-  if (packet.offered_us && std::exchange(offered_us_, *packet.offered_us) != *packet.offered_us) {
-    offered_at_us_ = picture_us_;
-  }
+  offered_us_ = packet.offered_us.value_or(0);
+  segment_us_ = packet.segment_us;
   pictures_heard_us_.pop_front();
   pictures_heard_us_.push_back(now_us);
   if (!play_offset_us_) {

@@ -74,8 +74,8 @@ class reader {
   // These four are monotonic times or offsets.
   std::int64_t opened_us_ = 0;
   std::int64_t lost_us_ = 0;
-  std::int64_t offered_us_ = 0;     // of the newest HLS segment
-  std::int64_t offered_at_us_ = 0;  // where that starts on the timeline
+  std::int64_t offered_us_ = 0;  // of the newest HLS segment
+  std::int64_t segment_us_ = 0;  // its length
   std::deque<std::int64_t> pictures_heard_us_{
       0};  // the latest last, and before it those that a demuxer holds back
   std::int64_t warned_us_ = 0;

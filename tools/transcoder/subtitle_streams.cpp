@@ -3,14 +3,19 @@
 #include <absl/strings/str_replace.h>
 
 #include <array>
+#include <span>
 
 #include "media/language.h"
+#include "media/subtitles/ass.h"
 #include "media/subtitles/files.h"
 #include "media/track_listing.h"
 #include "media/unsupported.h"
 
 namespace touchline::ingest {
 namespace {
+
+/// For a cue that has no length, and that no other follows.
+constexpr millis max_open_cue_ms = 6000;
 
 /// FFmpeg has no decoder for these.
 bool has_mp4_samples(const AVCodecParameters& codec) {
@@ -56,11 +61,18 @@ av::codec open_encoder(const AVCodecContext& decoder) {
   return avcodec_open2(encoder.get(), nullptr, nullptr) >= 0 ? std::move(encoder) : nullptr;
 }
 
-std::string to_webvtt(AVPacket& packet, AVCodecContext& decoder, AVCodecContext& encoder) {
+std::string to_webvtt(AVPacket& packet, AVCodecContext& decoder, AVCodecContext& encoder,
+                      media::cue_list& list) {
   AVSubtitle decoded{};
   int has_cue = 0;
   std::array<std::uint8_t, media::max_cue_bytes> text{};
   int size = avcodec_decode_subtitle2(&decoder, &decoded, &has_cue, &packet);
+  for (const AVSubtitleRect* each : std::span(decoded.rects, decoded.num_rects)) {
+    if (each->ass != nullptr) {
+      const std::string words = media::without_drawings(each->ass, list);
+      std::copy_n(words.c_str(), words.size() + 1, each->ass);
+    }
+  }
   if (size >= 0) {
     size = has_cue != 0 && decoded.num_rects > 0
                ? avcodec_encode_subtitle(&encoder, text.data(), text.size(), &decoded)
@@ -112,12 +124,14 @@ bool subtitle_streams::add(const AVStream& stream, AVPacket& packet) {
     return false;
   }
   const opened& own = streams_.at(stream.index);
-  const media::time_span when{packet.pts / 1000, (packet.pts / 1000) + (packet.duration / 1000)};
+  const bool is_open = packet.duration <= 0;  // as all text in FLV is
+  const millis start_ms = packet.pts / 1000;
+  const media::time_span when{start_ms, start_ms + (is_open ? max_open_cue_ms : packet.duration / 1000)};
   const std::string_view bytes = view_of(packet.data, packet.size);
   media::cue_list list;
   try {
     if (own.decoder) {
-      list.add(when, to_webvtt(packet, *own.decoder, *own.encoder));
+      list.add(when, to_webvtt(packet, *own.decoder, *own.encoder, list));
     } else if (has_mp4_samples(*stream.codecpar)) {
       media::read_subtitle_sample(bytes, when, list);
     } else {
@@ -129,7 +143,8 @@ bool subtitle_streams::add(const AVStream& stream, AVPacket& packet) {
     list.left_out.insert(unreadable_subtitles);
   }
   left_out_.add_all(list.left_out);
-  batches_.push_back({own.attributes, std::move(list.cues)});
+  batches_.push_back({own.attributes, std::move(list.cues), is_open ? std::optional(start_ms) : std::nullopt,
+                      when.end_ms - when.start_ms});
   return true;
 }
 

@@ -72,18 +72,6 @@ void append_protected_entries(std::string& out, std::string_view stsd, content k
   }
 }
 
-/// Copies `boxes`, and has `rewrite` append the content of each of that type.
-template <class Rewrite>
-void copy_boxes(std::string& out, std::string_view boxes, std::string_view type, const Rewrite& rewrite) {
-  while (const auto next = take_box(boxes)) {
-    if (next->type == type) {
-      append_box(out, type, [&] { rewrite(next->content); });
-    } else {
-      out += next->whole;
-    }
-  }
-}
-
 void append_protected_trak(std::string& out, std::string_view trak, const model::content_key& key) {
   const content kind = content_of(trak);
   if (kind == content::other) {

@@ -11,6 +11,7 @@
 #include <cmath>
 #include <map>
 #include <optional>
+#include <span>
 
 #include "media/unsupported.h"
 #include "media/xml.h"
@@ -19,15 +20,26 @@ namespace touchline::media {
 namespace {
 
 constexpr std::size_t max_pieces = 128;
-constexpr std::array style_names{"fontStyle", "fontWeight", "textDecoration", "color",
-                                 "textAlign", "origin",     "extent",         "displayAlign"};
-/// WebVTT has a class for each.
-constexpr auto colours = std::to_array<std::pair<std::string_view, std::string_view>>({{"lime", "#00ff00"},
-                                                                                       {"cyan", "#00ffff"},
-                                                                                       {"red", "#ff0000"},
-                                                                                       {"yellow", "#ffff00"},
-                                                                                       {"magenta", "#ff00ff"},
-                                                                                       {"blue", "#0000ff"}});
+constexpr int max_style_depth = 16;
+constexpr std::array style_names{"fontStyle",    "fontWeight", "textDecoration", "color",
+                                 "textAlign",    "origin",     "position",       "extent",
+                                 "displayAlign", "display",    "visibility",     "ruby"};
+
+struct named_colour {
+  std::string_view name;
+  std::uint32_t rgb = 0;
+};
+/// WebVTT has a class for the first name of each. Text is white without one.
+constexpr auto colours = std::to_array<named_colour>({{"white", 0xffffff},
+                                                      {"lime", 0x00ff00},
+                                                      {"cyan", 0x00ffff},
+                                                      {"aqua", 0x00ffff},
+                                                      {"red", 0xff0000},
+                                                      {"yellow", 0xffff00},
+                                                      {"magenta", 0xff00ff},
+                                                      {"fuchsia", 0xff00ff},
+                                                      {"blue", 0x0000ff},
+                                                      {"green", 0x00ff00}});
 
 using style = std::map<std::string_view, std::string>;
 
@@ -37,37 +49,78 @@ double number_in(absl::string_view text) {
   return number;
 }
 
-/// The second of two percentages, such as "10% 80%".
-std::optional<double> vertical_share(const std::string& pair) {
-  double percent = 0;
-  const std::string last = pair.substr(pair.rfind(' ') + 1);
-  return last.ends_with('%') && absl::SimpleAtod(last.substr(0, last.size() - 1), &percent)
-             ? std::optional(percent)
+/// The picture's height in each unit of length.
+using picture_heights = std::map<std::string, double>;
+
+std::vector<std::string> words_in(const std::string& text) {
+  return absl::StrSplit(text, absl::ByAnyChar(" \t\r\n(),"), absl::SkipEmpty());
+}
+
+/// The last of some lengths, such as "10% 80%", as a share of the picture's height.
+std::optional<double> vertical_share(const std::string& lengths, const picture_heights& heights) {
+  const std::vector<std::string> words = words_in(lengths);
+  const std::string last = words.empty() ? "" : words.back();
+  const std::size_t digits = std::min(last.find_first_not_of("+-0123456789."), last.size());
+  const auto whole = heights.find(last.substr(digits));
+  double length = 0;
+  return whole != heights.end() && whole->second > 0 && absl::SimpleAtod(last.substr(0, digits), &length)
+             ? std::optional(length / whole->second)
              : std::nullopt;
 }
 
-std::string settings_of(style look) {
+/// A region has an `origin`, or else a `position` in the room that it leaves (TTML 2, 10.2.34).
+double top_of_region(style& look, double height, const picture_heights& heights) {
+  const std::vector<std::string> position = words_in(look["position"]);
+  const bool from_top = std::ranges::count(position, "top") > 0;
+  const bool from_foot = std::ranges::count(position, "bottom") > 0 || position.empty();
+  const double offset = vertical_share(look["position"], heights).value_or(from_top || from_foot ? 0 : 0.5);
+  return vertical_share(look["origin"], heights)
+      .value_or(position.empty() ? 1 : (from_foot ? 1 - offset : offset) * (1 - height));
+}
+
+std::string settings_of(style look, const picture_heights& heights) {
   const std::string& anchor = look["displayAlign"];
   const double down = (anchor == "after" ? 1 : 0) + (anchor == "center" ? 0.5 : 0);
-  const bool at_top =
-      vertical_share(look["origin"]).value_or(100) + (down * vertical_share(look["extent"]).value_or(0)) < 40;
+  const double height = vertical_share(look["extent"], heights).value_or(0);
+  const bool at_top = top_of_region(look, height, heights) + (down * height) < 0.4;
   const std::string& side = look["textAlign"];
   return fmt::format(
       "{} {}", at_top ? "line:0" : "",
       side == "left" || side == "right" || side == "start" || side == "end" ? "align:" + side : "");
 }
 
-std::string marked_up(std::string text, style look) {
+/// By its name, or as #rrggbb or rgb(), each with or without its opacity. Empty unless WebVTT has it.
+std::string_view class_of(const std::string& colour) {
+  const std::vector<std::string> words = words_in(absl::AsciiStrToLower(colour));
+  std::uint32_t rgb = 0;
+  if (words.size() >= 4) {
+    for (std::uint32_t level = 0; const std::string& word : std::span(words).subspan(1, 3)) {
+      rgb = (rgb << 8) + (absl::SimpleAtoi(word, &level) ? level : 0);
+    }
+  } else if (words.empty()) {
+    return "white";
+  } else if (const auto* named = std::ranges::find(colours, words[0], &named_colour::name);
+             named != colours.end()) {
+    rgb = named->rgb;
+  } else if (!absl::SimpleHexAtoi(words[0].substr(1, 6), &rgb)) {
+    return {};
+  }
+  const auto* found = std::ranges::find(colours, rgb, &named_colour::rgb);
+  return found != colours.end() ? found->name : std::string_view();
+}
+
+std::string marked_up(std::string text, style look, cue_list& list) {
   for (const auto& [name, value, tag] :
-       {std::tuple("fontStyle", "italic", 'i'), std::tuple("fontWeight", "bold", 'b'),
-        std::tuple("textDecoration", "underline", 'u')}) {
-    text = look[name] == value ? fmt::format("<{0}>{1}</{0}>", tag, text) : text;
+       {std::tuple("fontStyle", "italic", 'i'), std::tuple("fontStyle", "oblique", 'i'),
+        std::tuple("fontWeight", "bold", 'b'), std::tuple("textDecoration", "underline", 'u')}) {
+    text =
+        std::ranges::count(words_in(look[name]), value) > 0 ? fmt::format("<{0}>{1}</{0}>", tag, text) : text;
   }
-  const std::string colour = absl::AsciiStrToLower(look["color"]);
-  for (const auto& [name, code] : colours) {
-    text = colour == name || colour.starts_with(code) ? fmt::format("<c.{}>{}</c>", name, text) : text;
+  const std::string_view colour = class_of(look["color"]);
+  if (colour.empty()) {
+    list.left_out.insert("colours of subtitles, other than teletext's");
   }
-  return text;
+  return colour.empty() || colour == "white" ? text : fmt::format("<c.{}>{}</c>", colour, text);
 }
 
 void squeeze_spaces(std::string& text) {
@@ -94,26 +147,44 @@ class document_reader {
     xmlNode* head = xml::last_child(root, "head");
     for (const auto& [group, name] : {std::pair("styling", "style"), std::pair("layout", "region")}) {
       for (xmlNode* each : xml::children(xml::last_child(head, group), name)) {
-        style look;
-        for (const xmlNode* nested : xml::children(each, "style")) {
-          restyle(look, nested);
-        }
-        restyle(look, each);
-        named_[xml::attribute(each, "id")] = std::move(look);
+        named_[xml::attribute(each, "id")] = {each};
       }
     }
     named_.erase("");
+    const auto rows = [root](const char* name, const char* unit, double otherwise) {
+      return vertical_share(xml::attribute(root, name), {{unit, 1}}).value_or(otherwise);
+    };
+    heights_ = {
+        {"%", 100}, {"rh", 100}, {"px", rows("extent", "px", 0)}, {"c", rows("cellResolution", "", 15)}};
   }
 
   // NOLINTNEXTLINE(misc-no-recursion): libxml2 bounds the depth
   void read(xmlNode* element, time_span parent, style look, time_span within) {
     const time_span when = span_of(element, parent);
     restyle(look, element);
+    if (xml::is_named(element, "set") || xml::is_named(element, "animate")) {
+      into_.left_out.insert("the animation of subtitles");
+    }
+    if (look["ruby"].starts_with("text") || look["ruby"] == "delimiter") {
+      into_.left_out.insert("ruby text in subtitles");
+      return;
+    }
+    for (const xmlNode* change : xml::children(element, "set")) {
+      for (const char* name : {"display", "visibility"}) {
+        if (!xml::attribute(change, name).empty()) {
+          look.erase(name);  // what is hidden only for a time shows throughout
+        }
+      }
+    }
+    if (look["display"] == "none") {
+      return;
+    }
     if (xml::is_named(element, "image") || !xml::attribute(element, "backgroundImage").empty()) {
       into_.left_out.insert("subtitles that are pictures");
     }
     require(xml::attribute(element, "timeContainer") != "seq", "it has a timeContainer that is seq");
-    const bool holds_text = xml::is_named(element, "p") || xml::is_named(element, "span");
+    const bool holds_text =
+        (xml::is_named(element, "p") || xml::is_named(element, "span")) && look["visibility"] != "hidden";
     for (xmlNode* child = element->children; child != nullptr; child = child->next) {
       if (holds_text && (child->type == XML_TEXT_NODE || child->type == XML_CDATA_SECTION_NODE)) {
         add_text(xml::content(child, std::string::npos), when, look, xmlNodeGetSpacePreserve(element) == 1);
@@ -124,7 +195,7 @@ class document_reader {
       }
     }
     if (xml::is_named(element, "p")) {
-      end_paragraph(within, settings_of(look));
+      end_paragraph(within, settings_of(look, heights_));
     }
   }
 
@@ -134,14 +205,29 @@ class document_reader {
     std::string text;
   };
 
-  void restyle(style& look, const xmlNode* element) const {
-    const std::string ids = xml::attribute(element, "region") + ' ' + xml::attribute(element, "style");
-    for (const absl::string_view id : absl::StrSplit(ids, ' ')) {
-      if (const auto found = named_.find(std::string(id)); found != named_.end()) {
-        style more = found->second;
+  /// A style or a region. It is worked out when it is first used, since it may refer to later ones.
+  struct definition {
+    xmlNode* element = nullptr;
+    std::optional<style> look;
+  };
+
+  // NOLINTNEXTLINE(misc-no-recursion): the depth is bounded
+  void restyle(style& look, xmlNode* element, int depth = 0) {
+    require(depth < max_style_depth, "its styles refer to each other in a circle, or too deeply");
+    for (const std::string& id :
+         words_in(xml::attribute(element, "region") + ' ' + xml::attribute(element, "style"))) {
+      if (const auto found = named_.find(id); found != named_.end()) {
+        style more = found->second.look.value_or(style());
+        if (!found->second.look) {
+          restyle(more, found->second.element, depth + 1);
+          found->second.look = more;
+        }
         more.merge(look);
         look = std::move(more);
       }
+    }
+    for (xmlNode* nested : xml::children(element, "style")) {
+      restyle(look, nested, depth + 1);
     }
     for (const char* name : style_names) {
       if (std::string value = xml::attribute(element, name); !value.empty()) {
@@ -180,7 +266,7 @@ class document_reader {
         raw, {{"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}, {"\t", " "}, {"\n", keeps_lines ? "\n" : " "}});
     squeeze_spaces(text);
     require(pieces_.size() < max_pieces && text.size() <= max_cue_bytes, "a paragraph is too long");
-    pieces_.push_back({when, absl::StripAsciiWhitespace(text).empty() ? text : marked_up(text, look)});
+    pieces_.push_back({when, absl::StripAsciiWhitespace(text).empty() ? text : marked_up(text, look, into_)});
   }
 
   /// Its words may come one by one, so there is a cue for each time in which none comes or goes.
@@ -204,8 +290,9 @@ class document_reader {
   cue_list& into_;
   double frame_rate_ = 0;
   double tick_rate_ = 0;
-  std::map<std::string, style> named_;  // styles and regions, by id
-  std::vector<piece> pieces_;           // of the paragraph that is being read
+  picture_heights heights_;
+  std::map<std::string, definition> named_;  // by id
+  std::vector<piece> pieces_;                // of the paragraph that is being read
 };
 
 }  // namespace

@@ -51,6 +51,11 @@ bool is_timing(absl::string_view line) {
   return absl::StrContains(line, "-->");
 }
 
+template <class Line>
+Line end_of_block(Line from, Line end) {
+  return std::find_if(from, end, [](absl::string_view each) { return each.empty() || is_timing(each); });
+}
+
 /// The times in a cue's text would be wrong once it has been moved.
 std::string without_times(std::string_view text, cue_list& list) {
   std::string out;
@@ -88,15 +93,23 @@ cue_list read_webvtt(std::string_view text) {
       offset_ms = read_offset(line);
     } else if (line == "STYLE" || line == "REGION") {
       list.left_out.insert("the style sheets and regions of subtitles");
+    } else if (line == "NOTE" || absl::StartsWith(line, "NOTE ")) {
+      next = end_of_block(next, lines.end());
     } else if (is_timing(line)) {
       const halves ends = absl::StrSplit(line, absl::MaxSplits("-->", 1));
       const halves rest =
           absl::StrSplit(absl::StripAsciiWhitespace(ends.second), absl::MaxSplits(absl::ByAnyChar(" \t"), 1));
-      const auto end = std::find_if(next, lines.end(),
-                                    [](absl::string_view each) { return each.empty() || is_timing(each); });
-      list.add({read_time(ends.first) + offset_ms, read_time(rest.first) + offset_ms},
-               without_times(absl::StrJoin(next, end, "\n"), list), std::string(rest.second));
+      const auto end = end_of_block(next, lines.end());
+      const time_span when{read_time(ends.first) + offset_ms, read_time(rest.first) + offset_ms};
+      if (when.end_ms <= when.start_ms && next != end) {
+        list.left_out.insert("subtitles that end before they show");
+      }
+      list.add(when, without_times(absl::StrJoin(next, end, "\n"), list), std::string(rest.second));
       next = end;
+    } else {
+      require(!absl::StrContains(line, "->") || !absl::ascii_isdigit(line.front()) ||
+                  !absl::StrContains(line, ':'),
+              "a cue's times lack --> between them");
     }
   }
   return list;

@@ -1,5 +1,6 @@
 #include "origin/archive/bucket_shelf.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
@@ -8,6 +9,7 @@
 
 #include "auth/downloader.h"
 #include "media/xml.h"
+#include "origin/archive/circuit_breaker.h"
 #include "util/modules.h"
 #include "util/text_file.h"
 
@@ -58,7 +60,7 @@ class bucket_shelf final : public shelf {
       : settings_(std::move(settings)), root_(cluster_id + "/") {}
 
   [[nodiscard]] shared_bytes get(const archive::item& blob) const override {
-    auth::download_answer answer = call("GET", root_ + bucket_path(blob));
+    auth::download_answer answer = call("GET", root_ + bucket_path(blob), {}, false);
     return answer.status == 404 && error_code_in(answer.body) == "NoSuchKey"
                ? nullptr
                : share(body_of(std::move(answer)));
@@ -146,9 +148,22 @@ class bucket_shelf final : public shelf {
     return key + ":" + secret;
   }
 
-  [[nodiscard]] auth::download_answer call(const char* method, const std::string& target,
-                                           std::string_view body = {}) const {
+  /// Reads share their threads with the disk's, so they must not wait for a bucket that is silent.
+  [[nodiscard]] auth::download_answer exchange(const auth::download_request& request, bool must_go) const {
     static const auto& loaded = util::load_module<auth::downloader>("downloader", "url under [archive]");
+    const auto began = std::chrono::steady_clock::now();
+    if (!breaker_.try_begin(must_go, began)) {
+      throw std::runtime_error("the bucket has stopped answering");
+    }
+    bool answered = false;
+    const absl::Cleanup end = [&] { breaker_.end(answered, began, std::chrono::steady_clock::now()); };
+    auth::download_answer answer = loaded.exchange(request);
+    answered = true;
+    return answer;
+  }
+
+  [[nodiscard]] auth::download_answer call(const char* method, const std::string& target,
+                                           std::string_view body = {}, bool must_go = true) const {
     const auth::download_request request{
         .url = settings_.url + "/" + target,
         .ca_file = settings_.ca_file,
@@ -160,16 +175,17 @@ class bucket_shelf final : public shelf {
         .s3_credentials = credentials(),
         .timeout_ms = body.empty() ? read_timeout_ms : write_timeout_ms,
         .max_bytes = max_object_bytes};
-    auth::download_answer answer = loaded.exchange(request);
+    auth::download_answer answer = exchange(request, must_go);
     for (int repeat = 0; repeat < max_repeats && may_pass(answer.status); ++repeat) {
       std::this_thread::sleep_for(first_pause * (1 << repeat));
-      answer = loaded.exchange(request);
+      answer = exchange(request, must_go);
     }
     return answer;
   }
 
   cluster::archive_settings settings_;
   std::string root_;
+  mutable circuit_breaker breaker_;
 };
 
 }  // namespace

@@ -16,6 +16,8 @@ constexpr int gains_of_backlog = 3;
 constexpr millis max_backlog_ms = 10'000;
 /// For an encoder that says nothing of its delay. Even the quickest segment was encoded and uploaded.
 constexpr millis default_delay_ms = 350;
+/// An encoder at the ground, a satellite and a broadcaster's delay of 7 s together take less.
+constexpr millis max_unstated_delay_ms = 10'000;
 
 millis recent_transit_ms(const encoder_run& run) {
   millis min_ms = transit_ms(newest_span(run));
@@ -79,7 +81,13 @@ millis delay_ms(const encoder_state& state, const encoder_run& run) {
   return state.has_delay_ms() || run.has_capture_offset_ms() ? state.delay_ms() : default_delay_ms;
 }
 
-millis own_time_ms(const encoder_state& state, const encoder_run& run, const queued_segment& due) {
+millis margin_ms(const encoder_state& state, const encoder_run& run) {
+  const bool is_stated = run.has_delay_ms() || state.has_delay_ms() ||
+                         (run.has_capture_offset_ms() && !run.newest().delay_unknown());
+  return is_stated ? 0 : max_unstated_delay_ms;
+}
+
+millis filmed_ms(const encoder_state& state, const encoder_run& run, const queued_segment& due) {
   const millis start_ms = due.span.start_ms();
   const millis estimate_ms =
       start_ms + std::min(run.anchor_ms(), transit_ms(due.span)) - delay_ms(state, run);
@@ -98,7 +106,7 @@ bool was_filmed_by(const encoder_state& state, const encoder_run& live, const en
     return false;
   }
   const auto end_ms = [&state](const encoder_run& run, const queued_segment& each) {
-    return own_time_ms(state, run, each) + duration_ms(each.span);
+    return filmed_ms(state, run, each) + duration_ms(each.span);
   };
   // Without capture times, lag may be a pause, after which the picture is new.
   const millis ahead_ms = end_ms(backup, offered) + (backup.has_capture_offset_ms() ? 0 : backup.lag_ms()) -

@@ -19,7 +19,10 @@ bool anchor_is_settled(const encoder_run& run);
 /// How long the run's picture takes from the camera to an origin, at its quickest.
 millis delay_ms(const encoder_state& state, const encoder_run& run);
 /// Capture times count only if they are earlier, so a fast clock at the encoder cannot bring events forward.
-millis own_time_ms(const encoder_state& state, const encoder_run& run, const queued_segment& due);
+millis filmed_ms(const encoder_state& state, const encoder_run& run, const queued_segment& due);
+/// Own times are that much earlier, since arrivals cannot show a delay that nobody has stated. Encoders are
+/// compared without it, or a takeover would lose as much picture.
+millis margin_ms(const encoder_state& state, const encoder_run& run);
 
 /// Whether `live` has brought the picture of a backup's segment, but for at most `rest_ms` at its end. That
 /// goes by when each says that it was filmed, so a backup that states nothing is never known to be behind.

@@ -127,7 +127,7 @@ std::optional<due_segment> take_from_active(encoder_state& state, millis now_ms)
       !has_waited_for_tracks(state, {queue.first, queue.span}, now_ms)) {
     return std::nullopt;
   }
-  const millis own_ms = own_time_ms(state, *run, {queue.first, queue.span});
+  const millis own_ms = filmed_ms(state, *run, {queue.first, queue.span}) - margin_ms(state, *run);
   track_set set = take_tracks(state, {queue.first, queue.span});
   due.segment = set.first.segment;
   due.init = set.first.init;

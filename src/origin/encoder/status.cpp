@@ -18,7 +18,7 @@ encoder_status encoder_status_of(const video_head& head) {
   }
   status.present = true;
   status.lag_ms = active->lag_ms();
-  status.delay_ms = encoder::delay_ms(state, *active);
+  status.delay_ms = encoder::delay_ms(state, *active) + encoder::margin_ms(state, *active);
   std::vector<const encoder_run*> standbys;  // one of each encoder
   for (const encoder_run& run : state.runs()) {
     const auto is_of_same_encoder = [&run](const encoder_run* other) {

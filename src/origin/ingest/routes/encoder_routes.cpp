@@ -94,6 +94,7 @@ std::optional<publish_result> read_segment_headers(const http::request& request,
   label.segment.source_frame = request.header("Touchline-Source-Frame");
   label.segment.init_name = request.header("Touchline-Init");
   label.segment.delay_ms = delay_ms;
+  label.segment.delay_unknown = request.header("Touchline-Delay-Unknown") == "1";
   label.segment.in_order = request.header("Touchline-In-Order") == "1";
   label.planned_parts = std::get<std::uint32_t>(parts);
   return std::nullopt;
@@ -117,9 +118,10 @@ std::variant<file_label, publish_result> read_label(const http::request& request
   }
   if (const std::string_view stated = request.header("Touchline-Subtitles"); !stated.empty()) {
     label.segment.subtitles = media::read_subtitle_attributes(stated);
-    if (stated.find('=') == std::string_view::npos) {
+    if (!media::are_media_attributes(stated)) {
       return publish_result{
-          400, R"(Touchline-Subtitles has the attributes of EXT-X-MEDIA, such as LANGUAGE="en".)"};
+          400,
+          R"(Touchline-Subtitles has the attributes of EXT-X-MEDIA, in capitals, such as LANGUAGE="en".)"};
     }
   }
   label.segment_refusal = read_segment_headers(request, label);

@@ -193,7 +193,7 @@ class delay_correction final : public encoder_request {
   void update(const match_metadata& match) override {
     video_head head = match.video();
     const publish_result done{200, util::dump({{"match", match_name()}, {"delay_ms", delay_ms_}})};
-    const bool changes = head.encoders().delay_ms() != delay_ms_;
+    const bool changes = !head.encoders().has_delay_ms() || head.encoders().delay_ms() != delay_ms_;
     if (head.info().ended_ms() != 0) {
       answer(match_has_ended(match));
     } else if (!refuse_if_late(match, subject::delay) &&

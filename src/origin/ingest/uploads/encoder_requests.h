@@ -37,6 +37,7 @@ struct segment_label {
   std::string source_frame;               // names its first frame in the source (origin/encoder/twins.h)
   bool whole_playlists = false;           // playlists are not to list its parts
   std::optional<model::track> subtitles;  // if it says that it is of those
+  bool delay_unknown = false;             // so `captured_ms` is only a guess
 };
 submission upload_segment(const publish_queue& at, std::string name, const segment_label& label,
                           std::string bytes, arrived_parts arrived = {});

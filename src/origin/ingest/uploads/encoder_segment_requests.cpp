@@ -70,6 +70,7 @@ class media_upload : public encoder_request {
     if (label.captured_ms && label.received_ms) {
       segment_.set_received_ms(*label.received_ms);
     }
+    segment_.set_delay_unknown(label.delay_unknown);
     segment_.set_in_order(label.in_order);
     if (label.in_order) {
       segment_.set_init_path(init_path_);
