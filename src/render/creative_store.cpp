@@ -39,7 +39,9 @@ void creative_store::review() {
   std::erase_if(held_, [this](const auto& each) { return record_of(each.first) == nullptr; });
   const auto is_missing = [](const auto& each) { return !each.second.whole_at; };
   missing_.Set(static_cast<double>(std::ranges::count_if(held_, is_missing)));
-  if (const auto next = std::ranges::find_if(held_, is_missing); next != held_.end()) {
+  const auto next = std::ranges::min_element(
+      held_, {}, [&](const auto& each) { return std::pair(!is_missing(each), each.second.last_failure); });
+  if (next != held_.end() && is_missing(*next)) {
     fetching_ = true;
     feed_.fetch_ahead(record_of(next->first)->page_hashes(next->second.pages),
                       [this, key = next->first](const shared_bytes& page) { add_page(key, page); });
@@ -54,6 +56,7 @@ void creative_store::add_page(creative_key key, const shared_bytes& page) {
   const model::creative* record = record_of(key);
   const bool added = record != nullptr && page && held.media->add_page(*page);
   held.pages += added ? 1 : 0;
+  held.last_failure = added ? held.last_failure : ++failures_;
   if (added && held.pages == record->page_hashes_size()) {
     held.media->slots = record->slots();
     held.whole_at = feed_.find(key.first)->next();

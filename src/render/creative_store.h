@@ -29,6 +29,7 @@ class creative_store {
   struct held_creative {
     std::shared_ptr<ads::creative_media> media = std::make_shared<ads::creative_media>();
     int pages = 0;
+    std::uint64_t last_failure = 0;  // its place among all failures, which sends it to the back of the queue
     std::optional<segment_number> whole_at;  // the match's next segment, when the last page came
   };
   using creative_key = std::pair<match_id, creative_id>;
@@ -40,6 +41,7 @@ class creative_store {
 
   feed::follower& feed_;
   std::map<creative_key, held_creative> held_;
+  std::uint64_t failures_ = 0;
   bool fetching_ = false;
   util::timer timer_;
   prometheus::Gauge& missing_ = util::gauge(

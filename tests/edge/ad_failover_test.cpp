@@ -84,9 +84,10 @@ class match_with_ads {
     announce();
   }
 
-  void replace_creative(const std::string& name) {
+  void replace_creative(const std::string& name, const std::string& page_hash = "page") {
     const creative_id old = ads::find_creative(all_, name).value();
     all_.mutable_creatives()->Add(model::creative(all_.creatives(old)));
+    all_.mutable_creatives()->rbegin()->set_page_hashes(0, page_hash);
     ads::withdraw(all_, old);
     announce();
   }
@@ -623,6 +624,17 @@ TEST(ad_plans, a_replacement_takes_the_place_of_the_creative_that_was_chosen) {
   match.begin_break();
   EXPECT_EQ(watch_break(match, 0), "a");
   EXPECT_THAT(match.beacons, ElementsAre("http://ads/vast/a"));
+}
+
+TEST(ad_plans, a_creative_that_cannot_be_fetched_holds_up_no_other) {
+  match_with_ads match(1);
+  match.replace_creative("b", "lost");
+  match.replace_creative("a");
+  for (int index = 0; index < 4; ++index) {
+    match.watch(0);
+  }
+  match.begin_break();
+  EXPECT_EQ(match.watch(0), "a");
 }
 
 TEST(ad_plans, a_busy_server_is_asked_again_but_not_for_ever) {

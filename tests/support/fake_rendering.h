@@ -102,8 +102,10 @@ class fake_feed final : public feed::follower, public feed::outage_monitor {
     }
     return fetch_ms > 0 ? nullptr : base;
   }
-  void fetch(std::string_view /*hash*/, std::function<void(shared_bytes)> done) override {
-    if (fetch_ms > 0) {
+  void fetch(std::string_view hash, std::function<void(shared_bytes)> done) override {
+    if (hash == "lost") {
+      done(nullptr);
+    } else if (fetch_ms > 0) {
       clock_.after(fetch_ms, [this, done = std::move(done)] { done(base); });
     } else {
       done(base);
