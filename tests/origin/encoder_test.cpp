@@ -228,10 +228,10 @@ TEST_F(Encoder, SegmentsWhoseInitWasLostDoNotTakeThatOfARestart) {
 TEST_F(Encoder, CarriesOnInAMatchWhoseHeadHasOnlyAnInitInForce) {
   rig.ask(0, put_init(rig.at(0), "final", stream('A').init));
   rig.put(0, 0, began_ms, stream('A').segments.at(0));
-  on_time(main, 1, 4);
+  on_time({'A', 0, "live", "init.mp4", 350}, 1, 4);
   EXPECT_EQ(play(), "A0 | " + names('A', 1, 4));
   expect_stated_times(0, 0, 0);
-  expect_own_times(1, 4, 2000);
+  expect_stated_times(1, 4, 2000 - 350);
 }
 
 TEST_F(Encoder, ARestartWaitsForItsOwnInit) {
@@ -626,7 +626,7 @@ TEST_F(Encoder, ALastingLagShowsEventsLateAndIsReportedUntilCorrected) {
 }
 
 TEST_F(Encoder, ARestartWithADelayCorrectsOwnTimes) {
-  on_time(main, 0, 2);
+  on_time({'A', 0, "live", "init.mp4", 350}, 0, 2);
   on_time({'B', 6200, "live", "init.mp4", 5000}, 0, 4);
   EXPECT_EQ(play(), "A0 A1 A2 | " + names('B', 0, 4));
   EXPECT_EQ(own_time_ms(4), own_time_ms(2) + 2);
