@@ -4,7 +4,7 @@
 
 **Cause,** from VLC's log and source. It usually starts 15 s behind, but passes over a list's first two segments. It reloads at most once a target duration. With so little in hand, it runs dry before each reload, resets its clock, and drops what is late.
 
-**Fix.** VLC's master playlist waits until the match has 15 s and two segments, or for as long as those should take to come. On busy cores it then skipped one frame in 43 s, and never reset its clock.
+**Fix.** VLC's master playlist waits until the match has 15 s and two segments, or for as long as those should take to come. In 43 s it then skipped no frame on idle cores, and one on busy ones.
 
 **A wrong guess.** Waiting for three target durations, which HLS takes to be enough, left it skipping 105 frames.
 

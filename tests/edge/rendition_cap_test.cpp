@@ -142,6 +142,13 @@ TEST_F(lower_rendition, a_playlist_names_what_stands_in_with_its_init_and_only_g
   }
 }
 
+TEST_F(lower_rendition, known_issue_an_edge_that_restarts_should_list_what_it_did) {
+  play(4, 300);
+  rendition_cap restarted;
+  const track_id listed = restarted.track_for(match, match.next() - 1, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(listed, served), "");
+}
+
 TEST_F(lower_rendition, under_a_shared_url_a_full_edge_lists_what_any_other_would) {
   testing::simulated_network net({.machines = 1});
   const edge_context& own = net.edges[0].core.context();
