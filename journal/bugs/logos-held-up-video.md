@@ -11,11 +11,11 @@ Partly open.
 the time for which segments had to wait, with no bound on the sum. Logos themselves never waited.
 
 **Fix.** The caller says what is a segment, and only segments are probed or count as in flight. Any other answer is charged for its first flight
-at most, and all of them together get half of the time. Logos wait in `logo_queue` until no segment is waiting, and get 503 after 10 s.
+at most, and all of them together get half of the time. Logos wait in `spare_queue` until no segment is waiting, and get 503 after 10 s.
 
 **Options.** Counting other answers as in flight, with their time bounded, still left the window open for 55 ms of 4,000 under a flood.
 
-**Tests.** `other_answers.take_half_of_the_time_at_most_and_leave_no_debt` and `logo_queue.*`.
+**Tests.** `other_answers.take_half_of_the_time_at_most_and_leave_no_debt` and `spare_queue.*`.
 
 **What remains.** Logos leave at the send window's pace, which for large segments is far above a shared link's speed. When 99 simulated viewers ask for
 1 MB on a link that video fills to 60%, 11 seeds of 12 have late video, about 290 segments each. The logos fill the queue, and the windows give way to them.

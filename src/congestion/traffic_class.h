@@ -12,6 +12,7 @@ enum class traffic_class : std::uint8_t {
   /// Its download is not timed, as that is mostly round trips.
   sound,
   /// A segment's boxes, which say where its media is. Everyone gets one at once, so they can fill a link.
+  /// That media counts the same when the CDN fetches it.
   pointer,
 };
 

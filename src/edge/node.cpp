@@ -9,7 +9,6 @@
 #include "edge/cdn/cdn_probe.h"
 #include "edge/cdn/shared_route.h"
 #include "edge/delivery/delivery_core.h"
-#include "edge/delivery/logo_queue.h"
 #include "edge/delivery/viewer_census.h"
 #include "edge/monitoring/access_log.h"
 #include "edge/routes/backup_routes.h"
@@ -172,7 +171,7 @@ class node final : viewer_link {
       throw std::runtime_error(
           "this host's keys have no cdn_secret; run 'touchline keys', and copy its folder again");
     }
-    shared_route_.emplace(edge_, core_.segments().cache(), settings.secrets);
+    shared_route_.emplace(edge_, core_.segments().cache(), core_.segments().spare(), settings.secrets);
     cdn_probe_.emplace(context.loop, edge_, settings.cdn.url, settings.ca_file);
   }
 
@@ -241,7 +240,9 @@ class node final : viewer_link {
             .read_blob =
                 [this](std::string_view hash, auto done) {
                   feed_->fetch(hash, [this, done = std::move(done)](const shared_bytes& logo) {
-                    logos_.add(logo, done);
+                    core_.segments().spare().add(logo ? logo->size() : 0, [logo, done](bool may_send) {
+                      done(may_send ? logo : nullptr);
+                    });
                   });
                 },
             .draining = [this] { return edge_.view.leaving(); },
@@ -295,7 +296,6 @@ class node final : viewer_link {
   render::match_compositor compositor_;
   delivery_core core_;
   const edge_context& edge_ = core_.context();
-  logo_queue logos_{edge_.clock, server_.window()};
   playlist_handler playlists_;
   join_handler joins_;
   session_routes sessions_;

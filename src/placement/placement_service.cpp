@@ -128,6 +128,8 @@ class bounded_placement final : public placement_service {
                : std::nullopt;
   }
 
+  void lost_place() override { rebalancer_.look_for_displaced(); }
+
   void leave(const session_id& session) override {
     const cluster::shard_entry* shard = shard_of(map_, session);
     if (machine_.vacate(session) && shard != nullptr && shard->home() == map_.self()) {

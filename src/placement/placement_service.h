@@ -142,6 +142,9 @@ class placement_service {
   /// For a viewer of a machine that has more than fit: one that would serve it on time, if any is known.
   virtual std::optional<node_id> relief(const session_claims& session) = 0;
 
+  /// A viewer who had a place here has been marked as displaced, since it cannot be served on time.
+  virtual void lost_place() = 0;
+
   /// Frees the viewer's place here and, unless that was its first place, at its session's replicas.
   virtual void leave(const session_id& session) = 0;
 

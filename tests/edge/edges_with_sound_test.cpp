@@ -1,7 +1,7 @@
 // Three edges behind one link, which their viewers' video and sound fill to 60%.
 #include <gtest/gtest-spi.h>
 
-#include "edge/delivery/logo_queue.h"
+#include "edge/delivery/spare_queue.h"
 #include "support/simulated_tcp.h"
 
 namespace touchline::testing {
@@ -56,17 +56,17 @@ struct sending_edge {
 
   void ask_for_logos(fake_world& world, bottleneck& link, const shared_bytes& logo) {
     for (viewer& each : viewers) {
-      logos.add(logo, [&](const shared_bytes& granted) {
+      logos.add(logo->size(), [&](bool granted) {
         if (granted) {
-          window.sending(each.logo, 0, granted->size(), congestion::traffic_class::other);
-          each.logo.send(world, link, world.now_ms(), granted->size(), [](double /*at_ms*/) {});
+          window.sending(each.logo, 0, logo->size(), congestion::traffic_class::other);
+          each.logo.send(world, link, world.now_ms(), logo->size(), [](double /*at_ms*/) {});
         }
       });
     }
   }
 
   congestion::send_window window;
-  edge::logo_queue logos;
+  edge::spare_queue logos;
   std::optional<millis>
       sound_after_ms;  // its video has begun. Otherwise it follows it, as in the player module.
   std::deque<viewer> viewers;

@@ -53,8 +53,9 @@ class mixed_crowd {
     clip.set_init_hash(servers.in_each_seal.init_hash());
     clip.set_track_id(1);
     clip.set_frames_per_slot(2);
-    std::string frame(media::samples_of(video_.segments[0], 1).front());
-    frame.resize(bytes / 4);
+    std::string frame(bytes / 4, '\x0c');  // H.264's filler
+    boost::endian::store_big_u32(reinterpret_cast<unsigned char*>(frame.data()), frame.size() - 4);
+    frame.insert(0, media::samples_of(video_.segments[0], 1).back());
     while (clip.samples_size() < 2 * ((2 * ad_segments) + 1)) {
       clip.add_samples(frame);
     }

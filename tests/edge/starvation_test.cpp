@@ -369,7 +369,10 @@ struct free_writer final : edge::delivery_queue::writer {
   std::optional<edge::delivery_queue::lane> lane_of(util::wait_id /*request*/) override {
     return edge::delivery_queue::lane::resident;
   }
-  millis base_ms(util::wait_id /*request*/) override { return 0; }
+  std::optional<millis> seat_of(util::wait_id /*request*/) override { return 0; }
+  millis due_ms(std::span<const util::wait_id> /*requests*/) override { return 0; }
+  edge::delivery_queue::spare_order order_behind(util::wait_id /*request*/) override { return {}; }
+  bool divert(const edge::delivery_queue::item& /*next*/) override { return false; }
   bool write(const edge::delivery_queue::item& /*next*/) override { return ++written > 0; }
   [[nodiscard]] bool in_burst() const override { return false; }
 
@@ -384,7 +387,7 @@ TEST_P(starvation, the_wait_of_a_lone_response_is_not_taken_for_the_cost_of_a_wr
   free_writer writer;
   edge::delivery_queue queue(machine.host, machine, load, writer);
   for (int response = 0; response < 1000; ++response) {
-    queue.add({}, {.waiters = {1}}, false);
+    queue.add({}, {.waiters = {1}});
     machine.host.spend_cpu(2000);
     net.world.run_for(5);
   }

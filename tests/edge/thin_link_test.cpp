@@ -170,7 +170,12 @@ TEST_F(measured_link, time_for_which_the_machine_is_cut_off_is_no_download) {
 struct listing_writer final : edge::delivery_queue::writer {
   void preload(std::span<const util::wait_id> /*requests*/) override {}
   std::optional<edge::delivery_queue::lane> lane_of(util::wait_id /*request*/) override { return lane; }
-  millis base_ms(util::wait_id request) override { return static_cast<millis>(request / 10); }
+  std::optional<millis> seat_of(util::wait_id /*request*/) override { return 0; }
+  millis due_ms(std::span<const util::wait_id> requests) override { return requests.size() == 1 ? 1 : 2; }
+  edge::delivery_queue::spare_order order_behind(util::wait_id request) override {
+    return {.then_ms = -static_cast<millis>(request / 10)};
+  }
+  bool divert(const edge::delivery_queue::item& /*next*/) override { return false; }
   std::optional<millis> download_ms(util::wait_id /*request*/,
                                     const congestion::download_times& /*lines*/) override {
     return 0;
@@ -195,16 +200,16 @@ struct write_order : ::testing::Test {
 };
 
 TEST_F(write_order, prompt_responses_go_ahead_of_a_burst_in_the_order_in_which_they_came) {
-  queue.add({}, {.waiters = {1, 2}}, false);
-  queue.add({}, {.waiters = {3}}, true);
-  queue.add({}, {.waiters = {4}}, true);
+  queue.add({}, {.waiters = {1, 2}});
+  queue.add({}, {.waiters = {3}});
+  queue.add({}, {.waiters = {4}});
   net.world.run_for(10);
   EXPECT_THAT(writer.written, ::testing::ElementsAre(3, 4, 1, 2));
 }
 
 TEST_F(write_order, of_those_behind_the_nearest_to_the_live_edge_goes_first_and_then_the_last_to_ask) {
   writer.lane = edge::delivery_queue::lane::behind;
-  queue.add({}, {.waiters = {20, 30, 21, 10}}, false);  // the tens are their segments
+  queue.add({}, {.waiters = {20, 30, 21, 10}});  // the tens are their segments
   net.world.run_for(10);
   EXPECT_THAT(writer.written, ::testing::ElementsAre(30, 21, 20, 10));
 }

@@ -146,7 +146,7 @@ bool cdn_overflow::shed(viewer_slot& viewer, cdn_use use, const feed::match& mat
   }
   // Segments that come together are all due within the time that one has.
   const std::size_t due =
-      viewers_.watching_here() * (1 + backlog_of(match, clock_.now_ms() - (2 * segment_period_ms)));
+      viewers_.live_here() * (1 + backlog_of(match, clock_.now_ms() - (2 * segment_period_ms)));
   if (static_cast<double>(std::max(queued_ms, load_.time_to_carry_ms(due))) <=
       tune::max_link_fill() * segment_period_ms) {
     return false;

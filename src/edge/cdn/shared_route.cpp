@@ -55,11 +55,22 @@ void shared_route::answer(const shared_object& wanted, const http::response_hand
   } else if (wanted.init) {
     send_init(*match, sealed, wanted.track, reply);
   } else {
-    cache_.read_plain(
-        {wanted.match, wanted.number, wanted.track},
-        [this, reply, sound = model::is_separate_audio(sealed, wanted.track)](
-            const render::buffer_chain& body) { send(reply, sound ? "audio/mp4" : "video/mp4", body); });
+    send_segment(wanted, model::is_separate_audio(sealed, wanted.track) ? "audio/mp4" : "video/mp4",
+                 is_old(*match, wanted.number), reply);
   }
+}
+
+/// Many viewers wait for each live object, so it goes at once, and this edge's own viewers make way for it.
+void shared_route::send_segment(const shared_object& wanted, std::string_view type, bool old,
+                                const http::response_handle& reply) {
+  cache_.read_plain({wanted.match, wanted.number, wanted.track}, [=, this](const render::buffer_chain& body) {
+    if (old) {
+      spare_.add(http::size_of(body),
+                 [=, this](bool may_send) { may_send ? send(reply, type, body) : refuse_for_link(reply); });
+    } else {
+      send(reply, type, body);
+    }
+  });
 }
 
 void shared_route::send_init(const feed::match& match, const model::seal& sealed, track_id track,
@@ -86,7 +97,8 @@ void shared_route::send(const http::response_handle& reply, std::string_view typ
   reply.respond(
       {.content_type = type,
        .headers = fmt::format("Cache-Control: public, max-age={}, immutable\r\n", feed::retention_ms / 1000),
-       .chain = body});
+       .chain = body,
+       .traffic = http::traffic_class::pointer});
 }
 
 }  // namespace touchline::edge

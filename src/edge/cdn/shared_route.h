@@ -6,6 +6,7 @@
 
 #include "cluster/config/secrets.h"
 #include "edge/cdn/cdn_urls.h"
+#include "edge/delivery/spare_queue.h"
 #include "edge/edge_context.h"
 #include "render/render_cache.h"
 
@@ -13,19 +14,23 @@ namespace touchline::edge {
 
 class shared_route {
  public:
-  shared_route(const edge_context& edge, render::render_cache& cache, const cluster::keys& secrets)
-      : edge_(edge), cache_(cache), secrets_(secrets) {}
+  shared_route(const edge_context& edge, render::render_cache& cache, spare_queue& spare,
+               const cluster::keys& secrets)
+      : edge_(edge), cache_(cache), spare_(spare), secrets_(secrets) {}
 
   void get(const http::request& request, const http::response_handle& reply);
 
  private:
   void answer(const shared_object& wanted, const http::response_handle& reply);
+  void send_segment(const shared_object& wanted, std::string_view type, bool old,
+                    const http::response_handle& reply);
   void send_init(const feed::match& match, const model::seal& sealed, track_id track,
                  const http::response_handle& reply);
   void send(const http::response_handle& reply, std::string_view type, http::buffer_chain body);
 
   const edge_context& edge_;
   render::render_cache& cache_;
+  spare_queue& spare_;
   const cluster::keys& secrets_;
   prometheus::Counter& pulls_ =
       util::counter("touchline_cdn_pulls_total", "Objects that the CDN got from this edge.");

@@ -8,7 +8,6 @@ namespace touchline::edge {
 namespace {
 
 constexpr millis newcomer_rank = segment_period_ms + 1;
-constexpr millis prompt_rank = newcomer_rank + 1;
 
 millis rank_of(std::optional<millis> download_ms) {
   constexpr millis step_ms = 100;
@@ -23,7 +22,9 @@ delivery_queue::delivery_queue(util::scheduler& clock, viewer_link& link, load_c
       load_(load),
       writer_(to),
       urgent_timer_(clock, util::priority::writes),
-      behind_timer_(clock, util::priority::handshakes) {}
+      behind_timer_(clock, util::priority::handshakes) {
+  resident_.emplace();
+}
 
 void delivery_queue::burst_began() {
   // A burst of another match must not keep requests unread for longer.
@@ -48,18 +49,46 @@ void delivery_queue::defer_reading() {
                       load_.writes_for_long() ? http::deferred::patient : http::deferred::all);
 }
 
-void delivery_queue::add(combination requested, render::delivery ready, bool prompt) {
+void delivery_queue::add(combination requested, render::delivery ready) {
   const auto shared = std::make_shared<const render::delivery>(std::move(ready));
   const congestion::download_times& lines = link_.window().lines();
   // With no stated rate, a slow download may only have met this edge's own queue in the network.
   const auto is_stated = [](const link_rates& rates) { return rates.own_mbit_s + rates.site_mbit_s > 0; };
   const bool by_line =
       lines.has_slow_lines(clock_.now_ms()) && load_.burst_ms() > on_time_ms && is_stated(link_.rates());
+  const millis due_ms = writer_.due_ms(shared->waiters);
   for (const util::wait_id request : shared->waiters) {
     const millis rank = by_line ? rank_of(writer_.download_ms(request, lines)) : 0;
-    resident_[prompt ? prompt_rank : rank].push_back({request, requested, shared});
+    // The unseated are only passed on, to another machine, the CDN or the lane `behind`, so they wait for
+    // nobody.
+    const std::optional<millis> seat = writer_.seat_of(request);
+    resident_[seat ? urgent_order{due_ms, -rank, *seat}
+                   : urgent_order{std::numeric_limits<millis>::min(), -newcomer_rank}]
+        .push_back({request, requested, shared});
   }
   wake();
+}
+
+void delivery_queue::put_off(item later) {
+  constexpr millis retry_ms = 50;
+  put_off_.push_back(std::move(later));
+  if (!put_off_timer_.pending()) {
+    put_off_timer_.once(retry_ms, [this] {
+      for (item& each : std::exchange(put_off_, {})) {
+        if (writer_.lane_of(each.request)) {
+          add_behind(std::move(each));
+        }
+      }
+      wake();
+    });
+  }
+}
+
+void delivery_queue::reconsider() {
+  if (!behind_.empty()) {
+    behind_is_stale_ = true;
+    wake();
+  }
 }
 
 void delivery_queue::add_expired(util::wait_id request) {
@@ -71,13 +100,15 @@ std::deque<delivery_queue::item>& delivery_queue::queue(lane which) {
   if (which == lane::expired) {
     return expired_;
   }
-  const auto is_next = [](const auto& each) { return !each.second.empty() || each.first == 0; };
-  return std::ranges::find_if(resident_, is_next)->second;
+  while (resident_.size() > 1 && resident_.begin()->second.empty()) {
+    resident_.erase(resident_.begin());
+  }
+  return resident_.begin()->second;
 }
 
 std::size_t delivery_queue::ready() const {
   std::size_t count = 0;
-  for (const auto& [lead_ms, waiting] : resident_) {
+  for (const auto& [order, waiting] : resident_) {
     count += waiting.size();
   }
   return count;
@@ -89,11 +120,12 @@ millis delivery_queue::head_start_ms() const {
   const std::size_t half = ready() / 2;
   std::size_t passed = 0;
   millis next = 0;
-  for (const auto& [rank, waiting] : resident_) {
+  for (const auto& [order, waiting] : resident_) {
+    const millis rank = -order.minus_rank;
     next = passed == 0 ? rank : next;
     passed += waiting.size();
     if (passed > half) {
-      return next < newcomer_rank ? (next - rank) / 2 : 0;
+      return next < newcomer_rank ? std::max<millis>(next - rank, 0) / 2 : 0;
     }
   }
   return 0;
@@ -128,6 +160,9 @@ void delivery_queue::write_urgent() {
     counted_until_ms_ = clock_.running_ms();
     counted_processor_ms_ = link_.processor_ms();
   }
+  if (std::exchange(behind_is_stale_, false)) {
+    sort_behind();
+  }
   std::uint32_t written = waiting_for_link_ ? write_slice(lane::expired, lane::expired) : 0;
   written += write_slice(lane::resident, lane::expired);
   const millis from_ms = std::exchange(counted_until_ms_, clock_.running_ms());
@@ -151,8 +186,21 @@ void delivery_queue::add_behind(item late) {
     std::erase_if(behind_, [this](const auto& each) { return !writer_.lane_of(each.second.request); });
     behind_when_swept_ = behind_.size() + 1;
   }
-  const millis base_ms = writer_.base_ms(late.request);
-  behind_.emplace_hint(behind_.lower_bound(base_ms), base_ms, std::move(late));
+  const spare_order order = writer_.order_behind(late.request);
+  behind_.emplace_hint(behind_.lower_bound(order), order, std::move(late));
+}
+
+void delivery_queue::sort_behind() {
+  for (auto waiting = std::exchange(behind_, {}); !waiting.empty();) {
+    auto next = waiting.extract(waiting.begin());
+    const util::wait_id request = next.mapped().request;
+    if (const std::optional<lane> proper = writer_.lane_of(request); proper == lane::behind) {
+      next.key() = writer_.order_behind(request);
+      behind_.insert(behind_.end(), std::move(next));
+    } else if (proper) {
+      resident_[{writer_.due_ms({&request, 1})}].push_back(std::move(next.mapped()));
+    }
+  }
 }
 
 void delivery_queue::write_behind() {
@@ -193,7 +241,11 @@ std::uint32_t delivery_queue::write_slice(lane first, lane last) {
       // A request is sorted into its lane only now, when its memory is about to be touched anyway.
       const std::optional<lane> proper = writer_.lane_of(next.request);
       if (proper == lane::behind && from == lane::resident) {
-        add_behind(std::move(next));
+        if (writer_.divert(next)) {
+          ++written;
+        } else {
+          add_behind(std::move(next));
+        }
       } else if (proper) {
         written += writer_.write(next) ? 1 : 0;
       }

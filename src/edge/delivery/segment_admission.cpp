@@ -24,9 +24,11 @@ prometheus::Counter& redirect_counter(const char* why) {
                        "Segment requests redirected or refused for another machine to take.", {{"why", why}});
 }
 
-segment_admission::segment_admission(const edge_context& edge, const load_controller& load)
+segment_admission::segment_admission(const edge_context& edge, const load_controller& load,
+                                     const seating& seats)
     : edge_(edge),
       load_(load),
+      seats_(seats),
       hedges_(edge.clock, util::priority::reads),
       stayed_(hedge_counter("stay")),
       taken_over_(hedge_counter("served")),
@@ -98,8 +100,8 @@ viewer_slot* segment_admission::admit(const session_request& request, segment_nu
                                                   absl::HashOf(request.track, number, part));
   } else if (viewer->place.movable && !viewer->moving_to && !redirected && load_.overfull()) {
     elsewhere = edge_.placement.relief(request.session);
-  } else if (number >= request.match.next() || !viewer->place.movable ||
-             is_rewound(request.match, number)) {  // a move waits for a late viewer to catch up
+  } else if (viewer->moving_to &&
+             (!viewer->place.movable || !move_can_wait(*viewer, request.match, number))) {
     elsewhere = viewer->moving_to;
   }
   if (elsewhere && by_shared_url && viewer == nullptr && !edge_.view.leaving()) {
@@ -139,6 +141,12 @@ viewer_slot* segment_admission::admit(const session_request& request, segment_nu
   viewer->place.movable =
       !viewer->uses_playlist && !by_shared_url && (viewer->place.movable || request.http.parameter("wait"));
   return viewer;
+}
+
+bool segment_admission::move_can_wait(const viewer_slot& viewer, const feed::match& match,
+                                      segment_number number) const {
+  const auto held = is_old(match, number) ? nullptr : match.find(number);
+  return held && edge_.clock.now_ms() - held->arrived_local_ms < promised_ms && seats_.has_seat(viewer);
 }
 
 void segment_admission::redirect(const http::response_handle& reply, const session_claims& session,

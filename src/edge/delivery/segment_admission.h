@@ -8,14 +8,13 @@
 // viewers than fit already: nobody moves to a machine that is no better.
 #pragma once
 
-#include "edge/edge_context.h"
-#include "edge/load/load_controller.h"
+#include "edge/delivery/seating.h"
 
 namespace touchline::edge {
 
 class segment_admission {
  public:
-  segment_admission(const edge_context& edge, const load_controller& load);
+  segment_admission(const edge_context& edge, const load_controller& load, const seating& seats);
 
   /// True if the request is a hedge that is not to be served yet. It is then answered "stay" at that
   /// machine's next keepalive, or handed to `retry` if none comes.
@@ -24,6 +23,9 @@ class segment_admission {
   viewer_slot* admit(const session_request& request, segment_number number, std::uint16_t part,
                      bool redirected);
 
+  /// A move costs a connection, so it waits for the next request if this one can still be on time here.
+  [[nodiscard]] bool move_can_wait(const viewer_slot& viewer, const feed::match& match,
+                                   segment_number number) const;
   /// Answers 307, and frees the viewer's slot if it has one.
   void redirect(const http::response_handle& reply, const session_claims& session, node_id to, track_id track,
                 segment_number number, std::string_view query);
@@ -34,6 +36,7 @@ class segment_admission {
 
   edge_context edge_;
   const load_controller& load_;
+  const seating& seats_;
   util::condition_waiters hedges_;
   prometheus::Counter& stayed_;
   prometheus::Counter& taken_over_;

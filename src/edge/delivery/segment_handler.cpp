@@ -18,12 +18,14 @@ segment_handler::segment_handler(const edge_context& edge, const render::render_
     : edge_(edge),
       load_(load),
       playback_(stats.playback()),
-      admission_(edge, load),
+      seats_(edge_, link.window(), load, [this] { queue_.reconsider(); }),
+      admission_(edge, load, seats_),
       held_(edge.clock, [this](id which) { on_deadline(which); }),
       draining_(edge.clock, [this](id which) { check_reader(which); }),
       cache_(rendering, *this),
       sender_(edge, load, stats, std::bind_front(&ad_decisions::note_delivery, &decisions_)),
       queue_(edge.clock, link, load, *this),
+      spare_(edge.clock, link.window()),
       started_ms_(edge.clock.now_ms()),
       waiting_sweep_(edge.clock) {
   waiting_sweep_.every(waiting_sweep_ms, [this] { note_waiting_viewers(); });
@@ -107,6 +109,7 @@ void segment_handler::hold(const session_request& request, viewer_slot& viewer, 
   // The viewer's clock has been running since it sent the request, not since this machine read it.
   const millis arrived_ms = request.reply.open() ? request.reply.arrived_ms() : now_ms;
   viewer.visit.note_request(arrived_ms);
+  seats_.asked(viewer, request.match, request.track, number);
   segment_stream::owner& as_owner = *this;
   segment_request held{
       .reply = request.reply,
@@ -150,6 +153,7 @@ void segment_handler::park(segment_request request) {
   }
   viewer_slot& viewer = *request.viewer;
   ++viewer.requests;
+  rewound_ += request.rewound ? 1 : 0;
   const millis wait_ends_ms = request.wait_ends_ms;
   viewer.newest_request = held_.park(std::move(request), wait_ends_ms);
   advance(viewer.newest_request);
@@ -259,6 +263,7 @@ void segment_handler::refuse_cut_off(id which) {
 
 void segment_handler::finish(id which) {
   segment_request request = held_.release(which);
+  rewound_ -= request.rewound ? 1 : 0;
   if (request.early) {
     early_.remove({request.match->info.id(), request.number, request.part});
   }

@@ -15,6 +15,8 @@
 #include "edge/delivery/segment_admission.h"
 #include "edge/delivery/segment_query.h"
 #include "edge/delivery/segment_sender.h"
+#include "edge/delivery/spare_queue.h"
+#include "edge/delivery/unsent_old_video.h"
 
 namespace touchline::edge {
 
@@ -31,6 +33,7 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
 
   [[nodiscard]] const render::render_cache& cache() const { return cache_; }
   render::render_cache& cache() { return cache_; }
+  spare_queue& spare() { return spare_; }
   ad_decisions& decisions() { return decisions_; }
 
  private:
@@ -62,9 +65,13 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   [[nodiscard]] bool in_burst() const override { return cache_.in_burst(); }
   void preload(std::span<const id> next) override;
   std::optional<delivery_queue::lane> lane_of(id which) override;
-  [[nodiscard]] millis base_ms(id which) override;
+  [[nodiscard]] std::optional<millis> seat_of(id which) override;
+  [[nodiscard]] millis due_ms(std::span<const id> together) override;
+  [[nodiscard]] delivery_queue::spare_order order_behind(id which) override;
+  bool divert(const delivery_queue::item& next) override;
   [[nodiscard]] std::optional<millis> download_ms(id which, const congestion::download_times& lines) override;
-  bool sheds(const segment_request& request);
+  /// False if the viewer is not to go to the CDN.
+  bool shed(const delivery_queue::item& next);
   bool write(const delivery_queue::item& next) override;
   void send(id which, const render::delivery& ready);
 
@@ -81,6 +88,8 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   // segment_handler_changes.cpp: held requests whose session, match, feed or place has changed.
   void on_session_changed(sessions::lease_id lease);
   void note_waiting_viewers();
+  /// False unless its viewer is being moved, and this request can be redirected.
+  bool follow_move(id which);
   /// Every request for a segment that does not exist yet. `visit` may finish it.
   void for_each_early(absl::FunctionRef<void(id, const segment_request&)> visit);
 
@@ -109,15 +118,19 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   edge_context edge_;
   load_controller& load_;
   playback_monitor& playback_;
+  seating seats_;
   segment_admission admission_;
   util::wait_list<segment_request> held_;
   util::wait_list<segment_request> draining_;  // streams whose last piece the socket has yet to take
   early_requests early_;
+  std::size_t rewound_ = 0;  // of the held requests
   lifted_rules lifted_rules_;
   render::render_cache cache_;
   ad_decisions decisions_{edge_};
   segment_sender sender_;
   delivery_queue queue_;
+  spare_queue spare_;
+  unsent_old_video old_video_{http::http_server_options().max_buffered_bytes / 4 * 3};
   millis started_ms_;
   util::timer waiting_sweep_;
   prometheus::Counter& placed_elsewhere_ = redirect_counter("placement");

@@ -30,6 +30,7 @@ void segment_handler::match_changed(const feed::match& match) {
     load_.burst_began();  // before the cache asks how it is going
   }
   cache_.match_changed(match);
+  queue_.reconsider();
   if (now_due > 0) {
     queue_.burst_began();
   }
@@ -72,11 +73,19 @@ void segment_handler::for_each_early(absl::FunctionRef<void(id, const segment_re
 }
 
 void segment_handler::redirect_now(viewer_slot& viewer) {
-  const id which = viewer.newest_request;
+  const segment_request* request = held_.find(viewer.newest_request);
+  if (request != nullptr &&
+      (request->now == step::send || !admission_.move_can_wait(viewer, *request->match, request->number))) {
+    follow_move(viewer.newest_request);
+  }
+}
+
+bool segment_handler::follow_move(id which) {
   const segment_request* request = held_.find(which);
-  if (request == nullptr || request->segment_exists() || request->is_mid_stream() || !viewer.moving_to ||
-      viewer.by_shared_url || !edge_.view.knows(*viewer.moving_to)) {
-    return;
+  const viewer_slot& viewer = *request->viewer;
+  if (request->is_mid_stream() || !viewer.moving_to || viewer.by_shared_url ||
+      !edge_.view.knows(*viewer.moving_to)) {
+    return false;
   }
   const millis left_ms = std::max<millis>(request->wait_ends_ms - edge_.clock.now_ms(), 0);
   placed_elsewhere_.Increment();
@@ -84,6 +93,7 @@ void segment_handler::redirect_now(viewer_slot& viewer) {
                       request->number,
                       request->query_with(request->has_wait ? fmt::format("wait={}", left_ms) : ""));
   finish(which);
+  return true;
 }
 
 }  // namespace touchline::edge

@@ -143,14 +143,19 @@ void segment_handler::on_wait_over(id which) {
       return;
     }
   }
-  request.viewer->told_to_retry = request.segment_exists();
-  if (request.now == step::send) {
+  request.viewer->told_to_retry =
+      request.segment_exists() && (request.now != step::send || request.left_behind);
+  if (request.left_behind) {
     load_.left_behind();
   }
   if (request.has_wait && request.is_mid_stream()) {
     request.stream->write_filler();
   } else if (request.has_wait) {
     sender_.send_nothing_yet(request.reply, *request.viewer, *request.match, request.number);
+  } else if (request.now == step::send) {
+    request.reply.problem(
+        503, "This machine has had no time to spare for that segment. Ask again, or ask the next URL.",
+        "Retry-After: 1\r\n");
   } else {
     request.reply.problem(503,
                           "That segment has not come yet. Ask again, or add 'wait' to be told 204 instead.",

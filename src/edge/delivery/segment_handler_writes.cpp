@@ -1,5 +1,6 @@
 #include "edge/access.h"
 #include "edge/cdn/cdn_overflow.h"
+#include "edge/delivery/availability.h"
 #include "edge/delivery/segment_handler.h"
 #include "edge/routes/join_handler.h"
 #include "util/prefetch.h"
@@ -7,16 +8,12 @@
 namespace touchline::edge {
 
 void segment_handler::deliver(const render::object_key& key, render::delivery ready) {
-  // A player that does not long-poll allows a response little time, and one that asked late has little left.
-  const segment_request* first = ready.waiters.empty() ? nullptr : held_.find(ready.waiters[0]);
-  const bool prompt = first != nullptr && !first->early &&
-                      !first->viewer->fetches.exceeded(edge_.clock.now_ms()) &&
-                      (first->has_wait ? first->pressed(edge_.clock.now_ms()) : ready.waiters.size() == 1);
+  seats_.ready(key.source, http::size_of(ready.body));
   ready.redraws = key.source.redraws;
   ready.slate = key.source.slate;
   ready.boxes_only = key.source.boxes_only && ready.variant;
   ready.ads = key.source.ads;
-  queue_.add(key.variant, std::move(ready), prompt);
+  queue_.add(key.variant, std::move(ready));
 }
 
 /// A response needs its request, viewer, connection and lease, which have left the processor's caches since
@@ -45,24 +42,62 @@ std::optional<delivery_queue::lane> segment_handler::lane_of(id which) {
   if (request == nullptr) {
     return std::nullopt;
   }
-  if (request->rewound) {
-    return delivery_queue::lane::behind;
+  if (!request->segment_exists()) {  // its `wait` has run out
+    return delivery_queue::lane::expired;
   }
-  // Where everyone fits, giving a viewer up early would save nobody else.
+  viewer_slot& viewer = *request->viewer;
   const millis now_ms = edge_.clock.now_ms();
-  if (request->lost(now_ms) &&
-      (load_.plain_helps() || load_.burst_ms() >= segment_period_ms || request->lost(now_ms - on_time_ms))) {
-    request->now = request->now == step::await_object ? step::send : request->now;
-    return delivery_queue::lane::behind;
+  // Where everyone fits, giving a viewer up early would save nobody else.
+  const bool lost = request->lost(now_ms) && (load_.plain_helps() || load_.burst_ms() >= segment_period_ms ||
+                                              request->lost(now_ms - on_time_ms));
+  const bool seated = seats_.has_seat(viewer);
+  // An answer that points to the CDN takes none of the link, and so no turn.
+  const bool urgent =
+      !request->rewound && !lost && seated &&
+      (request->by_cdn ? !viewer.fetches.exceeded(now_ms) || request->early
+                       : viewer.seat.of(request->is_audio())
+                             .turns.allow(*request->match, request->number, request->part, now_ms));
+  request->in_turn = urgent && !request->by_cdn;
+  if (urgent) {
+    return delivery_queue::lane::resident;
   }
-  return delivery_queue::lane::resident;
+  request->left_behind = !request->rewound && (lost || (!seated && request->has_wait));
+  request->now = request->now == step::await_object ? step::send : request->now;
+  return delivery_queue::lane::behind;
 }
 
-millis segment_handler::base_ms(id which) {
+/// Seats fill the whole period, so a burst can overrun it. The last to have come should bear that.
+std::optional<millis> segment_handler::seat_of(id which) {
+  const segment_request* request = seats_.has_room_for_all() ? nullptr : held_.find(which);
+  if (request == nullptr) {
+    return 0;
+  }
+  return seats_.has_seat(*request->viewer) ? request->viewer->seat.since_ms : std::nullopt;
+}
+
+millis segment_handler::due_ms(std::span<const id> together) {
+  const millis now_ms = edge_.clock.now_ms();
+  const auto first = std::ranges::find_if(together, [this](id each) { return held_.parked(each); });
+  if (first == together.end()) {
+    return now_ms;
+  }
+  const segment_request& request = *held_.find(*first);
+  // A player that does not long-poll allows a response little time.
+  return !request.has_wait && !request.early && together.size() == 1
+             ? std::numeric_limits<millis>::min()
+             : now_ms - request.age_ms(now_ms) + promised_ms;
+}
+
+delivery_queue::spare_order segment_handler::order_behind(id which) {
+  using enum delivery_queue::spare_order::standing;
   const millis now_ms = edge_.clock.now_ms();
   const segment_request& request = *held_.find(which);
-  // The latest goes first. So those who have gone back follow all others, in the order in which they asked.
-  return request.rewound ? -feed::retention_ms - request.arrived_ms : now_ms - request.age_ms(now_ms);
+  if (request.rewound || (!request.left_behind && request.viewer->fetches.exceeded(now_ms))) {
+    return {unpromised, request.arrived_ms};
+  }
+  // Those nearest the live edge go first, so that as many as fit are soon on time again. In turn, all of them
+  // would stay late.
+  return {seats_.has_seat(*request.viewer) ? seated : unseated, request.age_ms(now_ms) - now_ms};
 }
 
 std::optional<millis> segment_handler::download_ms(id which, const congestion::download_times& lines) {
@@ -78,17 +113,40 @@ std::optional<millis> segment_handler::download_ms(id which, const congestion::d
 
 /// The first in a queue that is too long are sent to the CDN, since they have the most time left to get
 /// there.
-bool segment_handler::sheds(const segment_request& request) {
+bool segment_handler::shed(const delivery_queue::item& next) {
+  segment_request& request = *held_.find(next.request);
   if (request.cdn == cdn_use::cannot || request.by_cdn || request.part != 0 || request.is_audio()) {
     return false;
   }
   const std::size_t waiting =
-      std::min<std::size_t>(held_.size() - early_.count(), edge_.viewers.watching_here());
+      std::min<std::size_t>(held_.size() - early_.count() - rewound_, edge_.viewers.live_here());
   // One who asked late may have its own line to blame.
   const millis queued_ms = request.early ? request.age_ms(edge_.clock.now_ms()) + load_.queue_ms() +
                                                load_.time_for_segments_ms(waiting)
                                          : 0;
-  return edge_.cdn.shed(*request.viewer, request.cdn, *request.match, queued_ms);
+  if (!edge_.cdn.shed(*request.viewer, request.cdn, *request.match,
+                      seats_.link_carries(*request.viewer) ? queued_ms : promised_ms)) {
+    return false;
+  }
+  request.by_cdn = true;
+  request.in_turn = false;
+  send(next.request, {.body = next.ready->body, .slate = next.ready->slate, .ads = next.ready->ads});
+  return true;
+}
+
+bool segment_handler::divert(const delivery_queue::item& next) {
+  const segment_request& request = *held_.find(next.request);
+  // It may then go to the room that other machines keep, as a lost machine's viewers do. A starved loop has
+  // no time to look for that.
+  viewer_slot& viewer = *request.viewer;
+  if (request.left_behind && viewer.place.movable && !viewer.place.displaced && !load_.short_of_processor() &&
+      edge_.viewers.count() > load_.limit_with_slack()) {
+    viewer.place.displaced = true;
+    viewer.came_from = edge_.view.self();
+    edge_.placement.lost_place();
+  }
+  return request.now != step::await_lease && request.variant == next.requested &&
+         (follow_move(next.request) || shed(next));
 }
 
 bool segment_handler::write(const delivery_queue::item& next) {
@@ -97,13 +155,19 @@ bool segment_handler::write(const delivery_queue::item& next) {
     on_wait_over(next.request);
   } else if (request.now == step::await_lease || request.variant != next.requested) {
     return false;
-  } else if (sheds(request)) {
-    request.by_cdn = true;
-    send(next.request, {.body = next.ready->body, .slate = next.ready->slate, .ads = next.ready->ads});
+  } else if (shed(next)) {
+    return !held_.parked(next.request);
   } else if (next.ready->variant && request.part == 0 && !request.is_audio() && load_.plain_only()) {
     cache_.get_plain(request.key(), next.request);  // the overlay is made, but its receipt would cost more
-  } else {
+  } else if (!is_old(*request.match, request.number)) {
     send(next.request, *next.ready);
+  } else if (const session_id& session = request.viewer->place.session.session;
+             !request.reply.open() || old_video_.has_room_for(session, next.ready->body)) {
+    render::delivery counted = *next.ready;
+    counted.body = old_video_.count(session, counted.body);
+    send(next.request, counted);
+  } else {
+    queue_.put_off(next);
   }
   return !held_.parked(next.request);
 }
@@ -117,6 +181,7 @@ void segment_handler::send(id which, const render::delivery& ready) {
   if (right_ads && !follows_earlier_parts(request, ready)) {
     request.viewer->last_slate = request.number;
   }
+  const bool was_open = request.reply.open();
   if (is_revoked(edge_, request.viewer->place.session)) {
     refuse_ended(request.reply);  // it was revoked while the request was held
     finish(which);
@@ -127,6 +192,10 @@ void segment_handler::send(id which, const render::delivery& ready) {
     refuse_blacked_out(request.reply, request.country);
     finish(which);
   } else if (right_ads && sender_.send(request, ready)) {
+    if (request.in_turn && was_open) {
+      request.viewer->seat.of(request.is_audio())
+          .turns.take(*request.match, request.number, request.part, edge_.clock.now_ms());
+    }
     note_ads_sent(request, ready);
     finish(which);
   } else {

@@ -44,8 +44,10 @@ struct segment_request {
   country_code country;
   std::shared_ptr<segment_stream> stream;  // null unless its part is one of a streamed response
   cdn_use cdn = cdn_use::cannot;
-  bool by_cdn = false;      // the answer says where its video is, in place of holding it
-  bool boxes_only = false;  // so it has asked for a composite with no video
+  bool in_turn = false;      // it takes one of its viewer's turns
+  bool left_behind = false;  // its viewer waits at the live edge, and only for what is spare
+  bool by_cdn = false;       // the answer says where its video is, in place of holding it
+  bool boxes_only = false;   // so it has asked for a composite with no video
 
   [[nodiscard]] bool segment_exists() const { return match->has_come(number, part); }
   [[nodiscard]] std::shared_ptr<const feed::held_seal> seal() const {
@@ -81,8 +83,6 @@ struct segment_request {
   [[nodiscard]] std::string query_with(std::string_view more) const;
   /// Since its segment reached the site, or 0 if it waits for a part that has not.
   [[nodiscard]] millis age_ms(millis now_ms) const;
-  /// Half of the time that it may take has gone.
-  [[nodiscard]] bool pressed(millis now_ms) const { return age_ms(now_ms) > promised_ms / 2; }
   /// No answer can be in time any more, or its viewer has given up.
   [[nodiscard]] bool lost(millis now_ms) const;
   /// What that segment shows a viewer with those choices. Until it is sealed, the newest seal is the best

@@ -301,7 +301,7 @@ void segment_sender::count_segment(const segment_request& request, const feed::h
                                    millis now_ms) {
   const millis wait_ms = std::max<millis>(now_ms - seal.arrived_local_ms, 0);
   const bool live = request.early || request.viewer->told_to_retry ||
-                    (request.now == segment_request::step::send && now_ms - request.arrived_ms > on_time_ms);
+                    (request.left_behind && now_ms - request.arrived_ms > on_time_ms);
   load_.segment_sent(seal.sealed.duration_ms(),
                      live && !request.rewound ? std::optional(wait_ms) : std::nullopt, plain);
   slates_.Increment(request.slate ? 1 : 0);

@@ -118,6 +118,7 @@ void viewer_table::release(viewer_slot& held) {
   if (const match_id match = held.place.session.match; --by_match_[match] == 0) {
     by_match_.erase(match);
   }
+  set_rewound(held, false);
   viewers_.Set(count());
   recycle_if_done(held);
 }
@@ -132,6 +133,12 @@ void viewer_table::hand_over(viewer_slot& held) {
 void viewer_table::request_ended(viewer_slot& held) {
   --held.requests;
   recycle_if_done(held);
+}
+
+void viewer_table::set_rewound(viewer_slot& held, bool rewound) {
+  if (std::exchange(held.rewound, rewound) != rewound) {
+    rewound_ = rewound ? rewound_ + 1 : rewound_ - 1;
+  }
 }
 
 void viewer_table::recycle_if_done(viewer_slot& held) {
@@ -166,6 +173,7 @@ void viewer_table::release_silent() {
     }
     if (each.taken && each.requests == 0 && each.heard_ms <= now_ms - quiet_ms) {
       ++quiet_;
+      set_rewound(each, false);
       quiet_here_ += each.video_elsewhere ? 0 : 1;
     }
   }

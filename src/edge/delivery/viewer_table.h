@@ -16,6 +16,7 @@
 #include "edge/delivery/ads_sent.h"
 #include "edge/delivery/country_stay.h"
 #include "edge/delivery/parts_sent.h"
+#include "edge/delivery/seat.h"
 #include "edge/delivery/session_quota.h"
 #include "edge/delivery/viewer_draws.h"
 #include "edge/delivery/viewer_visit.h"
@@ -60,6 +61,8 @@ struct viewer_slot {
   std::unique_ptr<parts_sent> parts;     // null until it asks for one
   std::uint64_t newest_request = 0;
   viewer_visit visit;
+  edge::seat seat;
+  bool rewound = false;  // as set_rewound() left it
   cdn_state cdn;
   viewer_draws draws;
   packages::last_turn turn;
@@ -89,6 +92,8 @@ class viewer_table {
   /// Releases it because the viewer is watching at another machine.
   void hand_over(viewer_slot& held);
   void request_ended(viewer_slot& held);
+  /// Whether the picture that it asked for last is_rewound(). That lapses once it stops asking.
+  void set_rewound(viewer_slot& held, bool rewound);
   void stop_expecting(viewer_slot& held) { arriving_ -= std::exchange(held.arriving, false) ? 1 : 0; }
   /// A viewer whose video comes from elsewhere reserves none of the link.
   void set_video_elsewhere(viewer_slot& held, bool elsewhere);
@@ -103,6 +108,10 @@ class viewer_table {
   [[nodiscard]] std::uint32_t count_here() const { return count() - video_elsewhere_; }
   [[nodiscard]] std::uint32_t watching_here() const {
     return count_here() - std::min(count_here(), quiet_here_);
+  }
+  /// Nor those who have gone back, who get only what these leave.
+  [[nodiscard]] std::uint32_t live_here() const {
+    return watching_here() - std::min(watching_here(), rewound_);
   }
   /// Those who joined in the last second or two, and have not asked for a segment yet.
   [[nodiscard]] std::uint32_t arriving() const { return arriving_; }
@@ -122,6 +131,7 @@ class viewer_table {
   [[nodiscard]] std::uint64_t joins() const { return joins_; }
   /// Spare ones included.
   [[nodiscard]] const std::deque<viewer_slot>& slots() const { return all_; }
+  std::deque<viewer_slot>& slots() { return all_; }
   [[nodiscard]] const std::deque<handover>& recent_handovers() const { return handovers_; }
 
  private:
@@ -151,6 +161,7 @@ class viewer_table {
   std::uint32_t quiet_here_ = 0;
   std::uint32_t video_elsewhere_ = 0;
   std::uint32_t arriving_ = 0;
+  std::uint32_t rewound_ = 0;
   util::timer sweep_;
   prometheus::Gauge& viewers_;
 };

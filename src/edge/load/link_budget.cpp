@@ -102,7 +102,7 @@ void link_budget::end_period(double share) {
   }
   link_use served = estimate_.end_period(served_);
   if (!corrected()) {
-    served = {.busy_ms = time_to_carry_ms(served_), .queued = true};
+    served = {.busy_ms = time_to_carry_ms(viewers_.live_here()), .queued = true};
   }
   wanted_over_served_ = renditions_.observe(served);
   const double planned = reserved_.bytes() / std::max(viewers_.count_here(), 1U);
@@ -122,6 +122,12 @@ double link_budget::stated_ms_per_viewer() const {
 millis link_budget::time_to_carry_ms(std::size_t viewers) const {
   const double each_ms = std::max(stated_ms_per_viewer(), corrected() ? estimate_.ms_per_viewer() : 0);
   return std::lround(static_cast<double>(viewers) * each_ms);
+}
+
+double link_budget::ms_per_byte() const {
+  const double speed =
+      lower_rate(stated_mbit_s_ * payload_share * 125, corrected() ? estimate_.bytes_per_ms() : 0);
+  return speed > 0 ? 1 / speed : 0;
 }
 
 millis link_budget::time_for_segments_ms(std::size_t viewers) const {

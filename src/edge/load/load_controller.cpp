@@ -156,7 +156,7 @@ std::uint32_t load_controller::limit_beside(std::uint32_t guests) const {
 
 bool load_controller::more_than_fit() const {
   return processor_.viewers_ms() > segment_period_ms ||
-         time_to_carry_ms(viewers_.watching_here()) > segment_period_ms;
+         time_to_carry_ms(viewers_.live_here()) > segment_period_ms;
 }
 
 millis load_controller::join_patience_ms() const {
@@ -199,8 +199,7 @@ shortage load_controller::short_of() const {
 }
 
 millis load_controller::burst_ms() const {
-  return std::max(time_to_write_ms(viewers_.watching()), time_to_carry_ms(viewers_.watching_here())) +
-         queue_ms();
+  return std::max(time_to_write_ms(viewers_.watching()), time_to_carry_ms(viewers_.live_here())) + queue_ms();
 }
 
 millis load_controller::delay_ms() const {

@@ -109,6 +109,9 @@ class load_controller {
   [[nodiscard]] millis time_to_carry_ms(std::size_t responses) const {
     return network_.time_to_carry_ms(responses);
   }
+  /// These two are 0 until they are known.
+  [[nodiscard]] double link_ms_per_byte() const { return network_.ms_per_byte(); }
+  [[nodiscard]] double loop_ms_per_viewer() const { return processor_.viewer_ms(); }
   [[nodiscard]] millis queue_ms() const { return link_.window().queue_ms(); }
   /// How long before their deadline composites are given up, if that many wait and compositing seems that
   /// many times slower than it should be. `impatient` counts those whose `wait` is about to end.

@@ -12,15 +12,18 @@ namespace {
 
 constexpr std::size_t frames_kept = 128;
 
-void send(const http::response_handle& reply, const shared_bytes& frame) {
-  if (frame) {
-    reply.respond({.content_type = "video/mp4", .headers = http::no_store, .tail = frame});
-  } else {
-    reply.problem(404, "That segment has no key frame in this track. Use the names in iframes.m3u8.");
-  }
-}
-
 }  // namespace
+
+void key_frame_handler::send(const http::response_handle& reply, const shared_bytes& frame) {
+  if (!frame) {
+    reply.problem(404, "That segment has no key frame in this track. Use the names in iframes.m3u8.");
+    return;
+  }
+  spare_.add(frame->size(), [reply, frame](bool may_send) {
+    may_send ? reply.respond({.content_type = "video/mp4", .headers = http::no_store, .tail = frame})
+             : refuse_for_link(reply);
+  });
+}
 
 void key_frame_handler::get(const session_request& request, std::uint64_t number) {
   const feed::match& match = request.match;

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "edge/delivery/spare_queue.h"
 #include "edge/edge_context.h"
 #include "render/render_cache.h"
 
@@ -11,16 +12,19 @@ namespace touchline::edge {
 
 class key_frame_handler {
  public:
-  key_frame_handler(const edge_context& edge, render::render_cache& cache) : edge_(edge), cache_(cache) {}
+  key_frame_handler(const edge_context& edge, render::render_cache& cache, spare_queue& spare)
+      : edge_(edge), cache_(cache), spare_(spare) {}
 
   void get(const session_request& request, std::uint64_t number);
 
  private:
+  void send(const http::response_handle& reply, const shared_bytes& frame);
   /// Null if there is none.
   shared_bytes cut(const render::source_key& key, const render::buffer_chain& segment);
 
   edge_context edge_;
   render::render_cache& cache_;
+  spare_queue& spare_;
   std::deque<std::pair<render::source_key, shared_bytes>> recent_;  // oldest first
 };
 

@@ -52,7 +52,7 @@ class router {
   handlers to_;
   session_gate gate_;
   request_throttle throttle_{edge_, to_.segments};
-  key_frame_handler key_frames_{edge_, to_.segments.cache()};
+  key_frame_handler key_frames_{edge_, to_.segments.cache(), to_.segments.spare()};
   dash_handler dash_{edge_, to_.playlists.timelines()};
   lingering_players lingering_{edge_};
 };

@@ -1,4 +1,4 @@
-#include "edge/delivery/logo_queue.h"
+#include "edge/delivery/spare_queue.h"
 
 namespace touchline::edge {
 namespace {
@@ -8,28 +8,28 @@ constexpr std::size_t max_waiting = 65'536;
 
 }  // namespace
 
-void logo_queue::add(shared_bytes logo, sender send) {
-  if (!logo || waiting_.size() >= max_waiting) {
-    send(nullptr);
+void spare_queue::add(std::size_t bytes, sender send) {
+  if (waiting_.size() >= max_waiting) {
+    send(false);
     return;
   }
-  waiting_.push_back({std::move(logo), std::move(send), clock_.now_ms()});
+  waiting_.push_back({bytes, std::move(send), clock_.now_ms()});
   if (!timer_.pending()) {
     timer_.once(0, [this] { send_some(); });
   }
 }
 
-void logo_queue::send_some() {
+void spare_queue::send_some() {
   const millis until_ms = clock_.now_ms() + (util::priority_arbiter::slice_us / 1000);
   while (!waiting_.empty()) {
     const bool in_time = clock_.now_ms() - waiting_.front().since_ms < max_wait_ms;
-    if (clock_.now_ms() >= until_ms || (in_time && !window_.take_spare(waiting_.front().logo->size()))) {
+    if (clock_.now_ms() >= until_ms || (in_time && !window_.take_spare(waiting_.front().bytes))) {
       timer_.once(1, [this] { send_some(); });
       return;
     }
     const waiting next = std::move(waiting_.front());
     waiting_.pop_front();
-    next.send(in_time ? next.logo : nullptr);
+    next.send(in_time);
   }
 }
 

@@ -1,4 +1,4 @@
-#include "edge/delivery/logo_queue.h"
+#include "edge/delivery/spare_queue.h"
 
 #include <gtest/gtest.h>
 
@@ -7,23 +7,22 @@
 namespace touchline::testing {
 namespace {
 
-struct logo_queue : ::testing::Test {
-  logo_queue() { world.run_for(100); }
+struct spare_queue : ::testing::Test {
+  spare_queue() { world.run_for(100); }
   void ask(int count) {
     for (int asked = 0; asked < count; ++asked) {
-      queue.add(share(std::string(100'000, 'x')),
-                [this](const shared_bytes& logo) { ++(logo ? sent : refused); });
+      queue.add(100'000, [this](bool may_send) { ++(may_send ? sent : refused); });
     }
   }
 
   fake_world world{1};
   congestion::send_window window{world[0], 8};  // 1,000 bytes a millisecond
-  edge::logo_queue queue{world[0], window};
+  edge::spare_queue queue{world[0], window};
   int sent = 0;
   int refused = 0;
 };
 
-TEST_F(logo_queue, logos_leave_at_the_links_pace_and_those_that_wait_too_long_are_refused) {
+TEST_F(spare_queue, logos_leave_at_the_links_pace_and_those_that_wait_too_long_are_refused) {
   ask(150);
   world.run_for(950);
   EXPECT_EQ(sent, 10);
@@ -33,7 +32,7 @@ TEST_F(logo_queue, logos_leave_at_the_links_pace_and_those_that_wait_too_long_ar
   EXPECT_EQ(sent + refused, 150);
 }
 
-TEST_F(logo_queue, none_leaves_while_segments_have_the_link) {
+TEST_F(spare_queue, none_leaves_while_segments_have_the_link) {
   simulated_socket viewer;
   window.sending(viewer, 0, 500'000, congestion::traffic_class::video);
   ask(1);

@@ -1,0 +1,137 @@
+// Who goes first at an edge whose link carries 47 viewers, and what waits.
+#include "edge/simulated_network.h"
+
+namespace touchline::testing {
+namespace {
+
+struct seats : ::testing::Test {
+  seats() {
+    net.set_costs({.link_mbit_s = 20, .stated_mbit_s = 20});
+    net.set_segment_bytes(100'000);
+    net.patient = true;
+    net.least_wait_ms = 4000;
+    net.start_match(1);
+    net.run_s(70);
+    net.join(1, 30, 10'000);
+    net.run_s(15);
+    EXPECT_EQ(net.viewers.size(), 30);
+  }
+
+  /// Of the 30 who came first. One who gets nothing counts too.
+  std::uint64_t late_in_s(millis seconds) {
+    const std::uint64_t late = net.run_s(seconds).late;
+    return late + std::ranges::count_if(net.viewers,
+                                        [this](const auto& who) { return who.next + 1 < match.next(); });
+  }
+  /// It joined before everyone else, and has no place here.
+  session_claims stranger(std::uint64_t id) {
+    session_claims session = net.viewers[0].session;
+    session.session.random = id;
+    return session;
+  }
+  simulated_connection& ask(const session_claims& session, segment_number number) {
+    connections.emplace_back().get(net.world, machine, net.signer.token_for(session), number, "");
+    return connections.back();
+  }
+  /// It asks for each segment as soon as it has the last.
+  void play(const session_claims& session, segment_number from, const std::string& query) {
+    simulated_connection& line = connections.emplace_back();
+    const auto get = [=, this, &line](segment_number number) {
+      line.get(net.world, machine, net.signer.token_for(session), number, query);
+    };
+    line.on_response = [=, this, &line]() mutable {
+      from += line.last.value().status == 200 ? 1 : 0;
+      played += line.last.value().status == 200 ? 1 : 0;
+      net.world.at(line.last.value().last_byte_ms, [=] { get(from); });
+    };
+    get(from);
+  }
+
+  simulated_network net{{.machines = 1}};
+  simulated_edge& machine = net.edges[0];
+  feed::match& match = machine.feed.match(1);
+  std::deque<simulated_connection> connections;
+  int played = 0;
+};
+
+TEST_F(seats, stock_players_who_are_behind_catch_up_in_what_is_spare) {
+  for (std::uint64_t id = 0; id < 8; ++id) {
+    play(stranger(id), match.next() - 14, "");
+  }
+  EXPECT_EQ(late_in_s(30), 0);
+  EXPECT_GE(played, 8 * (14 + 14));
+}
+
+TEST_F(seats, those_whose_places_have_lapsed_come_after_those_who_stayed) {
+  for (std::uint64_t id = 0; id < 60; ++id) {
+    play(stranger(id), match.next(), id % 2 == 0 ? "" : "wait=4000");
+  }
+  EXPECT_EQ(late_in_s(20), 0);
+  EXPECT_GE(played, 9 * 16) << "the link was left idle";
+}
+
+TEST_F(seats, rewinders_send_no_live_viewer_to_the_cdn) {
+  const edge::edge_context& parts = machine.core.context();
+  edge::cdn_overflow cdn(machine.host, parts.time, parts.viewers, machine.core.load(),
+                         {.url = "https://cdn.test"}, [] { return "secret"; });
+  cdn.set_working(true);
+  match.info.mutable_choices()->set_rewind_s(3600);
+  for (std::uint64_t id = 0; id < 40; ++id) {
+    play(stranger(id), 0, "wait=4000");
+  }
+  EXPECT_EQ(late_in_s(10), 0);
+  EXPECT_FALSE(machine.core.load().overfull()) << "one who is moved is a newcomer, and goes to the CDN";
+  EXPECT_FALSE(
+      cdn.shed(*parts.viewers.find(net.viewers[0].session.session), edge::cdn_use::by_header, match));
+}
+
+TEST(moves, one_does_not_wait_for_a_late_viewer_to_catch_up) {
+  simulated_network net{{.machines = 2}};
+  net.start_match(1);
+  net.join(1, 1, 0);
+  net.run_s(9);
+  const simulated_network::viewer& who = net.viewers.at(0);
+  net.edges[who.at].core.context().viewers.find(who.session.session)->moving_to = 1 - who.at;
+  simulated_connection line;
+  line.get(net.world, net.edges[who.at], who.token, 1, "wait=4000");
+  net.world.run_for(200);
+  EXPECT_EQ(line.last.value().status, 307);
+}
+
+/// A simulated connection keeps its answer's video until it asks again, as an unread one would.
+TEST_F(seats, old_video_waits_until_slow_readers_have_freed_memory) {
+  net.set_costs({});
+  net.run_s(2);
+  machine.feed.blobs = [](std::string_view /*hash*/) {
+    return share(std::string(std::size_t{15} << 20, 'x'));
+  };
+  for (segment_number number = 0; number < 14; ++number) {
+    ask(stranger(number), number);
+  }
+  const auto answered = [this] {
+    net.world.run_for(400);
+    return std::ranges::count_if(connections,
+                                 [](const auto& each) { return each.last && each.last->status == 200; });
+  };
+  EXPECT_EQ(answered(), 12);  // three quarters of 256 MiB
+  for (simulated_connection& each : connections) {
+    if (each.last) {
+      each.last->video = nullptr;
+    }
+  }
+  EXPECT_EQ(answered(), 14);
+}
+
+TEST_F(seats, one_session_that_reads_nothing_keeps_no_other_from_old_video) {
+  for (segment_number number = 0; number < 10; ++number) {
+    ask(stranger(1), number);
+  }
+  const simulated_connection& other = ask(stranger(2), 0);
+  net.run_s(3);
+  EXPECT_EQ(other.last.value().status, 200);
+  EXPECT_EQ(std::ranges::count_if(connections, [](const auto& each) { return each.last.has_value(); }),
+            4 + 1);
+}
+
+}  // namespace
+}  // namespace touchline::testing
