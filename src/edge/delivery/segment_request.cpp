@@ -28,9 +28,12 @@ millis segment_request::age_ms(millis now_ms) const {
 bool segment_request::lost(millis now_ms) const {
   // The viewers who are kept settle just under the limit, so it must leave time for the network. One who has
   // just failed over has spent that time, and is not given up while it has any.
-  const bool too_old = viewer->place.displaced ? age_ms(now_ms) > promised_ms
-                                               : std::min(age_ms(now_ms), now_ms - viewer->place.since_ms) >
-                                                     promised_ms - on_time_ms;
+  // A joiner's time runs from its join, which came within a period of its seat's date. A move buys no time.
+  const millis joined_ms =
+      std::min(viewer->place.since_ms, viewer->seat.since_ms.value_or(0) + viewer->period_ms);
+  const bool too_old = viewer->place.displaced
+                           ? age_ms(now_ms) > promised_ms
+                           : std::min(age_ms(now_ms), now_ms - joined_ms) > promised_ms - on_time_ms;
   // A stock player that has just failed over has asked this machine for no playlist, but it names no `wait`.
   if (has_wait && !viewer->uses_playlist && too_old) {
     return true;
