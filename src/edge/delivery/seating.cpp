@@ -85,7 +85,9 @@ double seating::bytes_for(const viewer_slot& viewer) const {
 }
 
 void seating::review() {
-  const double link_bytes = in_a_period(load_.link_ms_per_byte()) - other_bytes_a_period_;
+  const double whole_link = in_a_period(load_.link_ms_per_byte());
+  // The send window gives other answers half of it at most.
+  const double link_bytes = whole_link - std::min(other_bytes_a_period_, whole_link / 2);
   const double loop_viewers = in_a_period(load_.loop_ms_per_viewer());
   const std::pair before(std::exchange(link_ends_at_, {}), std::exchange(loop_ends_at_, {}));
   const double viewers = edge_.viewers.count();

@@ -125,8 +125,8 @@ millis link_budget::time_to_carry_ms(std::size_t viewers) const {
 }
 
 double link_budget::ms_per_byte() const {
-  const double speed =
-      lower_rate(stated_mbit_s_ * payload_share * 125, corrected() ? estimate_.bytes_per_ms() : 0);
+  const double speed = lower_rate(stated_mbit_s_ * payload_share * 125,
+                                  corrected() ? estimate_.bytes_per_ms() * tune::max_link_fill() : 0);
   return speed > 0 ? 1 / speed : 0;
 }
 

@@ -43,7 +43,7 @@ class link_budget {
   [[nodiscard]] millis time_to_carry_ms(std::size_t viewers) const;
   /// For their segments alone, without their part of the edge's other answers.
   [[nodiscard]] millis time_for_segments_ms(std::size_t viewers) const;
-  /// 0 if the rate is neither stated nor measured.
+  /// A measured rate leaves the slack for its error. 0 if the rate is neither stated nor measured.
   [[nodiscard]] double ms_per_byte() const;
   /// How long a burst takes to arrive, if downloads show that the link has no room left. Else 0.
   [[nodiscard]] millis full_download_ms() const;
