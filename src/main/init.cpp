@@ -57,6 +57,7 @@ void check_spread(const init_options& options, const cluster::settings_file& fil
 /// An edge that has to estimate its link's rate can admit too many.
 void require_link_rate(const cluster::settings_file& file) {
   std::vector<std::string> hosts;
+  hosts.reserve(file.nodes.size() + 1);
   for (const cluster::node_section& node : file.nodes) {
     hosts.push_back(node.host);
   }

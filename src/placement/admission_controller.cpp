@@ -74,12 +74,30 @@ std::optional<session_id> admission_controller::admit(const admission_request& v
   return session.session;
 }
 
+/// A machine that comes back with no stated rate has measured nothing. If most others find their links full,
+/// it is probably behind the same one. So until it has had time to measure, it shares their limits, and adds
+/// nothing to them.
+void admission_controller::assume_limit(const load& network, const load& own) {
+  constexpr std::uint32_t min_witnesses =
+      20;  // for each machine, since a few viewers' own lines can all be slow
+  const std::uint32_t others = network.machines - own.machines;
+  const bool others_are_full = 2 * (network.full_links - own.full_links) > others &&
+                               network.viewers - own.viewers >= min_witnesses * others;
+  if (own.viewers == 0 ? others_are_full : own.machines == 0) {
+    assumes_until_ms_ = clock_.now_ms() + tune::dwell_ms();
+  }
+  const bool assumes = others_are_full && machine_.link_mbit_s() == 0 && clock_.now_ms() < assumes_until_ms_;
+  assumed_limit_ = assumes ? (network.limit - own.limit) / (others + 1) : UINT32_MAX;
+}
+
 void admission_controller::set_network(const load& network, const load& own, std::uint32_t edges) {
+  assume_limit(network, own);
   // The viewers of absent machines are in the room that was kept for them, so those machines' limits stand.
   const double whole = (1 - machine_.freed_share()) * edges / std::max(network.machines, 1U);
   mean_limit_ = static_cast<std::int64_t>(network.limit / std::max(network.machines, 1U));
   others_room_ = std::llround(static_cast<double>(network.limit) * std::max(whole, 1.0)) - network.viewers -
                  (static_cast<std::int64_t>(own.limit) - own.viewers);
+  others_room_ -= assumed_limit_ != UINT32_MAX ? std::max<std::int64_t>(assumed_limit_, mean_limit_) : 0;
 }
 
 bool admission_controller::network_has_room() const {

@@ -55,7 +55,9 @@ class admission_controller {
   [[nodiscard]] load own_load() const;
   [[nodiscard]] const adaptive_limit& bounds() const { return bounds_; }
   /// Where joins stop.
-  [[nodiscard]] std::uint32_t limit() const { return std::min(bounds_.capacity(), machine_.limit()); }
+  [[nodiscard]] std::uint32_t limit() const {
+    return std::min({bounds_.capacity(), machine_.limit(), assumed_limit_});
+  }
   /// Beyond it, displaced viewers are sent on to any machine that has some of its reserve left.
   [[nodiscard]] std::uint32_t limit_with_slack() const {
     return std::min(machine_.limit_with_slack(), bounds_.capacity());
@@ -70,7 +72,10 @@ class admission_controller {
   };
 
   [[nodiscard]] load own_places() const;
-  [[nodiscard]] std::uint32_t fitting() const { return std::min(bounds_.capacity(), machine_.fitting()); }
+  [[nodiscard]] std::uint32_t fitting() const {
+    return std::min({bounds_.capacity(), machine_.fitting(), assumed_limit_});
+  }
+  void assume_limit(const load& network, const load& own);
   void release_no_shows();
   void find_home_shards();
   void show_capacity() const;
@@ -87,6 +92,8 @@ class admission_controller {
   std::size_t joins_ = 0;
   std::int64_t others_room_ = 0;
   std::int64_t mean_limit_ = 0;
+  std::uint32_t assumed_limit_ = UINT32_MAX;
+  millis assumes_until_ms_ = 0;
   util::timer measurer_;
   prometheus::Gauge& limit_gauge_ = util::gauge("touchline_load_limit", "Viewers at which joins stop here.");
 };

@@ -196,9 +196,10 @@ void rebalancer::relocate_displaced() {
         passes.push_back({need::reserve});
       }
       hopeful = start(viewer, reason::displaced, std::move(passes));
-      over_reserve -= hopeful && over_reserve > 0 ? 1 : 0;
-      over_bound -= hopeful && over_bound > 0 ? 1 : 0;
-      over_limit -= hopeful && over_limit > 0 ? 1 : 0;
+      const auto leaving = static_cast<std::size_t>(hopeful);
+      over_reserve = excess_of(over_reserve, leaving);
+      over_bound = excess_of(over_bound, leaving);
+      over_limit = excess_of(over_limit, leaving);
     } else if (over_limit + over_reserve == 0 && searching_.empty() && has_landed) {
       machine_.settle(viewer.session.session);
     }
