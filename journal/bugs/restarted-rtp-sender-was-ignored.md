@@ -2,9 +2,9 @@
 
 **Found by** the second tester of connectors, a model. No segment came of 40 s of good video.
 
-**Cause.** A sender starts at a random sequence number, and FFmpeg drops whatever is behind its last one, whoever sent it. `ingest` tried a second connection beside the silent one, which could not have the port.
+**Cause.** A sender starts at a random sequence number, and FFmpeg drops whatever is behind its last one, whoever sent it. `ingest` watched for silence only over TCP.
 
-**Fix.** An RTP input that gives nothing for 2 s is closed and opened again.
+**Fix.** An RTP input that gives nothing for 2 s is closed and opened again. A second connection beside it could not have the port. I first mended only that, and the test still failed.
 
 **Option,** by reading. With `reorder_queue_size=0` FFmpeg follows new numbers, but no longer puts packets in order.
 

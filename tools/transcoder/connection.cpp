@@ -138,6 +138,7 @@ av::input connection::demux() {
   opened->interrupt_callback = interrupt_;
   check(avformat_open_input(&opened, settings_.location.c_str(), format_, options_.get()));
   av::input context(opened);
+  can_die_unnoticed_ = can_die_unnoticed_ || is("rtp,sdp");
   if (const AVDictionaryEntry* unknown = av_dict_get(*options_.get(), "", nullptr, AV_DICT_IGNORE_SUFFIX)) {
     refuse_option(settings_.input, unknown->key);
   }
