@@ -363,7 +363,7 @@ class OtherCuts : public Takeover, public ::testing::WithParamInterface<millis> 
 TEST_P(OtherCuts, OfABackupThatRunsBehindRepeatNoPicture) {
   ASSERT_THAT(play_with_backup([](int) { return 7000; }, GetParam()),
               ::testing::StartsWith(names('A', 0, 9) + " | C"));
-  const millis lost_ms = own_time_ms(10) - own_time_ms(9) - 2000;
+  const millis lost_ms = own_time_ms(10) - (own_time_ms(9) + 10'000) - 2000;  // only C states its delay
   EXPECT_GE(lost_ms, 0);
   EXPECT_LE(lost_ms, 2000);
 }
