@@ -19,6 +19,6 @@ and its holders share its size. While the total is over the limit, the connectio
 
 **Cost.** One hash-table entry a second for each unsent piece. The limit can be passed by what an edge fetches in one second. The tester's script now grows the edge by 560 MiB, caches included, and it stays there.
 
-Honest viewers can meet the limit too. The model that tested the fix had 900 slow rewinders at one edge, of whom 326 were reset in mid-segment. 0.6.0 reset none of them, and gave 64 a 503. Refusing old video before the limit is reached has not been tried.
+The limit then [reset honest viewers](slow-rewinders-were-reset.md), so old video now waits before it is reached.
 
 **Test.** `HttpLimits.ASharedBufferCountsOnceOnlyUnsentResponsesKeepItAlive`, and `http2_limits.streams_that_are_never_read_cannot_keep_buffers_without_bound`.
