@@ -99,6 +99,15 @@ TEST_P(shared_queue, a_crowd_twice_too_large_that_comes_in_one_period_makes_nobo
   EXPECT_EQ(seen.late, 0) << seen;
 }
 
+TEST(sudden_crowd, one_that_is_twice_too_large_and_comes_in_one_period_is_on_time_on_the_real_feed) {
+  simulated_crowd crowd({.sites = 3, .segment_bytes = segment_bytes, .real_feed = true});
+  crowd.servers.queue.mbit_s = crowd.mbit_s_for(fit);
+  crowd.join(2 * fit, segment_period_ms);
+  const auto seen = crowd.run_s(16);
+  ASSERT_GE(crowd.admitted, fit / 2);
+  EXPECT_EQ(seen.late, 0) << seen;
+}
+
 TEST(sudden_crowd, one_that_is_twice_too_large_makes_nobody_late_if_it_takes_15_seconds) {
   simulated_crowd crowd({.sites = 3, .segment_bytes = segment_bytes});
   crowd.servers.queue.mbit_s = crowd.mbit_s_for(fit);

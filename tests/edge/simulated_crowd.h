@@ -15,9 +15,8 @@ class simulated_crowd {
     std::uint64_t segments = 0;
     std::uint64_t plain = 0;
     std::uint64_t without_preferences = 0;
-    std::uint64_t late = 0;        // beyond the promise
-    std::uint64_t behind = 0;      // viewers who, at the end, lack a segment that will be
-    std::uint64_t on_the_way = 0;  // viewers who, at the end, await a segment that was published a moment ago
+    std::uint64_t late = 0;    // beyond the promise
+    std::uint64_t behind = 0;  // viewers who, at the end, lack a segment that will be
     std::uint64_t joins_failed = 0;
     std::uint64_t connections = 0;
     std::uint64_t hedges = 0;
@@ -80,8 +79,6 @@ class simulated_crowd {
       }
     }
     seen_.behind = std::ranges::count_if(people_, &person::note_if_late);
-    seen_.on_the_way = std::ranges::count_if(
-        people_, [](const person& each) { return each.waited_ms() > 0 && each.waited_ms() <= on_time_ms; });
     seen_.goodput = mbit_s_for(static_cast<double>(seen_.segments) * 2 / static_cast<double>(seconds)) /
                     servers.queue.mbit_s;
     return seen_;

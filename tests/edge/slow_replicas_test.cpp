@@ -48,9 +48,12 @@ TEST_P(slow_replicas, that_never_answer_cost_the_preferences_and_not_the_video) 
     }
   }
   crowd.run_s(10);
+  // So that no burst lies across either end of what is counted.
+  world.run_for(crowd.servers.published_ms(crowd.servers.published() - 1) + segment_period_ms - 1 -
+                world.now_ms());
   const auto seen = crowd.run_s(10);
   EXPECT_EQ(seen.without_preferences, seen.segments);
-  EXPECT_GE(seen.segments + seen.on_the_way, 5 * audience) << seen;
+  EXPECT_GE(seen.segments, 5 * audience) << seen;
   EXPECT_EQ(seen.behind, 0) << seen;
   EXPECT_LT(seen.longest_ms, 2 * segment_period_ms);
 
