@@ -32,6 +32,10 @@ Freeing a seat at once was meant for players that go from edge to edge, and hold
 
 On a link with no stated rate, seats that filled all of the measured rate left 23 segments late in `link_capacity.displaced_viewers_fit_when_two_sites_of_twelve_are_lost`. The measure is often a little high. With admission's slack of 8%, none was.
 
+We feared that seats would make stock players leave their edges, and so start a cascade. We simulated 12 links with no stated rate, 90% stock players and a silent site. Two seeds had 275 and 287 late segments, and 1,845 and 3,281 with seats and turns switched off.
+
+In one run on real processes, ffmpeg and mpv were without seats for 16 s. Both got 503, and both played on once there was room. ffmpeg's frames had no gap. hls.js was not tried.
+
 ## What remains
 
 - With two of five sites lost, the links are 99% full, and a few viewers are late. The test's stock players leave an edge if any segment takes 800 ms, which a segment for their buffer now can. They then hold a seat at each edge that they try, for 4 s.

@@ -59,3 +59,5 @@ We first marked the new failures as expected, and moved the third test's moments
 - Gossip and seals must get their seeded delays back.
 - `slow_replicas_test.cpp` must delay calls to the origin again, and not only those between edges.
 - `simulated_https::send` must again fail on a live player's lone request.
+
+The real feed later became an option of the rig, which [the tests of seats](seats.md) use. The older tests keep the fake one, and the second case is also played on the real one.

@@ -15,7 +15,8 @@ struct http2_caller_test : http2_fixture {
 TEST_F(http2_caller_test, carries_bodies_beyond_the_first_window_and_takes_turns_with_http_1) {
   serve({.max_body_bytes = large->size()});
   http_connection connection = connect();
-  const std::string body = large->substr(0, 100'000);
+  // The server holds at most 256 KiB of one connection's requests.
+  const std::string body = large->substr(0, 250'000);
   EXPECT_TRUE(ask(connection, {.verb = "POST", .target = "/v1/a", .body = body, .http2 = true}).body ==
               "</v1/a|" + body + ">");
   EXPECT_TRUE(ask(connection, {.target = "/v1/large", .timeout_ms = 20'000, .http2 = true}).body ==
