@@ -10,8 +10,7 @@
 | IMSC with pixels, `rgb()`, later styles or hidden text | Place, colour and italics are lost, and hidden words show. | The reader knows one spelling of each. |
 | RTMP's text | A track is offered, with no lines. | Its cues have no length. |
 | ASS drawings and `\h`; a label in lower case | They are shown as text; two languages share a track. | Unknown parts are passed over. |
-| An HD ad with no colour tags; a Matroska ad that starts late | Its colours change; it is refused. | Ads have rules of their own. |
 
 **Fix to try.** A reader should use, list or refuse every part of its input, and ads and slates should share the rules of `ingest`.
 
-**Test.** Expected failures in `tests/known_issues/test_input.py` and `subtitles_test.cpp` show all but the text of RTMP, the label and the ads.
+**Test.** Expected failures in `tests/known_issues/test_input.py` and `subtitles_test.cpp` show all but the text of RTMP and the label.
