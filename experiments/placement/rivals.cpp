@@ -49,6 +49,7 @@ class rival final : public placement::placement_service {
     search_.find(joiner, {{need::slot}, {need::any_slot}}, {}, std::move(done));
   }
 
+  void lost_place() override {}
   void leave(const session_id& session) override { machine_.vacate(session); }
 
   int retry_after_s() override { return std::uniform_int_distribution(2, 8)(random_); }
