@@ -31,7 +31,7 @@ action declare(CLI::App& app) {
       ->check(CLI::ExistingDirectory);
   app.footer(
       R"(  trust-disk       Another member will never return, and this disk was not restored from a copy.
-  follow-survivor  This member and another have lost their logs. Writes that only they held are lost.
+  follow-survivor  Too few logs are left for a quorum. Writes that the newest of them lacks are lost.
   empty            Every log is lost. Run on each member, it founds a new store, with no matches or sessions.
                    If the machines themselves are new, run it on one origin instead.
 
@@ -39,7 +39,11 @@ Example:
   sudo touchline recover trust-disk /var/lib/touchline/etcd0)");
   return [options] {
     if (!origin::request_recovery(options->data_dir, recoveries().at(options->how))) {
-      fmt::print("The member already runs etcd, so there is nothing to recover.\n");
+      fmt::print("The member already runs etcd{}.\n",
+                 recoveries().at(options->how) == origin::recovery::follow_survivor
+                     ? ". If that has a quorum, there is nothing to recover. Otherwise the origin beside it "
+                       "restarts it, to compare its log with the others'"
+                     : ", so there is nothing to recover");
       return 0;
     }
     fmt::print("The node acts on this now if it is waiting{}.\n",

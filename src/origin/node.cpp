@@ -151,8 +151,7 @@ class node {
       return "This origin is checking or fetching the archive. Stop no other origin machine.";
     }
     return etcd_.own_member_is_joining()
-               ? "This machine's etcd member has yet to join the others. Stop no other origin machine. "
-                 "If it ran on while the cluster was restored, restart it."
+               ? "This machine's etcd member has yet to join the others. Stop no other origin machine."
                : "";
   }
 

@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "faults/disks.h"
+#include "origin/etcd/member_disk.h"
 #include "support/outside_etcd.h"
 #include "support/program.h"
 
@@ -153,6 +154,32 @@ TEST_F(etcd_recovery, two_replaced_machines_found_nothing_and_the_survivor_keeps
   await_members({"etcd0", "etcd1", "etcd2"});
   EXPECT_EQ(put(0, "rival"), 409);
   EXPECT_EQ(put(1, "second"), 201);
+}
+
+/// As when a region is lost between the two writes that move a vote from one of its origins to the other.
+TEST_F(etcd_recovery, half_of_the_voters_go_on_when_asked_but_a_quorum_is_left_alone) {
+  const auto follow_survivor = [&](const char* member) {
+    EXPECT_EQ(run_program({"recover", "follow-survivor", disk(member)}).status, 0);
+  };
+  await_members({"etcd0", "etcd1", "etcd2"});
+  follow_survivor("etcd1");
+  EXPECT_TRUE(eventually([&] { return !fs::exists(disk("etcd1") + "/recover-follow-survivor"); }));
+  await_members({"etcd1"});
+
+  const std::string absent = fmt::format("https://{}:1", cluster.file().node("etcd0").host);
+  ASSERT_FALSE(call_etcd(cluster.url("etcd1"), "/v3/cluster/member/add",
+                         {{"peerURLs", util::json::array({absent})}}, etcd_client()).is_null());
+  EXPECT_EQ(put(1, "second"), 201);
+  kill({"etcd0", "origin0"});
+  std::ranges::for_each(std::array{"etcd1", "etcd2"}, follow_survivor);
+  ASSERT_TRUE(eventually([&] { return !origin::is_in_use(disk("etcd1")) && !origin::is_in_use(disk("etcd2")); }));
+  kill({"etcd1", "etcd2"});
+  start({"etcd1", "etcd2"});
+  await_members({"etcd1", "etcd2"});
+  EXPECT_EQ(put(1, "rival"), 409);
+  EXPECT_EQ(put(2, "third"), 201);
+  start({"etcd0"});
+  await_members({"etcd0"});
 }
 
 TEST_F(etcd_recovery, three_replaced_machines_found_no_store_until_they_are_asked_to) {

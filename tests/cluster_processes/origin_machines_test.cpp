@@ -156,6 +156,37 @@ TEST_F(three_regions, one_is_lost_while_its_origin_is_being_replaced) {
   EXPECT_TRUE(match.play(1)) << "origin2 and origin3 are a majority";
 }
 
+TEST_F(three_regions, writes_that_only_the_standby_still_has_are_recovered) {
+  const cluster::settings_file settings = cluster::read_settings_file(cluster.file().settings_file);
+  ASSERT_NO_FATAL_FAILURE(
+      add_fourth(std::ranges::find(settings.nodes, "origin0", &cluster::node_section::name)->region));
+  const auto follow_survivor = [&](const char* member) {
+    EXPECT_EQ(run_program({"recover", "follow-survivor", listed(member).data_dir}).status, 0);
+  };
+  cluster.kill("etcd0");
+  cluster.create_match("confirmed");
+  ASSERT_TRUE(match.play(1));
+  for (const char* member : {"etcd1", "etcd2"}) {
+    cluster.kill(member);
+    ASSERT_EQ(faults::wipe_disk(listed(member).data_dir), "");
+  }
+  cluster.restart("etcd1");
+  cluster.restart("etcd2");
+  follow_survivor("etcd1");
+  follow_survivor("etcd0");
+  cluster.restart("etcd0");
+  ASSERT_TRUE(logs("etcd0", "for etcd3 too"));
+  follow_survivor("etcd3");
+  const auto supervise = [&] {
+    ASSERT_TRUE(eventually([&] { return !fourth.front().running(); }, 60'000));
+    fourth.emplace_front(ctl::child_options{.argv = listed("etcd3").argv, .log = cluster.log_file("etcd3")});
+  };
+  ASSERT_NO_FATAL_FAILURE(supervise()) << "to show its log";
+  ASSERT_NO_FATAL_FAILURE(supervise()) << "to give up its vote, once the others have joined it";
+  EXPECT_THAT(cluster.ask_origins("GET", "/v1/matches", cluster.file().operator_token).body, HasSubstr("confirmed"));
+  EXPECT_TRUE(match.play(1));
+}
+
 TEST_F(three_regions, a_lost_standby_is_removed_while_its_successor_waits_to_join) {
   const cluster::settings_file settings = cluster::read_settings_file(cluster.file().settings_file);
   const std::string region =

@@ -15,7 +15,7 @@ from .support import PROGRAM
 
 
 class MissedRestore(unittest.TestCase):
-    def test_known_issue_its_etcd_member_joins_only_when_it_is_restarted(self) -> None:
+    def test_its_etcd_member_is_ended_and_joins_when_its_supervisor_starts_it(self) -> None:
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         with PlainRig(PROGRAM, folder, sites=1) as rig:
             subprocess.run(
@@ -49,10 +49,6 @@ class MissedRestore(unittest.TestCase):
         until(lambda: rig.request("GET", rig.cluster.origins[1].url + "/healthz").body, is_healthy)
         absent.send_signal(signal.SIGCONT)
 
-        until(health, lambda body: b"restart it" in body or is_healthy(body))
-        with self.assertRaises(AssertionError):  # the expected failure
-            until(health, is_healthy, timeout_s=5)
-        absent.kill()
-        absent.wait()
+        absent.wait(timeout=30)
         start(running, member.argv, stderr=subprocess.DEVNULL)
         until(health, is_healthy)

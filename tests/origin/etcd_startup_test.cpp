@@ -145,26 +145,35 @@ TEST(etcd_startup, every_quorum_of_five_then_has_each_confirmed_write) {
   } while (std::ranges::next_permutation(logs).found);
 }
 
-TEST(LastVoter, IsFollowedOnlyOnceNoRunningStandbyMayBeAhead) {
-  const auto beside = [](member_phase standby, std::uint64_t standbys, std::uint64_t survivors) {
-    members others{{"a", running}, {"c", emptied}, {"d", standby}};
-    others.front().voters = others.back().voters = {"a", "b", "c"};
-    others.front().last.index = survivors;
-    others.back().last.index = standbys;
-    return others;
-  };
-  EXPECT_TRUE(standby_may_be_ahead(beside(running, 20, 10)));
-  EXPECT_TRUE(standby_may_be_ahead(beside(running, 0, 10)));
-  EXPECT_FALSE(standby_may_be_ahead(beside(running, 10, 10)));
-  EXPECT_FALSE(standby_may_be_ahead(beside(intact, 20, 10)));
-  EXPECT_NE(why_waiting({"b", emptied}, beside(running, 10, 10)).find("follow-survivor"), std::string::npos);
+member_report asking(member_report member, std::set<std::string> compared) {
+  member.compared = std::move(compared);
+  return member;
 }
 
-TEST(LastVoter, KnownIssueAStandbyWithTheNewestLogStartsFromIt) {
-  member_report standby{.name = "d", .phase = intact, .learner = true};
-  standby.last.index = 20;
-  const members others{{"a", running}, {"b", emptied}, {"c", emptied}};
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(next_step(standby, others, 60'000), startup_step::start_from_log), "");
+TEST(NewestLog, GoesOnAloneEvenIfItIsTheStandbys) {
+  const member_report asker = asking({"b", emptied}, {"a", "d"});
+  const member_report standby{.name = "d", .phase = intact, .last = {2, 20}, .learner = true};
+  expect_started({{"a", intact, {2, 10}}, asker, {"c", emptied}, standby}, "d");
+  expect_started({{"a", doubtful, {3, 15}}, asker, {"c", stopped}, standby}, "a");
+  expect_started({{"a", emptied}, asker, {"c", emptied}, standby}, "d");
+  EXPECT_EQ(next_step(standby, {{"a", emptied}, asker, {"c", emptied}}, 0), startup_step::start_alone);
+}
+
+TEST(NewestLog, IsChosenOnlyOnceEveryLogIsShownAndNoOtherQuorumCanBe) {
+  const member_report asker = asking({"b", emptied}, {"a", "d"});
+  for (const member_phase hidden : {running, stopped, silent}) {
+    const members others{asker, {"c", emptied}, {"d", hidden}};
+    EXPECT_EQ(next_step({"a", intact, {2, 10}}, others, 60'000), startup_step::wait);
+    EXPECT_NE(why_waiting({"a", intact}, others).find("follow-survivor' for d"), std::string::npos);
+  }
+  expect_started({asking({"a", intact, {2, 10}}, {"a"}), {"b", silent}, {"c", silent}}, "");
+}
+
+TEST(NewestLog, NeedsNoComparisonIfThereIsNoStandby) {
+  EXPECT_TRUE(may_vote_for_survivor({"b", emptied}, {{"a", running}, {"c", emptied}}));
+  const members with_standby{{"a", running}, {"c", emptied}, {"d", running}};
+  EXPECT_FALSE(may_vote_for_survivor({"b", emptied}, with_standby));
+  EXPECT_NE(why_waiting({"b", emptied}, with_standby).find("follow-survivor"), std::string::npos);
 }
 
 }  // namespace

@@ -31,7 +31,10 @@ std::size_t archive_repair::missing_pages() const {
 }
 
 bool archive_repair::has_caught_up() const {
-  caught_up_ = caught_up_ || (context_.feed.current() && disk_.state().pages[lack::pending] == 0);
+  if (!caught_up_ && context_.feed.current()) {
+    const lack_counts pages = disk_.state().pages;
+    caught_up_ = pages.missing() == pages[lack::out_of_reach];
+  }
   return caught_up_;
 }
 

@@ -32,10 +32,13 @@ struct unchanged {
   revision modified = 0;
 };
 
-/// Holds if the key has this value.
+/// Holds if the key has a value between these two, in the order of their bytes.
 struct required_value {
   std::string key;
-  std::string value;
+  std::string above;
+  std::string below;
+
+  [[nodiscard]] bool admits(const std::string& value) const { return above < value && value < below; }
 };
 
 /// The keys in [first, end), or `first` alone if `end` is empty.

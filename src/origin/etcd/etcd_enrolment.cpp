@@ -109,6 +109,9 @@ bool etcd_enrolment::keeps_quorum(listing members) const {
       std::ranges::count(members, members_.self().peer_url, &listed_member::peer_url) > 0) {
     return true;  // it adds no vote
   }
+  if (members.size() == 1) {
+    return true;  // a survivor that has gone on alone can get a second voter in no other way
+  }
   const auto voters =
       1 + std::ranges::count_if(members, [this](const listed_member& each) { return !is_replaced(each); });
   return 2 * std::ranges::count_if(members_.others(),

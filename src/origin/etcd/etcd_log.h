@@ -1,4 +1,4 @@
-// Reads how far an etcd member's log goes, without starting etcd. Debian ships no tool that can.
+// Reads and extends an etcd member's log, without starting etcd. Debian ships no tool that can.
 #pragma once
 
 #include <compare>
@@ -26,5 +26,13 @@ std::vector<std::filesystem::path> log_files(const std::filesystem::path& wal_fo
 
 /// A damaged log ends where the damage begins. Throws if a file cannot be read.
 log_summary summarise_log(const std::filesystem::path& wal_folder);
+
+/// Reads only the log's head. 0 if there is none.
+std::uint64_t etcd_cluster_id_in(const std::filesystem::path& wal_folder);
+
+/// Commits every entry, and one more that promotes the log's own member if it is a learner. Without that,
+/// etcd's `--force-new-cluster` drops the entries that the member had not yet heard were confirmed, and
+/// leaves a learner with no voter at all. etcd must not be running. Throws.
+void commit_as_voter(const std::filesystem::path& wal_folder);
 
 }  // namespace touchline::origin

@@ -39,11 +39,12 @@ constexpr auto default_environment = std::to_array<std::pair<const char*, const 
     {"RES_OPTIONS", "timeout:1"},
 });
 
-/// etcd ignores all this if it has a log.
+/// etcd ignores the first three if it has a log.
 struct bootstrap {
   std::string members;  // as --initial-cluster lists them
   std::string state;
   std::uint64_t founding_id = 0;
+  bool alone = false;  // with a log: it removes every other member
 };
 
 std::string listed_members(const etcd_membership& members) {
@@ -81,21 +82,16 @@ std::optional<bootstrap> recover(recovery wanted, const etcd_membership& members
   return bootstrap{listed_members(members), "existing"};
 }
 
-std::vector<member_report> with_running_logs(std::vector<member_report> others,
-                                             const etcd_membership& members) {
-  for (std::size_t index = 0; index < others.size(); ++index) {
-    if (others[index].phase == member_phase::running) {
-      others[index].last = members.log_of(members.others().at(index).client_url).value_or(log_summary{}).last;
-    }
-  }
-  return others;
-}
-
 std::optional<bootstrap> take_step(startup_step step, const std::vector<member_report>& others,
                                    const etcd_membership& members, const member_disk& disk) {
   if (step == startup_step::agree_to_found) {
     const std::uint64_t drawn = common_founding_id(others);
     disk.mark_founding(drawn == 0 ? util::random_u64() : drawn);
+  }
+  if (step == startup_step::start_alone) {
+    log::warn("this etcd member has the newest log that is left, and the others will join it");
+    disk.commit_log_as_voter();
+    return bootstrap{.members = listed_members(members), .state = "existing", .alone = true};
   }
   if (step != startup_step::found && step != startup_step::start_from_log) {
     return std::nullopt;
@@ -109,15 +105,17 @@ std::optional<bootstrap> take_step(startup_step step, const std::vector<member_r
 bootstrap await_safe_start(const cluster::node_settings& settings, etcd_membership& members,
                            const member_disk& disk) {
   bool saw_all_unused = false;
-  std::optional<recovery> postponed;
+  bool compares_logs = false;
+  std::set<std::string> compared;
   const auto own_report = [&] {
-    return member_report{settings.name,
-                         disk.phase(),
-                         disk.log().last,
-                         disk.founding_id(),
-                         saw_all_unused,
-                         disk.is_restored(),
-                         members.is_learner(settings.name)};
+    return member_report{.name = settings.name,
+                         .phase = disk.phase(),
+                         .last = disk.log().last,
+                         .founding_id = disk.founding_id(),
+                         .saw_all_unused = saw_all_unused,
+                         .restored = disk.is_restored(),
+                         .learner = members.is_learner(settings.name),
+                         .compared = compared};
   };
   report_server reports(settings, own_report());
   const auto began = steady::now();
@@ -128,9 +126,10 @@ bootstrap await_safe_start(const cluster::node_settings& settings, etcd_membersh
     const std::vector<member_report> others = members.survey();
     const startup_step step = next_step(self, others, (steady::now() - began) / 1ms);
     saw_all_unused |= self.phase == member_phase::unused && step == startup_step::agree_to_found;
-    const std::optional<recovery> asked = disk.take_recovery();  // a working etcd overrules it
-    const std::optional<recovery> wanted = asked ? asked : postponed;
-    postponed.reset();
+    const std::optional<recovery> wanted = disk.take_recovery();  // a working etcd overrules it
+    compares_logs = step != startup_step::rejoin &&
+                    (compares_logs || (wanted == recovery::follow_survivor && !may_vote_for_survivor(self, others)));
+    compares_logs ? compared.merge(log_holders(self, others)) : compared.clear();
     std::optional<bootstrap> start;
     std::string objection;
     if (!is_wanted) {
@@ -139,14 +138,10 @@ bootstrap await_safe_start(const cluster::node_settings& settings, etcd_membersh
     } else if (step == startup_step::rejoin) {
       const std::string working_url = members.others().at(others.size() - 1).client_url;
       start = rejoin(settings, members, working_url, disk, objection);
-    } else if (wanted == recovery::follow_survivor &&
-               standby_may_be_ahead(with_running_logs(others, members))) {
-      postponed = wanted;
-      objection =
-          "The standby origin may hold confirmed writes that the survivor lacks, and etcd cannot go on from "
-          "a standby. To go on without them, stop or restart the standby's etcd member.";
-    } else {
-      start = wanted ? recover(*wanted, members, disk) : take_step(step, others, members, disk);
+    } else if (!wanted) {
+      start = take_step(step, others, members, disk);
+    } else if (wanted != recovery::follow_survivor || !compares_logs) {
+      start = recover(*wanted, members, disk);
     }
     if (start) {
       return *start;
@@ -190,6 +185,9 @@ std::vector<std::string> command_line(const cluster::node_settings& settings, co
       "--logger=zap",
       "--log-level=warn",
   };
+  if (start.alone) {
+    words.emplace_back("--force-new-cluster");
+  }
   for (const std::string side : {"--", "--peer-"}) {
     words.push_back(side + "client-cert-auth=true");
     words.push_back(side + "trusted-ca-file=" + settings.etcd.ca_file);

@@ -1,5 +1,7 @@
 #include "origin/etcd/etcd_startup.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <tuple>
 
@@ -38,9 +40,13 @@ bool shows_enough_logs(const reports& others) {
          count(others, {doubtful, intact, running}) + spare >= others.size();
 }
 
+bool is_newer(const member_report& one, const member_report& other) {
+  return std::tie(one.last, one.name) > std::tie(other.last, other.name);
+}
+
 bool doubtful_may_start(const member_report& self, const reports& others) {
   const std::size_t newer = std::ranges::count_if(others, [&](const member_report& other) {
-    return other.phase == doubtful && std::tie(other.last, other.name) > std::tie(self.last, self.name);
+    return other.phase == doubtful && is_newer(other, self);
   });
   return shows_enough_logs(others) && count(others, {running, intact}) + newer < quorum_with(others);
 }
@@ -71,23 +77,59 @@ reports other_voters_of(const member_report& runner, const member_report& self, 
   return found;
 }
 
-/// A host that has lost its disk has no map, so it goes by the logs of those that run.
-bool votes(const member_report& member, const reports& others) {
-  return std::ranges::any_of(others, [&](const member_report& runner) {
-    return runner.phase == running &&
-           (runner.voters.empty() || std::ranges::count(runner.voters, member.name) > 0);
-  });
+reports voters_by_map(reports members) {
+  std::erase_if(members, [](const member_report& member) { return member.learner; });
+  return members;
 }
 
-reports voters_among(const reports& others) {
-  reports voters = others;
-  std::erase_if(voters, [&](const member_report& member) { return !votes(member, others); });
-  return voters;
+bool waits_with_log(const member_report& member) {
+  return member.phase == doubtful || member.phase == intact;
+}
+
+bool compares_logs(const member_report& self, const reports& others) {
+  return !self.compared.empty() ||
+         std::ranges::any_of(others, [](const member_report& other) { return !other.compared.empty(); });
+}
+
+/// Those that have a log to compare, and do not show it: they run etcd, or are being restarted.
+std::vector<std::string> yet_to_show(const member_report& self, const reports& others) {
+  std::set<std::string> compared = self.compared;
+  for (const member_report& other : others) {
+    compared.insert(other.compared.begin(), other.compared.end());
+  }
+  std::vector<std::string> names;
+  for (const member_report& other : others) {
+    if (other.phase == running || (compared.contains(other.name) && count({other}, {stopped, silent}) > 0)) {
+      names.push_back(other.name);
+    }
+  }
+  return names;
+}
+
+bool absent_may_work(const member_report& self, reports members) {
+  members.push_back(self);
+  const reports voters = voters_by_map(std::move(members));
+  return 2 * count(voters, {stopped, silent}) > voters.size();
+}
+
+bool may_start_alone(const member_report& self, const reports& others) {
+  return waits_with_log(self) && yet_to_show(self, others).empty() && !absent_may_work(self, others) &&
+         std::ranges::none_of(others, [&](const member_report& other) {
+           return waits_with_log(other) && is_newer(other, self);
+         });
+}
+
+std::string why_not_compared(const member_report& self, const reports& others) {
+  if (const std::vector<std::string> names = yet_to_show(self, others); !names.empty()) {
+    return fmt::format(
+        "The newest log will be followed. To show theirs, run 'touchline recover follow-survivor' for {} too.",
+        fmt::join(names, " and "));
+  }
+  return "The absent members may have a quorum. Start them, with empty folders if their disks are lost.";
 }
 
 bool log_may_start(const member_report& self, const reports& others, millis waited_ms) {
-  reports by_map = others;
-  std::erase_if(by_map, [](const member_report& other) { return other.learner; });
+  const reports by_map = voters_by_map(others);
   const auto needs_it = [&](const member_report& runner) {
     return runner.running_ms >= grace_if_all_running_ms && std::ranges::count(runner.voters, self.name) > 0 &&
            may_start(self, other_voters_of(runner, self, others), waited_ms);
@@ -104,6 +146,9 @@ startup_step next_step(const member_report& self, const reports& others, millis 
   }
   if (count(others, {working}) > 0) {
     return startup_step::rejoin;
+  }
+  if (compares_logs(self, others)) {
+    return step_if(may_start_alone(self, others), startup_step::start_alone);
   }
   const reports founders = founders_with(self, others, waited_ms);
   switch (self.phase) {
@@ -131,27 +176,35 @@ std::uint64_t common_founding_id(const reports& others) {
   return others.empty() ? 0 : std::ranges::max(others, {}, &member_report::founding_id).founding_id;
 }
 
-bool standby_may_be_ahead(const reports& others) {
-  return std::ranges::any_of(others, [&](const member_report& standby) {
-    return !votes(standby, others) && standby.phase == running &&
-           std::ranges::none_of(voters_among(others), [&](const member_report& voter) {
-             return voter.phase == running && standby.last.index > 0 &&
-                    voter.last.index >= standby.last.index;
-           });
-  });
+bool may_vote_for_survivor(const member_report& self, const reports& others) {
+  return !waits_with_log(self) && others.size() % 2 == 0 && !compares_logs(self, others);
+}
+
+std::set<std::string> log_holders(const member_report& self, const reports& others) {
+  std::set<std::string> names;
+  for (const member_report& other : others) {
+    if (waits_with_log(other) || other.phase == running) {
+      names.insert(other.name);
+    }
+  }
+  if (waits_with_log(self)) {
+    names.insert(self.name);
+  }
+  return names;
 }
 
 std::string why_waiting(const member_report& self, const reports& others) {
-  const bool has_log = self.phase == doubtful || self.phase == intact;
+  if (compares_logs(self, others)) {
+    return why_not_compared(self, others);
+  }
   if (self.restored) {
     return "This member has been restored. Restore the other origin hosts too, and start them. Stop any that "
            "cannot be restored.";
   }
-  if (const reports voters = voters_among(others); !has_log && votes(self, others) &&
-                                                   count(voters, {running}) == 1 &&
-                                                   count(voters, {unused, emptied}) == voters.size() - 1) {
-    return "Only one log is left, and it may lack the last confirmed writes. To go on from it, run "
-           "'touchline recover follow-survivor' here.";
+  if (!waits_with_log(self) && !log_holders(self, others).empty() &&
+      others.size() - count(others, {unused, emptied}) < quorum_with(others)) {
+    return "Too few logs are left, and they may lack the last confirmed writes. Start every member that has one. "
+           "To go on from the newest, run 'touchline recover follow-survivor' here.";
   }
   if (self.phase == doubtful && !shows_enough_logs(others)) {
     return "This log may be a restored copy, so it must be compared with the others. Start them. If one "

@@ -4,17 +4,18 @@
 // - If the others have a quorum, the member joins them again, empty and under a new id.
 // - A log that is provably as the member left it may vote at once.
 // - Any other log may have gone back in time. It waits until every member has shown its own, or all but one
-//   of five, and then only
-//   the newest ones start, so that every possible quorum holds the newest of all.
-// - The power may have failed while the members were changing, so that the logs name other voters than the
-// map.
+//   of five, and then only the newest ones start, so that every possible quorum holds the newest of all.
+// - The power may have failed while the members were changing, so the logs may name other voters than the map.
 //   Those that have started then say whom they need, and the same rules choose among those.
 // - An empty disk never votes, except to found etcd. That needs every member present and never used.
 //   A founder that falls behind the others still founds it, so that it needs only one of them.
 //   After a restore, a majority that have been restored do without those that are absent.
+// - On an operator's word, the members in reach all stop voting and compare their logs. The newest, which may
+//   be a standby's, goes on as etcd's only voter, unless those that are absent could be a quorum.
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -51,18 +52,23 @@ struct member_report {
   /// If it is running: the voters that its log names, and for how long it has been seen to run.
   std::vector<std::string> voters;
   millis running_ms = 0;
+  /// If an operator has told it to follow the survivor: the members whose logs are to be compared.
+  std::set<std::string> compared;
 };
 
-enum class startup_step : std::uint8_t { wait, rejoin, start_from_log, agree_to_found, found };
+enum class startup_step : std::uint8_t { wait, rejoin, start_from_log, start_alone, agree_to_found, found };
 
 startup_step next_step(const member_report& self, const std::vector<member_report>& others, millis waited_ms);
 
 /// What a member that agrees to found takes for its own: the greatest that any has. 0 if none has one.
 std::uint64_t common_founding_id(const std::vector<member_report>& others);
 
-/// etcd can go on only from a voter's log. A running learner that is ahead of it would keep entries which the
-/// others then write differently. `last` is the newest committed entry of each that runs, if it says.
-bool standby_may_be_ahead(const std::vector<member_report>& others);
+/// An empty member can take its old vote back and give it to the one survivor, which then need not stop. That
+/// would pass over a standby's log, and there is a standby only while the members are even in number.
+bool may_vote_for_survivor(const member_report& self, const std::vector<member_report>& others);
+
+/// The members that are seen to have a log, whether they wait or run.
+std::set<std::string> log_holders(const member_report& self, const std::vector<member_report>& others);
 
 /// For an operator, when the step is to wait: why, and the mend.
 std::string why_waiting(const member_report& self, const std::vector<member_report>& others);

@@ -59,7 +59,7 @@ etcd_store::etcd_store(const cluster::node_context& node, const cluster::peer_st
                        cluster::store_change on_change)
     : view_(node.view),
       folder_(node.settings.data_dir),
-      store_id_{store_id_key(node.settings.owner), cluster::store_text(node.settings.owner.store)},
+      store_id_(store_guard(node.settings.owner)),
       prefix_(store_prefix(node.settings.owner)),
       clock_(node.loop),
       root_(node.loop, node.settings.etcd, client_options(node.settings)),
@@ -68,6 +68,7 @@ etcd_store::etcd_store(const cluster::node_context& node, const cluster::peer_st
              member_folders(node.settings)),
       locator_(node.loop, root_, node.settings.owner, node.settings.etcd_members.empty() ? nullptr : &guard_,
                std::move(on_change)),
+      fence_(node.loop, root_, node.settings.owner),
       space_(node.loop, node.settings, client_options(node.settings)),
       members_(node.loop, node.settings, client_options(node.settings),
                [this] { root_.own_member_answers(); }),
@@ -80,6 +81,9 @@ etcd_store::etcd_store(const cluster::node_context& node, const cluster::peer_st
 void etcd_store::follow_map() {
   const cluster::cluster_map& map = view_.map();
   root_.set_timings(cluster::origin_timings(map));
+  if (map.epoch() != 0) {
+    fence_.follow(map);
+  }
   const std::optional<wanted_members> wanted = members_in(map, view_.node(view_.self()).name());
   if (map.epoch() == 0 || !wanted) {
     return;
@@ -112,7 +116,7 @@ void etcd_store::run(const transaction& work, callback done) {
     if (result.answered() && !result.held) {
       const std::vector<key_value> found = std::move(result.reads.back());
       result.reads.pop_back();
-      if (found.empty() || found.front().value != store_id_.value) {
+      if (found.empty() || !store_id_.admits(found.front().value)) {
         if (!loader_.loading()) {
           locator_.locate();
         }

@@ -9,6 +9,7 @@
 #include "origin/etcd/leader_monitor.h"
 #include "origin/etcd/member_monitor.h"
 #include "origin/etcd/space_monitor.h"
+#include "origin/etcd/store_fence.h"
 #include "origin/etcd/store_loader.h"
 #include "origin/etcd/store_locator.h"
 #include "origin/etcd/vote_keeper.h"
@@ -41,6 +42,7 @@ class etcd_store final : public etcd {
   store_loader loader_;
   founding_guard guard_;
   store_locator locator_;
+  store_fence fence_;
   space_monitor space_;
   member_monitor members_;
   leader_monitor leader_;

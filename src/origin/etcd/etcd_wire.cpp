@@ -47,10 +47,14 @@ etcd_api::txn_request encode(const transaction& work, const std::string& prefix)
     test.set_mod_revision(condition.modified);
   }
   if (work.guard) {
-    etcd_api::compare& test = *request.add_compares();
-    test.set_key(prefix + work.guard->key);
-    test.set_target(etcd_api::compare::content);
-    test.set_value(work.guard->value);
+    for (const auto& [relation, bound] : {std::pair(etcd_api::compare::greater, work.guard->above),
+                                          {etcd_api::compare::less, work.guard->below}}) {
+      etcd_api::compare& test = *request.add_compares();
+      test.set_key(prefix + work.guard->key);
+      test.set_target(etcd_api::compare::content);
+      test.set_result(relation);
+      test.set_value(bound);
+    }
   }
   for (const key_range& range : work.erases) {
     encode_span(*request.add_success()->mutable_delete_range(), range, prefix);
@@ -97,6 +101,16 @@ outcome decode(etcd_api::txn_response& answer, const etcd_api::response_header& 
   return result;
 }
 
+std::optional<etcd_api::txn_response> parse_answer(std::string_view body) {
+  const std::string_view message = body.substr(std::min(body.size(), message_head_bytes));
+  etcd_api::txn_response answer;
+  if (!body.starts_with(message_head(message.size())) ||
+      !answer.ParseFromArray(message.data(), static_cast<int>(message.size())) || !answer.has_header()) {
+    return std::nullopt;
+  }
+  return answer;
+}
+
 }  // namespace
 
 std::string encode_transaction(const transaction& work, const std::string& prefix) {
@@ -114,13 +128,12 @@ http::client_request transaction_request(std::string_view encoded, millis timeou
 }
 
 outcome decode_outcome(std::string_view body, const std::string& prefix) {
-  const std::string_view message = body.substr(std::min(body.size(), message_head_bytes));
-  etcd_api::txn_response answer;
-  if (!body.starts_with(message_head(message.size())) ||
-      !answer.ParseFromArray(message.data(), static_cast<int>(message.size())) || !answer.has_header()) {
-    return {.error = "the answer is not etcd's"};
-  }
-  return decode(answer, answer.header(), prefix);
+  std::optional<etcd_api::txn_response> answer = parse_answer(body);
+  return answer ? decode(*answer, answer->header(), prefix) : outcome{.error = "the answer is not etcd's"};
+}
+
+std::uint64_t etcd_cluster_id_of(std::string_view body) {
+  return parse_answer(body).value_or(etcd_api::txn_response()).header().cluster_id();
 }
 
 http::client_request status_request() {

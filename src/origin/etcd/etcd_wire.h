@@ -20,6 +20,8 @@ http::client_request transaction_request(std::string_view encoded, millis timeou
 /// Takes `prefix` off again, and the values' checksums. A body that is not such an answer, or has a corrupt
 /// value, gives an outcome with an error. A call that etcd refuses has status 200, and no body.
 outcome decode_outcome(std::string_view body, const std::string& prefix = "");
+/// Which founding of etcd gave that answer. 0 if it is not etcd's.
+std::uint64_t etcd_cluster_id_of(std::string_view body);
 
 /// A learner answers this, and no transaction.
 http::client_request status_request();

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <array>
 #include <chrono>
+#include <csignal>
 #include <fstream>
 #include <system_error>
 #include <thread>
@@ -62,11 +63,11 @@ fs::path enrolled_file(const fs::path& data_dir) {
 }
 
 bool has_log(const fs::path& data_dir) {
-  return !log_files(data_dir / "member" / "wal").empty();
+  return !log_files(log_folder(data_dir)).empty();
 }
 
 bool fits(recovery wanted, const fs::path& data_dir) {
-  return has_log(data_dir) == (wanted == recovery::trust_disk);
+  return wanted == recovery::follow_survivor || has_log(data_dir) == (wanted == recovery::trust_disk);
 }
 
 /// A new member's folder is like any empty one until the member starts.
@@ -78,16 +79,26 @@ bool is_an_origins(const fs::path& data_dir) {
   return cluster::is_data_folder(data_dir) && !fs::exists(data_dir / "ledger.db");
 }
 
+struct flock whole_file_lock() {
+  struct flock all{};
+  all.l_type = F_WRLCK;
+  return all;
+}
+
+/// Nothing if the file has no lock. Not positive if the lock is no single process's, or that one is in another
+/// container.
+std::optional<pid_t> locker_of(const fs::path& file) {
+  struct flock wanted = whole_file_lock();
+  const int opened = ::open(file.c_str(), O_RDONLY | O_CLOEXEC);
+  const bool locked = ::fcntl(opened, F_OFD_GETLK, &wanted) == 0 && wanted.l_type != F_UNLCK;
+  ::close(opened);
+  return locked ? std::optional(wanted.l_pid) : std::nullopt;
+}
+
 /// etcd locks its log while it runs. A member that only waits does not.
 bool runs_etcd(const fs::path& data_dir) {
-  return std::ranges::any_of(log_files(data_dir / "member" / "wal"), [](const fs::path& file) {
-    struct flock wanted{};
-    wanted.l_type = F_WRLCK;
-    const int opened = ::open(file.c_str(), O_RDONLY | O_CLOEXEC);
-    const bool locked = ::fcntl(opened, F_OFD_GETLK, &wanted) == 0 && wanted.l_type != F_UNLCK;
-    ::close(opened);
-    return locked;
-  });
+  return std::ranges::any_of(log_files(log_folder(data_dir)),
+                             [](const fs::path& file) { return locker_of(file).has_value(); });
 }
 
 }  // namespace
@@ -103,11 +114,11 @@ bool request_recovery(const fs::path& data_dir, recovery wanted) {
                              (has_log(data_dir) ? " holds a log; run this on a host that has lost its own"
                                                 : " holds no log; run this on a host that has one"));
   }
-  if (runs_etcd(data_dir)) {
-    return false;
+  const bool waits = !runs_etcd(data_dir);
+  if (waits || wanted == recovery::follow_survivor) {
+    util::write_file(request_file(data_dir, wanted), "");
   }
-  util::write_file(request_file(data_dir, wanted), "");
-  return true;
+  return waits;
 }
 
 fs::path request_file(const fs::path& data_dir, recovery wanted) {
@@ -129,6 +140,16 @@ bool is_in_use(const fs::path& data_dir) {
   return locked;
 }
 
+void end_etcd(const fs::path& data_dir) {
+  if (const pid_t etcd = locker_of(data_dir / "member" / stamp_name).value_or(0); etcd > 0) {
+    ::kill(etcd, SIGKILL);
+  }
+}
+
+fs::path log_folder(const fs::path& data_dir) {
+  return data_dir / "member" / "wal";
+}
+
 std::uint32_t keys_at_start(const fs::path& data_dir) {
   std::uint32_t keys = 0;
   std::ifstream(data_dir / "member" / stamp_name) >> keys;
@@ -139,14 +160,14 @@ member_disk::member_disk(const fs::path& data_dir)
     : folder_(without_slash(data_dir)), enrolled_(enrolled_file(data_dir)) {
   make_private_folder(folder_);
   lock(folder_);
-  log_ = summarise_log(member_ / "wal");
-  if (fs::exists(member_ / "wal")) {
+  log_ = summarise_log(log_folder(folder_));
+  if (fs::exists(log_folder(folder_))) {
     fs::remove(founding_);
   }
 }
 
 member_phase member_disk::phase() const {
-  if (!log_files(member_ / "wal").empty()) {
+  if (!log_files(log_folder(folder_)).empty()) {
     return is_as_left() ? member_phase::intact : member_phase::doubtful;
   }
   if (founding_id() != 0) {
@@ -158,7 +179,7 @@ member_phase member_disk::phase() const {
 /// A tool that restores only the files that differ leaves the stamp alone, but it then sets the log's
 /// modification time, which etcd's own writes always leave equal to its change time.
 bool member_disk::is_as_left() const {
-  const struct stat newest = status_of(log_files(member_ / "wal").back());
+  const struct stat newest = status_of(log_files(log_folder(folder_)).back());
   return fs::exists(enrolled_) && util::read_file(enrolled_) == fingerprint() &&
          newest.st_mtim.tv_sec == newest.st_ctim.tv_sec && newest.st_mtim.tv_nsec == newest.st_ctim.tv_nsec;
 }
@@ -215,12 +236,15 @@ void member_disk::mark_started(std::uint32_t keys) const {
   make_private_folder(member_);
   util::write_file(member_ / stamp_name, std::to_string(keys));
   util::write_file(enrolled_, fingerprint());
+  // etcd inherits this lock, by which end_etcd() finds it. Unlike a pid file, it cannot outlive the process.
+  struct flock held = whole_file_lock();
+  ::fcntl(::open((member_ / stamp_name).c_str(), O_WRONLY), F_SETLK, &held);  // NOLINT(android-cloexec-open)
 }
 
 void member_disk::set_log_aside(const std::optional<log_summary>& working) const {
   util::write_file(enrolled_, "");
   fs::remove(founding_);
-  if (log_files(member_ / "wal").empty()) {
+  if (log_files(log_folder(folder_)).empty()) {
     fs::remove_all(member_);
     return;
   }

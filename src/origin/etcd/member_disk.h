@@ -17,7 +17,8 @@ namespace touchline::origin {
 enum class recovery : std::uint8_t { trust_disk, follow_survivor, empty };
 
 /// The member acts on it if it is waiting, or else when it next starts. Throws.
-/// False if etcd already runs there: the request would lie in wait for a later, different disk.
+/// False if etcd already runs there. Only `follow_survivor` is then kept, for the origin beside the member,
+/// which restarts it or withdraws the request. Any other would lie in wait for a later, different disk.
 bool request_recovery(const std::filesystem::path& data_dir, recovery wanted);
 
 /// Where such a request waits. An origin, too, looks for one in its own folder.
@@ -27,6 +28,11 @@ bool was_emptied_on_request(const std::filesystem::path& data_dir);
 
 /// A member runs on this folder, whether or not it has started etcd yet.
 bool is_in_use(const std::filesystem::path& data_dir);
+
+/// Kills the etcd that runs on this folder, if any, so that its supervisor starts the member again.
+void end_etcd(const std::filesystem::path& data_dir);
+
+std::filesystem::path log_folder(const std::filesystem::path& data_dir);
 
 /// What mark_started() was last given there, or 0.
 std::uint32_t keys_at_start(const std::filesystem::path& data_dir);
@@ -54,6 +60,7 @@ class member_disk {
   void mark_founding(std::uint64_t id) const;
   /// Just before etcd starts, with the cluster::fingerprint_of() the keys that it will load.
   void mark_started(std::uint32_t keys = 0) const;
+  void commit_log_as_voter() const { commit_as_voter(log_folder(folder_)); }
   /// Moves the log out of etcd's way. It is kept for good unless `working`, the others' log, continues it,
   /// and otherwise until the next one takes its place. A restore has no `working`.
   void set_log_aside(const std::optional<log_summary>& working) const;

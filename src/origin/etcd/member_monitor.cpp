@@ -4,6 +4,7 @@
 
 #include "origin/etcd/etcd_wire.h"
 #include "origin/etcd/member_disk.h"
+#include "util/log.h"
 
 namespace touchline::origin {
 namespace {
@@ -56,6 +57,37 @@ void member_monitor::ask_all() {
   for (const std::string& url : urls_) {
     ask(url);
   }
+  pass_on_recovery();
+}
+
+/// As after a restore, which a member that was cut off has missed.
+void member_monitor::end_own_member_unless_in(std::uint64_t working_etcd) const try {
+  if (const std::uint64_t own = etcd_cluster_id_in(log_folder(own_folder_)); own != 0 && own != working_etcd) {
+    log::warn("this machine's etcd member is ended, since the others have founded etcd anew");
+    end_etcd(own_folder_);
+  }
+} catch (const std::filesystem::filesystem_error& error) {
+  log::warn("the log of this machine's etcd member cannot be read", {{"cause", error.what()}});
+}
+
+void member_monitor::pass_on_recovery() {
+  const std::filesystem::path request = request_file(own_folder_, recovery::follow_survivor);
+  std::error_code ignored;
+  if (own_folder_.empty() || !std::filesystem::exists(request, ignored)) {
+    recovery_seen_ms_.reset();
+    return;
+  }
+  const millis seen_ms = recovery_seen_ms_.value_or(clock_.running_ms());
+  recovery_seen_ms_ = seen_ms;
+  for (std::size_t index = 0; index < urls_.size(); ++index) {
+    if (urls_[index] != learner_url_ && members_[index].answered_ms >= seen_ms) {
+      std::filesystem::remove(request, ignored);  // a working etcd overrules it
+      return;
+    }
+  }
+  if (clock_.running_ms() - seen_ms > timeout_ms) {
+    end_etcd(own_folder_);
+  }
 }
 
 /// The read is linearizable, so only a member that has caught up with a quorum answers it.
@@ -69,6 +101,9 @@ void member_monitor::ask(const std::string& url) {
                const auto listed = std::ranges::find(urls_, url);
                if (url == own_url_) {
                  own_keys_.Set(answered ? keys : 0);
+                 own_answers_ = answered && !learns;  // a learner goes on naming a leader that has gone
+               } else if (answered && !learns && !own_answers_ && !own_folder_.empty() && is_in_use(own_folder_)) {
+                 end_own_member_unless_in(etcd_cluster_id_of(response.body));
                }
                if (!answered || listed == urls_.end()) {
                  return;

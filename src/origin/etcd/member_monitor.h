@@ -1,5 +1,8 @@
 // Asks every etcd member for a read each second. An origin works through any member that answers, so nothing
 // else in it would notice that a single one has failed, and that the next fault will stop the video.
+//
+// A member decides how to start only before it becomes an etcd process (etcd_startup.h). So this also ends the
+// one on its own machine when that has to decide again.
 #pragma once
 
 #include <filesystem>
@@ -29,6 +32,8 @@ class member_monitor {
  private:
   void ask_all();
   void ask(const std::string& url);
+  void end_own_member_unless_in(std::uint64_t working_etcd) const;
+  void pass_on_recovery();
 
   util::scheduler& clock_;
   std::function<void()> on_own_answer_;
@@ -38,6 +43,8 @@ class member_monitor {
   std::string own_url_;
   std::string learner_url_;
   bool own_has_answered_ = false;
+  bool own_answers_ = true;
+  std::optional<millis> recovery_seen_ms_;
   std::filesystem::path own_folder_;  // empty if the etcd is not the cluster's own
   /// For `rotate etcd`, which a firewall may keep from the members.
   prometheus::Gauge& own_keys_ = util::gauge(

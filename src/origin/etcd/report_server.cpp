@@ -15,12 +15,12 @@ NLOHMANN_JSON_SERIALIZE_ENUM(member_phase, {{member_phase::silent, "unknown"},
 std::optional<member_report> parse_report(std::string_view text) {
   try {
     const util::json report = util::json::parse(text);
-    return member_report{report.at("name"),
-                         report.at("disk"),
-                         {report.at("term"), report.at("index")},
-                         report.at("founding_id"),
-                         false,
-                         report.value("restored", false)};
+    return member_report{.name = report.at("name"),
+                         .phase = report.at("disk"),
+                         .last = {report.at("term"), report.at("index")},
+                         .founding_id = report.at("founding_id"),
+                         .restored = report.value("restored", false),
+                         .compared = report.value("compared", std::set<std::string>())};
   } catch (const util::json::exception&) {
     return std::nullopt;
   }
@@ -55,7 +55,8 @@ void report_server::handle(const http::request& request, const http::response_ha
                               {"term", report_.last.term},
                               {"index", report_.last.index},
                               {"founding_id", report_.founding_id},
-                              {"restored", report_.restored}}));
+                              {"restored", report_.restored},
+{"compared", report_.compared}}));
 }
 
 }  // namespace touchline::origin

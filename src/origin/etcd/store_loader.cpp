@@ -2,6 +2,7 @@
 
 #include "cluster/features.h"
 #include "origin/etcd/checksum.h"
+#include "origin/etcd/store_fence.h"
 #include "origin/etcd/store_locator.h"
 #include "util/bytes.h"
 #include "util/files.h"
@@ -93,7 +94,7 @@ void store_loader::write_batch() {
 }
 
 void store_loader::on_founded(const std::string& store) {
-  if (store != cluster::store_text(owner_.store)) {
+  if (!store_guard(owner_).admits(store)) {
     problem_ =
         "The backup cannot be restored, since etcd holds another store of this cluster. Stop the origins, "
         "and delete its keys or set another prefix.";

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "origin/etcd/enrolment_turn.h"
+#include "origin/etcd/store_fence.h"
 #include "util/log.h"
 
 namespace touchline::origin {
@@ -67,7 +68,8 @@ void store_locator::on_answer(const outcome& result) {
   const std::string key = store_id_key(owner_);
   const std::vector<key_value>& stored = result.reads.at(0);
   const bool unclaimed_store = result.reads.at(1).empty() && !result.reads.at(2).empty();
-  if (cluster::store_id found = 0; !stored.empty() && absl::SimpleHexAtoi(stored.front().value, &found)) {
+  const std::string named = stored.empty() ? "" : stored.front().value;
+  if (cluster::store_id found = 0; absl::SimpleHexAtoi(named.substr(0, named.find(' ')), &found)) {
     looking_ = false;
     retry_.reset();
     problem_.clear();
@@ -76,6 +78,8 @@ void store_locator::on_answer(const outcome& result) {
     }
     if (found != owner_.store) {
       on_change_(found);
+    } else if (!store_guard(owner_).admits(named)) {
+      problem_ = "The cluster has been upgraded to a later release. Upgrade this origin.";
     }
   } else if (stored.empty() && unclaimed_store && owner_.predates_store_ids()) {
     run({.conditions = {{.key = key}, {.key = unnamed_owner_key}},

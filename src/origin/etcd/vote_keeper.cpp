@@ -10,6 +10,8 @@ namespace {
 using address = cluster::etcd_member_address;
 
 constexpr millis retry_ms = 1000;
+/// A recovery changes the votes with no change of the map.
+constexpr millis recheck_ms = 5000;
 
 bool has(const member_list& members, const listed_member& one) {
   return std::ranges::count(members, one.peer_url, &address::peer_url) > 0;
@@ -82,7 +84,7 @@ void vote_keeper::on_list(const std::string& url, const std::vector<listed_membe
   }
   const vote_changes changes = next_changes(wanted_, listed);
   if (changes.settled) {
-    next_try_.stop();
+    next_try_.once(recheck_ms, [this] { list(); });
   }
   const auto remove = [this, url, removed = changes.removed] {
     if (removed) {
