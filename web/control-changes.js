@@ -1,5 +1,6 @@
 // The control room's list of changes, newest first.
 import { clock, html } from "./control-dom.js";
+import { stateOf } from "./control-panels.js";
 
 /** @typedef {{key: string, name: string, state: string, text: string}} Condition */
 
@@ -14,12 +15,14 @@ const LASTING_STATES = ["down", "stalled"];
  */
 function conditionsOf({ sites, origins, etcd = [], matches }) {
   return [
-    ...sites.map(({ name, state, machines, machines_up: up, short_of: shortOf }) => ({
-      key: `site ${name}`,
-      name,
-      state,
-      text: `${state}, ${shortOf ? `short of ${shortOf}, ` : ""}${up} of ${machines} up`,
-    })),
+    ...sites
+      .map((site) => ({ ...site, state: stateOf(site) }))
+      .map(({ name, state, machines, machines_up: up, short_of: shortOf }) => ({
+        key: `site ${name}`,
+        name,
+        state,
+        text: `${state}, ${shortOf ? `short of ${shortOf}, ` : ""}${up} of ${machines} up`,
+      })),
     ...origins.map(({ name, state }) => ({ key: `origin ${name}`, name, state, text: state })),
     ...etcd.map(({ name, state }) => ({ key: `etcd ${name}`, name, state, text: state })),
     ...matches.map(({ name, state }) => ({ key: `match ${name}`, name, state, text: state })),

@@ -61,7 +61,8 @@
  * @property {Match[]} matches
  * @property {{match: string, shard: number | null, impressions: number}[]} lost
  */
-/** @typedef {{total: number, sponsors: Record<string, number>, complete_as_of: number, final?: boolean}} Totals */
+/** @typedef {{total: number, sponsors: Record<string, number>}} Counts */
+/** @typedef {Counts & {delivered?: Counts | null, complete_as_of: number, final?: boolean}} Totals */
 
 const TIMEOUT_MS = 5000;
 /** A node that has not answered by then may be frozen, so the next is asked as well. */

@@ -86,6 +86,10 @@ export function drawTiles(history) {
 /** @type {(attributes: Record<string, string>, cells: (Node | string)[]) => HTMLElement} */
 const row = (attributes, cells) => html("tr", attributes, ...cells.map((cell) => html("td", {}, cell)));
 
+/** @param {Site} site */
+export const stateOf = (site) =>
+  site.state === "draining" && !site.draining?.length ? "drained" : site.state;
+
 /**
  * Sites that want attention come first.
  * @param {Site[]} sites
@@ -96,8 +100,8 @@ export function drawSites(sites) {
     .map((site) =>
       row({ class: site.state }, [
         site.name,
-        site.state,
-        site.short_of ?? "",
+        stateOf(site),
+        site.short_of ?? (site.state === "full" && site.limit === site.capacity ? "capacity" : ""),
         `${site.machines_up} of ${site.machines}`,
         count(site.viewers),
         count(site.limit),
@@ -190,15 +194,28 @@ export function drawMatches(matches) {
   return lines.length > 0 ? lines : [html("li", {}, "None yet")];
 }
 
-/** @param {Record<string, number>} sponsors */
-export function drawSponsors(sponsors) {
-  const ranked = Object.entries(sponsors).sort((a, b) => b[1] - a[1]);
+/**
+ * @param {Record<string, number>} sponsors
+ * @param {Record<string, number>} delivered Segments that reached players which send no receipts.
+ */
+export function drawSponsors(sponsors, delivered = {}) {
+  const deliveries = new Map(Object.entries(delivered));
+  const counts = new Map([...deliveries.keys()].map((name) => [name, 0]));
+  for (const [name, impressions] of Object.entries(sponsors)) counts.set(name, impressions);
+  const ranked = [...counts].sort((a, b) => b[1] - a[1]);
   return ranked.map(([name, impressions]) => {
     const bar = svg("rect", {
       width: `${(100 * impressions) / (ranked[0][1] || 1)}%`,
       height: "100%",
       rx: 2,
     });
-    return row({ title: name }, [name, svg("svg", {}, bar), count(impressions)]);
+    const besides = deliveries.get(name);
+    const figures = html(
+      "span",
+      {},
+      count(impressions),
+      besides ? html("small", {}, ` and ${count(besides)} delivered`) : "",
+    );
+    return row({ title: name }, [html("div", { dir: "auto" }, name), svg("svg", {}, bar), figures]);
   });
 }

@@ -49,7 +49,7 @@ export class TotalsPanel {
     }
     byId("total").textContent = count(totals.total);
     byId("as-of").textContent = totals.final ? "final" : `complete as of ${clock(totals.complete_as_of)}`;
-    byId("sponsors").replaceChildren(...drawSponsors(totals.sponsors));
+    byId("sponsors").replaceChildren(...drawSponsors(totals.sponsors, totals.delivered?.sponsors));
   }
 
   #turnToPicked() {

@@ -3,7 +3,7 @@ import { ChangeLog } from "./control-changes.js";
 import { OperatorClient, WrongToken } from "./control-client.js";
 import { byId, clock, count } from "./control-dom.js";
 import { drawMap } from "./control-map.js";
-import { drawMachines, drawMatches, drawOrigins, drawSites, drawTiles } from "./control-panels.js";
+import { drawMachines, drawMatches, drawOrigins, drawSites, drawTiles, stateOf } from "./control-panels.js";
 import { TotalsPanel } from "./control-totals.js";
 
 /** @typedef {import("./control-client.js").Status} Status */
@@ -26,6 +26,7 @@ const TROUBLES = [
   "slow",
   "plain",
   "draining",
+  "drained",
   "unknown",
 ];
 const MAX_HEADLINE_NAMES = 2;
@@ -50,7 +51,12 @@ function showHeadline(state, text) {
 /** @param {Status} status */
 function summarise({ origins, etcd = [], matches, sites, network, lost, problems = [] }) {
   const troubles = TROUBLES.flatMap((state) =>
-    Object.entries({ origins, "etcd members": etcd, matches, sites }).flatMap(([kind, members]) => {
+    Object.entries({
+      origins,
+      "etcd members": etcd,
+      matches,
+      sites: sites.map((site) => ({ name: site.name, state: stateOf(site) })),
+    }).flatMap(([kind, members]) => {
       const names = members.flatMap((member) => (member.state === state ? [member.name] : []));
       const subject = names.length > MAX_HEADLINE_NAMES ? `${names.length} ${kind}` : names.join(", ");
       return names.length === 0 ? [] : [{ state, text: `${subject} ${state}` }];

@@ -58,12 +58,14 @@ sessions::lookup_callback answer_with(const http::response_handle& reply, std::o
 }  // namespace
 
 void serve_session(sessions::accounts& accounts, const model::match_info& match, session_id session,
-                   const http::response_handle& reply) {
+                   bool names_viewer, const http::response_handle& reply) {
   accounts.viewer_of(match.id(), session, [=, &accounts](const auto& viewer) {
     accounts.find_session(
         match.id(), sessions::member_layout::of(match), session,
-        answer_with(reply, viewer ? std::optional(with_viewer(json::object(), match.choices(), *viewer))
-                                  : std::nullopt));
+        answer_with(reply,
+                    viewer ? std::optional(with_viewer(json::object(), match.choices(),
+                                                       names_viewer ? *viewer : sessions::viewer_profile()))
+                           : std::nullopt));
   });
 }
 

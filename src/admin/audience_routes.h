@@ -8,7 +8,7 @@
 namespace touchline::admin {
 
 void serve_session(sessions::accounts& accounts, const model::match_info& match, session_id session,
-                   const http::response_handle& reply);
+                   bool names_viewer, const http::response_handle& reply);
 void serve_member(sessions::accounts& accounts, const model::match_info& match, member_id member,
                   const http::response_handle& reply);
 

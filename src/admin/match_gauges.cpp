@@ -13,7 +13,9 @@ void match_gauges::set(const match_figures& match, millis now_ms, bool totals_st
   plain_.set(named, match.audience.share_of(match.audience.plain));
   slow_.set(named, match.audience.share_of(match.audience.slow));
   stalls_.set(named, match.audience.stalls_per_s);
-  breaks_.set(named, match.newest ? match.newest->source_discontinuities() : 0);
+  breaks_.set(named, match.newest ? match.newest->source_discontinuities() -
+                                        std::min(match.twin_takeovers, match.newest->source_discontinuities())
+                                  : 0);
   silent_feeds_.set(named, static_cast<double>(match.silent_feeds(now_ms).size()));
   stale_.set(named, totals_stale ? 1 : 0);
   lost_.set(named, lost_impressions ? 1 : 0);

@@ -53,6 +53,7 @@ struct match_figures {
   std::optional<millis> totals_as_of_ms;
   bool totals_final = false;
   bool counts_deliveries = false;
+  std::uint32_t twin_takeovers = 0;
   std::vector<event_feed> event_feeds;
   audience_summary audience;
 

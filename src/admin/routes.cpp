@@ -241,7 +241,8 @@ void routes::catalogue(const http::request& request, const path_parts& path, htt
 std::optional<session_id> routes::operators_session(const http::request& request, const path_parts& path,
                                                     const http::response_handle& reply) const {
   const std::optional<session_id> session = parse_session(path[4]);
-  if (!authorise(request, reply, secrets_.operator_token, "operator")) {
+  if (request.verb == http::method::get ? !authorise_read(request, reply, secrets_)
+                                        : !authorise(request, reply, secrets_.operator_token, "operator")) {
     return std::nullopt;
   }
   if (!session || sessions::session_key::of(*session).is_reserved()) {
@@ -280,8 +281,9 @@ void routes::find_session(const http::request& request, const path_parts& path,
   if (const std::optional<session_id> session = operators_session(request, path, reply);
       session && may_look_up_viewers(reply)) {
     node_.with_match(path[2], freshness::since_request, reply,
-                     [this, reply, session](const model::match_info& match) {
-                       serve_session(accounts_, match, *session, reply);
+                     [this, reply, session, names_viewer = secrets_.operator_token.accepts(request.bearer())](
+                         const model::match_info& match) {
+                       serve_session(accounts_, match, *session, names_viewer, reply);
                      });
   }
 }

@@ -103,10 +103,11 @@ void forget_archives(origin::stored_keys& keys) {
 
 void settle_bucket(origin::stored_keys& keys, const cluster::cluster_map& before,
                    const cluster::cluster_map& after, bucket_claim claim) {
-  const bool takes_its_place = std::ranges::any_of(before.nodes(), [&](const cluster::node_entry& node) {
+  const auto stays = [&](const cluster::node_entry& node) {
     return node.role() == cluster::origin && node.state() != cluster::removed &&
-           std::ranges::count(after.nodes(), node.peer_address(), &cluster::node_entry::peer_address) > 0;
-  });
+           std::ranges::count(before.nodes(), node.peer_address(), &cluster::node_entry::peer_address) > 0;
+  };
+  const bool takes_its_place = claim == bucket_claim::same_disk && std::ranges::any_of(after.nodes(), stays);
   for (auto& [key, head] : heads_in(keys)) {
     if (model::has_archive(head.info()) || head.has_archive()) {
       head.set_shares_archive_folder(claim != bucket_claim::sole &&

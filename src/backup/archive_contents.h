@@ -25,8 +25,9 @@ archived_blobs archived_blobs_named_in(
 
 /// Changes the keys to say that nothing has been archived.
 void forget_archives(origin::stored_keys& keys);
-/// For a restore from `before` to `after`. If no origin keeps its address, the first cluster may be running
-/// still, so the keys are changed to say that the second must delete none of their video from the bucket.
+/// For a restore from `before` to `after`. Unless it is onto the first cluster's own disk, and an origin
+/// keeps its address, that cluster may be running still. The keys are then changed to say that the second
+/// must delete none of their video from the bucket.
 void settle_bucket(origin::stored_keys& keys, const cluster::cluster_map& before,
                    const cluster::cluster_map& after, bucket_claim claim);
 bool shares_bucket(const origin::stored_keys& keys);

@@ -16,8 +16,9 @@
 namespace touchline::backup {
 
 enum class missing_blobs : std::uint8_t { refuse, accept };
-/// `sole` is the operator's word that the cluster which made the backup is gone.
-enum class bucket_claim : std::uint8_t { none, sole };
+/// What shows that the cluster which made the backup is gone, from the weakest: this host was one of its own,
+/// or the operator says so.
+enum class bucket_claim : std::uint8_t { none, same_disk, sole };
 
 struct backup_folder {
   std::filesystem::path path;

@@ -28,9 +28,8 @@ whole_list opened(const std::optional<cluster::revocation_backup>& saved) {
 
 }  // namespace
 
-std::function<bool(member_id, match_id)> carry_erasures(
-    origin::stored_keys& keys, std::optional<cluster::revocation_backup>& later,
-    std::optional<cluster::revocation_backup> operators_list) {
+carried_erasures carry_erasures(origin::stored_keys& keys, std::optional<cluster::revocation_backup>& later,
+                                bool ran_here, std::optional<cluster::revocation_backup> operators_list) {
   whole_list then{map_in(keys)};
   for (const cluster::page_id id : then.map.revocation_pages()) {
     then.pages.add(share(keys.at(origin::page_key(id))));
@@ -52,7 +51,9 @@ std::function<bool(member_id, match_id)> carry_erasures(
     const cluster::member_standing loss = opened(list).of(all);
     return list && (!loss.revoked || loss.changed_ms == lost.changed_ms);
   };
-  const bool lifts = is_whole(later) || is_whole(operators_list);
+  // New hosts that were started before the restore have the list of an empty store.
+  const bool has_history = ran_here || opened(later).of(all).changed_ms != 0;
+  const bool lifts = (has_history && is_whole(later)) || is_whole(operators_list);
   if (operators_list) {
     (later ? *later : later.emplace()).merge(*std::move(operators_list));
   }
@@ -60,10 +61,13 @@ std::function<bool(member_id, match_id)> carry_erasures(
     later->merge({cluster::next_entry(then.map, then.pages, all, false, 0)});
   }
   whole_list now = opened(later);
-  return [then = std::move(then), now = std::move(now)](member_id member, match_id match) {
-    const auto is_later = [&](member_id key) { return now.of(key).changed_ms > then.of(key).changed_ms; };
-    return is_later(cluster::erasure_key(member)) || is_later(cluster::erasure_key(member, match));
-  };
+  return {[then = std::move(then), now = std::move(now)](member_id member, match_id match) {
+            const auto is_later = [&](member_id key) {
+              return now.of(key).changed_ms > then.of(key).changed_ms;
+            };
+            return is_later(cluster::erasure_key(member)) || is_later(cluster::erasure_key(member, match));
+          },
+          lifts};
 }
 
 }  // namespace touchline::backup

@@ -6,10 +6,14 @@
 
 namespace touchline::backup {
 
+struct carried_erasures {
+  std::function<bool(member_id, match_id)> erased_since;  // the backup
+  bool has_list = false;                                  // that goes back to the backup
+};
+
 /// Erases `cluster::everybody` in the map of `keys`, and lifts that in `later`, which is this host's list.
-/// `operators_list` is added to it. The result says whom that list has erased since the backup.
-std::function<bool(member_id, match_id)> carry_erasures(
-    origin::stored_keys& keys, std::optional<cluster::revocation_backup>& later,
-    std::optional<cluster::revocation_backup> operators_list = {});
+/// `operators_list` is added to it. `ran_here` says that this host has data of the store that was backed up.
+carried_erasures carry_erasures(origin::stored_keys& keys, std::optional<cluster::revocation_backup>& later,
+                                bool ran_here, std::optional<cluster::revocation_backup> operators_list = {});
 
 }  // namespace touchline::backup

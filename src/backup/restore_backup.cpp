@@ -40,6 +40,12 @@ struct store_contents {
   std::set<std::string> blobs;
   std::function<bool(member_id, match_id)> erased_since;
   std::set<std::string> edges;  // whose ledgers are intact
+
+  /// Differs between two restores of one backup that write different data.
+  [[nodiscard]] std::string digest() const {
+    return util::to_hex(util::sha256(fmt::format("{} {} {} {}", fmt::join(blobs, ","), fmt::join(edges, ","),
+                                                 shares_bucket(keys), keys.at(origin::map_key))));
+  }
 };
 
 void require_stopped(const cluster::node_settings& node) {
@@ -101,9 +107,9 @@ store_contents read_store(const backup_folder& from, const cluster::cluster_map&
   cluster::cluster_map map = map_in(store.keys);
   require_same_nodes(map, roster);
   cluster::readdress(map, roster);
-  settle_bucket(store.keys, map_in(store.keys), map, claim);
   drop_missing_pages(map, store.keys, policy);
   take_origins(map, roster);
+  settle_bucket(store.keys, map_in(store.keys), map, claim);
   cluster::await_revocations(map);
   map.set_feature_floor(cluster::keyless_features);  // as in any new store
   store.keys[origin::map_key] = map.SerializeAsString();
@@ -167,7 +173,20 @@ void write_data(const backup_folder& from, const store_contents& store, const cl
     ledger.set_owner(owner.label());
     sessions::forget_members(ledger, next_segments_in(store.keys), store.erased_since);
   }
-  util::write_file(to / unstarted_mark, "");
+  util::write_file(to / unstarted_mark, store.digest());
+}
+
+/// False if an earlier run has written the same. Throws if this attempt has been used otherwise.
+bool needs_data(const cluster::node_settings& node, const cluster::data_owner& owner,
+                const store_contents& store, std::uint32_t attempt) {
+  const std::optional<fs::path> place = cluster::place_of(node.data_dir, owner);
+  const bool has_run = place && !fs::exists(*place / unstarted_mark);
+  if (has_run || (place && util::read_file(*place / unstarted_mark) != store.digest())) {
+    throw std::runtime_error(
+        fmt::format("{} has {} from this backup before; add --attempt {} on every host", node.name,
+                    has_run ? "run" : "been restored, with other files or settings,", attempt + 1));
+  }
+  return !place;
 }
 
 /// Only renames files, and makes empty ones.
@@ -189,11 +208,13 @@ bool restore_backup(const fs::path& folder, const std::vector<cluster::node_sett
                     std::optional<cluster::revocation_backup> operators_list, bucket_claim claim) {
   const backup_folder from{folder};
   ctl::progress shown;
-  cluster::data_owner owner = from.verify(policy);
+  const cluster::data_owner original = from.verify(policy);
+  cluster::data_owner owner = original;
   owner.store = util::stable_hash(owner.store, attempt);
   std::vector<const cluster::node_settings*> unwritten;
   std::list<util::file_lock> locks;
   std::optional<cluster::revocation_backup> later;
+  bool ran_here = false;  // the store that was backed up
   for (const cluster::node_settings& node : nodes) {
     if (node.owner.cluster_id != owner.cluster_id) {
       throw std::runtime_error(
@@ -209,15 +230,14 @@ bool restore_backup(const fs::path& folder, const std::vector<cluster::node_sett
     if (auto saved = cluster::revocations_in(node.data_dir, owner.cluster_id)) {
       (later ? *later : later.emplace()).merge(*std::move(saved));
     }
-    if (const std::optional<fs::path> place = cluster::place_of(node.data_dir, owner); !place) {
-      unwritten.push_back(&node);
-    } else if (!fs::exists(*place / unstarted_mark)) {
-      throw std::runtime_error(fmt::format(
-          "{} has run from this backup before; add --attempt {} on every host", node.name, attempt + 1));
-    }
+    ran_here |= cluster::place_of(node.data_dir, original).has_value();
+    unwritten.push_back(&node);
   }
-  store_contents store = read_store(from, nodes.front().roster, policy, claim);
-  store.erased_since = carry_erasures(store.keys, later, std::move(operators_list));
+  store_contents store = read_store(from, nodes.front().roster, policy,
+                                    std::max(claim, ran_here ? bucket_claim::same_disk : bucket_claim::none));
+  auto [erased_since, has_list] = carry_erasures(store.keys, later, ran_here, std::move(operators_list));
+  store.erased_since = std::move(erased_since);
+  std::erase_if(unwritten, [&](const auto* node) { return !needs_data(*node, owner, store, attempt); });
   if (!nodes.front().archive.url.empty() && shares_bucket(store.keys)) {
     log::warn(
         "the cluster that made this backup may still be running, so this one will delete none of those "
@@ -235,7 +255,7 @@ bool restore_backup(const fs::path& folder, const std::vector<cluster::node_sett
       cluster::write_revocations(node.data_dir / cluster::revocations_file, *later);
     }
   }
-  return later.has_value();
+  return has_list;
 }
 
 void note_start(const fs::path& data_dir) {

@@ -19,7 +19,7 @@ namespace touchline::backup {
 /// before. So a restore that fails can be repeated.
 ///
 /// Later revocations are taken from the nodes' data folders and from `operators_list`. False if none of those
-/// had a list.
+/// had a list that goes back to the backup.
 bool restore_backup(const std::filesystem::path& folder, const std::vector<cluster::node_settings>& nodes,
                     std::uint32_t attempt, missing_blobs policy,
                     std::optional<cluster::revocation_backup> operators_list, bucket_claim claim);

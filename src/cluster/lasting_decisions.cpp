@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "io/socket.h"
 #include "util/bytes.h"
 
 namespace touchline::cluster {
@@ -28,7 +29,8 @@ bool is_erased(const map_view& view, member_id member, match_id match, const ses
 }
 
 member_id removal_key(const node_entry& edge) {
-  return util::stable_hash(fmt::format("removed {} at {}", edge.name(), edge.peer_address()));
+  return util::stable_hash(
+      fmt::format("removed {} at {}", edge.name(), io::split_endpoint(edge.peer_address()).host));
 }
 
 }  // namespace touchline::cluster

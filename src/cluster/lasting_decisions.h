@@ -21,7 +21,7 @@ member_id earlier_loss_key();
 /// An erasure covers the sessions that joined before the map had it. The member may join again.
 bool is_erased(const map_view& view, member_id member, match_id match, const session_id& session);
 
-/// It covers the edge's address, so the name is free on a host that the operator gives it anew.
+/// It covers the edge's host, so the name is free on a host that the operator gives it anew.
 member_id removal_key(const node_entry& edge);
 
 }  // namespace touchline::cluster

@@ -46,6 +46,7 @@ void revocation_pages::add(shared_bytes bytes) {
       known = given;
     }
     newest_ms_ = std::max(newest_ms_, given.changed_ms);
+    newest_epoch_ = std::max(newest_epoch_, entry.epoch());
   }
 }
 

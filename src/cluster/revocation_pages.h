@@ -54,11 +54,13 @@ class revocation_pages {
 
   [[nodiscard]] std::optional<member_standing> standing_of(std::uint64_t member) const;
   [[nodiscard]] millis newest_ms() const { return newest_ms_; }
+  [[nodiscard]] std::uint64_t newest_epoch() const { return newest_epoch_; }
 
  private:
   page_map held_;
   absl::flat_hash_map<std::uint64_t, member_standing> standings_;
   millis newest_ms_ = 0;
+  std::uint64_t newest_epoch_ = 0;
 };
 
 }  // namespace touchline::cluster

@@ -224,6 +224,10 @@ void saved_revocations::hear(node_id from, const revocation_list& entries,
 }
 
 bool saved_revocations::restore_into(cluster_map& next, millis now_ms) {
+  // A page keeps the epochs of the store that made it. Sessions and requests from now on must come after
+  // those.
+  const bool skipped = next.epoch() < view_.pages().newest_epoch();
+  next.set_epoch(std::max(next.epoch(), view_.pages().newest_epoch()));
   const bool merged =
       !merge_revocations(*next.mutable_revocations(), missing_from(next, view_.pages(), known_), next.epoch())
            .empty();
@@ -233,7 +237,7 @@ bool saved_revocations::restore_into(cluster_map& next, millis now_ms) {
       merged || gained_pages || !some_shard_has_started(next)) {
     progress_ms_ = now_ms;
   }
-  return stop_awaiting(next, now_ms) || merged;
+  return stop_awaiting(next, now_ms) || merged || skipped;
 }
 
 bool saved_revocations::stop_awaiting(cluster_map& next, millis now_ms) {

@@ -356,6 +356,14 @@ void maintenance::await_all_in_service() {
   await_service(expected);
 }
 
+void maintenance::await_added(name_list edges) {
+  await_health(edges);
+  for (const std::string& drained : machines_in_state("draining")) {
+    std::erase(edges, drained);
+  }
+  await_service(edges);
+}
+
 void maintenance::await_health(const name_list& machines) {
   const std::uint32_t generation = ask("GET", "/v1/status").at("network").value("keys_generation", 0U);
   for (const util::json& entry : entries(machines)) {

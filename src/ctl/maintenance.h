@@ -67,6 +67,8 @@ class maintenance {
   void await_whole_shards();
   /// Waits as undrain() does, for every edge that has been neither drained nor removed. It changes nothing.
   void await_all_in_service();
+  /// The same for these new edges. One in a drained site need only be healthy.
+  void await_added(name_list edges);
 
  private:
   /// It persists, once the cluster has been seen to run.

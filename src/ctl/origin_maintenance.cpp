@@ -52,6 +52,7 @@ void maintenance::await_origins(const name_list& names) {
 
 void maintenance::await_copies(const std::function<name_list()>& awaited) {
   await([&] {
+    file_.operator_token = present_token(file_);
     const name_list behind = lacking_archive(file_, awaited());
     return behind.empty() ? "" : fmt::format("{} does not yet have a copy of all the video", behind.front());
   });

@@ -45,7 +45,7 @@ int run(const add_options& options) {
     running.await_origins(awaits_all ? running.origins_in_state("active") : origins);
   }
   if (!options.no_wait && (awaits_all || !edges.empty())) {
-    awaits_all ? running.await_all_in_service() : running.undrain(edges);
+    awaits_all ? running.await_all_in_service() : running.await_added(edges);
   }
   if (!moved.empty()) {
     fmt::print("At a new address: {}\n", fmt::join(moved, ", "));
@@ -53,6 +53,9 @@ int run(const add_options& options) {
   if (added.empty()) {
     fmt::print("The cluster already has every node of {}. 'touchline init --add' appends more.\n", path);
   } else if (!options.no_wait) {
+    for (const std::string& drained : running.machines_in_state("draining")) {
+      std::ranges::replace(added, drained, drained + " (once you undrain it)");
+    }
     fmt::print("In service: {}\n{}", fmt::join(added, ", "),
                origins.empty()
                    ? ""

@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <set>
 
+#include "util/json_fault.h"
+
 namespace touchline::model {
 namespace {
 
@@ -41,6 +43,9 @@ bool admits(const territories& rule, country_code country) {
 std::variant<territories, std::string> parse_territories(std::string_view body) {
   constexpr std::size_t max_shown_bytes = 40;
   util::json object = util::parse_json(body).value_or(nullptr);
+  if (!object.is_object()) {
+    return "the territories must be a JSON object, but " + util::why_not_an_object(body);
+  }
   const bool admits_unknown = object.contains("unknown") && object["unknown"] == "allow";
   if (object.contains("unknown")) {
     if ((!admits_unknown && object["unknown"] != "deny") || !object.contains("deny")) {
@@ -48,7 +53,7 @@ std::variant<territories, std::string> parse_territories(std::string_view body) 
     }
     object.erase("unknown");
   }
-  if (!object.is_object() || object.size() != 1 || !object.front().is_array() ||
+  if (object.size() != 1 || !object.front().is_array() ||
       !(object.contains("allow") || object.contains("deny"))) {
     return R"(Send one list of countries: {"allow": ["GB", "IE"]}, or {"deny": ["US"]}.)";
   }

@@ -226,6 +226,7 @@ class node {
                          .totals_as_of_ms = totals ? std::optional(totals->complete_as_of_ms) : std::nullopt,
                          .totals_final = totals && totals->is_final,
                          .counts_deliveries = model::counts_deliveries(head.info.choices())});
+      figures.back().twin_takeovers = match.video().twin_takeovers();
       for (const overlay::event_source& each : match.events().sources()) {
         figures.back().event_feeds.push_back(
             {each.name(), each.batches(), each.first_heard_ms(), each.last_heard_ms()});

@@ -11,10 +11,11 @@ namespace {
 /// The map once the origins have taken in the hosts' list, ten epochs after the backup.
 cluster::cluster_map restored(const cluster::cluster_map& saved,
                               std::optional<cluster::revocation_backup> list,
-                              std::optional<cluster::revocation_backup> operators_list = {}) {
+                              std::optional<cluster::revocation_backup> operators_list = {},
+                              bool ran_here = true) {
   origin::stored_keys keys;
   keys[origin::map_key] = cluster::stored_form(saved);
-  carry_erasures(keys, list, std::move(operators_list));
+  carry_erasures(keys, list, ran_here, std::move(operators_list));
   cluster::cluster_map map = map_in(keys);
   if (list) {
     cluster::merge_revocations(*map.mutable_revocations(), list->entries, map.epoch() + 1);
@@ -55,6 +56,32 @@ TEST(later_erasures, a_list_that_began_after_the_backup_brings_back_no_member) {
   const cluster::cluster_map saved = restored_with_no_list();
   const cluster::revocation_backup list{restored(saved, std::nullopt).revocations()};
   EXPECT_FALSE(names_its_member(restored(saved, list), 15));
+}
+
+TEST(later_erasures, the_list_of_an_empty_store_brings_back_no_member) {
+  const cluster::cluster_map saved = restored_with_no_list();
+  EXPECT_TRUE(names_its_member(restored(saved, cluster::revocation_backup()), 15));
+  EXPECT_FALSE(names_its_member(restored(saved, cluster::revocation_backup(), {}, false), 15));
+}
+
+TEST(later_erasures, one_that_comes_back_in_a_page_spares_the_members_new_sessions) {
+  cluster::cluster_map lost;
+  cluster::merge_revocations(*lost.mutable_revocations(),
+                             cluster::next_entry({}, {}, cluster::erasure_key(7), true, 5), 500);
+  const std::string page = cluster::next_page_of(lost);
+  cluster::cluster_map map;
+  map.add_nodes()->set_role(cluster::origin);
+  map.set_epoch(10);
+  cluster::map_view view(0, map);
+  cluster::saved_revocations saved(view, {.loaded = {.pages = {{cluster::id_of_page(page), share(page)}}}});
+  map.set_epoch(11);
+  EXPECT_TRUE(saved.restore_into(map, 0));
+  view.adopt(map);
+  session_id session{};
+  session.join_epoch = 9;
+  EXPECT_TRUE(cluster::is_erased(view, 7, 1, session));
+  session.join_epoch = map.epoch();
+  EXPECT_FALSE(cluster::is_erased(view, 7, 1, session));
 }
 
 }  // namespace

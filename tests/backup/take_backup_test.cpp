@@ -212,10 +212,18 @@ TEST_F(ScriptedBackup, ACopyOnOtherHostsSharesTheBucketUntilItTakesIt) {
   map.mutable_nodes(0)->set_role(cluster::origin);
   cluster::cluster_map moved = map;
   moved.mutable_nodes(0)->set_peer_address("elsewhere:7000");
-  settle_bucket(keys, map, map, bucket_claim::none);
-  EXPECT_FALSE(shares_bucket(keys));
-  settle_bucket(keys, map, moved, bucket_claim::none);
-  settle_bucket(keys, moved, moved, bucket_claim::none);
+  cluster::cluster_map replaced = map;
+  replaced.mutable_nodes(0)->set_state(cluster::removed);
+  const auto shares = [&](const cluster::cluster_map& after, bucket_claim claim) {
+    origin::stored_keys copy = keys;
+    settle_bucket(copy, map, after, claim);
+    return shares_bucket(copy);
+  };
+  EXPECT_FALSE(shares(map, bucket_claim::same_disk));
+  EXPECT_TRUE(shares(map, bucket_claim::none)) << "the same addresses, in another network";
+  EXPECT_TRUE(shares(replaced, bucket_claim::same_disk));
+  settle_bucket(keys, map, moved, bucket_claim::same_disk);
+  settle_bucket(keys, moved, moved, bucket_claim::same_disk);
   EXPECT_TRUE(shares_bucket(keys));
   settle_bucket(keys, map, moved, bucket_claim::sole);
   EXPECT_FALSE(shares_bucket(keys));

@@ -168,11 +168,13 @@ TEST_F(etcd_recovery, half_of_the_voters_go_on_when_asked_but_a_quorum_is_left_a
 
   const std::string absent = fmt::format("https://{}:1", cluster.file().node("etcd0").host);
   ASSERT_FALSE(call_etcd(cluster.url("etcd1"), "/v3/cluster/member/add",
-                         {{"peerURLs", util::json::array({absent})}}, etcd_client()).is_null());
+                         {{"peerURLs", util::json::array({absent})}}, etcd_client())
+                   .is_null());
   EXPECT_EQ(put(1, "second"), 201);
   kill({"etcd0", "origin0"});
   std::ranges::for_each(std::array{"etcd1", "etcd2"}, follow_survivor);
-  ASSERT_TRUE(eventually([&] { return !origin::is_in_use(disk("etcd1")) && !origin::is_in_use(disk("etcd2")); }));
+  ASSERT_TRUE(
+      eventually([&] { return !origin::is_in_use(disk("etcd1")) && !origin::is_in_use(disk("etcd2")); }));
   kill({"etcd1", "etcd2"});
   start({"etcd1", "etcd2"});
   await_members({"etcd1", "etcd2"});

@@ -183,7 +183,8 @@ TEST_F(three_regions, writes_that_only_the_standby_still_has_are_recovered) {
   };
   ASSERT_NO_FATAL_FAILURE(supervise()) << "to show its log";
   ASSERT_NO_FATAL_FAILURE(supervise()) << "to give up its vote, once the others have joined it";
-  EXPECT_THAT(cluster.ask_origins("GET", "/v1/matches", cluster.file().operator_token).body, HasSubstr("confirmed"));
+  EXPECT_THAT(cluster.ask_origins("GET", "/v1/matches", cluster.file().operator_token).body,
+              HasSubstr("confirmed"));
   EXPECT_TRUE(match.play(1));
 }
 

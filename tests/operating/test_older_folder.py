@@ -1,5 +1,6 @@
 """Commands that are run from an older copy of the cluster's folder."""
 import shutil
+import subprocess
 from pathlib import Path
 
 from takeover.processes import start
@@ -16,9 +17,8 @@ class OlderFolder(OnACluster):
             self.command("init", "--dir", folder, "--add", "--shared-hosts", "--site", f"s0={host}")
 
         append_edge(newest, "127.0.0.2")
-        start(
-            self.rig, [str(PROGRAM), "node", "--settings", str(newest / "touchline.toml"), "--name", "s0-m1"]
-        )
+        node = [str(PROGRAM), "node", "--settings", str(newest / "touchline.toml"), "--name", "s0-m1"]
+        edge = start(self.rig, node)
         self.command("add")
         append_edge(older, "127.0.0.3")
         self.assertIn("would move s0-m1", self.command("add", "--cluster", older, "--no-wait", status=2))
@@ -26,3 +26,9 @@ class OlderFolder(OnACluster):
         for step in "start", "switch":
             self.command("rotate", "member_secret", step)
         self.assertIn("newer keys", self.command("rotate", "--cluster", older, "mesh_key", "start", status=2))
+
+        edge.kill()
+        edge.wait()
+        shutil.copy(older / "keys/secrets.json", newest / "keys")
+        refused = subprocess.run(node, capture_output=True, text=True, timeout=20)
+        self.assertIn("older than the keys that this node has had", refused.stderr)

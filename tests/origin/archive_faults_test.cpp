@@ -97,6 +97,18 @@ TEST(ArchiveFaults, HealthIsLeaveToWipeTheNextOrigin) {
   EXPECT_EQ(rig.pages(0, 224), "WWWWWWW");
 }
 
+TEST(ArchiveFaults, AWipedOriginIsNotHealthyWhileItsDiskRefusesThePages) {
+  archived_origins rig;
+  rig.publish(230);
+  rig.stop(0, true);
+  rig.full.at(0) = true;
+  rig.restart(0);
+  rig.world.run_for(20'000);
+  EXPECT_FALSE(rig.archives.at(0)->has_caught_up());
+  rig.full.at(0) = false;
+  EXPECT_TRUE(rig.becomes_healthy(0));
+}
+
 TEST(ArchiveFaults, AnOriginOnAThinLinkIsHealthyOnlyWithEverySegment) {
   three_origins rig;
   const auto video = [](int number) { return std::string(1'500'000, static_cast<char>('a' + number)); };

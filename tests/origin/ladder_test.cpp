@@ -768,16 +768,17 @@ TEST_F(Twins, KnownIssueOnesPictureIsNotPutWithTheOthersSound) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tracks.at(1), names('E', 0, 9)), "");
 }
 
-TEST_F(Twins, KnownIssueATakeoverCountsInTheMatchsGaugeOfDiscontinuities) {
+TEST_F(Twins, ATakeoverDoesNotCountInTheMatchsGaugeOfDiscontinuities) {
   encode(twin("LE", 0), 10);
   encode(twin("LE", 100), 16);
   play_unbroken();
   admin::match_gauges gauges;
-  gauges.set({.name = "final", .newest = std::make_shared<model::seal>(rig.seal(0, 7))}, 0, false, false);
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_THAT(util::metrics_text(), ::testing::Not(::testing::HasSubstr(
-                                            R"(touchline_match_source_discontinuities{match="final"} 1)"))),
-      "");
+  gauges.set({.name = "final",
+              .newest = std::make_shared<model::seal>(rig.seal(0, 7)),
+              .twin_takeovers = rig.feed(0).matches().begin()->second.video().twin_takeovers()},
+             0, false, false);
+  EXPECT_THAT(util::metrics_text(),
+              ::testing::HasSubstr(R"(touchline_match_source_discontinuities{match="final"} 0)"));
 }
 
 TEST_F(Twins, GiveFillerIfTheOtherHasStoppedOrLacksATrack) {

@@ -43,6 +43,9 @@ struct fake_etcd_data {
       const auto found = keys.find(condition.key);
       result.held &= (found == keys.end() ? 0 : found->second.modified) == condition.modified;
     }
+    if (work.guard) {
+      result.held &= keys.contains(work.guard->key) && work.guard->admits(keys.at(work.guard->key).value);
+    }
     writes += work.puts.empty() ? 0 : 1;
     if (result.held && !(work.puts.empty() && work.erases.empty())) {
       at = next;

@@ -40,13 +40,15 @@ std::vector<std::vector<dimension>> divisions_of(const report_options& options) 
 
 /// The video is gone by the time that the bill is final, so a frame is kept beside the page for later runs.
 reporting::proof_frame find_proof(const ctl::cluster_file& cluster, const report_options& options,
-                                  const std::string& stem) {
+                                  const std::string& stem, const std::string& match_id) {
   const fs::path picture = stem + ".frame.jpg";
   const fs::path caption = stem + ".frame.txt";
+  const fs::path owner = stem + ".frame.match";  // a later match can have the same name
   reporting::proof_frame proof;
   if (!options.frame.empty()) {
     proof = reporting::frame_of_file(options.frame);
-  } else if (fs::exists(picture) && fs::exists(caption)) {
+  } else if (fs::exists(picture) && fs::exists(caption) &&
+             (!fs::exists(owner) || util::read_file(owner) == match_id)) {
     return {util::read_file(picture), util::read_file(caption)};
   } else {
     try {
@@ -58,6 +60,7 @@ reporting::proof_frame find_proof(const ctl::cluster_file& cluster, const report
   }
   util::write_file(picture, proof.jpeg);
   util::write_file(caption, proof.caption);
+  util::write_file(owner, match_id);
   return proof;
 }
 
@@ -72,6 +75,15 @@ std::string csv_of(ctl::table table, const reporting::sponsor_report& report) {
       .to_csv();
 }
 
+/// A file's name has at most 255 bytes, and write_file() lengthens it for a moment.
+std::string file_stem(const report_options& options) {
+  constexpr std::size_t max_bytes = 200;
+  const std::string whole = options.match + "-" + util::percent_encoded(options.sponsor);
+  return whole.size() <= max_bytes
+             ? whole
+             : fmt::format("{}-{:016x}", whole.substr(0, max_bytes), util::stable_hash(options.sponsor));
+}
+
 int run(const report_options& options) {
   const ctl::cluster_file cluster = ctl::read_cluster_file(options.cluster);
   const reporting::sponsor_report report =
@@ -81,9 +93,10 @@ int run(const report_options& options) {
                                            : table.to_text() + "\n" + reporting::standing_of(report) + "\n");
   if (!options.out.empty()) {
     fs::create_directories(options.out);
-    const std::string stem = options.out / (options.match + "-" + util::percent_encoded(options.sponsor));
+    const std::string stem = options.out / file_stem(options);
     util::write_file(stem + ".csv", csv_of(table, report));
-    util::write_file(stem + ".html", reporting::sponsor_page(report, find_proof(cluster, options, stem)));
+    util::write_file(stem + ".html", reporting::sponsor_page(report, find_proof(cluster, options, stem,
+                                                                                std::to_string(report.id))));
     fmt::print(stderr, "Wrote {0}.csv and {0}.html.\n", stem);
   }
   return 0;

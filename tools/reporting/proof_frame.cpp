@@ -117,7 +117,7 @@ proof_frame frame_from(const proof_session& session, const std::string& sponsor)
       throw std::runtime_error("only a DRM system can decrypt its video");
     }
     return {first_frame(video.path(), key),
-            fmt::format("Segment {}, of {:%F %T} UTC, as an edge sent it to a viewer of this sponsor.{}",
+            fmt::format("Segment {}, of {:%F %T} UTC, as an edge makes it for viewers of this sponsor.{}",
                         number, fmt::gmtime(descriptor.at("time").get<std::time_t>() / 1000),
                         descriptor.contains("compositor") ? ""
                                                           : " The segment's metadata names the sponsor, and "

@@ -66,9 +66,11 @@ sponsor_report read_report(const ctl::cluster_file& origins, const std::string& 
   if (billed + billed_delivered == 0) {
     require_sponsor(get("/sponsors").at("sponsors"), match, sponsor);
   }
+  const json periods = get("/periods");
   sponsor_report report{.match = match,
+                        .id = periods.value("match_id", match_id{0}),
                         .sponsor = sponsor,
-                        .audience = audience_tally(spans_in(get("/periods"))),
+                        .audience = audience_tally(spans_in(periods)),
                         .complete_as_of_ms = totals.at("complete_as_of"),
                         .is_final = totals.at("final"),
                         .counts_deliveries = get("").value("compositor", "") == "pixels"};

@@ -3,6 +3,7 @@
 
 #include "ctl/cluster_file.h"
 #include "ctl/table.h"
+#include "model/types.h"
 #include "reporting/audience_tally.h"
 
 namespace touchline::reporting {
@@ -14,6 +15,7 @@ struct stretch {
 
 struct sponsor_report {
   std::string match;
+  match_id id = 0;  // origins up to 0.6.0 do not give it
   std::string sponsor;
   audience_tally audience;
   std::vector<stretch> stretches;

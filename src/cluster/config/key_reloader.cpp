@@ -1,6 +1,7 @@
 #include "cluster/config/key_reloader.h"
 
 #include <algorithm>
+#include <fstream>
 #include <utility>
 
 #include "cluster/config/secrets_file.h"
@@ -13,6 +14,26 @@ namespace touchline::cluster {
 namespace {
 
 constexpr millis check_period_ms = 1000;
+
+/// Older keys would bring retired secrets back. No other node can object if they all get those.
+void require_no_older(const std::filesystem::path& data_dir, std::uint32_t generation) {
+  const std::filesystem::path record = data_dir / "keys-generation";
+  std::uint32_t newest = 0;
+  std::ifstream(record) >> newest;
+  if (generation < newest) {
+    throw std::runtime_error(fmt::format(
+        "secrets.json is older than the keys that this node has had. Copy them from the newest copy of the "
+        "cluster's folder. If that is lost, delete {}, and rotate every secret that has been retired since",
+        record.string()));
+  }
+  try {
+    if (generation > newest) {
+      util::write_file(record, std::to_string(generation));
+    }
+  } catch (const std::system_error& error) {  // a full disk must not hold up a rotation
+    log::warn("the generation of the keys could not be saved", {{"cause", error.what()}});
+  }
+}
 
 }  // namespace
 
@@ -48,7 +69,9 @@ void key_reloader::reload_if_changed() {
   if (file.cluster_id() != settings_.owner.cluster_id) {
     throw std::runtime_error("secrets.json now belongs to another cluster; put this cluster's back");
   }
-  settings_.secrets = file.for_node(settings_.self);
+  keys loaded = file.for_node(settings_.self);
+  require_no_older(settings_.data_dir, loaded.generation);
+  settings_.secrets = std::move(loaded);
   unbound_keys_ = settings_.secrets.session_keys;
   bind_session_keys();
   loaded_digest_ = std::move(digest);

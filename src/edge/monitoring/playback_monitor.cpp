@@ -79,9 +79,12 @@ void playback_monitor::requested(const session_request& request, const viewer_sl
   history& of = history_of(viewer);
   const cmcd said = cmcd_of(request.http);
   of.last_ms = clock_.now_ms();
-  of.starting |= of.visit_ms < 0 && said.starting && !viewer.place.displaced;
+  // A load balancer sends a session to any edge, so there it means nothing that no place was reserved.
+  const bool failed_over =
+      viewer.place.displaced && (!viewer.by_shared_url || request.http.parameter("from"));
+  of.starting |= of.visit_ms < 0 && said.starting && !failed_over;
   if (std::exchange(of.visit_ms, viewer.place.since_ms) != viewer.place.since_ms) {
-    note(of, viewer.place.displaced ? event_kind::failed_over : event_kind::arrived, viewer.came_from);
+    note(of, failed_over ? event_kind::failed_over : event_kind::arrived, viewer.came_from);
   }
   if (said.present) {
     take_report(of, said);

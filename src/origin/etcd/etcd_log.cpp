@@ -53,7 +53,8 @@ void apply(const wal::record& record, log_end& end) {
   if (wal::snapshot saved; record.type() == wal::record::snapshot && saved.ParseFromString(record.data())) {
     summary.last = std::max(summary.last, {saved.term(), saved.index()});
   }
-  if (wal::hard_state state; record.type() == wal::record::hard_state && state.ParseFromString(record.data())) {
+  if (wal::hard_state state;
+      record.type() == wal::record::hard_state && state.ParseFromString(record.data())) {
     end.term = state.term();
   }
 }

@@ -127,8 +127,9 @@ bootstrap await_safe_start(const cluster::node_settings& settings, etcd_membersh
     const startup_step step = next_step(self, others, (steady::now() - began) / 1ms);
     saw_all_unused |= self.phase == member_phase::unused && step == startup_step::agree_to_found;
     const std::optional<recovery> wanted = disk.take_recovery();  // a working etcd overrules it
-    compares_logs = step != startup_step::rejoin &&
-                    (compares_logs || (wanted == recovery::follow_survivor && !may_vote_for_survivor(self, others)));
+    compares_logs =
+        step != startup_step::rejoin &&
+        (compares_logs || (wanted == recovery::follow_survivor && !may_vote_for_survivor(self, others)));
     compares_logs ? compared.merge(log_holders(self, others)) : compared.clear();
     std::optional<bootstrap> start;
     std::string objection;

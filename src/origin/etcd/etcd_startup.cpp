@@ -45,9 +45,8 @@ bool is_newer(const member_report& one, const member_report& other) {
 }
 
 bool doubtful_may_start(const member_report& self, const reports& others) {
-  const std::size_t newer = std::ranges::count_if(others, [&](const member_report& other) {
-    return other.phase == doubtful && is_newer(other, self);
-  });
+  const std::size_t newer = std::ranges::count_if(
+      others, [&](const member_report& other) { return other.phase == doubtful && is_newer(other, self); });
   return shows_enough_logs(others) && count(others, {running, intact}) + newer < quorum_with(others);
 }
 
@@ -122,7 +121,8 @@ bool may_start_alone(const member_report& self, const reports& others) {
 std::string why_not_compared(const member_report& self, const reports& others) {
   if (const std::vector<std::string> names = yet_to_show(self, others); !names.empty()) {
     return fmt::format(
-        "The newest log will be followed. To show theirs, run 'touchline recover follow-survivor' for {} too.",
+        "The newest log will be followed. To show theirs, run 'touchline recover follow-survivor' for {} "
+        "too.",
         fmt::join(names, " and "));
   }
   return "The absent members may have a quorum. Start them, with empty folders if their disks are lost.";
@@ -203,7 +203,8 @@ std::string why_waiting(const member_report& self, const reports& others) {
   }
   if (!waits_with_log(self) && !log_holders(self, others).empty() &&
       others.size() - count(others, {unused, emptied}) < quorum_with(others)) {
-    return "Too few logs are left, and they may lack the last confirmed writes. Start every member that has one. "
+    return "Too few logs are left, and they may lack the last confirmed writes. Start every member that has "
+           "one. "
            "To go on from the newest, run 'touchline recover follow-survivor' here.";
   }
   if (self.phase == doubtful && !shows_enough_logs(others)) {

@@ -5,7 +5,8 @@
 // - A log that is provably as the member left it may vote at once.
 // - Any other log may have gone back in time. It waits until every member has shown its own, or all but one
 //   of five, and then only the newest ones start, so that every possible quorum holds the newest of all.
-// - The power may have failed while the members were changing, so the logs may name other voters than the map.
+// - The power may have failed while the members were changing, so the logs may name other voters than the
+// map.
 //   Those that have started then say whom they need, and the same rules choose among those.
 // - An empty disk never votes, except to found etcd. That needs every member present and never used.
 //   A founder that falls behind the others still founds it, so that it needs only one of them.

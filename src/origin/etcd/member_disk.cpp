@@ -85,8 +85,8 @@ struct flock whole_file_lock() {
   return all;
 }
 
-/// Nothing if the file has no lock. Not positive if the lock is no single process's, or that one is in another
-/// container.
+/// Nothing if the file has no lock. Not positive if the lock is no single process's, or that one is in
+/// another container.
 std::optional<pid_t> locker_of(const fs::path& file) {
   struct flock wanted = whole_file_lock();
   const int opened = ::open(file.c_str(), O_RDONLY | O_CLOEXEC);

@@ -62,7 +62,8 @@ void member_monitor::ask_all() {
 
 /// As after a restore, which a member that was cut off has missed.
 void member_monitor::end_own_member_unless_in(std::uint64_t working_etcd) const try {
-  if (const std::uint64_t own = etcd_cluster_id_in(log_folder(own_folder_)); own != 0 && own != working_etcd) {
+  if (const std::uint64_t own = etcd_cluster_id_in(log_folder(own_folder_));
+      own != 0 && own != working_etcd) {
     log::warn("this machine's etcd member is ended, since the others have founded etcd anew");
     end_etcd(own_folder_);
   }
@@ -82,6 +83,7 @@ void member_monitor::pass_on_recovery() {
   for (std::size_t index = 0; index < urls_.size(); ++index) {
     if (urls_[index] != learner_url_ && members_[index].answered_ms >= seen_ms) {
       std::filesystem::remove(request, ignored);  // a working etcd overrules it
+      recovery_seen_ms_.reset();
       return;
     }
   }
@@ -94,27 +96,28 @@ void member_monitor::pass_on_recovery() {
 void member_monitor::ask(const std::string& url) {
   const std::uint32_t keys = url == own_url_ && !own_folder_.empty() ? keys_at_start(own_folder_) : 0;
   const bool learns = url == learner_url_;
-  http_.send(url, learns ? status_request() : transaction_request(read_, timeout_ms),
-             [this, url, keys, learns, sent_ms = clock_.running_ms()](const http::client_response& response) {
-               const bool answered =
-                   learns ? follows_a_leader(response.body) : decode_outcome(response.body).answered();
-               const auto listed = std::ranges::find(urls_, url);
-               if (url == own_url_) {
-                 own_keys_.Set(answered ? keys : 0);
-                 own_answers_ = answered && !learns;  // a learner goes on naming a leader that has gone
-               } else if (answered && !learns && !own_answers_ && !own_folder_.empty() && is_in_use(own_folder_)) {
-                 end_own_member_unless_in(etcd_cluster_id_of(response.body));
-               }
-               if (!answered || listed == urls_.end()) {
-                 return;
-               }
-               std::optional<millis>& answered_ms = members_.at(listed - urls_.begin()).answered_ms;
-               answered_ms = std::max(answered_ms.value_or(sent_ms), sent_ms);
-               if (url == own_url_) {
-                 own_has_answered_ = true;
-                 on_own_answer_();
-               }
-             });
+  http_.send(
+      url, learns ? status_request() : transaction_request(read_, timeout_ms),
+      [this, url, keys, learns, sent_ms = clock_.running_ms()](const http::client_response& response) {
+        const bool answered =
+            learns ? follows_a_leader(response.body) : decode_outcome(response.body).answered();
+        const auto listed = std::ranges::find(urls_, url);
+        if (url == own_url_) {
+          own_keys_.Set(answered ? keys : 0);
+          own_answers_ = answered && !learns;  // a learner goes on naming a leader that has gone
+        } else if (answered && !learns && !own_answers_ && !own_folder_.empty() && is_in_use(own_folder_)) {
+          end_own_member_unless_in(etcd_cluster_id_of(response.body));
+        }
+        if (!answered || listed == urls_.end()) {
+          return;
+        }
+        std::optional<millis>& answered_ms = members_.at(listed - urls_.begin()).answered_ms;
+        answered_ms = std::max(answered_ms.value_or(sent_ms), sent_ms);
+        if (url == own_url_) {
+          own_has_answered_ = true;
+          on_own_answer_();
+        }
+      });
 }
 
 }  // namespace touchline::origin

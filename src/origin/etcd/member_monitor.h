@@ -1,8 +1,8 @@
 // Asks every etcd member for a read each second. An origin works through any member that answers, so nothing
 // else in it would notice that a single one has failed, and that the next fault will stop the video.
 //
-// A member decides how to start only before it becomes an etcd process (etcd_startup.h). So this also ends the
-// one on its own machine when that has to decide again.
+// A member decides how to start only before it becomes an etcd process (etcd_startup.h). So this also ends
+// the one on its own machine when that has to decide again.
 #pragma once
 
 #include <filesystem>

@@ -56,7 +56,7 @@ void report_server::handle(const http::request& request, const http::response_ha
                               {"index", report_.last.index},
                               {"founding_id", report_.founding_id},
                               {"restored", report_.restored},
-{"compared", report_.compared}}));
+                              {"compared", report_.compared}}));
 }
 
 }  // namespace touchline::origin

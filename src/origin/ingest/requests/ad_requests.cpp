@@ -52,12 +52,19 @@ class ad_change final : public operation {
 
 class ads_reading final : public operation {
  public:
-  using operation::operation;
+  ads_reading(const publishing_context& context, std::string match, bool with_url)
+      : operation(context, std::move(match)), with_url_(with_url) {}
 
  private:
   void step(const match_metadata& match) override {
-    answer_if_fresh({200, util::dump(ads::advertising_json(match.video().info().choices()))});
+    util::json shown = ads::advertising_json(match.video().info().choices());
+    if (!with_url_ && shown.contains("vast")) {
+      shown["vast"]["url"] = nullptr;
+    }
+    answer_if_fresh({200, util::dump(shown)});
   }
+
+  bool with_url_;
 };
 
 submission change(const publish_queue& at, std::string match, std::string subject, ad_edit edit) {
@@ -100,8 +107,8 @@ submission put_ad_plan(const publish_queue& at, std::string match, std::string b
                 });
 }
 
-submission read_ads(const publish_queue& at, std::string match) {
-  return {std::make_shared<ads_reading>(at.context(), std::move(match)), lane::lookup};
+submission read_ads(const publish_queue& at, std::string match, bool with_url) {
+  return {std::make_shared<ads_reading>(at.context(), std::move(match), with_url), lane::lookup};
 }
 
 submission start_break(const publish_queue& at, std::string match, millis duration_ms) {

@@ -16,7 +16,8 @@ submission put_creative(const publish_queue& at, std::string match, std::string 
 submission withdraw_creative(const publish_queue& at, std::string match, const std::string& name);
 
 submission put_ad_plan(const publish_queue& at, std::string match, std::string body);
-submission read_ads(const publish_queue& at, std::string match);
+/// An ad server's URL can hold a secret.
+submission read_ads(const publish_queue& at, std::string match, bool with_url);
 
 submission start_break(const publish_queue& at, std::string match, millis duration_ms);
 submission stop_break(const publish_queue& at, std::string match);

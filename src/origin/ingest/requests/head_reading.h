@@ -10,10 +10,10 @@ namespace touchline::origin {
 
 class head_reading final : public operation {
  public:
-  using description = util::json (*)(const video_head&);
+  using description = std::function<util::json(const video_head&)>;
 
   head_reading(const publishing_context& context, std::string match, description describe)
-      : operation(context, std::move(match)), describe_(describe) {}
+      : operation(context, std::move(match)), describe_(std::move(describe)) {}
 
  private:
   void step(const match_metadata& match) override {

@@ -16,6 +16,10 @@ class mark_change final : public operation {
   mark_change(const publishing_context& context, std::string match, std::string_view body)
       : operation(context, std::move(match)) {
     const util::json object = util::parse_json(body).value_or(nullptr);
+    if (!object.is_object()) {
+      error_ = "a mark must be a JSON object, but " + util::why_not_an_object(body);
+      return;
+    }
     error_ = object.contains("duration_s")
                  ? overlay::first_error(
                        {overlay::check_keys(object, "a mark", {"duration_s"}),
@@ -49,10 +53,10 @@ class mark_change final : public operation {
   std::string error_;
 };
 
-util::json marks_json(const video_head& head) {
+util::json marks_json(bool with_keys, const video_head& head) {
   util::json marks = util::json::array();
   for (const mark_window& each : head.marks()) {
-    marks.push_back({{"key", util::to_hex(each.key())},
+    marks.push_back({{"key", with_keys ? util::json(util::to_hex(each.key())) : util::json()},
                      {"first", each.first()},
                      {"segments", each.end() - each.first()},
                      {"left_ms", each.left_ms()}});
@@ -66,8 +70,8 @@ submission change_mark(const publish_queue& at, std::string match, std::string_v
   return {std::make_shared<mark_change>(at.context(), std::move(match), body), lane::edits};
 }
 
-submission read_marks(const publish_queue& at, std::string match) {
-  return read_head(at, std::move(match), marks_json);
+submission read_marks(const publish_queue& at, std::string match, bool with_keys) {
+  return read_head(at, std::move(match), std::bind_front(marks_json, with_keys));
 }
 
 }  // namespace touchline::origin

@@ -8,6 +8,6 @@
 namespace touchline::origin {
 
 submission change_mark(const publish_queue& at, std::string match, std::string_view body);
-submission read_marks(const publish_queue& at, std::string match);
+submission read_marks(const publish_queue& at, std::string match, bool with_keys);
 
 }  // namespace touchline::origin

@@ -32,7 +32,7 @@ util::json periods_json(const video_head& head) {
     current = next;
   }
   end_at(head.next(), head.previous().played_ms() + head.previous().duration_ms());
-  return {{"periods", listed}};
+  return {{"periods", listed}, {"match_id", head.info().id()}};
 }
 
 }  // namespace

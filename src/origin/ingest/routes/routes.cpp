@@ -148,8 +148,13 @@ parsed_request read_creative(const publish_queue& at, const http::request& reque
 }
 
 parsed_request read_ad_plan(const publish_queue& at, const http::request& request, const path_parts& path) {
-  return request.verb == method::get ? read_ads(at, match_of(path))
-                                     : put_ad_plan(at, match_of(path), std::string(request.body));
+  return put_ad_plan(at, match_of(path), std::string(request.body));
+}
+
+template <bool WithSecrets>
+parsed_request read_advertising(const publish_queue& at, const http::request& /*request*/,
+                                const path_parts& path) {
+  return read_ads(at, match_of(path), WithSecrets);
 }
 
 parsed_request read_break(const publish_queue& at, const http::request& request, const path_parts& path) {
@@ -164,8 +169,13 @@ parsed_request read_break(const publish_queue& at, const http::request& request,
 }
 
 parsed_request read_mark(const publish_queue& at, const http::request& request, const path_parts& path) {
-  return request.verb == method::get ? read_marks(at, match_of(path))
-                                     : change_mark(at, match_of(path), request.body);
+  return change_mark(at, match_of(path), request.body);
+}
+
+template <bool WithSecrets>
+parsed_request read_mark_list(const publish_queue& at, const http::request& /*request*/,
+                              const path_parts& path) {
+  return read_marks(at, match_of(path), WithSecrets);
 }
 
 parsed_request read_package(const publish_queue& at, const http::request& request, const path_parts& path) {
@@ -198,7 +208,8 @@ struct route {
   role sender;
   parsed_request (*read)(const publish_queue&, const http::request&, const path_parts&);
   method verb = method::put;
-  std::string_view pattern;  // what follows /v1/matches/{match}, with * for any one part
+  std::string_view pattern;                   // what follows /v1/matches/{match}, with * for any one part
+  decltype(read) read_for_monitor = nullptr;  // if the operator's answer holds secrets
 };
 
 constexpr route encoder_route{"encoder", role::publisher, read_encoder_request};
@@ -219,14 +230,14 @@ constexpr auto routes = std::to_array<route>({
     {"creative", role::operator_only, read_creative, method::put, "creatives/*"},
     {"creative", role::operator_only, read_creative, method::del, "creatives/*"},
     {"ads", role::operator_only, read_ad_plan, method::put, "ads"},
-    {"ads", role::operator_only, read_ad_plan, method::get, "ads"},
+    {"ads", role::operator_or_monitor, read_advertising<true>, method::get, "ads", read_advertising<false>},
     {"break", role::operator_only, read_break, method::post, "breaks"},
     {"break", role::operator_only, read_break, method::del, "breaks"},
     {"delay", role::operator_only, read_delay_request, method::put, "delay"},
     {"rights", role::operator_only, read_territories, method::put, "rights"},
     {"rights", role::operator_or_monitor, read_territories, method::get, "rights"},
     {"mark", role::operator_only, read_mark, method::put, "mark"},
-    {"mark", role::operator_only, read_mark, method::get, "mark"},
+    {"mark", role::operator_or_monitor, read_mark_list<true>, method::get, "mark", read_mark_list<false>},
     {"package", role::operator_only, read_package, method::put, "packages/*"},
     {"package", role::operator_only, read_package, method::del, "packages/*"},
     {"package", role::operator_or_monitor, read_sales, method::get, "packages"},
@@ -430,7 +441,9 @@ bool publishing_routes::handle(const http::request& request, const http::respons
   }
   const util::scheduler& clock = queue_.context().clock;
   const operation::callback respond = responder(*wanted, request, reply, clock);
-  parsed_request parsed = wanted->read(queue_, request, path);
+  const bool withholds =
+      wanted->read_for_monitor != nullptr && !secrets_.operator_token.accepts(request.bearer());
+  parsed_request parsed = (withholds ? wanted->read_for_monitor : wanted->read)(queue_, request, path);
   if (auto* job = std::get_if<submission>(&parsed)) {
     // A segment's own time is reckoned from its last byte.
     const millis arrived_ms = wanted == &encoder_route ? reply.completed_ms() : reply.arrived_ms();

@@ -114,6 +114,8 @@ void sealing::seal(const match_metadata& match, video_head head, const segment_f
     no_new_events = {key_of(record::event_head, match.id()), match.events_at()};
   }
   advance_keys(head, context().services.content_keys);
+  head.set_twin_takeovers(head.twin_takeovers() +
+                          (segment.place.break_cause == encoder::twin_took_over ? 1 : 0));
   auto on_held = [this, number = head.next(), cause = segment.place.break_cause, tracks = segment.tracks,
                   on_sealed = std::move(on_sealed)] {
     if (!cause.empty()) {
