@@ -7,5 +7,7 @@
 **Cause.** A new origin voted at once, and a region was allowed exactly half of the votes.
 
 **Fix.** That region's newest origin is [a standby](../changing-origins.md#the-standby), with no vote in etcd or among the copies. **Still open:** etcd moves a vote in two writes, and the region has half between them, for a few round trips.
+Debian's etcd 3.4 has no joint change of members. Taking the old vote first would leave two voters, so that the loss of either other region stopped it.
+Any two of four logs hold every confirmed write, so [`recover follow-survivor`](follow-survivor-beside-a-standby.md) now ends such an outage with no loss, as `etcd_recovery.half_of_the_voters_go_on_…` shows.
 
 **Test.** `three_regions.one_is_lost_while_its_origin_is_being_replaced` and `Votes.*`. `Votes.KnownIssueNoRegionHasHalfBetweenTheTwoWritesThatMoveAVote` shows what is open.

@@ -84,5 +84,15 @@ TEST(later_erasures, one_that_comes_back_in_a_page_spares_the_members_new_sessio
   EXPECT_FALSE(cluster::is_erased(view, 7, 1, session));
 }
 
+TEST(later_removals, one_holds_whatever_port_the_settings_give_the_edge) {
+  const auto key_at = [](const char* address) {
+    cluster::node_entry edge;
+    edge.set_peer_address(address);
+    return cluster::removal_key(edge);
+  };
+  EXPECT_EQ(key_at("a:7001"), key_at("a:7003"));
+  EXPECT_NE(key_at("a:7001"), key_at("b:7001"));
+}
+
 }  // namespace
 }  // namespace touchline::backup

@@ -138,7 +138,8 @@ TEST_F(released_data, of_a79dc75_opens_with_the_same_totals_segments_and_session
 }
 
 class released_format_2 : public released_data, public ::testing::WithParamInterface<const char*> {};
-INSTANTIATE_TEST_SUITE_P(releases, released_format_2, ::testing::Values("cd23e78", "6bad770", "28c9a5b"),
+INSTANTIATE_TEST_SUITE_P(releases, released_format_2,
+                         ::testing::Values("cd23e78", "6bad770", "28c9a5b", "7e6ba0cf"),
                          [](const auto& each) { return each.param; });
 
 TEST_P(released_format_2, also_keeps_sponsors_members_and_revocations) {

@@ -114,6 +114,21 @@ test("the control room", async (t) => {
     assert.match(await page.textContent("#headline"), /etcd1 down.*the totals of final/);
   });
 
+  await t.test("says that a site is drained or at its capacity, and shows deliveries", async (t) => {
+    const page = await open(t, DESKTOP, troubledNetwork());
+    assert.match(await page.textContent("#details .draining"), /^s1drained/);
+    assert.match(await page.textContent("#details .full"), /^s4fullcapacity/);
+    const name = "الشركة الوطنية للمشروبات الغازية والمياه المعدنية";
+    const delivered = { total: 7, sponsors: { [name]: 7 } };
+    await page.route("**/impressions", (route) =>
+      route.fulfill({ json: { total: 3, sponsors: { zest: 3 }, delivered, complete_as_of: 0 } }),
+    );
+    await page.getByText("and 7 delivered").waitFor();
+    assert.equal(await page.getByText(name).evaluate((cell) => getComputedStyle(cell).direction), "rtl");
+    if (process.env.SCREENSHOTS)
+      await page.screenshot({ path: join(process.env.SCREENSHOTS, "sponsors.png"), fullPage: true });
+  });
+
   await t.test("asks another node while its own is frozen", async (t) => {
     const status = troubledNetwork();
     status.origins.forEach((origin, i) => (origin.url = `https://origin${i}.invalid`));

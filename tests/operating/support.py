@@ -10,8 +10,10 @@ PROGRAM = Path(os.environ.get("TOUCHLINE", "touchline"))
 
 
 class OnACluster(unittest.TestCase):
+    balancer = False
+
     def setUp(self) -> None:
-        self.rig = self.enterContext(PlainRig(PROGRAM, None))
+        self.rig = self.enterContext(PlainRig(PROGRAM, None, balancer=self.balancer))
         self.environment = os.environ | {"TOUCHLINE_CLUSTER": str(self.rig.folder / "cluster")}
 
     def command(self, *words: str | Path, status: int = 0) -> str:

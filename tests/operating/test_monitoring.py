@@ -2,11 +2,13 @@
 import json
 import os
 import signal
+import tomllib
 from pathlib import Path
-from urllib.parse import quote
+from urllib.parse import quote, urlsplit
+from urllib.request import Request, urlopen
 from typing import Any
 
-from encoder.rig import until
+from encoder.rig import CATALOGUE, until
 from takeover.processes import start
 
 from .support import PROGRAM, OnACluster
@@ -30,6 +32,21 @@ class Monitoring(OnACluster):
         options = f"--config.file={settings} --storage.tsdb.path={self.rig.folder}/series"
         start(self.rig, ["prometheus", *options.split(), f"--web.listen-address={address}"], stderr=log)
         return f"http://{address}/api/v1/query?query="
+
+    def test_the_monitor_gets_the_operators_answers_without_their_secrets(self) -> None:
+        rig, match = self.rig, self.rig.create_match(CATALOGUE | {"compositor": "pixels"})
+        operator, monitor = rig.cluster.operator_token, self.command("token", "monitor").strip()
+        server = f"http://127.0.0.1:{rig.port + 98}/vast?key=secret&s=[SESSION]"
+        for path, body in ("/ads", {"vast": {"url": server}}), ("/mark", {"duration_s": 60}):
+            self.assertEqual(rig.request_anywhere("PUT", match + path, body, operator).status, 200)
+
+        def read(path: str, token: str) -> Any:
+            return rig.request_anywhere("GET", match + path, None, token).json()
+
+        ads, marks = read("/ads", operator), read("/mark", operator)
+        self.assertTrue(ads["vast"]["url"] and marks["marks"][0]["key"])
+        ads["vast"]["url"] = marks["marks"][0]["key"] = None
+        self.assertEqual([read("/ads", monitor), read("/mark", monitor)], [ads, marks])
 
     def test_a_stall_and_a_failover_show_everywhere_and_no_log_has_the_url(self) -> None:
         rig, log = self.rig, self.enterContext((self.rig.folder / "others.log").open("wb"))
@@ -57,6 +74,10 @@ class Monitoring(OnACluster):
         until(stall_again, lambda match: match["viewers"] == 1 and match["stalls_per_s"] > 0)
         find = ("POST", "/v1/matches/final/members/find", {"sub": "alice"}, rig.cluster.operator_token)
         until(lambda: bool(rig.request_anywhere(*find).json()["sessions"]))
+        session = f"/v1/matches/final/sessions/{joined['session']}"
+        self.assertIn("member", rig.request_anywhere("GET", session, None, rig.cluster.operator_token).json())
+        monitor = self.command("token", "monitor").strip()
+        self.assertEqual(list(rig.request_anywhere("GET", session, None, monitor).json()), ["joined"])
         found = json.loads(self.command("viewer", "alice", "--format", "json"))
         self.assertEqual(found["silent_edges"], [lost.name])
         (account,) = found["sessions"][0]["edges"]
@@ -80,3 +101,20 @@ class Monitoring(OnACluster):
                     self.assertIn(
                         label.strip("{}"), answer.json()["data"]["result"][0]["metric"], panel["title"]
                     )
+
+
+class BehindABalancer(OnACluster):
+    balancer = True
+
+    def test_a_session_that_the_balancer_sends_elsewhere_has_not_failed_over(self) -> None:
+        rig, log = self.rig, self.enterContext((self.rig.folder / "others.log").open("wb"))
+        start(rig, [str(PROGRAM), "feed", "--match", "final"], env=self.environment, stdout=log, stderr=log)
+        joined = rig.join("/v1/matches/final", rig.cluster.edges[0], "alice")
+        shared = urlsplit(tomllib.loads((rig.folder / "cluster/touchline.toml").read_text())["shared_url"])
+        request = Request(
+            f"{joined['urls'][1]}/{joined['next_segment']}.m4s", headers={"Host": shared.netloc}
+        )
+        urlopen(request, timeout=20).read()
+        find = ("POST", "/v1/matches/final/members/find", {"sub": "alice"}, rig.cluster.operator_token)
+        until(lambda: bool(rig.request_anywhere(*find).json()["sessions"]))
+        self.assertIn("came to this edge", self.command("viewer", "alice"))

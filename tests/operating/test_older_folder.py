@@ -16,10 +16,12 @@ class OlderFolder(OnACluster):
         def append_edge(folder: Path, host: str) -> None:
             self.command("init", "--dir", folder, "--add", "--shared-hosts", "--site", f"s0={host}")
 
+        self.command("drain", "s0")
         append_edge(newest, "127.0.0.2")
         node = [str(PROGRAM), "node", "--settings", str(newest / "touchline.toml"), "--name", "s0-m1"]
         edge = start(self.rig, node)
-        self.command("add")
+        self.assertIn("s0-m1 (once you undrain it)", self.command("add"))
+        self.command("undrain", "s0")
         append_edge(older, "127.0.0.3")
         self.assertIn("would move s0-m1", self.command("add", "--cluster", older, "--no-wait", status=2))
 

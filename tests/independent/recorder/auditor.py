@@ -7,7 +7,7 @@ from ..record import Exchange, now_ms
 from .session import Session
 from .stage import Stage
 
-_READERS = 8  # A session's reading takes a round trip between sites, and there are thousands.
+_READERS = 32  # A session's reading takes a round trip between sites, and there are thousands.
 
 
 class Auditor:
@@ -17,7 +17,14 @@ class Auditor:
         self._dice = stage.dice("operator")
 
     async def watch(self, sessions: list[Session]) -> None:
-        await asyncio.gather(*(self._watch_at(node, sessions) for node in self._nodes()))
+        watched: set[str] = set()
+        async with asyncio.TaskGroup() as watchers:
+            while True:
+                for node in self._nodes():
+                    if node.url not in watched:
+                        watched.add(node.url)
+                        watchers.create_task(self._watch_at(node, sessions))
+                await asyncio.sleep(1)
 
     async def close_books(self, sessions: list[Session]) -> None:
         """Call it once nobody acknowledges any more."""

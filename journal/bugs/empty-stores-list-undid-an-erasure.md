@@ -1,0 +1,11 @@
+# A restore undid an erasure if the new hosts had been started first
+
+**Found by** the model that tested drills.
+
+**How it showed.** New machines founded an empty store before they were restored. An erased session then named its member again, and `restore` gave no warning.
+
+**Cause.** The empty list of that store was taken for one that went back to the backup.
+
+**Fix.** A host's list counts only if the host has data of the store that was backed up, or the list has been through a restore.
+
+**Test.** `later_erasures.the_list_of_an_empty_store_brings_back_no_member`.
