@@ -65,5 +65,18 @@ TEST(SpliceQueue, SendsASpliceAsSoonAsItIsKnown) {
               ElementsAre(testing::Property(&media::splice::time_ms, 8000)));
 }
 
+TEST(SpliceQueue, PassesOnTheCancellationOfAnEventThatOnlyAnEarlierRunHasSeen) {
+  media::splice cancellation;
+  cancellation.set_type(media::splice::cancellation);
+  cancellation.set_event_id(7);
+  splice_queue queue;
+  queue.add({cancellation}, 500);
+  std::set<std::string> unread;
+  const auto sent = media::read_cue_boxes(queue.take_boxes({0, 0, 2000}), 0, unread);
+  ASSERT_EQ(sent.size(), 1);
+  EXPECT_EQ(sent[0].type(), media::splice::cancellation);
+  EXPECT_EQ(sent[0].event_id(), 7);
+}
+
 }  // namespace
 }  // namespace touchline::ingest

@@ -27,6 +27,10 @@ void splice_queue::add(const std::vector<splice>& splices, millis picture_ms) {
     each.set_notice_ms(each.time_ms());
     each.set_time_ms(picture_ms + each.time_ms());
     media::add_splice(pending_, each);
+    // The origins may have the event from an earlier run of the command, or from a twin.
+    if (each.type() == splice::cancellation && cancelled_.size() < media::max_pending_splices) {
+      cancelled_.insert(each.event_id());
+    }
   }
 }
 
@@ -72,13 +76,18 @@ void splice_queue::skip(outage lost) {
 /// Those of the same event that still stand must follow these.
 std::string splice_queue::take_cancellations(const segment_times& segment) {
   std::erase_if(announced_, [&segment](const splice& each) { return each.time_ms() < segment.start_ms; });
-  std::string boxes;
-  for (splice each : announced_) {
+  for (const splice& each : announced_) {
     if (!is_among(pending_, each)) {
-      each.set_type(splice::cancellation);
-      each.set_time_ms(segment.start_ms - segment.zero_ms);
-      boxes += media::write_cue_box(each);
+      cancelled_.insert(each.event_id());
     }
+  }
+  std::string boxes;
+  for (const std::uint32_t id : std::exchange(cancelled_, {})) {
+    splice cancellation;
+    cancellation.set_type(splice::cancellation);
+    cancellation.set_event_id(id);
+    cancellation.set_time_ms(segment.start_ms - segment.zero_ms);
+    boxes += media::write_cue_box(cancellation);
   }
   for (const splice& each : pending_) {
     if (!is_among(announced_, each) && announced_.size() < 2 * media::max_pending_splices) {

@@ -2,6 +2,8 @@
 // is known until the one after it, so that neither a restart nor a takeover loses it.
 #pragma once
 
+#include <set>
+
 #include "media/scte35.h"
 
 namespace touchline::ingest {
@@ -34,6 +36,7 @@ class splice_queue {
   std::vector<media::splice> pending_;
   std::vector<media::splice> running_;    // starts that have been sent, until they end
   std::vector<media::splice> announced_;  // those that have been sent before their times
+  std::set<std::uint32_t> cancelled_;     // events, since the last segment
 };
 
 }  // namespace touchline::ingest
