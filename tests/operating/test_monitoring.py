@@ -37,7 +37,10 @@ class Monitoring(OnACluster):
         rig, match = self.rig, self.rig.create_match(CATALOGUE | {"compositor": "pixels"})
         operator, monitor = rig.cluster.operator_token, self.command("token", "monitor").strip()
         server = f"http://127.0.0.1:{rig.port + 98}/vast?key=secret&s=[SESSION]"
-        for path, body in ("/ads", {"vast": {"url": server}}), ("/mark", {"duration_s": 60}):
+        for path, body in ("/ads", {"vast": {"url": server, "requests_per_s": 5}}), (
+            "/mark",
+            {"duration_s": 60},
+        ):
             self.assertEqual(rig.request_anywhere("PUT", match + path, body, operator).status, 200)
 
         def read(path: str, token: str) -> Any:
