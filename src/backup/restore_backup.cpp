@@ -1,5 +1,6 @@
 #include "backup/restore_backup.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -157,6 +158,24 @@ void copy_ledger(const fs::path& from, const fs::path& to) {
   }
 }
 
+/// Only the ledgers name the store that was backed up. Opening one changes it, so a copy is opened.
+cluster::store_id store_copied_in(const backup_folder& from, const fs::path& scratch) {
+  for (const std::string& edge : from.intact_edges()) {
+    std::string label;
+    copy_durably(from.edge(edge), scratch);
+    try {
+      label = store::sqlite_file(scratch).owner();
+    } catch (const store::file_error& error) {
+      log::warn("a ledger does not say whose it is", {{"edge", edge}, {"cause", error.what()}});
+    }
+    fs::remove(scratch);
+    if (cluster::store_id found = 0; absl::SimpleHexAtoi(label.substr(label.find('.') + 1), &found)) {
+      return found;
+    }
+  }
+  return cluster::no_store;
+}
+
 void write_data(const backup_folder& from, const store_contents& store, const cluster::data_owner& owner,
                 const cluster::node_settings& node, const fs::path& to, ctl::progress& shown) {
   if (node.role == cluster::process_role::origin) {
@@ -208,13 +227,13 @@ bool restore_backup(const fs::path& folder, const std::vector<cluster::node_sett
                     std::optional<cluster::revocation_backup> operators_list, bucket_claim claim) {
   const backup_folder from{folder};
   ctl::progress shown;
-  const cluster::data_owner original = from.verify(policy);
-  cluster::data_owner owner = original;
+  cluster::data_owner owner = from.verify(policy);
   owner.store = util::stable_hash(owner.store, attempt);
   std::vector<const cluster::node_settings*> unwritten;
   std::list<util::file_lock> locks;
   std::optional<cluster::revocation_backup> later;
-  bool ran_here = false;  // the store that was backed up
+  cluster::data_owner original{owner.cluster_id};
+  bool ran_here = false;
   for (const cluster::node_settings& node : nodes) {
     if (node.owner.cluster_id != owner.cluster_id) {
       throw std::runtime_error(
@@ -230,7 +249,10 @@ bool restore_backup(const fs::path& folder, const std::vector<cluster::node_sett
     if (auto saved = cluster::revocations_in(node.data_dir, owner.cluster_id)) {
       (later ? *later : later.emplace()).merge(*std::move(saved));
     }
-    ran_here |= cluster::place_of(node.data_dir, original).has_value();
+    if (unwritten.empty()) {
+      original.store = store_copied_in(from, node.data_dir / "ledger.db.probe");
+    }
+    ran_here |= original.store != cluster::no_store && cluster::place_of(node.data_dir, original);
     unwritten.push_back(&node);
   }
   store_contents store = read_store(from, nodes.front().roster, policy,
