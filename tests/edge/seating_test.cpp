@@ -122,15 +122,21 @@ TEST_F(seats, old_video_waits_until_slow_readers_have_freed_memory) {
   EXPECT_EQ(answered(), 14);
 }
 
-TEST_F(seats, one_session_that_reads_nothing_keeps_no_other_from_old_video) {
-  for (segment_number number = 0; number < 10; ++number) {
+/// ffmpeg opens two segments of every track, and reads none of them until it has opened all.
+TEST_F(seats, one_session_that_reads_nothing_gets_half_of_the_memory_and_keeps_no_other_from_old_video) {
+  net.set_costs({});
+  net.run_s(2);
+  machine.feed.blobs = [](std::string_view /*hash*/) {
+    return share(std::string(std::size_t{10} << 20, 'x'));
+  };
+  for (segment_number number = 0; number < 20; ++number) {
     ask(stranger(1), number);
   }
-  const simulated_connection& other = ask(stranger(2), 0);
-  net.run_s(3);
+  net.run_s(1);
+  EXPECT_EQ(std::ranges::count_if(connections, [](const auto& each) { return each.last.has_value(); }), 10);
+  const simulated_connection& other = ask(stranger(2), 20);
+  net.run_s(1);
   EXPECT_EQ(other.last.value().status, 200);
-  EXPECT_EQ(std::ranges::count_if(connections, [](const auto& each) { return each.last.has_value(); }),
-            4 + 1);
 }
 
 }  // namespace

@@ -16,7 +16,8 @@ class unsent_old_video {
  public:
   explicit unsent_old_video(std::size_t max_bytes) : max_bytes_(max_bytes) {}
 
-  /// A buffer counts once, however many responses share it.
+  /// A buffer counts once, however many responses share it. A session gets no more once it holds more than is
+  /// free, so one that reads nothing leaves half.
   [[nodiscard]] bool has_room_for(const session_id& session, const render::buffer_chain& body) const;
   /// The same bytes, which count until the last piece of what this returns has been dropped.
   [[nodiscard]] render::buffer_chain count(const session_id& session, const render::buffer_chain& body);
@@ -26,7 +27,7 @@ class unsent_old_video {
   struct ledger {
     std::mutex lock;
     absl::flat_hash_map<const std::string*, std::uint32_t> responses_by_buffer;
-    absl::flat_hash_map<session_id, std::uint32_t> responses_by_session;
+    absl::flat_hash_map<session_id, std::size_t> bytes_by_session;
     std::size_t bytes = 0;
   };
   class entry;
