@@ -45,9 +45,9 @@ TEST(Init, RequiresALinksRateForHostsThatViewersCanReach) {
     words.insert(words.begin(), {"init", "--dir", folder.path(), "--origins", "o1,o2,o3", "--site"});
     return run_program(words).status;
   };
-  EXPECT_EQ(init({"a=192.0.2.1"}), 1);
-  EXPECT_EQ(init({"a=a1", "--shared-url", "https://live.pitchside.tv"}), 1);
-  EXPECT_EQ(init({"a=a1.pitchside.tv"}), 1);
+  EXPECT_EQ(init({"a=192.0.2.1"}), 2);
+  EXPECT_EQ(init({"a=a1", "--shared-url", "https://live.pitchside.tv"}), 2);
+  EXPECT_EQ(init({"a=a1.pitchside.tv"}), 2);
   EXPECT_EQ(init({"a=192.0.2.1", "--link-mbit-s", "1000"}), 0);
   EXPECT_EQ(init({"a=192.0.2.1", "--link-mbit-s", "0"}), 0);
   EXPECT_EQ(init({"a=10.0.0.1"}), 0);

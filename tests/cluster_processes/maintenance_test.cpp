@@ -82,7 +82,10 @@ TEST(maintenance, a_load_balancer_can_tell_a_drained_or_unhealthy_edge_with_any_
   for (const std::string& origin : cluster.file().names(process_role::origin)) {
     cluster.kill(origin);
   }
-  EXPECT_TRUE(comes_to(503, 503));
+  EXPECT_TRUE(comes_to(503, 200)) << "no other site has the feed either";
+  cluster.kill("s1-m0");
+  cluster.kill("s2-m0");
+  EXPECT_TRUE(comes_to(503, 503)) << "it is cut off";
 }
 
 TEST(maintenance, commands_that_timed_out_at_a_frozen_origin_undo_nothing_when_it_wakes) {

@@ -143,7 +143,7 @@ TEST_F(rewinding, a_replay_outlives_its_bill_and_a_restore_until_it_is_deleted) 
   std::ranges::for_each(nodes, [&](const ctl::node_record& node) { cluster.restart(node.name); });
   cluster.wait_until_healthy();
   join();
-  EXPECT_THAT(get("s2-m0", "master.m3u8").body, HasSubstr("live.m3u8?start=0\n"));
+  EXPECT_THAT(get("s2-m0", "master.m3u8").body, HasSubstr("live.m3u8?start=0&until=419\n"));
   EXPECT_THAT(get("s2-m0", "live.m3u8?start=0").body,
               AllOf(HasSubstr("MEDIA-SEQUENCE:0\n"), EndsWith("\n419.m4s\n#EXT-X-ENDLIST\n")));
   watch("s2-m0", 2);
