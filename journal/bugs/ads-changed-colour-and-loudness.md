@@ -7,4 +7,6 @@ Only two mono streams were heard, and unusual layouts were not read. Matroska's 
 
 **Fix.** Ads and `ingest` share one rule for a picture's matrix, and an ad is converted to each rendition's own matrix and range. Every channel is mixed as `ingest` mixes it, and measured as it will be heard.
 
+**Wrong at first.** Six labelled mono streams were taken for pairs, which put the speech on the left. The tester of this fix, a model, found that, and `Creatives.SilentOnesAndThoseWithAStreamForEachChannelPlay` shows it.
+
 **Tests.** `Creatives.HaveTheMatchsColoursHoweverEitherIsTagged` and `AreAsLoudAsTheMatchWhateverTheirChannels`.

@@ -6,4 +6,6 @@
 
 **Fix.** An early return also takes in the single ads that have been announced for the rest of its break, so they and their repeats begin nothing.
 
+**Wrong at first.** A break with no length took in every ad of the next 20 minutes, as the tester of this fix, a model, found. Only a stated length counts now.
+
 **Test.** `cues.an_ad_that_was_announced_within_a_break_goes_with_its_early_return`.

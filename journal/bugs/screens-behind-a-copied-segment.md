@@ -11,6 +11,7 @@ Screens that played over 12 s apart had always escaped. A seeded test then showe
 - Matching a draw to the cursor that was nearest in time cut three screens, a segment apart, into bursts. It now goes to the cursor for which it is most nearly due.
 - One player's refills kept three old cursors alive in turn. A cursor now counts for less if it idles, or runs at over 1.5 times the pace of play.
 - Cursors alone passed every simulation, and named a real video.js after eight steps back. Its refills were 27 segments long, so a cursor could take one segment from each. The front of the stretch in which a cursor lies must now move on too.
+- The tester of this fix, a model, was held for skipping forward 5 s every 2 s, as in 0.6.0. A front that runs at over twice the pace of play now counts for nothing (`one_may_keep_skipping_forward_with_a_long_buffer`).
 - With retries left out, renewing only by third copies let four screens go free for 7 s a minute.
 
 **Cost.** Three to six screens that each fetch only every 10 s now escape. A session that draws 2.5 screens' worth while it catches up is suspected, which costs its edge a system call for each answer.

@@ -14,7 +14,9 @@
 | Count a tail only if the replicas know of its start | An edge that dies has often not told them, so a failover would void true counts. Not built. |
 | Tell the replicas of each start that was missed | The next edge's lease can be 3 s old, so video would have to wait for a read in every segment. Not built. |
 
-**Open.** A viewer who changes edge in mid-ad, or pauses and then skips to the live edge, looks like one that has played elsewhere. Its tail counts. For the same reason, two edges can give one segment the match's sound and the ad's picture.
+**Wrong at first.** The tester of this fix, a model, found two faults. A skip of five segments passed for play elsewhere. And a failover voided an ad that began just before the join, although a player starts a few segments behind. `a_skip_of_ten_seconds_is_a_seek` and the next test show them.
+
+**Open.** A viewer who changes edge in mid-ad, skips only two segments, or pauses and then skips to the live edge, looks like one that has played elsewhere. Its tail counts. For the same reason, two edges can give one segment the match's sound and the ad's picture.
 `ad_failover.known_issue_a_viewer_who_arrives_in_mid_ad_gets_its_tail` and the next test are expected to fail.
 
 **Tests.** `ad_failover.the_tail_of_an_ad_earns_nothing_after_a_join_or_a_seek` and `an_ad_that_was_begun_at_another_edge_earns_to_its_end`.

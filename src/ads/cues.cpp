@@ -176,8 +176,8 @@ class cue_player {
   void pass_over_ads_within(const cued_event& ended) {
     for (const splice& each : schedule_.pending()) {
       if (each.type() == splice::break_start && media::is_single_ad(each.segmentation()) &&
-          !media::is_single_ad(ended.segmentation()) && runs_at(ended, each.time_ms()) &&
-          !is_repeat(each, schedule_)) {
+          !media::is_single_ad(ended.segmentation()) && !ended.open_ended() &&
+          runs_at(ended, each.time_ms()) && !is_repeat(each, schedule_)) {
         start(each);
         schedule_.mutable_events()->rbegin()->set_waiting(false);
       }

@@ -56,14 +56,14 @@ std::string stereo_mix(const std::vector<util::json>& streams) {
       std::ranges::find_if(streams, [](const util::json& each) { return each.value("channels", 0) != 1; }) -
       streams.begin();
   const auto channels = std::max<std::ptrdiff_t>(mono_streams, streams.front().value("channels", 0));
-  if (channels < 2 || (mono_streams == 0 && streams.front().contains("channel_layout"))) {
-    return "[0:a:0]aresample=lfe_mix_level=0.707,aformat=fltp:channel_layouts=stereo";
-  }
   std::string graph;
   for (int stream = 0; stream < mono_streams; ++stream) {
     graph += fmt::format("[0:a:{}]", stream);
   }
-  graph += mono_streams == 0 ? "[0:a:0]" : fmt::format("amerge=inputs={},", mono_streams);
+  graph = mono_streams < 2 ? "[0:a:0]" : fmt::format("{}amerge=inputs={},", graph, mono_streams);
+  if (channels < 2 || streams.front().value("channel_layout", "mono") != "mono") {
+    return graph + "aresample=lfe_mix_level=0.707,aformat=fltp:channel_layouts=stereo";
+  }
   std::array<std::vector<std::string>, 2> sides;
   for (int channel = 0; channel < channels / 2 * 2; ++channel) {
     sides.at(channel % 2).push_back(fmt::format("c{}", channel));

@@ -187,6 +187,8 @@ TEST(cues, an_ad_that_was_announced_within_a_break_goes_with_its_early_return) {
   repeat.with = 4;
   EXPECT_EQ(play({{0, start, 2000, 16'000, 0x22, 1}, ad, {3, end, 6000, 0, 0x22, 1}, repeat}), ".11.......");
   EXPECT_EQ(play({{0, start, 2000, 16'000, 0x22, 1}, {3, end, 6000, 0, 0x22, 1}, repeat}), ".11..2222.");
+  EXPECT_EQ(play({{0, start, 2000, 0, 0, 1}, ad, {3, end, 6000, 0, 0, 1}}), ".11..2222.")
+      << "no stated length";
 }
 
 TEST(cues, the_return_of_an_earlier_break_ends_no_other) {

@@ -190,6 +190,9 @@ TEST(Creatives, SilentOnesAndThoseWithAStreamForEachChannelPlay) {
   };
   EXPECT_FALSE(right_channel_sounds("-f mp4"));
   EXPECT_TRUE(right_channel_sounds(
+      "-filter_complex 'aevalsrc=0|0|0.3*sin(3142*t)|0|0|0:c=5.1:d=2,channelsplit=channel_layout=5.1' "
+      "-c:a pcm_s16le -f mov"));
+  EXPECT_TRUE(right_channel_sounds(
       "-f lavfi -i aevalsrc=0:d=6 -f lavfi -i sine=d=6 -map 0 -map 1 -map 2 -c:a pcm_s16le -f matroska"));
 }
 

@@ -62,10 +62,12 @@ class match_with_ads {
     next = cluster.published();
   }
 
-  void join() {
+  void join(segment_number first_receipt = 0) {
     cluster.edges[0].core.context().placement.join(
-        simulated_cluster::match, nth(joins_++), [this](const auto& place) {
-          token_ = cluster.edges[0].core.context().signer.token_for(place.value().session);
+        simulated_cluster::match, nth(joins_++), [=, this](const auto& place) {
+          session_claims joined = place.value().session;
+          joined.first_receipt = first_receipt;
+          token_ = cluster.edges[0].core.context().signer.token_for(joined);
         });
     cluster.world.run_for(5000);
   }
@@ -576,6 +578,24 @@ TEST(ad_failover, the_tail_of_an_ad_earns_nothing_after_a_join_or_a_seek) {
     }
     EXPECT_THAT(match.get(0, match.next, "").viewer_box, HasSubstr("receipt")) << "it went back to the start";
   }
+}
+
+TEST(ad_failover, a_skip_of_ten_seconds_is_a_seek) {
+  edge::ads_begun viewer;
+  viewer.note_request(3, 0, segment_period_ms);
+  viewer.note_request(8, segment_period_ms, segment_period_ms);
+  EXPECT_FALSE(viewer.began(5, false));
+}
+
+TEST(ad_failover, a_joiner_who_starts_behind_and_begins_an_ad_earns_it_through_a_failover) {
+  match_with_ads match(1);
+  match.cluster.world.run_for(10'000);
+  match.begin_break();
+  match.join(match.next - 3);  // two segments into the ad
+  for (int index = 1; index < ad_segments; ++index) {
+    match.watch(0);
+  }
+  EXPECT_THAT(match.get(1, match.next, "").viewer_box, HasSubstr("receipt"));
 }
 
 TEST(ad_failover, an_ad_that_was_begun_at_another_edge_earns_to_its_end) {

@@ -266,6 +266,18 @@ TEST_P(screens, one_may_step_back_by_little_with_a_long_buffer_on_a_fast_line) {
   EXPECT_FALSE(was_refused());
 }
 
+TEST_P(screens, one_may_keep_skipping_forward_with_a_long_buffer) {
+  crowd.run_s(170);
+  for (segment_number position = 0; position < 48; position += 4) {
+    for (segment_number ahead = 0; ahead < 28; ++ahead) {
+      ask(1, position + ahead);
+      world.run_for(20);
+    }
+    world.run_for(700 + (300 * static_cast<millis>(GetParam())));
+  }
+  EXPECT_FALSE(was_refused());
+}
+
 /// Each seek empties its buffer, which it fills at once and then keeps full.
 TEST_P(screens, one_may_seek_anywhere_at_any_time) {
   crowd.run_s(200);

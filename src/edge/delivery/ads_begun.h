@@ -18,7 +18,8 @@ class ads_begun {
   void note_request(segment_number number, millis now_ms, millis segment_ms) {
     // Meanwhile it may have played elsewhere, and caught up there.
     const millis elsewhere = 2 * (now_ms - asked_ms_) / std::max<millis>(segment_ms, 1);
-    const bool seeks = last_ && (number + reordering < *last_ || number > *last_ + reordering + elsewhere);
+    const bool seeks =
+        last_ && (number + reordering < *last_ || number > *last_ + std::max(reordering, 1 + elsewhere));
     run_first_ = seeks || !last_ ? number : std::min(run_first_, number);
     landed_ = landed_ || seeks;
     last_ = number;
@@ -27,7 +28,7 @@ class ads_begun {
 
   void note_begun(segment_number ad_first) { begun_ = ad_first; }
 
-  /// Of the ad that it is in now. `ran_at_join` says that this was under way when the session joined.
+  /// Of the ad that it is in now. `ran_at_join` says that the session joined during it, too late to begin it.
   [[nodiscard]] bool began(segment_number ad_first, bool ran_at_join) const {
     return ad_first >= run_first_ || begun_ == ad_first || (!landed_ && !ran_at_join);
   }

@@ -46,7 +46,8 @@ bool played_from_start(const segment_request& request, const ad_window& due) {
   const segment_number joined = session.joined != 0 || session.first_receipt == 0
                                     ? session.joined
                                     : session.first_receipt + max_receipts_before_join;
-  const bool ran_at_join = first < joined && joined <= request.number + max_receipts_before_join;
+  const bool ran_at_join =
+      first + max_receipts_before_join < joined && joined <= request.number + max_receipts_before_join;
   return !missed_start(request, due) &&
          (first == request.number || request.viewer->begun.began(first, ran_at_join));
 }

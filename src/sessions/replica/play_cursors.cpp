@@ -12,6 +12,8 @@ constexpr millis min_play_ms = 14'000;
 constexpr double min_pace = 0.5;
 /// They also catch up. A cursor that is faster counts for less, since it may be made of one player's refills.
 constexpr double max_pace = 1.5;
+/// Nobody watches faster.
+constexpr millis max_front_pace = 2;
 /// Draws are dated by the rounds that report them, which each edge sends at times of its own.
 constexpr millis report_delay_ms = 2 * segment_period_ms;
 /// Of one segment. It bounds the work.
@@ -71,13 +73,15 @@ segment_number front_of(const std::vector<timed_draw>& draws, segment_number fro
   return from;
 }
 
-/// The overlapping refills of one player that steps back hold many cursors, but as a whole get no further.
+/// The overlapping refills of one player that keeps seeking hold many cursors, but as a whole get no
+/// further, or run away.
 bool moves_with_its_front(const cursor& one, const std::vector<timed_draw>& draws, millis segment_ms) {
   const millis span_ms = segment_ms + report_delay_ms;
   const millis gained = millis{front_of(draws, one.number, span_ms, span_ms)} -
                         front_of(draws, one.first_number, one.first_age_ms, span_ms);
-  return static_cast<double>(gained * segment_ms) >=
-         min_pace * static_cast<double>(one.first_age_ms - span_ms);
+  return gained * segment_ms <= max_front_pace * (one.first_age_ms - span_ms) &&
+         static_cast<double>(gained * segment_ms) >=
+             min_pace * static_cast<double>(one.first_age_ms - span_ms);
 }
 
 }  // namespace
