@@ -50,7 +50,7 @@ bool dash_handler::answered_segment(const session_request& request, std::uint64_
           {.status = 307, .headers = fmt::format("Location: {}.m4s\r\n{}", number, http::no_store)});
     }
   };
-  hold_until(edge_, request.match, number, std::nullopt, request.reply, answer, longest_hold_ms);
+  hold_until(edge_, request, number, std::nullopt, answer, longest_hold_ms);
   return true;
 }
 
@@ -82,7 +82,7 @@ void dash_handler::manifest(const session_request& request) {
       });
     }
   };
-  hold_until(edge_, request.match, 0, std::nullopt, request.reply, std::move(with_choice));
+  hold_until(edge_, request, 0, std::nullopt, std::move(with_choice));
 }
 
 void dash_handler::answer(const std::shared_ptr<kept_request>& kept, form wanted) {
@@ -197,12 +197,11 @@ void dash_handler::send(const session_request& request, const form& wanted, shar
 }
 
 void dash_handler::clock(const session_request& request) const {
-  hold_until(edge_, request.match, 0, std::nullopt, request.reply,
-             [this, &match = request.match, reply = request.reply] {
-               reply.respond({.content_type = "text/plain",
-                              .headers = http::no_store,
-                              .body = manifest::dash_clock(match.newest_seal(), waited_ms(match))});
-             });
+  hold_until(edge_, request, 0, std::nullopt, [this, &match = request.match, reply = request.reply] {
+    reply.respond({.content_type = "text/plain",
+                   .headers = http::no_store,
+                   .body = manifest::dash_clock(match.newest_seal(), waited_ms(match))});
+  });
 }
 
 millis dash_handler::waited_ms(const feed::match& match) const {

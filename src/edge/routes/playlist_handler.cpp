@@ -85,7 +85,7 @@ void playlist_handler::master(const session_request& request) {
                         : refuse(kept->get().reply, availability::archived, match);
     });
   };
-  hold_until(edge_, request.match, 0, std::nullopt, request.reply, [this, kept, with_choice] {
+  hold_until(edge_, request, 0, std::nullopt, [this, kept, with_choice] {
     const session_request asked = kept->get();
     const auto go_on = [this, kept, with_choice] {
       find_choice(edge_, kept->get().session, kept->get().match, with_choice);
@@ -175,8 +175,8 @@ void playlist_handler::live(const session_request& request, manifest::list_conte
   }
   const bool move_on = shared && should_move_on(edge_, request.session);
   const bool of_subtitles = content.of == manifest::list_content::type::subtitles;
-  hold_until(edge_, match, of_subtitles ? manifest::seal_completing_subtitles(match, *wanted) : *wanted,
-             content.is_media() ? part : std::nullopt, request.reply,
+  hold_until(edge_, request, of_subtitles ? manifest::seal_completing_subtitles(match, *wanted) : *wanted,
+             content.is_media() ? part : std::nullopt,
              [this, &match, listed, move_on, reply = request.reply] { send(reply, match, listed, move_on); });
 }
 

@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "edge/access.h"
 #include "edge/balancing.h"
 #include "edge/delivery/availability.h"
+#include "edge/routes/join_handler.h"
 #include "manifest/presentation.h"
 #include "manifest/segment_list.h"
 
@@ -39,9 +41,11 @@ bool has_come(const feed::match& match, std::uint64_t segment, std::optional<std
          match.info.ended_ms() != 0;
 }
 
-void hold_until(const edge_context& edge, const feed::match& match, std::uint64_t segment,
-                std::optional<std::uint64_t> part, const http::response_handle& reply,
-                std::function<void()> answer, std::optional<millis> hold_ms) {
+void hold_until(const edge_context& edge, const session_request& request, std::uint64_t segment,
+                std::optional<std::uint64_t> part, std::function<void()> answer,
+                std::optional<millis> hold_ms) {
+  const feed::match& match = request.match;
+  const http::response_handle& reply = request.reply;
   if (!has_come(match, segment, part) && edge.feed_waiters.size() >= max_blocked) {
     reply.problem(503, "Too many playlist requests are waiting here. Ask the next URL.");
     return;
@@ -51,8 +55,10 @@ void hold_until(const edge_context& edge, const feed::match& match, std::uint64_
         return has_come(match, segment, part) || edge.outage.cut_off() || !reply.open();
       },
       hold_ms.value_or(default_hold_ms(match)),
-      [&edge, &match, segment, part, reply, answer = std::move(answer)] {
-        if (has_come(match, segment, part)) {
+      [&edge, &match, segment, part, reply, session = request.session, answer = std::move(answer)] {
+        if (is_revoked(edge, session)) {
+          refuse_ended(reply);
+        } else if (has_come(match, segment, part)) {
           answer();
         } else if (edge.outage.cut_off()) {
           refuse_not_current(reply);

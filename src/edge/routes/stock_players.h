@@ -11,10 +11,10 @@ void mark_stock_player(const edge_context& edge, const session_request& request)
 
 /// Whether that segment or part has come, or the match has ended.
 bool has_come(const feed::match& match, std::uint64_t segment, std::optional<std::uint64_t> part);
-/// Runs `answer` once that is so. Otherwise it answers 503.
-void hold_until(const edge_context& edge, const feed::match& match, std::uint64_t segment,
-                std::optional<std::uint64_t> part, const http::response_handle& reply,
-                std::function<void()> answer, std::optional<millis> hold_ms = {});
+/// Runs `answer` once that is so. Otherwise it answers 503, or 403 if the session is revoked meanwhile.
+void hold_until(const edge_context& edge, const session_request& request, std::uint64_t segment,
+                std::optional<std::uint64_t> part, std::function<void()> answer,
+                std::optional<millis> hold_ms = {});
 
 /// Gives the viewer's present choice, or the last that is known here if its replicas do not answer.
 void find_choice(const edge_context& edge, const session_claims& session, const feed::match& match,

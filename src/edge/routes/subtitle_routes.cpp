@@ -25,8 +25,8 @@ void send_cues(const edge_context& edge, const session_request& request, std::si
   if (refused(availability::coming)) {
     return;
   }
-  hold_until(edge, request.match, manifest::seal_completing_subtitles(request.match, number), std::nullopt,
-             request.reply, [=, &match = request.match, reply = request.reply, country = request.country] {
+  hold_until(edge, request, manifest::seal_completing_subtitles(request.match, number), std::nullopt,
+             [=, &match = request.match, reply = request.reply, country = request.country] {
                if (refused(availability::present)) {
                  return;
                }
