@@ -31,6 +31,8 @@ Each bug has [an entry of its own](bugs/README.md).
 | [cdn](cdn.md) | A CDN for those who do not fit | |
 | [least-pace](least-pace.md) | The send window never paces video under its need on a guess | |
 | [link-budget](link-budget.md) | What else a link's budget must count | |
+| [planned-rates](planned-rates.md) | What a viewer reserves of the link | |
+| [seats](seats.md) | Who stays on time when an edge has too many viewers | |
 
 ## Delivery and speed
 

@@ -104,3 +104,14 @@ A cure needs one write for all of a segment's tracks, and none for a segment tha
 - A source of over 60 frames a second, or with a varying rate, can leave the two on different frames. They are then ordinary backups.
 - An ordinary backup that runs behind now repeats nothing by its stated times, and loses up to a segment in place of 1.5 s. One that keeps up can still repeat 0.5 s. Taking its times at their word as well was
   tried: a backup with the same cuts, whose uploads came 400 ms sooner, then lost a whole segment where it had lost nothing.
+
+## Sixteen tracks on four cores
+
+`experiments/regions/twins.py` was played at 150 ms, with the cluster and both encoders on four cores of a busy host. No frame was lost. These are the longest waits between segments, from one run each.
+
+| | No fault | Killed | Frozen | Cut off | Wiped |
+|---|---|---|---|---|---|
+| Whole segments | 3.1 s | 3.1 s | **5.3 s** | 2.5 s | 2.4 s |
+| Five parts | 3.0 s | 3.0 s | 3.3 s | 3.6 s | **4.6 s** |
+
+Two of the eight losses took over 4 s. They were not traced. A slow election would explain them, and so would the shortage of processors.

@@ -7,6 +7,7 @@ An entry that is not marked open may still end with a part that remains.
 |---|---|---|
 | [a-change-stalled-the-module](a-change-stalled-the-module.md) | On a modest line, a change of preferences stopped the picture |  |
 | [a-few-slow-lines-closed-the-network](a-few-slow-lines-closed-the-network.md) | Three viewers' own lines made every site refuse joins | Partly open |
+| [a-move-waited-for-a-late-viewer](a-move-waited-for-a-late-viewer.md) | Viewers starved beside edges with room |  |
 | [absent-edge-blocked-features](absent-edge-blocked-features.md) | One absent edge blocked blackouts, protected matches and named events |  |
 | [ad-decisions-turned-a-lost-site-into-an-outage](ad-decisions-turned-a-lost-site-into-an-outage.md) | With an ad server, one lost site took down the rest |  |
 | [ad-garbled-after-a-change-of-edge](ad-garbled-after-a-change-of-edge.md) | An ad was garbled after a change of edge | Partly open |
@@ -14,16 +15,21 @@ An entry that is not marked open may still end with a part that remains.
 | [add-and-remove-waited-for-each-other](add-and-remove-waited-for-each-other.md) | After a region was lost during a replacement, `add` and `remove` waited for each other |  |
 | [add-beside-a-cut-stopped-totals](add-beside-a-cut-stopped-totals.md) | An `add` while one site was cut from the other edges stopped every match's totals |  |
 | [add-did-not-wait-for-a-moved-origin](add-did-not-wait-for-a-moved-origin.md) | `add` reported success while a moved origin was not running |  |
-| [admission-is-a-wrong-forecast](admission-is-a-wrong-forecast.md) | Edges take on more than their links carry, although the rate is stated | Open |
+| [add-undrained-a-site](add-undrained-a-site.md) | `add` put a drained site back in service |  |
+| [ads-changed-colour-and-loudness](ads-changed-colour-and-loudness.md) | Ads changed colour, or were quieter than the match |  |
 | [ads-did-not-fit-their-break](ads-did-not-fit-their-break.md) | Ads did not fit the break that they added up to |  |
 | [ads-sound-over-the-matchs-picture](ads-sound-over-the-matchs-picture.md) | With a CDN, viewers got an ad's sound over the match, or the reverse | Partly open |
 | [ads-tail-counted-as-complete](ads-tail-counted-as-complete.md) | A viewer who came back from the CDN got an ad's tail, which counted as complete |  |
+| [ads-were-dearer-than-the-match](ads-were-dearer-than-the-match.md) | An ad break made video late on full links |  |
 | [alerts-that-could-not-fire](alerts-that-could-not-fire.md) | Two alerts stayed quiet in the trouble that they are for |  |
 | [alike-encoders-are-spliced](alike-encoders-are-spliced.md) | Two alike encoders were spliced |  |
 | [amended-goal-kept-its-mark](amended-goal-kept-its-mark.md) | A goal whose time was amended kept its place on the seek bar |  |
 | [amends-in-capitals-counted-twice](amends-in-capitals-counted-twice.md) | A goal that was corrected with `"Amends"` counted twice |  |
+| [an-outage-failed-every-readiness-check](an-outage-failed-every-readiness-check.md) | When no site had the feed, the balancer dropped every edge |  |
+| [announced-ad-outlived-its-break](announced-ad-outlived-its-break.md) | An ad that was announced within a break began a new one after the early return |  |
 | [archive-did-not-notice-its-losses](archive-did-not-notice-its-losses.md) | The archive did not notice missing or emptied files |  |
 | [archive-stayed-full](archive-stayed-full.md) | The archive did not resume after a shortage of room |  |
+| [arrivals-filled-twice-the-limit](arrivals-filled-twice-the-limit.md) | An edge took stock players up to twice its limit |  |
 | [back-from-an-outage-far-behind](back-from-an-outage-far-behind.md) | A viewer who was back after five minutes offline skipped, and was still 270 s behind |  |
 | [backup-across-the-final-bill](backup-across-the-final-bill.md) | A backup during which a match became final could never export that bill |  |
 | [backup-fetched-video-twice](backup-fetched-video-twice.md) | A backup fetched each segment twice |  |
@@ -38,6 +44,7 @@ An entry that is not marked open may still end with a part that remains.
 | [browsers-playlists-were-short](browsers-playlists-were-short.md) | Browsers started with a playlist of two target durations |  |
 | [busy-host-lost-receipts-in-parts](busy-host-lost-receipts-in-parts.md) | On a busy host, a player of parts lost 2 of 29 receipts |  |
 | [busy-loop-looked-like-a-taken-processor](busy-loop-looked-like-a-taken-processor.md) | A busy event loop looked like a processor that had been taken away |  |
+| [cdn-lifted-the-limit-for-everyone](cdn-lifted-the-limit-for-everyone.md) | With a CDN set, players that cannot use it were admitted without limit |  |
 | [change-after-a-pause-stalls-a-modest-line](change-after-a-pause-stalls-a-modest-line.md) | A change after a long pause stalled the player module on a line with little room |  |
 | [change-held-in-a-proxy](change-held-in-a-proxy.md) | A preference change that waited in a proxy undid a later one |  |
 | [change-waited-out-the-pause](change-waited-out-the-pause.md) | After a pause, a confirmed change took as long as the pause to show |  |
@@ -47,6 +54,7 @@ An entry that is not marked open may still end with a part that remains.
 | [client-that-left-before-its-handshake](client-that-left-before-its-handshake.md) | A client that left before its TLS handshake killed the node |  |
 | [closed-match-reopened](closed-match-reopened.md) | After a power loss, edges reopened a closed match |  |
 | [closed-requests-kept-their-places](closed-requests-kept-their-places.md) | Closed requests counted towards a session's limit |  |
+| [cmcd-broke-signed-urls](cmcd-broke-signed-urls.md) | A player that added CMCD was refused under `hmac-sha256` |  |
 | [command-replaced-by-the-edges-map](command-replaced-by-the-edges-map.md) | After etcd went back in time, the edges' newer map replaced a confirmed revocation |  |
 | [commands-at-once](commands-at-once.md) | Two commands at once corrupted the secrets, or a pid file |  |
 | [commands-bill-had-no-ads](commands-bill-had-no-ads.md) | The bill that the command printed had no ads |  |
@@ -70,6 +78,7 @@ An entry that is not marked open may still end with a part that remains.
 | [cut-off-gateway-stopped-old-video](cut-off-gateway-stopped-old-video.md) | One edge that reached no origin stopped its site's old video |  |
 | [cut-off-origin-gave-its-old-map](cut-off-origin-gave-its-old-map.md) | With the first origin cut off, `drain`, `undrain` and `add` failed, and `status` called a machine in use drained |  |
 | [cut-off-television-was-ended](cut-off-television-was-ended.md) | A phone's join ended a television whose edge had just been cut off |  |
+| [dash-listed-lost-segments](dash-listed-lost-segments.md) | DASH listed segments that the archive had lost |  |
 | [dead-link-holds-ingest](dead-link-holds-ingest.md) | A source whose link died held `touchline ingest` for good |  |
 | [default-port-had-no-standby](default-port-had-no-standby.md) | An edge on port 443 got no standby alarm |  |
 | [deleted-break-blocked-later-cues](deleted-break-blocked-later-cues.md) | A break that was ended by hand blocked later cues |  |
@@ -78,6 +87,7 @@ An entry that is not marked open may still end with a part that remains.
 | [delivered-falls-short](delivered-falls-short.md) | `delivered` fell short after a crash, and did not say so |  |
 | [deny-let-unknown-countries-in](deny-let-unknown-countries-in.md) | A `deny` rule let in viewers whose country was unknown |  |
 | [departed-edge-came-back](departed-edge-came-back.md) | A restore brought back an edge that had joined and left since the backup |  |
+| [description-was-the-default-commentary](description-was-the-default-commentary.md) | `ingest` made an audio description everyone's commentary |  |
 | [desks-correction-blocked-the-supplier](desks-correction-blocked-the-supplier.md) | After the desk's correction, the supplier's backlog was refused for good |  |
 | [distant-backup-never-ended](distant-backup-never-ended.md) | A backup from far away never ended, or outlasted etcd's history |  |
 | [dolby-stopped-hlsjs](dolby-stopped-hlsjs.md) | One Dolby track beside the AAC stopped hls.js |  |
@@ -94,19 +104,22 @@ An entry that is not marked open may still end with a part that remains.
 | [early-change-of-language](early-change-of-language.md) | A change of language while the first picture loaded gave no picture, or one 30 s behind |  |
 | [early-edge-guessed-features](early-edge-guessed-features.md) | An edge that was upgraded before its origins guessed their release |  |
 | [early-request-fixed-a-stale-turn](early-request-fixed-a-stale-turn.md) | An early request fixed a whole turn from an old seal |  |
+| [early-viewers-reserved-two-seconds](early-viewers-reserved-two-seconds.md) | Before the first 6 s segment, three times too many were admitted |  |
 | [edge-got-a-removed-origins-keys](edge-got-a-removed-origins-keys.md) | An edge on a removed origin's host was given etcd's key |  |
+| [edge-guessed-where-ffmpeg-was](edge-guessed-where-ffmpeg-was.md) | An edge guessed where ffmpeg was in DASH |  |
 | [edge-joined-a-drained-site](edge-joined-a-drained-site.md) | An edge that joined a draining site took viewers and shards |  |
 | [edge-stayed-slow-beside-an-idle-link](edge-stayed-slow-beside-an-idle-link.md) | With real video on a shared link, one edge stayed slow while the link was idle | Partly open |
 | [edge-that-could-not-draw-was-healthy](edge-that-could-not-draw-was-healthy.md) | An edge that could not draw was healthy, and served no video |  |
 | [edges-called-themselves-slow-with-nobody-late](edges-called-themselves-slow-with-nobody-late.md) | Edges called themselves slow with nobody late |  |
 | [empty-fragment-reordered-tracks](empty-fragment-reordered-tracks.md) | A fragment with no samples changed the order of a segment's tracks |  |
+| [empty-stores-list-undid-an-erasure](empty-stores-list-undid-an-erasure.md) | A restore undid an erasure if the new hosts had been started first |  |
 | [ends-of-a-recording](ends-of-a-recording.md) | `touchline ingest` published other ends of a recording than the right ones |  |
 | [erased-member-locked-out-by-a-clock](erased-member-locked-out-by-a-clock.md) | A member who was erased while the clocks were ahead could not join again |  |
 | [erasure-missed-a-new-session](erasure-missed-a-new-session.md) | An erasure missed a session that had just begun |  |
 | [erasures-of-earlier-releases](erasures-of-earlier-releases.md) | Open: a restore undoes an erasure that an earlier release made |  |
 | [erasures-stop-backups](erasures-stop-backups.md) | Erasures made a slow backup fail |  |
 | [escaped-macro-was-not-filled-in](escaped-macro-was-not-filled-in.md) | A beacon's macro was not filled in if its brackets were escaped |  |
-| [etcd-member-ran-through-a-restore](etcd-member-ran-through-a-restore.md) | An etcd member that ran through a restore does not join the restored etcd | Open |
+| [etcd-member-ran-through-a-restore](etcd-member-ran-through-a-restore.md) | An etcd member that ran through a restore did not join the restored etcd |  |
 | [export-to-a-full-disk](export-to-a-full-disk.md) | An export to a full disk exited 0 |  |
 | [exported-member-list-revoked-nobody](exported-member-list-revoked-nobody.md) | `revoke --members-from` reported success for an exported list, and revoked nobody |  |
 | [failed-cdn-looked-shared](failed-cdn-looked-shared.md) | When the CDN failed, viewers were named as sharers |  |
@@ -124,11 +137,11 @@ An entry that is not marked open may still end with a part that remains.
 | [first-sound-published-as-picture](first-sound-published-as-picture.md) | A first segment of sound was published as picture, and the sound was then lost |  |
 | [flipped-bit-in-the-schema](flipped-bit-in-the-schema.md) | One flipped bit in the first page of `ledger.db` left an edge unhealthy for good |  |
 | [floor-waited-for-its-slowest-core](floor-waited-for-its-slowest-core.md) | The benchmark's floor waited for its slowest core |  |
-| [follow-survivor-beside-a-standby](follow-survivor-beside-a-standby.md) | `recover follow-survivor` loses writes that the standby origin still holds | Open |
+| [follow-survivor-beside-a-standby](follow-survivor-beside-a-standby.md) | `recover follow-survivor` lost writes that the standby origin still held |  |
 | [force-for-a-dead-edge-ended-sessions](force-for-a-dead-edge-ended-sessions.md) | The `--force` that `rotate` advised for a dead edge ended every live session |  |
 | [frozen-subtitle-server-held-up-video](frozen-subtitle-server-held-up-video.md) | A frozen server of subtitles held up the video |  |
 | [full-disk-left-a-false-loss](full-disk-left-a-false-loss.md) | A disk that was once full during a repair made a later fault stop the totals for good |  |
-| [full-disks-leave-gaps](full-disks-leave-gaps.md) | Full disks leave gaps in a replay | Open |
+| [full-disks-leave-gaps](full-disks-leave-gaps.md) | Full disks leave gaps in a replay (open) | Open |
 | [full-disks-uploaded-pages-twice](full-disks-uploaded-pages-twice.md) | With full disks, each page was uploaded twice |  |
 | [full-list-of-revoked-sessions](full-list-of-revoked-sessions.md) | The map listed only 5,000 revoked sessions |  |
 | [gap-after-a-restart-without-sound](gap-after-a-restart-without-sound.md) | A commentary had gaps until a restarted encoder's sound came |  |
@@ -138,8 +151,11 @@ An entry that is not marked open may still end with a part that remains.
 | [going-back-added-to-a-met-goal](going-back-added-to-a-met-goal.md) | Viewers who went back got a sponsor whose goal was met | Partly open |
 | [haproxy-moved-waiting-players](haproxy-moved-waiting-players.md) | The packaged HAProxy moved players who were only waiting |  |
 | [haproxy-trusted-no-edge-by-address](haproxy-trusted-no-edge-by-address.md) | With hosts given by address, HAProxy reached no edge |  |
+| [harmless-corruption-voided-the-totals](harmless-corruption-voided-the-totals.md) | Corruption that lost nothing voided the totals |  |
+| [healthy-with-a-refused-archive](healthy-with-a-refused-archive.md) | A wiped origin was healthy while its disk refused the archive |  |
 | [hedge-erased-an-ad-decision](hedge-erased-an-ad-decision.md) | A hedge erased an ad decision, and a failover then changed the ad |  |
 | [held-numbered-change-undid-another-device](held-numbered-change-undid-another-device.md) | A numbered change that waited in a proxy undid another device's later one |  |
+| [held-playlist-outlived-a-revocation](held-playlist-outlived-a-revocation.md) | A playlist that was held outlived a revocation |  |
 | [held-reload-gave-a-cdn-url](held-reload-gave-a-cdn-url.md) | A held playlist reload gave a CDN URL to a viewer whose rights had ended |  |
 | [held-row-stopped-totals](held-row-stopped-totals.md) | One held row made a match's totals 503 at every node, and they never became final |  |
 | [held-session-got-no-whole-segment](held-session-got-no-whole-segment.md) | A shared session whose players took parts got no whole segment |  |
@@ -148,11 +164,12 @@ An entry that is not marked open may still end with a part that remains.
 | [hinted-part-refused-too-soon](hinted-part-refused-too-soon.md) | A hinted part was refused while the playlist that withdraws the hint was held |  |
 | [hlsjs-ran-out-of-urls](hlsjs-ran-out-of-urls.md) | hls.js stopped for good once each of its URLs had failed | Partly open |
 | [hlsjs-stayed-on-a-low-rendition](hlsjs-stayed-on-a-low-rendition.md) | hls.js stayed at 360p after a rolling restart | Partly open |
+| [hopeful-estimate-overfilled-the-reserve](hopeful-estimate-overfilled-the-reserve.md) | With no stated rate, a hopeful estimate overfilled the room for lost sites |  |
 | [ids-given-out-twice](ids-given-out-twice.md) | After etcd went back in time, a new match was billed for a lost match's impressions |  |
 | [ingest-chose-streams-by-index](ingest-chose-streams-by-index.md) | `touchline ingest` ignored programmes when it chose streams |  |
 | [ingest-could-not-read-a-catalogue-with-a-key-service](ingest-could-not-read-a-catalogue-with-a-key-service.md) | `ingest` could not publish to a match with a key service |  |
+| [ingest-lost-or-invented-cues](ingest-lost-or-invented-cues.md) | `ingest` lost one break, cut another short, and let a third cover play |  |
 | [ingest-took-any-certificate](ingest-took-any-certificate.md) | `ingest` took any certificate |  |
-| [input-accepted-and-misread](input-accepted-and-misread.md) | Some input is accepted, and then misread | Open |
 | [install-crashed-running-nodes](install-crashed-running-nodes.md) | Installing a release crashed the nodes of the one before |  |
 | [interrupted-commands](interrupted-commands.md) | Interrupted commands could not be run again |  |
 | [join-published-unfinished-edits](join-published-unfinished-edits.md) | A host that joined published the operator's unfinished edits |  |
@@ -167,16 +184,20 @@ An entry that is not marked open may still end with a part that remains.
 | [kept-matches-delayed-totals](kept-matches-delayed-totals.md) | With a season of matches kept, totals got 503 for most of a minute after a restart |  |
 | [kept-segments-gone-after-a-restore](kept-segments-gone-after-a-restore.md) | Kept segments got 410 after a restore |  |
 | [key-for-a-revoked-member](key-for-a-revoked-member.md) | An edge that was catching up gave a revoked member new keys |  |
+| [key-frames-and-cdn-fetches-were-not-paced](key-frames-and-cdn-fetches-were-not-paced.md) | Key frames and the CDN's fetches were not paced |  |
 | [killed-sender-ended-the-match](killed-sender-ended-the-match.md) | With `--end`, a killed sender ended the match for good |  |
 | [ladder-began-wrongly-between-regions](ladder-began-wrongly-between-regions.md) | A ladder's first segments were lost or mixed up between regions |  |
 | [language-change-chose-the-wrong-track](language-change-chose-the-wrong-track.md) | A change of language chose another track than a join in that language does |  |
 | [large-bill-outlasted-its-time](large-bill-outlasted-its-time.md) | At full size the final bill took longer than its 15 s |  |
+| [large-heads-closed-http2](large-heads-closed-http2.md) | A hundred requests with 3 KB of headers closed a connection of HTTP/2 |  |
 | [large-segments-hid-a-full-link](large-segments-hid-a-full-link.md) | With large segments, edges did not see that their link was full |  |
 | [large-upload-looked-fresh](large-upload-looked-fresh.md) | A large upload that had lain in a frozen origin was taken for fresh |  |
 | [last-receipts-went-to-a-dead-edge](last-receipts-went-to-a-dead-edge.md) | `stop()` sent the last receipts once, to a dead edge |  |
+| [late-ad-decision-showed-a-slate](late-ad-decision-showed-a-slate.md) | An ad decision that settled in mid-segment showed the blackout's slate |  |
 | [late-added-time-stayed](late-added-time-stayed.md) | The first half's added time stayed on air through the second |  |
 | [late-after-a-freeze-or-a-partial-cut](late-after-a-freeze-or-a-partial-cut.md) | Video was late just after a freeze, or at a fallback that had lost its replicas |  |
 | [late-cancel-hid-a-copy](late-cancel-hid-a-copy.md) | A request that was cancelled after its last byte was not counted |  |
+| [late-commentary-was-not-heard](late-commentary-was-not-heard.md) | The player module never took up a commentary that began later |  |
 | [late-date-range-was-dropped](late-date-range-was-dropped.md) | `ingest` dropped a date range that was slightly early or late |  |
 | [late-kick-in-the-wrong-round](late-kick-in-the-wrong-round.md) | A kick that arrived late was shown in the wrong round |  |
 | [late-replica-taken-for-a-lost-disk](late-replica-taken-for-a-lost-disk.md) | A replica that missed a shard's founding was taken for a lost disk |  |
@@ -185,7 +206,8 @@ An entry that is not marked open may still end with a part that remains.
 | [leave-cut-off-stock-players](leave-cut-off-stock-players.md) | `leave` said "safe to stop", and cut off the players that had not moved |  |
 | [leavers-looked-like-a-cut](leavers-looked-like-a-cut.md) | When two sites' last viewers left, a third refused joins as if it were cut off |  |
 | [lifted-blackout-garbled-a-segment](lifted-blackout-garbled-a-segment.md) | A lifted blackout garbled the rest of a segment |  |
-| [listed-is-not-served](listed-is-not-served.md) | What is listed cannot always be fetched, or changes | Open |
+| [listed-cdn-urls-changed-or-expired](listed-cdn-urls-changed-or-expired.md) | URLs at the CDN changed or expired while they were listed |  |
+| [listed-is-not-served](listed-is-not-served.md) | Some players still skip, or do not start | Open |
 | [listed-segments-were-gone](listed-segments-were-gone.md) | A playlist listed segments that got 410 |  |
 | [listener-put-anyone-on-air](listener-put-anyone-on-air.md) | A listener with no key put any caller on air |  |
 | [listing-grew-without-bound](listing-grew-without-bound.md) | A season of kept matches stopped the feed, and then the whole cluster |  |
@@ -195,6 +217,7 @@ An entry that is not marked open may still end with a part that remains.
 | [long-beacons-cut-the-pod](long-beacons-cut-the-pod.md) | Long tracking URLs cut a viewer's ads without a word |  |
 | [long-burst-gave-up-its-bands](long-burst-gave-up-its-bands.md) | A long burst of HD gave up its overlays before they could be drawn |  |
 | [long-cut-dropped-deliveries](long-cut-dropped-deliveries.md) | An edge that was cut off for a minute dropped its deliveries |  |
+| [long-playlist-grew-backwards](long-playlist-grew-backwards.md) | A long playlist gained 30 segments at its head when the match ended |  |
 | [long-segments-escaped-the-screen-limit](long-segments-escaped-the-screen-limit.md) | With long segments, any number of screens could share a session |  |
 | [long-segments-lost-places](long-segments-lost-places.md) | With long segments, edges forgot stock players between them |  |
 | [long-subtitle-delayed-the-others](long-subtitle-delayed-the-others.md) | A long subtitle delayed those under it |  |
@@ -206,9 +229,11 @@ An entry that is not marked open may still end with a part that remains.
 | [lost-end-hid-a-later-one](lost-end-hid-a-later-one.md) | An end that etcd had lost kept edges from learning of a later match's end |  |
 | [lost-end-stopped-every-edge](lost-end-stopped-every-edge.md) | After etcd went back to before a match's end, no restarted edge ever served again |  |
 | [lost-match-stopped-a-revocation](lost-match-stopped-a-revocation.md) | `revoke --session` stopped at a match that had lost impressions |  |
+| [lost-return-swallowed-later-breaks](lost-return-swallowed-later-breaks.md) | One lost return swallowed every cued break for 20 minutes |  |
 | [lost-segment-dropped-subtitles](lost-segment-dropped-subtitles.md) | A lost segment dropped confirmed subtitles |  |
 | [lost-track-held-video-between-regions](lost-track-held-video-between-regions.md) | One lost file made video late between regions |  |
 | [machine-that-missed-a-rotation](machine-that-missed-a-rotation.md) | A machine that missed a rotation came back as healthy |  |
+| [manuals-hlsjs-settings-stalled-parts](manuals-hlsjs-settings-stalled-parts.md) | With the manual's settings, hls.js stalled in parts |  |
 | [many-incidents-froze-the-origins](many-incidents-froze-the-origins.md) | Tens of thousands of incidents in one segment froze all three origins |  |
 | [master-before-the-first-segment](master-before-the-first-segment.md) | A stock player that opened a match before its first segment had no sound for the whole match |  |
 | [master-misdescribed-tracks](master-misdescribed-tracks.md) | The master hid HDR and channels, and gave a still card's bit rate |  |
@@ -224,10 +249,12 @@ An entry that is not marked open may still end with a part that remains.
 | [module-played-no-sound](module-played-no-sound.md) | The player module played every `ingest` match with no sound |  |
 | [module-stopped-at-a-gap](module-stopped-at-a-gap.md) | The module stopped for good at a gap in the archive |  |
 | [moment-ignored-its-sponsors-countries](moment-ignored-its-sponsors-countries.md) | A moment showed a sponsor outside its countries |  |
+| [monitor-refused-reads](monitor-refused-reads.md) | The monitor's token was refused for some of the operator's reads |  |
 | [moved-or-touching-cues](moved-or-touching-cues.md) | A moved cue gave two breaks, and a touching one gave none |  |
 | [moving-viewer-flooded-the-ad-server](moving-viewer-flooded-the-ad-server.md) | A viewer who kept changing edge made the ad server be asked each time |  |
 | [native-players-used-other-sites](native-players-used-other-sites.md) | VLC and mpv depended on sites that were not theirs |  |
 | [needless-recover-lay-in-wait](needless-recover-lay-in-wait.md) | A `recover` that was not needed lay in wait, and the next restore never started |  |
+| [nested-ad-ended-a-break-in-an-upgrade](nested-ad-ended-a-break-in-an-upgrade.md) | During an upgrade, an ad within a `splice_insert` ended its break |  |
 | [nested-cue-ended-its-break](nested-cue-ended-its-break.md) | A nested cue ended the break around it |  |
 | [new-ad-plan-was-ignored](new-ad-plan-was-ignored.md) | A new ad plan was ignored, or stopped the beacons of a running break |  |
 | [new-commands-at-old-origins](new-commands-at-old-origins.md) | At origins of 0.6.0, `rights --deny` misreported its rule and `erase` failed |  |
@@ -244,10 +271,13 @@ An entry that is not marked open may still end with a part that remains.
 | [no-processor-left-for-a-lost-site](no-processor-left-for-a-lost-site.md) | Edges admitted viewers until their processor was full, so a lost site made video late | Partly open |
 | [no-score-after-the-end](no-score-after-the-end.md) | The watch page had no score after the end, or waited for good |  |
 | [no-seeking-in-fmp4-playlists](no-seeking-in-fmp4-playlists.md) | `ss` and `stream_loop` failed with an HLS recording in fMP4 |  |
+| [no-time-kept-for-reconnecting](no-time-kept-for-reconnecting.md) | By default, an edge admitted more viewers than could reconnect |  |
 | [official-taken-for-a-player](official-taken-for-a-player.md) | A referee with a numeric id was taken for the player with that number |  |
 | [old-edge-served-in-the-clear](old-edge-served-in-the-clear.md) | An edge of 0.5.0 served a protected match in the clear |  |
 | [old-match-retired-its-namesake](old-match-retired-its-namesake.md) | Work meant for a deleted match was done to a later match of the same name |  |
+| [old-origin-stored-changes](old-origin-stored-changes.md) | An origin of an earlier release could change matches after the upgrade |  |
 | [old-pause-excused-a-held-up-segment](old-pause-excused-a-held-up-segment.md) | After one earlier pause, a held-up segment was not withdrawn |  |
+| [old-return-ended-the-next-break](old-return-ended-the-next-break.md) | The return of an earlier break ended the next |  |
 | [old-revocations-tie-in-a-restore](old-revocations-tie-in-a-restore.md) | Restoring a backup of 0.4.0 undid that release's later revocations |  |
 | [old-video-held-up-live-video](old-video-held-up-live-video.md) | Old video held up live video |  |
 | [older-folder-enrolled-hosts](older-folder-enrolled-hosts.md) | The enrolment server in an older copy of the folder stopped edges, or doubled one |  |
@@ -257,11 +287,12 @@ An entry that is not marked open may still end with a part that remains.
 | [one-busy-edge-said-no-site-had-room](one-busy-edge-said-no-site-had-room.md) | One edge in trouble told joiners that no site had room |  |
 | [one-glitch-held-up-the-feed](one-glitch-held-up-the-feed.md) | One glitched tracking frame held up the whole feed |  |
 | [one-lost-file-stopped-the-refill](one-lost-file-stopped-the-refill.md) | One lost file stopped the refill of its match |  |
+| [one-missing-creative-held-up-the-rest](one-missing-creative-held-up-the-rest.md) | One creative that could not be fetched held up all later ones |  |
 | [one-new-disk-forgot-every-member](one-new-disk-forgot-every-member.md) | A restore with one new disk forgot every member |  |
 | [one-of-two-replicas-lost-its-delivery-mark](one-of-two-replicas-lost-its-delivery-mark.md) | With two edges, `delivered` was short and did not say so |  |
-| [one-player-looked-shared](one-player-looked-shared.md) | One player that retried or kept seeking back was taken for several screens |  |
+| [one-player-looked-shared](one-player-looked-shared.md) | One player was taken for several screens |  |
 | [one-slow-burst-kept-joins-out](one-slow-burst-kept-joins-out.md) | One slow burst elsewhere made an edge with a full link say that no site had room |  |
-| [one-squeezed-site-held-back-the-others](one-squeezed-site-held-back-the-others.md) | One squeezed site holds back joins at sites that have room |  |
+| [one-squeezed-site-held-back-the-others](one-squeezed-site-held-back-the-others.md) | One squeezed site held back joins at sites that had room |  |
 | [one-stalled-host-stopped-every-join](one-stalled-host-stopped-every-join.md) | One stalled host made every edge refuse joins |  |
 | [operators-change-held-in-a-proxy](operators-change-held-in-a-proxy.md) | An operator's change that waited in a proxy undid a later one |  |
 | [operators-delay-overrode-capture-times](operators-delay-overrode-capture-times.md) | Stating the true delay made `touchline ingest`'s goals show before their picture |  |
@@ -269,6 +300,7 @@ An entry that is not marked open may still end with a part that remains.
 | [origin-cut-from-an-edge](origin-cut-from-an-edge.md) | `status` was green, and `drain` never ended, if the first origin could not hear an edge |  |
 | [origin-logged-a-session-url](origin-logged-a-session-url.md) | An origin logged a session's URL that was sent to it |  |
 | [outage-ends-a-recorded-playlist](outage-ends-a-recorded-playlist.md) | A 2 s outage of a recording's server ended the match |  |
+| [outage-made-playlists-look-dear](outage-made-playlists-look-dear.md) | An encoder's outage made edges with idle links refuse joins |  |
 | [outage-moved-ads-over-play](outage-moved-ads-over-play.md) | After a source's outage, ads covered the match |  |
 | [outdated-handover](outdated-handover.md) | A handover that was planned for two sites made a whole shard short after the third was back |  |
 | [own-lines-taken-for-a-full-link](own-lines-taken-for-a-full-link.md) | Viewers' own lines were taken for a full link, which refused joins and made others late |  |
@@ -284,12 +316,13 @@ An entry that is not marked open may still end with a part that remains.
 | [polled-input-dated-late](polled-input-dated-late.md) | From a live HLS source, `touchline ingest` showed goals up to 4.4 s before their picture |  |
 | [power-loss-and-an-absent-origin](power-loss-and-an-absent-origin.md) | After a power loss, one origin machine that stays away stops all publishing | Open |
 | [power-loss-during-remove](power-loss-during-remove.md) | A power loss during `remove` left etcd's members waiting for each other |  |
+| [power-loss-hid-the-first-deliveries](power-loss-hid-the-first-deliveries.md) | A loss of power could hide an edge's first deliveries |  |
+| [printed-link-died-with-its-site](printed-link-died-with-its-site.md) | The link that `touchline up` printed died with its site |  |
 | [programme-map-of-several-packets](programme-map-of-several-packets.md) | A change of codec froze a live source whose programme map spans packets |  |
 | [proxy-refusal-cleared-receipts](proxy-refusal-cleared-receipts.md) | A proxy's refusal made the module drop every receipt |  |
 | [public-certificate-broke-commands](public-certificate-broke-commands.md) | A public certificate on the edges broke `backup`, `undrain` and `watch` |  |
 | [publishing-example-followed-no-redirect](publishing-example-followed-no-redirect.md) | The manual's first example published nothing when it was run again after a deletion |  |
 | [pushed-parts-became-segments](pushed-parts-became-segments.md) | Parts that were uploaded as files became segments, and counted five times |  |
-| [queue-does-not-know-whom-it-promised](queue-does-not-know-whom-it-promised.md) | Viewers who are behind make live viewers late | Open |
 | [quicker-site-took-too-many](quicker-site-took-too-many.md) | A somewhat quicker site took 1% more viewers than its margin allows |  |
 | [radar-was-mirrored](radar-was-mirrored.md) | The radar was a mirror image of real tracking, and took any unit for metres |  |
 | [rare-collapses-in-earlier-rehearsals](rare-collapses-in-earlier-rehearsals.md) | Rare results of earlier rehearsals whose causes were not shown |  |
@@ -306,7 +339,10 @@ An entry that is not marked open may still end with a part that remains.
 | [refused-post-was-counted](refused-post-was-counted.md) | An ended session's post got 403, and part of it was billed |  |
 | [region-lost-during-a-replacement](region-lost-during-a-replacement.md) | Losing a region while its origin was being replaced stopped the cluster | Partly open |
 | [rehearsal-left-a-site-drained](rehearsal-left-a-site-drained.md) | An interrupted rehearsal left a real site drained |  |
+| [rehearsal-left-its-match-live](rehearsal-left-its-match-live.md) | A rehearsal left its match live |  |
 | [rehearsal-passed-a-blackout](rehearsal-passed-a-blackout.md) | A rehearsal passed although nobody got video for 37 s |  |
+| [rehearsal-passed-a-dead-node](rehearsal-passed-a-dead-node.md) | A rehearsal passed although one of its nodes had died, and its page hid lateness |  |
+| [rehearsal-passed-what-was-ruined-for-all](rehearsal-passed-what-was-ruined-for-all.md) | A rehearsal passed video that was ruined for every viewer alike |  |
 | [rejoined-host-changed-its-port](rejoined-host-changed-its-port.md) | A host that joined again got no viewer of the shared URL |  |
 | [reload-brought-back-the-commentary](reload-brought-back-the-commentary.md) | A reload brought back the old commentary |  |
 | [reload-ended-the-television](reload-ended-the-television.md) | At the member limit, a phone that reloaded ended the television about half the time |  |
@@ -322,12 +358,12 @@ An entry that is not marked open may still end with a part that remains.
 | [repeated-subtitle-shown-twice](repeated-subtitle-shown-twice.md) | A repeated upload of subtitles was shown twice |  |
 | [replaced-creative-was-not-shown](replaced-creative-was-not-shown.md) | A replaced creative was not shown to those for whom it had been chosen |  |
 | [replaced-logo-was-pruned](replaced-logo-was-pruned.md) | A replaced logo was deleted while kept segments still showed it |  |
-| [replacing-session-earned-nothing-by-rewinding](replacing-session-earned-nothing-by-rewinding.md) | A session that replaced another earned nothing by rewinding |  |
-| [replacing-session-waited-for-receipts](replacing-session-waited-for-receipts.md) | A session that replaced another could go over 3 s without a receipt |  |
+| [replacing-session-earned-nothing-by-rewinding](replacing-session-earned-nothing-by-rewinding.md) | A session that replaced another earned nothing by rewinding | Partly open |
+| [replacing-session-waited-for-receipts](replacing-session-waited-for-receipts.md) | A session that replaced another could go over 3 s without a receipt | Partly open |
 | [replay-assumed-segment-lengths](replay-assumed-segment-lengths.md) | `touchline feed --video` rounded or assumed its segments' lengths |  |
 | [replay-bill-had-its-own-periods-and-rights](replay-bill-had-its-own-periods-and-rights.md) | A replay bill had none of its match's periods, rights or marks |  |
 | [replayed-goals-came-early](replayed-goals-came-early.md) | A replayed recording showed its goals before their picture |  |
-| [reports-that-mislead](reports-that-mislead.md) | A rehearsal passes what is broken, and some reports mislead | Open |
+| [reports-and-control-room-misled](reports-and-control-room-misled.md) | The sponsor's report and the control room misled |  |
 | [requests-dated-by-an-earlier-one](requests-dated-by-an-earlier-one.md) | A connection's requests kept the arrival time of an earlier one |  |
 | [requests-that-were-misread](requests-that-were-misread.md) | Some valid requests were misread, and some invalid ones served |  |
 | [reset-clock-refused-the-certificates](reset-clock-refused-the-certificates.md) | An origin whose clock had been reset could not use etcd |  |
@@ -342,23 +378,31 @@ An entry that is not marked open may still end with a part that remains.
 | [restart-trusted-its-first-look](restart-trusted-its-first-look.md) | A rolling restart acted on what it had seen at its start |  |
 | [restart-undid-a-drain](restart-undid-a-drain.md) | `restart` put back a machine that an operator had just drained |  |
 | [restarted-edge-blamed-its-links](restarted-edge-blamed-its-links.md) | An edge that started during a pause was unhealthy until the next segment |  |
+| [restarted-rtp-sender-was-ignored](restarted-rtp-sender-was-ignored.md) | `ingest` ignored an RTP encoder that had restarted |  |
 | [restarting-backup-evicts-the-live-encoder](restarting-backup-evicts-the-live-encoder.md) | A backup that kept restarting cost the live encoder a segment, and then its languages |  |
 | [restore-brought-profiles-back](restore-brought-profiles-back.md) | A restore brought back an erased member's profiles |  |
 | [restore-deleted-video-from-the-bucket](restore-deleted-video-from-the-bucket.md) | A restore deleted video from the bucket |  |
 | [restore-dropped-revocations-of-a-full-list](restore-dropped-revocations-of-a-full-list.md) | Once the list of revocations had been full, a restore undid later ones |  |
 | [restore-failed-on-a-joined-host](restore-failed-on-a-joined-host.md) | The manual's `restore` failed on a host that joined by token |  |
 | [restore-took-another-backups-ledger](restore-took-another-backups-ledger.md) | A restore took a ledger that was no part of its backup |  |
+| [restore-undid-a-rejoined-hosts-removal](restore-undid-a-rejoined-hosts-removal.md) | A restore undid an edge's removal if its host had joined again |  |
 | [restore-undoes-a-revocation](restore-undoes-a-revocation.md) | A restore undid later revocations and erasures |  |
 | [restore-waited-for-an-absent-origin](restore-waited-for-an-absent-origin.md) | A restored cluster did not start while one origin host was down |  |
 | [restore-with-an-archive-disk](restore-with-an-archive-disk.md) | With the archive on its own disk, a restore left no origin that could start |  |
 | [restore-with-no-list](restore-with-no-list.md) | Open: a restore undoes the changes of revocations that no list has |  |
 | [restored-copy-deleted-the-originals-video](restored-copy-deleted-the-originals-video.md) | A restored copy deleted the running cluster's video |  |
+| [restored-erasure-covered-new-sessions](restored-erasure-covered-new-sessions.md) | After a restore, an erased member's new sessions named nobody |  |
 | [restored-member-refused-before-the-map](restored-member-refused-before-the-map.md) | A member who had been let back in got 403 just after a restore |  |
 | [restored-twice](restored-twice.md) | After a second restore of one backup, another match's URL played and its receipt was billed |  |
 | [restoring-again-with-the-list-named-nobody](restoring-again-with-the-list-named-nobody.md) | Restoring again with the operator's list still named nobody |  |
+| [result-lacked-the-last-goal](result-lacked-the-last-goal.md) | The final score lacked a goal from the last second |  |
 | [resumed-replay-shows-next-goal-at-once](resumed-replay-shows-next-goal-at-once.md) | `touchline feed`, run again after Ctrl-C, showed the next goal at once |  |
 | [retracted-card-made-an-own-goal](retracted-card-made-an-own-goal.md) | A retracted card still decided its player's side, so his goal was shown as an own goal |  |
 | [retracted-kick-hid-the-clock](retracted-kick-hid-the-clock.md) | A retracted shoot-out kick took the clock off air |  |
+| [returned-edge-gave-away-the-reserve](returned-edge-gave-away-the-reserve.md) | A rolling restart used up the room for a lost site |  |
+| [returned-edge-took-a-shared-link-for-empty](returned-edge-took-a-shared-link-for-empty.md) | An edge that came back took a full shared link for an empty one |  |
+| [returning-viewers-made-others-late](returning-viewers-made-others-late.md) | Viewers who came back from a pause made those who had stayed late | Partly open |
+| [reused-key-id-gave-the-wrong-init](reused-key-id-gave-the-wrong-init.md) | A key id that came round again made earlier segments undecodable |  |
 | [revoke-ended-nothing](revoke-ended-nothing.md) | `revoke --session` said "ended" and ended nothing |  |
 | [revoked-and-still-served](revoked-and-still-served.md) | Revoked viewers were served by a cut-off edge, and through requests that were already held |  |
 | [revoked-member-joins-after-a-restore](revoked-member-joins-after-a-restore.md) | A revoked member could join just as a restored cluster started |  |
@@ -366,36 +410,45 @@ An entry that is not marked open may still end with a part that remains.
 | [revoking-zeros-closed-a-shard](revoking-zeros-closed-a-shard.md) | Revoking a session id of zeros stopped a whole shard earning |  |
 | [rewatching-a-break-changed-its-counts](rewatching-a-break-changed-its-counts.md) | Watching a break again changed its counts |  |
 | [rewatching-abroad-moved-impressions](rewatching-abroad-moved-impressions.md) | Watching again from another country moved confirmed impressions |  |
+| [rewinders-sent-live-viewers-to-the-cdn](rewinders-sent-live-viewers-to-the-cdn.md) | Viewers who went back cost live viewers their overlays |  |
+| [rolled-back-disks-looked-intact](rolled-back-disks-looked-intact.md) | A rollback of most of a shard's disks went unnoticed | Partly open |
 | [rolled-back-sole-replica](rolled-back-sole-replica.md) | An edge whose disk went back to when it was the only replica confirmed changes alone |  |
-| [room-for-a-lost-site-given-twice](room-for-a-lost-site-given-twice.md) | A dead site's viewers were given their room twice | Partly open |
+| [room-for-a-lost-site-given-twice](room-for-a-lost-site-given-twice.md) | A dead site's viewers were given their room twice |  |
 | [rotation-ended-a-restart](rotation-ended-a-restart.md) | Rotating the operator's token ended a running `restart` |  |
 | [rotation-stopped-the-local-balancer](rotation-stopped-the-local-balancer.md) | `rotate https` stopped the balancer of `touchline up` |  |
 | [rotation-to-a-two-line-token](rotation-to-a-two-line-token.md) | `rotate` took a token that no request can carry |  |
 | [rtmp-stream-key-not-checked](rtmp-stream-key-not-checked.md) | `ingest --listen` put a caller with the wrong RTMP stream key on air |  |
 | [runbook-could-not-find-a-later-goal](runbook-could-not-find-a-later-goal.md) | The runbook's cure for a wrong event failed after 1,000 events |  |
-| [screen-limit-cannot-tell-players-apart](screen-limit-cannot-tell-players-apart.md) | Open: the screen limit cannot tell players apart |  |
-| [screens-behind-a-copied-segment](screens-behind-a-copied-segment.md) | Open: screens that play behind a segment that they copied are held late, or not at all | Open |
+| [screen-limit-cannot-tell-players-apart](screen-limit-cannot-tell-players-apart.md) | Open: the screen limit cannot tell players apart | Partly open |
+| [screens-behind-a-copied-segment](screens-behind-a-copied-segment.md) | Screens that played apart, or behind a segment that they had copied, were not held |  |
 | [seal-ahead-of-its-events](seal-ahead-of-its-events.md) | An origin that had missed a backlog of events crashed at the next segment |  |
 | [second-cue-outlived-the-return](second-cue-outlived-the-return.md) | A second cue kept ads on after the source's return |  |
 | [second-fallback-was-the-lost-neighbour](second-fallback-was-the-lost-neighbour.md) | A stock player's second fallback was the other lost site |  |
 | [second-loss-of-disks-unreported](second-loss-of-disks-unreported.md) | A second loss of most of a shard's disks was not reported |  |
 | [second-restore-forgot-every-member](second-restore-forgot-every-member.md) | After one restore with no list, every later restore forgot every member |  |
+| [second-restore-wrote-nothing](second-restore-wrote-nothing.md) | A second restore said "Restored", and wrote nothing |  |
 | [second-yellow-stayed-on-air](second-yellow-stayed-on-air.md) | "Second yellow card" stayed on air after the first card was taken back |  |
 | [seek-changed-other-things](seek-changed-other-things.md) | A seek undid the viewer's subtitles, pause and speed |  |
 | [session-read-past-the-bill](session-read-past-the-bill.md) | A node with no totals yet gave a session's live runs, though the match had a bill |  |
+| [shaka-froze-in-a-new-period](shaka-froze-in-a-new-period.md) | Shaka's picture froze a few segments into a new DASH period |  |
 | [shaka-kept-returning-to-a-lost-site](shaka-kept-returning-to-a-lost-site.md) | In low latency, Shaka dropped half of its frames for as long as its site was down | Partly open |
 | [shaka-lost-its-first-seek](shaka-lost-its-first-seek.md) | Shaka stopped after 12 s when it was opened at the very start of a match | Partly open |
+| [shaka-skipped-past-its-start](shaka-skipped-past-its-start.md) | Shaka skipped the first 5 s of `master.m3u8?start=N` |  |
+| [shares-assumed-equal-links](shares-assumed-equal-links.md) | The room for a lost site assumed that all links were alike | Partly open |
 | [shootout-goals-joined-the-score](shootout-goals-joined-the-score.md) | Goals in the shoot-out turned 3–3 into 7–5 |  |
 | [short-last-segment-of-a-twin](short-last-segment-of-a-twin.md) | A twin's short last segment cost the rest of that segment |  |
+| [short-queues-looked-slow](short-queues-looked-slow.md) | Stock players made an edge doubt a true link rate |  |
 | [short-segment-passed-a-cap](short-segment-passed-a-cap.md) | A short first segment made a package pass its cap | Partly open |
 | [short-shards](short-shards.md) | Nothing said when shards were safe again, so one site's fault lost confirmed impressions |  |
 | [short-turns-starved-handshakes](short-turns-starved-handshakes.md) | A run of very short turns starved handshakes |  |
 | [silence-beat-a-twins-sound](silence-beat-a-twins-sound.md) | A twin's silence beat the other's sound |  |
+| [silent-bucket-held-up-the-disks](silent-bucket-held-up-the-disks.md) | A silent bucket held up video that was on the disks |  |
 | [silent-name-server-kept-an-origin-out](silent-name-server-kept-an-origin-out.md) | While one of two name servers was silent, a restarted origin host did not rejoin |  |
 | [silent-site-stalled-nginx](silent-site-stalled-nginx.md) | One silent site stalled nginx for every viewer |  |
 | [silent-tracker-held-up-all-beacons](silent-tracker-held-up-all-beacons.md) | One silent tracker held up everyone else's beacons |  |
 | [single-file-dash-stops-short](single-file-dash-stops-short.md) | `ingest` hung on a single-file DASH recording, or lost a segment of it |  |
 | [site-drain-missed-a-new-edge](site-drain-missed-a-new-edge.md) | `drain SITE` said "safe to stop" while a new edge there served |  |
+| [slates-of-avc3-and-mp3](slates-of-avc3-and-mp3.md) | A blackout refused `avc3` video, and put AAC in an MP3 track |  |
 | [slow-bucket-lost-video](slow-bucket-lost-video.md) | A bucket that was slow or down lost video |  |
 | [slow-bucket-served-one-segment-at-a-time](slow-bucket-served-one-segment-at-a-time.md) | With a slow bucket, a site fetched one old segment at a time |  |
 | [slow-disk-under-etcds-leader](slow-disk-under-etcds-leader.md) | One slow disk under etcd's leader made video late for every viewer |  |
@@ -404,9 +457,10 @@ An entry that is not marked open may still end with a part that remains.
 | [slow-lines-lowered-another-match](slow-lines-lowered-another-match.md) | Slow lines of one match took the top renditions from another |  |
 | [slow-logo-upload](slow-logo-upload.md) | A logo that took over 500 ms to upload was always refused |  |
 | [slow-replicas-cost-the-preferences](slow-replicas-cost-the-preferences.md) | Replicas that were only slow were taken for an outage |  |
+| [slow-rewinders-were-reset](slow-rewinders-were-reset.md) | Slow rewinders were reset in mid-segment |  |
 | [slow-upload-sent-three-times](slow-upload-sent-three-times.md) | `touchline ingest` sent each slow upload to all three origins, and lost video on an uplink with room |  |
 | [slowed-edge-went-on-compositing](slowed-edge-went-on-compositing.md) | An edge that lost its processor went on compositing while its viewers gave up |  |
-| [slowed-edges-are-still-late](slowed-edges-are-still-late.md) | Edges that lose most of their processor were sometimes late, where plain would fit | |
+| [slowed-edges-are-still-late](slowed-edges-are-still-late.md) | Slowed edges were still late now and then |  |
 | [small-faults-of-commands](small-faults-of-commands.md) | Small faults of the commands |  |
 | [small-faults-of-the-pages](small-faults-of-the-pages.md) | Five small faults of the watch page and the control room |  |
 | [small-goal-is-short-at-its-time](small-goal-is-short-at-its-time.md) | A small goal that is due within a few turns is short at its time | Open |
@@ -426,17 +480,23 @@ An entry that is not marked open may still end with a part that remains.
 | [standby-kept-its-vote-for-a-second](standby-kept-its-vote-for-a-second.md) | Going from five origins to four left a region half of the votes for a second |  |
 | [status-was-green-while-broken](status-was-green-while-broken.md) | The status was `ok` while edges, etcd members, totals or the feed were in trouble |  |
 | [status-was-slow-in-trouble](status-was-slow-in-trouble.md) | `touchline status` was slow just when something was wrong |  |
+| [status-went-by-capacity](status-went-by-capacity.md) | `status`, an alert and the balancer's weights went by `capacity` |  |
 | [stepping-back-looked-shared](stepping-back-looked-shared.md) | A viewer who stepped back was named as a sharer |  |
+| [still-picture-freed-the-link](still-picture-freed-the-link.md) | Joins during a still picture overfilled the link |  |
 | [stock-players-ads-were-in-no-figure](stock-players-ads-were-in-no-figure.md) | Ads that stock players got were in no figure |  |
+| [stock-players-who-were-behind-went-first](stock-players-who-were-behind-went-first.md) | Stock players that were behind made live viewers late |  |
 | [stolen-time](stolen-time.md) | A hypervisor's delays were taken for a full link |  |
 | [stretches-from-the-wrong-replica](stretches-from-the-wrong-replica.md) | A reading by stretch lacked confirmed impressions, and billed unconfirmed ones instead |  |
+| [subtitles-accepted-and-misread](subtitles-accepted-and-misread.md) | Subtitles were accepted, and then misread |  |
 | [subtitles-at-a-discontinuity](subtitles-at-a-discontinuity.md) | `ingest` lost or moved subtitles at an HLS discontinuity |  |
 | [subtitles-late-after-a-change-of-format](subtitles-late-after-a-change-of-format.md) | After a change of format, hls.js showed subtitles late |  |
 | [subtitles-late-by-the-first-timestamp](subtitles-late-by-the-first-timestamp.md) | Subtitles were late by the encoder's first timestamp |  |
+| [subtitles-moved-at-a-jump](subtitles-moved-at-a-jump.md) | Subtitles were misplaced or held up where an HLS source's timestamps jumped |  |
 | [sudden-crowd-downloads-and-silent-site](sudden-crowd-downloads-and-silent-site.md) | A sudden crowd, others' downloads, or a site that goes silent during slow bursts | Partly open |
 | [sudden-squeeze-and-long-backlog](sudden-squeeze-and-long-backlog.md) | Video is still late after a sudden squeeze, and after a long stall on slow hosts | Partly open |
 | [survey-with-another-date](survey-with-another-date.md) | Stretches and exports were shown under a date that they were not read with |  |
 | [tags-for-no-break-showed-ads](tags-for-no-break-showed-ads.md) | Tags that mean no break put ads over play |  |
+| [tail-of-an-ad-was-counted](tail-of-an-ad-was-counted.md) | The tail of an ad that the viewer did not begin was counted | Partly open |
 | [takeover-began-with-silence](takeover-began-with-silence.md) | A takeover could begin with two seconds of silence |  |
 | [takeover-gap-with-long-segments](takeover-gap-with-long-segments.md) | With 6 s segments a backup's takeover lost 5 s of video |  |
 | [test-read-the-clock-too-soon](test-read-the-clock-too-soon.md) | A test read the clock before the answer that it compared with it |  |
@@ -448,9 +508,11 @@ An entry that is not marked open may still end with a part that remains.
 | [top-speed-was-the-cap](top-speed-was-the-cap.md) | Real tracking gave most players a top speed of 45.0 km/h |  |
 | [totals-dated-by-an-old-copy](totals-dated-by-an-old-copy.md) | An origin that had just got etcd back gave totals that were dated 25 days ago |  |
 | [track-names-that-count-on](track-names-that-count-on.md) | With 11 or more tracks, viewers got another language's commentary |  |
+| [tracks-of-part-of-a-match](tracks-of-part-of-a-match.md) | A track that only part of a match had broke rewinding and replays | Partly open |
 | [trick-play-as-a-rendition](trick-play-as-a-rendition.md) | A trick-play track was offered as a rendition |  |
 | [trimmed-page-stopped-a-restored-replay](trimmed-page-stopped-a-restored-replay.md) | A trimmed page stopped a restored replay |  |
 | [twin-far-ahead-lost-segments](twin-far-ahead-lost-segments.md) | A twin that ran far ahead lost segments |  |
+| [twin-takeover-counted-as-a-break](twin-takeover-counted-as-a-break.md) | A twin's takeover counted as a discontinuity |  |
 | [twin-takeover-counted-as-a-discontinuity](twin-takeover-counted-as-a-discontinuity.md) | A twin's takeover counts in a match's gauge of discontinuities |  |
 | [twins-by-a-black-frame](twins-by-a-black-frame.md) | A black frame made twins of two sources |  |
 | [twins-stalled-between-regions](twins-stalled-between-regions.md) | Losing an encoder with its region stalled viewers |  |
@@ -459,12 +521,15 @@ An entry that is not marked open may still end with a part that remains.
 | [two-matches-shared-a-folder](two-matches-shared-a-folder.md) | After a restore, two matches shared a folder in the bucket |  |
 | [two-restarts-or-restores](two-restarts-or-restores.md) | Two `restart`s stopped two origins, and two `restore`s lost files |  |
 | [unchanged-write-lost-to-an-older-one](unchanged-write-lost-to-an-older-one.md) | A confirmed write that changed nothing was undone by an older, abandoned one |  |
-| [undecided-viewers-overloaded-a-break](undecided-viewers-overloaded-a-break.md) | A break with many undecided viewers overloaded the edges | Partly open |
+| [undecided-viewer-waited-for-the-replicas](undecided-viewer-waited-for-the-replicas.md) | An undecided viewer's video waited for the replicas, and it got no ads without them |  |
+| [undecided-viewers-overloaded-a-break](undecided-viewers-overloaded-a-break.md) | A break with many undecided viewers overloaded the edges |  |
 | [undecodable-picture-stops-publishing](undecodable-picture-stops-publishing.md) | A picture that did not decode stopped all publishing, and lost the sound |  |
 | [unfinished-edit-stopped-a-joined-host](unfinished-edit-stopped-a-joined-host.md) | An unfinished edit of the settings stopped a joined host at its next start |  |
 | [unknown-preferences-wait-for-plain](unknown-preferences-wait-for-plain.md) | After a loss of disks, earlier viewers waited 2 s for their first plain segment |  |
 | [unread-answers-pinned-gigabytes](unread-answers-pinned-gigabytes.md) | One session that read nothing took gigabytes of an edge's memory |  |
+| [unstated-delay-showed-goals-early](unstated-delay-showed-goals-early.md) | Goals came before their picture unless the operator had stated a delay |  |
 | [unusable-bucket-key-was-silent](unusable-bucket-key-was-silent.md) | An unusable key lost a replay while the status was green |  |
+| [unused-session-cost-its-successor-receipts](unused-session-cost-its-successor-receipts.md) | A session that had acknowledged little or nothing cost its successor receipts | Partly open |
 | [up-waited-for-each-removed-edge](up-waited-for-each-removed-edge.md) | `up` waited a second for each removed edge |  |
 | [upgrade-ends-a-splice-insert-early](upgrade-ends-a-splice-insert-early.md) | An ad's end can end a `splice_insert` early during an upgrade | Open |
 | [upgrade-lost-a-breaks-return](upgrade-lost-a-breaks-return.md) | A break's early return was lost during an upgrade |  |
@@ -477,10 +542,12 @@ An entry that is not marked open may still end with a part that remains.
 | [video-never-ended](video-never-ended.md) | Now and then the player module never reached the end of a match |  |
 | [videojs-gives-up-before-the-first-segment](videojs-gives-up-before-the-first-segment.md) | video.js gives up if it is opened long before a match's first segment | Open |
 | [videojs-reverts-the-commentary](videojs-reverts-the-commentary.md) | video.js goes back to the first commentary when its site fails | Open |
+| [viewer-invented-failovers](viewer-invented-failovers.md) | Behind the shared URL, `touchline viewer` invented failovers |  |
 | [viewer-stayed-on-plain-at-a-cut-edge](viewer-stayed-on-plain-at-a-cut-edge.md) | A viewer a little behind live stayed on plain video at a cut-off edge, and a phone's join ended it |  |
 | [viewer-stranded-after-drain](viewer-stranded-after-drain.md) | A viewer whose first edges had been drained was stranded by one restart |  |
 | [viewers-counted-twice](viewers-counted-twice.md) | The status counted a viewer who fails over twice |  |
 | [viewers-sent-into-a-crowd](viewers-sent-into-a-crowd.md) | Viewers were sent to an edge whose accept queue a crowd had filled |  |
+| [vlc-stuttered-from-kick-off](vlc-stuttered-from-kick-off.md) | VLC skipped half a second every 4 s if it was opened in a match's first seconds |  |
 | [wait-outlasted-by-a-fetch](wait-outlasted-by-a-fetch.md) | A request whose base was still being fetched got no answer at the end of its `wait` |  |
 | [waiting-stream-was-a-slow-reader](waiting-stream-was-a-slow-reader.md) | Over HTTP/2, an answer that waited its turn was reset as a slow reader |  |
 | [warm-up-stayed-in-the-figures](warm-up-stayed-in-the-figures.md) | The warm-up stayed in the figures if the kick-off joined the feed over 5 s late |  |
@@ -488,8 +555,10 @@ An entry that is not marked open may still end with a part that remains.
 | [watch-page-dead-ends](watch-page-dead-ends.md) | The watch page had dead ends, and gave wrong reasons |  |
 | [watch-page-misstated-choices](watch-page-misstated-choices.md) | The watch page's pickers and messages disagreed with the service |  |
 | [watch-page-shut-out-tokens](watch-page-shut-out-tokens.md) | The watch page shut out members whose `sponsors` claim was `*`, or had a namespace |  |
+| [watch-saved-encrypted-video](watch-saved-encrypted-video.md) | `touchline watch --output` saved a file that could not be played |  |
 | [watch-saved-no-init](watch-saved-no-init.md) | `touchline watch --output` saved a file that nothing could play |  |
 | [webkit-hangs-at-kick-off](webkit-hangs-at-kick-off.md) | WebKitGTK stayed black at kick-off |  |
 | [whole-files-taken-for-cut-short](whole-files-taken-for-cut-short.md) | ingest took some whole files for cut short |  |
 | [window-cut-with-a-small-real-audience](window-cut-with-a-small-real-audience.md) | With a few dozen viewers of real video and sound, an edge took its link for full |  |
+| [write-threads-made-plain-look-cheap](write-threads-made-plain-look-cheap.md) | An edge with write threads sent plain HD, which saved nothing |  |
 | [wrong-id-erased-shards](wrong-id-erased-shards.md) | One start with a section missing from the settings made edges erase their shards |  |
