@@ -152,8 +152,8 @@ std::uint64_t late_on_slow_lines() {
   return late;
 }
 
-TEST(stated_link, slow_lines_start_first_so_that_a_full_link_makes_hardly_any_late) {
-  EXPECT_LE(late_on_slow_lines(), 36);  // of 7,200
+TEST(stated_link, slow_lines_start_first_so_that_a_full_link_makes_none_late) {
+  EXPECT_EQ(late_on_slow_lines(), 0);
 }
 
 /// Joins fill 61% of each link, so three segments need 3.7 s of it.

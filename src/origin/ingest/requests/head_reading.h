@@ -27,7 +27,7 @@ class head_reading final : public operation {
 };
 
 inline submission read_head(const publish_queue& at, std::string match, head_reading::description describe) {
-  return {std::make_shared<head_reading>(at.context(), std::move(match), describe), lane::lookup};
+  return {std::make_shared<head_reading>(at.context(), std::move(match), std::move(describe)), lane::lookup};
 }
 
 }  // namespace touchline::origin
