@@ -166,7 +166,7 @@ export class Session {
   /** How long the line took over the last live segment. */
   #downloadMs = 0;
   #wantsStream = false;
-  /** How many tracks the match had when that was last checked, and the commentaries that the player knows of. */
+  /** How many tracks were live when that was last checked, and the commentaries that the player knows of. */
   #offered = { tracks: 0, commentaries: commentariesIn("") };
   /** @type {Map<number, string>} Unconfirmed receipts, by segment. */
   #receipts;
@@ -280,7 +280,7 @@ export class Session {
     const isFirst = playlist.newest < 0;
     const answer = await this.#readPlaylist(0, least, signal, usable);
     if (this.#start !== undefined && playlist.oldest > this.#newest + 1) throw new Gap(-1, playlist.oldest);
-    if (!isFirst && tracksIn(answer) > this.#offered.tracks) await this.#checkCommentaries(signal);
+    if (!isFirst && tracksIn(answer) !== this.#offered.tracks) await this.#checkCommentaries(signal);
     // A player that must skip anyway may go on from the oldest that is listed.
     if (playlist.oldest > this.#newest + 1 && !playlist.ended) playlist.keepNewest(SEGMENTS_IN_USE + 1);
     // A player begins a playlist that has ended at its start, which a resumed session has played.

@@ -346,19 +346,21 @@ class period_writer {
 
   /// FFmpeg starts a minute before the end of the last entry, wherever that lies. At each reload it finds its
   /// place again by time, which keeps its number if both timelines list that, or if the new one ends earlier.
-  /// So this one runs far past the newest segment, and lies after any real timestamp, which the manifest has
+  /// So this one runs past the newest segment, and lies after any real timestamp, which the manifest has
   /// once the match has ended. No edge need know where the player is.
+  /// Each failed request adds one to its number. Once that is past the timeline, it goes on from the end of
+  /// the last entry, which for a live player is the segment that was to come next.
   void write_count() {
     constexpr std::int64_t zero_s = std::int64_t{1} << 54;
-    constexpr std::int64_t minute_s = 60;
-    constexpr std::int64_t ahead = 1000;
+    constexpr std::int64_t step_s = 60 / segments_behind;
     const std::int64_t oldest = list_of(0).segments.front().number;
     const std::int64_t first =
         options_.lists_all ? oldest : std::max<std::int64_t>(oldest, match_.next() - (segments_behind - 1));
     print(
-        " timescale=\"1\" startNumber=\"0\">\n<SegmentTimeline><S t=\"{}\" d=\"1\" r=\"{}\"/><S t=\"{}\" "
-        "d=\"{}\"/>",
-        zero_s, match_.next() + ahead, zero_s + first - 1, minute_s);
+        " timescale=\"1\" startNumber=\"0\">\n<SegmentTimeline><S t=\"{}\" d=\"{}\" r=\"{}\"/><S t=\"{}\" "
+        "d=\"1\"/>",
+        zero_s, step_s, match_.next() + segments_behind,
+        zero_s + ((first + segments_behind - 1) * step_s) - 1);
   }
 
   void write_timeline(segments listed, std::uint32_t timescale) {

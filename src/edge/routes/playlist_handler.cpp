@@ -35,9 +35,9 @@ bool uses_init(const feed::match& match, const std::string& hash) {
          });
 }
 
-/// A player that sees it rise can read the master again.
+/// Counts the live encoder's tracks. A player that sees it change can read the master again.
 std::string tracks_header(const feed::match& match) {
-  const int count = match.newest_seal().tracks_size();
+  const auto count = std::ranges::count(match.newest_seal().tracks(), false, &model::track::absent);
   return count == 0 ? "" : fmt::format("Touchline-Tracks: {}\r\n", count);
 }
 
