@@ -37,3 +37,27 @@ is short of processor [admits about a third fewer](bugs/no-processor-left-for-a-
 | 9103 | 110 ms | 102 ms | 219 s | 227 s |
 
 With the fixes no run had a violation. 0.6.0 had nine of the kind `preferences` on seed 9102, which were not traced. Rewinding, revoking and publishing between regions have not been timed.
+
+## Planned rates and seats
+
+7e6ba0cf and 81c02fa8 ran in turn on 32 AMD EPYC cores, with seeds 9701 to 9703. The later commit has [planned rates](planned-rates.md), room across the network, and seats. These are all the runs.
+
+    touchline rehearse SCENARIO --threads 1 --seed SEED --server-cpus LIST --worker-cpus LIST --workers COUNT
+
+The servers and the viewers had 14 and 18 cores in `rush`. `big-site-lost` had 12 and 10, beside `stock-spill` on 7 and 3. The last three rows are model testers' scripts, with their own seeds, on five cores each.
+
+| Scenario | Admitted, 0.6.0 | Admitted, with the fixes | Late, 0.6.0 | Late, with the fixes |
+|---|---|---|---|---|
+| `rush` | 70,000 each time | 70,000 each time | 0, 0, 0 | 0, 0, 0 |
+| `big-site-lost` | 33,282; 38,047; 34,849 | 31,426; 38,250; 30,299 | 0, 0, 0 | 0, 0, 0 |
+| `stock-spill` | 5,161; 5,356; 5,202 | 5,121; 5,185; 5,288 | 0, 0, 5 | 0, 0, 0 |
+| Slow hosts lose a site | 5,354; 5,343; 5,432 | 4,333; 4,629; 4,837 | 0, 0, 0 | 0, 0, 0 |
+| Players of parts fill a slow host | 344; 358; 363 | 290; 319; 306 | 0, 0, 0 | 0, 0, 0 |
+| 4,800 come to slow hosts within 3 s | 3,986; 4,327; 4,836 | 3,355; 3,830; 3,683 | 0, 19, 0 | **2, 19, 8** |
+
+Where links set the limit, the fixes cost 1% of the audience. They cost 6% in `big-site-lost`, which is less than its runs differ, and 14 to 17% on hosts that are short of processor.
+The likely cause is that an edge over its processor's limit now stops joins at the others, so the audience no longer creeps up at each edge's lowest estimate. The changes were not timed apart.
+
+**The sudden crowd is not mended, and may be worse.** It had late video in three runs of three, against one. Those runs were not traced.
+
+The headline of `rush` was 259 to 301 ms, against 247 to 273. That of `stock-spill` fell from between 1,040 and 1,763 ms to between 613 and 787.
