@@ -152,9 +152,10 @@ member_report asking(member_report member, std::set<std::string> compared) {
 
 TEST(NewestLog, GoesOnAloneEvenIfItIsTheStandbys) {
   const member_report asker = asking({"b", emptied}, {"a", "d"});
-  const member_report standby{.name = "d", .phase = intact, .last = {2, 20}, .learner = true};
-  expect_started({{"a", intact, {2, 10}}, asker, {"c", emptied}, standby}, "d");
-  expect_started({{"a", doubtful, {3, 15}}, asker, {"c", stopped}, standby}, "a");
+  const member_report standby =
+      asking({.name = "d", .phase = intact, .last = {2, 20}, .learner = true}, asker.compared);
+  expect_started({asking({"a", intact, {2, 10}}, asker.compared), asker, {"c", emptied}, standby}, "d");
+  expect_started({asking({"a", doubtful, {3, 15}}, asker.compared), asker, {"c", stopped}, standby}, "a");
   expect_started({{"a", emptied}, asker, {"c", emptied}, standby}, "d");
   EXPECT_EQ(next_step(standby, {{"a", emptied}, asker, {"c", emptied}}, 0), startup_step::start_alone);
 }
@@ -169,7 +170,18 @@ TEST(NewestLog, IsChosenOnlyOnceEveryLogIsShownAndNoOtherQuorumCanBe) {
   expect_started({asking({"a", intact, {2, 10}}, {"a"}), {"b", silent}, {"c", silent}}, "");
 }
 
+TEST(NewestLog, WaitsUntilTheOthersHaveAgreedToWaitForIt) {
+  const member_report asker = asking({"c", intact, {2, 10}}, {"a", "b", "c"});
+  const member_report a{"a", intact, {2, 10}};
+  const member_report b{"b", intact, {2, 10}};
+  expect_started({a, b, asker}, "");
+  expect_started({asking(a, asker.compared), asking(b, asker.compared), asker}, "c");
+  expect_started({asking(a, asker.compared), asking(b, asker.compared), {"c", silent}}, "");
+}
+
 TEST(NewestLog, NeedsNoComparisonIfThereIsNoStandby) {
+  EXPECT_FALSE(may_vote_for_survivor({"c", emptied},
+                                     {{"a", running}, {"b", running}, {"d", emptied}, {"e", emptied}}));
   EXPECT_TRUE(may_vote_for_survivor({"b", emptied}, {{"a", running}, {"c", emptied}}));
   const members with_standby{{"a", running}, {"c", emptied}, {"d", running}};
   EXPECT_FALSE(may_vote_for_survivor({"b", emptied}, with_standby));

@@ -105,7 +105,7 @@ std::optional<bootstrap> take_step(startup_step step, const std::vector<member_r
 bootstrap await_safe_start(const cluster::node_settings& settings, etcd_membership& members,
                            const member_disk& disk) {
   bool saw_all_unused = false;
-  bool compares_logs = false;
+  bool compares = false;  // for good, since another may be going on alone
   std::set<std::string> compared;
   const auto own_report = [&] {
     return member_report{.name = settings.name,
@@ -127,10 +127,14 @@ bootstrap await_safe_start(const cluster::node_settings& settings, etcd_membersh
     const startup_step step = next_step(self, others, (steady::now() - began) / 1ms);
     saw_all_unused |= self.phase == member_phase::unused && step == startup_step::agree_to_found;
     const std::optional<recovery> wanted = disk.take_recovery();  // a working etcd overrules it
-    compares_logs =
-        step != startup_step::rejoin &&
-        (compares_logs || (wanted == recovery::follow_survivor && !may_vote_for_survivor(self, others)));
-    compares_logs ? compared.merge(log_holders(self, others)) : compared.clear();
+    if (step != startup_step::rejoin &&
+        (compares_logs(self, others) ||
+         (wanted == recovery::follow_survivor && !may_vote_for_survivor(self, others)))) {
+      compares = true;
+    }
+    if (compares) {
+      compared.merge(log_holders(self, others));
+    }
     std::optional<bootstrap> start;
     std::string objection;
     if (!is_wanted) {
@@ -141,7 +145,7 @@ bootstrap await_safe_start(const cluster::node_settings& settings, etcd_membersh
       start = rejoin(settings, members, working_url, disk, objection);
     } else if (!wanted) {
       start = take_step(step, others, members, disk);
-    } else if (wanted != recovery::follow_survivor || !compares_logs) {
+    } else if (wanted != recovery::follow_survivor || !compares) {
       start = recover(*wanted, members, disk);
     }
     if (start) {

@@ -85,11 +85,6 @@ bool waits_with_log(const member_report& member) {
   return member.phase == doubtful || member.phase == intact;
 }
 
-bool compares_logs(const member_report& self, const reports& others) {
-  return !self.compared.empty() ||
-         std::ranges::any_of(others, [](const member_report& other) { return !other.compared.empty(); });
-}
-
 /// Those that have a log to compare, and do not show it: they run etcd, or are being restarted.
 std::vector<std::string> yet_to_show(const member_report& self, const reports& others) {
   std::set<std::string> compared = self.compared;
@@ -114,7 +109,7 @@ bool absent_may_work(const member_report& self, reports members) {
 bool may_start_alone(const member_report& self, const reports& others) {
   return waits_with_log(self) && yet_to_show(self, others).empty() && !absent_may_work(self, others) &&
          std::ranges::none_of(others, [&](const member_report& other) {
-           return waits_with_log(other) && is_newer(other, self);
+           return waits_with_log(other) && (is_newer(other, self) || !other.compared.contains(self.name));
          });
 }
 
@@ -176,8 +171,14 @@ std::uint64_t common_founding_id(const reports& others) {
   return others.empty() ? 0 : std::ranges::max(others, {}, &member_report::founding_id).founding_id;
 }
 
+bool compares_logs(const member_report& self, const reports& others) {
+  return !self.compared.empty() ||
+         std::ranges::any_of(others, [](const member_report& other) { return !other.compared.empty(); });
+}
+
 bool may_vote_for_survivor(const member_report& self, const reports& others) {
-  return !waits_with_log(self) && others.size() % 2 == 0 && !compares_logs(self, others);
+  return !waits_with_log(self) && others.size() % 2 == 0 && log_holders(self, others).size() <= 1 &&
+         !compares_logs(self, others);
 }
 
 std::set<std::string> log_holders(const member_report& self, const reports& others) {

@@ -13,6 +13,7 @@
 //   After a restore, a majority that have been restored do without those that are absent.
 // - On an operator's word, the members in reach all stop voting and compare their logs. The newest, which may
 //   be a standby's, goes on as etcd's only voter, unless those that are absent could be a quorum.
+//   It first hears from each of the rest that they will wait for it, even if it falls silent.
 #pragma once
 
 #include <cstdint>
@@ -53,7 +54,7 @@ struct member_report {
   /// If it is running: the voters that its log names, and for how long it has been seen to run.
   std::vector<std::string> voters;
   millis running_ms = 0;
-  /// If an operator has told it to follow the survivor: the members whose logs are to be compared.
+  /// If logs are being compared: the members whose logs it waits for.
   std::set<std::string> compared;
 };
 
@@ -63,6 +64,9 @@ startup_step next_step(const member_report& self, const std::vector<member_repor
 
 /// What a member that agrees to found takes for its own: the greatest that any has. 0 if none has one.
 std::uint64_t common_founding_id(const std::vector<member_report>& others);
+
+/// Whether any member has been told to follow the survivor. All who see that join in.
+bool compares_logs(const member_report& self, const std::vector<member_report>& others);
 
 /// An empty member can take its old vote back and give it to the one survivor, which then need not stop. That
 /// would pass over a standby's log, and there is a standby only while the members are even in number.
