@@ -153,7 +153,7 @@ test("the player module", async (t) => {
       await fallsBehind(page, 21);
       await page.evaluate((choices) => window.session.setPreferences(choices), CHOICES);
       await page.evaluate(() => ((window.video.playbackRate = 2), window.video.play()));
-      await page.waitForFunction(() => window.played.at(-2).language === "en");
+      await page.waitForFunction(() => window.played.at(-2)?.language === "en");
       assertConsecutive((await played(page)).map(({ segment }) => segment));
       assert.equal(await page.evaluate(() => window.heard.at(-1)), "en");
     },
