@@ -30,3 +30,13 @@ These were played from ffmpeg's own files, on two ports of a plain file server, 
 | ffmpeg 5.1 | A manifest has two periods | It played only one. |
 
 Three faults in parts did not show from plain files of a picture alone. Shaka dropped no frames while a server was down, hls.js lost only 0.3 s as it changed server, and video.js's 21 stalls each lasted at most 0.12 s.
+
+## Found in the fixes
+
+The tester of listings, a model, found these. They are open.
+
+- **ffmpeg and mpv hang in DASH after a fault of their edge,** where ffmpeg went on in 0.6.0. Each failed request adds one to their count, and the timeline no longer brings it back. With a short timeline that ends at the next segment, ffmpeg went on after a cut and after a restart, but mpv only after a cut.
+- **The player module stays silent if it joined while the sound was away.** `Touchline-Tracks` counts absent tracks too, so it does not change when one returns. Counting only live tracks mended it in one run.
+- **The player module plays old video without sound while the live encoder has none.** It reads the master without `start`.
+- **A result lacks a goal that was stored behind an event stamped after the end.** `prefix_for` stops at that event.
+- **ffmpeg repeats video in DASH when an encoder adds a track.** It rejects a manifest with another number of tracks.
