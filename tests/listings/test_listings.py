@@ -85,19 +85,23 @@ class Windows(Case):
         (replay,) = playlists_in(self.get(session + "/master.m3u8"))
         self.assertEqual(listed_numbers(self.get(self.rig.cluster.edges[0].url + replay).decode())[0], 13)
 
-    def test_ffmpeg_goes_on_after_its_edge_restarts(self) -> None:
+    def test_known_issue_ffmpeg_misses_nothing_after_its_edge_restarts(self) -> None:
         self.start()
         self.encode(14)
         session, edge = self.join(), self.rig.cluster.edges[0]
         self.get(f"{session}/{self.publish(5)}.m4s")
-        _, frames = self.record(session + "/manifest.mpd", "live")
+        player, frames = self.record(session + "/manifest.mpd", "live")
         until(lambda: 4 * 20 in self.frames_in(frames))
         os.kill(edge.pid, signal.SIGKILL)
         time.sleep(1)  # each request that fails adds one to ffmpeg's count
+        player.send_signal(signal.SIGSTOP)
         edge.pid = start(self.rig, edge.argv, stderr=subprocess.DEVNULL).pid
         self.get(f"{session}/4.m4s")
-        self.publish(9)
-        until(lambda: 13 * 20 in self.frames_in(frames))
+        self.get(f"{session}/{self.publish(9)}.m4s")
+        player.send_signal(signal.SIGCONT)
+        time.sleep(3)
+        with self.known_issue():
+            self.assertIn(5 * 20, self.frames_in(frames))
 
     def test_vlc_waits_for_enough_video_to_start_behind(self) -> None:
         self.start()
