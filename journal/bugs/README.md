@@ -138,6 +138,7 @@ An entry that is not marked open may still end with a part that remains.
 | [flipped-bit-in-the-schema](flipped-bit-in-the-schema.md) | One flipped bit in the first page of `ledger.db` left an edge unhealthy for good |  |
 | [floor-waited-for-its-slowest-core](floor-waited-for-its-slowest-core.md) | The benchmark's floor waited for its slowest core |  |
 | [follow-survivor-beside-a-standby](follow-survivor-beside-a-standby.md) | `recover follow-survivor` lost writes that the standby origin still held |  |
+| [follow-survivor-split-etcd](follow-survivor-split-etcd.md) | `follow-survivor` split etcd in two |  |
 | [force-for-a-dead-edge-ended-sessions](force-for-a-dead-edge-ended-sessions.md) | The `--force` that `rotate` advised for a dead edge ended every live session |  |
 | [frozen-subtitle-server-held-up-video](frozen-subtitle-server-held-up-video.md) | A frozen server of subtitles held up the video |  |
 | [full-disk-left-a-false-loss](full-disk-left-a-false-loss.md) | A disk that was once full during a repair made a later fault stop the totals for good |  |
