@@ -76,5 +76,15 @@ TEST(slate_of, what_it_cannot_replace_is_refused_and_never_passed_on) {
   EXPECT_THROW(slate_of("init", "video"), unsupported);
 }
 
+TEST(slate_of, an_empty_parameter_set_is_refused) {
+  testing::hls_output real = encode_hls(match_of("testsrc2", "128x96") + "-t 1 -an -c:v libx264");
+  // The length of the PPS follows the SPS and a count.
+  const std::size_t sps_at = real.init.find("avcC") + 12;
+  const std::size_t pps_length_at = sps_at + static_cast<unsigned char>(real.init[sps_at - 1]) + 1;
+  real.init.replace(pps_length_at, 2, 2, '\0');
+  EXPECT_THAT([&] { slate_of(real.init, real.segments[0]); },
+              ::testing::ThrowsMessage<unsupported>(::testing::HasSubstr("avcC box is damaged")));
+}
+
 }  // namespace
 }  // namespace touchline::media

@@ -54,7 +54,7 @@ std::vector<std::string_view> take_parameter_sets(field_reader& fields, std::uin
   for (std::string_view& nal : units) {
     const std::uint64_t size = fields.number(2);
     nal = fields.rest().substr(0, size);
-    require(!fields.skip(size).overran(), "its avcC box is damaged");
+    require(size > 0 && !fields.skip(size).overran(), "its avcC box is damaged");
   }
   return units;
 }
