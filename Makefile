@@ -15,6 +15,8 @@
 JOBS ?= $(shell scripts/jobs)
 # A test of real processes is a whole cluster, and mostly waits.
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 1) / 2 )))
+# These keep their own time, so they can have every core. Under the sanitizers they are most of the work.
+SIMULATIONS := ^(congestion|edge|feed|origin|packages|placement|sessions)[.]
 PREFIX ?= /usr/local
 RELEASE := build/release
 SANITIZE := build/sanitize
@@ -40,7 +42,8 @@ test: test-tools everything
 	@grep -a -B1 -E '^\[  SKIPPED \] .*ms\)$$|\(skipped=' $(RELEASE)/Testing/Temporary/LastTest.log || true
 
 sanitize: test-tools sanitize-build
-	scripts/fail-on-reports $(CTEST) $(SANITIZE)
+	scripts/fail-on-reports $(CTEST) $(SANITIZE) -R '$(SIMULATIONS)' --parallel $(JOBS)
+	scripts/fail-on-reports $(CTEST) $(SANITIZE) -E '$(SIMULATIONS)'
 
 sanitize-build: configure
 	cmake -S . -B $(SANITIZE) -G Ninja -DCMAKE_BUILD_TYPE=Sanitize
