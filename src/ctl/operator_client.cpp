@@ -1,10 +1,12 @@
 #include "ctl/operator_client.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <mutex>
 #include <set>
+#include <utility>
 
 #include "io/tls.h"
 
@@ -13,6 +15,8 @@ namespace {
 
 constexpr millis prompt_answer_ms = 250;
 constexpr std::size_t max_edges_tried = 3;
+/// Totals are readable again within this time, as after the cluster's start or while a bill is stored.
+constexpr millis max_retrying_ms = 30'000;
 
 /// The URLs that last kept this process waiting in vain. A command makes many requests, and should wait once.
 class silent_nodes {
@@ -83,7 +87,8 @@ class cluster_call {
  private:
   void ask_next() {
     if (failed_ == names_.size()) {
-      loop_.stop();
+      retry_or_stop();
+      return;
     }
     if (asked_ == names_.size()) {
       return;
@@ -102,11 +107,26 @@ class cluster_call {
                      ask_next();
                      return;
                    }
+                   if (int seconds = 0; absl::SimpleAtoi(std::string(got.header("Retry-After")), &seconds)) {
+                     retry_after_ms_ = std::max<millis>(seconds, 1) * 1000;
+                   }
                    take(node.name, got.status, got.status == 0 ? got.error : got.body);
                  });
     if (hedge_ms_) {
       next_.once(*hedge_ms_, [this] { ask_next(); });
     }
+  }
+
+  void retry_or_stop() {
+    const std::optional<millis> wait_ms = std::exchange(retry_after_ms_, std::nullopt);
+    if (!wait_ms || request_.verb != "GET" || hedge_ms_ ||
+        loop_.now_ms() + *wait_ms > began_ms_ + max_retrying_ms) {
+      loop_.stop();
+      return;
+    }
+    asked_ = failed_ = 0;
+    failures_.clear();
+    next_.once(*wait_ms, [this] { ask_next(); });
   }
 
   void take(const std::string& name, int status, std::string_view body) {
@@ -137,7 +157,9 @@ class cluster_call {
   std::string failures_;
   std::optional<util::json> answer_;
   std::optional<refusal> refused_;
+  std::optional<millis> retry_after_ms_;  // as a node has said in this round
   io::loop loop_;
+  millis began_ms_ = loop_.now_ms();
   http::http_client client_{loop_, client_options_for(cluster_)};
   util::timer next_{loop_};
 };

@@ -40,7 +40,8 @@ struct call_options {
 };
 
 /// Tries the origins and then, for a GET, an edge in each of a few sites. Throws with the server's own words
-/// if the request is refused, or with what each node did if none could answer.
+/// if the request is refused, or with what each node did if none could answer. A GET that a node puts off
+/// with Retry-After is made again, for up to 30 s.
 util::json request_cluster(const cluster_file& cluster, std::string_view verb, const std::string& target,
                            std::string_view body = {}, const call_options& how = {});
 /// The same for a GET that nodes answer at once: it asks the next node too whenever the last is slow.

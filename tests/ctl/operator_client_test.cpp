@@ -60,5 +60,31 @@ TEST(OperatorClient, APromptReadAsksTheNextOriginWhileTheFirstIsStillSilent) {
   EXPECT_EQ(asked.get().at("still"), "awaited");
 }
 
+TEST(OperatorClient, AReadIsMadeAgainOnlyIfANodeSaysWhen) {
+  io::loop loop;
+  int requests = 0;
+  const http::http_server starting(
+      loop, {.listen = "127.0.0.1:0"}, [&](const http::request& /*any*/, const http::response_handle& reply) {
+        if (++requests == 2) {
+          reply.json(200, R"({"total":0})");
+        } else {
+          reply.problem(503, "Not now.", requests == 4 ? "" : "Retry-After: 1\r\n");
+        }
+      });
+  const std::string url = fmt::format("http://127.0.0.1:{}", starting.port());
+  cluster_file cluster;
+  cluster.nodes.push_back({.name = url, .role = process_role::origin, .url = url});
+  auto asked = std::async(std::launch::async, [&] {
+    EXPECT_EQ(request_cluster(cluster, "GET", "/v1/matches/final/impressions").at("total"), 0);
+    EXPECT_THROW(request_cluster(cluster, "POST", "/v1/matches/final/end"), no_answer);
+    EXPECT_THROW(request_cluster(cluster, "GET", "/v1/matches/final/impressions"), no_answer);
+  });
+  while (asked.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {
+    harness::run_for(loop, 10);
+  }
+  asked.get();
+  EXPECT_EQ(requests, 4);
+}
+
 }  // namespace
 }  // namespace touchline::ctl
