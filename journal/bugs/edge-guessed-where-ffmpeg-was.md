@@ -10,6 +10,6 @@ The counted times lie after any real timestamp, so ffmpeg finds no place in the 
 **Wrong guesses.** A redirect to a URL with a play's id cannot work: by its source, ffmpeg reloads the URL that it was first given. The first version served the held request itself, and ffmpeg skipped a segment after a stall of 7 s.
 It had got 503, by our reading because a segment's deadlines run from the request's arrival. A held request is now redirected.
 
-**Cost.** One redirect for each live segment. A request is held for at most two minutes, so a longer outage still costs these players a segment.
+**Cost.** One redirect for each live segment. Trusting the number was a mistake, and [broke after any fault](ffmpeg-lost-count-in-a-fault.md).
 
 **Test.** `listings.Windows` has two real ffmpegs in one session play through a stall to the end.

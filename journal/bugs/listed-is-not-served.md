@@ -35,7 +35,5 @@ Three faults in parts did not show from plain files of a picture alone. Shaka dr
 
 The tester of listings, a model, found these. They are open.
 
-- **ffmpeg and mpv hang in DASH after a fault of their edge,** where ffmpeg went on in 0.6.0. Each failed request adds one to their count, and the timeline no longer brings it back. The timeline is now short, and ends at the next segment. In one run each, ffmpeg then went on after a cut and after a restart, and mpv only after a cut. But ffmpeg gets none of the segments that were published meanwhile, as an expected failure in `tests/listings` shows.
 - **The player module plays old video without sound while the live encoder has none.** It reads the master without `start`.
 - **A result lacks a goal that was stored behind an event stamped after the end.** `prefix_for` stops at that event.
-- **ffmpeg repeats video in DASH when an encoder adds a track.** It rejects a manifest with another number of tracks.

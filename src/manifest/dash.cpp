@@ -96,6 +96,7 @@ class period_writer {
     return {
         .pieces = absl::StrSplit(text_, licence_mark),
         .offered = offered,
+        .written_tracks = written_tracks_,
         .ended = list_of(0).ended,
         .epoch_ms = newest.period().epoch_ms() + zero_ms,
         .start_ms = start_ms - zero_ms,
@@ -193,7 +194,7 @@ class period_writer {
   /// In the period that is being written. None if the track has nothing to play there.
   segments segments_of(track_id track) {
     const segments own = in_period(list_of(track).segments);
-    return std::ranges::all_of(own, &listed_segment::gap) ? segments() : own;
+    return !options_.keeps_empty_tracks && std::ranges::all_of(own, &listed_segment::gap) ? segments() : own;
   }
 
   void begin_period(millis zero_ms) {
@@ -315,6 +316,7 @@ class period_writer {
 
   /// The init is the track's own, although some of its segments may be another's.
   void end_representation(track_id id, std::string_view init_query, std::string_view query) {
+    written_tracks_ |= std::uint64_t{1} << id;
     const segments listed = segments_of(id);
     const listed_segment& own = *std::ranges::min_element(listed, {}, [](const listed_segment& each) {
       return std::tuple(each.gap, each.init_hash.empty(), each.substituted);
@@ -346,10 +348,9 @@ class period_writer {
 
   /// FFmpeg starts a minute before the end of the last entry, wherever that lies. At each reload it finds its
   /// place again by time, which keeps its number if both timelines list that, or if the new one ends earlier.
-  /// So this one runs past the newest segment, and lies after any real timestamp, which the manifest has
-  /// once the match has ended. No edge need know where the player is.
-  /// Each failed request adds one to its number. Once that is past the timeline, it goes on from the end of
-  /// the last entry, which for a live player is the segment that was to come next.
+  /// So this one runs past the newest segment, and lies after any real timestamp, which a player that keeps
+  /// no cookies gets once the match has ended. If failed requests take such a player's number past the
+  /// timeline, it goes on from the end of the last entry.
   void write_count() {
     constexpr std::int64_t zero_s = std::int64_t{1} << 54;
     constexpr std::int64_t step_s = 60 / segments_behind;
@@ -399,6 +400,7 @@ class period_writer {
   std::optional<segment_list> subtitles_;
   segments period_;  // track 0's, in the period that is being written
   millis media_start_ms_ = 0;
+  std::uint64_t written_tracks_ = 0;
   std::string text_;
 };
 

@@ -29,6 +29,8 @@ struct dash_options {
   bool states_one_level = false;
   /// The timeline only counts segments from 0, for a player that takes a place in it for a number.
   bool counts_segments = false;
+  /// Even one that has nothing to play is listed.
+  bool keeps_empty_tracks = false;
   /// If the match has ended, the first listed segment is at time 0. Not for a player that saw it live.
   bool starts_at_zero = false;
 };
@@ -37,6 +39,7 @@ struct dash_body {
   /// To be joined by dash_licence().
   std::vector<std::string> pieces;
   track_selection offered;
+  std::uint64_t written_tracks = 0;  // a bit for each of those that has a Representation
   bool ended = false;
   millis epoch_ms = 0;
   millis start_ms = 0;  // these two are since then: of the first listed segment, and of the last one's end

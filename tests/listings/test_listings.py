@@ -80,12 +80,19 @@ class Windows(Case):
             self.assertEqual(player.wait(60), 0)
             self.assertEqual(self.frames_in(frames), list(range(20 * number, 20 * 164)))
 
+        # A player that has fallen out of the window is not sent to one segment for ever.
+        place = {"Cookie": "touchline-0=0; touchline-latest=0"}
+        for number in range(3):
+            sent = self.rig.request("GET", session + "/9000.m4s?counted=1", headers=place)
+            self.assertEqual((sent.status, sent.headers["Location"]), (307, f"{number}.m4s"))
+            self.assertEqual(self.rig.request("GET", f"{session}/{number}.m4s", headers=place).status, 410)
+
         ended = until(lambda: self.get(long).decode(), lambda got: "ENDLIST" in got)
         self.assertEqual(listed_numbers(ended)[0], first + 4)
         (replay,) = playlists_in(self.get(session + "/master.m3u8"))
         self.assertEqual(listed_numbers(self.get(self.rig.cluster.edges[0].url + replay).decode())[0], 13)
 
-    def test_known_issue_ffmpeg_misses_nothing_after_its_edge_restarts(self) -> None:
+    def test_ffmpeg_misses_nothing_after_its_edge_restarts(self) -> None:
         self.start()
         self.encode(14)
         session, edge = self.join(), self.rig.cluster.edges[0]
@@ -99,9 +106,21 @@ class Windows(Case):
         self.get(f"{session}/4.m4s")
         self.get(f"{session}/{self.publish(9)}.m4s")
         player.send_signal(signal.SIGCONT)
-        time.sleep(3)
-        with self.known_issue():
-            self.assertIn(5 * 20, self.frames_in(frames))
+        self.upload("POST", "/end")
+        self.assertEqual(player.wait(60), 0)
+        self.assertEqual(self.frames_in(frames), list(range(20 * 2, 20 * 14)))
+
+    def test_ffmpeg_plays_each_frame_once_while_tracks_come_and_go(self) -> None:
+        self.start()
+        clip = self.make("clip.mp4", f"{PICTURE} -f lavfi -i sine -t 4 {H264}")
+        self.ingest(self.make("card.mp4", "-i clip.mp4 -an -c copy"), "--rungs=180")
+        session = self.join()
+        self.get(session + "/1.m4s")
+        player, frames = self.record(session + "/manifest.mpd", "live")
+        until(lambda: 20 in self.frames_in(frames))
+        self.ingest(clip, "--rungs=240,180 --end")
+        self.assertEqual(player.wait(60), 0)
+        self.assertEqual(len(self.frames_in(frames)), 80)
 
     def test_vlc_waits_for_enough_video_to_start_behind(self) -> None:
         self.start()

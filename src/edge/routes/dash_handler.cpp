@@ -6,6 +6,7 @@
 #include "edge/balancing.h"
 #include "edge/delivery/availability.h"
 #include "edge/rewind/long_playlists.h"
+#include "edge/routes/counting_players.h"
 #include "edge/routes/kept_request.h"
 #include "edge/routes/stock_players.h"
 #include "manifest/segment_list.h"
@@ -15,7 +16,6 @@
 namespace touchline::edge {
 namespace {
 
-constexpr millis longest_hold_ms = feed::retention_ms;
 constexpr std::size_t max_body_bytes = std::size_t{8} << 20;
 
 /// Whether any rendition's segments can be played with another's init.
@@ -35,23 +35,7 @@ std::optional<std::uint64_t> number_in(const session_request& request, std::stri
 
 dash_handler::dash_handler(const edge_context& edge, long_timelines& timelines)
     : edge_(edge), timelines_(timelines), bodies_(edge.clock, max_body_bytes), sweep_(edge.clock) {
-  sweep_.every(longest_hold_ms, [this] { bodies_.drop_unused_for(segment_period_ms); });
-}
-
-bool dash_handler::answered_segment(const session_request& request, std::uint64_t number) const {
-  if (number < request.match.next() || !request.http.parameter("counted")) {
-    return false;
-  }
-  const auto answer = [number, &match = request.match, reply = request.reply] {
-    if (number >= match.next()) {
-      reply.respond({.status = 204, .headers = http::no_store});
-    } else {  // a segment's deadlines run from its request's arrival, so it needs a new one
-      reply.respond(
-          {.status = 307, .headers = fmt::format("Location: {}.m4s\r\n{}", number, http::no_store)});
-    }
-  };
-  hold_until(edge_, request, number, std::nullopt, answer, longest_hold_ms);
-  return true;
+  sweep_.every(feed::retention_ms, [this] { bodies_.drop_unused_for(segment_period_ms); });
 }
 
 void dash_handler::manifest(const session_request& request) {
@@ -66,7 +50,10 @@ void dash_handler::manifest(const session_request& request) {
               .marks_alternatives = player.reads_default_from_init,
               .in_browser = player.in_browser,
               .counts_segments = player.counts_segments};
-  if (const auto tracks = number_in(request, "tracks")) {
+  if (const auto offer = player.counts_segments ? first_offer_in(request.http) : std::nullopt) {
+    wanted.tracks = {offer->tracks, 0};
+    wanted.language = offer->language;
+  } else if (const auto tracks = player.counts_segments ? std::nullopt : number_in(request, "tracks")) {
     wanted.tracks = {*tracks, number_in(request, "subtitles").value_or(0)};
   }
   if (!read_start(request, wanted.start)) {
@@ -142,15 +129,18 @@ void dash_handler::with_body(const feed::match& match, const form& wanted, body_
 }
 
 manifest::dash_options dash_handler::options_for(const feed::match& match, const form& wanted) const {
-  // FFmpeg ignores a Location, stops if a reload has other tracks, and cannot read subtitles in MP4.
-  const auto only = wanted.keeps_init ? manifest::track_selection{UINT64_MAX, 0} : wanted.tracks;
+  // FFmpeg cannot read subtitles in MP4. If it keeps no cookies, it must be offered tracks that have gone.
+  const auto only =
+      wanted.keeps_init && !wanted.tracks ? manifest::track_selection{UINT64_MAX, 0} : wanted.tracks;
+  const bool counts_on = wanted.counts_segments && wanted.tracks;
   return {.viewer = {.language = language_tag(match, wanted.language), .only = only},
           .lists_all = wanted.start.has_value(),
           .shares_inits = renditions_share_inits(edge_.feed, match.newest_seal()),
           .follows_periods = !wanted.keeps_init,
           .marks_alternatives = wanted.marks_alternatives,
           .states_one_level = wanted.in_browser,
-          .counts_segments = wanted.counts_segments && match.info.ended_ms() == 0,
+          .counts_segments = counts_on || (wanted.counts_segments && match.info.ended_ms() == 0),
+          .keeps_empty_tracks = counts_on,
           .starts_at_zero = !wanted.tracks};
 }
 
@@ -189,11 +179,14 @@ void dash_handler::send(const session_request& request, const form& wanted, shar
   }
   pieces.push_back(&tail);
   const bool move_on = !shared_url.empty() && should_move_on(edge_, request.session);
-  http::shared_text::send(pieces, request.reply,
-                          {.content_type = "application/dash+xml",
-                           .headers = reload_headers(edge_, move_on),
-                           .read_next_promptly = true},
-                          player.accepts_gzip);
+  std::string headers = reload_headers(edge_, move_on);
+  if (wanted.counts_segments && !wanted.tracks) {
+    headers += cookies_for({body.facts.written_tracks, wanted.language});
+  }
+  http::shared_text::send(
+      pieces, request.reply,
+      {.content_type = "application/dash+xml", .headers = headers, .read_next_promptly = true},
+      player.accepts_gzip);
 }
 
 void dash_handler::clock(const session_request& request) const {

@@ -21,9 +21,6 @@ class dash_handler {
 
   void manifest(const session_request& request);
   void clock(const session_request& request) const;
-  /// Takes a request with `counted=1` for a segment that does not exist. Such a player takes any error for a
-  /// reason to skip a number, so it is redirected once the segment has come, and gets 204 after the last.
-  [[nodiscard]] bool answered_segment(const session_request& request, std::uint64_t number) const;
 
  private:
   /// What the periods depend on, besides the match.

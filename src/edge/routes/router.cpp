@@ -192,7 +192,7 @@ void router::segment(session_request request, std::string_view name) {
   const auto number = admin::parse_number(name);
   if (!number) {
     request.reply.problem(400, "A segment's name is its number, such as 17.m4s.");
-  } else if (dash_.answered_segment(request, *number)) {
+  } else if (counting_.answered_segment(request, *number)) {
     return;
   } else if (const auto served = rendition_for(request, *number, edge_.renditions)) {
     // One whom the CDN has failed reserves only what it gets.
