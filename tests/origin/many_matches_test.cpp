@@ -194,7 +194,7 @@ TEST_P(ManyMatchesAtOnce, SendFewerBatchesEachAndHoldUpNoGoalNorAnotherMatch) {
   const auto batches = [this] { return rig.feed(0).match("m0")->events().sources(0).batches(); };
   const std::uint64_t before = batches();
   play(3000);
-  EXPECT_LE(batches() - before, 15U) << "for 30 frames";
+  EXPECT_LE(batches() - before, 11U) << "for 30 frames";
   EXPECT_GE(feeds.front().events(), 50U);
   const millis sent_ms = rig.wall_ms();
   EXPECT_EQ(rig.post(0, R"({"seq":1,"time":1,"type":"goal","team":"home"})").status, 200);

@@ -24,8 +24,8 @@ constexpr millis max_wait_ms = 2000;
 /// A group of several shows that more are coming, so the next waits a millisecond for each, up to this.
 /// Longer would save more, but etcd keeps its last 10,000 writes in memory, whatever their size.
 constexpr millis max_gathering_ms = 8;
-/// Each busy match beyond these holds tracking back by a millisecond, which keeps all of it to about a
-/// thousand batches a second.
+/// With more busy matches than these, tracking is held back by a millisecond for each of them all. That keeps
+/// it to a thousand batches a second, which is what these send at ten frames a second.
 constexpr millis matches_never_held = 100;
 /// Well short of the silence after which a publisher tries another origin.
 constexpr millis max_hold_ms = 300;
@@ -72,7 +72,8 @@ group_commit::group_commit(util::scheduler& clock, sender send)
       tracking_due_(clock),
       census_(clock) {
   census_.every(1000, [this] {
-    tracking_hold_ms_ = std::clamp<millis>(std::ssize(busy_matches_) - matches_never_held, 0, max_hold_ms);
+    const millis busy = std::ssize(busy_matches_);
+    tracking_hold_ms_ = busy > matches_never_held ? std::min(busy, max_hold_ms) : 0;
     busy_count_ = std::exchange(busy_matches_, {}).size();
   });
 }
