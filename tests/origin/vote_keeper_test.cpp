@@ -56,6 +56,17 @@ class Votes : public ::testing::Test {
     }
     return names;
   }
+  /// Until `etcd`, which stands for every member, stops the loop.
+  void keep_votes(io::loop& loop, const http::http_server& etcd) {
+    for (cluster::node_entry& node : *map.mutable_nodes()) {
+      node.mutable_etcd_member()->set_client_url("http://127.0.0.1:" + std::to_string(etcd.port()));
+    }
+    vote_keeper keeper(loop, {}, [] {});
+    keeper.follow(wanted());
+    util::timer limit(loop);
+    limit.once(10'000, [&] { loop.stop(); });
+    loop.run();
+  }
 
   cluster::cluster_map map;
   std::vector<listed_member> listed;
@@ -116,15 +127,38 @@ TEST_F(Votes, AStandbyGivesUpItsVoteStraightAfterTheRemovalThatMadeItOne) {
           loop.stop();
         }
       });
-  for (cluster::node_entry& node : *map.mutable_nodes()) {
-    node.mutable_etcd_member()->set_client_url("http://127.0.0.1:" + std::to_string(etcd.port()));
-  }
-  vote_keeper keeper(loop, {}, [] {});
-  keeper.follow(wanted());
-  util::timer limit(loop);
-  limit.once(10'000, [&] { loop.stop(); });
-  loop.run();
+  keep_votes(loop, etcd);
   EXPECT_EQ(calls, "list b1 a3");
+}
+
+TEST_F(Votes, APredecessorKeepsItsOwnUntilItsSuccessorHasBeenPromoted) {
+  add("a3");
+  std::ranges::find(*map.mutable_nodes(), "a0", &cluster::node_entry::name)->set_state(cluster::removed);
+  io::loop loop;
+  std::string calls;
+  const http::http_server etcd(
+      loop, {.listen = "127.0.0.1:0"}, [&](const http::request& request, const http::response_handle& reply) {
+        const std::string_view verb = request.path.substr(request.path.rfind('/') + 1);
+        calls += std::string(verb) + " ";
+        if (verb == "promote" && calls.find("promote") == calls.rfind("promote")) {
+          reply.problem(400, "it has not caught up");
+          return;
+        }
+        listed.back().learner &= verb != "promote";
+        util::json answer{{"leader", "b1"}};
+        for (const listed_member& member : listed) {
+          answer["members"].push_back({{"ID", member.id},
+                                       {"name", member.name},
+                                       {"peerURLs", util::json::array({member.peer_url})},
+                                       {"isLearner", member.learner}});
+        }
+        reply.json(200, util::dump(answer));
+        if (verb == "remove") {
+          loop.stop();
+        }
+      });
+  keep_votes(loop, etcd);
+  EXPECT_EQ(calls, "list status promote list status promote remove ");
 }
 
 }  // namespace

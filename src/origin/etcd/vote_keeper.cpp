@@ -88,32 +88,48 @@ void vote_keeper::on_list(const std::string& url, const std::vector<listed_membe
   }
   const auto remove = [this, url, removed = changes.removed] {
     if (removed) {
-      change(url, "remove", *removed, [] {});
+      change(url, "remove", *removed);
     }
   };
   if (!changes.promoted) {
     remove();
     return;
   }
-  // A vote that is given to a member which is down could cost etcd its quorum.
-  const address& learner = *std::ranges::find(wanted_.voters, changes.promoted->peer_url, &address::peer_url);
-  http_.send(learner.client_url, status_request(),
-             [this, url, promoted = *changes.promoted, remove](const http::client_response& response) {
-               follows_a_leader(response.body) ? change(url, "promote", promoted, remove) : remove();
+  // A vote that is given to a member which is down could cost etcd its quorum, and so could taking one from a
+  // member that works. But a member that waits to join again, and says so with a 503, needs the old one gone.
+  ask_status(wanted_.voters, *changes.promoted,
+             [this, url, changes, remove](const http::client_response& heir) {
+               if (follows_a_leader(heir.body)) {
+                 change(url, "promote", *changes.promoted);
+               } else if (heir.status == 503) {
+                 remove();
+               } else if (changes.removed) {
+                 ask_status(wanted_.removed, *changes.removed, [remove](const http::client_response& old) {
+                   if (!follows_a_leader(old.body)) {
+                     remove();
+                   }
+                 });
+               }
              });
 }
 
-void vote_keeper::change(const std::string& url, std::string_view verb, const listed_member& member,
-                         const std::function<void()>& done) {
+void vote_keeper::ask_status(const member_list& among, const listed_member& member,
+                             const std::function<void(const http::client_response&)>& done) {
+  if (const auto found = std::ranges::find(among, member.peer_url, &address::peer_url);
+      found != among.end()) {
+    http_.send(found->client_url, status_request(), done);
+  }
+}
+
+void vote_keeper::change(const std::string& url, std::string_view verb, const listed_member& member) {
   log::info("etcd is asked to change its members", {{"call", verb}, {"member", member.peer_url}});
   http_.send(url,
              {.verb = "POST",
               .target = fmt::format("/v3/cluster/member/{}", verb),
               .body = util::dump({{"ID", member.id}})},
-             [this, url, done, removes = verb == "remove"](const http::client_response& response) {
-               done();
-               // A standby may be waiting to give up its vote, and its region has half of them until it does.
-               if (const auto left = members_named_in(response); removes && left) {
+             [this, url](const http::client_response& response) {
+               // One region may have half of the votes until the next change, so that follows at once.
+               if (const auto left = members_named_in(response)) {
                  on_list(url, *left);
                }
              });

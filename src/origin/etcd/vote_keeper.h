@@ -34,8 +34,9 @@ class vote_keeper {
  private:
   void list();
   void on_list(const std::string& url, const std::vector<listed_member>& listed);
-  void change(const std::string& url, std::string_view verb, const listed_member& member,
-              const std::function<void()>& done);
+  void ask_status(const member_list& among, const listed_member& member,
+                  const std::function<void(const http::client_response&)>& done);
+  void change(const std::string& url, std::string_view verb, const listed_member& member);
 
   std::function<void()> on_gone_;
   wanted_members wanted_;
