@@ -62,6 +62,7 @@ That left two splits in a row, in about one loss in seven. The tail is long: in 
 | **250, 350 and 450** | 431 | 851 ms | 5.6% | 5.0% | 0.7% | 3.4 s |
 
 So each region now has its own. The price is that one region's leader steps down after hearing nobody for 250 ms. At 80 ms the timeouts differ by one tick, which was not timed.
+The model was later run for every three timeouts from 250 to 1,250 ms, in whole ticks. None beat these, at 5.2%, and the best pair of survivors was still late in 1.8%.
 Only a way to name the next leader would end the splits, and etcd 3.4 has none once the leader is gone. An origin could hand its member Raft's own message for that, through the peer port. That was not built: the protocol is etcd's private one, and the message skips the pre-vote, so a member that was only cut off would depose a sound leader.
 `election_test.cpp` runs the model on the product's timeouts, as an expected failure. At 80 ms the model has 1.2% of elections take over 1.7 s, though the steps after an election are quicker there.
 
@@ -97,7 +98,19 @@ which took 310 ms. It now asks the nearest.
 | The same code: from 0.5.0 by the changelog's steps, and on to three regions at 80 ms | The same starved cores, for the first minutes | **The run failed.** Of 108,052 segments 921 were late, as were 131 confirmations of receipts and five of segments. From the third edge's upgrade on, no viewer waited over 0.5 s during any step. The recorder was changed to ask only current nodes, and the final sum of 99,604 impressions was exact. |
 | The same seed | Starved for the first two minutes, by four other clusters on its cores | **The run failed.** Of 108,935 segments 286 were late. Viewers waited up to 10 s while the origins were upgraded in those minutes, and at most 0.2 s during any later step. The final sum of 100,067 impressions was exact. So the origins' own upgrade has not been seen on time on this code. |
 
-A member that joins spends most of its 10 to 30 s between etcd's start and its first answer, while it replays the log. Why that is so slow at a distance was not found.
+## Why a returning machine takes so long
+
+Three origins were 150 ms apart on a busy host, with six matches at two segments a second. A machine was killed and started five times, and was healthy after 10.2, 13.6, 15.9, 18.6 and 15.8 s. This is the slowest, from etcd's own log:
+
+| Step | Seconds | Why |
+|---|---|---|
+| Finding a member that works, reading the map, and taking a turn | 5.3 | About seven calls in a row, each on a new TLS connection |
+| Removing the old member, adding the new one, and checking that all know | 3.1 | Five more |
+| etcd asks the others for their members and versions | 1.1 | |
+| It replays the log from its first entry | 4.6 | From its start to its first answer took 2.7 s at the first return, and over 5 s at the last three |
+| The origin's read at that member is answered | 4.5 | It was 1 to 4.5 s, and was not traced further |
+
+So no one step is stuck. Nearly half is round trips that kept connections would shorten, which is left for work on speed. Confirmations were sampled for one of the six matches at a time, and none took over 0.72 s.
 
 ## Not measured
 

@@ -27,6 +27,6 @@ fails it counts as that member's failure, so the call goes to another. The origi
 If every member has the same record, as when a later release wrote it, the origin stays out, since it could otherwise give that match's name or id to another.
 
 **What remains.** A value has no checksum until this build has written it, so damage that still parses goes unseen. Damage to a key or a revision in etcd's file is
-not detected.
+[not detected](flipped-key-in-etcd.md).
 
 **Tests.** `EtcdGateway.ACorruptValueIsReadFromAnotherMember`, `Currency.ReturnsIfOnlyOneMembersCopyOfARecordDoesNotParse` and `EtcdChecksum.ABuildWithoutItCanReadAndChangeARecord`.

@@ -26,4 +26,7 @@ Only operators ask for it, so the flush does not matter.
 and that this revision must have only deleted keys. Each of our transactions that erases also writes a head, and erasing a key that does not exist makes no revision. So our writes cannot cause it, and `etcd_store` now asserts that.
 This is by reading: we did not crash a real member at that point. Other users of a shared etcd could still cause it, and the origins would then stop until they were restarted.
 
+No client can mend that. The origins could tell that none of their own writes was lost, and go on. But only the member that crashed has the lower revision, so it numbers every later write differently, and judges
+a compare-and-set differently from the others. To stop is the right answer. etcd's changelogs list the fix in 3.4.32 and 3.5.14, and the manual now requires those of a shared etcd.
+
 **Tests.** `keeping_the_map.a_stale_read_confirms_no_map`, `Currency.OutlivesOneStaleRead` and `Currency.DoesNotComeFromAStaleReadAfterAPause`.

@@ -149,6 +149,31 @@ TEST(ArchiveFaults, KnownIssueVideoOutlastsFullDisksWithNoBucket) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rig.head().first(), 0), "");
 }
 
+TEST(ArchiveFaults, KnownIssuePagesOutliveTwoWipesInARowThoughTheThirdOriginWasAway) {
+  archived_origins rig;
+  rig.stop(2);
+  rig.publish(230);
+  rig.stop(0, true);
+  rig.stop(1, true);
+  for (node_id id = 0; id < 3; ++id) {
+    rig.restart(id);
+  }
+  rig.world.run_for(20'000);
+  EXPECT_THAT(rig.archives[2]->problems(), Contains(HasSubstr("archive of cup is lost")));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rig.pages(2, 64), "WW"), "");
+}
+
+TEST(ArchiveFaults, PagesOutliveTwoWipesInARowIfTheThirdOriginWasThere) {
+  archived_origins rig;
+  rig.publish(230);
+  for (node_id id = 0; id < 2; ++id) {
+    rig.stop(id, true);
+    rig.restart(id);
+  }
+  rig.world.run_for(20'000);
+  EXPECT_EQ(rig.pages(0, 224), "WWWWWWW");
+}
+
 TEST(ArchiveFaults, ALostIndexIsMadeAgainAndALostPageIsAGap) {
   archived_origins rig;
   rig.publish(100);

@@ -2,6 +2,7 @@
 #include "origin/etcd/etcd_gateway.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -170,6 +171,21 @@ TEST_F(EtcdGateway, ACorruptValueIsReadFromAnotherMember) {
   read();
   ASSERT_TRUE(ended(2));
   EXPECT_THAT(outcomes[1].error, ::testing::HasSubstr("corrupt"));
+}
+
+TEST_F(EtcdGateway, KnownIssueAValueUnderAKeyThatItWasNotWrittenToCountsAsCorrupt) {
+  for (fake_member& each : members) {
+    each.answer = [](std::string_view, http::response_handle reply) {
+      etcd_api::txn_response answer;
+      etcd_api::entry& entry = *answer.add_responses()->mutable_range()->add_kvs();
+      entry.set_key("a key with a flipped bit");
+      entry.set_value(with_checksum("1-0"));
+      succeed(reply, 2, answer);
+    };
+  }
+  read();
+  ASSERT_TRUE(ended(1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(outcomes[0].error, ::testing::HasSubstr("corrupt")), "");
 }
 
 TEST_F(EtcdGateway, EachMemberCanBeAskedInTurn) {

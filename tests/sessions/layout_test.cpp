@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -266,6 +267,20 @@ TEST(Layout, AHandoverToAMachineThatDiesIsAbandoned) {
   for (const cluster::shard_entry& entry : map.shards()) {
     EXPECT_TRUE(entry.successors().empty());
   }
+}
+
+TEST(KnownIssue, TheMapDoesNotGrowWhenEdgesKeepJoiningAndLeaving) {
+  cluster::cluster_map map = testing::test_map(5, 1);
+  sessions::handover_planner planner;
+  const auto join_and_leave = [&] {
+    testing::add_edge(map, 0);
+    planner.revise(map, 0);
+    map.mutable_nodes()->rbegin()->set_state(cluster::removed);
+    planner.revise(map, 0);
+    return map.ByteSizeLong();
+  };
+  const std::size_t after_one = join_and_leave();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(join_and_leave(), after_one), "");
 }
 
 }  // namespace
