@@ -31,6 +31,12 @@ groups:
         annotations:
           summary: "An etcd member does not answer, and video stops without a majority. 'touchline status' names it."
 
+      - alert: TouchlineEtcdLostWrites
+        expr: max(touchline_etcd_lost_writes) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "etcd has gone back in time, so confirmed segments, events or commands may be gone."
+
       - alert: TouchlineEdgeUnhealthy
         expr: touchline_edge_problem == 1
         for: 1m

@@ -16,6 +16,7 @@ Waiting for every shard's report, as new matches do, would let one shard without
 
 **Cost.** A change waits up to 1.5 s at an origin that has just started. If every origin has started while every edge is down, none can be made.
 
-**What remains.** If the only edges that run for that second were themselves down for all of the lost time, a change can still be replaced when the others start.
+**What remains.** If the only edges that run for that second were themselves down for all of the lost time, a change can still be replaced when the others start. Those others are [witnesses](../witnesses.md), so the loss is then reported.
+Nothing can prevent it without waiting for every edge: until they start, all that runs is the same as if nothing had been lost.
 
 **Test.** `keeping_the_map.no_command_is_confirmed_that_the_newer_map_of_the_edges_would_replace`.

@@ -6,7 +6,7 @@
 
 **Cause.** The standby's member is an etcd learner, which can neither be elected nor withhold a vote.
 
-**Fix.** The members in reach stop voting and compare their logs. The one with the newest appends an entry that promotes itself, marks every entry as committed, and starts with `--force-new-cluster`. The others join it empty, and the origins then take the standby's vote away again. Nobody goes on alone while the absent members could be a quorum. With three or five members, an empty one still just votes for the survivor, which needs no restart.
+**Fix.** The members in reach stop voting and compare their logs. The one with the newest appends an entry that promotes itself, marks every entry as committed, and starts with `--force-new-cluster`. The others join it empty, and the origins then take the standby's vote away again. Nobody goes on alone while the absent members could be a quorum. With no standby, empty members still [just vote for the survivor](five-origins-followed-the-stale-log.md), which needs no restart.
 
 | Option, by reading | Why not |
 |---|---|

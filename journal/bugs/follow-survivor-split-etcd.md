@@ -6,9 +6,11 @@
 
 **Cause.** Only the member that had been asked remembered the comparison. The others held back for just as long as they could see its report.
 
-**Fix.** Every member that sees a comparison joins it until its process ends, and says so in its report. None goes on alone until each other holder of a log has named it as one to wait for.
-Empty members now take their old votes back only if a single log is left. With two left of five, they had once elected the stale one.
+**Fix.** Every member that sees a comparison joins it, and says so in its report. None goes on alone until each other member in reach has named it as one to wait for.
 
-**Tests.** `NewestLog.WaitsUntilTheOthersHaveAgreedToWaitForIt`, and `NewestLog.NeedsNoComparison…`.
+**The first fix was not enough,** as the model that reviewed it found by reading. The promise was in memory. On real processes, the two others were restarted during the pause, forgot it, and confirmed a write with the old quorum.
+Empty members promised nothing, and `trust-disk` overrode a promise. The promise is now a file, which is flushed before it is reported, and goes only when that member starts etcd.
 
-**What remains.** The agreement is in memory, so it is forgotten if the others all restart during such a pause. With five origins, running the command for three emptied members at once can still leave etcd without a quorum, as in 0.6.0. That was not traced.
+**Cost.** A member that has taken part and then stays away holds up the rest, until it is started with its disk or an empty one.
+
+**Tests.** `NewestLog.WaitsUntilTheOthersHaveAgreedToWaitForIt`, and `etcd_recovery.a_member_that_restarts_still_waits_for_one_that_may_have_gone_on_alone`.

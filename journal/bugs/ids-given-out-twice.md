@@ -22,7 +22,7 @@ have discarded them, and those would recover as empty.
 
 **Cost.** An origin creates no match for a second or two after its start, nor for as long as some shard has had no majority since then.
 
-**What remains.** Edges save their map every 3 s. If all of them lose power within 3 s of a handover that etcd also loses, that shard's term can stay ahead of the map's.
+Edges save their map only every 3 s, so [a handover can be in their ledgers alone](shard-ahead-of-the-map.md).
 
 **Tests.** `Invariant.NoMatchIdIsGivenOutTwiceWhenEtcdGoesBack`, `Invariant.AnOriginNeverNamesAHighestMatchBelow…`, `LostMatches.*`,
 `keeping_the_map.a_map_that_etcd_has_lost_…` and `feed_map.origins_that_have_lost_the_newest_…`.

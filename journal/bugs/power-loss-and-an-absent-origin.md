@@ -38,5 +38,7 @@ somebody's word tells them apart. `recover trust-disk` is that word. If the edge
 once all three machines have flushed it, or else once a quorum of edges has flushed that one machine is being left out. Every write would then wait
 for the slowest origin disk, an origin's failover would wait for the edges' disks, and with too few edges nothing could be published. It was not built.
 
+**What was built** is [a witness that nothing waits for](../witnesses.md). It makes `trust-disk` refuse a disk that the edges know to be a copy. It cannot end the wait by itself, since the edges may have been down, as in the trial.
+
 **Tests.** `KnownIssue.TwoEtcdMembersGoOnAfterAPowerLossWithoutTheThird` is expected to fail.
 `etcd_recovery.two_rebooted_machines_wait_for_the_third_which_alone_may_hold_a_confirmed_event` is the history above, which any fix must pass.

@@ -13,10 +13,11 @@
 | The shard's other replicas | A loss needs them to have been down or cut off, so they know of nothing newer. Not built. |
 | The origins, before each confirmation | Every receipt would wait for them, and none could be confirmed while they were down. Not built. |
 | The origins, in etcd | A restore brings back older ledgers on purpose, and would have to clear the stamps. Not built. |
-| **The origins, in memory** | Chosen. |
+| The origins, in memory | Chosen at first. A power loss made them forget, and that is just when disks are restored. |
+| **The origins, on their own disks** | Chosen. A restore sets [that file](../witnesses.md) aside with the rest of the old store. |
 
 **Cost.** When most of a shard's replicas start together, they wait up to 3 s for an origin. A rollback of most disks voids the totals that are not final, even if another replica had everything.
 
-**Open.** A rollback by less than one report looks exactly like a loss of power before those writes, to every node. So does one that the origins have forgotten. `LostDisks.KnownIssueARollbackThatNoOriginCouldWitnessGoesUnnoticed` is expected to fail.
+**Open.** A rollback by less than one report looks exactly like a loss of power before those writes, to every node. So does one of writes that no origin could hear of. Only a witness that is asked before each confirmation could tell them apart, and its disk could go back too. `LostDisks.KnownIssueARollbackThatNoOriginCouldWitnessGoesUnnoticed` is expected to fail.
 
-**Test.** `LostDisks.ARollbackOfMostDisksIsReportedThoughNothingHadBeenCounted`.
+**Tests.** `LostDisks.ARollbackOfMostDisksIsReportedThoughNothingHadBeenCounted`, and `etcd_recovery.an_edges_disk_that_goes_back_during_a_power_loss_is_reported`.

@@ -13,7 +13,8 @@ and says why, until `recover empty` is run on its folder. If that was run on the
 
 **Cost.** A first start needs an edge, and takes 5 s longer if some are absent.
 
-**Limits.** If the only edges within reach have lost their disks too, nothing is left to tell this from a first start. On an existing etcd, an
+**Limits.** If the only edges within reach have lost their disks too, nothing is left to tell this from a first start. The store records that it was founded without the operator's word,
+so an edge that returns and sets its data aside [reports the loss](../witnesses.md) (`etcd_recovery_with_two_edges.a_store_that_was_taken_for_the_first…`). On an existing etcd, an
 origin with an empty folder still begins afresh, as the manual says; replacing the origin machines does not empty that etcd.
 
 **Options,** weighed on paper.

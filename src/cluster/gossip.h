@@ -12,7 +12,14 @@
 namespace touchline::cluster {
 
 /// Part of the wire format: never renumber.
-enum class topic : std::uint8_t { sessions = 1, placement = 2, render = 3, status = 4, keys = 5 };
+enum class topic : std::uint8_t {
+  sessions = 1,
+  placement = 2,
+  render = 3,
+  status = 4,
+  keys = 5,
+  witness = 6
+};
 
 /// These broadcasts grow with the number of sites, and one origin's is as good as another's, so a site
 /// listens to one origin for as long as that one speaks.

@@ -5,6 +5,7 @@
 #include <sys/resource.h>
 
 #include "admin/status.h"
+#include "cluster/witness.h"
 #include "edge/balancing.h"
 #include "edge/cdn/cdn_probe.h"
 #include "edge/cdn/shared_route.h"
@@ -85,6 +86,7 @@ class node final : viewer_link {
                   }
                 }),
         feed_(feed::make_edge_feed(context)),
+        witness_(context, *feed_),
         session_store_(sessions::make_edge_sessions(
             context, *feed_,
             [this](match_id id) {
@@ -288,6 +290,7 @@ class node final : viewer_link {
   util::timer stolen_time_reader_;
   http::http_server server_;  // first, so that it outlives every response handle
   std::unique_ptr<feed::edge_feed> feed_;
+  cluster::edge_witness witness_;
   std::unique_ptr<sessions::edge_sessions> session_store_;
   auth::credentials signer_;
   access_log access_log_;

@@ -11,6 +11,7 @@
 #include "origin/core_usage.h"
 #include "origin/encoder/status.h"
 #include "origin/etcd/etcd_store.h"
+#include "origin/etcd/origin_witness.h"
 #include "origin/ingest/publishing.h"
 #include "origin/ingest/requests/ad_requests.h"
 #include "origin/ingest/requests/requests.h"
@@ -82,6 +83,8 @@ class node {
                   onto(archive_uploaders_)}),
         shipper_(context, publishing_.feed()),
         ledger_(sessions::make_origin_sessions(context, shipper_)),
+        witness_(context, etcd_, shipper_, *ledger_,
+                 [this](node_id edge) { return shipper_.last_heard_ms(edge).has_value(); }),
         lost_(context.loop, context.time, publishing_.feed(), [this] { return ledger_->highest_match(); }),
         finalizer_(context.loop, context.time, publishing_.feed(), publishing_.requests(), *ledger_),
         floor_(context.loop, context.time, etcd_, publishing_.feed(), *ledger_),
@@ -198,6 +201,9 @@ class node {
 
   [[nodiscard]] std::vector<std::string> video_problems() const {
     std::vector<std::string> found = archive_.problems();
+    if (std::string lost = witness_.problem(); !lost.empty()) {
+      found.push_back(std::move(lost));
+    }
     if (const lack_counts& files = publishing_.lacking_files();
         files[lack::lost] + files[lack::out_of_reach] > 0) {
       found.push_back(fmt::format("no origin in reach has {} files of recent video",
@@ -255,6 +261,7 @@ class node {
   origin_archive archive_;
   feed::feed_publisher shipper_;
   std::unique_ptr<sessions::origin_sessions> ledger_;
+  origin_witness witness_;
   lost_matches lost_;
   totals_finalizer finalizer_;
   totals_floor floor_;

@@ -57,12 +57,13 @@ class origin_sessions_impl final : public origin_sessions {
   accounts& impressions() override { return accounts_; }
 
   bool revise(cluster::cluster_map& next) override {
+    const bool retaken = retake_lost_entries(next);
     const bool planned = planner_.revise(next, context_.clock.now_ms());
     const bool erased = record_erasures(next);
     const bool emptied = record_emptied_shards(next);
     const bool revoked = record_revoked_sessions(next);
     const bool restored = revocations_.restore_into(next, context_.clock.now_ms());
-    return record_losses(next) || restored || revoked || emptied || erased || planned;
+    return record_losses(next) || restored || revoked || emptied || erased || planned || retaken;
   }
 
   [[nodiscard]] bool is_intact(shard_id shard, node_id machine) const override {
@@ -81,6 +82,18 @@ class origin_sessions_impl final : public origin_sessions {
                                    std::function<void(const totals&)> done) override {
     return sessions::write_bill(quorum_, match, {number, accounts_.shard_count({})},
                                 aggregator_.totals().as_of_ms(match), std::move(done));
+  }
+
+  [[nodiscard]] std::map<node_id, std::uint64_t> ledger_stamps() const override {
+    std::map<node_id, std::uint64_t> highest;
+    for (const auto& [edge, disk] : disks_) {
+      highest[edge] = disk.highest_stamp;
+    }
+    return highest;
+  }
+
+  void expect_stamp(node_id edge, std::uint64_t stamp) override {
+    disks_[edge].highest_stamp = std::max(disks_[edge].highest_stamp, stamp);
   }
 
   void set_final(match_id match, const totals& stored) override {
@@ -102,6 +115,20 @@ class origin_sessions_impl final : public origin_sessions {
     std::optional<std::uint64_t> stamp;
     std::uint64_t highest_stamp = 0;
   };
+
+  /// Only etcd makes entries, so a newer one at a replica is either on its way here, and `next` will not be
+  /// stored, or is one that etcd has lost.
+  bool retake_lost_entries(cluster::cluster_map& next) const {
+    bool changed = false;
+    for (int shard = 0; shard < next.shards_size(); ++shard) {
+      if (const cluster::shard_entry* known = shards_.find(shard);
+          known != nullptr && known->term() > next.shards(shard).term()) {
+        *next.mutable_shards(shard) = *known;
+        changed = true;
+      }
+    }
+    return changed;
+  }
 
   bool record_erasures(cluster::cluster_map& next) {
     erased_.insert(next.erased_matches().begin(), next.erased_matches().end());
@@ -171,6 +198,12 @@ class origin_sessions_impl final : public origin_sessions {
                     report.has_ledger_stamp() ? std::optional(report.ledger_stamp()) : std::nullopt,
                     highest_stamp};
     planner_.note_learned(from, {report.learned_shards().begin(), report.learned_shards().end()});
+    const auto is_known = [this](node_id node) { return context_.view.knows(node); };
+    for (const auto& [shard, entry] : report.newer_entries()) {
+      if (is_known(entry.home()) && std::ranges::all_of(members_of(entry), is_known)) {
+        shards_.adopt(shard, entry);
+      }
+    }
     for (const auto& [shard, term] : report.ready_terms()) {
       planner_.note_ready(shard, term, from, context_.clock.now_ms());
     }

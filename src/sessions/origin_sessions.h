@@ -1,6 +1,7 @@
 // An origin's part in the session store: it adds up the shards' totals, and decides who keeps each shard.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -35,7 +36,12 @@ class origin_sessions {
   [[nodiscard]] virtual std::shared_ptr<void> write_bill(match_id match, std::uint32_t number,
                                                          std::function<void(const totals&)> done) = 0;
 
+  /// The highest that each edge has reported (storage/ledger_stamp.h).
+  [[nodiscard]] virtual std::map<node_id, std::uint64_t> ledger_stamps() const = 0;
+
   // These are remembered only in memory, and may be repeated: repeat them after a restart.
+  /// That edge's disk has had this stamp.
+  virtual void expect_stamp(node_id edge, std::uint64_t stamp) = 0;
   /// The match's totals have been stored. Every node serves these from now on.
   virtual void set_final(match_id match, const totals& stored) = 0;
   /// The match had this many impressions at this cluster time, so fewer after it mean a loss.

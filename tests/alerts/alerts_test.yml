@@ -231,6 +231,7 @@ tests:
       - { series: 'touchline_etcd_members_down{node="origin0", role="origin"}', values: 0 1x40 }
       - { series: 'touchline_etcd_members_down{node="origin1", role="origin"}', values: 0 1x40 }
       - { series: 'touchline_etcd_members_down{node="origin2", role="origin"}', values: 0 1x40 }
+      - { series: 'touchline_etcd_lost_writes{node="origin1", role="origin"}', values: 0x5 1x40 }
       - { series: 'touchline_short_shards{node="origin0", role="origin"}', values: 0 6x40 }
       - { series: 'touchline_short_shards{node="origin1", role="origin"}', values: 0 6x40 }
       - { series: 'touchline_short_shards{node="origin2", role="origin"}', values: 0 6x40 }
@@ -246,6 +247,7 @@ tests:
         eval_time: 6m
         exp_samples:
           - { labels: '{alertname="TouchlineEtcdAtRisk"}', value: 1 }
+          - { labels: '{alertname="TouchlineEtcdLostWrites"}', value: 1 }
           - { labels: '{alertname="TouchlineShardsShort"}', value: 1 }
           - { labels: '{alertname="TouchlineKeysOld"}', value: 1 }
           - { labels: '{alertname="TouchlineOriginLinkDown"}', value: 1 }

@@ -1,9 +1,13 @@
 // etcd's members after restored disks and replaced machines, and an etcd that is full.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <csignal>
+#include <ranges>
 
+#include "cluster/witness.pb.h"
 #include "faults/disks.h"
+#include "origin/etcd/etcd_membership.h"
 #include "origin/etcd/member_disk.h"
 #include "support/outside_etcd.h"
 #include "support/program.h"
@@ -16,7 +20,8 @@ using ::testing::HasSubstr;
 
 class etcd_recovery : public ::testing::Test {
  protected:
-  etcd_recovery() {
+  explicit etcd_recovery(std::uint32_t origins = 3, std::uint32_t edges = 1)
+      : cluster({.sites = 1, .machines = edges, .capacity = 100, .origins = origins}) {
     cluster.create_match("final");
     cluster.publish_segment("final", 0, "first", kickoff_ms);
   }
@@ -91,6 +96,47 @@ class etcd_recovery : public ::testing::Test {
     EXPECT_THAT(http("GET", cluster.url("origin1") + "/healthz").body, HasSubstr("has run before"));
     EXPECT_FALSE(fs::exists(disk("s0-m0") + "/set-aside"));
   }
+  /// What that node has on its disk.
+  [[nodiscard]] cluster::testimony seen_by(const std::string& node) const {
+    cluster::testimony seen;
+    if (const fs::path file = disk(node) + "/witness"; fs::exists(file)) {
+      seen.ParseFromString(util::read_file(file).substr(32));
+    }
+    return seen;
+  }
+  /// Copies etcd0's disk, and confirms segment 1 without etcd2. Once `witness` knows of that, the power
+  /// fails, and etcd0 is restored. Machine 1 stays away.
+  void restore_etcd0_after_a_power_loss(const std::string& witness) {
+    await_members({"etcd0", "etcd1", "etcd2"});
+    kill({"origin0", "etcd2"});
+    cluster.signal("etcd0", SIGSTOP);
+    ASSERT_EQ(faults::remember_disk(disk("etcd0")), "");
+    cluster.signal("etcd0", SIGCONT);
+    cluster.publish_segment("final", 1, "second", kickoff_ms + 1);
+    const std::uint64_t written = origin::summarise_log(origin::log_folder(disk("etcd0"))).last.index;
+    const std::int64_t revision =
+        std::stoll(call_etcd(cluster.url("etcd1"), "/v3/kv/range", {{"key", "AA=="}}, etcd_client())
+                       .at("header")
+                       .at("revision")
+                       .get<std::string>());
+    ASSERT_TRUE(eventually([&] {
+      cluster::testimony seen = seen_by(witness);
+      return (*seen.mutable_log_ends())["etcd0"] >= written && seen.history().revision() >= revision;
+    }));
+    kill({"etcd0", "etcd1", "origin1", "origin2"});
+    fs::remove(disk("origin2") + "/witness");  // it ran only to hold the segment's second copy
+    ASSERT_EQ(faults::roll_disk_back(disk("etcd0")), "");
+    for (const char* member : {"etcd0", "etcd1", "etcd2"}) {
+      util::write_file(disk(member) + ".enrolled", "the fingerprint of an earlier boot");
+    }
+  }
+  [[nodiscard]] std::string status() const {
+    return cluster.ask_origins("GET", "/v1/status", cluster.file().operator_token).body;
+  }
+  void expect_loss_in_status() const {
+    EXPECT_TRUE(eventually([&] { return status().find("etcd has lost writes") != std::string::npos; }))
+        << status();
+  }
   void restart_members_with(const char* variable, const char* value) {
     kill({"etcd0", "etcd1", "etcd2"});
     ::setenv(variable, value, 1);  // NOLINT(concurrency-mt-unsafe)
@@ -99,7 +145,7 @@ class etcd_recovery : public ::testing::Test {
     await_members({"etcd0", "etcd1", "etcd2"});
   }
 
-  running_cluster cluster{1, 1};
+  running_cluster cluster;
   millis kickoff_ms = wall_ms();
 };
 
@@ -284,6 +330,120 @@ TEST_F(etcd_recovery, two_rebooted_machines_wait_for_the_third_which_alone_may_h
             503);
   start({"etcd1", "origin1"});
   EXPECT_EQ(post_anywhere("rival"), 409);
+}
+
+TEST_F(etcd_recovery, a_restored_disk_is_not_trusted_if_an_edge_has_seen_its_log_go_further) {
+  ASSERT_NO_FATAL_FAILURE(restore_etcd0_after_a_power_loss("s0-m0"));
+  kill({"s0-m0"});
+  start({"etcd0", "etcd2", "origin0", "origin2", "s0-m0"});
+  ASSERT_TRUE(
+      eventually([&] { return origin::is_in_use(disk("etcd0")) && origin::is_in_use(disk("etcd2")); }));
+  EXPECT_EQ(run_program({"recover", "trust-disk", disk("etcd2")}).status, 0);
+  ASSERT_THAT(run_program({"recover", "trust-disk", disk("etcd0")}).output, HasSubstr("gone back in time"));
+  start({"etcd1", "origin1"});
+  EXPECT_EQ(put(1, "rival"), 409);
+  EXPECT_EQ(put(2, "third"), 201);
+  EXPECT_THAT(status(), ::testing::Not(HasSubstr("etcd has lost writes")));
+}
+
+/// KNOWN ISSUE: nothing that is left can tell this from a plain power loss. The loss must still be reported.
+TEST_F(etcd_recovery, a_restored_disk_that_only_the_absent_machine_could_expose_is_found_out_on_its_return) {
+  kill({"s0-m0"});
+  ASSERT_NO_FATAL_FAILURE(restore_etcd0_after_a_power_loss("origin1"));
+  for (const char* member : {"etcd0", "etcd2"}) {
+    ASSERT_EQ(run_program({"recover", "trust-disk", disk(member)}).status, 0);
+  }
+  start({"etcd0", "etcd2", "origin0", "origin2", "s0-m0"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(put(1, "rival"), 409), "201");
+  for (segment_number number = 2; number < 10; ++number) {
+    ASSERT_EQ(put(number, "later"), 201);
+  }
+  start({"etcd1", "origin1"});
+  expect_loss_in_status();
+}
+
+TEST_F(etcd_recovery, a_member_that_restarts_still_waits_for_one_that_may_have_gone_on_alone) {
+  await_members({"etcd0", "etcd1", "etcd2"});
+  kill({"etcd0"});
+  cluster.publish_segment("final", 1, "second", kickoff_ms + 1);
+  kill({"etcd1", "etcd2"});
+  util::write_file(disk("etcd0") + ".enrolled", "the fingerprint of an earlier boot");
+  ASSERT_EQ(run_program({"recover", "follow-survivor", disk("etcd2")}).status, 0);
+  util::write_file(disk("etcd2") + "/member/snap/db", std::string(65536, 'x'));  // etcd ends as it starts
+  start({"etcd0", "etcd2"});
+  ASSERT_TRUE(asks_for("etcd2", "has the newest log"));
+  kill({"etcd0", "etcd2"});
+  start({"etcd0"});
+  EXPECT_TRUE(asks_for("etcd0", "etcd2 may have gone on already"));
+}
+
+class etcd_recovery_of_five : public etcd_recovery {
+ protected:
+  etcd_recovery_of_five() : etcd_recovery(5) {}
+};
+
+TEST_F(etcd_recovery_of_five, three_empty_members_that_are_all_asked_follow_the_newer_of_two_logs) {
+  await_members({"etcd0", "etcd1", "etcd2", "etcd3", "etcd4"});
+  kill({"etcd0"});
+  cluster.publish_segment("final", 1, "second", kickoff_ms + 1);
+  kill({"etcd1", "etcd2", "etcd3", "etcd4"});
+  start({"etcd0", "etcd1"});
+  for (const char* member : {"etcd2", "etcd3", "etcd4"}) {
+    ASSERT_EQ(faults::wipe_disk(disk(member)), "");
+    cluster.restart(member);
+  }
+  for (const char* member : {"etcd0", "etcd1"}) {
+    const std::string peer_url =
+        origin::etcd_membership(cluster::load_node_settings(cluster.file().settings_file, member))
+            .self()
+            .peer_url;
+    ASSERT_TRUE(eventually(
+        [&] { return http::fetch(peer_url, {.target = "/members"}, etcd_client()).status == 200; }));
+  }
+  for (const char* member : {"etcd4", "etcd3", "etcd2"}) {
+    ASSERT_EQ(run_program({"recover", "follow-survivor", disk(member)}).status, 0);
+  }
+  await_members({"etcd0", "etcd1", "etcd2", "etcd3", "etcd4"});
+  EXPECT_EQ(put(1, "rival"), 409);
+}
+
+class etcd_recovery_with_two_edges : public etcd_recovery {
+ protected:
+  etcd_recovery_with_two_edges() : etcd_recovery(3, 2) {}
+};
+
+TEST_F(etcd_recovery_with_two_edges,
+       a_store_that_was_taken_for_the_first_is_reported_when_an_edge_returns_with_its_data) {
+  kill({"s0-m1"});
+  replace_machine("s0-m0");
+  replace_every_origin_machine();
+  start({"s0-m0"});
+  ASSERT_TRUE(eventually([&] { return seen_by("s0-m0").history().first_store(); }));
+  EXPECT_THAT(status(), ::testing::Not(HasSubstr("etcd has lost writes")));
+  start({"s0-m1"});
+  expect_loss_in_status();
+}
+
+TEST_F(etcd_recovery, an_edges_disk_that_goes_back_during_a_power_loss_is_reported) {
+  const auto edge = cluster::load_node_settings(cluster.file().settings_file, "s0-m0").self;
+  const auto stamp = [&] {
+    return std::ranges::min(std::array{"origin0", "origin1", "origin2"} |
+                            std::views::transform([&](const char* name) {
+                              return (*seen_by(name).mutable_ledger_stamps())[edge];
+                            }));
+  };
+  const std::string session = cluster.join("s0-m0", "final").at("urls").at(0);
+  ASSERT_TRUE(eventually([&] { return stamp() > 0; }));
+  cluster.signal("s0-m0", SIGSTOP);
+  ASSERT_EQ(faults::remember_disk(disk("s0-m0")), "");
+  cluster.signal("s0-m0", SIGCONT);
+  const std::uint64_t copied = stamp();
+  ASSERT_TRUE(eventually(
+      [&] { return put_preferences(session, usual_choice).status == 200 && stamp() > copied + 20; }));
+  kill({"s0-m0", "origin0", "origin1", "origin2"});
+  ASSERT_EQ(faults::roll_disk_back(disk("s0-m0")), "");
+  start({"s0-m0", "origin0", "origin1", "origin2"});
+  EXPECT_TRUE(asks_for("origin0", "a shard has lost most of its disks"));
 }
 
 TEST_F(etcd_recovery, the_members_compact_their_own_history) {

@@ -1,13 +1,15 @@
 #include "origin/etcd/etcd_startup.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
-#include <gtest/gtest.h>
 
 #include <algorithm>
 
 namespace touchline::origin {
 namespace {
 
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
 using enum member_phase;
 using members = std::vector<member_report>;
 
@@ -145,47 +147,126 @@ TEST(etcd_startup, every_quorum_of_five_then_has_each_confirmed_write) {
   } while (std::ranges::next_permutation(logs).found);
 }
 
-member_report asking(member_report member, std::set<std::string> compared) {
+/// Its name if it starts, with a star if it goes on alone.
+std::string take_turn(member_report& self, members others, bool asked) {
+  if (self.phase == running || self.phase == stopped || self.phase == silent) {
+    return "";
+  }
+  std::erase_if(others, [&](const member_report& other) { return other.name == self.name; });
+  const startup_step step = next_step(self, others, 0);
+  if (step == startup_step::wait) {
+    self.compared = next_compared(self, others, asked);
+    return "";
+  }
+  const auto runner = std::ranges::find(others, running, &member_report::phase);
+  member_report begun = runner == others.end() ? member_report{.phase = running} : *runner;
+  begun.name = self.name;
+  self = begun;
+  return self.name + (step == startup_step::start_alone ? "*" : "");
+}
+
+/// Those that start after `asked` have been told to follow the survivor, in every order of turns.
+std::set<std::string> followed(members first, std::string_view asked) {
+  std::set<std::string> outcomes;
+  do {
+    members all = first;
+    std::string names;
+    for (int round = 0; round < 6; ++round) {
+      for (member_report& self : all) {
+        names += take_turn(self, all, asked.find(self.name) != std::string_view::npos);
+      }
+    }
+    outcomes.insert(names);
+  } while (std::ranges::next_permutation(first, {}, &member_report::name).found);
+  return outcomes;
+}
+
+member_report runner(const char* name, std::size_t voters, std::uint64_t first_id = 1) {
+  return {
+      .name = name, .phase = running, .voters = std::vector<std::string>(voters), .member_ids = {first_id}};
+}
+
+member_report promising(member_report member, std::set<std::string> compared) {
   member.compared = std::move(compared);
   return member;
 }
 
 TEST(NewestLog, GoesOnAloneEvenIfItIsTheStandbys) {
-  const member_report asker = asking({"b", emptied}, {"a", "d"});
-  const member_report standby =
-      asking({.name = "d", .phase = intact, .last = {2, 20}, .learner = true}, asker.compared);
-  expect_started({asking({"a", intact, {2, 10}}, asker.compared), asker, {"c", emptied}, standby}, "d");
-  expect_started({asking({"a", doubtful, {3, 15}}, asker.compared), asker, {"c", stopped}, standby}, "a");
-  expect_started({{"a", emptied}, asker, {"c", emptied}, standby}, "d");
-  EXPECT_EQ(next_step(standby, {{"a", emptied}, asker, {"c", emptied}}, 0), startup_step::start_alone);
+  const member_report standby{.name = "d", .phase = intact, .last = {2, 20}, .learner = true};
+  EXPECT_THAT(followed({{"a", intact, {2, 10}}, {"b", emptied}, {"c", emptied}, standby}, "b"),
+              ElementsAre("d*"));
+  EXPECT_THAT(followed({{"a", doubtful, {3, 15}}, {"b", emptied}, {"c", stopped}, standby}, "b"),
+              ElementsAre("a*"));
+  EXPECT_THAT(followed({{"a", emptied}, {"b", emptied}, {"c", emptied}, standby}, "b"), ElementsAre("d*"));
 }
 
 TEST(NewestLog, IsChosenOnlyOnceEveryLogIsShownAndNoOtherQuorumCanBe) {
-  const member_report asker = asking({"b", emptied}, {"a", "d"});
+  const std::set<std::string> all{"a", "b", "c", "d"};
+  const member_report self = promising({"a", intact, {2, 10}}, all);
   for (const member_phase hidden : {running, stopped, silent}) {
-    const members others{asker, {"c", emptied}, {"d", hidden}};
-    EXPECT_EQ(next_step({"a", intact, {2, 10}}, others, 60'000), startup_step::wait);
-    EXPECT_NE(why_waiting({"a", intact}, others).find("follow-survivor' for d"), std::string::npos);
+    const members others{promising({"b", emptied}, all), promising({"c", emptied}, all), {"d", hidden}};
+    EXPECT_EQ(next_step(self, others, 60'000), startup_step::wait);
+    EXPECT_THAT(why_waiting(self, others),
+                HasSubstr(hidden == running ? "follow-survivor' for d" : "d may have gone on"));
   }
-  expect_started({asking({"a", intact, {2, 10}}, {"a"}), {"b", silent}, {"c", silent}}, "");
+  EXPECT_THAT(followed({{"a", intact, {2, 10}}, {"b", silent}, {"c", silent}}, "a"), ElementsAre(""));
 }
 
 TEST(NewestLog, WaitsUntilTheOthersHaveAgreedToWaitForIt) {
-  const member_report asker = asking({"c", intact, {2, 10}}, {"a", "b", "c"});
+  const std::set<std::string> all{"a", "b", "c"};
+  const member_report asker = promising({"c", intact, {2, 10}}, all);
   const member_report a{"a", intact, {2, 10}};
   const member_report b{"b", intact, {2, 10}};
   expect_started({a, b, asker}, "");
-  expect_started({asking(a, asker.compared), asking(b, asker.compared), asker}, "c");
-  expect_started({asking(a, asker.compared), asking(b, asker.compared), {"c", silent}}, "");
+  expect_started({promising(a, all), {"b", emptied}, asker}, "");
+  expect_started({promising(a, all), promising(b, all), asker}, "c");
+  expect_started({promising(a, all), promising(b, all), {"c", silent}}, "");
+
+  member_report trusted = promising(a, all);
+  trusted.trust = disk_trust::granted;
+  expect_started({trusted, promising(b, all), {"c", silent}}, "");
 }
 
-TEST(NewestLog, NeedsNoComparisonIfThereIsNoStandby) {
-  EXPECT_FALSE(may_vote_for_survivor({"c", emptied},
-                                     {{"a", running}, {"b", running}, {"d", emptied}, {"e", emptied}}));
-  EXPECT_TRUE(may_vote_for_survivor({"b", emptied}, {{"a", running}, {"c", emptied}}));
-  const members with_standby{{"a", running}, {"c", emptied}, {"d", running}};
-  EXPECT_FALSE(may_vote_for_survivor({"b", emptied}, with_standby));
-  EXPECT_NE(why_waiting({"b", emptied}, with_standby).find("follow-survivor"), std::string::npos);
+TEST(NewestLog, IsElectedWithOnlyAsManyEmptyVotesAsMakeEveryLogNeeded) {
+  for (const char* asked : {"c", "e", "cde"}) {
+    EXPECT_THAT(
+        followed({runner("a", 5), runner("b", 5), {"c", emptied}, {"d", emptied}, {"e", unused}}, asked),
+        ElementsAre("c"));
+    EXPECT_THAT(
+        followed({runner("a", 5), {"b", stopped}, {"c", emptied}, {"d", emptied}, {"e", unused}}, asked),
+        ElementsAre("cd"));
+  }
+  EXPECT_THAT(followed({runner("a", 3), {"b", stopped}, {"c", emptied}}, "c"), ElementsAre("c"));
+}
+
+TEST(NewestLog, GetsNoEmptyVoteWhileAnotherMayBeStarting) {
+  const std::set<std::string> all{"a", "b", "c", "d", "e"};
+  EXPECT_EQ(next_step(promising({"d", emptied}, all),
+                      {runner("a", 5), runner("b", 5), {"c", stopped}, promising({"e", emptied}, all)}, 0),
+            startup_step::wait);
+}
+
+TEST(NewestLog, GetsItsEmptyVotesOneAtATime) {
+  const std::set<std::string> all{"a", "b", "c", "d", "e"};
+  const auto empty = [&](const char* name) { return promising({name, emptied}, all); };
+  EXPECT_EQ(next_step(empty("b"), {runner("a", 5), empty("c"), empty("d"), empty("e")}, 0),
+            startup_step::take_vote_back);
+  EXPECT_EQ(next_step(empty("c"), {runner("a", 5), empty("b"), empty("d"), empty("e")}, 0),
+            startup_step::wait);
+}
+
+TEST(NewestLog, GetsNoEmptyVoteBesideAStandbyOrIfTheLogsNameOtherMembers) {
+  EXPECT_THAT(followed({runner("a", 3), {"b", emptied}, {"c", emptied}, runner("d", 3)}, "b"),
+              ElementsAre(""));
+  EXPECT_THAT(
+      followed({runner("a", 5), runner("b", 5, 2), {"c", emptied}, {"d", emptied}, {"e", emptied}}, "c"),
+      ElementsAre(""));
+}
+
+TEST(NewestLog, IsNotWaitedForOnceEveryMemberIsUnused) {
+  const std::set<std::string> all{"a", "b", "c"};
+  expect_started(
+      {promising({"a", unused}, all), promising({"b", unused}, all), promising({"c", unused}, all)}, "abc");
 }
 
 }  // namespace

@@ -119,6 +119,23 @@ TEST_F(LostDisks, KnownIssueARollbackThatNoOriginCouldWitnessGoesUnnoticed) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost(), 0), "");
 }
 
+TEST_F(LostDisks, AHandoverThatOnlyTheLedgersRememberIsTakenBackIntoTheMap) {
+  ASSERT_TRUE(record(home, {5, 0, 0}));
+  const std::uint64_t before = cluster.map().epoch();
+  const auto drain = [&](node_id node) {
+    cluster[node].wanted_state = cluster::draining;
+    return world.run_until([&] { return sessions::handed_over(cluster.map(), node) && cluster.settled(); },
+                           60'000) < 60'000;
+  };
+  ASSERT_TRUE(drain(replicas[1]));
+  world.run_for(1000);
+  cluster[replicas[1]].wanted_state = cluster::active;
+  cluster.lose_maps_after(before);
+  world.run_for(5000);
+  EXPECT_TRUE(drain(replicas[2]));
+  EXPECT_EQ(totals(home), counts{1});
+}
+
 TEST_F(LostDisks, CorruptionThatRunningEdgesFindIsReported) {
   ASSERT_TRUE(record(home, {4, 0, 0}));
   world.run_for(40'000);  // so that the match is only on the disks

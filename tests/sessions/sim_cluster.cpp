@@ -103,6 +103,18 @@ node_id sim_cluster::add_machine(site_id site) {
   return id;
 }
 
+void sim_cluster::lose_maps_after(std::uint64_t epoch) {
+  for (node_id id = 0; id < machines_.size(); ++id) {
+    kill(id);
+  }
+  while (map().epoch() > epoch) {
+    maps_.pop_back();
+  }
+  for (node_id id = 0; id < machines_.size(); ++id) {
+    start(id);
+  }
+}
+
 void sim_cluster::spread(node_id from, bool upward, const std::string& bytes) {
   const shared_bytes note = share(bytes);
   for (const node_id to : upward ? origins_ : edges_) {

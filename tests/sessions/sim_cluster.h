@@ -75,6 +75,8 @@ class sim_cluster {
   /// With `stale_map`, from any map that has ever been published.
   void start(node_id id, bool stale_map = false);
   node_id add_machine(site_id site);
+  /// The power fails, and etcd and every node come back with the map of that epoch. The ledgers lose nothing.
+  void lose_maps_after(std::uint64_t epoch);
 
   fake_world world;
   bool counts_deliveries = false;         // for every match

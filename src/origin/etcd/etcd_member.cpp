@@ -72,16 +72,6 @@ std::optional<bootstrap> rejoin(const cluster::node_settings& settings, etcd_mem
   return listed ? std::optional(bootstrap{*listed, "existing"}) : std::nullopt;
 }
 
-std::optional<bootstrap> recover(recovery wanted, const etcd_membership& members, const member_disk& disk) {
-  log::warn("this etcd member does as 'touchline recover' said");
-  if (wanted == recovery::empty) {
-    disk.mark_emptied_on_request();
-    return std::nullopt;
-  }
-  // Without a log, etcd takes its old id from the survivor, and can then only vote for it.
-  return bootstrap{listed_members(members), "existing"};
-}
-
 std::optional<bootstrap> take_step(startup_step step, const std::vector<member_report>& others,
                                    const etcd_membership& members, const member_disk& disk) {
   if (step == startup_step::agree_to_found) {
@@ -92,6 +82,11 @@ std::optional<bootstrap> take_step(startup_step step, const std::vector<member_r
     log::warn("this etcd member has the newest log that is left, and the others will join it");
     disk.commit_log_as_voter();
     return bootstrap{.members = listed_members(members), .state = "existing", .alone = true};
+  }
+  if (step == startup_step::take_vote_back) {
+    // Without a log, etcd takes its old id from the others, and can only vote for one of them.
+    log::warn("this etcd member takes its vote back, so that the newest log that is left is elected");
+    return bootstrap{listed_members(members), "existing"};
   }
   if (step != startup_step::found && step != startup_step::start_from_log) {
     return std::nullopt;
@@ -105,8 +100,7 @@ std::optional<bootstrap> take_step(startup_step step, const std::vector<member_r
 bootstrap await_safe_start(const cluster::node_settings& settings, etcd_membership& members,
                            const member_disk& disk) {
   bool saw_all_unused = false;
-  bool compares = false;  // for good, since another may be going on alone
-  std::set<std::string> compared;
+  const bool has_witness = origin_beside(settings.roster, settings.name) != nullptr;
   const auto own_report = [&] {
     return member_report{.name = settings.name,
                          .phase = disk.phase(),
@@ -115,7 +109,8 @@ bootstrap await_safe_start(const cluster::node_settings& settings, etcd_membersh
                          .saw_all_unused = saw_all_unused,
                          .restored = disk.is_restored(),
                          .learner = members.is_learner(settings.name),
-                         .compared = compared};
+                         .compared = disk.compared(),
+                         .trust = disk.trust(has_witness)};
   };
   report_server reports(settings, own_report());
   const auto began = steady::now();
@@ -127,14 +122,6 @@ bootstrap await_safe_start(const cluster::node_settings& settings, etcd_membersh
     const startup_step step = next_step(self, others, (steady::now() - began) / 1ms);
     saw_all_unused |= self.phase == member_phase::unused && step == startup_step::agree_to_found;
     const std::optional<recovery> wanted = disk.take_recovery();  // a working etcd overrules it
-    if (step != startup_step::rejoin &&
-        (compares_logs(self, others) ||
-         (wanted == recovery::follow_survivor && !may_vote_for_survivor(self, others)))) {
-      compares = true;
-    }
-    if (compares) {
-      compared.merge(log_holders(self, others));
-    }
     std::optional<bootstrap> start;
     std::string objection;
     if (!is_wanted) {
@@ -143,10 +130,14 @@ bootstrap await_safe_start(const cluster::node_settings& settings, etcd_membersh
     } else if (step == startup_step::rejoin) {
       const std::string working_url = members.others().at(others.size() - 1).client_url;
       start = rejoin(settings, members, working_url, disk, objection);
-    } else if (!wanted) {
+    } else if (wanted == recovery::empty) {
+      log::warn("this etcd member does as 'touchline recover' said");
+      disk.mark_emptied_on_request();
+    } else if (const auto compared = next_compared(self, others, wanted == recovery::follow_survivor);
+               compared != self.compared) {
+      disk.mark_compared(compared);
+    } else {
       start = take_step(step, others, members, disk);
-    } else if (wanted != recovery::follow_survivor || !compares) {
-      start = recover(*wanted, members, disk);
     }
     if (start) {
       return *start;

@@ -22,6 +22,16 @@ bool refuses_connections(std::string_view url, millis timeout_ms) {
                                  std::chrono::milliseconds(timeout_ms));
 }
 
+std::set<std::uint64_t> ids_in(const std::string& listing) {
+  std::set<std::uint64_t> ids;
+  for (const json& member : util::parse_json(listing).value_or(nullptr)) {
+    if (member.is_object()) {
+      ids.insert(member.value("id", std::uint64_t{0}));
+    }
+  }
+  return ids;
+}
+
 }  // namespace
 
 etcd_membership::etcd_membership(const cluster::node_settings& settings)
@@ -104,7 +114,8 @@ member_report etcd_membership::probe(const cluster::etcd_member_address& other) 
         run(other.client_url, {.reads = {{.first = "probe"}}}, "", timings_.member_probe_ms).answered();
     return {.name = other.name,
             .phase = has_quorum ? member_phase::working : member_phase::running,
-            .voters = voters_in(listing.body)};
+            .voters = voters_in(listing.body),
+            .member_ids = ids_in(listing.body)};
   }
   if (!refuses_connections(other.peer_url, timings_.member_probe_ms)) {
     return {other.name, member_phase::silent};

@@ -21,6 +21,10 @@ std::size_t count(const reports& members, std::initializer_list<member_phase> ph
       members, [&](const member_report& member) { return std::ranges::count(phases, member.phase) > 0; });
 }
 
+bool is_absent(const member_report& member) {
+  return member.phase == stopped || member.phase == silent;
+}
+
 std::size_t quorum_with(const reports& others) {
   return (others.size() + 1) / 2 + 1;
 }
@@ -53,8 +57,7 @@ bool doubtful_may_start(const member_report& self, const reports& others) {
 /// The others who must agree to found etcd.
 reports founders_with(const member_report& self, const reports& others, millis waited_ms) {
   reports present = others;
-  std::erase_if(present,
-                [](const member_report& other) { return other.phase == stopped || other.phase == silent; });
+  std::erase_if(present, is_absent);
   const std::size_t restored = 1 + std::ranges::count(present, true, &member_report::restored);
   return self.restored && restored >= quorum_with(others) && waited_ms >= grace_after_restore_ms ? present
                                                                                                  : others;
@@ -85,15 +88,27 @@ bool waits_with_log(const member_report& member) {
   return member.phase == doubtful || member.phase == intact;
 }
 
-/// Those that have a log to compare, and do not show it: they run etcd, or are being restarted.
-std::vector<std::string> yet_to_show(const member_report& self, const reports& others) {
-  std::set<std::string> compared = self.compared;
-  for (const member_report& other : others) {
-    compared.insert(other.compared.begin(), other.compared.end());
-  }
+bool compares_logs(const member_report& self, const reports& others) {
+  return !next_compared(self, others, false).empty();
+}
+
+/// Those that have taken part in the comparison and are out of sight. They may have begun to vote.
+std::vector<std::string> awaited(const member_report& self, const reports& others) {
+  const std::set<std::string> compared = next_compared(self, others, false);
   std::vector<std::string> names;
   for (const member_report& other : others) {
-    if (other.phase == running || (compared.contains(other.name) && count({other}, {stopped, silent}) > 0)) {
+    if (is_absent(other) && compared.contains(other.name)) {
+      names.push_back(other.name);
+    }
+  }
+  return names;
+}
+
+/// Those in reach that have not promised to wait for this member. One that runs etcd promises nothing.
+std::vector<std::string> yet_to_promise(const member_report& self, const reports& others) {
+  std::vector<std::string> names;
+  for (const member_report& other : others) {
+    if (other.phase == running || (!is_absent(other) && !other.compared.contains(self.name))) {
       names.push_back(other.name);
     }
   }
@@ -107,20 +122,73 @@ bool absent_may_work(const member_report& self, reports members) {
 }
 
 bool may_start_alone(const member_report& self, const reports& others) {
-  return waits_with_log(self) && yet_to_show(self, others).empty() && !absent_may_work(self, others) &&
+  return waits_with_log(self) && yet_to_promise(self, others).empty() && !absent_may_work(self, others) &&
          std::ranges::none_of(others, [&](const member_report& other) {
-           return waits_with_log(other) && (is_newer(other, self) || !other.compared.contains(self.name));
+           return waits_with_log(other) && is_newer(other, self);
          });
 }
 
+/// etcd takes the old id from whichever running member it asks first, and a standby's log has no vote.
+/// Two that start together each ask the other for its version before they answer anything, and wait for good.
+bool may_take_vote_back(const member_report& self, const reports& others) {
+  const auto runner = std::ranges::find(others, running, &member_report::phase);
+  if (runner == others.end() || waits_with_log(self) || std::ranges::any_of(others, waits_with_log)) {
+    return false;
+  }
+  const auto names_all = [&](const member_report& other) {
+    return other.phase != running ||
+           (other.member_ids == runner->member_ids && other.voters.size() == others.size() + 1);
+  };
+  const auto goes_first = [&](const member_report& other) {
+    return other.phase != running && !is_absent(other) && other.name < self.name;
+  };
+  return count(others, {running}) < quorum_with(others) && std::ranges::none_of(others, goes_first) &&
+         std::ranges::all_of(others, names_all) &&
+         yet_to_promise(self, others).size() == count(others, {running});
+}
+
+startup_step comparing_step(const member_report& self, const reports& others) {
+  if (self.compared != next_compared(self, others, false) || !awaited(self, others).empty()) {
+    return startup_step::wait;
+  }
+  if (may_take_vote_back(self, others)) {
+    return startup_step::take_vote_back;
+  }
+  return may_start_alone(self, others) ? startup_step::start_alone : startup_step::wait;
+}
+
 std::string why_not_compared(const member_report& self, const reports& others) {
-  if (const std::vector<std::string> names = yet_to_show(self, others); !names.empty()) {
+  if (const std::vector<std::string> names = yet_to_promise(self, others); !names.empty()) {
     return fmt::format(
         "The newest log will be followed. To show theirs, run 'touchline recover follow-survivor' for {} "
         "too.",
         fmt::join(names, " and "));
   }
+  if (const std::vector<std::string> names = awaited(self, others); !names.empty()) {
+    return fmt::format(
+        "The newest log will be followed, but {} may have gone on already. Start every member, with an empty "
+        "folder if its disk is lost.",
+        fmt::join(names, " or "));
+  }
   return "The absent members may have a quorum. Start them, with empty folders if their disks are lost.";
+}
+
+startup_step founding_step(const member_report& self, const reports& others, millis waited_ms) {
+  const reports founders = founders_with(self, others, waited_ms);
+  if (self.phase == unused && count(founders, {unused, founding}) == founders.size()) {
+    return startup_step::agree_to_found;
+  }
+  if (self.phase != founding) {
+    return startup_step::wait;
+  }
+  if (common_founding_id(others) > self.founding_id) {
+    return startup_step::agree_to_found;
+  }
+  // None runs until all have agreed, so one that is unused never mistakes a survivor.
+  const bool agreed = std::ranges::all_of(founders, [&](const member_report& other) {
+    return other.phase == running || other.founding_id == self.founding_id;
+  });
+  return agreed ? startup_step::found : startup_step::wait;
 }
 
 bool log_may_start(const member_report& self, const reports& others, millis waited_ms) {
@@ -135,74 +203,58 @@ bool log_may_start(const member_report& self, const reports& others, millis wait
 }  // namespace
 
 startup_step next_step(const member_report& self, const reports& others, millis waited_ms) {
-  const auto step_if = [](bool safe, startup_step step) { return safe ? step : startup_step::wait; };
   if (self.phase == founding && self.saw_all_unused && count(others, {running, working}) > 0) {
     return startup_step::found;  // none runs until all have the same id
   }
   if (count(others, {working}) > 0) {
     return startup_step::rejoin;
   }
+  if (const startup_step step = founding_step(self, others, waited_ms); step != startup_step::wait) {
+    return step;
+  }
   if (compares_logs(self, others)) {
-    return step_if(may_start_alone(self, others), startup_step::start_alone);
+    return comparing_step(self, others);
   }
-  const reports founders = founders_with(self, others, waited_ms);
-  switch (self.phase) {
-    case unused:
-      return step_if(count(founders, {unused, founding}) == founders.size(), startup_step::agree_to_found);
-    case founding:  // none runs until all have agreed, so one that is unused never mistakes a survivor
-      if (common_founding_id(others) > self.founding_id) {
-        return startup_step::agree_to_found;
-      }
-      return step_if(std::ranges::all_of(founders,
-                                         [&](const member_report& other) {
-                                           return other.phase == running ||
-                                                  other.founding_id == self.founding_id;
-                                         }),
-                     startup_step::found);
-    case doubtful:
-    case intact:
-      return step_if(log_may_start(self, others, waited_ms), startup_step::start_from_log);
-    default:
-      return startup_step::wait;
-  }
+  return waits_with_log(self) && (self.trust == disk_trust::granted || log_may_start(self, others, waited_ms))
+             ? startup_step::start_from_log
+             : startup_step::wait;
 }
 
 std::uint64_t common_founding_id(const reports& others) {
   return others.empty() ? 0 : std::ranges::max(others, {}, &member_report::founding_id).founding_id;
 }
 
-bool compares_logs(const member_report& self, const reports& others) {
-  return !self.compared.empty() ||
-         std::ranges::any_of(others, [](const member_report& other) { return !other.compared.empty(); });
-}
-
-bool may_vote_for_survivor(const member_report& self, const reports& others) {
-  return !waits_with_log(self) && others.size() % 2 == 0 && log_holders(self, others).size() <= 1 &&
-         !compares_logs(self, others);
-}
-
-std::set<std::string> log_holders(const member_report& self, const reports& others) {
-  std::set<std::string> names;
+std::set<std::string> next_compared(const member_report& self, const reports& others, bool asked) {
+  std::set<std::string> names = self.compared;
   for (const member_report& other : others) {
-    if (waits_with_log(other) || other.phase == running) {
-      names.insert(other.name);
-    }
+    names.insert(other.compared.begin(), other.compared.end());
   }
-  if (waits_with_log(self)) {
+  if (asked || !names.empty()) {
     names.insert(self.name);
+    for (const member_report& other : others) {
+      if (!is_absent(other)) {
+        names.insert(other.name);
+      }
+    }
   }
   return names;
 }
 
 std::string why_waiting(const member_report& self, const reports& others) {
+  if (self.phase == emptied && count(others, {unused, founding, emptied}) == others.size()) {
+    return "Every member has lost its log. To found an empty store, run 'touchline recover empty' on each.";
+  }
   if (compares_logs(self, others)) {
     return why_not_compared(self, others);
+  }
+  if (self.trust != disk_trust::none) {
+    return std::string(self.trust == disk_trust::refused ? refused_trust_problem : awaited_trust_problem);
   }
   if (self.restored) {
     return "This member has been restored. Restore the other origin hosts too, and start them. Stop any that "
            "cannot be restored.";
   }
-  if (!waits_with_log(self) && !log_holders(self, others).empty() &&
+  if (!waits_with_log(self) && count(others, {doubtful, intact, running}) > 0 &&
       others.size() - count(others, {unused, emptied}) < quorum_with(others)) {
     return "Too few logs are left, and they may lack the last confirmed writes. Start every member that has "
            "one. "
@@ -212,9 +264,6 @@ std::string why_waiting(const member_report& self, const reports& others) {
     return "This log may be a restored copy, so it must be compared with the others. Start them. If one "
            "will "
            "never return, run 'touchline recover trust-disk' here.";
-  }
-  if (self.phase == emptied && count(others, {unused, founding, emptied}) == others.size()) {
-    return "Every member has lost its log. To found an empty store, run 'touchline recover empty' on each.";
   }
   return "Start the other members, or read their logs.";
 }

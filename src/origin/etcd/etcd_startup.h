@@ -11,14 +11,21 @@
 // - An empty disk never votes, except to found etcd. That needs every member present and never used.
 //   A founder that falls behind the others still founds it, so that it needs only one of them.
 //   After a restore, a majority that have been restored do without those that are absent.
-// - On an operator's word, the members in reach all stop voting and compare their logs. The newest, which may
-//   be a standby's, goes on as etcd's only voter, unless those that are absent could be a quorum.
-//   It first hears from each of the rest that they will wait for it, even if it falls silent.
+// - An operator may vouch for a log, unless the edges have seen more of it than there is (origin_witness.h).
+// - On an operator's word, the members in reach *compare* their logs. Each first promises, on its disk, to
+//   wait for all the others that it has seen, even if they fall silent. Then one of two things happens:
+//   - If every log is running and names the same voters, empty members take their old votes back. Only as
+//   many
+//     do as make a quorum, so an election needs every log, and the newest wins it.
+//   - Otherwise the logs all stop and show themselves. The newest, which may be a standby's, goes on as
+//   etcd's
+//     only voter, unless those that are absent could be a quorum.
 #pragma once
 
 #include <cstdint>
 #include <set>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "origin/etcd/etcd_log.h"
@@ -40,6 +47,17 @@ enum class member_phase : std::uint8_t {
   silent,   // is frozen or out of reach, and may well be working
 };
 
+/// What has become of `recover trust-disk`.
+enum class disk_trust : std::uint8_t { none, awaits_edges, granted, refused };
+
+constexpr std::string_view awaited_trust_problem =
+    "The disk is trusted once the origin beside it has heard the edges, which know how far its log went. "
+    "Start "
+    "them.";
+constexpr std::string_view refused_trust_problem =
+    "This disk has gone back in time, since its log once went further. Start the absent members, which may "
+    "alone hold confirmed writes. To give those up, run 'touchline recover follow-survivor' here.";
+
 struct member_report {
   std::string name;
   member_phase phase = member_phase::silent;
@@ -54,26 +72,31 @@ struct member_report {
   /// If it is running: the voters that its log names, and for how long it has been seen to run.
   std::vector<std::string> voters;
   millis running_ms = 0;
-  /// If logs are being compared: the members whose logs it waits for.
+  /// If logs are being compared: the members that it has promised to wait for, and itself.
   std::set<std::string> compared;
+  std::set<std::uint64_t> member_ids;   // if it is running: all that its log names
+  disk_trust trust = disk_trust::none;  // known only to the member itself
 };
 
-enum class startup_step : std::uint8_t { wait, rejoin, start_from_log, start_alone, agree_to_found, found };
+enum class startup_step : std::uint8_t {
+  wait,
+  rejoin,
+  start_from_log,
+  start_alone,
+  take_vote_back,
+  agree_to_found,
+  found
+};
 
 startup_step next_step(const member_report& self, const std::vector<member_report>& others, millis waited_ms);
 
 /// What a member that agrees to found takes for its own: the greatest that any has. 0 if none has one.
 std::uint64_t common_founding_id(const std::vector<member_report>& others);
 
-/// Whether any member has been told to follow the survivor. All who see that join in.
-bool compares_logs(const member_report& self, const std::vector<member_report>& others);
-
-/// An empty member can take its old vote back and give it to the one survivor, which then need not stop. That
-/// would pass over a standby's log, and there is a standby only while the members are even in number.
-bool may_vote_for_survivor(const member_report& self, const std::vector<member_report>& others);
-
-/// The members that are seen to have a log, whether they wait or run.
-std::set<std::string> log_holders(const member_report& self, const std::vector<member_report>& others);
+/// What `compared` is to become. It is empty until this member is `asked` to follow the survivor, or sees one
+/// that has been, and then it only grows.
+std::set<std::string> next_compared(const member_report& self, const std::vector<member_report>& others,
+                                    bool asked);
 
 /// For an operator, when the step is to wait: why, and the mend.
 std::string why_waiting(const member_report& self, const std::vector<member_report>& others);

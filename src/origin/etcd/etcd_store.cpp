@@ -1,21 +1,16 @@
 #include "origin/etcd/etcd_store.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "io/socket.h"
 #include "origin/etcd/checksum.h"
 #include "util/assert.h"
+#include "util/bytes.h"
 
 namespace touchline::origin {
 namespace {
-
-/// The cluster's own etcd is on the network of its nodes. One that the operator names may be on any.
-http::http_client_options client_options(const cluster::node_settings& settings) {
-  const std::string host = io::split_endpoint(settings.peer_listen).host;
-  return {.tls = http::make_tls_client(settings.etcd.ca_file, settings.etcd.certificate_file,
-                                       settings.etcd.key_file),
-          .source_address = settings.etcd_members.empty() || host == "0.0.0.0" || host == "::" ? "" : host};
-}
 
 std::vector<std::filesystem::path> member_folders(const cluster::node_settings& settings) {
   std::vector<std::filesystem::path> folders;
@@ -55,25 +50,34 @@ void remove_prefix(outcome& result, std::size_t bytes) {
 
 }  // namespace
 
+/// The cluster's own etcd is on the network of its nodes. One that the operator names may be on any.
+http::http_client_options etcd_client_options(const cluster::node_settings& settings) {
+  const std::string host = io::split_endpoint(settings.peer_listen).host;
+  return {.tls = http::make_tls_client(settings.etcd.ca_file, settings.etcd.certificate_file,
+                                       settings.etcd.key_file),
+          .source_address = settings.etcd_members.empty() || host == "0.0.0.0" || host == "::" ? "" : host};
+}
+
 etcd_store::etcd_store(const cluster::node_context& node, const cluster::peer_stores& named,
                        cluster::store_change on_change)
     : view_(node.view),
       folder_(node.settings.data_dir),
       store_id_(store_guard(node.settings.owner)),
       prefix_(store_prefix(node.settings.owner)),
+      start_key_(fmt::format("{}{:016x}", starts_folder, util::random_u64())),
       clock_(node.loop),
-      root_(node.loop, node.settings.etcd, client_options(node.settings)),
+      root_(node.loop, node.settings.etcd, etcd_client_options(node.settings)),
       loader_(node.loop, root_, node.settings.owner, node.settings.data_dir / keys_to_load),
       guard_(node.loop, node.peers, node.view, named, node.settings.owner.store, node.settings.data_dir,
              member_folders(node.settings)),
       locator_(node.loop, root_, node.settings.owner, node.settings.etcd_members.empty() ? nullptr : &guard_,
                std::move(on_change)),
       fence_(node.loop, root_, node.settings.owner),
-      space_(node.loop, node.settings, client_options(node.settings)),
-      members_(node.loop, node.settings, client_options(node.settings),
+      space_(node.loop, node.settings, etcd_client_options(node.settings)),
+      members_(node.loop, node.settings, etcd_client_options(node.settings),
                [this] { root_.own_member_answers(); }),
-      leader_(node.loop, node.settings, node.view, client_options(node.settings)),
-      votes_(node.loop, client_options(node.settings), [this] { follow_map(); }) {
+      leader_(node.loop, node.settings, node.view, etcd_client_options(node.settings)),
+      votes_(node.loop, etcd_client_options(node.settings), [this] { follow_map(); }) {
   follow_map();
   node.view.watch([this] { follow_map(); });
 }
@@ -101,6 +105,22 @@ void etcd_store::follow_map() {
 }
 
 void etcd_store::run(const transaction& work, callback done) {
+  work.writes() ? run_after_start(work, std::move(done)) : send(work, std::move(done));
+}
+
+void etcd_store::run_after_start(const transaction& work, callback done) {
+  if (start_written_) {
+    send(work, std::move(done));
+    return;
+  }
+  send({.conditions = {{.key = start_key_}}, .puts = {{start_key_, ""}}},
+       [this, work, done = std::move(done)](outcome result) {
+         start_written_ |= result.answered();
+         result.answered() ? send(work, done) : done(std::move(result));
+       });
+}
+
+void etcd_store::send(const transaction& work, callback done) {
   // If the newest revision only erases, a crash while etcd compacts it can make the revision fall
   // (https://github.com/etcd-io/etcd/issues/17780).
   TOUCHLINE_ASSERT(work.erases.empty() || !work.puts.empty());

@@ -16,6 +16,11 @@
 
 namespace touchline::origin {
 
+/// Each origin's process writes a key here before any other (cluster/witness.h).
+constexpr const char* starts_folder = "starts/";
+
+http::http_client_options etcd_client_options(const cluster::node_settings& settings);
+
 class etcd_store final : public etcd {
  public:
   /// `on_change` runs if etcd holds another store than the node's.
@@ -23,6 +28,8 @@ class etcd_store final : public etcd {
              cluster::store_change on_change);
 
   void run(const transaction& work, callback done) override;
+  /// The same, but even a read follows this origin's start.
+  void run_after_start(const transaction& work, callback done);
   void change_member() override { root_.change_member(); }
   void note_video_write(node_id origin) override { leader_.note_video_write(origin); }
   /// Why nothing can be stored although etcd answers, and the mend. Empty if all is well.
@@ -32,11 +39,14 @@ class etcd_store final : public etcd {
 
  private:
   void follow_map();
+  void send(const transaction& work, callback done);
 
   const cluster::map_view& view_;
   std::filesystem::path folder_;
   required_value store_id_;
   std::string prefix_;
+  std::string start_key_;
+  bool start_written_ = false;
   util::scheduler& clock_;
   etcd_gateway root_;
   store_loader loader_;

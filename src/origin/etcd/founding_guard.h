@@ -25,10 +25,9 @@ class founding_guard {
   [[nodiscard]] std::string objection();
   /// There is a store, so the operator's word must not lie in wait for a later loss.
   void forget_request() const;
-
- private:
   [[nodiscard]] bool is_requested() const;
 
+ private:
   const util::scheduler& clock_;
   rpc::transport& peers_;
   const cluster::map_view& view_;

@@ -11,6 +11,7 @@
 #include <chrono>
 #include <csignal>
 #include <fstream>
+#include <iterator>
 #include <system_error>
 #include <thread>
 
@@ -26,6 +27,7 @@ using namespace std::chrono_literals;
 
 constexpr const char* stamp_name = "touchline-stamp";
 constexpr const char* emptied_name = "emptied-on-request";
+constexpr const char* witnessed_name = "witnessed";
 /// In the order of `recovery`.
 constexpr std::array recovery_names{"recover-trust-disk", "recover-follow-survivor", "recover-empty"};
 
@@ -116,6 +118,7 @@ bool request_recovery(const fs::path& data_dir, recovery wanted) {
   }
   const bool waits = !runs_etcd(data_dir);
   if (waits || wanted == recovery::follow_survivor) {
+    fs::remove(data_dir / witnessed_name);
     util::write_file(request_file(data_dir, wanted), "");
   }
   return waits;
@@ -123,6 +126,28 @@ bool request_recovery(const fs::path& data_dir, recovery wanted) {
 
 fs::path request_file(const fs::path& data_dir, recovery wanted) {
   return data_dir / recovery_names.at(static_cast<std::size_t>(wanted));
+}
+
+bool awaits_witness(const fs::path& data_dir) {
+  std::error_code ignored;
+  return fs::exists(request_file(data_dir, recovery::trust_disk), ignored) &&
+         !fs::exists(data_dir / witnessed_name, ignored);
+}
+
+void tell_witnessed(const fs::path& data_dir, std::uint64_t index) {
+  util::write_file(data_dir / witnessed_name, std::to_string(index));
+}
+
+disk_trust trust_in(const fs::path& data_dir, const log_summary& log) {
+  std::uint64_t index = 0;
+  const bool answered = static_cast<bool>(std::ifstream(data_dir / witnessed_name) >> index);
+  if (log.last.index < index) {
+    return disk_trust::refused;
+  }
+  if (!fs::exists(request_file(data_dir, recovery::trust_disk))) {
+    return disk_trust::none;
+  }
+  return answered ? disk_trust::granted : disk_trust::awaits_edges;
 }
 
 bool was_emptied_on_request(const fs::path& data_dir) {
@@ -161,6 +186,7 @@ member_disk::member_disk(const fs::path& data_dir)
   make_private_folder(folder_);
   lock(folder_);
   log_ = summarise_log(log_folder(folder_));
+  fs::remove(folder_ / witnessed_name);  // it may have been restored with the log
   if (fs::exists(log_folder(folder_))) {
     fs::remove(founding_);
   }
@@ -197,15 +223,33 @@ std::uint64_t member_disk::founding_id() const {
 }
 
 std::optional<recovery> member_disk::take_recovery() const {
-  for (std::size_t each = 0; each < recovery_names.size(); ++each) {
-    if (fs::remove(folder_ / recovery_names.at(each)) && fits(static_cast<recovery>(each), folder_)) {
-      return static_cast<recovery>(each);
+  for (const recovery each : {recovery::follow_survivor, recovery::empty}) {
+    if (fs::remove(request_file(folder_, each)) && fits(each, folder_)) {
+      return each;
     }
   }
   return std::nullopt;
 }
 
+disk_trust member_disk::trust(bool has_witness) const {
+  const disk_trust found = has_log(folder_) ? trust_in(folder_, log_) : disk_trust::none;
+  if (found == disk_trust::refused) {  // or it would lie in wait for witnesses that know less
+    fs::remove(request_file(folder_, recovery::trust_disk));
+  }
+  return found == disk_trust::awaits_edges && !has_witness ? disk_trust::granted : found;
+}
+
+std::set<std::string> member_disk::compared() const {
+  std::ifstream file(comparing_);
+  return {std::istream_iterator<std::string>(file), {}};
+}
+
+void member_disk::mark_compared(const std::set<std::string>& names) const {
+  util::write_file(comparing_, fmt::to_string(fmt::join(names, "\n")));
+}
+
 void member_disk::mark_unused() const {
+  fs::remove(comparing_);
   for (const char* name : recovery_names) {
     fs::remove(folder_ / name);
   }
@@ -233,9 +277,13 @@ void member_disk::mark_founding(std::uint64_t id) const {
 
 void member_disk::mark_started(std::uint32_t keys) const {
   fs::remove(restored_);
+  fs::remove(comparing_);
+  fs::remove(request_file(folder_, recovery::trust_disk));
+  fs::remove(folder_ / witnessed_name);
   make_private_folder(member_);
   util::write_file(member_ / stamp_name, std::to_string(keys));
   util::write_file(enrolled_, fingerprint());
+  util::flush_folder(folder_);
   // etcd inherits this lock, by which end_etcd() finds it. Unlike a pid file, it cannot outlive the process.
   struct flock held = whole_file_lock();
   ::fcntl(::open((member_ / stamp_name).c_str(), O_WRONLY), F_SETLK, &held);  // NOLINT(android-cloexec-open)

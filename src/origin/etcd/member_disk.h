@@ -23,6 +23,12 @@ bool request_recovery(const std::filesystem::path& data_dir, recovery wanted);
 
 /// Where such a request waits. An origin, too, looks for one in its own folder.
 std::filesystem::path request_file(const std::filesystem::path& data_dir, recovery wanted);
+/// `trust-disk` has been asked for there, and waits for tell_witnessed().
+bool awaits_witness(const std::filesystem::path& data_dir);
+/// The member's log is known to have reached that index. Throws.
+void tell_witnessed(const std::filesystem::path& data_dir, std::uint64_t index);
+/// What has become of `trust-disk` there. It stays `granted` only until the member starts. Throws.
+disk_trust trust_in(const std::filesystem::path& data_dir, const log_summary& log);
 /// The log in this member's folder was begun by `recover empty`.
 bool was_emptied_on_request(const std::filesystem::path& data_dir);
 
@@ -49,14 +55,19 @@ class member_disk {
   [[nodiscard]] std::uint64_t founding_id() const;
   /// It has not started since mark_restored().
   [[nodiscard]] bool is_restored() const;
-  /// Each request is returned once.
+  /// Each request is returned once, except `trust_disk`, which is as below.
   [[nodiscard]] std::optional<recovery> take_recovery() const;
+  /// If no origin is beside the member to be a witness, the operator's word is enough.
+  [[nodiscard]] disk_trust trust(bool has_witness) const;
+  /// What mark_compared() was last given since the member last started.
+  [[nodiscard]] std::set<std::string> compared() const;
 
   void mark_unused() const;
   /// The same, and no earlier log counts, wherever it is.
   void mark_restored() const;
   /// The same as mark_unused(), and the origin beside it may then found an empty store.
   void mark_emptied_on_request() const;
+  void mark_compared(const std::set<std::string>& names) const;
   void mark_founding(std::uint64_t id) const;
   /// Just before etcd starts, with the cluster::fingerprint_of() the keys that it will load.
   void mark_started(std::uint32_t keys = 0) const;
@@ -73,6 +84,7 @@ class member_disk {
   std::filesystem::path member_ = folder_ / "member";  // etcd's own
   std::filesystem::path founding_ = folder_ / "founding";
   std::filesystem::path restored_ = folder_ / "restored";
+  std::filesystem::path comparing_ = folder_ / "comparing";
   std::filesystem::path enrolled_;
   log_summary log_;
 };

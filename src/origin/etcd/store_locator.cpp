@@ -51,7 +51,12 @@ void store_locator::found_store() {
   if (problem_.empty()) {
     log::info("etcd holds no store of this cluster, so one is founded");
     const std::string key = store_id_key(owner_);
-    run({.conditions = {{.key = key}}, .puts = {{key, cluster::store_text(cluster::random_store_id())}}});
+    const cluster::data_owner founded{owner_.cluster_id, cluster::random_store_id()};
+    transaction work{.conditions = {{.key = key}}, .puts = {{key, cluster::store_text(founded.store)}}};
+    if (guard_ != nullptr && !guard_->is_requested()) {
+      work.puts.emplace_back(store_prefix(founded) + first_store_key, "");
+    }
+    run(std::move(work));
     return;
   }
   if (problem_ != before) {

@@ -20,6 +20,8 @@
 namespace touchline::origin {
 
 constexpr const char* map_key = "map/v1";
+/// It exists if the store was founded with no word from the operator, since the cluster seemed to be new.
+constexpr const char* first_store_key = "first-store";
 
 inline std::string page_key(cluster::page_id id) {
   return "revocations/" + cluster::page_name(id);

@@ -184,6 +184,12 @@ void totals_reporter::report() {
       note.add_intact_shards(shard);
     }
   }
+  const auto& mapped = server_.context().view.map().shards();
+  for (const auto& [shard, entry] : server_.context().partitions.entries()) {
+    if (std::cmp_less(shard, mapped.size()) && entry.term() > mapped[static_cast<int>(shard)].term()) {
+      (*note.mutable_newer_entries())[shard] = entry;
+    }
+  }
   on_report_(note);
   gossip_.tell_origins(cluster::topic::sessions, note.SerializeAsString());
   reported_ms_ = clock_.now_ms();

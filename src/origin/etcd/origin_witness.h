@@ -1,0 +1,53 @@
+// An origin's part in cluster/witness.h. It tells the edges how far etcd has got, and is a witness itself.
+// It also gathers what the edges have seen: for the operator, and for an etcd member on this machine that has
+// been told to trust its disk. In return it keeps how far the edges' disks have got.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "cluster/witness.h"
+#include "origin/etcd/etcd_store.h"
+#include "sessions/origin_sessions.h"
+
+namespace touchline::origin {
+
+class origin_witness {
+ public:
+  /// `is_heard` says whether that edge has been heard of since this origin started.
+  origin_witness(const cluster::node_context& node, etcd_store& store, cluster::broadcaster& edges,
+                 sessions::origin_sessions& ledger, std::function<bool(node_id)> is_heard);
+
+  /// Empty unless a node has lately found that etcd lost writes.
+  [[nodiscard]] std::string problem() const;
+
+ private:
+  struct report {
+    cluster::testimony seen;
+    millis at_ms = 0;
+  };
+
+  void read_history();
+  void on_history(const outcome& result);
+  void read_log_ends();
+  void announce();
+  [[nodiscard]] bool has_heard_edges();
+  void answer_members();
+
+  const cluster::node_context& node_;
+  etcd_store& store_;
+  cluster::broadcaster& edges_;
+  sessions::origin_sessions& ledger_;
+  std::function<bool(node_id)> is_heard_;
+  cluster::witness own_;
+  cluster::testimony read_;  // in this round
+  std::map<node_id, report> reports_;
+  std::optional<millis> first_heard_ms_;
+  bool reading_ = false;
+  http::http_client http_;
+  util::timer rounds_;
+  prometheus::Gauge& lost_ = util::gauge("touchline_etcd_lost_writes",
+                                         "1 for an hour after any node has found that etcd lost writes.");
+};
+
+}  // namespace touchline::origin
