@@ -8,6 +8,6 @@ object, which holds the first traffic secrets, was kept until a ticket had passe
 **Fix.** Such a response is whole only after `close_notify`. Other messages state their length, so a cut already showed. The object is
 freed at the first key update in either direction, so that connection gets no ticket.
 
-**Not covered.** We wipe our copies of the secrets. Whether OpenSSL wipes its own when it frees them was not checked.
+We wipe our copies of the secrets, and [OpenSSL's too](openssl-freed-secrets-unwiped.md).
 
 **Tests.** `HttpsEnds`, in `tests/http/https_records_test.cpp`.

@@ -4,6 +4,7 @@
 #include <cstdio>
 #include <iostream>
 
+#include "io/openssl_memory.h"
 #include "main/command.h"
 #include "model/tunables.h"
 #include "util/modules.h"
@@ -37,7 +38,8 @@ int run(int argc, char** argv) {
 
 int main(int argc, char** argv) {
   try {
-    if (sodium_init() < 0 || std::signal(SIGPIPE, SIG_IGN) == SIG_ERR) {
+    if (!touchline::io::wipe_what_openssl_frees() || sodium_init() < 0 ||
+        std::signal(SIGPIPE, SIG_IGN) == SIG_ERR) {
       throw std::runtime_error("the process could not be set up");
     }
     touchline::util::hold_release_files();
