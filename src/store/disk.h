@@ -50,7 +50,7 @@ class disk {
   /// process began and never flushed: the next good commit makes it as durable as the rest.
   virtual void read(std::string prefix, fetch wanted,
                     std::function<void(const outcome&, std::vector<item>)> done) = 0;
-  /// Writes everything to a new file, which a real disk can be opened on. Later operations wait meanwhile.
+  /// Writes all that came before to a new file, which a real disk can be opened on. Later operations go on.
   virtual void copy_to(std::filesystem::path file, std::function<void(const outcome&)> done) = 0;
 
   /// A copy reads every value, so it may be what finds the disk damaged. The data's owner hears of that here.

@@ -32,7 +32,10 @@ fs::path unused_damaged_name(const fs::path& path) {
 class sqlite_disk final : public disk {
  public:
   sqlite_disk(io::loop& owner, fs::path path, file_owner claim)
-      : path_(std::move(path)), claim_(std::move(claim)), worker_(owner, 1, "disk") {}
+      : path_(std::move(path)),
+        claim_(std::move(claim)),
+        worker_(owner, 1, "disk"),
+        copier_(owner, 1, "disk-copy") {}
 
   void commit(std::vector<edit> edits, std::function<void(const outcome&)> done) override {
     auto result = std::make_shared<outcome>();
@@ -54,25 +57,73 @@ class sqlite_disk final : public disk {
   }
 
   void copy_to(fs::path file, std::function<void(const outcome&)> done) override {
-    auto result = std::make_shared<outcome>();
-    worker_.run([this, result, file = std::move(file)] { *result = attempt_copy(file); },
-                [this, result, done = std::move(done)] { finish_copy(*result, done); });
+    const auto job = std::make_shared<copy_job>(std::move(file), std::move(done));
+    worker_.run([this, job] { job->attempt([&] { freeze(*job); }); },
+                [this, job] {
+                  copier_.run([this, job] { job->attempt([&] { copy_frozen(job->to); }); },
+                              [this, job] { end_copy(job); });
+                });
   }
 
  private:
-  outcome attempt_copy(const fs::path& file) {
-    try {
-      if (!file_) {
-        return {health::failed, path_.string() + " is not open"};
+  struct copy_job {
+    copy_job(fs::path file, std::function<void(const outcome&)> callback)
+        : to(std::move(file)), done(std::move(callback)) {}
+
+    /// Does nothing after a step that has failed.
+    void attempt(const std::function<void()>& step) {
+      try {
+        if (!failure) {
+          step();
+        }
+      } catch (const file_error& error) {
+        failure = error;
+      } catch (const std::runtime_error& error) {
+        failure.emplace(error.what(), false);
       }
-      file_->verify();
-      file_->copy_to(file);
-      return {};
-    } catch (const file_error& error) {
-      return error.corrupt ? close_after(error) : outcome{health::failed, error.what()};
-    } catch (const std::runtime_error& error) {
-      return {health::failed, error.what()};
     }
+
+    fs::path to;
+    std::function<void(const outcome&)> done;
+    std::optional<file_error> failure;
+    outcome result;
+  };
+
+  void freeze(const copy_job& job) {
+    if (!file_ || frozen_for_ != nullptr) {
+      throw std::runtime_error(path_.string() + " is not open, or is being copied");
+    }
+    frozen_for_ = &job;
+    file_->freeze();
+  }
+
+  void copy_frozen(const fs::path& to) const {
+    sqlite_file frozen(path_, sqlite_file::as_frozen{});
+    frozen.verify();
+    frozen.copy_to(to);
+  }
+
+  void end_copy(const std::shared_ptr<copy_job>& job) {
+    worker_.run([this, job] { job->result = thaw(*job); },
+                [this, job] { finish_copy(job->result, job->done); });
+  }
+
+  /// To close the file is to write its log into it, so whatever the copy found may then be wrong.
+  outcome thaw(const copy_job& job) {
+    if (frozen_for_ != &job) {
+      return {health::failed, job.failure ? job.failure->what() : path_.string() + " failed meanwhile"};
+    }
+    frozen_for_ = nullptr;
+    file_->thaw();
+    if (!job.failure) {
+      return {};
+    }
+    return job.failure->corrupt ? close_after(*job.failure) : outcome{health::failed, job.failure->what()};
+  }
+
+  void close() {
+    file_.reset();
+    frozen_for_ = nullptr;
   }
 
   [[nodiscard]] fs::path count_path() const { return with_suffix(path_, "-commits"); }
@@ -93,7 +144,7 @@ class sqlite_disk final : public disk {
       return;
     }
     if (!claim_.inherits.contains(label) && !file_->empty()) {
-      file_.reset();
+      close();
       const fs::path aside = with_suffix(path_, ".set-aside." + util::to_hex(util::random_bytes(4)));
       log::warn("data of another cluster or store is set aside", {{"file", aside.string()}});
       move_to(aside);
@@ -121,13 +172,13 @@ class sqlite_disk final : public disk {
     } catch (const file_error& error) {
       return close_after(error);
     } catch (const fs::filesystem_error& error) {
-      file_.reset();
+      close();
       return {health::failed, error.what()};
     }
   }
 
   outcome close_after(const file_error& error) {
-    file_.reset();
+    close();
     const std::string cause = fmt::format("{}: {}", path_.string(), error.what());
     return error.corrupt ? outcome{health::damaged, cause + "; " + replace_file()}
                          : outcome{health::failed, cause};
@@ -150,8 +201,10 @@ class sqlite_disk final : public disk {
 
   fs::path path_;
   file_owner claim_;
-  std::optional<sqlite_file> file_;  // used by the worker alone, which stops first
+  std::optional<sqlite_file> file_;       // used by the worker alone, which stops first
+  const copy_job* frozen_for_ = nullptr;  // likewise
   io::workers worker_;
+  io::workers copier_;
 };
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "store/sqlite_file.h"
 
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <sqlite3.h>
 
@@ -51,13 +52,33 @@ void sqlite_file::closer::operator()(sqlite3_stmt* statement) const {
   sqlite3_finalize(statement);
 }
 
-sqlite_file::sqlite_file(const std::filesystem::path& path) {
+void sqlite_file::open(const char* name, int flags) {
   sqlite3* opened = nullptr;
-  const int code = sqlite3_open_v2(path.c_str(), &opened,
-                                   SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX, nullptr);
+  const int code = sqlite3_open_v2(name, &opened, flags | SQLITE_OPEN_NOMUTEX, nullptr);
   database_.reset(opened);
   check(code);
-  const bool writable = sqlite3_db_readonly(opened, "main") == 0;
+}
+
+// An immutable file is read with no lock, and without its log.
+sqlite_file::sqlite_file(const std::filesystem::path& path, as_frozen /*tag*/) {
+  const std::string escaped =
+      absl::StrReplaceAll(absolute(path).string(), {{"%", "%25"}, {"?", "%3f"}, {"#", "%23"}});
+  open(fmt::format("file://{}?immutable=1", escaped).c_str(), SQLITE_OPEN_READONLY | SQLITE_OPEN_URI);
+}
+
+void sqlite_file::freeze() {
+  check(sqlite3_wal_checkpoint_v2(database_.get(), nullptr, SQLITE_CHECKPOINT_TRUNCATE, nullptr, nullptr));
+  sqlite3_wal_autocheckpoint(database_.get(), 0);
+}
+
+void sqlite_file::thaw() {
+  constexpr int sqlites_default_pages = 1000;
+  sqlite3_wal_autocheckpoint(database_.get(), sqlites_default_pages);
+}
+
+sqlite_file::sqlite_file(const std::filesystem::path& path) {
+  open(path.c_str(), SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE);
+  const bool writable = sqlite3_db_readonly(database_.get(), "main") == 0;
   execute(
       "PRAGMA locking_mode = EXCLUSIVE; PRAGMA page_size = 8192; PRAGMA journal_mode = WAL;"
       "PRAGMA synchronous = FULL; PRAGMA cache_size = -512; PRAGMA secure_delete = OFF;"
@@ -66,7 +87,7 @@ sqlite_file::sqlite_file(const std::filesystem::path& path) {
   // The header has no checksum, so the format is written twice.
   const int stored = pragma("PRAGMA user_version");
   const int copy = pragma("PRAGMA application_id");
-  if (writable && sqlite3_db_readonly(opened, "main") != 0) {
+  if (writable && sqlite3_db_readonly(database_.get(), "main") != 0) {
     throw file_error("its header forbids writing", true);
   }
   if (stored > format_version && copy > 0 && copy <= format_version) {

@@ -25,6 +25,13 @@ class sqlite_file {
  public:
   /// Creates the file if need be, and locks it against other processes.
   explicit sqlite_file(const std::filesystem::path& path);
+  /// Reads what a file held when its writer, in this process, called `freeze`.
+  struct as_frozen {};
+  sqlite_file(const std::filesystem::path& path, as_frozen /*tag*/);
+
+  /// Until `thaw`, or until the file is closed, commits go only to its log.
+  void freeze();
+  void thaw();
 
   /// Returns `commits()`. After a failure, close the file: that is what undoes the part already applied.
   std::uint64_t commit(std::span<const edit> edits);
@@ -49,6 +56,7 @@ class sqlite_file {
   };
   using statement = std::unique_ptr<sqlite3_stmt, closer>;
 
+  void open(const char* name, int flags);
   int pragma(const char* sql);
   void check_schema();
   bool has_table(std::string_view name);

@@ -1,10 +1,12 @@
 #include "store/sqlite_disk.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sqlite3.h>
 
 #include <fstream>
 
+#include "io/socket.h"
 #include "store/sqlite_file.h"
 #include "support/scratch_folder.h"
 #include "util/files.h"
@@ -122,16 +124,52 @@ TEST_F(SqliteDisk, NoCopyHasAnAlteredValueAndTheOwnerHearsOfItAtOnce) {
   run([&](disk& opened, const auto& done) {
     opened.commit({{action::put, "c", "x"}}, note);
     opened.on_damage_in_copy(note);
-    opened.copy_to(folder.path() / "copy.db", note);
-    opened.commit({{action::put, "c", "x"}}, note);
-    opened.commit({{action::put, "c", "x"}}, note);
-    opened.copy_to(folder.path() / "copy.db", [&note, done](const outcome& given) {
-      note(given);
-      done(given);
+    opened.copy_to(folder.path() / "copy.db", [&, done](const outcome& first) {
+      note(first);
+      opened.commit({{action::put, "c", "x"}}, note);
+      opened.commit({{action::put, "c", "x"}}, note);
+      opened.copy_to(folder.path() / "copy.db", [&note, done](const outcome& second) {
+        note(second);
+        done(second);
+      });
     });
   });
   EXPECT_EQ(states, (std::vector{health::good, health::damaged, health::damaged, health::good, health::good,
                                  health::good}));
+}
+
+TEST_F(SqliteDisk, CommitsGoOnDuringACopyWhichHasExactlyThoseBeforeIt) {
+  path = folder.path() / "odd %41?#" / "test.db";
+  const std::filesystem::path copy = folder.path() / "copy.db";
+  const std::string large(9 << 20, 'x');  // more than the log holds before a checkpoint
+  std::string order;
+  run([&](disk& opened, const auto& done) {
+    opened.commit({{action::put, "a", "before"}}, [](const outcome&) {});
+    opened.copy_to(copy, [&, done](const outcome& given) {
+      order += "copy ";
+      EXPECT_EQ(given.state, health::good) << given.cause;
+      done(given);
+    });
+    opened.commit({{action::put, "a", "after"}, {action::put, "b", large}},
+                  [&](const outcome&) { order += "commit "; });
+  });
+  EXPECT_EQ(order, "commit copy ");
+  EXPECT_TRUE(read("") == "a=after b=" + large + " ");
+  path = copy;
+  EXPECT_TRUE(read("") == "a=before ");
+}
+
+TEST_F(SqliteDisk, ACopyLeavesTheFileLocked) {
+  struct flock wanted{.l_type = F_WRLCK};
+  run([&](disk& opened, const auto& done) {
+    opened.commit({{action::put, "a", "1"}}, [](const outcome&) {});
+    opened.copy_to(folder.path() / "copy.db", [&, done](const outcome& given) {
+      const io::unique_fd other(::open(path.c_str(), O_RDWR | O_CLOEXEC));
+      ::fcntl(other.get(), F_OFD_GETLK, &wanted);
+      done(given);
+    });
+  });
+  EXPECT_EQ(wanted.l_pid, ::getpid());
 }
 
 TEST_F(SqliteDiskAfterACrash, AFlippedBitInTheLogIsReportedAsDamage) {
