@@ -4,22 +4,16 @@
 
 #include <algorithm>
 #include <chrono>
-#include <map>
 #include <thread>
 
 #include "cluster/map_json.h"
 #include "ctl/operator_client.h"
 #include "ctl/progress.h"
-#include "ctl/rotation_checks.h"
-#include "io/port_probe.h"
 
 namespace touchline::ctl {
 namespace {
 
 constexpr std::chrono::milliseconds poll_period{250};
-constexpr millis request_timeout_ms = 4000;
-/// Nodes look at their keys once a second.
-constexpr millis keys_reload_ms = 3000;
 
 bool is_site(const util::json& map, const std::string& name) {
   return std::ranges::any_of(map.at("sites"),
@@ -29,17 +23,6 @@ bool is_site(const util::json& map, const std::string& name) {
 /// The query that keeps a change, if it is delayed, from undoing one that is made after that epoch's map.
 std::string following(std::uint64_t epoch) {
   return fmt::format("?after={}", epoch);
-}
-
-std::string health_blocker(const std::string& name, const std::string& url, std::string_view target,
-                           const http::http_client_options& client) {
-  const http::fetched health = http::fetch(url, {.target = target, .timeout_ms = request_timeout_ms}, client);
-  return health.status == 200 ? "" : fmt::format("{} is not healthy ({})", name, health.body);
-}
-
-http::http_client_options etcd_client(const cluster_file& file, const std::string& member) {
-  const cluster::etcd_access etcd = cluster::load_node_settings(file.settings_file, member).etcd;
-  return {http::make_tls_client(etcd.ca_file, etcd.certificate_file, etcd.key_file)};
 }
 
 }  // namespace
@@ -77,6 +60,12 @@ void maintenance::persist(const std::function<void()>& request) const {
     request();
     return "";
   });
+}
+
+std::string maintenance::health_blocker(const std::string& name, const std::string& url,
+                                        std::string_view target, const http::http_client_options& client) {
+  const http::fetched health = http::fetch(url, {.target = target, .timeout_ms = request_timeout_ms}, client);
+  return health.status == 200 ? "" : fmt::format("{} is not healthy ({})", name, health.body);
 }
 
 util::json maintenance::ask(std::string_view verb, const std::string& target, std::string_view body) {
@@ -159,109 +148,6 @@ void maintenance::send_command(const name_list& names, std::string_view what) {
   }
 }
 
-std::string maintenance::unheard_blocker(const std::string& machine) {
-  const util::json entry = entries({machine}).at(0);
-  if (io::refuses_connections(http::endpoint_of(entry.at("url").get<std::string>()),
-                              std::chrono::milliseconds(request_timeout_ms))) {
-    return "";  // it has stopped already
-  }
-  if (entry.value("silent", false)) {
-    throw std::runtime_error(fmt::format(
-        "{} is out of service, but the origins cannot hear it, so it may have deliveries to store. If it is "
-        "running, mend its links and run this again. To stop or remove it gives them up",
-        machine));
-  }
-  return fmt::format("the origins cannot tell whether {} has deliveries to store", machine);
-}
-
-std::string maintenance::drain_blocker(const name_list& machines, silent_machines silent,
-                                       std::uint64_t& viewers) {
-  const util::json status = ask("GET", "/v1/status");
-  std::map<std::string, util::json> left_at;
-  for (const util::json& site : status.at("sites")) {
-    for (const util::json& name : site.at("drained")) {
-      left_at[name] = {{"viewers", 0}};
-    }
-    for (const util::json& machine : site.value("draining", util::json::array())) {
-      left_at[machine.at("name")] = machine;
-    }
-  }
-  viewers = 0;
-  for (const std::string& name : machines) {
-    util::json& left = left_at[name];
-    if (left["viewers"].is_null()) {
-      if (is_removed(name)) {
-        continue;
-      }
-      return fmt::format("the origins cannot tell whether {} has viewers", name);
-    }
-    if (left.value("silent", false) && silent == silent_machines::awaited) {
-      if (std::string blocker = unheard_blocker(name); !blocker.empty()) {
-        return blocker;
-      }
-    }
-    // Viewers who stay go on adding to them.
-    if (left["viewers"] == 0 && left.value("holds_deliveries", false)) {
-      return fmt::format("{} has deliveries to store, which takes about 10 s unless its links are down",
-                         name);
-    }
-    viewers += left["viewers"].get<std::uint64_t>();
-  }
-  return "";
-}
-
-std::vector<util::json> maintenance::await_moves(const name_list& machines, silent_machines silent) {
-  std::vector<util::json> keeping;
-  await([&] {
-    keeping = entries(machines);
-    std::erase_if(keeping, [&](const util::json& entry) {
-      return entry.at("shards") == 0 || (silent == silent_machines::left && entry.value("silent", false));
-    });
-    const auto moving =
-        std::ranges::find_if(keeping, [](const util::json& entry) { return !entry.contains("stranded"); });
-    return moving == keeping.end()
-               ? ""
-               : fmt::format("{} still keeps {} shards", moving->at("name").get<std::string>(),
-                             moving->at("shards").get<int>());
-  });
-  return keeping;
-}
-
-void maintenance::await_handover(const name_list& machines, silent_machines silent) {
-  if (const std::vector<util::json> stranded = await_moves(machines, silent); !stranded.empty()) {
-    throw std::runtime_error(fmt::format(
-        "{} is out of service, but its shards have nowhere to go without {}. Start, drain or remove what is "
-        "down, and run this again",
-        stranded.front().at("name").get<std::string>(), fmt::join(machines_in_state("dead"), ", ")));
-  }
-}
-
-void maintenance::await_whole_shards() {
-  await([&] {
-    const int count = ask("GET", "/v1/cluster").value("short_shards", 0);
-    return count == 0 ? "" : fmt::format("{} shards are still short of replicas", count);
-  });
-}
-
-std::uint64_t maintenance::drain(const name_list& names, silent_machines silent) {
-  const name_list leaving = machines(names);
-  if (std::ranges::all_of(machines_in_state("active"),
-                          [&](const std::string& name) { return std::ranges::count(leaving, name) > 0; })) {
-    throw std::runtime_error(
-        "No active machine would be left, so none was drained. Add or undrain another first");
-  }
-  // An autoscaler may add an edge to a site meanwhile, in place of one that it sees being drained.
-  for (name_list awaited = leaving;; awaited = machines(names)) {
-    send_command(names, "drain");
-    await_handover(awaited, silent);
-    const std::uint64_t viewers = await_viewers(awaited, silent);
-    if (std::ranges::all_of(machines(names),
-                            [&](const std::string& name) { return std::ranges::count(awaited, name) > 0; })) {
-      return viewers;
-    }
-  }
-}
-
 bool maintenance::send_unless_overtaken(const std::string& machine, std::string_view what) {
   try {
     ask("POST", fmt::format("/v1/cluster/machines/{}/{}{}", machine, what, following(drained_epoch_)));
@@ -272,138 +158,6 @@ bool maintenance::send_unless_overtaken(const std::string& machine, std::string_
     }
     return false;
   }
-}
-
-std::uint64_t maintenance::drain_for_restart(name_list& machines) {
-  const util::json map = ask("GET", "/v1/cluster");
-  for (const util::json& node : map.at("nodes")) {
-    if (node.at("state") != "active") {
-      std::erase(machines, node.at("name").get<std::string>());
-    }
-  }
-  drained_epoch_ = map.at("epoch");
-  try {
-    std::erase_if(machines,
-                  [&](const std::string& name) { return !send_unless_overtaken(name, "drain-for-restart"); });
-  } catch (const refusal& refused) {
-    if (refused.status != 404) {
-      throw;
-    }
-    send_command(machines, "drain");                         // origins of 0.4.0 know no other kind
-    drained_epoch_ = ask("GET", "/v1/cluster").at("epoch");  // its undoing must follow it
-  }
-  name_list needed;
-  for (const util::json& entry : await_moves(machines, silent_machines::awaited)) {
-    if (entry.at("stranded") == "needed") {
-      std::erase(machines, needed.emplace_back(entry.at("name")));
-    }
-  }
-  if (!needed.empty()) {
-    undo_drain(needed);
-  }
-  return await_viewers(machines, silent_machines::awaited);
-}
-
-std::uint64_t maintenance::await_viewers(const name_list& machines, silent_machines silent) {
-  std::uint64_t viewers = 0;
-  poll_until_clear(limits_.for_viewers_ms, [&] {
-    const std::string blocker = drain_blocker(machines, silent, viewers);
-    return blocker.empty() && viewers > 0 ? fmt::format("{} viewers have yet to move", viewers) : blocker;
-  });
-  await([&] { return drain_blocker(machines, silent, viewers); });
-  return viewers;
-}
-
-void maintenance::require_keys(const util::json& entry, std::uint32_t generation) const {
-  const std::string blocker = poll_until_clear(keys_reload_ms, [&] {
-    return has_older_keys(file_, entry.at("url"), generation)
-               ? fmt::format(
-                     "{} has missed a rotation of the keys; copy its host's keys folder to it, then run this "
-                     "again",
-                     entry.at("name").get<std::string>())
-               : "";
-  });
-  if (!blocker.empty()) {
-    throw std::runtime_error(blocker);
-  }
-}
-
-name_list maintenance::undo_drain(const name_list& machines) {
-  await_health(machines);
-  name_list returning = machines;
-  std::erase_if(returning, [&](const std::string& name) { return !send_unless_overtaken(name, "undrain"); });
-  await_service(returning);
-  return returning;
-}
-
-void maintenance::undrain(const name_list& names) {
-  const name_list returning = machines(names);
-  name_list linked;  // one that is barred can become healthy only once it has been released
-  for (const util::json& entry : entries(returning)) {
-    if (!entry.value("barred", false)) {
-      linked.push_back(entry.at("name"));
-    }
-  }
-  await_health(linked);
-  send_command(names, "undrain");
-  await_service(returning);
-}
-
-void maintenance::await_all_in_service() {
-  name_list expected = machines_in_state("dead");  // as a new one is until it starts
-  await_health(expected);
-  std::ranges::copy(machines_in_state("active"), std::back_inserter(expected));
-  await_service(expected);
-}
-
-void maintenance::await_added(name_list edges) {
-  await_health(edges);
-  for (const std::string& drained : machines_in_state("draining")) {
-    std::erase(edges, drained);
-  }
-  await_service(edges);
-}
-
-void maintenance::await_health(const name_list& machines) {
-  const std::uint32_t generation = ask("GET", "/v1/status").at("network").value("keys_generation", 0U);
-  for (const util::json& entry : entries(machines)) {
-    if (entry.at("state") != "removed") {
-      await([&] {
-        const std::string blocker =
-            health_blocker(entry.at("name"), entry.at("url"), "/healthz", client_options_for(file_));
-        require_keys(entry, generation);
-        return blocker.empty() || is_removed(entry.at("name")) ? "" : blocker;
-      });
-    }
-  }
-}
-
-void maintenance::await_service(const name_list& machines) {
-  await([&] {
-    for (const util::json& entry : entries(machines)) {
-      if (entry.at("state") != "active" && entry.at("state") != "removed") {
-        return fmt::format("{} is not active", entry.at("name").get<std::string>());
-      }
-    }
-    return std::string();
-  });
-  await_whole_shards();
-  await_health(machines);  // a handover may have gone on without waiting for their copies
-}
-
-std::uint64_t maintenance::remove(const name_list& names) {
-  const name_list leaving = machines(names);
-  name_list in_use;
-  for (const util::json& entry : entries(leaving)) {
-    if (entry.at("state") != "removed") {
-      in_use.push_back(entry.at("name"));
-    }
-  }
-  const std::uint64_t viewers = drain(in_use, silent_machines::left);
-  send_command(names, "remove");
-  note_removed_nodes(file_);
-  await_handover(leaving, silent_machines::awaited);
-  return viewers;
 }
 
 cluster::cluster_map maintenance::roster() {
@@ -440,66 +194,6 @@ name_list maintenance::publish(const cluster::cluster_map& roster) {
     }
   }
   return added;
-}
-
-/// The origins are asked, since the members' ports may be closed to this machine.
-std::string maintenance::etcd_blocker(const name_list& members, const util::json& status, millis within_ms) {
-  for (const std::string& name : members) {
-    if (!status.contains("etcd")) {  // origins that are about to be upgraded from 0.4.0 do not say
-      if (std::string blocker =
-              health_blocker(name, file_.node(name).url, "/health", etcd_client(file_, name));
-          !blocker.empty()) {
-        return fmt::format(
-            "{} at {}; origins of 0.4.0 do not report on it, so open that port to this machine", blocker,
-            file_.node(name).url);
-      }
-    } else if (std::ranges::none_of(status.at("etcd"), [&](const util::json& member) {
-                 return member.at("name") == name && member.at("state") == "ok" &&
-                        member.at("answered_ms_ago") <= within_ms;
-               })) {
-      return fmt::format("{} does not answer the origins", name);
-    }
-  }
-  return "";
-}
-
-void maintenance::await_origin_hosts() {
-  await_origin_hosts([this] { return file_.names(process_role::origin); });
-}
-
-void maintenance::await_origin_hosts(const std::function<name_list()>& awaited) {
-  const auto waited_ms = [began = std::chrono::steady_clock::now()] {
-    return (std::chrono::steady_clock::now() - began) / std::chrono::milliseconds(1);
-  };
-  await([&] { return origin_hosts_blocker(awaited(), waited_ms); });
-}
-
-std::string maintenance::origin_hosts_blocker(const name_list& origins,
-                                              const std::function<millis()>& waited_ms) {
-  const auto is_awaited = [&](const std::string& name) { return std::ranges::count(origins, name) > 0; };
-  const name_list listed = file_.names(process_role::origin);
-  name_list members = file_.names(process_role::etcd);
-  for (std::size_t index = std::min(listed.size(), members.size()); index-- > 0;) {
-    if (!is_awaited(listed[index])) {
-      members.erase(members.begin() + static_cast<std::ptrdiff_t>(index));
-    }
-  }
-  for (const std::string& name : origins) {
-    if (std::string blocker =
-            health_blocker(name, file_.node(name).url, "/healthz", client_options_for(file_));
-        !blocker.empty()) {
-      return blocker;
-    }
-  }
-  // An origin whose disk has failed still answers for the feed, but is no copy of a new segment.
-  const util::json status = ask("GET", "/v1/status");
-  for (const util::json& origin : status.at("origins")) {
-    if (origin.at("state") != "ok" && is_awaited(origin.at("name"))) {
-      return fmt::format("{} is not healthy ({})", origin.at("name").get<std::string>(),
-                         origin.value("problem", "another origin does not hear it"));
-    }
-  }
-  return etcd_blocker(members, status, waited_ms());
 }
 
 }  // namespace touchline::ctl

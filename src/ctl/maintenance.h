@@ -71,6 +71,10 @@ class maintenance {
   void await_added(name_list edges);
 
  private:
+  static constexpr millis request_timeout_ms = 4000;
+
+  static std::string health_blocker(const std::string& name, const std::string& url, std::string_view target,
+                                    const http::http_client_options& client);
   /// It persists, once the cluster has been seen to run.
   util::json ask(std::string_view verb, const std::string& target, std::string_view body = {});
   /// The list is made again for each poll, since someone else may remove one meanwhile.

@@ -1,7 +1,8 @@
-// The part of maintenance that adds and removes origin machines.
+// The part of maintenance that adds, removes and waits for origin machines.
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <chrono>
 
 #include "cluster/config/keys.h"
 #include "cluster/config/settings_edits.h"
@@ -27,7 +28,72 @@ void mark_removed(const std::filesystem::path& settings, const std::string& orig
   }
 }
 
+http::http_client_options etcd_client(const cluster_file& file, const std::string& member) {
+  const cluster::etcd_access etcd = cluster::load_node_settings(file.settings_file, member).etcd;
+  return {http::make_tls_client(etcd.ca_file, etcd.certificate_file, etcd.key_file)};
+}
+
 }  // namespace
+
+/// The origins are asked, since the members' ports may be closed to this machine.
+std::string maintenance::etcd_blocker(const name_list& members, const util::json& status, millis within_ms) {
+  for (const std::string& name : members) {
+    if (!status.contains("etcd")) {  // origins that are about to be upgraded from 0.4.0 do not say
+      if (std::string blocker =
+              health_blocker(name, file_.node(name).url, "/health", etcd_client(file_, name));
+          !blocker.empty()) {
+        return fmt::format(
+            "{} at {}; origins of 0.4.0 do not report on it, so open that port to this machine", blocker,
+            file_.node(name).url);
+      }
+    } else if (std::ranges::none_of(status.at("etcd"), [&](const util::json& member) {
+                 return member.at("name") == name && member.at("state") == "ok" &&
+                        member.at("answered_ms_ago") <= within_ms;
+               })) {
+      return fmt::format("{} does not answer the origins", name);
+    }
+  }
+  return "";
+}
+
+void maintenance::await_origin_hosts() {
+  await_origin_hosts([this] { return file_.names(process_role::origin); });
+}
+
+void maintenance::await_origin_hosts(const std::function<name_list()>& awaited) {
+  const auto waited_ms = [began = std::chrono::steady_clock::now()] {
+    return (std::chrono::steady_clock::now() - began) / std::chrono::milliseconds(1);
+  };
+  await([&] { return origin_hosts_blocker(awaited(), waited_ms); });
+}
+
+std::string maintenance::origin_hosts_blocker(const name_list& origins,
+                                              const std::function<millis()>& waited_ms) {
+  const auto is_awaited = [&](const std::string& name) { return std::ranges::count(origins, name) > 0; };
+  const name_list listed = file_.names(process_role::origin);
+  name_list members = file_.names(process_role::etcd);
+  for (std::size_t index = std::min(listed.size(), members.size()); index-- > 0;) {
+    if (!is_awaited(listed[index])) {
+      members.erase(members.begin() + static_cast<std::ptrdiff_t>(index));
+    }
+  }
+  for (const std::string& name : origins) {
+    if (std::string blocker =
+            health_blocker(name, file_.node(name).url, "/healthz", client_options_for(file_));
+        !blocker.empty()) {
+      return blocker;
+    }
+  }
+  // An origin whose disk has failed still answers for the feed, but is no copy of a new segment.
+  const util::json status = ask("GET", "/v1/status");
+  for (const util::json& origin : status.at("origins")) {
+    if (origin.at("state") != "ok" && is_awaited(origin.at("name"))) {
+      return fmt::format("{} is not healthy ({})", origin.at("name").get<std::string>(),
+                         origin.value("problem", "another origin does not hear it"));
+    }
+  }
+  return etcd_blocker(members, status, waited_ms());
+}
 
 name_list maintenance::origins_in_state(std::optional<std::string_view> state) {
   const util::json map = ask("GET", "/v1/cluster");

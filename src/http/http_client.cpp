@@ -108,16 +108,4 @@ std::shared_ptr<io::tls_session_cache> make_tls_session_cache() {
   return std::make_shared<io::tls_session_cache>();
 }
 
-fetched fetch(std::string_view origin, const client_request& request, const http_client_options& options) {
-  io::loop own_loop;
-  http_connection connection(own_loop, origin, options);
-  fetched result;
-  connection.send(request, [&](const client_response& response) {
-    result = {response.status, std::string(response.status == 0 ? response.error : response.body)};
-    own_loop.stop();
-  });
-  own_loop.run();
-  return result;
-}
-
 }  // namespace touchline::http
