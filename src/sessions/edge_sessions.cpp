@@ -22,9 +22,9 @@ namespace {
 
 constexpr millis tick_ms = 100;
 
-/// A node of 0.6.0 does not. That feature came in the same release.
+/// A node of 0.6.0, which states no features, does not.
 std::function<bool()> keeps_floors(const cluster::map_view& view) {
-  return [&view] { return view.all_nodes_have(cluster::feature::archive_folders); };
+  return [&view] { return view.all_nodes_have(cluster::feature::stated_features); };
 }
 
 class edge_sessions_impl final : public edge_sessions {

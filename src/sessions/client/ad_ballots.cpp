@@ -50,8 +50,8 @@ ads_result ad_ballots::tally::result(ad_opportunity at) const {
 
 void ad_ballots::read(const session_claims& session, ad_opportunity at, ads_callback done) {
   const proposal open{session.match, session.session, at, {}, std::move(done)};
-  // A node of 0.6.0 knows no readers. That feature came in the same release as they did.
-  const bool named = node_.view.all_nodes_have(cluster::feature::archive_folders);
+  // A node of 0.6.0, which states no features, knows no readers.
+  const bool named = node_.view.all_nodes_have(cluster::feature::stated_features);
   write(open, {.ad_readers = named ? own_name() : 0}, [open, named](const tally& held) {
     ads_result found = held.result(open.at);
     if (named) {
