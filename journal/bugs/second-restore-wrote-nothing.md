@@ -6,6 +6,6 @@
 
 **Cause.** So that a failed restore can be repeated, a node that had been written and not started was passed over, whatever it had been written from.
 
-**Fix.** The mark of such a node holds a digest of the files, the map and the claim to the bucket. If the next run would write anything else, it asks for the next `--attempt`. Writing again in place could leave hosts with different data under one store id.
+**Fix.** The mark of such a node holds a digest of the files and the map. If the next run would write anything else, it asks for the next `--attempt`. Writing again in place could leave hosts with different data under one store id.
 
 **Test.** `tests/operating/test_restores.py`.

@@ -101,25 +101,27 @@ void forget_archives(origin::stored_keys& keys) {
   }
 }
 
-void settle_bucket(origin::stored_keys& keys, const cluster::cluster_map& before,
-                   const cluster::cluster_map& after, bucket_claim claim) {
+bucket_shares share_bucket(origin::stored_keys& keys, const cluster::cluster_map& before,
+                           const cluster::cluster_map& after, bucket_claim claim) {
   const auto stays = [&](const cluster::node_entry& node) {
     return node.role() == cluster::origin && node.state() != cluster::removed &&
            std::ranges::count(before.nodes(), node.peer_address(), &cluster::node_entry::peer_address) > 0;
   };
   const bool takes_its_place = claim == bucket_claim::same_disk && std::ranges::any_of(after.nodes(), stays);
+  bucket_shares shares;
   for (auto& [key, head] : heads_in(keys)) {
-    if (model::has_archive(head.info()) || head.has_archive()) {
-      head.set_shares_archive_folder(claim != bucket_claim::sole &&
-                                     (head.shares_archive_folder() || !takes_its_place));
-      keys[key] = head.SerializeAsString();
+    if (!model::has_archive(head.info()) && !head.has_archive()) {
+      continue;
     }
+    if (claim == bucket_claim::sole || (takes_its_place && !head.shares_archive_folder())) {
+      shares.claimed.insert(head.info().id());
+    } else {
+      shares.has_others = true;
+    }
+    head.set_shares_archive_folder(true);
+    keys[key] = head.SerializeAsString();
   }
-}
-
-bool shares_bucket(const origin::stored_keys& keys) {
-  return std::ranges::any_of(heads_in(keys),
-                             [](const auto& each) { return each.second.shares_archive_folder(); });
+  return shares;
 }
 
 }  // namespace touchline::backup

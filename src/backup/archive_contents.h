@@ -8,6 +8,7 @@
 
 #include "backup/backup_folder.h"
 #include "cluster/map.pb.h"
+#include "model/types.h"
 #include "origin/etcd/store_loader.h"
 
 namespace touchline::backup {
@@ -25,11 +26,15 @@ archived_blobs archived_blobs_named_in(
 
 /// Changes the keys to say that nothing has been archived.
 void forget_archives(origin::stored_keys& keys);
-/// For a restore from `before` to `after`. Unless it is onto the first cluster's own disk, and an origin
-/// keeps its address, that cluster may be running still. The keys are then changed to say that the second
-/// must delete none of their video from the bucket.
-void settle_bucket(origin::stored_keys& keys, const cluster::cluster_map& before,
-                   const cluster::cluster_map& after, bucket_claim claim);
-bool shares_bucket(const origin::stored_keys& keys);
+
+struct bucket_shares {
+  std::set<match_id> claimed;  // those whose folders this host may take over (origin/archive/bucket_claims.h)
+  bool has_others = false;
+};
+/// For a restore from `before` to `after`. It changes the keys to say that the first cluster may be running
+/// still, so that none of their video is deleted from the bucket. That cluster is gone if the operator says
+/// so, or if the restore is onto its own disk and an origin keeps its address.
+bucket_shares share_bucket(origin::stored_keys& keys, const cluster::cluster_map& before,
+                           const cluster::cluster_map& after, bucket_claim claim);
 
 }  // namespace touchline::backup

@@ -15,6 +15,7 @@
 #include "cluster/saved_revocations.h"
 #include "ctl/progress.h"
 #include "io/port_probe.h"
+#include "origin/archive/bucket_claims.h"
 #include "origin/archive/disk_shelf.h"
 #include "origin/controller/origin_edits.h"
 #include "origin/etcd/member_disk.h"
@@ -39,13 +40,15 @@ constexpr std::chrono::seconds probe_timeout{1};
 struct store_contents {
   origin::stored_keys keys;
   std::set<std::string> blobs;
-  std::function<bool(member_id, match_id)> erased_since;
   std::set<std::string> edges;  // whose ledgers are intact
+  // These depend on what this host knows, and so may differ from the other hosts'.
+  std::function<bool(member_id, match_id)> erased_since;
+  bucket_shares bucket;
 
-  /// Differs between two restores of one backup that write different data.
+  /// Of what must be the same on every host.
   [[nodiscard]] std::string digest() const {
-    return util::to_hex(util::sha256(fmt::format("{} {} {} {}", fmt::join(blobs, ","), fmt::join(edges, ","),
-                                                 shares_bucket(keys), keys.at(origin::map_key))));
+    return util::to_hex(util::sha256(
+        fmt::format("{} {} {}", fmt::join(blobs, ","), fmt::join(edges, ","), keys.at(origin::map_key))));
   }
 };
 
@@ -110,7 +113,7 @@ store_contents read_store(const backup_folder& from, const cluster::cluster_map&
   cluster::readdress(map, roster);
   drop_missing_pages(map, store.keys, policy);
   take_origins(map, roster);
-  settle_bucket(store.keys, map_in(store.keys), map, claim);
+  store.bucket = share_bucket(store.keys, map_in(store.keys), map, claim);
   cluster::await_revocations(map);
   map.set_feature_floor(cluster::keyless_features);  // as in any new store
   store.keys[origin::map_key] = map.SerializeAsString();
@@ -176,6 +179,11 @@ cluster::store_id store_copied_in(const backup_folder& from, const fs::path& scr
   return cluster::no_store;
 }
 
+void forget_members(const fs::path& ledger_file, const store_contents& store) {
+  store::sqlite_file ledger(ledger_file);
+  sessions::forget_members(ledger, next_segments_in(store.keys), store.erased_since);
+}
+
 void write_data(const backup_folder& from, const store_contents& store, const cluster::data_owner& owner,
                 const cluster::node_settings& node, const fs::path& to, ctl::progress& shown) {
   if (node.role == cluster::process_role::origin) {
@@ -188,16 +196,15 @@ void write_data(const backup_folder& from, const store_contents& store, const cl
   } else if (store.edges.contains(node.name)) {
     shown.report("Restoring the sessions and impressions of " + node.name);
     copy_ledger(from.edge(node.name), to / "ledger.db");
-    store::sqlite_file ledger(to / "ledger.db");
-    ledger.set_owner(owner.label());
-    sessions::forget_members(ledger, next_segments_in(store.keys), store.erased_since);
+    store::sqlite_file(to / "ledger.db").set_owner(owner.label());
+    forget_members(to / "ledger.db", store);
   }
   util::write_file(to / unstarted_mark, store.digest());
 }
 
-/// False if an earlier run has written the same. Throws if this attempt has been used otherwise.
-bool needs_data(const cluster::node_settings& node, const cluster::data_owner& owner,
-                const store_contents& store, std::uint32_t attempt) {
+/// Throws if this attempt has been used, unless an earlier run has only written the same.
+void require_unused(const cluster::node_settings& node, const cluster::data_owner& owner,
+                    const store_contents& store, std::uint32_t attempt) {
   const std::optional<fs::path> place = cluster::place_of(node.data_dir, owner);
   const bool has_run = place && !fs::exists(*place / unstarted_mark);
   if (has_run || (place && util::read_file(*place / unstarted_mark) != store.digest())) {
@@ -205,7 +212,6 @@ bool needs_data(const cluster::node_settings& node, const cluster::data_owner& o
         fmt::format("{} has {} from this backup before; add --attempt {} on every host", node.name,
                     has_run ? "run" : "been restored, with other files or settings,", attempt + 1));
   }
-  return !place;
 }
 
 /// Only renames files, and makes empty ones.
@@ -220,6 +226,16 @@ void switch_over(const cluster::node_settings& node, const cluster::data_owner& 
   fs::remove(node.data_dir / origin::saved_origins_file);
 }
 
+void claim_bucket(const cluster::node_settings& node, const bucket_shares& bucket) {
+  origin::write_bucket_claims(node.data_dir, bucket.claimed);
+  if (bucket.has_others && !node.archive.url.empty()) {
+    log::warn(
+        "the cluster that made this backup may still be running, so this one will delete none of those "
+        "matches' video from the bucket, unless another origin host has its old address and data",
+        {{"mend", "if that cluster is gone, run this again with --take-bucket"}});
+  }
+}
+
 }  // namespace
 
 bool restore_backup(const fs::path& folder, const std::vector<cluster::node_settings>& nodes,
@@ -229,7 +245,7 @@ bool restore_backup(const fs::path& folder, const std::vector<cluster::node_sett
   ctl::progress shown;
   cluster::data_owner owner = from.verify(policy);
   owner.store = util::stable_hash(owner.store, attempt);
-  std::vector<const cluster::node_settings*> unwritten;
+  std::vector<const cluster::node_settings*> with_data;
   std::list<util::file_lock> locks;
   std::optional<cluster::revocation_backup> later;
   cluster::data_owner original{owner.cluster_id};
@@ -249,32 +265,34 @@ bool restore_backup(const fs::path& folder, const std::vector<cluster::node_sett
     if (auto saved = cluster::revocations_in(node.data_dir, owner.cluster_id)) {
       (later ? *later : later.emplace()).merge(*std::move(saved));
     }
-    if (unwritten.empty()) {
+    if (with_data.empty()) {
       original.store = store_copied_in(from, node.data_dir / "ledger.db.probe");
     }
     ran_here |= original.store != cluster::no_store && cluster::place_of(node.data_dir, original);
-    unwritten.push_back(&node);
+    with_data.push_back(&node);
   }
   store_contents store = read_store(from, nodes.front().roster, policy,
                                     std::max(claim, ran_here ? bucket_claim::same_disk : bucket_claim::none));
   auto [erased_since, has_list] = carry_erasures(store.keys, later, ran_here, std::move(operators_list));
   store.erased_since = std::move(erased_since);
-  std::erase_if(unwritten, [&](const auto* node) { return !needs_data(*node, owner, store, attempt); });
-  if (!nodes.front().archive.url.empty() && shares_bucket(store.keys)) {
-    log::warn(
-        "the cluster that made this backup may still be running, so this one will delete none of those "
-        "matches' video from the bucket",
-        {{"mend",
-          "if that cluster is gone, restore again on every host with --take-bucket and the next --attempt"}});
+  for (const cluster::node_settings* node : with_data) {
+    require_unused(*node, owner, store, attempt);
   }
-  for (const cluster::node_settings* node : unwritten) {
-    cluster::add_set_aside(node->data_dir, owner,
-                           [&](const fs::path& to) { write_data(from, store, owner, *node, to, shown); });
+  for (const cluster::node_settings* node : with_data) {
+    if (const std::optional<fs::path> written = cluster::place_of(node->data_dir, owner); !written) {
+      cluster::add_set_aside(node->data_dir, owner,
+                             [&](const fs::path& to) { write_data(from, store, owner, *node, to, shown); });
+    } else if (store.edges.contains(node->name)) {
+      forget_members(*written / "ledger.db", store);  // this run may know of more erasures
+    }
   }
   for (const cluster::node_settings& node : nodes) {
     switch_over(node, owner);
     if (later && node.role != cluster::process_role::etcd) {
       cluster::write_revocations(node.data_dir / cluster::revocations_file, *later);
+    }
+    if (node.role == cluster::process_role::origin) {
+      claim_bucket(node, store.bucket);
     }
   }
   return has_list;

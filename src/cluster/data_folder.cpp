@@ -19,6 +19,7 @@ namespace fs = std::filesystem;
 constexpr const char* owner_mark = "owner.";
 constexpr const char* next_owner_mark = "next-owner.";
 constexpr const char* keeper_mark = "kept-by.";
+constexpr const char* keys_mark = "keys-generation.";
 constexpr const char* set_aside = "set-aside";
 
 /// For data that must never come back by itself.
@@ -53,8 +54,8 @@ std::vector<fs::path> entries_in(const fs::path& folder) {
   std::vector<fs::path> found;
   for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
     const std::string name = entry.path().filename();
-    if (!name.starts_with(owner_mark) && !name.starts_with(next_owner_mark) && name != set_aside &&
-        name != "lost+found") {
+    if (!name.starts_with(owner_mark) && !name.starts_with(next_owner_mark) && !name.starts_with(keys_mark) &&
+        name != set_aside && name != "lost+found") {
       found.push_back(entry.path());
     }
   }
@@ -204,6 +205,10 @@ void mark_keeper(const fs::path& folder, const std::string& name, node_id id) {
   } catch (const std::exception& error) {
     log::warn("the data folder could not be marked as this node's", {{"cause", error.what()}});
   }
+}
+
+fs::path keys_generation_file(const fs::path& folder, const std::string& cluster_id) {
+  return folder / (keys_mark + cluster_id);
 }
 
 std::optional<fs::path> place_of(const fs::path& folder, const data_owner& owner) {

@@ -32,6 +32,10 @@ void require_keeper(const std::filesystem::path& folder, const std::string& name
 /// Call it once the cluster's map has confirmed the id. A failure is only logged.
 void mark_keeper(const std::filesystem::path& folder, const std::string& name, node_id id);
 
+/// Where the node records the newest keys that it has had. Keys outlive stores, so it is never set aside.
+std::filesystem::path keys_generation_file(const std::filesystem::path& folder,
+                                           const std::string& cluster_id);
+
 /// Where the folder has this owner's data: itself, or a folder that is set aside. Nothing if it has none.
 std::optional<std::filesystem::path> place_of(const std::filesystem::path& folder, const data_owner& owner);
 

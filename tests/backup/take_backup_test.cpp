@@ -214,19 +214,21 @@ TEST_F(ScriptedBackup, ACopyOnOtherHostsSharesTheBucketUntilItTakesIt) {
   moved.mutable_nodes(0)->set_peer_address("elsewhere:7000");
   cluster::cluster_map replaced = map;
   replaced.mutable_nodes(0)->set_state(cluster::removed);
+  std::set<origin::stored_keys> loaded;
   const auto shares = [&](const cluster::cluster_map& after, bucket_claim claim) {
     origin::stored_keys copy = keys;
-    settle_bucket(copy, map, after, claim);
-    return shares_bucket(copy);
+    const bucket_shares found = share_bucket(copy, map, after, claim);
+    EXPECT_EQ(found.claimed.empty(), found.has_others);
+    loaded.insert(copy);
+    return found.has_others;
   };
   EXPECT_FALSE(shares(map, bucket_claim::same_disk));
   EXPECT_TRUE(shares(map, bucket_claim::none)) << "the same addresses, in another network";
   EXPECT_TRUE(shares(replaced, bucket_claim::same_disk));
-  settle_bucket(keys, map, moved, bucket_claim::same_disk);
-  settle_bucket(keys, moved, moved, bucket_claim::same_disk);
-  EXPECT_TRUE(shares_bucket(keys));
-  settle_bucket(keys, map, moved, bucket_claim::sole);
-  EXPECT_FALSE(shares_bucket(keys));
+  EXPECT_EQ(loaded.size(), 1) << "it must not matter which origin loads the store";
+  EXPECT_TRUE(share_bucket(keys, map, moved, bucket_claim::same_disk).has_others);
+  EXPECT_TRUE(share_bucket(keys, moved, moved, bucket_claim::same_disk).has_others);
+  EXPECT_FALSE(share_bucket(keys, map, moved, bucket_claim::sole).has_others);
 }
 
 TEST_F(ScriptedBackup, OneEdgeIsNotTakenForAnother) {

@@ -46,6 +46,15 @@ TEST_F(data_folder, another_stores_data_is_set_aside_and_returns_with_it) {
   EXPECT_EQ(copies_kept(), 3);
 }
 
+TEST_F(data_folder, the_record_of_the_newest_keys_stays_when_the_store_changes) {
+  open_data_folder(dir, ours);
+  reassign_data_folder(dir, {ours, 1});
+  util::write_file(keys_generation_file(dir, ours), "7");
+  reassign_data_folder(dir, {ours, 2});
+  EXPECT_TRUE(fs::exists(keys_generation_file(dir, ours)));
+  EXPECT_FALSE(fs::exists(keys_generation_file(dir, released)));
+}
+
 TEST_F(data_folder, a_node_refuses_one_that_was_kept_under_another_name_or_id) {
   open_data_folder(dir, ours);
   require_keeper(dir, "s0-m1", 3);

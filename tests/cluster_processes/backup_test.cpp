@@ -8,6 +8,8 @@
 #include "build_paths.h"
 #include "cluster/saved_revocations.h"
 #include "faults/disks.h"
+#include "sessions/storage/disk_keys.h"
+#include "store/sqlite_file.h"
 #include "support/earn_impression.h"
 #include "support/program.h"
 
@@ -248,6 +250,29 @@ TEST_F(later_revocations, outlive_every_disk_in_the_operators_folder_and_an_eras
   EXPECT_EQ(join_status("bob"), 201);
   EXPECT_THAT(erase_alice(), HasSubstr("Sessions ended: 0."));
   EXPECT_EQ(settled_total(cluster, "s0-m0", "final"), 1);
+}
+
+TEST_F(later_revocations, given_to_a_repeated_restore_erase_as_much_as_if_given_to_the_first) {
+  const std::filesystem::path elsewhere = cluster.dir() / "elsewhere";
+  std::filesystem::rename(operators_list, elsewhere);
+  const auto restored_with_list = [&] {
+    EXPECT_EQ(run_program({"restore", "--settings", cluster.file().settings_file, "--revocations", elsewhere,
+                           "--take-bucket", folder})
+                  .status,
+              0);
+    std::vector<std::string> snapshots;
+    store::sqlite_file ledger(cluster.file().node(survivor).data_dir + "/ledger.db");
+    for (const store::item& each :
+         ledger.read(sessions::disk_keys::make(sessions::disk_keys::snapshot), store::fetch::values)) {
+      snapshots.push_back(each.value);
+    }
+    return snapshots;
+  };
+  wipe_disks();
+  const std::vector<std::string> at_once = restored_with_list();
+  wipe_disks();
+  ASSERT_EQ(restore().status, 0);
+  EXPECT_EQ(restored_with_list(), at_once);
 }
 
 TEST_F(later_revocations, come_from_one_edges_disk_into_a_new_store) {

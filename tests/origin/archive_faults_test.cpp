@@ -259,6 +259,26 @@ TEST(ArchiveFaults, ACopyOfAClusterDeletesNothingFromAFolderThatItShares) {
   rig.end_and_delete();
   rig.world.run_for(2000);
   EXPECT_TRUE(bucket->holds(archived_origins::video(0)));
+
+  rig.stop(2);
+  write_bucket_claims(rig.folder(2), {archived_origins::cup});
+  rig.restart(2);
+  rig.world.run_for(3000);
+  EXPECT_THAT(bucket->objects, IsEmpty()) << "one origin's claim is enough, however late it comes";
+}
+
+TEST(ArchiveFaults, AClaimToAFolderOutlivesItsOrigin) {
+  const auto bucket = std::make_shared<memory_bucket>();
+  archived_origins rig(1, 14'400, bucket);
+  rig.publish(40);
+  video_head head = rig.head();
+  head.set_shares_archive_folder(true);
+  write_bucket_claims(rig.folder(2), {archived_origins::cup});
+  restore(rig, head);
+  rig.stop(2, true);
+  rig.end_and_delete();
+  rig.world.run_for(2000);
+  EXPECT_THAT(bucket->objects, IsEmpty());
 }
 
 TEST(ArchiveFaults, EveryDiskKeepsTheIndexOfABucketsPages) {

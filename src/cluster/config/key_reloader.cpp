@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "cluster/config/secrets_file.h"
+#include "cluster/data_folder.h"
 #include "util/bytes.h"
 #include "util/files.h"
 #include "util/log.h"
@@ -16,8 +17,7 @@ namespace {
 constexpr millis check_period_ms = 1000;
 
 /// Older keys would bring retired secrets back. No other node can object if they all get those.
-void require_no_older(const std::filesystem::path& data_dir, std::uint32_t generation) {
-  const std::filesystem::path record = data_dir / "keys-generation";
+void require_no_older(const std::filesystem::path& record, std::uint32_t generation) {
   std::uint32_t newest = 0;
   std::ifstream(record) >> newest;
   if (generation < newest) {
@@ -70,7 +70,7 @@ void key_reloader::reload_if_changed() {
     throw std::runtime_error("secrets.json now belongs to another cluster; put this cluster's back");
   }
   keys loaded = file.for_node(settings_.self);
-  require_no_older(settings_.data_dir, loaded.generation);
+  require_no_older(keys_generation_file(settings_.data_dir, file.cluster_id()), loaded.generation);
   settings_.secrets = std::move(loaded);
   unbound_keys_ = settings_.secrets.session_keys;
   bind_session_keys();

@@ -4,6 +4,7 @@
 #include "origin/archive/archive_repair.h"
 #include "origin/archive/archive_server.h"
 #include "origin/archive/archiver.h"
+#include "origin/archive/bucket_claims.h"
 #include "origin/archive/replay_bills.h"
 #include "origin/ingest/publishing.h"
 
@@ -37,6 +38,7 @@ class origin_archive {
                  options.uploaders},
         server_(context_, store_, options.mbit_s),
         indexes_(context_, store_, live.requests()),
+        claims_(context_, options.data_dir),
         bills_(live.requests()),
         timer_(clock, util::priority::upkeep) {
     timer_.every(1000, [this] { problem_count_.Set(static_cast<double>(problems().size())); });
@@ -67,6 +69,7 @@ class origin_archive {
   archiver archiver_{context_, store_, indexes_};
   bucket_mover mover_{context_, store_, indexes_};
   archive_repair repair_{context_, store_, indexes_};
+  bucket_claims claims_;
   replay_bills bills_;
   util::timer timer_;
   prometheus::Gauge& problem_count_ = util::gauge(

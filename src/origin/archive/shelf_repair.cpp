@@ -88,7 +88,7 @@ void shelf_repair::doubt(const archive::item& blob) {
 }
 
 shelf_repair::head_mark shelf_repair::mark_of(const video_head& head) {
-  return {head.archive().index_hash(), discarded_pages(head).end};
+  return {head.archive().index_hash(), discarded_pages(head).end, head.shares_archive_folder()};
 }
 
 const video_head& shelf_repair::head_of(const task_key& key) const {

@@ -41,8 +41,9 @@ class shelf_repair {
     millis due_ms = 0;
     millis read_due_ms = 0;
   };
-  /// As the tasks last took them from a head: its index, and the end of its discarded pages.
-  using head_mark = std::pair<std::string, page_number>;
+  /// As the tasks last took them from a head: its index, the end of its discarded pages, and whether its
+  /// folder is shared.
+  using head_mark = std::tuple<std::string, page_number, bool>;
 
   static head_mark mark_of(const video_head& head);
   [[nodiscard]] const video_head& head_of(const task_key& key) const;
