@@ -1,0 +1,1 @@
+"""Clusters that were written by earlier releases."""
