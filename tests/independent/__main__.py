@@ -215,6 +215,8 @@ def _parser() -> argparse.ArgumentParser:
         action="store_true",
         help="upgrade by its steps, instead of killing each node in turn",
     )
+    command.add_argument("--upgrade-only", action="store_true", help="stay in one region")
+    command.add_argument("--lineup", choices=("ladders", "contract"), help="real video, as in that suite")
     command.add_argument("--faketime", metavar="LIBRARY", help="libfaketimeMT.so.1, to reach the final bills")
     command.add_argument("--keep", action="store_true", help="keep the record and the logs of a pass too")
 

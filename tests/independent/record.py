@@ -88,7 +88,8 @@ class Spell:
     # fault (within the model), outage (beyond it), cdn_outage, encoder_stall, busy_host or relief (from
     # starvation).
     # A wrong_clock, cut_off, silent, killed or held (frozen or cut off) is named by its nodes' addresses.
-    # An upgraded is named by the address of an edge that runs the new release from then on.
+    # A reworded is named by the address of an edge that ran 0.5.0 until then.
+    # An old_origins lasts until that origin has been upgraded.
     # A shared is named by the viewer whose session is on several screens.
     # The kinds of overload are in judge/overload.py.
     kind: str

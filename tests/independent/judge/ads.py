@@ -23,6 +23,12 @@ def judge(history: History) -> Iterator[Finding]:
         yield from _judge_counts(match)
 
 
+def is_tail(match: Match, copy: Delivery, before: Delivery | None) -> bool:
+    """Whether the viewer joined, or jumped, into the middle of an ad. The rest of that ad earns nothing."""
+    in_the_middle = (copy.number - match.breaks.get(copy.number, copy.number)) % 2 == 1
+    return in_the_middle and not (before and before.number == copy.number - 1 and before.ads)
+
+
 def _judge_viewer(history: History, viewer: Viewer) -> Iterator[Finding]:
     match, country = viewer.match, viewer.join.country
     plan = json.loads(match.requests["ads"][0].sent)["ads"]

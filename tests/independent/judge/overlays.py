@@ -1,42 +1,46 @@
 """Promise 1: a segment shows a prefix of the feed, with no event from its future. And its bytes are right."""
 import hashlib
 import math
+import re
 from typing import Callable, Iterator
 
 from .. import media
 from ..record import Json
-from . import members, parts
+from . import ads, members, parts
 from .history import Delivery, Finding, History, Match, Stored, Viewer
 
 _INCIDENTS = ("goal", "card", "retract")
+_RETRACTION_TEXT = re.compile(rb'("retract"[^{}]*?"text": ?)"[^"]*"')
 CHOICES = ("language", "stats", "sponsor")
 
 
 def judge(history: History) -> Iterator[Finding]:
     yield from history.malformed
-    # Releases may word an overlay differently, so copies are compared within each release.
-    upgrades = {spell.name: spell.began for spell in history.spells if spell.kind == "upgraded"}
+    # Release 0.5.0 has other words for a retracted goal. Its edges' copies may differ in that, and no more.
+    reworded = {spell.name: spell.began for spell in history.spells if spell.kind == "reworded"}
     for match in history.matches.values():
         variants: dict[tuple[int, bytes, str | None], Delivery] = {}
-        descriptors: dict[tuple[Json, ...], bytes] = {}
+        descriptors: dict[tuple[Json, ...], dict[bool, bytes]] = {}
         for viewer in (viewer for viewer in history.viewers.values() if viewer.match is match):
-            for delivery in viewer.deliveries:
-                yield from _judge_copy(history, viewer, delivery)
+            for before, delivery in zip([None, *viewer.deliveries], viewer.deliveries):
+                yield from _judge_copy(history, viewer, delivery, before)
                 where, served = delivery.exchange, delivery.segment
-                is_upgraded = where.began >= upgrades.get(where.node, math.inf)
                 combination = (delivery.number, *map(served.overlay.get, CHOICES))
-                if (
-                    descriptors.setdefault((is_upgraded, *combination), served.descriptor)
-                    != served.descriptor
+                is_reworded = where.began >= reworded.get(where.node, math.inf)
+                copies = descriptors.setdefault(combination, {})
+                if copies.setdefault(is_reworded, served.descriptor) != served.descriptor or (
+                    len({_RETRACTION_TEXT.sub(rb"\1", copy) for copy in copies.values()}) > 1
                 ):
                     yield Finding(
                         "bytes.descriptors_differ", f"{where} differs from another copy of {combination}"
                     )
                 variants[delivery.number, delivery.segment.descriptor, delivery.segment.proof] = delivery
-        yield from _judge_variants(match, [variants[key] for key in sorted(variants)])
+        yield from _judge_variants(history, match, [variants[key] for key in sorted(variants)])
 
 
-def _judge_copy(history: History, viewer: Viewer, delivery: Delivery) -> Iterator[Finding]:
+def _judge_copy(
+    history: History, viewer: Viewer, delivery: Delivery, before: Delivery | None
+) -> Iterator[Finding]:
     own, overlay, where = delivery.segment.viewer, delivery.segment.overlay, delivery.exchange
     if where.is_at_cdn:
         own = {"segment": delivery.number, "session": viewer.session}
@@ -56,6 +60,7 @@ def _judge_copy(history: History, viewer: Viewer, delivery: Delivery) -> Iterato
     completes = delivery.part is None or stored is not None and delivery.part + 1 == stored.declared
     if delivery.ads:
         earns = delivery.part is None and not viewer.match.may_have_forgotten_pod(delivery)
+        earns &= not ads.is_tail(viewer.match, delivery, before)
         if not overlay["plain"] or earns and not own.get("receipt"):
             yield Finding("bytes.plain_or_not", f"{where} is an ad with an overlay, or with no receipt")
     elif overlay["plain"] or completes and members.must_earn(history, viewer, delivery.number):
@@ -97,7 +102,7 @@ def _proof(match: Match, delivery: Delivery) -> str | None:
     )
 
 
-def _judge_variants(match: Match, variants: list[Delivery]) -> Iterator[Finding]:
+def _judge_variants(history: History, match: Match, variants: list[Delivery]) -> Iterator[Finding]:
     """`variants` has each distinct descriptor once, in order of segment number."""
     lengths: dict[int, int] = {}
     feed = [match.events[seq] for seq in sorted(match.events)]
@@ -113,7 +118,11 @@ def _judge_variants(match: Match, variants: list[Delivery]) -> Iterator[Finding]
             yield Finding("events.feed_seq_changes", f"{where} has feed_seq {length} after {last_length}")
         last_length = length
         prefix = [event.value for event in feed[:length]]
-        yield from _judge_figures(prefix, lengths.get(number - 1, length if number else 0), delivery)
+        base = match.segments[number]
+        by_old_origin = bool(history.during("old_origins", base.sent, base.confirmed))
+        yield from _judge_figures(
+            prefix, lengths.get(number - 1, length if number else 0), delivery, by_old_origin
+        )
 
 
 def _judge_length(feed: list[Stored], base: Stored, delivery: Delivery) -> Iterator[Finding]:
@@ -134,7 +143,9 @@ def _judge_length(feed: list[Stored], base: Stored, delivery: Delivery) -> Itera
         yield Finding("events.left_out", f"{where} has feed_seq {length}, but {least} were confirmed")
 
 
-def _judge_figures(prefix: list[Json], earlier_length: int, delivery: Delivery) -> Iterator[Finding]:
+def _judge_figures(
+    prefix: list[Json], earlier_length: int, delivery: Delivery, by_old_origin: bool
+) -> Iterator[Finding]:
     overlay, where = delivery.segment.overlay, delivery.exchange
     incidents = [event for event in prefix if event["type"] in _INCIDENTS]
     retracted = {event["ref"] for event in incidents if event["type"] == "retract"}
@@ -145,7 +156,9 @@ def _judge_figures(prefix: list[Json], earlier_length: int, delivery: Delivery) 
     listed = [{key: value for key, value in event.items() if key != "text"} for event in overlay["events"]]
     needed = incidents[-5:] + [event for event in incidents if event["seq"] > earlier_length]
     seqs = {event["seq"] for event in listed + needed}
-    if listed != [as_listed(event, standing) for event in incidents if event["seq"] in seqs]:
+    shown = [event for event in incidents if event["seq"] in seqs]
+    orders = ("time", "seq") if by_old_origin else ("time",)  # Up to 0.6.0, cards count in the feed's order.
+    if all(listed != [as_listed(event, standing, order) for event in shown] for order in orders):
         yield Finding("events.list", f"{where} lists {listed}; it needs {needed}")
 
     layer = overlay.get("layer", {})
@@ -154,12 +167,12 @@ def _judge_figures(prefix: list[Json], earlier_length: int, delivery: Delivery) 
             yield Finding("events.layer", f"{where} has {key} = {layer.get(key)}, not {value}")
 
 
-def as_listed(event: Json, standing: list[Json]) -> Json:
+def as_listed(event: Json, standing: list[Json], order: str = "time") -> Json:
     """Its published fields, and the mark of a second yellow card."""
     yellows = [
         one for one in standing if one.get("colour") == "yellow" and one["player"] == event.get("player")
     ]
-    yellows.sort(key=lambda one: (one["time"], one["seq"]))
+    yellows.sort(key=lambda one: (one[order], one["seq"]))
     return event | {"second_yellow": True} if event in yellows[1:] else event
 
 

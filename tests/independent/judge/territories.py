@@ -21,11 +21,15 @@ class _Blackout:
         return self.confirmed + _GRACE_MS < began and ended < self.lifting
 
 
+def _bars(rule: dict[str, list[str]], country: str) -> bool:
+    return country not in rule["allow"] if "allow" in rule else country in rule["deny"]
+
+
 def _blackouts(match: Match, country: str) -> list[_Blackout]:
     """The operator repeats each rule until it is confirmed, and only then sends another."""
     found: list[_Blackout] = []
     rules = match.requests.get("rights", [])
-    for bars, group in itertools.groupby(rules, lambda rule: country in json.loads(rule.sent)["deny"]):
+    for bars, group in itertools.groupby(rules, lambda rule: _bars(json.loads(rule.sent), country)):
         attempts = list(group)
         times = attempts[0].began, min((one.ended for one in attempts if one.ok), default=NEVER)
         if bars:

@@ -151,7 +151,9 @@ def _spell_table(history: History) -> list[str]:
     lines = ["        began   s  wait_ms  publish_ms  plain  totals_lag_ms  busy  what"]
     whole = Spell("", "the whole record", history.exchanges[0].began, history.exchanges[-1].ended)
     listed = (
-        spell for spell in history.spells if spell.kind not in ("busy_host", "killed", "held", "upgraded")
+        spell
+        for spell in history.spells
+        if spell.kind not in ("busy_host", "killed", "held", "reworded", "old_origins")
     )
     for spell in [*listed, whole]:
         span = range(spell.began - 2000, spell.ended + 3000)

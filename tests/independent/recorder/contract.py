@@ -40,7 +40,10 @@ async def operate(stage: Stage, match: str, method: str, route: str, body: Json 
 
 
 async def set_blackout(stage: Stage, match: str, on: bool) -> None:
-    await operate(stage, match, "PUT", "rights", {"deny": ["US"] if on else [], "unknown": "allow"})
+    barred = ["US"] if on else []
+    allowed = [country for country in stage.countries if country not in barred]
+    rule: Json = {"allow": allowed} if stage.lists_allowed else {"deny": barred, "unknown": "allow"}
+    await operate(stage, match, "PUT", "rights", rule)
 
 
 class _Contract(Publisher):

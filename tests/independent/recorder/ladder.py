@@ -44,6 +44,11 @@ class LadderPublisher(Publisher):
         if self._encoder and self._encoder.returncode is None:
             self._encoder.terminate()
 
+    def upgrade_encoder(self, program: Path) -> None:
+        self._command[0] = str(program)
+        if self._encoder and self._encoder.returncode is None:
+            self._encoder.terminate()
+
     def kill_encoder(self) -> None:
         """With its ffmpeg. It is started again, as a supervisor would."""
         if self._encoder and self._encoder.returncode is None:

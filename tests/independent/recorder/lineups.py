@@ -27,6 +27,7 @@ class Lineup:
     rest_s: int = 0  # Between the last viewer's leaving and the last readings.
     under_contract: bool = False  # With a CDN, a shared URL, countries, a package and a replay.
     hedgers: bool = True
+    lists_allowed: bool = False  # As in a stage.
 
 
 def usual_player(session: Session, seat: int) -> Player:

@@ -39,7 +39,7 @@ async def record(
     """The matches last as long as `meanwhile` does. If the end cannot be reached, the judge says so."""
     with closing(Writer(path)) as writer:
         async with asyncio.TaskGroup() as tasks:
-            stage = Stage(cluster, writer.write, seed, tasks)
+            stage = Stage(cluster, writer.write, seed, tasks, lists_allowed=lineup.lists_allowed)
             if lineup.under_contract:
                 stage.countries, stage.packages = ("GB", "FR", "US"), (PACKAGE,)
             publishers = lineup.publishers(stage)

@@ -21,6 +21,7 @@ class Stage:
     tasks: asyncio.TaskGroup
     countries: tuple[str, ...] = ("",)  # Each viewer is in one of these.
     packages: tuple[str, ...] = ()  # Viewers choose these as they do sponsors.
+    lists_allowed: bool = False  # Rules name the countries that may watch, which every release reads alike.
     _turns: dict[str, asyncio.Lock] = field(default_factory=dict)
 
     def client(self, actor: str, role: str, member: str = "", country: str = "") -> Client:

@@ -3,6 +3,8 @@ import json
 import unittest
 
 from .. import cenc
+from ..judge import overlays
+from ..judge.history import History
 from ..record import Spell
 from .honest import FIRST, MATCH, SESSION, served, totals
 from .test_judge import Planting
@@ -100,6 +102,20 @@ class Planted(Planting):
         self.finds("ads.out_of_place")
         self.run_break("boots", "cola", "boots")
         self.finds("ads.pod_changes")
+
+    def test_an_ad_lacks_its_receipt_only_for_a_viewer_who_came_in_the_middle(self) -> None:
+        for first, watched, lacks in ((5, (5,), True), (4, (4, 5), True), (4, (5,), False)):
+            self.setUp()
+            self.run_break("boots")
+            span = {"first_segment": first, "end_segment": 6}
+            self.record.add("operator", "POST", f"{MATCH}/breaks", 1, 201, body=span)
+            for number in watched:
+                own = {"ads": ["boots"]} | ({"receipt": None} if number == 5 else {})
+                self.record.gets[number].body = served(
+                    number, own=own, overlay={"plain": True}, rounds=1, without=_PERSONAL
+                )
+            broken = {finding.rule for finding in overlays.judge(History(self.record.entries))}
+            self.assertEqual("bytes.plain_or_not" in broken, lacks, (first, watched))
 
     def test_only_a_viewer_of_the_cdn_may_get_the_plain_match_in_a_break(self) -> None:
         for has_used_cdn in (False, True):

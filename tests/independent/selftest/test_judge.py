@@ -72,14 +72,21 @@ class Planted(Planting):
         self.serves(5, served(5, overlay={"plain": True}, rounds=1), "bytes.plain_or_not")
         self.serves_aside(12_500, 5, served(5, overlay={"title": "Score"}))
         self.finds("bytes.descriptors_differ")
-        for upgraded, rules in (
-            (12_400, list[str]()),
-            (0, ["bytes.descriptors_differ"]),
-            (12_600, ["bytes.descriptors_differ"]),
+
+    def test_only_an_edge_of_0_5_0_may_word_a_retraction_otherwise(self) -> None:
+        def worded(text: str, **more: str) -> str:
+            return served(5, overlay={"events": [*FEED[:2], FEED[2] | {"text": text}], **more})
+
+        for upgraded, copy, differs in (
+            (12_400, worded("Correction"), False),
+            (0, worded("Correction"), True),
+            (12_600, worded("Correction"), True),
+            (12_400, worded("Goal disallowed", title="Score"), True),
         ):
-            self.record.entries.append(Spell("upgraded", self.record.gets[5].node, upgraded, upgraded))
-            self.serves_aside(12_500, 5, served(5, overlay={"title": "Score"}))
-            self.finds(*rules)
+            self.record.gets[5].body = worded("Goal disallowed")
+            self.record.entries.append(Spell("reworded", self.record.gets[5].node, upgraded, upgraded))
+            self.serves_aside(12_500, 5, copy)
+            self.finds(*["bytes.descriptors_differ"] * differs)
 
     def test_preferences(self) -> None:
         self.serves(5, served(5, version=0), "preferences.stale_segment")
