@@ -34,6 +34,16 @@ class named_events : public ::testing::Test, protected three_origins {
   segment_number segments = 0;
 };
 
+TEST_F(named_events, a_result_has_a_goal_that_lies_behind_an_event_from_a_fast_clock) {
+  shown();
+  const std::string_view against = R"("type":"goal","team":"away")";
+  EXPECT_EQ(post(0, line("desk", 1, against, wall_ms() + 4000 - start_ms)).status, 200);
+  EXPECT_EQ(post(0, line("opta", 1, goal, 30'000)).status, 200);
+  ASSERT_EQ(end(0).status, 200);
+  EXPECT_THAT(overlay::result_json(feed(0).match("final")->video().info()),
+              HasSubstr(R"("home":1,"away":0)"));
+}
+
 TEST_F(named_events, a_repeat_is_known_at_a_restarted_origin_after_its_batch_is_erased) {
   std::string lines = line("opta", 7, goal);
   for (int frame = 0; frame < 1100; ++frame) {

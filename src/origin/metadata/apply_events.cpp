@@ -53,6 +53,13 @@ event_applier event_applier::for_seal(const match_metadata& match, event_checkpo
   return job;
 }
 
+event_applier event_applier::for_result(const match_metadata& match, event_checkpoint from, millis end_ms) {
+  const std::uint64_t through = std::max(match.loaded_through(), from.feed_seq);
+  event_applier job(match, std::move(from), through);
+  job.latest_ms_ = end_ms;
+  return job;
+}
+
 event_applier::result event_applier::operator()() const {
   auto state =
       from_.snapshot.empty() ? overlay::match_tracker() : overlay::match_tracker::restore(from_.snapshot);
@@ -60,7 +67,9 @@ event_applier::result event_applier::operator()() const {
     return {};
   }
   for_each_event(to_apply_, from_.feed_seq + 1, feed_seq_, [&](std::uint64_t seq, const stored_event& event) {
-    state->apply({seq, event.time_ms(), event.canonical()});
+    if (event.time_ms() <= latest_ms_) {
+      state->apply({seq, event.time_ms(), event.canonical()});
+    }
   });
   result applied{.valid = true,
                  .feed_seq = feed_seq_,

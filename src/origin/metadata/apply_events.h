@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 #include <string>
 #include <vector>
 
@@ -34,6 +35,9 @@ class event_applier {
   event_applier(const match_metadata& match, event_checkpoint from, std::uint64_t feed_seq);
   /// Also fingerprints the pages of events that a seal of this prefix may erase.
   static event_applier for_seal(const match_metadata& match, event_checkpoint from, std::uint64_t feed_seq);
+  /// Applies every loaded event that is stamped at or before `end_ms`. One with a later stamp only delays
+  /// those behind it in segments, but nothing comes after a result. Its snapshot is no checkpoint.
+  static event_applier for_result(const match_metadata& match, event_checkpoint from, millis end_ms);
 
   result operator()() const;
 
@@ -42,6 +46,7 @@ class event_applier {
   std::uint64_t feed_seq_;
   std::uint64_t sealed_feed_seq_;
   std::vector<batch> to_apply_;
+  millis latest_ms_ = std::numeric_limits<millis>::max();
   std::uint64_t fingerprinted_ = 0;
   std::uint64_t fingerprint_through_ = 0;
   std::vector<batch> to_fingerprint_;

@@ -200,10 +200,11 @@ class ending final : public closing {
     head.mutable_info()->set_ended_ms(cluster_time_ms());
     head.mutable_info()->set_segment_count(head.next());
     // A goal in the last moments is in no segment, and still counts.
-    const std::uint64_t feed_seq = prefix_for(
-        match, std::max(cluster_time_ms(), head.previous().time_ms() + head.previous().duration_ms()));
+    const millis end_ms =
+        std::max(cluster_time_ms(), head.previous().time_ms() + head.previous().duration_ms());
     compute(context().video_worker,
-            event_applier(match, context().checkpoints.nearest(match, feed_seq), feed_seq),
+            event_applier::for_result(match, context().checkpoints.nearest(match, prefix_for(match, end_ms)),
+                                      end_ms),
             then([this, &match, head, ended, from = match.video_at()](const event_applier::result& applied) {
               video_head with_result = head;
               if (const auto whole = overlay::match_tracker::restore(applied.snapshot);
