@@ -11,6 +11,7 @@
 #include "edge/cdn/shared_route.h"
 #include "edge/delivery/delivery_core.h"
 #include "edge/delivery/viewer_census.h"
+#include "edge/load/kept_withdrawals.h"
 #include "edge/monitoring/access_log.h"
 #include "edge/routes/backup_routes.h"
 #include "edge/routes/match_lookup.h"
@@ -123,6 +124,7 @@ class node final : viewer_link {
                .shared_urls = context.settings.shared_urls,
                .cdn = context.settings.cdn,
                .cdn_secret = [&secrets = context.settings.secrets] { return secrets.cdn_secret; }}),
+        withdrawals_(context.loop, context.settings.data_dir / "withdrawals", edge_.renditions),
         playlists_(edge_),
         joins_(edge_, context.settings.sign_in.max_sessions, &playlists_.timelines()),
         sessions_(edge_),
@@ -299,6 +301,7 @@ class node final : viewer_link {
   render::match_compositor compositor_;
   delivery_core core_;
   const edge_context& edge_ = core_.context();
+  kept_withdrawals withdrawals_;
   playlist_handler playlists_;
   join_handler joins_;
   session_routes sessions_;

@@ -4,8 +4,10 @@
 #include <gtest/gtest-spi.h>
 
 #include <ranges>
+#include <thread>
 
 #include "congestion/simulated_link.h"
+#include "edge/load/kept_withdrawals.h"
 #include "edge/routes/playlist_handler.h"
 #include "edge/simulated_network.h"
 #include "manifest/hls.h"
@@ -142,11 +144,26 @@ TEST_F(lower_rendition, a_playlist_names_what_stands_in_with_its_init_and_only_g
   }
 }
 
-TEST_F(lower_rendition, known_issue_an_edge_that_restarts_should_list_what_it_did) {
+TEST_F(lower_rendition, an_edge_that_restarts_lists_what_it_did) {
+  const std::filesystem::path file = ::testing::TempDir() + fmt::format("withdrawals-{}", ::getpid());
+  io::loop loop;
+  std::optional<kept_withdrawals> kept(std::in_place, loop, file, cap);
   play(4, 300);
+  const std::string before = playlist(0);
+  ASSERT_THAT(before, HasSubstr("4.m4s?rendition=3"));
+  for (int tries = 0; tries < 6000 && !std::filesystem::exists(file); ++tries) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+
   rendition_cap restarted;
-  const track_id listed = restarted.track_for(match, match.next() - 1, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(listed, served), "");
+  kept.emplace(loop, file, restarted);
+  const auto stand_in = [&](segment_number number) { return restarted.track_for(match, number, 0); };
+  const auto listed = [&] { return manifest::media_playlist(manifest::list_segments(match, {0, stand_in})); };
+  EXPECT_EQ(listed(), before);
+  publish();
+  EXPECT_THAT(listed(), ::testing::AllOf(StartsWith(before), ::testing::EndsWith("\n5.m4s\n")));
+  kept.reset();
+  std::filesystem::remove(file);
 }
 
 TEST_F(lower_rendition, under_a_shared_url_a_full_edge_lists_what_any_other_would) {

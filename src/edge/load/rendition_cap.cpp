@@ -64,16 +64,34 @@ track_id rendition_cap::track_for(const feed::match& match, segment_number numbe
   if (match.newest_seal().tracks().empty()) {
     return wanted;
   }
-  history& past = histories_[match.info.id()];
-  if (number >= past.fixed_until) {
-    if (past.withdrawn_from.empty() || past.withdrawn_from.rbegin()->second != withdrawn_) {
-      past.withdrawn_from[past.fixed_until] = withdrawn_;
+  const match_id id = match.info.id();
+  // An earlier process may have named all that there is, and hinted at the next part.
+  segment_number& fixed_until =
+      fixed_until_.try_emplace(id, match.next() + (match.newest_seal().parts().empty() ? 0 : 1))
+          .first->second;
+  if (number >= fixed_until) {
+    if (withdrawn_at(id, fixed_until) != withdrawn_) {
+      histories_[id][fixed_until] = withdrawn_;
+      on_change_(histories_);
     }
-    past.fixed_until = number + 1;
+    fixed_until = number + 1;
   }
   const auto held = match.find_or_open(number);
-  return stand_in(held ? held->sealed : match.newest_seal(), wanted,
-                  std::prev(past.withdrawn_from.upper_bound(number))->second);
+  return stand_in(held ? held->sealed : match.newest_seal(), wanted, withdrawn_at(id, number));
+}
+
+std::size_t rendition_cap::withdrawn_at(match_id match, segment_number number) const {
+  const auto history = histories_.find(match);
+  if (history == histories_.end()) {
+    return 0;
+  }
+  const auto later = history->second.upper_bound(number);
+  return later == history->second.begin() ? 0 : std::prev(later)->second;
+}
+
+void rendition_cap::resume(withdrawals saved, std::function<void(const withdrawals&)> on_change) {
+  histories_ = std::move(saved);
+  on_change_ = std::move(on_change);
 }
 
 bool rendition_cap::is_withdrawn(const feed::match& match, track_id track) const {
@@ -102,6 +120,7 @@ void rendition_cap::requested(const feed::match& match, track_id wanted, track_i
 void rendition_cap::match_changed(const feed::match& match) {
   if (match.info.deleted()) {
     histories_.erase(match.info.id());
+    fixed_until_.erase(match.info.id());
   }
 }
 

@@ -8,6 +8,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
 #include <map>
 
 #include "edge/load/link_estimate.h"
@@ -21,6 +22,12 @@ track_id lowest_rendition(const feed::match& match, segment_number number, track
 
 class rendition_cap {
  public:
+  /// For each match that has had one, how many rungs are withdrawn from each of these numbers on.
+  using withdrawals = std::map<match_id, std::map<segment_number, std::size_t>>;
+
+  /// Goes on from what an earlier process listed. `on_change` hears of all that a later one will need.
+  void resume(withdrawals saved, std::function<void(const withdrawals&)> on_change);
+
   /// For viewers of `wanted`, in that segment, which may be the next to come.
   [[nodiscard]] track_id track_for(const feed::match& match, segment_number number, track_id wanted);
   /// For a player that cannot change init within a playlist, and is to be offered only what remains.
@@ -34,10 +41,6 @@ class rendition_cap {
   double observe(link_use link);
 
  private:
-  struct history {
-    std::map<segment_number, std::size_t> withdrawn_from;
-    segment_number fixed_until = 0;
-  };
   /// The sizes of a window's requests, summed, as their tracks' peak rates give them.
   struct demand {
     double served = 0;
@@ -47,10 +50,13 @@ class rendition_cap {
     double served_by_length = 0;  // each size times its length in ms
   };
 
+  [[nodiscard]] std::size_t withdrawn_at(match_id match, segment_number number) const;
   void withdraw(std::size_t rungs, double fill);
 
   std::size_t withdrawn_ = 0;
-  absl::flat_hash_map<match_id, history> histories_;
+  withdrawals histories_;
+  absl::flat_hash_map<match_id, segment_number> fixed_until_;
+  std::function<void(const withdrawals&)> on_change_ = [](const withdrawals&) {};
   demand demand_;
   int windows_since_change_ = 0;
   int windows_with_room_ = 0;
