@@ -39,7 +39,7 @@ class console final : public player::viewer_observer {
         farewell_(owner) {
     if (!options.output.empty()) {
       output_.exceptions(std::ios::failbit | std::ios::badbit);
-      output_.open(options.output, std::ios::binary);
+      output_.open(options.output, std::ios::binary | std::ios::app);  // emptied once there is video for it
     }
     viewer_.join(options.token, {options.language, options.stats, options.sponsor});
   }
@@ -75,6 +75,9 @@ class console final : public player::viewer_observer {
         read(response.origin, fmt::format("live.m3u8?movable=1&from={0}&since={0}", response.number));
     if (playlist.find("#EXT-X-KEY:") != std::string::npos) {
       throw std::runtime_error("this match is encrypted, so a saved copy would not play; leave out --output");
+    }
+    if (!std::exchange(has_saved_, true) && std::filesystem::is_regular_file(options_.output)) {
+      std::filesystem::resize_file(options_.output, 0);
     }
     constexpr std::string_view map_tag = "#EXT-X-MAP:URI=\"";
     if (const std::size_t tag_at = playlist.find(map_tag); tag_at != std::string::npos) {
@@ -172,6 +175,7 @@ class console final : public player::viewer_observer {
   player::viewer viewer_;
   util::timer farewell_;
   std::ofstream output_;
+  bool has_saved_ = false;
   std::string init_name_;
   std::string init_;  // the last one saved
   std::string failure_;
