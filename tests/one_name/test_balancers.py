@@ -112,8 +112,9 @@ class Balancers(unittest.TestCase):
 
     def test_the_balancer_of_up(self) -> None:
         rig = self.enterContext(PlayingRig("--sites=5"))
-        playlist = rig.enter("browser")["playlist"]
-        master = until(lambda: rig.request("GET", playlist, headers={"Accept-Encoding": "gzip"}), is_ok)
+        joined = rig.enter("browser")
+        until(lambda: rig.get(joined["urls"][0] + "/0.m4s?wait=1000"), is_ok)  # the match has begun
+        master = rig.request("GET", joined["playlist"], headers={"Accept-Encoding": "gzip"})
         self.assertEqual((master.headers["Content-Encoding"], master.body[:2]), ("gzip", b"\x1f\x8b"))
         self.survive_each_loss(rig, self.settled_player(rig))
 

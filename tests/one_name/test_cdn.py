@@ -18,6 +18,8 @@ from takeover.processes import kill
 from .nginx import start_nginx
 from .rig import MATCH, PlayingRig, is_ok, listed
 
+JOINS_FILL = 0.92  # the share of a link at which joins stop, where no site is to be lost
+
 
 def viewer_box(answer: Response) -> dict[str, Any]:
     found = re.search(rb"touchline.viewer\0(\{.*\})", answer.body[: int.from_bytes(answer.body[:4])])
@@ -45,83 +47,86 @@ class Overflow(unittest.TestCase):
     def segment(self, session: str, number: int, cdn: str = "1") -> Response:
         return until(lambda: self.rig.get(f"{session}/{number}.m4s?wait=3000&cdn={cdn}"), is_ok)
 
-    def take_the_room_left(self) -> list[str]:
-        """An edge revises its limit once a period, so stock players may still fit just after a crowd."""
-        sessions: list[str] = []
-
-        def newest_for_another() -> int:
-            sessions.append(self.rig.enter(f"stock-{len(sessions)}")["urls"][0])
-            name = listed(self.rig.get(sessions[-1] + "/live.m3u8"))[-1]
-            return self.rig.get(f"{sessions[-1]}/{name}").status
-
-        until(newest_for_another, lambda status: status == 307)
-        return sessions
-
-    def test_those_who_do_not_fit_get_plain_video_there_until_they_do(self) -> None:
-        self.start("overflow", 1)  # which carries about 25 viewers of stand-in segments
+    def crowd(self) -> tuple[list[str], list[Response]]:
+        """Their sessions and first answers. The link carries about half of them."""
         sessions, answers = [], []
         for index in range(80):
             sessions.append(self.rig.enter(f"member-{index}")["urls"][0])
             answers.append(self.segment(sessions[-1], self.newest(sessions[0])))
-        fitting = [each for each, got in zip(sessions, answers) if "Touchline-Video" not in got.headers]
-        self.assertIn(sessions[0], fitting)
-        self.assertNotIn(sessions[-1], fitting)
+        self.fitting = [each for each, got in zip(sessions, answers) if "Touchline-Video" not in got.headers]
+        self.most_fitting = 1_000_000 * 2 / 8 * JOINS_FILL / len(answers[0].body)
+        self.everyone = list(sessions)
+        return sessions, answers
+
+    def stock_player_that_overflows(self, name: str, shared: bool = False) -> tuple[Any, str, Response]:
+        """Its join's answer, the URL of the newest segment, and the redirect. An edge revises its limit once
+        a period, so others may still fit first. Viewers who stop asking free their room, so none does."""
+        played = -1
+        while True:
+            if (newest := self.newest(self.fitting[0])) != played:
+                played = newest
+                self.fitting = [
+                    each
+                    for each in self.fitting
+                    if "Touchline-Video" not in self.segment(each, newest).headers
+                ]
+            self.assertLessEqual(len(self.fitting), self.most_fitting)
+            joined = self.rig.enter(f"{name}-{len(self.everyone)}")
+            self.everyone.append(joined["urls"][0])
+            url = joined["playlist"].removesuffix("/master.m3u8") if shared else joined["urls"][0]
+            segment = f"{url}/{listed(self.rig.get(url + '/live.m3u8'))[-1]}"
+            answer = self.rig.get(segment)
+            if answer.status == 307:
+                return joined, segment, answer
+            self.assertEqual(answer.status, 200)
+            self.fitting.append(joined["urls"][0])
+
+    def test_those_who_do_not_fit_get_plain_video_there_until_they_do(self) -> None:
+        self.start("overflow", 1)
+        sessions, answers = self.crowd()
+        self.assertIn(sessions[0], self.fitting)
+        self.assertNotIn(sessions[-1], self.fitting)
         self.assertIn("receipt", viewer_box(answers[0]))
         self.assertNotIn("receipt", viewer_box(answers[-1]))
         self.check_signed_url(answers[-1].headers["Touchline-Video"])
-
-        sessions = self.take_the_room_left() + sessions
         self.check_revocation_during_a_held_request()
 
-        stock = self.rig.enter("television")["urls"][0]
+        joined, _, redirect = self.stock_player_that_overflows("television")
+        stock = joined["urls"][0]
         before = listed(self.rig.get(stock + "/live.m3u8"))
         self.assertEqual([name for name in before if "/" in name], [])
-        elsewhere = self.rig.get(f"{stock}/{before[-1]}").headers["Location"]
-        self.assertTrue(elsewhere.startswith(self.rig.spare_url))
-        self.assertIn(b'"plain":true', self.rig.get(elsewhere).body)
-        for each in sessions[:-2]:
+        self.assertTrue(redirect.headers["Location"].startswith(self.rig.spare_url))
+        self.assertIn(b'"plain":true', self.rig.get(redirect.headers["Location"]).body)
+        for each in set(self.everyone) - {*sessions[-2:], stock}:
             self.rig.request("DELETE", each)
-        until(lambda: self.rig.get(f"{stock}/{self.newest(stock) + 1}.m4s"), is_ok)
+        time.sleep(10)  # the stay of one who was sent to the CDN because the link was behind
+        self.assertIn("receipt", viewer_box(self.segment(sessions[-1], self.newest(sessions[-1]) + 1)))
+        # So few viewers bring back one in a period.
+        self.assertIn(200, [self.rig.get(f"{stock}/{self.newest(stock) + 1}.m4s").status for _ in range(2)])
         self.assertEqual(listed(self.rig.get(stock + "/live.m3u8"))[: len(before)], before)
-        # One who was sent to the CDN because the link was behind stays there for 10 s.
-        until(
-            lambda: viewer_box(self.segment(sessions[-1], self.newest(sessions[-1]) + 1)),
-            lambda box: "receipt" in box,
-            timeout_s=14,
-        )
 
     def test_under_a_shared_url_segments_are_redirected_until_the_cdn_fails_the_player(self) -> None:
         self.start("overflow", 1, balancer="")
-        crowd = []
-        for index in range(80):
-            crowd.append(self.rig.enter(f"member-{index}")["urls"][0])
-            self.segment(crowd[-1], self.newest(crowd[0]))
-        crowd += self.take_the_room_left()
-        shared = self.rig.enter("television")["playlist"].removesuffix("master.m3u8")
+        self.crowd()
+        _, segment, first = self.stock_player_that_overflows("television", shared=True)
+        shared, name = segment.rsplit("/", 1)
         self.assertFalse(shared.startswith(self.edge.url))
-
-        names = listed(self.rig.get(shared + "live.m3u8"))
-        coming = f"{shared}{int(Path(names[-1]).stem) + 1}.m4s"
-        first = self.rig.get(coming)
-        self.assertEqual(first.status, 307)
         self.assertIn(b'"plain":true', self.rig.get(first.headers["Location"]).body)
-        names += listed(self.rig.get(shared + "live.m3u8"))
-        self.assertEqual([name for name in names if "/" in name], [])
+        self.assertEqual([name for name in listed(self.rig.get(shared + "/live.m3u8")) if "/" in name], [])
 
-        for each in crowd:
+        for each in self.everyone[:-1]:
             self.rig.request("DELETE", each)
-        self.assertEqual(self.rig.get(coming).status, 200)
+        self.assertEqual(self.rig.get(segment).status, 200)
         # One who had come back only because there is room would stay.
-        self.assertEqual(self.rig.get(f"{shared}{int(Path(coming).stem) + 1}.m4s").status, 307)
+        self.assertEqual(self.rig.get(f"{shared}/{int(Path(name).stem) + 1}.m4s").status, 307)
 
     def check_revocation_during_a_held_request(self) -> None:
-        joined = self.rig.enter("pirate")
+        joined = self.stock_player_that_overflows("pirate")[0]
         playlist = joined["urls"][0] + "/live.m3u8"
         with closing(self.rig.connect(playlist)) as held:
             self.rig.feed.send_signal(signal.SIGSTOP)
             time.sleep(0.5)  # for an upload that is under way
             newest = listed(self.rig.get(playlist))[-1]
-            self.assertEqual(self.rig.get(f"{joined['urls'][0]}/{newest}").status, 307)
             self.rig.send(held, "GET", f"{joined['urls'][0]}/{int(Path(newest).stem) + 1}.m4s")
             revoke = f"{self.edge.url}{MATCH}/sessions/{joined['session']}"
             self.rig.request("DELETE", revoke, token=self.rig.cluster.operator_token)
