@@ -39,6 +39,6 @@ brought them back with one cue lost, but that trial ended in an error that was n
 On 59b23d5a, a request filter that gives each request for subtitles all of the session's URLs lost no cue and raised no error. It was played once with IMSC uploads and once with `ingest`, each time beside a Shaka without it, whose subtitles stopped.
 The manual now has that filter. It was not tried with a silent site, or with two lost.
 
-dash.js, Shaka with DASH and the module again showed every IMSC cue, in one play. Stock hls.js did not: in five plays it missed 1, 0, 2, 0 and 3 cues at the failover, and then showed the rest. We did not trace why.
+dash.js, Shaka with DASH and the module again showed every IMSC cue, in one play. Stock hls.js did not: in five plays it missed 1, 0, 2, 0 and 3 cues at the failover, and then showed the rest. [That is mended](bugs/hlsjs-missed-cues-at-a-change-of-site.md).
 
 In the first plays Shaka's picture stopped too, and we blamed the subtitles. But those plays were in a network namespace with only loopback. Shaka leaves no stream while `navigator.onLine` is false, and outside the namespace it played on.

@@ -71,10 +71,7 @@ export class BufferedSegments {
   replaceStale() {
     const version = this.preferences?.version ?? 0;
     const ahead = this.#replaceable();
-    const stale = ahead.filter(
-      ([, { metadata, taken }]) =>
-        !taken && !metadata.overlay.plain && (metadata.viewer.preferences?.version ?? version) < version,
-    );
+    const stale = ahead.filter(([number]) => this.#isStale(number));
     if (stale.length === 0) return;
     const startOffset = Math.min(...stale.map(([, { startS }]) => startS));
     for (const [number, { startS, taken }] of ahead) {
@@ -90,11 +87,29 @@ export class BufferedSegments {
     if (startOffset < Infinity) this.#empty(startOffset, "audio");
   }
 
+  /**
+   * Where that segment starts, if it has old preferences and the live playlist can no longer bring it again.
+   * @param {number} number
+   */
+  startIfStranded(number) {
+    return number <= this.#newestTooOld && this.#isStale(number)
+      ? this.#segments.get(number)?.startS
+      : undefined;
+  }
+
+  /** @param {number} number */
+  #isStale(number) {
+    const { metadata, taken } = this.#segments.get(number) ?? {};
+    const version = this.preferences?.version ?? 0;
+    return !taken && !metadata?.overlay.plain && (metadata?.viewer.preferences?.version ?? version) < version;
+  }
+
+  get #newestTooOld() {
+    return Math.max(this.#hls.latestLevelDetails?.startSN ?? Infinity, this.#session.newestTooOldToRefetch);
+  }
+
   #replaceable() {
-    const tooOld = Math.max(
-      this.#hls.latestLevelDetails?.startSN ?? Infinity,
-      this.#session.newestTooOldToRefetch,
-    );
+    const tooOld = this.#newestTooOld;
     const keptUntilS = this.#video.currentTime + KEPT_S + this.#session.refetchS;
     return [...this.#segments].filter(([number, { startS }]) => number > tooOld && startS > keptUntilS);
   }

@@ -36,6 +36,8 @@ const IN_FLIGHT = ["FRAG_LOADING", "PARSING", "PARSED"];
 const POLL_MS = 20;
 /** A browser may stall with this much in its buffer. */
 const UNPLAYED_S = 0.5;
+/** Of a segment, given up so that the next cannot begin between two looks. */
+const LAST_FRAMES_S = 0.1;
 /** A short buffer may hold up the next live segment for this many refetches, which leaves that a ninth of the line. */
 const REFETCHES_FIRST = 4;
 
@@ -322,7 +324,27 @@ export function play({ Hls, video, session, onSegment, onError, maxHeight = Infi
     const wanted = started ? buffered.preferences?.language : undefined;
     if (wanted && wanted !== language) followLanguage(wanted);
     language = wanted;
-    if (started) buffered.replaceStale();
+    if (!started) return;
+    buffered.replaceStale();
+    if (stranded === undefined) replaceFromArchive().catch(() => {}); // playing says why
+  };
+  /** @type {number | undefined} The next segment, while it is about to be fetched again as old video. */
+  let stranded;
+  const replaceFromArchive = async () => {
+    const next = (session.playing ?? NaN) + 1;
+    const startS = buffered.startIfStranded(next);
+    if (startS === undefined) return;
+    stranded = next;
+    try {
+      const { newest, segment_ms, rewind_s = 0 } = await session.timeline();
+      // The buffer is given up only if the archive will have the video for as long as that could.
+      if (((newest - next) * segment_ms) / 1000 + SETTINGS.maxBufferLength > rewind_s) return;
+      const isNext = () => started && session.playing === next - 1;
+      while (isNext() && video.currentTime < startS - LAST_FRAMES_S) await sleep(POLL_MS, stopped.signal);
+      if (isNext()) restartAt(next);
+    } finally {
+      stranded = undefined;
+    }
   };
   session.events.addEventListener("preferences", followPreferences, { signal: stopped.signal });
 
@@ -358,14 +380,19 @@ export function play({ Hls, video, session, onSegment, onError, maxHeight = Infi
     const own = ++seeks;
     const { first, newest } = await session.timeline();
     if (own !== seeks || stopped.signal.aborted) return;
+    restartAt(Math.max(pastGap ? segment : Math.min(segment, newest + 1 - SEGMENTS_BEHIND), first));
+  }
+  let starts = 0;
+  /** @param {number} segment */
+  function restartAt(segment) {
     const paused = video.paused && !video.ended;
     const commentary = hls.audioTracks[hls.audioTrack];
     if (commentary) hls.setAudioOption(commentary); // hls.js keeps only a choice that is made this way
     subtitles.keep();
     hls.stopLoad();
     started = false;
-    session.seek(Math.max(pastGap ? segment : Math.min(segment, newest + 1 - SEGMENTS_BEHIND), first));
-    hls.loadSource(`${BASE}master.m3u8?${own}`); // with another URL it empties its buffers
+    session.seek(segment);
+    hls.loadSource(`${BASE}master.m3u8?${++starts}`); // with another URL it empties its buffers
     if (paused && hasPlayed) video.pause();
     else video.play().catch(() => {});
   }

@@ -31,7 +31,8 @@ import { SEGMENT_MS, Timeouts } from "./timeouts.js";
  *   standby_after_ms?: number, cdn?: true, replay?: true}} Joined
  * @typedef {Joined & {receipts?: [number, string][], confirmed?: number[], sender?: string, attempt?: number}} Saved
  * @typedef {{segment: number, team?: 'home' | 'away'}} Goal
- * @typedef {{first: number, newest: number, segment_ms: number, ended: boolean, goals: Goal[]}} Timeline
+ * @typedef {{first: number, newest: number, segment_ms: number, rewind_s?: number, ended: boolean,
+ *   goals: Goal[]}} Timeline
  * @typedef {{url: string, site: string | null, node: string | null}} Server
  */
 
@@ -591,7 +592,9 @@ export class Session {
    * @param {AbortSignal} signal
    */
   async #readMaster(signal) {
-    const answer = insist(await this.#read("/master.m3u8?movable=1", signal));
+    // Old video may have tracks that the live encoder lacks.
+    const start = this.#start === undefined ? "" : `&start=${this.playing ?? this.#start}`;
+    const answer = insist(await this.#read(`/master.m3u8?movable=1${start}`, signal));
     const text = textOf(answer);
     this.#routes.learn(urlsIn(text));
     this.adaptation.ladder = ladderOf(text);

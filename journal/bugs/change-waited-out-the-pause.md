@@ -19,6 +19,7 @@ lease, and then minutes of them would be fetched again. Going by versions also f
 script. But such a segment can reach the buffer too late to be replaced there. So the session hands one over only if it is from over 4 s after the last change, or has only just come. The test is "what was
 fetched ahead of the player is fetched again after a change", in `tests/web/patience.test.js`.
 
-**What remains.** What is more than four and a half minutes behind live can no longer be fetched, and plays as it was buffered.
+**Behind the live playlist.** What is more than four and a half minutes behind live cannot be fetched again as live video. If the match's archive has it, and will for five minutes more, the module now plays its segment out and starts again from the next, as in a seek.
+That stops the picture for a moment, and gives up the last 0.1 s of that segment. The test is "takes a new sponsor from the archive, if it is behind the live playlist". Without an archive the video exists only in the buffer, and plays as it is.
 
 **Test.** "shows and bills a new sponsor within seconds, however long the pause was", in `tests/web/player_buffer.test.js`.

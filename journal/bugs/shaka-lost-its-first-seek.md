@@ -18,4 +18,4 @@ Shaka then buffers 10 s past its starting time, and no more.
 | Suggest another delay in a young match | Some moment still gives a start just after 0 s, and so can a rewind to the start. Not built. |
 | **The manual's code seeks in place if data arrives before any seek** | Chosen. None of 16 stalled, and two of them show the repeated seek. No segment's box came twice. |
 
-**Test.** `dash.test.js` runs the manual's code, but meets the race only by chance. An app without that code can still stall.
+**Test.** `stock_faults.test.js` forces the race: the manifest's clock says 8.1 s, and the video ignores seeks until it has moved. Shaka goes on with the manual's code, and stalls without it, which is an expected failure.

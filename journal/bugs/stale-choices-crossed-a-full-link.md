@@ -72,7 +72,7 @@ hls.js in WebKitGTK seemed to stop for good at a reset. Its log said why: with o
 | `TCP_USER_TIMEOUT` of 1 s | It ends slow downloads of right answers, and does not end one that keeps moving. |
 | Reset as soon as the change is known | Most downloads would have ended in time. |
 | Reset a client that is slow to read, too | ffmpeg reads a segment as it plays it, and does not ask again. Such a client is spared. |
-| Reset only clients that are known to survive it | The promise would not be the default. The price is that an unknown native player is reset in mid-body. |
+| Reset only clients that are known to survive it | The promise would not be the default. The price is that [an unknown native player](renamed-players-were-not-recognised.md) is reset in mid-body. |
 | Keep a lease for as long as a response is followed | Every viewer who had moved would hold a second one until its old connection was looked at. |
 | Confirm a change only once the old responses have arrived | The viewer sees the same picture, and hears of the change later. Another edge could not know when to confirm. |
 | Keep the bytes back until the socket can send them | A segment of 4 KB is all in flight at once, and a large one's sample sizes have left with its first bytes. |
@@ -82,6 +82,10 @@ That was ruled out by reasoning, and not run. The choices are in a segment's fir
 lease, and the link holds it up afterwards. From then on TCP can only deliver those same bytes, or reset the connection. So the player still gets old choices late, and
 the only gain would be a redraw later in that segment, for matches in parts. Ending the body early is no better than a reset, since the old bytes come first.
 Withdrawing one response needs a transport that can drop bytes that it has sent, such as QUIC's `RESET_STREAM`, which none of these players uses for HLS.
+
+**Nor does a player that asks again.** In DASH, ffmpeg now [asks again after a failed request](ffmpeg-lost-count-in-a-fault.md), so a reset before the first byte would cost it nothing if it arrived. But it arrives only over a link that is not the one at fault, and ffmpeg has no time-out of its own.
+
+**Bytes that have left the host** cannot be withdrawn by any server. For a segment to be safe, its delay on the way would have to be bounded, and neither a router's queue nor a frozen process gives a bound. Only the receiver can refuse it, as the player module does by its version.
 
 **Cost.** A download that is already slower than its video can be cut short if its viewer has just changed choices, or its edge has lost its replicas.
 

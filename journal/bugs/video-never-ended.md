@@ -23,7 +23,8 @@ straight after its last segment lands in those few milliseconds.
 Random delays of up to 60 ms before each append and each message to the worker then showed it in 22 of 762 matches. With
 the fix it showed in none of 1,051.
 
-**What remains.** Stock hls.js has the same race, which no playlist can prevent.
+**Stock hls.js** has the same race. Its reload is held for the next segment, so a match that was ended at once answered it at just the wrong moment. A page's held reload now hears of the end only when that segment was due.
+With each append delayed by 0.4 s, it never ended before, and does now (`tests/web/stock_faults.test.js`). A download that ends within milliseconds of that moment can still meet the race.
 
 **Test.** "ends, though the match ends while its last segment is entering the buffer", in `tests/web/player_buffer.test.js`.
 It failed 9 runs of 28 on two busy cores: it read the playlist's body through the browser's debugger, which can lose that of a request

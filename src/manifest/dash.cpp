@@ -281,7 +281,7 @@ class period_writer {
             attribute("codecs", options_.states_one_level ? with_highest_level(track.codecs(), renditions)
                                                           : track.codecs()),
             attribute("width", track.width()), attribute("height", track.height()), frame_rate_of(track));
-      end_representation(id, "", options_.follows_periods && options_.shares_inits ? "?rendition=any" : "");
+      end_representation(id, "", options_.follows_periods && options_.shares_inits ? "&rendition=any" : "");
     }
     text_ += "</AdaptationSet>\n";
   }
@@ -321,12 +321,14 @@ class period_writer {
     const listed_segment& own = *std::ranges::min_element(listed, {}, [](const listed_segment& each) {
       return std::tuple(each.gap, each.init_hash.empty(), each.substituted);
     });
-    write_template(
-        listed, own.media.timescale,
-        own.init_hash.empty()
-            ? ""
-            : fmt::format("{}init.mp4?v={}{}", folder_of(id), util::to_hex(own.init_hash), init_query),
-        fmt::format("{}$Number$.m4s{}", folder_of(id), options_.counts_segments ? "?counted=1" : query));
+    // A timeline cannot leave out a number, and Shaka and dash.js both stop at a 404.
+    const std::string media_query = options_.follows_periods ? fmt::format("?gap=empty{}", query) : "";
+    write_template(listed, own.media.timescale,
+                   own.init_hash.empty() ? ""
+                                         : fmt::format("{}init.mp4?v={}{}", folder_of(id),
+                                                       util::to_hex(own.init_hash), init_query),
+                   fmt::format("{}$Number$.m4s{}", folder_of(id),
+                               options_.counts_segments ? "?counted=1" : media_query));
     text_ += "</Representation>\n";
   }
 

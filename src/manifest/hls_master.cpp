@@ -91,11 +91,13 @@ void append_subtitles(std::string& text, const presentation& offered, const rout
     const bool autoselect = automatic.emplace(track.language(), characteristics, forced).second;
     text += fmt::format(
         "#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID=\"{}\",NAME=\"{}\",LANGUAGE=\"{}\",DEFAULT={},AUTOSELECT={}{}{}"
-        ",URI=\"{}\"\n",
+        ",URI=\"{}\",STABLE-RENDITION-ID=\"{}.{}\"\n",
         subtitles_group(offered, at), name_of(track, names), language_of(track), is_default ? "YES" : "NO",
         autoselect ? "YES" : "NO", forced ? ",FORCED=YES" : "",
         quoted_attribute("CHARACTERISTICS", characteristics),
-        at.url_of(fmt::format("subtitles/{}/live.m3u8", index)));
+        at.url_of(fmt::format("subtitles/{}/live.m3u8", index)),
+        // hls.js drops its cues when it changes site, and fetches them again only if the tracks differ.
+        subtitles_group(offered, at), index);
   }
 }
 

@@ -114,6 +114,12 @@ TEST_F(response_expiry, spares_a_native_player_half_a_body) {
   EXPECT_FALSE(answer_to({{"User-Agent", "Dalvik/2.1.0"}}, "wait=1000").finish_once_begun);
 }
 
+TEST_F(response_expiry, spares_a_native_player_that_an_app_has_renamed) {
+  EXPECT_TRUE(answer_to({{"User-Agent", "App/1"}, {"X-Playback-Session-Id", "7"}}).finish_once_begun);
+  EXPECT_FALSE(answer_to({{"User-Agent", "App/1"}, {"Accept", "*/*"}, {"Icy-MetaData", "1"}}).expires_ms);
+  EXPECT_TRUE(answer_to({{"User-Agent", "App/1"}, {"Accept", "*/*"}}).expires_ms);
+}
+
 /// They are spared because any reset can stop them for good.
 TEST_F(response_expiry, known_issue_never_comes_to_ffmpeg_vlc_or_a_player_that_asks_for_a_range) {
   for (const http::http_field field : {http::http_field{"User-Agent", "Lavf/59.27.100"},

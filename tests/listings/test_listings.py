@@ -5,8 +5,10 @@ import re
 import select
 import signal
 import subprocess
+import threading
 import time
 from contextlib import closing
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 from encoder.rig import until
@@ -52,16 +54,19 @@ class ChangingTracks(Case):
         self.assertAlmostEqual(sum(map(len, heard)) / 8000, length_s, delta=0.2)
 
 
-class Windows(Case):
-    def record(self, url: str, name: str) -> "tuple[subprocess.Popen[bytes], Path]":
+class Recording(Case):
+    def record(self, url: str, name: str, options: str = "") -> "tuple[subprocess.Popen[bytes], Path]":
         frames = self.rig.folder / name
-        words = f"ffmpeg -nostdin -v error -i {url} -c copy -copyts -flush_packets 1 -f framecrc {frames}"
+        output = f"-c copy -copyts -flush_packets 1 -f framecrc {frames}"
+        words = f"ffmpeg -nostdin -v error {options} -i {url} {output}"
         return start(self.rig, words.split()), frames
 
     def frames_in(self, frames: Path) -> list[int]:
         rows = re.findall(r"^0, +(\d+), +\d+, +(\d+),", frames.read_text() if frames.exists() else "", re.M)
         return [int(at) // int(length) for at, length in rows]
 
+
+class Windows(Recording):
     def test_each_player_starts_where_it_asks_and_goes_on_through_a_stall_to_the_end(self) -> None:
         self.start(rewind_s=300)
         self.encode(164)
@@ -71,7 +76,7 @@ class Windows(Case):
         first = listed_numbers(self.get(long).decode())[0]
         live = self.record(session + "/manifest.mpd", "live")
         until(lambda: 159 * 20 in self.frames_in(live[1]))
-        back = self.record(session + "/manifest.mpd?start=150", "back")
+        back = self.record(session + "/manifest.mpd?start=150", "back", "-user_agent SomeApp/1.0")
         until(lambda: 159 * 20 in self.frames_in(back[1]))
         time.sleep(7)  # longer than any other request for a segment is held
         self.publish(4)
@@ -140,6 +145,65 @@ class Windows(Case):
         self.publish(3)
         self.upload("POST", "/end")
         until(lambda: "replay" in self.rig.join(self.match.path, self.rig.cluster.edges[0]))
-        done = self.command(f"watch --match {self.match.name} --segments 2 --output {self.rig.folder}/a.mp4")
+        saved = self.rig.folder / "a.mp4"
+        saved.write_text("an earlier match")
+        done = self.command(f"watch --match {self.match.name} --segments 2 --output {saved}")
         self.assertNotEqual(done.returncode, 0)
         self.assertIn("encrypted", done.stderr)
+        self.assertEqual(saved.read_text(), "an earlier match")
+
+
+class KnownIssues(Recording):
+    def start_with_cdn(self, cut_short: set[int]) -> None:
+        """It has the encoder's files, and fails once in the middle of each of those numbers."""
+        case = self
+
+        class Cdn(BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                number = int(re.findall(r"(\d+)\.m4s", self.path)[0])
+                body = (case.rig.folder / f"own{number}.m4s").read_bytes()
+                self.send_response(200)
+                self.send_header("Content-Length", str(len(body)))
+                self.end_headers()
+                self.wfile.write(body[: len(body) // 2] if number in cut_short else body)
+                cut_short.discard(number)
+
+            def do_HEAD(self) -> None:
+                self.send_response(200)
+                self.end_headers()
+
+            def log_message(self, *_: object) -> None:
+                pass
+
+        cdn = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), Cdn))
+        threading.Thread(target=cdn.serve_forever, daemon=True).start()
+        self.addCleanup(cdn.shutdown)
+        self.start(f"--cdn=http://127.0.0.1:{cdn.server_port} --cdn-carries=overflow --link-mbit-s=1")
+
+    def test_known_issue_ffmpeg_has_all_of_a_segment_that_the_cdn_cuts_short(self) -> None:
+        cut_short = {3}
+        self.start_with_cdn(cut_short)
+        self.encode(5)
+        self.publish(5, padding=300_000)  # more than the link carries
+        until(lambda: "the CDN works" in (self.rig.folder / "cluster/logs/s0-m0.log").read_text())
+        url = self.join() + "/master.m3u8"
+        self.upload("POST", "/end")
+        player, frames = self.record(url, "frames")
+        player.wait(60)
+        if cut_short:
+            self.skipTest("this host was so slow that the CDN's URLs had expired")
+        self.assertIn(2 * 20, self.frames_in(frames))
+        with self.known_issue():
+            self.assertEqual(self.frames_in(frames), list(range(5 * 20)))
+
+    def test_known_issue_a_browsers_first_playlist_has_three_target_durations(self) -> None:
+        self.start()
+        self.encode(20)
+        newest = self.publish(20)
+        self.get(f"{self.join('first')}/{newest}.m4s")
+        page = {"User-Agent": "Mozilla/5.0", "Origin": "http://app.test"}
+        master = self.rig.request("GET", self.join() + "/master.m3u8", headers=page).body.decode()
+        playlist = self.get(re.findall(r"^http.*", master, re.M)[0]).decode()
+        target_s = int(re.findall(r"TARGETDURATION:(\d+)", playlist)[0])
+        with self.known_issue():
+            self.assertGreaterEqual(2 * len(listed_numbers(playlist)), 3 * target_s)

@@ -60,7 +60,8 @@ function keepRecord() {
   window.onViewerBox = (viewer) => log.shown.push({ ...viewer, time: video.currentTime });
 }
 
-export async function startPlayer(t, cluster, name, joined) {
+/** `edit` changes the app's code, and `prepare` gets the page before that runs. */
+export async function startPlayer(t, cluster, name, joined, { edit = (code) => code, prepare } = {}) {
   const { script, code } = PLAYERS[name];
   const page = await openBarePage(
     t,
@@ -68,10 +69,11 @@ export async function startPlayer(t, cluster, name, joined) {
   );
   await page.addScriptTag({ path: fileURLToPath(new URL(`../../node_modules/${script}`, import.meta.url)) });
   await page.evaluate(keepRecord);
+  await prepare?.(page);
   await page.evaluate(`(async (joined, video) => {
     const { readTag } = await import("/ui/metadata.js");
     const { followKeys } = await import("/ui/licences.js");
-    ${code}
+    ${edit(code)}
   })(${JSON.stringify(joined)}, document.querySelector("video"))`);
   const log = () => page.evaluate(() => window.log);
   const until = (condition, argument) =>

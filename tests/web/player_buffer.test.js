@@ -3,7 +3,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { changeElsewhere, played, plays, startPlaying } from "./playing.js";
+import { changeElsewhere, listsOnly, played, plays, startPlaying } from "./playing.js";
 import { createMatch, encode } from "./publisher.js";
 import { CHOICES, assertConsecutive, eventually, startPatientCluster } from "./support.js";
 
@@ -20,10 +20,10 @@ test("the player module", async (t) => {
     const id = await page.evaluate(() => window.session.id);
     return (await cluster.impressions(cluster.edges[1], `${match}/impressions/${id}`))?.runs;
   };
-  async function pausedMatch(t, name, segments) {
-    const match = await createMatch(cluster, name, video);
+  async function pausedMatch(t, name, segments, catalogue, prepare) {
+    const match = await createMatch(cluster, name, video, catalogue);
     await match.publish(2);
-    const page = await startPlaying(t, cluster, name);
+    const page = await startPlaying(t, cluster, name, CHOICES, prepare);
     await plays(page, 0);
     await page.evaluate(() => window.video.pause());
     await match.publish(segments);
@@ -156,6 +156,21 @@ test("the player module", async (t) => {
         [first, "kestrel"],
       ],
     );
+  });
+
+  await t.test("takes a new sponsor from the archive, if it is behind the live playlist", async (t) => {
+    const page = await pausedMatch(t, "stranded", 12, { rewind_s: 3600 }, listsOnly(14));
+    await page.match.publish(12);
+    await buffers(page, 25);
+    await page.evaluate((choices) => window.session.setPreferences(choices), {
+      ...CHOICES,
+      sponsor: "kestrel",
+    });
+    await page.evaluate(() => window.video.play());
+    await plays(page, 8);
+    const shown = await played(page);
+    assertConsecutive(shown.map(({ segment }) => segment));
+    assert.equal(shown.find(({ segment }) => segment === 7).sponsor, "kestrel");
   });
 
   await t.test(

@@ -4,7 +4,7 @@
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { test } from "node:test";
-import { changeElsewhere, played, plays, startPlaying } from "./playing.js";
+import { changeElsewhere, listsOnly, played, plays, startPlaying } from "./playing.js";
 import { callOrigin } from "./publisher.js";
 import { CHOICES, assertConsecutive, run, startPatientCluster } from "./support.js";
 
@@ -15,14 +15,6 @@ async function fallsBehind(page, seconds) {
     seconds,
   );
 }
-
-/** So that a viewer need not pause for minutes to be further behind than the playlist reaches. */
-const listsOnly = (seconds) => (page) =>
-  page.route("**/playlist.js", async (route) => {
-    const response = await route.fetch();
-    const body = (await response.text()).replace("MAX_LISTED_S = 270", `MAX_LISTED_S = ${seconds}`);
-    await route.fulfill({ response, body });
-  });
 
 test("the player module", async (t) => {
   const cluster = await startPatientCluster(t, 3, "--no-feed");
@@ -55,6 +47,26 @@ test("the player module", async (t) => {
     await plays(page, 5);
     assert.deepEqual(await page.evaluate(() => [...new Set(window.heard)]), ["es"]);
     assertConsecutive((await played(page)).map(({ segment }) => segment));
+  });
+
+  await t.test("joins while the sound is away, and has it in old video and once it is back", async (t) => {
+    const [loud, card] = ["loud", "card"].map((name) => join(cluster.dir, `${name}.mp4`));
+    await run("ffmpeg", "-v", "error", "-i", input, "-map", "0", "-t", "4", "-c", "copy", loud);
+    await run("ffmpeg", "-v", "error", "-i", input, "-an", "-t", "6", "-c", "copy", card);
+    const catalogue = { languages: ["en", "es"], stats: ["score"], sponsors: ["aurora"], rewind_s: 3600 };
+    assert.ok((await callOrigin(cluster, "operator", "PUT", "away", JSON.stringify(catalogue))).ok);
+    for (const each of [loud, card]) await cluster.command("ingest", "--match", "away", "--input", each);
+    const [stays, rewinds] = await Promise.all([0, 1].map(() => startPlaying(t, cluster, "away")));
+    for (const page of [stays, rewinds]) {
+      await plays(page, 0);
+      assert.deepEqual(await page.evaluate(() => window.heard), []);
+    }
+    const hears = (page) => page.waitForFunction(() => window.video.webkitAudioDecodedByteCount > 0);
+    await rewinds.evaluate(() => window.player.seek(0));
+    await hears(rewinds);
+    const ingest = cluster.start("ingest", "--match", "away", "--input", input);
+    t.after(() => ingest.kill());
+    await hears(stays);
   });
 
   await t.test("plays the commentary in the viewer's language, and follows a change", async (t) => {

@@ -34,3 +34,11 @@ export async function changeElsewhere(page, choices) {
   const body = JSON.stringify({ ...CHOICES, ...choices, sender: "another device", attempt: 1 });
   assert.ok((await fetch(`${urls[0]}/preferences`, { method: "PUT", body })).ok);
 }
+
+/** So that a viewer need not pause for minutes to be further behind than the playlist reaches. */
+export const listsOnly = (seconds) => (page) =>
+  page.route("**/playlist.js", async (route) => {
+    const response = await route.fetch();
+    const body = (await response.text()).replace("MAX_LISTED_S = 270", `MAX_LISTED_S = ${seconds}`);
+    await route.fulfill({ response, body });
+  });

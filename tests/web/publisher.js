@@ -8,11 +8,11 @@ import { eventually, run } from "./support.js";
 const CATALOGUE = { languages: ["en"], stats: ["score"], sponsors: ["aurora", "kestrel"], cost: 10 };
 
 /** H.264 segments of these lengths in seconds, as ffmpeg writes them. */
-export async function encode(cluster, name, lengths) {
+export async function encode(cluster, name, lengths, sound = "") {
   const folder = join(cluster.dir, name);
   mkdirSync(folder);
   const cuts = lengths.reduce((times, length) => [...times, times.at(-1) + length], [0]);
-  const options = `-v error -f lavfi -i testsrc=size=320x180:rate=10 -t ${cuts.at(-1)} -c:v libx264 -preset ultrafast
+  const options = `-v error -f lavfi -i testsrc=size=320x180:rate=10 ${sound} -t ${cuts.at(-1)} -c:v libx264 -preset ultrafast
     -pix_fmt yuv420p -g 1000 -force_key_frames ${cuts} -f hls -hls_time 1 -hls_segment_type fmp4 -hls_segment_filename`;
   await run("ffmpeg", ...options.split(/\s+/), join(folder, "%d.m4s"), join(folder, "live.m3u8"));
   const segments = lengths.map((_, number) => readFileSync(join(folder, `${number}.m4s`)));

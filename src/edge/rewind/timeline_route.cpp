@@ -23,6 +23,7 @@ void serve_timeline(long_timelines& timelines, const session_request& request) {
                               util::dump({{"first", oldest->newest_seal().number()},
                                           {"newest", newest(match)},
                                           {"segment_ms", manifest::usual_segment_ms(match)},
+                                          {"rewind_s", match.info.choices().rewind_s()},
                                           {"ended", match.info.ended_ms() != 0},
                                           {"goals", overlay::goal_marks_json(match.newest_seal())}}),
                               http::no_store);

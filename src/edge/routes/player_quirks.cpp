@@ -36,6 +36,15 @@ constexpr auto native_players = std::to_array<native_player>({
     {"Dalvik", of_a_device},
 });
 
+/// An app may give its player any name, but the engine under it still sends headers of its own.
+player_quirks of_unnamed(const http::request& request) {
+  // GStreamer asks for a radio's titles too, but says nothing of what it accepts.
+  if (!request.header("Icy-MetaData").empty() && request.header("Accept") == "*/*") {
+    return mpv;
+  }
+  return request.header("X-Playback-Session-Id").empty() ? player_quirks{} : of_a_device;
+}
+
 }  // namespace
 
 player_quirks quirks_of(const http::request& request) {
@@ -44,7 +53,7 @@ player_quirks quirks_of(const http::request& request) {
     return agent.find(product) != std::string_view::npos;
   };
   const auto* const known = std::ranges::find_if(native_players, names, &native_player::product);
-  player_quirks quirks = known != native_players.end() ? known->quirks : player_quirks{};
+  player_quirks quirks = known != native_players.end() ? known->quirks : of_unnamed(request);
   // Scripts ask for playlists and segments whole. A browser's own <video> asks for a range.
   const bool asks_for_range = !request.header("Range").empty();
   if (asks_for_range) {

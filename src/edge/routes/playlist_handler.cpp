@@ -63,6 +63,35 @@ segment_number first_listed_for_script(const feed::match& match, const session_c
              : 0;
 }
 
+/// An edge that is cut off may not know the viewer's latest language, and another probably does.
+bool left_to_another(const edge_context& edge, const session_request& request) {
+  if (!edge.outage.cut_off() || !manifest::depends_on_language(request.match) ||
+      request.http.parameter("hops")) {
+    return false;
+  }
+  if (request.http.parameter("movable") || !edge.urls.shared_url_of(request.http).empty()) {
+    refuse_not_current(request.reply);
+    return true;
+  }
+  const std::vector<node_id> route = edge.placement.route(request.session, edge.view.self());
+  const auto other = std::ranges::find_if(
+      route, [&edge](node_id each) { return each != edge.view.self() && edge.view.knows(each); });
+  if (other == route.end()) {
+    return false;
+  }
+  edge.urls.redirect(request.reply, request.session, *other, "master.m3u8",
+                     fmt::format("hops=1{}{}", request.http.query.empty() ? "" : "&", request.http.query));
+  return true;
+}
+
+/// hls.js never ends if it learns that a segment is the last while that is entering its buffer, as it would
+/// from a match that is ended at once. So a page hears of the end when the next segment would have come.
+millis early_end_ms(const feed::match& match, std::uint64_t awaited, millis now_ms) {
+  return awaited < match.next() || match.seals.empty()
+             ? 0
+             : match.seals.back()->arrived_local_ms + manifest::usual_segment_ms(match) - now_ms;
+}
+
 }  // namespace
 
 // A player reads its master only once, and only a seal says which tracks there are.
@@ -74,6 +103,9 @@ void playlist_handler::master(const session_request& request) {
   }
   const auto kept = std::make_shared<const kept_request>(request);
   const auto with_choice = [this, kept, start](combination choice) {
+    if (left_to_another(edge_, kept->get())) {
+      return;
+    }
     const feed::match& match = kept->get().match;
     const std::optional<segment_number> from = start_of(match, start);
     if (!from || match.newest_seal().tracks_size() + match.newest_seal().subtitles_size() == 0) {
@@ -175,9 +207,19 @@ void playlist_handler::live(const session_request& request, manifest::list_conte
   }
   const bool move_on = shared && should_move_on(edge_, request.session);
   const bool of_subtitles = content.of == manifest::list_content::type::subtitles;
+  const auto answer = [this, &match, listed, move_on, reply = request.reply] {
+    send(reply, match, listed, move_on);
+  };
+  const bool is_stock_page = player.in_page && !request.http.parameter("movable");
   hold_until(edge_, request, of_subtitles ? manifest::seal_completing_subtitles(match, *wanted) : *wanted,
              content.is_media() ? part : std::nullopt,
-             [this, &match, listed, move_on, reply = request.reply] { send(reply, match, listed, move_on); });
+             [this, &match, awaited = *wanted, is_stock_page, answer, reply = request.reply] {
+               const millis hold_ms = is_stock_page && match.info.ended_ms() != 0
+                                          ? early_end_ms(match, awaited, edge_.clock.now_ms())
+                                          : 0;
+               hold_ms > 0 ? edge_.feed_waiters.wait([reply] { return !reply.open(); }, hold_ms, answer)
+                           : answer();
+             });
 }
 
 void playlist_handler::init(const session_request& request) {

@@ -9,6 +9,7 @@
 #include "edge/routes/match_lookup.h"
 #include "edge/routes/subtitle_routes.h"
 #include "io/processor_time.h"
+#include "manifest/track_source.h"
 #include "media/subtitles/cues.h"
 #include "model/tracks.h"
 #include "overlay/descriptors.h"
@@ -47,6 +48,21 @@ std::optional<track_id> rendition_for(const session_request& request, std::uint6
   return track && std::cmp_less(*track, request.match.newest_seal().tracks_size())
              ? std::optional(static_cast<track_id>(*track))
              : std::nullopt;
+}
+
+/// With `gap=empty`, a gap is what DASH calls a missing content segment: a brand, and no media.
+bool answered_as_missing(const session_request& request, std::uint64_t number) {
+  using namespace std::string_view_literals;
+  const auto held = request.http.parameter("gap") == "empty" && number < request.match.next()
+                        ? request.match.find(static_cast<segment_number>(number))
+                        : nullptr;
+  if (!held || manifest::source_of(held->sealed, request.track, request.match.newest_seal()).of !=
+                   manifest::track_source::type::gap) {
+    return false;
+  }
+  request.reply.respond(
+      {.content_type = "video/mp4", .headers = http::no_store, .body = "\0\0\0\x14stypmiss\0\0\0\0miss"sv});
+  return true;
 }
 
 /// Whether the request is spared a round of its own at the replicas. Preferences are read from them anyway. A
@@ -205,8 +221,11 @@ void router::segment(session_request request, std::string_view name) {
       }
     }
     request.track = *served;
-    with_segment(edge_, request, *number,
-                 [this, number](const session_request& again) { throttle_.segment(again, *number); });
+    with_segment(edge_, request, *number, [this, number](const session_request& again) {
+      if (!answered_as_missing(again, *number)) {
+        throttle_.segment(again, *number);
+      }
+    });
   } else {
     refuse_once_confirmed(edge_, request.reply, 400,
                           "'rendition' is 'any', or the number of a track. Use the names in the playlist.",

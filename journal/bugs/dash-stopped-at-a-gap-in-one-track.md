@@ -1,0 +1,21 @@
+# dash.js and Shaka stopped for good at a gap in one track
+
+**Found by** a developer, a model, who saw that the manifest listed segments that got 404. That happens where nothing can stand in for a track, as when AC-3 sound is missing.
+
+**How it showed.** With four segments of sound refused, both players stood at the gap for the remaining 26 s of the play. dash.js reported nothing.
+
+**Cause.** A timeline's numbers are consecutive, so it cannot leave one out.
+
+**Fix.** The manifest's URLs have `gap=empty`, and a gap is then answered with what DASH calls a missing content segment: a `styp` box of the brand `miss`, and no media.
+Both players then jump the gap once the track is back, and report no error. ffmpeg's manifest is as it was, since it passes over a 404.
+
+| Also considered | Why not |
+|---|---|
+| A period for the gap | Its id would have to outlast the seals that an edge holds, and Shaka cannot play a match that has sound in only some periods. |
+| `FailoverContent` | Neither player's source knows it. |
+| List only the run after the gap | A viewer who is behind would lose what lies before it. |
+| Make silence in each codec | That leaves out pictures, and video that its encoder has encrypted. |
+
+**Cost.** The picture of the gap is not shown to a viewer of that track.
+
+**Test.** "dash.js and Shaka go on past sound that is missing", in `tests/web/stock_faults.test.js`.
