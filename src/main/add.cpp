@@ -56,6 +56,9 @@ int run(const add_options& options) {
     for (const std::string& drained : running.machines_in_state("draining")) {
       std::ranges::replace(added, drained, drained + " (once you undrain it)");
     }
+    for (const std::string& removed : running.machines_in_state("removed")) {
+      std::erase(added, removed);
+    }
     fmt::print("In service: {}\n{}", fmt::join(added, ", "),
                origins.empty()
                    ? ""

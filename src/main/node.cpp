@@ -11,6 +11,7 @@
 #include "cluster/link_policy.h"
 #include "cluster/node_context.h"
 #include "cluster/store_follower.h"
+#include "feed/subscriber/saved_feed.h"
 #include "main/command.h"
 #include "origin/etcd/etcd_member.h"
 #include "origin/node.h"
@@ -77,7 +78,10 @@ std::optional<cluster::store_id> run_in_store(cluster::node_settings settings) {
     loop.stop();
   };
   const bool is_origin = settings.role == cluster::process_role::origin;
-  cluster::map_view view(settings.self, settings.roster);
+  cluster::map_view view(
+      settings.self,
+      is_origin ? settings.roster
+                : feed::with_last_origins(settings.roster, settings.data_dir, settings.owner.cluster_id));
   const cluster::key_reloader keys(loop, settings, view);
   view.watch([&settings] { cluster::mark_keeper(settings.data_dir, settings.name, settings.self); });
   cluster::store_follower follower(view, settings.owner.store, change_store);

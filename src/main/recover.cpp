@@ -81,6 +81,10 @@ Example:
     fmt::print(
         "Revocations come back from any origin or edge that still has its disk. If none has, make them "
         "again.\n");
+    if (recoveries().at(options->how) == origin::recovery::empty) {
+      fmt::print(
+          "Once the origins are healthy, run 'touchline add' for any edge that their settings lack.\n");
+    }
     return 0;
   };
 }

@@ -201,6 +201,10 @@ class node {
 
   [[nodiscard]] std::vector<std::string> video_problems() const {
     std::vector<std::string> found = archive_.problems();
+    if (view_.map().epoch() != 0 && shipper_.hears_unknown_edge()) {
+      found.emplace_back(
+          "edges that the cluster map lacks are running, and serve nobody; run 'touchline add'");
+    }
     if (std::string lost = witness_.problem(); !lost.empty()) {
       found.push_back(std::move(lost));
     }

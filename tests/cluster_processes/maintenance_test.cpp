@@ -126,7 +126,12 @@ TEST(maintenance, a_site_is_added_and_another_removed_and_preferences_stay) {
   ASSERT_EQ(init.wait(), 0);
   const ctl::node_record added = ctl::read_cluster_file(cluster.dir()).node("lisbon-m0");
   const ctl::child_process process({.argv = added.argv, .log = cluster.log_file(added.name)});
+  const auto asks_for_add = [&] {
+    return cluster.operate("origin0", "/v1/status").body.find("run 'touchline add'") != std::string::npos;
+  };
+  EXPECT_TRUE(eventually(asks_for_add));
   ASSERT_EQ(operate(cluster, {"add"}), 0);
+  EXPECT_TRUE(eventually(std::not_fn(asks_for_add)));
   EXPECT_TRUE(eventually([&] { return map_entry(cluster, "lisbon-m0").at("shards") > 0; }));
 
   ASSERT_EQ(operate(cluster, {"remove", "s1"}), 0);

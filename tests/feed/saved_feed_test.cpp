@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/data_folder.h"
+#include "cluster/map_view.h"
 #include "feed/match_replica.h"
 #include "support/fake_world.h"
 #include "support/running_cluster.h"
@@ -66,6 +68,36 @@ TEST(saved_feed, keeps_a_matchs_end_and_sponsors_though_it_has_no_seals) {
   EXPECT_EQ(copy.find(1)->info.ended_ms(), 0) << "its playlist must not end before its last segments";
   EXPECT_EQ(copy.find(1)->as_ended().ended_ms(), 77);
   EXPECT_EQ(copy.entry(1).value_or(wire::match_entry()).info().ended_ms(), 77);
+}
+
+TEST(saved_feed, an_edge_that_changes_store_still_knows_the_origins_that_its_settings_lack) {
+  const testing::scratch_folder folder;
+  cluster::cluster_map map;
+  const auto add_origin = [&](const std::string& name) {
+    cluster::node_entry& node = *map.add_nodes();
+    node.set_name(name);
+    node.set_role(cluster::origin);
+  };
+  map.add_sites();
+  map.add_nodes()->set_name("edge");
+  add_origin("first");
+  const cluster::cluster_map roster = map;
+  const auto origins = [&] {
+    return cluster::map_view(0, with_last_origins(roster, folder.path(), ours.cluster_id)).origins();
+  };
+  add_origin("second");
+  map.mutable_nodes(1)->set_state(cluster::removed);
+  map.set_epoch(9);
+  wire::update state;
+  state.set_map(map.SerializeAsString());
+  cluster::open_data_folder(folder.path(), ours.cluster_id);
+  cluster::reassign_data_folder(folder.path(), ours);
+  EXPECT_EQ(origins(), std::vector<node_id>{1});
+  ASSERT_TRUE(save_feed(folder.path() / saved_feed_file, ours, state));
+
+  cluster::reassign_data_folder(folder.path(), {ours.cluster_id, 8});
+  EXPECT_EQ(origins(), (std::vector<node_id>{1, 2}));
+  EXPECT_EQ(with_last_origins(roster, folder.path(), ours.cluster_id).epoch(), 0);
 }
 
 TEST(saved_feed, a_disk_that_refuses_is_no_disaster) {

@@ -69,6 +69,9 @@ class feed_publisher::state final : public update_source {
 
   [[nodiscard]] std::string clock_problem() const { return clock_sync_.problem(); }
   [[nodiscard]] millis origin_round_trip_ms() const { return clock_sync_.longest_round_trip_ms(); }
+  [[nodiscard]] bool hears_unknown_edge() const {
+    return std::ranges::any_of(unknown_.last_seen().nodes(), [this](node_id id) { return !view_.knows(id); });
+  }
   gossip_inbox& reports() { return reports_; }
   void announce(cluster::topic about, std::string bytes) {
     broadcasts_.put(writer_.write(about, std::move(bytes)));
@@ -116,6 +119,9 @@ class feed_publisher::state final : public update_source {
  private:
   void receive(node_id from, const wire::packet& packet) {
     if (!view_.knows(from)) {
+      if (packet.has_up()) {
+        unknown_.heard(from);
+      }
       return;
     }
     if (packet.has_up()) {
@@ -295,6 +301,7 @@ class feed_publisher::state final : public update_source {
   map_differ maps_{view_.map()};
   last_seen_table heard_here_{clock_};
   last_seen_table heard_elsewhere_{clock_};
+  last_seen_table unknown_{clock_};
   gossip_writer writer_{clock_, view_.self()};
   gossip_outbox broadcasts_;
   gossip_inbox reports_{clock_};
@@ -334,6 +341,10 @@ void feed_publisher::report_to_origins(cluster::topic about, std::string bytes) 
 
 std::optional<millis> feed_publisher::last_heard_ms(node_id edge) const {
   return state_->last_heard_ms(edge);
+}
+
+bool feed_publisher::hears_unknown_edge() const {
+  return state_->hears_unknown_edge();
 }
 
 std::string feed_publisher::clock_problem() const {

@@ -26,6 +26,8 @@ class feed_publisher : public cluster::broadcaster {
 
   /// When this edge was last heard of, by the monotonic clock. Nothing if it has not been since the start.
   [[nodiscard]] std::optional<millis> last_heard_ms(node_id edge) const;
+  /// An edge that the map lacks has just called.
+  [[nodiscard]] bool hears_unknown_edge() const;
   /// What is wrong with this origin's clock, and the mend. Empty if nothing is.
   [[nodiscard]] std::string clock_problem() const;
   /// As measured, to the farthest other origin.

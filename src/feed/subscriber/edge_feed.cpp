@@ -62,7 +62,7 @@ class persistent_subscriber final : public feed_subscriber {
   }
 
   cluster::node_context node_;
-  std::filesystem::path file_ = node_.settings.data_dir / "feed.state";
+  std::filesystem::path file_ = node_.settings.data_dir / saved_feed_file;
   state_version saved_;
   bool saving_ = false;
   util::timer saves_{node_.loop};

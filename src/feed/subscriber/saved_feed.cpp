@@ -1,7 +1,12 @@
 #include "feed/subscriber/saved_feed.h"
 
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
 #include <system_error>
 
+#include "cluster/data_folder.h"
+#include "cluster/map_check.h"
 #include "util/bytes.h"
 #include "util/files.h"
 #include "util/log.h"
@@ -25,6 +30,21 @@ prometheus::Counter& errors() {
 void report_error(std::string_view event, std::string_view cause) {
   log::warn(event, {{"cause", cause}});
   errors().Increment();
+}
+
+/// Empty if there is none.
+cluster::cluster_map last_map_set_aside(const std::filesystem::path& folder, const std::string& cluster_id) {
+  const std::vector<std::filesystem::path> places = cluster::places_of(folder, cluster_id);
+  const std::filesystem::path last = std::ranges::max(places, {}, [](const std::filesystem::path& place) {
+    std::error_code absent;
+    return std::filesystem::last_write_time(place / saved_feed_file, absent);
+  });
+  cluster::cluster_map map;
+  if (cluster::data_owner owner{cluster_id};
+      last != folder && absl::SimpleHexAtoi(last.extension().string().substr(1), &owner.store)) {
+    map.ParseFromString(load_feed(last / saved_feed_file, owner).value_or(wire::update()).map());
+  }
+  return map;
 }
 
 }  // namespace
@@ -57,6 +77,26 @@ bool save_feed(const std::filesystem::path& file, const cluster::data_owner& own
     report_error("the map could not be saved", failure.what());
     return false;
   }
+}
+
+cluster::cluster_map with_last_origins(cluster::cluster_map roster, const std::filesystem::path& folder,
+                                       const std::string& cluster_id) {
+  cluster::cluster_map last = last_map_set_aside(folder, cluster_id);
+  cluster::readdress(last, roster);
+  for (int site = roster.sites_size(); site < last.sites_size(); ++site) {
+    *roster.add_sites() = last.sites(site);
+  }
+  for (int id = 0; id < last.nodes_size(); ++id) {
+    cluster::node_entry& node = *last.mutable_nodes(id);
+    node.clear_unstarted();
+    if (id == roster.nodes_size()) {
+      *roster.add_nodes() = node;  // edges too, since a node's id is its place
+    } else if (node.role() == cluster::origin && node.name() == roster.nodes(id).name()) {
+      node.set_state(roster.nodes(id).state());  // the new store may have it, though the last had removed it
+      *roster.mutable_nodes(id) = node;
+    }
+  }
+  return roster;
 }
 
 }  // namespace touchline::feed
