@@ -400,9 +400,12 @@ TEST_F(etcd_recovery_of_five, three_empty_members_that_are_all_asked_follow_the_
     ASSERT_TRUE(eventually(
         [&] { return http::fetch(peer_url, {.target = "/members"}, etcd_client()).status == 200; }));
   }
-  for (const char* member : {"etcd4", "etcd3", "etcd2"}) {
+  const std::array empty{"etcd2", "etcd3", "etcd4"};
+  std::ranges::for_each(empty, [&](const char* member) { cluster.signal(member, SIGSTOP); });
+  for (const char* member : empty) {
     ASSERT_EQ(run_program({"recover", "follow-survivor", disk(member)}).status, 0);
   }
+  std::ranges::for_each(empty, [&](const char* member) { cluster.signal(member, SIGCONT); });
   await_members({"etcd0", "etcd1", "etcd2", "etcd3", "etcd4"});
   EXPECT_EQ(put(1, "rival"), 409);
 }
