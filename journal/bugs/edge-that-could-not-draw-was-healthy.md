@@ -26,6 +26,6 @@ every join got "No site has room". Release 0.5.0 took those joins. They now get 
 - Counting only the impaired would fail every edge's health check for the second or so before it heard of the others. So a machine counts as sound only once it has passed its trial.
 
 **What remains.** A stock player stays at that edge with black bands, since it forgets redirects.
-A host that lacks only some fonts passes the check.
+[A host that lacks only some fonts](edge-without-a-font-drew-other-pixels.md) now fails too.
 
 **Test.** `tests/placement/impaired_test.cpp`, and `pixels.an_edge_that_cannot_draw_says_so_sends_plain_video_and_passes_its_viewers_on`. We tried missing fonts once, with an empty Fontconfig file, and that edge was unhealthy too.

@@ -1,8 +1,9 @@
 // Whether this machine can draw. The painter is a module with many libraries and fonts, any of which a host
 // may lack. So a band is drawn as soon as a match needs the painter, which also saves the first segment the
-// wait for loading it, and again for as long as that fails.
+// wait for loading it, and again when a match takes another font, and for as long as that fails.
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 
@@ -27,8 +28,10 @@ class painter_check {
   void try_again();
 
  private:
+  [[nodiscard]] std::set<std::string> fonts_needed() const;
+
   executor run_;
-  std::set<match_id> open_matches_;
+  std::map<match_id, std::string> open_matches_;  // with the font of each one's theme
   std::string failure_;
   bool tried_ = false;
   bool trying_ = false;
