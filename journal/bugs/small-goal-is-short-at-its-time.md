@@ -1,9 +1,23 @@
-# A small goal that is due within a few turns is short at its time
+# A small goal that was due within a few turns was short at its time
 
 **Found by** the model that tested the new ad decisions. With 100 viewers and turns of 30 s, a goal of 1,500 by 90 s had 1,429 then, and 1,474 a minute later. 0.6.0 had 1,356 and 1,455.
 
-**Cause.** It is not fully traced. Prompt receipts are counted while they are also taken to be on their way, so each stage asks for too little, and [the last approach](goal-was-never-met.md) has time for few stages. After `goals_by_s`, what is lacking is again spread over a turn and a half.
+**Cause.** Prompt receipts are counted while they are also taken to be on their way, so each stage asks for too little. The last shares are so small that chance decides how many viewers draw them, and [the last approach](goal-was-never-met.md) left time for few more tries.
 
-**Fix.** None: this is open. One attempt took what had been earned beyond the learned yield away from what is on its way. The worst of 20 seeded matches still had only 1,495, and the worst of 1,000 others missed its goal by 7.3%, where 2% is allowed. It was undone.
+**Fix.** In the last approach, pacing aims 0.8% above the goal, and cuts a turn short if its share would need over a quarter of the time that is left. The table is for 1,000 seeded matches of that story, in which 1,530 is allowed.
 
-**Test.** `packages.known_issue_a_small_goal_that_is_due_within_three_turns_is_short_at_its_time`.
+| Aim | Part of the time left | Short at 90 s | The least then | The most in the end |
+|---|---|---|---|---|
+| 0.3%, as before | A half | 169 | 1,473 | 1,526 |
+| 0.3% | A quarter | 141 | 1,490 | 1,528 |
+| 0.8% | A half | 14 | 1,486 | 1,530 |
+| **0.8%** | **A quarter** | 5 | 1,495 | 1,528 |
+| 0.8% | An eighth | 5 | 1,489 | 1,529 |
+| 0.9% | A quarter | 1 | 1,499 | 1,531 |
+| 1% | A quarter | 2 | 1,498 | 1,532 |
+
+So about one such goal in 200 is still a few short at its time. No aim was both never short and never over 2%, since each viewer's turn is drawn by itself.
+
+An earlier attempt took what had been earned beyond the learned yield away from what is on its way. The worst of 1,000 other matches then missed its goal by 7.3%, and it was undone.
+
+**Test.** `packages.a_small_goal_that_is_due_within_three_turns_is_met_at_its_time`.

@@ -18,6 +18,7 @@
 #include "origin/ingest/routes/routes.h"
 #include "origin/keys/key_supplier.h"
 #include "origin/lost_matches.h"
+#include "origin/replay_goals.h"
 #include "origin/restart_routes.h"
 #include "origin/stored_key_state.h"
 #include "origin/totals_finalizer.h"
@@ -87,6 +88,7 @@ class node {
                  [this](node_id edge) { return shipper_.last_heard_ms(edge).has_value(); }),
         lost_(context.loop, context.time, publishing_.feed(), [this] { return ledger_->highest_match(); }),
         finalizer_(context.loop, context.time, publishing_.feed(), publishing_.requests(), *ledger_),
+        goals_(context.loop, publishing_.feed(), publishing_.requests(), ledger_->impressions()),
         floor_(context.loop, context.time, etcd_, publishing_.feed(), *ledger_),
         loads_(context.loop, context.view, shipper_),
         status_(context.loop, context.time, context.view, shipper_, status_facts(context.settings.secrets)),
@@ -268,6 +270,7 @@ class node {
   origin_witness witness_;
   lost_matches lost_;
   totals_finalizer finalizer_;
+  replay_goals goals_;
   totals_floor floor_;
   placement::load_aggregator loads_;
   admin::origin_status status_;

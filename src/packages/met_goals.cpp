@@ -1,5 +1,6 @@
 #include "packages/met_goals.h"
 
+#include <algorithm>
 #include <set>
 
 namespace touchline::packages {
@@ -28,6 +29,29 @@ bool note_met_goals(model::catalogue& choices, const steered_rotation& state, co
     added.set_first_segment(number);
   }
   return reopened || !newly_met.empty();
+}
+
+segment_number joined_replay(const model::catalogue& choices) {
+  return after_the_end -
+         std::ranges::count(choices.met_goals(), least_after_the_end, &model::met_goal::first_segment);
+}
+
+bool note_goals_met_in_replay(model::catalogue& choices, std::span<const std::uint64_t> counted) {
+  const segment_number before = joined_replay(choices);
+  for (const model::sponsor& record : choices.sponsor_records()) {
+    for (const model::package_entry& entry : record.package().entries()) {
+      const session_claims next{.joined = joined_replay(choices)};
+      if (entry.goal() != 0 && entry.sponsor() < counted.size() && counted[entry.sponsor()] >= entry.goal() &&
+          met_before_join(choices, record.index(), entry.sponsor(), next) == 0) {
+        model::met_goal& added = *choices.add_met_goals();
+        added.set_package(record.index());
+        added.set_sponsor(entry.sponsor());
+        added.set_first_segment(least_after_the_end);
+        added.set_end_segment(next.joined);
+      }
+    }
+  }
+  return joined_replay(choices) != before;
 }
 
 segment_number met_before_join(const model::catalogue& choices, std::uint32_t package, std::uint32_t sponsor,

@@ -16,7 +16,9 @@ constexpr double fading = 0.95;
 /// yield.
 constexpr double least_evidence = 200;
 /// What is on its way is only an estimate, and a goal that was approached from below would never be reached.
-constexpr double aim = 1.003;
+constexpr double usual_aim = 1.003;
+/// The last few turns fall to few viewers, by chance, and near its time a goal cannot wait for better luck.
+constexpr double aim_when_due = 1.008;
 
 }  // namespace
 
@@ -48,12 +50,14 @@ void note_segment(pacing& state, std::uint32_t sponsor, double offer, millis now
   }
 }
 
-double share_to_finish(const pacing& state, std::uint64_t goal, double segments, std::uint64_t viewers) {
+double share_to_finish(const pacing& state, std::uint64_t goal, double segments, std::uint64_t viewers,
+                       bool is_due) {
   const double uncovered = std::reduce(state.offers().begin(), state.offers().end(), 0.0);
   // Prompt receipts make the yield look higher than it is, so only what is certain takes it past 1.
   const double yield = std::min((state.earned() + 1) / (state.offered() + 1),
                                 std::max(state.earned() / (state.offered() + uncovered + 1), 1.0));
   const double on_the_way = yield * uncovered;
+  const double aim = is_due ? aim_when_due : usual_aim;
   const double left = (aim * static_cast<double>(goal)) - static_cast<double>(state.counted()) - on_the_way;
   return left <= 0 || state.counted() >= goal
              ? 0

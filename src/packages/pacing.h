@@ -16,7 +16,9 @@ void note_segment(pacing& state, std::uint32_t sponsor, double offer, millis now
                   const delivery_so_far& delivery);
 
 /// The share that would reach the goal in so many segments. It is over 1 if the audience is too small for
-/// that, and 0 once the totals have reached it, or while more than enough is on its way.
-double share_to_finish(const pacing& state, std::uint64_t goal, double segments, std::uint64_t viewers);
+/// that, and 0 once the totals have reached it, or while more than enough is on its way. `is_due` says that
+/// its time is near, and has not passed.
+double share_to_finish(const pacing& state, std::uint64_t goal, double segments, std::uint64_t viewers,
+                       bool is_due);
 
 }  // namespace touchline::packages

@@ -6,7 +6,6 @@
 #include <cmath>
 #include <functional>
 
-#include "packages/met_goals.h"
 #include "util/bytes.h"
 
 namespace touchline::packages {
@@ -139,7 +138,7 @@ class session_turns {
 
 /// One who can rewind can see all of the turn in which it joined.
 segment_number counted_from(const model::rotation& rotation, const session_claims& session) {
-  if (session.joined == after_the_end) {
+  if (session.joined >= least_after_the_end) {
     return session.first_receipt;
   }
   const segment_number joined = std::max(session.joined, session.first_receipt);

@@ -8,14 +8,12 @@
 #include "model/match.pb.h"
 #include "model/types.h"
 #include "packages/last_turn.h"
+#include "packages/met_goals.h"
 
 namespace touchline::packages {
 
 /// The odds of an entry that is to have every turn.
 constexpr std::uint32_t whole_share = 1'000'000;
-
-/// The `joined` of a session that watches a replay. Its caps count from the start.
-constexpr segment_number after_the_end = ~segment_number{0};
 
 /// Its odds are a share of the turns, and not a weight.
 inline bool takes_share(const model::package_entry& entry) {

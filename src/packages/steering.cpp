@@ -192,7 +192,7 @@ class planner {
 
   double share_to_finish_in(const model::package_entry& entry, double segments) {
     return share_to_finish((*state_.mutable_goals())[entry.sponsor()], entry.goal(), segments,
-                           audience_of(entry));
+                           audience_of(entry), is_last_approach());
   }
 
   void note_offers(const model::rotation_stage& stage) {
@@ -219,16 +219,18 @@ class planner {
     return static_cast<double>((terms_.goals_by_s() * millis{1000}) - segment_.played_ms);
   }
 
+  [[nodiscard]] bool is_last_approach() const {
+    return ms_until_goals_are_due() > 0 && ms_until_goals_are_due() < last_approach_ms;
+  }
+
   /// In the last approach there may be no later turn to make up for this one.
   bool would_miss_a_goal(const model::rotation_stage& stage) {
     const double ms_left = ms_until_goals_are_due();
-    return ms_left > 0 && ms_left < last_approach_ms &&
-           std::ranges::any_of(
-               terms_.entries(),
-               [&](const model::package_entry& entry) {
-                 return entry.goal() != 0 &&
-                        share_in(stage, entry) < share_to_finish_in(entry, ms_left / 2 / stage.segment_ms());
-               });
+    return is_last_approach() &&
+           std::ranges::any_of(terms_.entries(), [&](const model::package_entry& entry) {
+             return entry.goal() != 0 &&
+                    share_in(stage, entry) < share_to_finish_in(entry, ms_left / 4 / stage.segment_ms());
+           });
   }
 
   [[nodiscard]] model::rotation_stage turns_of(std::uint32_t seconds) const {

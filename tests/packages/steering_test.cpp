@@ -53,6 +53,11 @@ class sold_match {
     return viewers.back();
   }
 
+  session_claims join_replay(std::uint64_t total_of_zest) {
+    note_goals_met_in_replay(choices_, std::array{total_of_zest});
+    return {.session = {.random = random_()}, .joined = joined_replay(choices_)};
+  }
+
   void play(int segments, const std::vector<std::string>& news = {}) {
     for (; segments > 0; --segments) {
       seal(news);
@@ -377,8 +382,9 @@ TEST(packages, a_goal_is_reached_by_its_time_and_hardly_passed) {
   }
 }
 
-TEST(packages, known_issue_a_small_goal_that_is_due_within_three_turns_is_short_at_its_time) {
-  double least = 1500;
+TEST(packages, a_small_goal_that_is_due_within_three_turns_is_met_at_its_time) {
+  double least = 2000;
+  double most = 0;
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
     sold_match match(R"({"goals_by_s":90,"sponsors":[{"sponsor":"zest","goal":1500},{"sponsor":"house"}]})",
                      seed);
@@ -386,8 +392,11 @@ TEST(packages, known_issue_a_small_goal_that_is_due_within_three_turns_is_short_
     match.join(100);
     match.play(40);
     least = std::min(least, match.total(zest));
+    match.play(40);
+    most = std::max(most, match.total(zest));
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(least, 1500), "");
+  EXPECT_GE(least, 1500);
+  EXPECT_LE(most, 1530);
 }
 
 TEST(packages, a_met_goal_gets_nothing_from_later_sessions_that_go_back) {
@@ -419,15 +428,20 @@ TEST(packages, known_issue_an_open_segment_that_runs_long_passes_a_cap) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(match.time_of(match.viewers[0], zest), 10'000), "11000");
 }
 
-TEST(packages, known_issue_a_goal_that_only_the_replay_meets_keeps_its_turns) {
+TEST(packages, a_goal_that_only_the_replay_meets_gets_nothing_from_later_sessions) {
   sold_match match(R"({"rotate_s":4,"sponsors":[{"sponsor":"zest","goal":300},{"sponsor":"house"}]})");
   match.join();
   match.play(100);
-  double total = match.total(zest);
-  for (std::uint64_t random = 0; random < 10; ++random) {
-    total += match.on_going_back({.session = {.random = random}, .joined = after_the_end}, zest);
+  auto total = static_cast<std::uint64_t>(match.total(zest));
+  const session_claims first = match.join_replay(total);
+  const int shown_to_first = match.on_going_back(first, zest);
+  for (int joins = 0; joins < 10; ++joins) {
+    total += match.on_going_back(match.join_replay(total), zest);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(total, 400), "");
+  EXPECT_GE(total, 300);
+  EXPECT_LE(total, 400);
+  EXPECT_EQ(match.on_going_back(match.join_replay(total), house), 100);
+  EXPECT_EQ(match.on_going_back(first, zest), shown_to_first) << "what a session is shown never changes";
 }
 
 /// At one moment 80 viewers join in Britain, and `surge` elsewhere.

@@ -13,7 +13,7 @@
 #include "model/replay.h"
 #include "model/session_text.h"
 #include "overlay/input/catalogue.h"
-#include "packages/rotation.h"
+#include "packages/met_goals.h"
 #include "util/bytes.h"
 #include "util/json.h"
 #include "util/match_counter.h"
@@ -198,7 +198,8 @@ void join_handler::conclude(pending_join join, const sessions::admission_result&
     join.claims.first_receipt = result.first_receipt;
     join.claims.claimed = result.claimed;
     if (model::has_archive(match->info)) {
-      join.claims.joined = model::is_replay(match->info) ? packages::after_the_end : newest(*match);
+      join.claims.joined =
+          model::is_replay(match->info) ? packages::joined_replay(match->info.choices()) : newest(*match);
     }
     if (model::is_replay(match->info) && !match->seals.empty()) {
       timelines_->read(*match, {.to_the_edge = true}, [this, join, match](const feed::match* oldest) {
