@@ -25,6 +25,7 @@ def judge(history: History) -> Iterator[Finding]:
         plays: _Plays = {}
         for ((actor, _), deliveries), (frames, errors) in zip(streams.items(), decoded):
             yield from _judge_stream(history.viewers[actor], deliveries, frames, errors, plays)
+            yield from judge_lead_ins(history, deliveries)
         yield from _judge_subjects(match, plays)
         yield from _judge_timeline(history, match)
 
@@ -88,6 +89,22 @@ def _judge_stream(
             yield Finding(
                 "pictures.sponsor", f"{delivery.exchange} shows {own[0].corner.hex()}, not {colour.hex()}"
             )
+
+
+def judge_lead_ins(history: History, deliveries: list[Delivery]) -> Iterator[Finding]:
+    """An edge that has just sent the ad's part before knows that the player needs none."""
+    for before, part in zip(deliveries, deliveries[1:]):
+        earlier, later = before.exchange, part.exchange
+        if (
+            before.ads
+            and part.ads
+            and part.part
+            and (before.number, before.part, earlier.node) == (part.number, part.part - 1, later.node)
+            and earlier.ended <= later.began
+            and history.is_calm(earlier.began, later.ended)
+            and media.lead_in(part.segment.base)
+        ):
+            yield Finding("pictures.needless_lead_in", f"{later} follows {earlier}")
 
 
 def _judge_subjects(match: Match, plays: _Plays) -> Iterator[Finding]:

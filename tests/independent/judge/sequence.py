@@ -51,7 +51,10 @@ def _judge_match_status(match: Match, route: str, request: Exchange) -> Iterator
 
 def _is_proxys_error(history: History, viewer: Viewer, exchange: Exchange) -> bool:
     """It stands for an edge's silence, so some edge must have a fault."""
-    if history.is_calm(exchange.began, exchange.ended):
+    faults = history.during("fault", exchange.began, exchange.ended)
+    if not any(spell.edges for spell in faults) and not history.during(
+        "outage", exchange.began, exchange.ended
+    ):
         return False
     joined = viewer.join.json()
     has_balancer = not joined.get("playlist", "").startswith(tuple(joined.get("urls", [""])))

@@ -2,9 +2,9 @@
 import json
 import unittest
 
-from .. import cenc
-from ..judge import overlays
-from ..judge.history import History
+from .. import cenc, segment
+from ..judge import overlays, pictures
+from ..judge.history import Delivery, History
 from ..record import Spell
 from .honest import FIRST, MATCH, SESSION, served, totals
 from .test_judge import Planting
@@ -127,9 +127,24 @@ class Planted(Planting):
                 self.record.add("aside", "GET", _AT_CDN, 3000, 0)
             self.finds(*["ads.missing"] * (not has_used_cdn))
 
+    def test_an_ads_part_has_a_lead_in_only_after_a_change_of_edge(self) -> None:
+        def part(place: int, node: str, *ticks: int) -> Delivery:
+            run = _box(b"trun", b"\0\0\1\0", *(one.to_bytes(4) for one in (len(ticks), *ticks)))
+            body = served(5, own={"ads": ["boots"]}, base=_box(b"moof", _box(b"traf", run)))
+            got = self.record.add("aside", "GET", f"http://{node}/5.m4s?part={place}", 100 * place, 200)
+            return Delivery(got, 5, segment.parse(body.encode("latin-1")))
+
+        for node, ticks, findings in (("a", (512, 512), 0), ("b", (1, 511, 512), 0), ("a", (1, 511, 512), 1)):
+            parts = [part(0, "a", 512, 512), part(1, node, *ticks)]
+            self.assertEqual(len(list(pictures.judge_lead_ins(History([]), parts))), findings)
+
     def test_a_proxys_error_needs_a_fault(self) -> None:
-        for fault_began, rules in ((2000, ()), (4000, ("sequence.refused",))):
-            self.record.entries.append(Spell("fault", "", fault_began, 9000))
+        for fault_began, edges, rules in (
+            (2000, ["s3-m0"], ()),
+            (2000, list[str](), ("sequence.refused",)),
+            (4000, ["s3-m0"], ("sequence.refused",)),
+        ):
+            self.record.entries.append(Spell("fault", "", fault_began, 9000, edges=edges))
             self.record.add("aside", "GET", _AT_CDN, 3000, 502)
             self.finds(*rules)
 
