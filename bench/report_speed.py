@@ -15,13 +15,14 @@ import threading
 import time
 import urllib.request
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
 SHARDS = 12
 ROUNDS = 3
 PORT = 23_100
+SETTLED_AFTER_S = 3660
 
 
 class Cluster:
@@ -69,6 +70,24 @@ class Cluster:
             time.sleep(1)
         return time.monotonic() - began
 
+    def watch_bill(self) -> None:
+        """Asks the first origin until the totals are final, and says how long it went without giving any."""
+        nodes = json.loads((self.folder / "cluster.json").read_text())["nodes"]
+        request = urllib.request.Request(
+            next(node["url"] for node in nodes if node["role"] == "origin") + "/v1/matches/final/impressions",
+            headers={"Authorization": "Bearer " + self.command("token", "operator").strip()},
+        )
+        began = read = time.monotonic()
+        longest, is_final = 0.0, False
+        while not is_final and time.monotonic() - began < 900:
+            time.sleep(0.25)
+            with suppress(OSError), urllib.request.urlopen(request, timeout=30) as answer:
+                is_final = json.load(answer)["final"]
+                longest, read = max(longest, time.monotonic() - read), time.monotonic()
+        if not is_final:
+            sys.exit("the bill did not come")
+        print(f"final after {read - began:.0f} s, and no totals for at most {longest:.1f} s", flush=True)
+
     def time_reports(self, out: str) -> None:
         for _ in range(ROUNDS):
             began = time.monotonic()
@@ -85,17 +104,17 @@ def main() -> None:
         cluster = Cluster(build, Path(scratch))
         with cluster.running():
             cluster.play_match()
+            ended = time.time()
         for ledger in cluster.folder.rglob("ledger.db"):
             subprocess.run([build / "touchline_fill_ledger", ledger, str(SHARDS), sessions], check=True)
         with cluster.running():
             cluster.await_totals(lambda totals: bool(totals.get("total")))
             cluster.time_reports(out)
+            # To 5 s before the totals settle, so that the time for which they are held back counts.
+            step_s = round(ended + SETTLED_AFTER_S - 5 - time.time())
             for clock in (cluster.folder / "clocks").iterdir():
-                clock.write_text("+3700\n")
-            print(
-                f"the bill took {cluster.await_totals(lambda totals: bool(totals.get('final'))):.0f} s",
-                flush=True,
-            )
+                clock.write_text(f"+{step_s}\n")
+            cluster.watch_bill()
             cluster.time_reports(out)
 
 
