@@ -21,7 +21,7 @@ inline bool is_withdrawn(const model::creative& one) {
   return one.page_hashes().empty();
 }
 
-/// Picture and sound do. Subtitles stay the match's.
+/// Picture and sound do.
 bool carries_ads(const model::track& one);
 /// Whether it was encoded for every such track of the seal.
 bool fits(const model::creative& one, const model::seal& sealed);

@@ -4,12 +4,14 @@
 
 #include "ads/breaks.h"
 #include "ads/plan.h"
+#include "edge/routes/subtitle_routes.h"
 #include "edge/simulated_cluster.h"
 #include "edge/simulated_network.h"
 #include "media/segment_template.h"
 #include "model/tunables.h"
 #include "sessions/client/batches.h"
 #include "support/ffmpeg.h"
+#include "support/recorded_reply.h"
 
 namespace touchline::testing {
 namespace {
@@ -149,6 +151,17 @@ class match_with_ads {
     return line.last.value();
   }
 
+  std::string get_subtitles(node_id at, segment_number number) {
+    simulated_edge& edge = cluster.edges[at];
+    recorded_reply reply;
+    const session_claims session = edge.core.context().signer.read_token(token_).value();
+    edge::serve_subtitles(edge.core.context(), edge.core.segments(),
+                          {{}, {reply, 0}, session, edge.feed.match(session.match)}, 0, number,
+                          edge::subtitle_format::text);
+    cluster.world.run_until([&] { return reply.status != 0; }, 10'000);
+    return reply.body;
+  }
+
   /// Nobody waits for the answer.
   const simulated_connection& hedge(node_id at) {
     simulated_connection& line = connections_.emplace_back();
@@ -178,6 +191,13 @@ class match_with_ads {
 
   /// The ad in the next segment, or nothing for the match.
   std::string watch(node_id at) { return ad_in(get(at, next++, "").viewer_box); }
+
+  /// Until the edge of the join has forgotten the viewer.
+  void settle_at(node_id at) {
+    for (int index = 0; index < 25; ++index) {
+      watch(at);
+    }
+  }
 
   static std::string ad_in(const std::string& box) {
     constexpr std::string_view key = R"("ads":[")";
@@ -418,6 +438,27 @@ TEST(ad_failover, long_beacons_outlive_the_edge_that_asked) {
   }
 }
 
+TEST(ad_failover, known_issue_a_beacon_is_repeated_if_its_segment_is_fetched_again_at_another_edge) {
+  match_with_ads match(1);
+  match.watch(0);
+  match.watch(0);
+  match.begin_break();
+  ASSERT_EQ(watch_break(match, 0), "a");
+  ASSERT_EQ(match.beacons.size(), 1);
+  match.get(1, match.next - 1, "");
+  match.cluster.world.run_for(10'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(match.beacons.size(), 1), "");
+}
+
+TEST(ad_failover, known_issue_an_edge_that_lacks_the_creative_shows_the_match) {
+  match_with_ads match(1, 0);
+  match.watch(0);
+  match.begin_break();
+  const std::string box = match.get(0, match.next, "").viewer_box;
+  EXPECT_THAT(box, Not(HasSubstr("receipt")));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(box, HasSubstr("ads")), "");
+}
+
 TEST(ad_failover, a_decision_that_the_last_release_stored_keeps_its_ad_and_beacons) {
   match_with_ads match(1);
   match.store_old_decision(1, "http://ads/old");
@@ -471,12 +512,55 @@ TEST(ad_failover, a_segments_sound_and_picture_are_both_the_ads_or_both_the_matc
   }
 }
 
-TEST(ad_failover, known_issue_a_viewer_who_arrives_in_mid_ad_gets_its_tail) {
-  match_with_ads match(1, 1);
-  match.watch(1);
+/// Of the rest of the break, up to its last segment.
+int receipts_in_tail(match_with_ads& match, node_id at, segment_number first) {
+  int receipts = 0;
+  while (match.next < first + ad_segments) {
+    receipts += match.get(at, match.next++, "").viewer_box.find("receipt") != std::string::npos ? 1 : 0;
+  }
+  return receipts;
+}
+
+TEST(ad_failover, an_ad_that_was_missed_or_sought_into_earns_nothing_at_the_next_edge) {
+  for (node_id at = 0; at < edge_count; ++at) {
+    for (const bool sought : {false, true}) {
+      const node_id before = (at + 1) % edge_count;
+      match_with_ads match(1, sought ? std::nullopt : std::optional(before));
+      match.settle_at(before);
+      match.begin_break();
+      const segment_number first = match.next;
+      match.next += sought ? 1 : 0;
+      ASSERT_EQ(match.watch(before).empty(), !sought);
+      match.cluster.world.run_for(100);
+      match.cluster.silence(before);
+      EXPECT_EQ(receipts_in_tail(match, at, first), 0) << at << " " << sought;
+    }
+  }
+}
+
+TEST(ad_failover, a_short_skip_or_one_after_a_pause_earns_nothing_unless_another_edge_may_have_filled_it) {
+  for (const segment_number skipped : {1, 2, 5}) {
+    for (const bool roams : {false, true}) {
+      match_with_ads match(1);
+      match.settle_at(0);
+      match.begin_break();
+      const segment_number first = match.next;
+      while (match.next < first + skipped) {
+        roams ? static_cast<void>(match.watch(1)) : static_cast<void>(++match.next);
+      }
+      match.cluster.world.run_until([&] { return match.cluster.published() > match.next; }, 20'000);
+      EXPECT_EQ(receipts_in_tail(match, 0, first) > 0, roams) << skipped;
+    }
+  }
+}
+
+TEST(ad_failover, known_issue_a_jump_into_an_ad_at_a_new_edge_earns_its_tail) {
+  match_with_ads match(1);
+  match.settle_at(1);
   match.begin_break();
-  ASSERT_EQ(match.watch(1), "");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(match.watch(0), ""), "");
+  const segment_number first = std::exchange(match.next, match.next + 5);
+  match.cluster.world.run_for(6 * segment_period_ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(receipts_in_tail(match, 0, first), 0), "");
 }
 
 TEST(ad_failover, known_issue_a_change_of_edge_can_part_a_segments_sound_and_picture) {
@@ -580,6 +664,26 @@ TEST(ad_failover, the_tail_of_an_ad_earns_nothing_after_a_join_or_a_seek) {
   }
 }
 
+/// As the player module does after a change of preferences.
+TEST(ad_failover, an_ad_that_was_begun_earns_while_its_player_fetches_a_later_break_in_between) {
+  match_with_ads match(1);
+  match.watch(0);
+  std::vector<segment_number> firsts;
+  for (int breaks = 0; breaks < 2; ++breaks) {
+    match.put_plan(R"({"ads":[{"creative":"house"}]})");
+    match.begin_break();
+    firsts.push_back(match.next);
+    for (int index = 0; index < ad_segments; ++index) {
+      match.watch(0);
+    }
+  }
+  for (const segment_number into : {2, 4, 6, 7}) {
+    for (const segment_number first : firsts) {
+      EXPECT_THAT(match.get(0, first + into, "").viewer_box, HasSubstr("receipt")) << first << " " << into;
+    }
+  }
+}
+
 TEST(ad_failover, a_skip_of_ten_seconds_is_a_seek) {
   edge::ads_begun viewer;
   viewer.note_request(3, 0, segment_period_ms);
@@ -607,6 +711,63 @@ TEST(ad_failover, an_ad_that_was_begun_at_another_edge_earns_to_its_end) {
       match.watch(1);
     }
     EXPECT_THAT(match.get(last, match.next, "").viewer_box, HasSubstr("receipt"));
+  }
+}
+
+TEST(ad_subtitles, none_lies_over_an_ad_and_a_viewer_who_keeps_the_match_has_them_all) {
+  match_with_ads match(1, 1);
+  for (simulated_edge& edge : match.cluster.edges) {
+    model::cue& cue = *edge.feed.in_each_seal.add_subtitles()->add_cues();
+    cue.set_end_ms(3'600'000);
+    cue.set_text("What a save!");
+    edge.feed.watch([&edge](const feed::match& now) {
+      edge.feed.in_each_seal.set_media_time(now.next() * segment_period_ms);
+    });
+  }
+  for (int index = 0; index < 3; ++index) {
+    match.watch(0);
+  }
+  match.begin_break();
+  const segment_number first = match.next;
+  for (int index = 0; index <= ad_segments; ++index) {
+    match.watch(0);
+  }
+  const auto time_of = [](segment_number number) { return fmt::format("00:{:02}.000", 2 * number); };
+  for (const node_id at : {0, 2}) {  // the second has sent it no video
+    EXPECT_THAT(match.get_subtitles(at, first - 2), HasSubstr(time_of(first) + "\nWhat"));
+    EXPECT_THAT(match.get_subtitles(at, first + 3),
+                ::testing::AllOf(HasSubstr("WEBVTT"), Not(HasSubstr("What"))));
+    EXPECT_THAT(match.get_subtitles(at, first + ad_segments),
+                HasSubstr(time_of(first + ad_segments) + " -->"));
+  }
+  EXPECT_THAT(match.get_subtitles(1, first + 3), HasSubstr("00:00.000 --> 01:00:00.000\nWhat"));
+}
+
+TEST(slates, the_rest_of_an_ad_follows_a_lifted_blackout_and_earns_nothing) {
+  match_with_ads match(1);
+  model::catalogue& choices =
+      *match.cluster.edges[0].feed.match(simulated_cluster::match).info.mutable_choices();
+  match.watch(0);
+  match.begin_break();
+  const segment_number first = match.next;
+  choices.mutable_rights()->add_countries("US");
+  ASSERT_THAT(match.get_track(0, {{'U', 'S'}}).headers, HasSubstr("Blackout"));
+  ++match.next;
+  choices.clear_rights();
+  EXPECT_NE(match.watch(0), "");
+  EXPECT_EQ(receipts_in_tail(match, 0, first), 0);
+}
+
+/// The segments that were due within 3 s of its join are left to the session that it replaced.
+TEST(replacing_sessions, one_earns_a_segment_that_an_encoders_stall_has_put_off) {
+  for (const bool stalls : {false, true}) {
+    match_with_ads match(1);
+    const segment_number due = match.cluster.published() + 2;
+    match.join(due + 2);
+    match.cluster.stall(stalls ? 8000 : 0);
+    const segment_number next = match.cluster.published();
+    ASSERT_LT(next, due + 2);
+    EXPECT_EQ(match.get(0, next, "wait=9500").viewer_box.find("receipt") != std::string::npos, stalls);
   }
 }
 

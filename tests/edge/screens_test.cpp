@@ -362,6 +362,35 @@ TEST_P(screens, known_issue_one_that_goes_on_taking_every_segment_three_times_is
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(was_refused()), "");
 }
 
+TEST_P(screens, known_issue_the_last_of_a_crowd_stays_held_if_it_tries_another_edge_after_each_refusal) {
+  crowd.run_s(60);
+  watch(30, clients(10, 1));
+  segment_number next = 0;
+  node_id at = 1;
+  for (int tries = 0; tries < 200; ++tries) {
+    ask(at, next);
+    world.run_for(300);
+    world.run_until([this] { return replies.back().status != 0; }, 3000);
+    replies.back().status == 200 ? ++next : ++at;
+  }
+  const bool is_held = !report(1).empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_held), "");
+}
+
+TEST_P(screens, known_issue_two_on_one_session_are_not_held) {
+  watch(40, clients(2, 2));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(was_refused()), "");
+}
+
+TEST_P(screens, known_issue_three_that_fetch_in_bursts_are_not_held) {
+  watch(60, [this](segment_number newest) {
+    for (segment_number back = 5; newest % 5 < 3 && newest >= 5 && back > 0; --back) {
+      ask(1, newest + 1 - back);
+    }
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(was_refused()), "");
+}
+
 TEST_P(screens, the_last_of_a_crowd_is_released_while_it_retries_to_fill_its_buffer) {
   crowd.run_s(60);
   watch(30, clients(10, 1));

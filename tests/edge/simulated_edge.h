@@ -56,6 +56,7 @@ class fake_session_store final : public sessions::session_store {
     return leases_.size() - 1;
   }
   void detach(sessions::lease_id) override {}
+  void is_only_served_here(const session_claims&, std::function<void(bool)> done) override { done(false); }
   void note_draw(sessions::lease_id, segment_number, std::uint32_t) override {}
   void on_sharing(std::function<void(sessions::lease_id, sessions::sharing)>) override {}
   void note_fetch(sessions::lease_id) override {}

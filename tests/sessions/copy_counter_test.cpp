@@ -32,5 +32,19 @@ TEST(copy_counter, finds_three_screens_and_keeps_their_edges_however_long_the_se
   }
 }
 
+TEST(copy_counter, takes_an_edges_word_for_a_hold_after_a_restart_but_only_once) {
+  testing::fake_world world(1);
+  copy_counter counter(world[0]);
+  for (std::uint32_t round = 0; round < 30; ++round, world.run_for(segment_period_ms)) {
+    wire::batch batch = batch_of(1, {0, 1, 2});
+    batch.mutable_drawn()->set_serial(round + 1);
+    batch.mutable_drawn()->set_segment_ms(segment_period_ms);
+    batch.mutable_drawn()->add_held(0);
+    wire::answer answer;
+    counter.observe(0, batch, answer);
+    EXPECT_EQ(answer.shared_size() == 1 && !answer.shared(0).only_suspected(), round < 6) << round;
+  }
+}
+
 }  // namespace
 }  // namespace touchline::sessions

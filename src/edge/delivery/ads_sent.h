@@ -11,30 +11,35 @@ namespace touchline::edge {
 
 class ads_sent {
  public:
-  void note(segment_number number, bool sound, bool with_ad) {
+  enum class content : std::uint8_t { match, ad, slate };
+
+  void note(segment_number number, bool sound, content had) {
     std::erase_if(sent_, [&](const entry& each) { return each.number == number && each.sound == sound; });
     if (sent_.size() == max_entries) {
       sent_.erase(sent_.begin());
     }
-    sent_.push_back({number, sound, with_ad});
+    sent_.push_back({number, sound, had});
   }
 
+  /// A slate goes with either.
   [[nodiscard]] std::optional<bool> had_ad(segment_number number, bool sound) const {
-    const auto found = std::ranges::find_if(
-        sent_, [&](const entry& each) { return each.number == number && each.sound == sound; });
-    return found == sent_.end() ? std::nullopt : std::optional(found->with_ad);
+    const auto found = std::ranges::find_if(sent_, [&](const entry& each) {
+      return each.number == number && each.sound == sound && each.had != content::slate;
+    });
+    return found == sent_.end() ? std::nullopt : std::optional(found->had == content::ad);
   }
 
-  [[nodiscard]] bool missed_any(segment_number first, segment_number end) const {
-    return std::ranges::any_of(
-        sent_, [&](const entry& each) { return !each.with_ad && each.number >= first && each.number < end; });
+  [[nodiscard]] bool had_any(content wanted, segment_number first, segment_number end) const {
+    return std::ranges::any_of(sent_, [&](const entry& each) {
+      return each.had == wanted && each.number >= first && each.number < end;
+    });
   }
 
  private:
   struct entry {
     segment_number number = 0;
     bool sound = false;
-    bool with_ad = false;
+    content had = content::match;
   };
   /// Both tracks of a whole playlist, by which a player's sound can be ahead of its picture.
   static constexpr std::size_t max_entries = 64;

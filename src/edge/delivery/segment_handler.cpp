@@ -63,11 +63,11 @@ void segment_handler::get(const session_request& request, std::uint64_t number) 
     return;
   }
   acknowledge(request, viewer);
+  note_unclaimed(*viewer, request.match);
   decisions_.note(request, *viewer, static_cast<segment_number>(number));
   if (!model::is_separate_audio(request.match.newest_seal(), request.track)) {
     playback_.requested(request, *viewer);
-    viewer->begun.note_request(static_cast<segment_number>(number), edge_.clock.now_ms(),
-                               request.match.newest_seal().duration_ms());
+    follow_play(request, *viewer, static_cast<segment_number>(number));
   }
   // Parts are not cached, nor is old video.
   query->cdn = viewer->parts || query->part != 0 || is_rewound(request.match, number)

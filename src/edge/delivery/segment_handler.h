@@ -31,6 +31,10 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   /// Redirects the held request of a viewer who is being moved, instead of waiting for its next one.
   void redirect_now(viewer_slot& viewer);
 
+  /// Whether the viewer has had an ad for that segment's picture, or as far as can be told here, will have.
+  [[nodiscard]] bool shows_ads(const session_claims& session, const feed::match& match,
+                               segment_number number) const;
+
   [[nodiscard]] const render::render_cache& cache() const { return cache_; }
   render::render_cache& cache() { return cache_; }
   spare_queue& spare() { return spare_; }
@@ -88,6 +92,7 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   // segment_handler_changes.cpp: held requests whose session, match, feed or place has changed.
   void on_session_changed(sessions::lease_id lease);
   void note_waiting_viewers();
+  void note_unclaimed(viewer_slot& viewer, const feed::match& match) const;
   /// False unless its viewer is being moved, and this request can be redirected.
   bool follow_move(id which);
   /// Every request for a segment that does not exist yet. `visit` may finish it.
@@ -102,7 +107,10 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   [[nodiscard]] bool awaits_ads(const segment_request& request) const;
   /// If it does.
   void ask_for_ads(const segment_request& request, std::function<void()> done);
-  static void note_ads_sent(const segment_request& request, const render::delivery& ready);
+  /// For each request for a picture.
+  void follow_play(const session_request& request, viewer_slot& viewer, segment_number number);
+  [[nodiscard]] bool played_from_start(const segment_request& request, const ad_window& due) const;
+  void note_ads_sent(const segment_request& request, const render::delivery& ready);
   /// Otherwise it would not decode, since only a segment's first part is sure to have a key frame.
   [[nodiscard]] bool follows_earlier_parts(const segment_request& request,
                                            const render::delivery& ready) const;
@@ -127,6 +135,8 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   lifted_rules lifted_rules_;
   render::render_cache cache_;
   ad_decisions decisions_{edge_};
+  /// The viewers who may have skipped in a break, with what waits for their replicas to say.
+  absl::flat_hash_map<session_id, std::vector<std::function<void()>>> skips_in_doubt_;
   segment_sender sender_;
   delivery_queue queue_;
   spare_queue spare_;

@@ -7,16 +7,21 @@
 namespace touchline::edge {
 namespace {
 
-/// Null unless the segment is in a break, and its viewer gets ads. It lasts until the feed next changes.
+/// Null unless the segment is in a break, and the session gets ads. It lasts until the feed next changes.
+const model::ad_break* break_of(const session_claims& session, const feed::match& match,
+                                segment_number number, const feed::held_seal* held) {
+  // Until the segment is sealed, the catalogue is the best guess.
+  const model::ad_break& pause =
+      held != nullptr ? held->sealed.ad_break() : match.info.choices().advertising().latest_break();
+  return ads::covers(pause, number) && !session.sponsors.allows_none() ? &pause : nullptr;
+}
+
 const model::ad_break* break_of(const segment_request& request) {
-  const model::advertising& all = request.match->info.choices().advertising();
-  if (!all.has_latest_break() || request.viewer->place.session.sponsors.allows_none()) {
+  if (!request.match->info.choices().advertising().has_latest_break()) {
     return nullptr;
   }
-  // Until the segment is sealed, the catalogue is the best guess.
-  const auto held = request.segment_exists() ? request.seal() : nullptr;
-  const model::ad_break& pause = held ? held->sealed.ad_break() : all.latest_break();
-  return ads::covers(pause, request.number) ? &pause : nullptr;
+  return break_of(request.viewer->place.session, *request.match, request.number,
+                  request.segment_exists() ? request.seal().get() : nullptr);
 }
 
 /// Until the segment is sealed, the newest seal is the best guess. It lasts until the feed next changes.
@@ -35,21 +40,9 @@ segment_number first_of_ad(const segment_request& request, const ad_window& due)
   return ads::first_segment_of(request.match->info.choices().advertising(), due, request.number);
 }
 
-/// The viewer was sent something else for a part of that ad.
+/// The viewer was sent the match for a part of that ad.
 bool missed_start(const segment_request& request, const ad_window& due) {
-  return request.viewer->ads.missed_any(first_of_ad(request, due), request.number);
-}
-
-bool played_from_start(const segment_request& request, const ad_window& due) {
-  const session_claims& session = request.viewer->place.session;
-  const segment_number first = first_of_ad(request, due);
-  const segment_number joined = session.joined != 0 || session.first_receipt == 0
-                                    ? session.joined
-                                    : session.first_receipt + max_receipts_before_join;
-  const bool ran_at_join =
-      first + max_receipts_before_join < joined && joined <= request.number + max_receipts_before_join;
-  return !missed_start(request, due) &&
-         (first == request.number || request.viewer->begun.began(first, ran_at_join));
+  return request.viewer->ads.had_any(ads_sent::content::match, first_of_ad(request, due), request.number);
 }
 
 /// A segment's sound and picture go together, so whichever is sent first decides for both. Its later
@@ -69,6 +62,64 @@ bool takes_ads(const segment_request& request, const ad_window& due) {
 }
 
 }  // namespace
+
+void segment_handler::follow_play(const session_request& request, viewer_slot& viewer,
+                                  segment_number number) {
+  if (!viewer.begun.note_request(number, edge_.clock.now_ms(), request.match.newest_seal().duration_ms()) ||
+      break_of(request.session, request.match, number, request.match.find_or_open(number).get()) == nullptr ||
+      viewer.quorum_lost || !skips_in_doubt_.try_emplace(request.session.session).second) {
+    return;
+  }
+  edge_.sessions.is_only_served_here(
+      request.session, [this, session = request.session.session](bool only_here) {
+        if (viewer_slot* still = edge_.viewers.find(session); still != nullptr && only_here) {
+          still->begun.note_skip();
+        }
+        const auto waiting = skips_in_doubt_.extract(session);
+        for (const auto& go_on : waiting.mapped()) {
+          go_on();
+        }
+      });
+}
+
+bool segment_handler::played_from_start(const segment_request& request, const ad_window& due) const {
+  const session_claims& session = request.viewer->place.session;
+  const segment_number first = first_of_ad(request, due);
+  const segment_number joined = session.joined != 0 || session.first_receipt == 0
+                                    ? session.joined
+                                    : session.first_receipt + max_receipts_before_join;
+  const bool ran_at_join =
+      first + max_receipts_before_join < joined && joined <= request.number + max_receipts_before_join;
+  const std::optional<segment_number> missed = edge_.sessions.missed_ad(request.viewer->lease);
+  return !missed_start(request, due) &&
+         !request.viewer->ads.had_any(ads_sent::content::slate, first, request.number) &&
+         (first == request.number ||
+          request.viewer->begun.began(first, ran_at_join, missed >= first && missed <= request.number));
+}
+
+bool segment_handler::shows_ads(const session_claims& session, const feed::match& match,
+                                segment_number number) const {
+  const auto held = match.find_or_open(number);
+  const model::ad_break* pause = break_of(session, match, number, held.get());
+  if (pause == nullptr) {
+    return false;
+  }
+  const model::advertising& all = match.info.choices().advertising();
+  const auto pod = decisions_.pod_of(session, all, *pause);
+  const ad_window due =
+      ads::window_of(all, *pause, pod ? *pod : ads::planned_pod(all, *pause, session), number);
+  const bool can_show =
+      due && cache_.creatives().can_show({.match = session.match, .sequence = number, .ads = due}, all,
+                                         held ? held->sealed : match.newest_seal());
+  const viewer_slot* viewer = edge_.viewers.find(session.session);
+  if (viewer == nullptr) {
+    return can_show;
+  }
+  return viewer->ads.had_ad(number, false)
+      .value_or(can_show && viewer->cdn.source != video_source::cdn &&
+                (due.count > 1 || !viewer->ads.had_any(ads_sent::content::match,
+                                                       ads::first_segment_of(all, due, number), number)));
+}
 
 std::optional<ad_window> segment_handler::ads_due(const segment_request& request,
                                                   const model::ad_break& pause) const {
@@ -94,13 +145,21 @@ ad_window segment_handler::ads_for(const segment_request& request) const {
 
 bool segment_handler::awaits_ads(const segment_request& request) const {
   const model::ad_break* pause = break_of(request);
-  return pause != nullptr && decisions_.is_awaited(request.viewer->place.session,
-                                                   request.match->info.choices().advertising(), *pause);
+  const session_claims& session = request.viewer->place.session;
+  return pause != nullptr &&
+         (skips_in_doubt_.contains(session.session) ||
+          decisions_.is_awaited(session, request.match->info.choices().advertising(), *pause));
 }
 
 void segment_handler::ask_for_ads(const segment_request& request, std::function<void()> done) {
-  if (awaits_ads(request)) {
-    decisions_.await(request.viewer->place.session, *request.match, *break_of(request), std::move(done));
+  const model::ad_break* pause = break_of(request);
+  const session_claims& session = request.viewer->place.session;
+  if (const auto doubt = skips_in_doubt_.find(session.session); doubt != skips_in_doubt_.end()) {
+    doubt->second.push_back(done);
+  }
+  if (pause != nullptr &&
+      decisions_.is_awaited(session, request.match->info.choices().advertising(), *pause)) {
+    decisions_.await(session, *request.match, *pause, std::move(done));
   }
 }
 
@@ -114,11 +173,22 @@ bool segment_handler::may_earn(const segment_request& request, const render::del
 }
 
 void segment_handler::note_ads_sent(const segment_request& request, const render::delivery& ready) {
-  if (!ready.body.empty() && break_of(request) != nullptr && track_carries_ads(request)) {
-    request.viewer->ads.note(request.number, request.is_audio(), static_cast<bool>(ready.ads));
-    if (ready.ads && request.may_earn && !request.is_audio()) {
-      request.viewer->begun.note_begun(first_of_ad(request, ready.ads));
-    }
+  const model::ad_break* pause = break_of(request);
+  if (ready.body.empty() || pause == nullptr || !track_carries_ads(request)) {
+    return;
+  }
+  viewer_slot& viewer = *request.viewer;
+  const ads_sent::content without_ad = ready.slate ? ads_sent::content::slate : ads_sent::content::match;
+  viewer.ads.note(request.number, request.is_audio(), ready.ads ? ads_sent::content::ad : without_ad);
+  if (request.is_audio()) {
+    return;
+  }
+  if (ready.ads && request.may_earn) {
+    viewer.begun.note_earned(first_of_ad(request, ready.ads), request.number);
+  } else if (const std::optional<ad_window> due = ads_due(request, *pause); !due || *due) {
+    // A CDN's viewers all miss each ad together, so they wait for their usual round.
+    edge_.sessions.note_missed_ad(viewer.lease, due ? first_of_ad(request, *due) : request.number,
+                                  !request.by_cdn);
   }
 }
 

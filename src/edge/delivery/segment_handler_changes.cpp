@@ -53,6 +53,7 @@ void segment_handler::feed_changed() {
 void segment_handler::note_waiting_viewers() {
   const millis now_ms = edge_.clock.now_ms();
   for_each_early([this, now_ms](id which, const segment_request& request) {
+    note_unclaimed(*request.viewer, *request.match);
     const bool gone = request.reply.client_seen_to_go();
     if (!gone && now_ms - request.arrived_ms > segment_period_ms) {
       edge_.sessions.note_waiting(request.viewer->lease);
@@ -62,6 +63,18 @@ void segment_handler::note_waiting_viewers() {
       queue_.add_expired(which);
     }
   });
+}
+
+/// A session leaves the segments that were about to come to the one that it replaced, whose end was stored
+/// before this one's first request. That one has no lease 3 s later, so it cannot earn what comes only then.
+void segment_handler::note_unclaimed(viewer_slot& viewer, const feed::match& match) const {
+  if (viewer.unclaimed_from || viewer.place.session.earns(match.next())) {
+    return;
+  }
+  viewer.claims_lapse_ms = viewer.claims_lapse_ms.value_or(edge_.clock.now_ms() + sessions::lease_ms);
+  if (edge_.feed.confirmed_ms() > viewer.claims_lapse_ms) {
+    viewer.unclaimed_from = match.next() + (match.open_parts() > 0 ? 1 : 0);
+  }
 }
 
 void segment_handler::for_each_early(absl::FunctionRef<void(id, const segment_request&)> visit) {

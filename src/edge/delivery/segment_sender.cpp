@@ -177,7 +177,7 @@ void segment_sender::send_video(const segment_request& request, const render::de
       shown = {request.number, *counter, chosen ? chosen->version : 0};
     }
   }
-  if (!request.may_earn || !viewer.place.session.earns(request.number)) {
+  if (!request.may_earn || !viewer.earns(request.number)) {
     shown.reset();
   }
   if (ready.slate) {

@@ -67,6 +67,13 @@ struct viewer_slot {
   viewer_draws draws;
   packages::last_turn turn;
   country_stay stay;
+  // For a session that has left the next segments to the one that it replaced:
+  std::optional<millis> claims_lapse_ms;
+  std::optional<segment_number> unclaimed_from;
+
+  [[nodiscard]] bool earns(segment_number segment) const {
+    return place.session.earns(segment) || (unclaimed_from && segment >= *unclaimed_from);
+  }
 
   /// Sets `period_ms`.
   void follow(const feed::match& match);

@@ -260,9 +260,9 @@ void router::of_subtitles(const session_request& request, std::string_view rest)
   } else if (name == "/init.mp4") {
     serve_subtitle_init(request);
   } else if (const auto text = number_between("/", name, ".vtt")) {
-    serve_subtitles(edge_, request, track, *text, subtitle_format::text);
+    serve_subtitles(edge_, to_.segments, request, track, *text, subtitle_format::text);
   } else if (const auto boxed = number_between("/", name, ".mp4")) {
-    serve_subtitles(edge_, request, track, *boxed, subtitle_format::fmp4);
+    serve_subtitles(edge_, to_.segments, request, track, *boxed, subtitle_format::fmp4);
   } else {
     request.reply.problem(404,
                           "The match has no such subtitles. Use the URLs in master.m3u8 or manifest.mpd.");

@@ -62,6 +62,9 @@ lease_id lease_table::attach(const session_claims& session, bool just_joined) {
   taken.horizon = 0;
   taken.floor = never_ended;
   taken.balloted_serial = 0;
+  taken.missed_ad.reset();
+  taken.missed_ad_untold = false;
+  taken.shared_until_ms = 0;
   taken.untold = {};
   taken.asked_until_ms = taken.valid_until_ms;
   taken.in = joined;
@@ -108,6 +111,15 @@ void lease_table::note_draw(lease_id lease, segment_number number, std::uint32_t
     known->copies += copies;
   } else if (draws.size() < max_draws) {
     draws.push_back({number, copies});
+  }
+}
+
+void lease_table::note_missed_ad(lease_id lease, segment_number first, bool at_once) {
+  if (std::exchange(slots_[lease].missed_ad, first) != first) {
+    slots_[lease].missed_ad_untold = true;
+    if (at_once) {
+      renew_soon(lease);
+    }
   }
 }
 

@@ -45,6 +45,10 @@ class lease_table {
   void note_fetch(lease_id lease);
   void note_draw(lease_id lease, segment_number number, std::uint32_t copies);
   void on_sharing(std::function<void(lease_id, sharing)> handler) { on_sharing_ = std::move(handler); }
+  void note_missed_ad(lease_id lease, segment_number first, bool at_once);
+  [[nodiscard]] std::optional<segment_number> missed_ad(lease_id lease) const {
+    return slots_[lease].missed_ad;
+  }
   void note_waiting(lease_id lease);
   void ask_if_hung_up(std::function<bool(lease_id)> hung_up) { hung_up_ = std::move(hung_up); }
   /// Nothing unless the session has asked this machine for a segment, and still holds a lease here.
@@ -142,6 +146,9 @@ class lease_table {
     segment_number horizon = 0;          // the highest that a round which renewed it has told the replicas
     segment_number floor = never_ended;  // likewise, the lowest
     std::uint32_t balloted_serial = 0;
+    std::optional<segment_number> missed_ad;
+    millis shared_until_ms = 0;  // as a replica has said
+    bool missed_ad_untold = false;
     bool ended = false;
     bool preferences_lost = false;
     viewer_profile untold;  // until a read quorum has answered a round that carried it
@@ -155,6 +162,7 @@ class lease_table {
     std::string records;
     std::string idle;
     wire::draw_report drawn;
+    std::vector<wire::missed_ad> missed_ads;
     std::vector<lease_ref> leases;
     std::vector<lease_ref> described;  // those whose records carry a profile
     std::vector<run_list> acks;        // less those that a replica has refused
@@ -209,6 +217,7 @@ class lease_table {
   void await_flush(call_handlers& handlers);
   void learn(round& batch, const wire::answer& answer);
   void learn_ballots(const round& batch, const wire::answer& answer);
+  void learn_missed_ads(const round& batch, const wire::answer& answer);
   void learn_sharing(const round& batch, const wire::answer& answer);
   void extend(const round& batch);
 

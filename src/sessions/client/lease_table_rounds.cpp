@@ -104,8 +104,18 @@ void lease_table::add_record(round& batch, lease_ref ref, const session_key& key
   }
   batch.idle += pack_idle(held ? time_since(held->fetched_ms, batch.sent_ms) : std::nullopt);
   batch.leases.push_back(ref);
-  if (held) {
-    add_draws(batch, held->draws);
+  if (!held) {
+    return;
+  }
+  add_draws(batch, held->draws);
+  const auto index = static_cast<std::uint32_t>(batch.leases.size() - 1);
+  if (batch.sent_ms < held->shared_until_ms) {
+    batch.drawn.add_held(index);
+  }
+  if (held->missed_ad_untold) {
+    wire::missed_ad& missed = batch.missed_ads.emplace_back();
+    missed.set_index(index);
+    missed.set_first_segment(held->missed_ad.value_or(0));
   }
 }
 
@@ -189,16 +199,18 @@ void lease_table::send(round batch, std::function<void()> on_renewed) {
   request.set_records(std::move(batch.records));
   request.set_idle(std::move(batch.idle));
   batch.drawn.set_edge(self_);
-  if (!batch.drawn.draws().empty()) {
+  if (!batch.drawn.draws().empty() || !batch.drawn.held().empty()) {
     batch.drawn.set_segment_ms(static_cast<std::uint32_t>(segment_ms_(batch.match)));
   }
   batch.drawn.set_serial(++draw_reports_);
   *request.mutable_drawn() = std::move(batch.drawn);
+  request.mutable_missed_ads()->Add(batch.missed_ads.begin(), batch.missed_ads.end());
   request.set_query(wire::record_updates);
   const auto sent = std::make_shared<round>(std::move(batch));
   call_handlers handlers{.on_answer =
                              [this, sent](const wire::answer& answer) {
                                learn(*sent, answer);
+                               learn_missed_ads(*sent, answer);
                                learn_sharing(*sent, answer);
                              },
                          .timeout_ms = lease_ms};
@@ -304,9 +316,21 @@ void lease_table::learn_ballots(const round& batch, const wire::answer& answer) 
   }
 }
 
+void lease_table::learn_missed_ads(const round& batch, const wire::answer& answer) {
+  for (const wire::missed_ad& missed : answer.missed_ads()) {
+    slot* held = missed.index() < batch.leases.size() ? resolve(batch.leases[missed.index()]) : nullptr;
+    if (held && !held->missed_ad_untold) {
+      held->missed_ad = missed.first_segment();
+    }
+  }
+}
+
 void lease_table::learn_sharing(const round& batch, const wire::answer& answer) {
   for (const wire::shared_session& shared : answer.shared()) {
-    if (shared.index() < batch.leases.size() && resolve(batch.leases[shared.index()]) != nullptr) {
+    if (slot* held = shared.index() < batch.leases.size() ? resolve(batch.leases[shared.index()]) : nullptr) {
+      if (!shared.only_suspected()) {
+        held->shared_until_ms = clock_.now_ms() + (2 * lease_ms);
+      }
       on_sharing_(batch.leases[shared.index()].lease,
                   {shared.edges(), shared.copies(), shared.only_suspected()});
     }
@@ -314,6 +338,11 @@ void lease_table::learn_sharing(const round& batch, const wire::answer& answer) 
 }
 
 void lease_table::extend(const round& batch) {
+  for (const wire::missed_ad& told : batch.missed_ads) {
+    if (slot* held = resolve(batch.leases[told.index()]); held && held->missed_ad == told.first_segment()) {
+      held->missed_ad_untold = false;
+    }
+  }
   for (const lease_ref ref : batch.described) {
     if (slot* held = resolve(ref)) {
       held->untold = {};

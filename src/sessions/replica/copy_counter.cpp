@@ -39,8 +39,16 @@ void copy_counter::observe(shard_id shard, const wire::batch& batch, wire::answe
   const bool is_new = report.serial() > last.serial || now_ms_ - last.heard_ms > memory_ms;
   last = is_new ? last_report{report.serial(), now_ms_} : last;
   std::span<const std::uint32_t> draws(report.draws().data(), is_new ? report.draws_size() : 0);
+  first_round_ms_ = first_round_ms_.value_or(now_ms_);
+  const bool can_tell = now_ms_ - *first_round_ms_ > time_to_tell_ms(report.segment_ms());
+  std::span<const std::uint32_t> held(report.held().data(), can_tell ? 0 : report.held_size());
   record_reader records(batch.records());
-  for (std::uint32_t index = 0; (!draws.empty() || !suspects_.empty()) && records.next(); ++index) {
+  for (std::uint32_t index = 0; (!draws.empty() || !held.empty() || !suspects_.empty()) && records.next();
+       ++index) {
+    if (!held.empty() && held.front() == index) {
+      held = held.subspan(1);
+      adopt(records.key(), report);
+    }
     for (; draws.size() >= 3 && draws[0] == index; draws = draws.subspan(3)) {
       count(records.key(), report, draws[1], draws[2]);
     }
@@ -49,6 +57,14 @@ void copy_counter::observe(shard_id shard, const wire::batch& batch, wire::answe
       judge(found->first, found->second);
       name(found->second, index, answer);
     }
+  }
+}
+
+/// Only once, or the edge and this replica would keep each other's hold going.
+void copy_counter::adopt(const session_key& key, const wire::draw_report& report) {
+  if (suspect& watched = suspects_[key]; watched.shared_until_ms == 0) {
+    watched.until_ms = watched.shared_until_ms = now_ms_ + report.segment_ms() + memory_ms;
+    watched.most_copies = std::max(watched.most_copies, several_screens);
   }
 }
 

@@ -8,7 +8,8 @@
 // so it stays shared for as long as it asks for second copies, retries aside, or for several places in the
 // match.
 //
-// It lives in memory, since a few rounds rebuild it. A round that is lost or late only lowers the count.
+// It lives in memory, since a few rounds rebuild it. Until they have, it takes an edge's word that a session
+// is shared. A round that is lost or late only lowers the count.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -58,6 +59,7 @@ class copy_counter {
              std::uint32_t copies);
   [[nodiscard]] millis age_of(const draw& one) const;
   [[nodiscard]] std::vector<timed_draw> draws_within(const session_key& key, millis age_ms);
+  void adopt(const session_key& key, const wire::draw_report& report);
   void judge(const session_key& key, suspect& watched);
   void name(const suspect& watched, std::uint32_t index, wire::answer& answer) const;
   void forget_old();
@@ -65,6 +67,7 @@ class copy_counter {
   const util::scheduler& clock_;
   millis now_ms_ = 0;  // of the batch in hand
   millis swept_ms_ = 0;
+  std::optional<millis> first_round_ms_;
   absl::flat_hash_map<session_key, history> recent_;
   absl::flat_hash_map<session_key, suspect> suspects_;
   absl::flat_hash_map<std::pair<node_id, shard_id>, last_report> reports_;
