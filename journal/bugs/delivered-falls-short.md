@@ -30,7 +30,7 @@ On real processes, a joiner got two segments from an edge that had just been cut
 
 The first lease also [waits a moment for the mark's flush](power-loss-hid-the-first-deliveries.md). With only two replicas, a read quorum is one, which [can be the edge itself](one-of-two-replicas-lost-its-delivery-mark.md).
 
-**Options, by reading.** Writing each delivery at once would cost a write for each segment sent, for a figure that is no part of a bill. Having the origins
+**Options, by reading.** Writing each delivery at once would cost a write for each segment sent, for a figure that is no part of a bill. It would still lose those whose arrival a killed edge had yet to hear of, and writing before sending would count some that never arrived. Having the origins
 note which edges restarted would blame matches that such an edge never served, and miss a batch that was given up on.
 
 **Tests.** `Accounts.DeliveriesSayWhenTheyLackWhatAnEdgeHoldsOrTookWithIt` and `delivery_writing.is_incomplete_if…`, and `cut_off_edge.*`, which cuts an edge off at seven moments.

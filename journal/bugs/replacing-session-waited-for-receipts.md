@@ -20,8 +20,10 @@ that is posted without a lease reads first anyway, so its horizon covers only it
 
 **Wrong at first.** The first test passed without the fix. It kept the replicas cut off through all its cases, and after 20 s the shard had been repaired.
 
-**What remains.** A horizon cannot be taken back. If the encoder stalls just then, the segment that was due gets no receipt when it comes. The manual says so.
+**After a stall.** A horizon cannot be taken back, so a segment that an encoder's stall put off had no receipt when it came. But the ended session has no lease 3 s after its end, which was stored before the new session's first request. So an edge notes which segments its feed is confirmed to lack 3 s after such a request, and gives receipts for those. That takes only its own monotonic clock, and no change to the token.
 
-The last line of `MemberLimit.WithAReplicaSilentARewindingJoinEarnsWhatCameBeforeTheEndedSessionBegan` is its expected failure. A session that acknowledged nothing [no longer costs any](unused-session-cost-its-successor-receipts.md).
+**What remains.** The edge looks once a second, and the feed's confirmation is up to 0.7 s old. So a segment that was put off can still go without a receipt if it comes within about 5 s of the viewer's first request to that edge.
 
-**Test.** `MemberLimit.WithAReplicaSilentASixthJoinEarnsEverySegmentThatComesOver3sLater`.
+A session that acknowledged nothing [no longer costs any](unused-session-cost-its-successor-receipts.md).
+
+**Tests.** `MemberLimit.WithAReplicaSilentASixthJoinEarnsEverySegmentThatComesOver3sLater` and `replacing_sessions.*`.

@@ -8,4 +8,6 @@
 
 **Why it is open.** [Counting cursors](screens-behind-a-copied-segment.md) ended the cases in which the requests differ from those of several screens. In these two they are the same requests, so no rule on them can hold the screens and spare the player.
 
-**Test.** `screens.known_issue_one_that_goes_on_taking_every_segment_three_times_is_held` is expected to fail.
+For the same reason two screens are not held, since one player that hedges sends their requests, and nor are a few that fetch in bursts, as one that seeks does.
+
+**Tests.** `screens.known_issue_*` are expected to fail.

@@ -10,6 +10,8 @@ In the last case those goals leave the score when it comes.
 
 **Options.** Refusing such a goal with 400 would hold up the whole feed at the worst moment. It would also need the match's state where events are checked, which has none.
 
-**What remains.** A feed that never says `shootout` cannot be told from one with six late goals. One that reports no misses shows only the kicks that were scored.
+**What remains.** A feed that never says `shootout` cannot be told from one with late goals. The best guess would take a goal that is stamped after extra time's `full_time` for a kick. But a missed winner that is then entered by hand has the same events, and the result would be a draw.
+An operator can send `shootout` by hand with an earlier stamp, and the kicks then leave the score. `football.known_issue_a_kick_joins_the_score_until_somebody_sends_shootout` shows both.
+A feed that reports no misses shows only the kicks that were scored.
 
 **Tests.** "a_goal_in_the_shootout_is_a_scored_kick" and the next, in `tests/overlay/football_test.cpp`.

@@ -16,7 +16,14 @@
 
 **Wrong at first.** The tester of this fix, a model, found two faults. A skip of five segments passed for play elsewhere. And a failover voided an ad that began just before the join, although a player starts a few segments behind. `a_skip_of_ten_seconds_is_a_seek` and the next test show them.
 
-**Open.** A viewer who changes edge in mid-ad, skips only two segments, or pauses and then skips to the live edge, looks like one that has played elsewhere. Its tail counts. For the same reason, two edges can give one segment the match's sound and the ad's picture.
-`ad_failover.known_issue_a_viewer_who_arrives_in_mid_ad_gets_its_tail` and the next test are expected to fail.
+**After a change of edge, or a short skip.** Both looked like play at another edge, so the tail still counted.
 
-**Tests.** `ad_failover.the_tail_of_an_ad_earns_nothing_after_a_join_or_a_seek` and `an_ad_that_was_begun_at_another_edge_earns_to_its_end`.
+- An edge that sends a part of an ad that earns nothing now tells the session's replicas, once for each ad. They keep that in memory for two minutes, and pass it on in every lease round. A new edge needs such a round before it serves anyway, so no video waits. This is the third option above, without its read in every segment.
+- When a viewer passes over segments in a break, its edge asks the replicas whether any other edge has had a lease for it in the last 10 s. If none has, it skipped. That segment waits for the answer, for at most 400 ms.
+
+An edge that sent the ad's start itself goes by that. Otherwise the word of an edge whose hedge the player never used can void a true count, which is the safer error.
+
+**Open.** A viewer who jumps into an ad at an edge where it has no place, or within 10 s of using another edge, still earns the tail. So does one who leaves an edge before its word has reached the replicas.
+Asking about every arrival was rejected, by reading: each question searches 10 s of rounds, and a lost site would bring thousands at once. `ad_failover.known_issue_a_jump_into_an_ad_at_a_new_edge_earns_its_tail` is expected to fail.
+
+**Tests.** `ad_failover.the_tail_of_an_ad_earns_nothing_after_a_join_or_a_seek`, `an_ad_that_was_missed_or_sought_into…`, `a_short_skip_or_one_after_a_pause…` and `an_ad_that_was_begun_at_another_edge_earns_to_its_end`.

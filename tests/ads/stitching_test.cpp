@@ -2,6 +2,7 @@
 #include "ads/stitching.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <cmath>
 #include <cstring>
@@ -153,6 +154,25 @@ TEST(StitchedParts, OneThatStandsAloneDecodesAfterTheMatchAsItWouldAfterTheAd) {
   const std::string unbroken = shown_after_the_first(of_ad(0) + of_ad(1));
   EXPECT_EQ(shown_after_the_first(of_match(0) + of_ad(1, true)), unbroken);
   EXPECT_EQ(shown_after_the_first(of_ad(0) + of_ad(1, true)), unbroken);
+}
+
+TEST(StitchedSegments, KnownIssueOneOfAnotherLengthCutsOrRepeatsTheAd) {
+  const testing::hls_output match = match_with("25", 2, "-preset ultrafast");
+  const std::array ads{through_pages(prepared(ad_file(40, 4), match).media)};
+  const std::string_view frame = media::samples_of(match.segments[0], 1).front();
+  const auto frames_of_ad = [&](std::uint32_t first_slot, std::size_t count) {
+    const std::string base = media::build_fragment(
+        1, std::array{media::sample_run{1, 0, count * 512, 0, true, std::vector(count, frame)}});
+    const std::string stitched = stitch(base, {match.init, "init", 0, true, 1, first_slot, ads});
+    const std::vector<std::string_view> shown = media::samples_of(stitched, 1);
+    return std::vector<std::string>(shown.begin(), shown.end());
+  };
+  const std::vector<std::string> whole = frames_of_ad(0, 100);
+  const std::string second_begins_with = frames_of_ad(2, 50).front();
+  ASSERT_TRUE(second_begins_with == whole[50]);
+  for (const std::size_t in_first : {30, 70}) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(second_begins_with == whole[frames_of_ad(0, in_first).size()]), "");
+  }
 }
 
 TEST(Creatives, AreRefusedWithTheCause) {

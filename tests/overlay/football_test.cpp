@@ -1,6 +1,7 @@
 // What a follower of the game would notice: own goals, the colour of cards, shirt numbers, breaks and
 // banners.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <ctime>
 
@@ -295,6 +296,34 @@ TEST_F(football, a_goal_in_the_shootout_is_a_scored_kick) {
   EXPECT_EQ(shown["score"].dump(), R"({"home":0,"away":1})");
   EXPECT_EQ(shown.value("shootout", json()).dump(), R"({"home":2,"away":0})");
   EXPECT_EQ(figures_of("player:h9")["goals"], 0);
+}
+
+/// A winner in extra time that is entered by hand after the whistle is the same two events.
+TEST_F(football, known_issue_a_kick_joins_the_score_until_somebody_sends_shootout) {
+  period("extra_second");
+  now_ms += 900'000;
+  period("full_time");
+  now_ms += 300'000;
+  goal("home", "h9");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(next()["score"]["home"], 0), "");
+  report(R"("type":"period","period":"shootout")", 60'000);
+  EXPECT_EQ(next()["score"]["home"], 0);
+}
+
+/// So are two goals of one player within a minute.
+TEST_F(football, known_issue_a_goal_that_is_sent_by_hand_and_by_the_supplier_counts_twice) {
+  goal("home", "h9");
+  goal("home", "h9", 55'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(next()["score"]["home"], 1), "");
+}
+
+/// And this is the same as twelve minutes of added time.
+TEST_F(football, known_issue_the_clock_runs_through_a_break_that_no_event_marks) {
+  period("second_half");
+  now_ms += 57 * 60'000;
+  const json in_the_break = next().at("clock_s");
+  now_ms += 60'000;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(next().at("clock_s"), in_the_break), "");
 }
 
 TEST_F(football, a_shootout_that_is_reported_behind_its_first_kicks_takes_them_from_the_score) {

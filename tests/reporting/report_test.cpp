@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "reporting/sponsor_page.h"
 
@@ -33,6 +34,15 @@ TEST(sponsor_report, counts_a_member_once_in_each_row_and_deliveries_apart) {
     EXPECT_THAT(csv, HasSubstr(row));
   }
   EXPECT_THAT(small_report().audience.seconds_by_member(), ::testing::ElementsAre(2, 2, 22));
+}
+
+TEST(sponsor_report, known_issue_each_session_of_an_erased_member_counts_as_a_member) {
+  audience_tally audience({{"whole_match", 0, 10, 20}});
+  for (int joins = 0; joins < 2; ++joins) {
+    audience.add({{"impressions", {1}}});
+  }
+  audience.close();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(audience.rows_by({}).front().acknowledged.members, 1), "");
 }
 
 TEST(sponsor_report, a_sponsors_name_stays_text_in_the_page) {

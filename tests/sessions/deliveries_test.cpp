@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "sessions/edge_metrics.h"
@@ -131,6 +132,20 @@ TEST_F(delivery_writing, goes_on_while_the_disks_are_full) {
   }
   const lease_id lease = at(outsider()).attach(viewer, true);
   EXPECT_LT(world.run_until([&] { return leased(outsider(), lease).has_value(); }, 1000), 300);
+}
+
+TEST_F(delivery_writing, known_issue_looks_complete_if_the_power_fails_while_the_disks_are_slow) {
+  for (const node_id node : replicas) {
+    cluster[node].media.latency_ms = 500;
+  }
+  const lease_id lease = at(outsider()).attach(viewer, true);
+  ASSERT_LT(world.run_until([&] { return leased(outsider(), lease).has_value(); }, 1000), 1000);
+  for (const node_id node : replicas) {
+    cluster[node].media.latency_ms = 1;
+  }
+  restart_edges();
+  const bool is_marked = incomplete();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_marked), "");
 }
 
 TEST(deliveries, are_incomplete_once_one_of_two_replicas_has_lost_its_disk) {

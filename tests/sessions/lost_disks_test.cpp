@@ -162,6 +162,18 @@ TEST_F(LostDisks, CorruptionOfWhatRunningEdgesHaveInMemoryIsNoLoss) {
   EXPECT_EQ(totals(outsider()), counts{2});
 }
 
+TEST_F(LostDisks, KnownIssueHarmlessCorruptionThatMostFindAsTheyStartVoidsTheTotals) {
+  ASSERT_TRUE(record(home, {4, 0, 0}));
+  world.run_for(1000);
+  kill_replicas();
+  for (const node_id node : replicas) {
+    cluster[node].media.damaged = true;
+  }
+  start_replicas();
+  world.run_for(10'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost(), std::nullopt), "");
+}
+
 TEST_F(LostDisks, CorruptionThatABackupFindsIsMendedWithoutWaitingForAWrite) {
   ASSERT_TRUE(record(outsider(), {1, 0, 0}));
   world.run_for(5000);
