@@ -176,7 +176,7 @@ The independent check's six suites (seeds 1441 to 1446), its conformance tests a
 **One failure is unexplained.** While those and a sanitizer's build shared the host, the browser's test of a silent site over plain HTTP got a segment 2,040 ms after its
 scheduled publishing, against the test's limit of 2,000. It kept no trace. That figure includes any delay of the test's own encoder. The other suspect is the player: learnt
 timers can put its first hedge as late as 1,400 ms, which leaves little for a cold fallback. Ten copies on 8 cores starved the encoders by over 20 s, and so showed nothing. On a quiet host, eight runs gave 269 to 324 ms. The test and the player are unchanged.
-[Later traces](fresh-machine.md#tests-that-failed-now-and-then) point to the encoder.
+[Later traces](fresh-machine.md#tests-that-failed-now-and-then) point to the encoder, but [the player could also be that late](bugs/second-hedge-came-past-the-deadline.md) if its first fallback was silent too.
 
 ## On 8edc739
 

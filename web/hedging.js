@@ -253,7 +253,8 @@ class HedgedRequest {
     } else if (url && !this.#stayAt && this.#reader.budget >= 1 && open < MAX_EARLY_HEDGES) {
       this.#reader.budget--;
       this.#hedge(url, 1);
-      this.#wakeAt(now + (standby.isReadyAt(url) ? timeouts.graceMs + TAKEOVER_MS : this.#stallMs));
+      const answerMs = standby.isReadyAt(url) ? timeouts.graceMs + TAKEOVER_MS : this.#stallMs;
+      this.#wakeAt(Math.min(now + answerMs, this.#deadline));
     } else {
       this.#wakeAt(this.#deadline);
     }

@@ -132,6 +132,14 @@ test("the alarm brings a hedge at once, from each request that is waiting", asyn
   assert.deepEqual(hedges(), ["b 5.m4s hedge=1", "b 7.m4s hedge=1"]);
 });
 
+test("a silent fallback does not put the next hedge off past the deadline", async (t) => {
+  const { session, answer, pass, hedges } = scripted(t);
+  session.segment(5, signal);
+  await answer("b standby", {});
+  await pass(1400);
+  assert.deepEqual(hedges(), ["b 5.m4s hedge=1", "c 5.m4s hedge=1"]);
+});
+
 test("its patience ends with its standby", async (t) => {
   const { answer, pass, hedges } = await toldToWait(t);
   await answer("b standby", {});
