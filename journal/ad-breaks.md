@@ -63,7 +63,9 @@ In `python3 -m ad_breaks`, hls.js, Shaka and GStreamer each showed all 200 frame
 measured in blocks of 0.1 s. hls.js and Shaka did the same in an encrypted match whose key changed every 6 s. Each was run once. [Breaks under load](rehearsing-a-break.md) have an entry of their own.
 
 In a later run beside compilers, Shaka jumped 85 frames in parts, and hls.js's encrypted sound was 0.55 s off. So 59b23d5a was played on twelve cores of its own, once each in whole segments, in parts and encrypted.
-Every player showed all 200 frames in order, with the sound within 0.16 s. GStreamer was left out of the encrypted match. The two failures were not traced to a cause.
+Every player showed all 200 frames in order, with the sound within 0.16 s. GStreamer was left out of the encrypted match.
+
+Shaka's jump [is not the ad's](bugs/shaka-jumped-in-an-ad-break.md). The late sound was not seen again.
 
 Nine public VAST samples were served to a running cluster, with their hosts replaced by local ones. The six that lead to an ad gave that ad. The three empty ones gave the house ad, as did a server that was slow, broken or
 redirected to a host that was not allowed. That host heard nothing. Four ads, from quiet brown noise to a loud tone, came out at -21.7 or -21.8 LUFS beside the match's -21.7.

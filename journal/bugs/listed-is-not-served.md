@@ -7,8 +7,8 @@
 | Trigger | What was seen | What was tried |
 |---|---|---|
 | Shaka starts in parts | It skips a segment. | In ten starts it played without a jump. Each time it first fetched three earlier segments out of order, to look for captions, which a record of its requests would show as a skip. |
-| GStreamer plays through an encoder's restart | `hlsdemux` once froze, and `hlsdemux2` once stood for 26 s. | Through nine restarts, each of which lost 3 s of the feed, neither froze. They stood for at most 5.2 s and 8.2 s. |
-| VLC plays through a change of encoder | It skips half a second that it was sent. | It did so five times in those nine restarts, and logged that its clock came too late, as it does [when it has too little in hand](vlc-stuttered-from-kick-off.md). Each outage takes from what it has in hand, and no playlist can give that back. |
+| GStreamer plays through an encoder's restart | `hlsdemux` once froze, and `hlsdemux2` once stood for 26 s. | Through nine restarts, each of which lost 3 s of the feed, neither froze. They stood for at most 5.2 s and 8.2 s. Later, eight of the old one played through six restarts on busy cores, with outages of up to 8 s, a ladder and two commentaries, but with no screen. All 48 times, both picture and sound were back at their full rates. |
+| VLC plays through a change of encoder | It skips half a second that it was sent. | It did so five times in those nine restarts, and logged that its clock came too late, as it does [when it has too little in hand](vlc-stuttered-from-kick-off.md). Each outage takes from what it has in hand, and no playlist can give that back. With [that fix](vlc-stuttered-from-kick-off.md), it skipped nothing in three takeovers by a twin on busy cores, one of them in parts. Before it, it had skipped in three of three. |
 | Protected video has its sound in the same files | dash.js does not start. | It is denied the key system. On a blank page, Chromium denies a request that names both codecs as video, and grants one with the picture's alone. Shaka plays the same manifest. dash.js gives the key system and the source buffer the same string, and the buffer needs both codecs, so no manifest can mend it. The manual's code takes the sound's codec out of that request, and it then plays. |
 
 ## The players' own faults
