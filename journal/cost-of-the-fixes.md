@@ -58,6 +58,6 @@ The servers and the viewers had 14 and 18 cores in `rush`. `big-site-lost` had 1
 Where links set the limit, the fixes cost 1% of the audience. They cost 6% in `big-site-lost`, which is less than its runs differ, and 14 to 17% on hosts that are short of processor.
 The likely cause is that an edge over its processor's limit now stops joins at the others, so the audience no longer creeps up at each edge's lowest estimate. The changes were not timed apart.
 
-**The sudden crowd is not mended, and may be worse.** It had late video in three runs of three, against one. Those runs were not traced.
+The sudden crowd had late video in three runs of three, against one. [It was traced later](bugs/joiners-were-sent-to-a-queue-of-handshakes.md).
 
 The headline of `rush` was 259 to 301 ms, against 247 to 273. That of `stock-spill` fell from between 1,040 and 1,763 ms to between 613 and 787.

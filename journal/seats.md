@@ -13,7 +13,7 @@ Admission is a forecast, and testers found a dozen ways for it to be wrong. The 
 | A viewer's date comes from the join's segment, which its token already has. | Storing it with the session needs a new field, and a read before the first segment. |
 | A viewer with no place keeps that date only if its edge is lost. | Otherwise one who returns from a long pause would take the seat of one who stayed. |
 | A newcomer has one turn, and saves two later. | A wave of stock players that start behind would take twice its share. |
-| The unseated wait, as late viewers did. | A 503 at once sends the simplest player to a new connection, which costs more than a 204. We did not run that. |
+| The unseated wait, as late viewers did. | A 503 at once sends the simplest player to a new connection, which costs more than a 204. [A simulation bore that out](bugs/squeeze-keeps-too-few-on-time.md). |
 
 ## What we tried
 
@@ -38,7 +38,7 @@ In one run on real processes, ffmpeg and mpv were without seats for 16 s. Both g
 
 ## What remains
 
-- With two of five sites lost, the links are 99% full, and a few viewers are late. The test's stock players leave an edge if any segment takes 800 ms, which a segment for their buffer now can. They then hold a seat at each edge that they try, for 4 s.
+- [Two sites that are lost together](two-sites-lost.md#what-remains) still make a few viewers late on full links.
 - Where large segments fill a link with no stated rate, they wait in sockets and not in the queue, so order does less.
 - The simplest players' 204s [still take much of a squeezed link](bugs/squeeze-keeps-too-few-on-time.md).
 - Whom to send to the CDN is still decided by sums of mean sizes too, since those count a backlog and seats do not.

@@ -23,7 +23,7 @@ A seed takes under a second. Parts, ladders, bands, ads and full links are not i
 The first 450 seeds passed. A planted lease that never ends passed too, because each cut parted a site from everything, and such a site sends its viewers away before a lease matters.
 Cuts from the origins alone, and from the other edges alone, were added, with slower disks. About one seed in fifty then had a late segment, for [two reasons](bugs/late-after-a-freeze-or-a-partial-cut.md).
 
-The test also allowed only a tenth of all segments to be plain. That was wrong for a site that has the feed and not its replicas, since promise 2 asks it for plain video. Such spells no longer count toward the tenth, and no segment may be plain once all is mended.
+The test also allowed only a tenth of all segments to be plain. That was wrong for a site that has the feed and not its replicas, since promise 2 asks it for plain video. Such spells were left out for a time. They count again, since the tenth now holds with them on 36 seeds, and no segment may be plain once all is mended.
 
 | Planted bug | Caught |
 |---|---|

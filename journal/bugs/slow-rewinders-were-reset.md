@@ -14,6 +14,6 @@
 | No bound for each session | One session that reads nothing would take all the room. |
 | Four answers for each session, as at first | The model that tested this fix found that ffmpeg and mpv never started. They open two segments of every track before they read any. |
 
-**Cost.** About eight sessions that read nothing can keep old HD video from an edge's other rewinders until their connections time out. Live video is not affected.
+**Cost.** At first, [a few sessions that read nothing could hold up the rest](unread-old-video-held-up-rewinders.md).
 
 **Tests.** `seats.old_video_waits_until_slow_readers_have_freed_memory` and `seats.one_session_that_reads_nothing_gets_half_of_the_memory_and_keeps_no_other_from_old_video`.

@@ -38,6 +38,16 @@ So the bound on joins that are about to fetch stays: nothing that replaced it wa
 
 **What remains.** A crowd that comes in 3 s has late video in 2 runs of 24, and one that comes in 1.5 s in 22. Its handshakes, refused or not, take much of the link.
 
+**Tried: a pace for handshakes.** The simulated edges answered handshakes at no more than a quarter of their link's rate. The edges with no stated rate were given the true one for this, which a real edge does not know.
+
+| Seeds of six with late video, and late in all | No pace | Paced |
+|---|---|---|
+| A stated rate, and the crowd comes in 0.5 s | 3, and 137 | 0 |
+| No stated rate, and it comes in 1.5 s | 6, and 558 | 5, and 88 |
+
+It was not built into the server. An edge cannot tell a lost site's viewers from the crowd before the handshake, so they would wait for the same pace. With these segments of 13 KB that is 340 handshakes a second, and a refused crowd can take all of them.
+The crowd in 0.5 s needs 1,800 handshakes of 1.5 KB, or 2.7 MB, while the link carries 3.1 MB. With segments of 750 KB, a crowd would have to be over a hundred times what fits to do the same.
+
 ## Eight endless downloads share a link with four times the need
 
 About 540 of 900 get in, and none is late. An edge measures its share of the queue, and not what it could win. Growing without caution among others' queues admitted

@@ -55,5 +55,8 @@ itself on time, so those hedged, and each hedge cost another edge a new connecti
 **What remains.** A backlog that needs over 2 s of a loop cannot be on time. Each segment costs one read and one write, plain or not, and a stall can be of any length. In the expected failure
 that is 2.2 s, and the 2,200 of 25,200 that are late are about that excess. Room for seven segments would mean admitting a seventh of what a loop can carry, and the eighth would still be late.
 
+The same sum holds for a link. Joins fill 61% of it on three sites, so a segment takes 1.23 s, and three that come at once take 3.7 s of the 2.3 that they have. Any order of sending leaves 1.4 s of that late, which is a segment and a seventh for each viewer.
+Room for three would refuse 38% of those who are admitted now, and a fourth would still be late. So nothing was changed.
+
 **Tests.** `backlog.*`. `starvation.known_issue_a_long_stalls_backlog_is_late_on_slow_hosts`, and its control
 `starvation.a_long_stalls_backlog_is_on_time_if_the_loop_can_write_it`.

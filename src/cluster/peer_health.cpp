@@ -48,7 +48,10 @@ bool peer_health::probe(node_id peer) {
     place->second.probed_ms = clock_.now_ms();
     peers_.send(peer, rpc::channel::health, ping);
   }
-  return !overdue;
+  // Keepalives that stop unannounced show silence sooner, until an answer shows that they have only ended.
+  const auto run = keepalives_.find(peer);
+  return !overdue && (run == keepalives_.end() || run->second.ended ||
+                      clock_.running_ms() - run->second.last_ms < alarm_after_ms(peer));
 }
 
 bool peer_health::in_service(node_id peer) const {
@@ -153,7 +156,9 @@ void peer_health::receive(node_id from, std::string_view message) {
   if (message == ping) {
     peers_.send(from, rpc::channel::health, pong);
   } else if (const auto known = keepalives_.find(from);
-             message == keepalives_end && known != keepalives_.end()) {
+             known != keepalives_.end() &&
+             (message == keepalives_end ||
+              (message == pong && clock_.running_ms() - known->second.last_ms >= alarm_after_ms(from)))) {
     known->second.ended = true;
   } else if (message == keepalive || message == keepalive_overloaded) {
     const millis running_ms = clock_.running_ms();

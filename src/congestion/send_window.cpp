@@ -26,6 +26,9 @@ constexpr millis downloads_span_ms = 2000;
 /// A client that has read nothing for this long has paused, and says nothing about the link.
 constexpr millis paused_ms = downloads_span_ms / 2;
 constexpr millis max_follow_ms = 10'000;
+/// TCP shares a full link by connections, so this leaves segments nearly all of it.
+constexpr std::size_t clients_per_large_answer = 32;
+constexpr std::size_t large_answer_bytes = 4 * first_flight_bytes;
 
 /// Any radio link loses a packet or two of a flight. If more flights follow, TCP soon repeats them at no
 /// cost.
@@ -51,6 +54,7 @@ void send_window::expect(std::size_t clients, double bytes_each, millis period_m
   model_.expect(clients, bytes_each, period_ms);
   longest_head_ms_ = static_cast<double>(answer_ms) / static_cast<double>(2 * (clients + 1));
   answer_ms_ = answer_ms;
+  most_large_answers_ = std::max<std::size_t>(clients / clients_per_large_answer, 1);
 }
 
 bool send_window::wants_probe(std::size_t ahead_bytes, millis now_ms) const {
@@ -119,6 +123,12 @@ void send_window::sending(connection& to, std::uint64_t serial, std::size_t byte
   model_.expire(now_ms);
   if (traffic == traffic_class::other) {
     charge_answer(std::min(bytes, first_flight_bytes), now_ms);
+    const bool counts =
+        bytes > large_answer_bytes && rations_answers() && !has_too_many_large_answers(now_ms);
+    if (const auto before = counts ? to.progress(serial) : std::nullopt) {
+      large_answers_.push_back({&to, serial, std::max(to.wire_bytes(), before->acknowledged_bytes) + bytes,
+                                before->acknowledged_bytes, now_ms});
+    }
     return;
   }
   charge_segment(to, bytes, now_ms);
@@ -198,11 +208,31 @@ bool send_window::has_room_for_head() const {
   return heads_until_ms_ <= static_cast<double>(clock_.now_ms()) + pace_lead_ms;
 }
 
+bool send_window::rations_answers() const {
+  return least_ms_per_byte_ == 0 && (model_.congested() || clock_.now_ms() < queue_known_until_ms_);
+}
+
+bool send_window::has_too_many_large_answers(millis now_ms) {
+  constexpr millis look_every_ms = 20;
+  if (now_ms - looked_at_answers_ms_ >= look_every_ms) {
+    looked_at_answers_ms_ = now_ms;
+    std::erase_if(large_answers_, [now_ms](large_answer& each) {
+      const auto seen = each.to->progress(each.serial);
+      if (seen && seen->acknowledged_bytes > std::exchange(each.acknowledged, seen->acknowledged_bytes)) {
+        each.progress_ms = now_ms;
+      }
+      return !seen || each.acknowledged >= each.end || now_ms - each.progress_ms >= paused_ms;
+    });
+  }
+  return large_answers_.size() >= most_large_answers_;
+}
+
 bool send_window::take_spare(std::size_t bytes) {
   const auto now_ms = static_cast<double>(clock_.now_ms());
   // A segment that is waiting asks again within that lead.
   if (std::max({spare_until_ms_, paced_until_ms_}) > now_ms + pace_lead_ms ||
-      now_ms - static_cast<double>(shut_ms_) <= 2 * pace_lead_ms) {
+      now_ms - static_cast<double>(shut_ms_) <= 2 * pace_lead_ms ||
+      (rations_answers() && has_too_many_large_answers(clock_.now_ms()))) {
     return false;
   }
   const auto size = static_cast<double>(bytes);
@@ -285,6 +315,9 @@ void send_window::learn(probe& each, const io::tcp_progress& seen, millis now_ms
     }
     model_.arrived(*each.sample, std::min(each.trip_ms, took_ms),
                    each.behind_video ? std::min<millis>(delay_ms, std::lround(model_.queue_ms())) : delay_ms);
+    if (model_.queue_ms() >= link_model::harmless_ms()) {
+      queue_known_until_ms_ = now_ms + max_follow_ms;
+    }
   }
   const bool flown = arrived >= each.flight_bytes;
   const bool repeated = seen.retransmits != each.before.retransmits || seen.stuck;

@@ -126,6 +126,18 @@ class send_window {
     }
   };
 
+  struct large_answer {
+    const connection* to = nullptr;
+    std::uint64_t serial = 0;
+    std::uint64_t end = 0;  // among its connection's bytes
+    std::uint64_t acknowledged = 0;
+    millis progress_ms = 0;
+  };
+
+  /// Segments have lately met a queue, and with no stated rate the pace may be far above the link's speed.
+  [[nodiscard]] bool rations_answers() const;
+  /// Under way. One that its client has stopped reading does not count.
+  bool has_too_many_large_answers(millis now_ms);
   [[nodiscard]] std::size_t in_flight() const { return sent_ - passed_; }
   /// Takes a response's time from the pace.
   void charge_segment(connection& to, std::size_t bytes, millis now_ms);
@@ -151,6 +163,10 @@ class send_window {
   link_model model_;
   link_stats stats_;
   std::vector<probe> probes_;
+  std::vector<large_answer> large_answers_;
+  std::size_t most_large_answers_ = 1;
+  millis looked_at_answers_ms_ = 0;
+  millis queue_known_until_ms_ = 0;
   download_times downloads_;
   dispersion pairs_;
   link_model::average usual_repeats_;  // the share of a connection's packets

@@ -38,6 +38,19 @@ void accepted_connection::for_each_shared(io::buffer_visitor visit) const {
   }
 }
 
+millis accepted_connection::unread_ms(millis running_ms) {
+  // Less may be only the frames that keep an HTTP/2 connection alive.
+  constexpr std::uint64_t some_bytes = 16 << 10;
+  constexpr millis longest_sweep_ms = 2000;
+  const std::uint64_t bytes = io::progress_of(stream_.fd()).value_or(io::tcp_progress{}).acknowledged_bytes;
+  if (running_ms - std::exchange(taken_.asked_ms, running_ms) > longest_sweep_ms || bytes < taken_.bytes ||
+      bytes >= taken_.bytes + some_bytes) {
+    taken_.bytes = bytes;
+    taken_.since_ms = running_ms;
+  }
+  return running_ms - taken_.since_ms;
+}
+
 void accepted_connection::set_standby(bool is_standby) {
   standby_hook::unlink();
   if (is_standby) {

@@ -43,6 +43,9 @@ class accepted_connection : public io::watcher,
   virtual void reset() = 0;
   /// Of its unsent responses, unless a write thread has them.
   virtual void for_each_shared(io::buffer_visitor visit) const;
+  /// For how long its client has taken next to nothing, going by calls that are a sweep apart. Not while
+  /// lent.
+  millis unread_ms(millis running_ms);
 
   /// For write_threads. The first can run on one of them, and the second runs on the loop.
   void write_queued();
@@ -78,6 +81,11 @@ class accepted_connection : public io::watcher,
   millis input_after_ms_ = 0;            // what is read now came no earlier than this
   std::optional<millis> input_seen_ms_;  // and at about this time, if the loop was watching
   std::size_t accounted_bytes_ = 0;
+  struct {
+    std::uint64_t bytes = 0;
+    millis since_ms = 0;
+    millis asked_ms = 0;
+  } taken_;
   std::uint32_t missed_events_ = 0;  // while it is lent
   bool lent_ = false;
   bool closed_before_loan_ = false;

@@ -141,9 +141,13 @@ struct http_server::state {
     for (const pinned_buffers::holder& each : holders) {
       total += each.bytes;
     }
+    // Handlers hold answers back well before the limit, so clients that read nothing keep others waiting.
+    const bool is_short = 2 * total > context.options.max_buffered_bytes;
     for (const auto& [connection, bytes] : holders) {
-      if (context.buffered_bytes + total > context.options.max_buffered_bytes) {
-        count_refusal(refusal::out_of_buffers);
+      const bool over = context.buffered_bytes + total > context.options.max_buffered_bytes;
+      if (over || (is_short && connection->unread_ms(context.owner.running_ms()) >=
+                                   context.options.write_timeout_ms / 8)) {
+        count_refusal(over ? refusal::out_of_buffers : refusal::slow_reader);
         connection->reset();
         total -= bytes;
       }
@@ -251,7 +255,8 @@ std::uint64_t http_server::connections_accepted() const {
 }
 
 millis http_server::accept_wait_ms() const {
-  return state_->listener.backlogged_ms();
+  // Accepting is cheap, so a crowd waits mostly for its hellos to be answered.
+  return std::max(state_->listener.backlogged_ms(), state_->context.owner.lag_ms(util::priority::handshakes));
 }
 
 std::uint16_t http_server::port() const {

@@ -106,7 +106,7 @@ class http_server {
   /// Every response counts against it. It is for the handler to hold back those that can wait.
   congestion::send_window& window();
   [[nodiscard]] std::uint64_t connections_accepted() const;
-  /// For how long callers have been waiting to be accepted, without a break.
+  /// How long callers have lately had to wait to be accepted, or for their handshakes.
   [[nodiscard]] millis accept_wait_ms() const;
 
   [[nodiscard]] std::uint16_t port() const;

@@ -86,7 +86,11 @@ void admission_controller::assume_limit(const load& network, const load& own) {
   if (own.viewers == 0 ? others_are_full : own.machines == 0) {
     assumes_until_ms_ = clock_.now_ms() + tune::dwell_ms();
   }
-  const bool assumes = others_are_full && machine_.link_mbit_s() == 0 && clock_.now_ms() < assumes_until_ms_;
+  // The others seem to have room as soon as viewers have moved here, since they remember a larger share.
+  if (others_are_full && clock_.now_ms() < assumes_until_ms_) {
+    shares_until_ms_ = clock_.now_ms() + tune::estimate_life_ms();
+  }
+  const bool assumes = others > 0 && machine_.link_mbit_s() == 0 && clock_.now_ms() < shares_until_ms_;
   assumed_limit_ = assumes ? (network.limit - own.limit) / (others + 1) : UINT32_MAX;
 }
 
@@ -108,7 +112,7 @@ bool admission_controller::network_has_room() const {
 
 load admission_controller::own_load() const {
   load own = own_places();
-  own.limit = own.machines > 0 || own.bound > 0 ? fitting() : 0;
+  own.limit = (own.machines > 0 || own.bound > 0) && assumed_limit_ == UINT32_MAX ? fitting() : 0;
   own.link_mbit_s = own.machines * std::llround(machine_.link_mbit_s());
   own.full_links = own.link_room < 0 ? 1 : 0;
   const painter_state painter = machine_.painter();

@@ -94,6 +94,7 @@ class admission_controller {
   std::int64_t mean_limit_ = 0;
   std::uint32_t assumed_limit_ = UINT32_MAX;
   millis assumes_until_ms_ = 0;
+  millis shares_until_ms_ = 0;
   util::timer measurer_;
   prometheus::Gauge& limit_gauge_ = util::gauge("touchline_load_limit", "Viewers at which joins stop here.");
 };

@@ -110,7 +110,7 @@ std::optional<node_id> failover_policy::overflow(const session_id& session, std:
                                                  need wanted) const {
   std::vector<node_id> open;
   std::ranges::copy_if(map_.machines_of(map_.own_site()), std::back_inserter(open), [&](node_id peer) {
-    return works(peer) && loads_.of_peer(peer).room_for(wanted) > 0;
+    return works(peer) && loads_.of_peer(peer).room_for(wanted) > 0 && health_.probe(peer);
   });
   if (!open.empty()) {
     return std::ranges::min(open, {}, [&](node_id peer) { return machine_rank(session.random, peer, 1); });
@@ -118,7 +118,7 @@ std::optional<node_id> failover_policy::overflow(const session_id& session, std:
   for (const node_id replica : route_of(map_, session, map_.self())) {
     const site_id site = map_.node(replica).site();
     if (site != map_.own_site() && site != avoids && works(replica) &&
-        loads_.site_may_have_room(site, wanted)) {
+        loads_.site_may_have_room(site, wanted) && health_.probe(replica)) {
       return replica;
     }
   }

@@ -129,6 +129,7 @@ class bounded_placement final : public placement_service {
   }
 
   void lost_place() override { rebalancer_.look_for_displaced(); }
+  void passed_on(const session_id& session) override { rebalancer_.forget_arrival(session); }
 
   void leave(const session_id& session) override {
     const cluster::shard_entry* shard = shard_of(map_, session);

@@ -144,6 +144,8 @@ class placement_service {
 
   /// A viewer who had a place here has been marked as displaced, since it cannot be served on time.
   virtual void lost_place() = 0;
+  /// A viewer who turned up here has gone on unserved, so any place that it has elsewhere must stand.
+  virtual void passed_on(const session_id& session) = 0;
 
   /// Frees the viewer's place here and, unless that was its first place, at its session's replicas.
   virtual void leave(const session_id& session) = 0;

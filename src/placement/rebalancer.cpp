@@ -76,6 +76,10 @@ void rebalancer::displaced_arrived(const session_id& session) {
   }
 }
 
+void rebalancer::forget_arrival(const session_id& session) {
+  std::erase_if(arrivals_, [&session](const arrival& each) { return each.session == session; });
+}
+
 void rebalancer::tick() {
   ++ticks_;
   release_old_places();

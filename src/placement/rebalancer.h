@@ -28,6 +28,7 @@ class rebalancer {
 
   /// A viewer with no place is being served here.
   void displaced_arrived(const session_id& session);
+  void forget_arrival(const session_id& session);
   void look_for_displaced() { has_displaced_ = true; }
 
  private:

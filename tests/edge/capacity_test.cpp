@@ -4,6 +4,7 @@
 
 #include "edge/simulated_crowd.h"
 #include "edge/simulated_network.h"
+#include "support/seeds.h"
 
 namespace touchline::testing {
 namespace {
@@ -151,8 +152,9 @@ TEST_P(loop_capacity, known_issue_a_rush_whose_standbys_fall_on_one_edge_loses_j
 
 /// Sites of one edge, each with a link that carries 100 viewers, have been offered that many.
 struct filled_links {
-  explicit filled_links(std::uint32_t sites, bool stock, std::uint32_t removed_sites = 0)
-      : net({.sites = sites, .machines = 1, .shards_each = 4, .removed_sites = removed_sites}) {
+  explicit filled_links(std::uint32_t sites, bool stock, std::uint32_t removed_sites = 0,
+                        std::uint64_t seed = 1)
+      : net({.sites = sites, .machines = 1, .seed = seed, .shards_each = 4, .removed_sites = removed_sites}) {
     net.stock = stock;
     net.patient = true;
     net.set_costs({.render_ms = 0.01, .link_mbit_s = 20});
@@ -188,7 +190,9 @@ TEST(link_capacity, first_fallbacks_have_room_when_one_site_of_forty_is_lost) {
 
 TEST(link_capacity, displaced_viewers_fit_when_two_sites_of_twelve_are_lost) {
   for (const bool stock : {true, false}) {
-    EXPECT_EQ(filled_links(12, stock).late_after_a_loss(2), 0) << stock;
+    for (const std::uint64_t seed : seeds(3)) {
+      EXPECT_EQ(filled_links(12, stock, 0, seed).late_after_a_loss(2), 0) << stock << ' ' << seed;
+    }
   }
 }
 

@@ -1,5 +1,5 @@
 // Three edges behind one link, which their viewers' video and sound fill to 60%.
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "edge/delivery/spare_queue.h"
 #include "support/simulated_tcp.h"
@@ -117,9 +117,8 @@ TEST_P(edges_with_sound, everyones_request_for_a_large_logo_makes_nobody_late_on
   EXPECT_EQ(late_segments(GetParam(), std::nullopt, share(std::string(1'000'000, 'x')), true), 0);
 }
 
-TEST(large_logo, known_issue_everyones_request_for_it_makes_video_late_on_a_shared_link) {
-  const int late = late_segments(1, std::nullopt, share(std::string(1'000'000, 'x')));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "");
+TEST_P(edges_with_sound, nor_on_one_whose_rate_is_not_stated) {
+  EXPECT_EQ(late_segments(GetParam(), std::nullopt, share(std::string(1'000'000, 'x'))), 0);
 }
 
 }  // namespace

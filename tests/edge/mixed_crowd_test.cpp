@@ -69,19 +69,27 @@ TEST_P(restless_crowd, on_full_edges_is_never_late_when_a_site_is_lost) {
   EXPECT_GT(seen.ads, crowd.admitted);
 }
 
-/// The links are then 99% full. The second site's viewers come while bursts take 1.5 s, and these stock
-/// players change edge if a segment for their buffer takes 800 ms. Not every seed shows it.
-TEST(restless_crowd_at_a_loss, known_issue_a_few_are_late_when_a_second_site_goes_silent) {
+/// The links are then 97% full.
+TEST_P(restless_crowd, nor_when_a_second_is) {
+  fill();
+  stir(30'000);
+  at_some_time(20'000, [this] { servers.silence(0); });
+  at_some_time(20'000, [this] { servers.silence(1); });
+  const auto seen = crowd.run_s(40);
+  EXPECT_EQ(seen.late + seen.behind, 0) << seen;
+}
+
+/// The other links stand idle until the lost sites' viewers have noticed, and never have time to make that
+/// up. Most seeds show it.
+TEST(restless_crowd_at_a_loss, known_issue_a_few_are_late_when_two_sites_go_silent_together) {
   std::uint64_t late = 0;
   for (std::uint64_t seed = 1; seed <= 12 && late == 0; ++seed) {
     story day(seed);
     day.fill();
-    day.stir(30'000);
-    day.at_some_time(20'000, [&day] { day.servers.silence(0); });
-    day.at_some_time(20'000, [&day] { day.servers.silence(1); });
-    const auto seen = day.crowd.run_s(40);
-    EXPECT_EQ(seen.behind, 0) << seen;
-    late = seen.late;
+    day.servers.silence(0);
+    day.servers.silence(1);
+    day.at_some_time(10'000, [&day] { day.stir(30'000); });
+    late = day.crowd.run_s(20).late;
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "");
 }
@@ -94,6 +102,21 @@ TEST_P(restless_crowd, three_times_too_large_keeps_its_longest_watching_viewers_
   const auto seen = crowd.run_s(40);
   EXPECT_GE(seen.first_late, fitting) << seen;
   EXPECT_GT(seen.late + seen.behind, 0) << seen;
+}
+
+/// It has no turn for the last segment that it lacks, and is a newcomer at each edge that it then tries.
+/// About one seed in seven shows it.
+TEST(restless_crowd_too_large, known_issue_a_stock_player_that_has_nearly_caught_up_can_leave_its_seat) {
+  constexpr std::uint32_t fitting = 4 * story::fit_each;
+  std::uint64_t first_late = fitting;
+  for (std::uint64_t seed = 7; seed <= 40 && first_late >= fitting; ++seed) {
+    story day(seed);
+    day.add_ad(story::full_bytes);
+    day.admit_three_times_too_many(fitting);
+    day.stir(30'000);
+    first_late = day.crowd.run_s(40).first_late;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(first_late, fitting), "");
 }
 
 TEST_P(restless_crowd, three_times_too_large_keeps_them_on_time_through_dear_ads_and_a_lost_site) {

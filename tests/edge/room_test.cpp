@@ -1,4 +1,6 @@
 // What viewers reserve of a link with a stated rate, and the room that this leaves in the whole network.
+#include <gtest/gtest-spi.h>
+
 #include "edge/balancing.h"
 #include "edge/simulated_crowd.h"
 #include "edge/simulated_network.h"
@@ -49,6 +51,15 @@ TEST(room, those_who_join_during_a_still_picture_reserve_the_rate_of_play) {
   EXPECT_NEAR(net.viewers.size(), fit, 3);
   net.set_segment_bytes(play_bytes);
   EXPECT_EQ(net.run_s(12).late, 0);
+}
+
+TEST(room, known_issue_a_segment_of_twice_any_rate_that_was_stated_or_seen_is_late_on_full_links) {
+  three_links net;
+  net.join(1, 240, 16'000);
+  ASSERT_EQ(net.run_s(18).late, 0);
+  net.set_segment_bytes(2 * play_bytes);
+  const auto seen = net.run_s(12);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seen.late, 0), "");
 }
 
 TEST(room, one_busy_segment_is_forgotten_but_a_second_is_planned_for) {
@@ -169,9 +180,14 @@ TEST(room, an_edge_that_comes_back_empty_keeps_its_room_for_the_excess_of_others
   ASSERT_NEAR(crowd.admitted, fit, 3);
   for (int machine = 0; machine < 3; ++machine) {
     set_state(crowd.servers.edges, machine, cluster::draining);
-    crowd.run_s(8);
+    const auto away = crowd.run_s(8);
+    EXPECT_EQ(away.late + away.behind, 0) << away;
+    for (const simulated_edge& each : crowd.servers.edges) {
+      EXPECT_LE(each.core.context().viewers.count(), 46);
+    }
     set_state(crowd.servers.edges, machine, cluster::active);
-    crowd.run_s(4);
+    const auto back = crowd.run_s(4);
+    EXPECT_EQ(back.late + back.behind, 0) << back;
   }
   EXPECT_LE(crowd.admitted, fit + 2);
 }
@@ -187,7 +203,7 @@ TEST(room,
   const auto before = static_cast<double>(crowd.admitted);
   set_state(crowd.servers.edges, 0, cluster::active);
   EXPECT_EQ(crowd.run_s(12).late, 0);
-  EXPECT_LT(crowd.admitted, 1.1 * before);
+  EXPECT_LT(crowd.admitted, 1.03 * before);
 }
 
 TEST(room, those_who_turn_up_beyond_the_link_go_to_an_edge_that_has_some_of_its_reserve) {
@@ -201,6 +217,22 @@ TEST(room, those_who_turn_up_beyond_the_link_go_to_an_edge_that_has_some_of_its_
     parts.viewers.take(next, false);
   }
   EXPECT_NEAR(parts.viewers.count(), 46, 1);
+}
+
+TEST(room, but_not_to_one_whose_keepalives_have_just_stopped) {
+  three_sites crowd;
+  crowd.join(fit, 8000);
+  crowd.run_s(14);
+  crowd.servers.silence(1);
+  crowd.servers.world.run_for(400);
+  const edge::edge_context& parts = crowd.servers.edges[0].core.context();
+  session_claims next{.match = simulated_cluster::match};
+  for (; parts.viewers.count() < 50; ++next.session.random) {
+    parts.viewers.take(next, false);
+  }
+  for (; std::cmp_less(next.session.shard, parts.view.map().shards_size()); ++next.session.shard) {
+    EXPECT_EQ(parts.placement.redirect_unplaced(next, std::nullopt, false, 0), 2);
+  }
 }
 
 TEST(room, small_links_must_hold_the_viewers_of_a_large_one) {

@@ -1,4 +1,6 @@
 // Who goes first at an edge whose link carries 47 viewers, and what waits.
+#include <gtest/gtest-spi.h>
+
 #include "edge/simulated_network.h"
 
 namespace touchline::testing {
@@ -85,6 +87,71 @@ TEST_F(seats, rewinders_send_no_live_viewer_to_the_cdn) {
       cdn.shed(*parts.viewers.find(net.viewers[0].session.session), edge::cdn_use::by_header, match));
 }
 
+/// One whose standby's site is silent too has nothing else to go by.
+TEST_F(seats, a_viewer_at_the_live_edge_is_not_told_to_wait_so_long_that_it_could_not_fail_over) {
+  const edge::load_controller& load = machine.core.load();
+  const millis now_ms = machine.host.now_ms();
+  EXPECT_LE(load.patience_ms(now_ms + 1000, load.delay_ms()), 1600);
+  EXPECT_LE(load.patience_ms(now_ms + 1000, promised_ms), 1600);
+  EXPECT_EQ(load.patience_ms(now_ms - 3000, promised_ms), tune::max_patience_ms());
+}
+
+TEST_F(seats, a_stock_player_that_is_far_behind_goes_first_only_while_bursts_leave_time) {
+  const auto goes_first = [this](std::uint64_t id) {
+    net.run_s(6);
+    net.world.run_for(match.seals.back()->arrived_local_ms + segment_period_ms + 100 - machine.host.now_ms());
+    const simulated_connection& line = ask(stranger(id), match.next() - 10);
+    net.world.run_for(500);
+    return line.last.has_value();
+  };
+  EXPECT_TRUE(goes_first(100));
+  for (std::uint64_t id = 0; id < 13; ++id) {
+    play(stranger(id), match.next(), "wait=4000");
+  }
+  EXPECT_FALSE(goes_first(101));
+}
+
+TEST_F(seats, one_that_turns_up_at_a_full_edge_and_hangs_up_keeps_no_place_there) {
+  for (std::uint64_t id = 0; id < 20; ++id) {
+    play(stranger(id), match.next(), "wait=4000");
+  }
+  net.run_s(6);
+  simulated_connection& line = ask(stranger(100), match.next() - 3);
+  net.world.run_for(800);
+  edge::viewer_table& viewers = machine.core.context().viewers;
+  ASSERT_FALSE(line.last);
+  ASSERT_NE(viewers.find(stranger(100).session), nullptr);
+  ++line.serial;
+  net.world.run_for(150);
+  EXPECT_EQ(viewers.find(stranger(100).session), nullptr);
+}
+
+TEST_F(seats, those_who_are_a_little_late_keep_pace_while_others_catch_up) {
+  net.join(1, 15, 6000);
+  net.run_s(12);
+  ASSERT_GE(net.viewers.size(), 43);
+  net.stalled = true;
+  net.run_s(2);
+  net.stalled = false;
+  for (int period = 0; period < 10; ++period) {
+    net.run_s(2);
+    EXPECT_LE(match.next() -
+                  std::ranges::min(net.viewers | std::views::transform(&simulated_network::viewer::next)),
+              3);
+  }
+}
+
+TEST_F(seats, known_issue_one_who_has_gone_back_waits_while_live_viewers_fill_the_link) {
+  match.info.mutable_choices()->set_rewind_s(3600);
+  for (std::uint64_t id = 0; id < 20; ++id) {
+    play(stranger(id), match.next(), "wait=4000");
+  }
+  net.run_s(6);
+  const simulated_connection& line = ask(stranger(100), 0);
+  net.world.run_for(promised_ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(line.last && line.last->status == 200), "");
+}
+
 TEST(moves, one_does_not_wait_for_a_late_viewer_to_catch_up) {
   simulated_network net{{.machines = 2}};
   net.start_match(1);
@@ -136,6 +203,24 @@ TEST_F(seats, one_session_that_reads_nothing_gets_half_of_the_memory_and_keeps_n
   EXPECT_EQ(std::ranges::count_if(connections, [](const auto& each) { return each.last.has_value(); }), 10);
   const simulated_connection& other = ask(stranger(2), 20);
   net.run_s(1);
+  EXPECT_EQ(other.last.value().status, 200);
+}
+
+TEST_F(seats, several_sessions_that_read_nothing_keep_no_other_from_old_video) {
+  net.set_costs({});
+  net.run_s(2);
+  machine.feed.blobs = [](std::string_view /*hash*/) {
+    return share(std::string(std::size_t{10} << 20, 'x'));
+  };
+  segment_number number = 0;
+  for (const segment_number until : {10, 16, 20, 23}) {
+    for (; number < until; ++number) {
+      ask(stranger(until), number);
+    }
+    net.world.run_for(200);
+  }
+  const simulated_connection& other = ask(stranger(1), number);
+  net.world.run_for(200);
   EXPECT_EQ(other.last.value().status, 200);
 }
 

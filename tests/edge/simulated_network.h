@@ -16,6 +16,7 @@ struct network_layout {
   std::uint64_t seed = 1;
   std::uint32_t shards_each = 1;    // of a machine, each with another first fallback
   std::uint32_t removed_sites = 0;  // which the map still names
+  cluster::cdn_settings cdn;
 };
 
 /// One request at a time, answered into `on_response`.
@@ -153,7 +154,8 @@ class simulated_network {
       map.add_sites();
     }
     for (node_id id = 0; id < count; ++id) {
-      edges.emplace_back(world, id, map, edges, signer, layout.capacity);
+      edges.emplace_back(world, id, map, edges, signer, layout.capacity,
+                         edge_surroundings{.cdn = layout.cdn});
     }
     set_segment_bytes(4096);
     set_costs({});

@@ -42,5 +42,19 @@ TEST_F(spare_queue, none_leaves_while_segments_have_the_link) {
   EXPECT_EQ(sent, 1);
 }
 
+TEST(large_answers, are_not_rationed_on_a_link_where_segments_meet_no_queue) {
+  fake_world world(1);
+  congestion::send_window window(world[0]);
+  bottleneck link;
+  std::array<simulated_socket, 20> sockets;
+  for (simulated_socket& each : sockets) {
+    world.run_for(10);
+    ASSERT_TRUE(window.take_spare(1'000'000));
+    each.mbit_s = 1;
+    window.sending(each, 0, 1'000'000, congestion::traffic_class::other);
+    each.send(world, link, world.now_ms(), 1'000'000, [](double /*at_ms*/) {});
+  }
+}
+
 }  // namespace
 }  // namespace touchline::testing

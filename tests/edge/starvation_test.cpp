@@ -214,11 +214,12 @@ TEST_P(starvation, composites_are_given_up_in_time_although_other_work_takes_its
   EXPECT_EQ(seen.late + seen.abandoned, 0);
 }
 
-TEST_P(starvation, a_long_burst_costs_only_the_last_overlays_while_the_loop_has_its_processor) {
+TEST_P(starvation, known_issue_a_long_burst_costs_the_last_overlays_although_the_loop_has_its_processor) {
   net.set_costs({.read_us = 100, .write_us = 100, .render_ms = 0.1, .overlay_us = 240});
   fill(1900);
   net.set_costs({.read_us = 100, .write_us = 320, .render_ms = 0.1, .overlay_us = 240});
   const auto seen = net.run_s(10);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seen.plain, 0), "");
   EXPECT_LT(seen.plain, seen.own / 20);
   EXPECT_EQ(seen.late + seen.abandoned, 0);
   EXPECT_GT(seen.longest_ms, 600);

@@ -123,7 +123,7 @@ double growth_when_a_silent_site_is_marked_dead(std::uint64_t seed) {
 }
 
 TEST(stated_link, a_waiting_crowd_gets_no_more_room_when_a_silent_site_is_marked_dead) {
-  for (const std::uint64_t seed : {1, 7}) {  // with 7, one edge gets few of the displaced
+  for (const std::uint64_t seed : {1, 2, 3, 7}) {  // with 7, one edge gets few of the displaced
     EXPECT_NEAR(growth_when_a_silent_site_is_marked_dead(seed), 1, 0.05) << seed;
   }
 }
@@ -239,6 +239,14 @@ TEST_F(few_viewers, a_stated_link_is_full_by_arithmetic_however_quick_or_slow_do
     play(3, download_ms);
     EXPECT_EQ(load.state(), load_state::full);
     EXPECT_EQ(load.short_of(), shortage::network);
+  }
+}
+
+TEST_F(few_viewers, a_wait_is_put_down_to_compositing_only_if_there_was_some) {
+  for (const double compositing_ms : {0, 400}) {
+    load.segment_sent(segment_period_ms, 420, true);
+    load.end_period(compositing_ms);
+    EXPECT_EQ(load.short_of(), compositing_ms > 0 ? shortage::compositing : shortage::none);
   }
 }
 

@@ -47,21 +47,16 @@ class match_day {
                        servers.edges_in(static_cast<site_id>((first + world_.between(1, 2)) % sites)),
                        servers.origins_in(static_cast<node_id>(world_.random() % whole_cluster::regions))};
     std::ranges::shuffle(victims, world_.random);
-    const std::uint64_t plain = people->seen().plain;
-    bool lacks_replicas = false;
     for (const std::vector<node_id>& nodes : victims) {
       constexpr std::array names{"killed",         "wiped",          "frozen",  "cut from origins",
                                  "cut from edges", "cut from nodes", "isolated"};
       const std::size_t kind = world_.random() % names.size();
       story_ += fmt::format("{}: {} {}\n", world_.now_ms(), nodes, names.at(kind));
-      lacks_replicas |=
-          static_cast<fault>(kind) == fault::cut_from_edges && nodes.front() >= servers.shape.origins;
       servers.inflict(static_cast<fault>(kind), nodes);
       world_.run_for(world_.chance(0.5) ? 0 : world_.between(0, 2000));
     }
     world_.run_for(world_.between(200, world_.chance(0.25) ? 30'000 : 8000));
     recovered();
-    plain_while_cut_from_replicas += lacks_replicas ? people->seen().plain - plain : 0;
     world_.run_for(world_.between(0, 4000));
   }
 
@@ -91,8 +86,6 @@ class match_day {
   }
 
   whole_cluster servers;
-  /// Promise 2 asks for that of a site that has the feed.
-  std::uint64_t plain_while_cut_from_replicas = 0;
 
  private:
   fake_world& world_ = servers.world;
@@ -127,7 +120,7 @@ TEST(FromUploadToViewer, ThePromisesHoldWhileTwoSitesAndARegionFail) {
     }
     const audience::counts seen = day.finish();
     EXPECT_GT(seen.moves, 0U);
-    EXPECT_LT(seen.plain - day.plain_while_cut_from_replicas, seen.segments / 10);
+    EXPECT_LT(seen.plain, seen.segments / 10);
   });
 }
 

@@ -113,6 +113,24 @@ TEST_F(HttpLimits, ASharedBufferCountsOnceOnlyUnsentResponsesKeepItAlive) {
   EXPECT_EQ(refusals("out_of_buffers"), before + 1);
 }
 
+TEST_F(HttpLimits, AClientThatReadsNothingGoesSoonerOnceOverHalfOfTheBuffersAreTaken) {
+  start({.max_buffered_bytes = 40 << 20, .write_timeout_ms = 8000});
+  const double before = refusals("slow_reader");
+  const auto client_of_its_own_buffer = [this] {
+    auto client = client_that_sent("GET /v1/hold HTTP/1.0\r\n\r\n");
+    EXPECT_TRUE(holds(held.size() + 1));
+    held.back().respond({.tail = share(std::string(16 << 20, 'x'))});
+    return client;
+  };
+  auto first = client_of_its_own_buffer();
+  run_for(events, 2500);
+  EXPECT_EQ(refusals("slow_reader"), before);
+  auto second = client_of_its_own_buffer();
+  const millis from_ms = events.running_ms();
+  ASSERT_TRUE(run_until(events, [&] { return refusals("slow_reader") > before; }));
+  EXPECT_LT(events.running_ms() - from_ms, 5000);
+}
+
 TEST_F(HttpLimits, RefusesConnectionsBeyondItsLimitUntilOneCloses) {
   start({.max_connections = 1});
   auto first = client_that_sent("GET /v1/hold HTTP/1.1\r\nHost: a\r\n\r\n");

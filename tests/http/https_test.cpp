@@ -1,6 +1,7 @@
 #include <deque>
 
 #include "http/https_fixture.h"
+#include "io/poller.h"
 #include "util/files.h"
 #include "util/metrics.h"
 
@@ -235,6 +236,22 @@ TEST_F(HttpsOnThreads, AClientOrTheServerMayGoWhileAHelloIsThere) {
     }
   }
   EXPECT_TRUE(tls_client(events, address).get());
+}
+
+TEST_F(Https, TheWaitOfNewCallersIncludesThatOfHellosWhoseConnectionsHaveBeenAccepted) {
+  tls_client caller(events, address);
+  ASSERT_TRUE(run_until(events, [this] { return server->connections_accepted() == 1; }));
+  harness::run_for(events, 20);
+  events.pause(util::priority_set().set(index_of(util::priority::handshakes)));
+  caller.send_hello();
+  ASSERT_TRUE(run_until(events, [this] {
+    return events.client_poller().first_queued_ms(util::priority::handshakes).has_value();
+  }));
+  harness::run_for(events, 300);
+  EXPECT_GE(server->accept_wait_ms(), 290);
+  events.pause({});
+  EXPECT_TRUE(caller.get());
+  EXPECT_TRUE(run_until(events, [this] { return server->accept_wait_ms() < 290; }));
 }
 
 TEST_F(Https, SlowReadersOfSharedBuffersDoNotUseUpTheServersBudget) {

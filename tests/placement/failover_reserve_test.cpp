@@ -1,6 +1,7 @@
 // The room kept for lost sites, on the shard maps that origins really draw.
 #include "placement/failover_reserve.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "placement/failover_policy.h"
@@ -70,6 +71,16 @@ TEST(failover_reserve, the_worst_loss_nearly_fills_some_edge_with_stock_players_
       EXPECT_GT(fullest, sites == 5 ? 0.88 : 0.9) << sites << " sites of " << machines;
     }
   }
+}
+
+TEST(failover_reserve, known_issue_five_sites_keep_over_a_tenth_more_room_than_any_loss_needs) {
+  double least = 1;
+  for (const std::uint32_t machines : {1, 2}) {
+    for (std::uint64_t seed = 1; seed <= 2; ++seed) {
+      least = std::min(least, filled_network(testing::test_map(5, machines, seed)).fullest_after_any_loss());
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(least, 0.9), "");
 }
 
 TEST(failover_reserve, viewers_who_can_be_moved_need_only_the_machines_that_remain) {

@@ -333,7 +333,10 @@ TEST(render_cache, a_crowd_that_is_behind_gets_plain_at_once_but_for_the_most_wa
   EXPECT_GE(machine.answers.size(), 40 - static_cast<int>(static_cast<double>(tune::min_render_ms()) / dear));
   site.world.run_for(1000);
   EXPECT_FALSE(machine.answers.at(popular).plain);
-  EXPECT_LT(machine.answers.at(popular).at_ms - requested_ms, 300);
+  EXPECT_EQ(machine.answers.size(), 41);
+  for (const auto& [who, answer] : machine.answers) {
+    EXPECT_LT(answer.at_ms - requested_ms, 300);
+  }
 }
 
 TEST(render_cache, what_a_slow_owner_refuses_of_an_older_segment_is_made_by_the_machine_that_wants_it) {

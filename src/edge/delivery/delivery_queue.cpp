@@ -59,8 +59,8 @@ void delivery_queue::add(combination requested, render::delivery ready) {
   const millis due_ms = writer_.due_ms(shared->waiters);
   for (const util::wait_id request : shared->waiters) {
     const millis rank = by_line ? rank_of(writer_.download_ms(request, lines)) : 0;
-    // The unseated are only passed on, to another machine, the CDN or the lane `behind`, so they wait for
-    // nobody.
+    // Those with no seat are only passed on, to another machine, the CDN or the lane `behind`, so they wait
+    // for nobody.
     const std::optional<millis> seat = writer_.seat_of(request);
     resident_[seat ? urgent_order{due_ms, -rank, *seat}
                    : urgent_order{std::numeric_limits<millis>::min(), -newcomer_rank}]

@@ -32,7 +32,7 @@ class delivery_queue {
 
   /// The order of the lane `behind`, lowest first.
   struct spare_order {
-    enum class standing : std::uint8_t { seated, unseated, unpromised };
+    enum class standing : std::uint8_t { in_turn, seated, unseated, unpromised };
 
     standing viewer = standing::seated;
     millis then_ms = 0;
@@ -49,7 +49,7 @@ class delivery_queue {
     virtual void preload(std::span<const util::wait_id> requests) = 0;
     /// Nothing if the request has been answered.
     virtual std::optional<lane> lane_of(util::wait_id request) = 0;
-    /// Nothing if its viewer has no seat. Of requests that are otherwise alike, the lowest goes first.
+    /// Of requests that are otherwise alike, the lowest goes first. Nothing if it has no seat, or needs none.
     [[nodiscard]] virtual std::optional<millis> seat_of(util::wait_id request) = 0;
     /// The order of the lane `resident`, lowest first. It is the same for requests that are ready together.
     [[nodiscard]] virtual millis due_ms(std::span<const util::wait_id> requests) = 0;

@@ -153,7 +153,8 @@ void segment_handler::park(segment_request request) {
   }
   viewer_slot& viewer = *request.viewer;
   ++viewer.requests;
-  rewound_ += request.rewound ? 1 : 0;
+  request.beside_burst = !request.early && (request.rewound || request.by_cdn || request.is_audio());
+  beside_burst_ += request.beside_burst ? 1 : 0;
   const millis wait_ends_ms = request.wait_ends_ms;
   viewer.newest_request = held_.park(std::move(request), wait_ends_ms);
   advance(viewer.newest_request);
@@ -263,7 +264,7 @@ void segment_handler::refuse_cut_off(id which) {
 
 void segment_handler::finish(id which) {
   segment_request request = held_.release(which);
-  rewound_ -= request.rewound ? 1 : 0;
+  beside_burst_ -= request.beside_burst ? 1 : 0;
   if (request.early) {
     early_.remove({request.match->info.id(), request.number, request.part});
   }

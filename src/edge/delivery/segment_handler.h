@@ -83,6 +83,8 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   millis plain_lead_ms(double slowdown) override;
   [[nodiscard]] answer_deadlines deadlines() const;
   [[nodiscard]] bool worth_a_204(const segment_request& request) const;
+  /// A stock player that is kept waiting goes from edge to edge, and would hold a place and a seat at each.
+  [[nodiscard]] bool may_be_passing(const segment_request& request) const;
   void on_deadline(id which);
   void on_lease_timeout(id which);
   /// False if there is no other machine to try.
@@ -131,7 +133,7 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   util::wait_list<segment_request> held_;
   util::wait_list<segment_request> draining_;  // streams whose last piece the socket has yet to take
   early_requests early_;
-  std::size_t rewound_ = 0;  // of the held requests
+  std::size_t beside_burst_ = 0;  // of the held requests
   lifted_rules lifted_rules_;
   render::render_cache cache_;
   ad_decisions decisions_{edge_};

@@ -10,6 +10,7 @@ namespace {
 constexpr millis starting_ms = 10'000;
 // Past its `wait`. By then the simplest player has left, and any other has hedged.
 constexpr millis players_patience_ms = 500;
+constexpr millis look_for_hang_up_ms = 100;
 
 bool most_replicas_are_quiet(const edge_context& edge, shard_id shard) {
   const auto& replicas = edge.view.map().shards(static_cast<int>(shard)).replicas();
@@ -45,10 +46,29 @@ bool segment_handler::worth_a_204(const segment_request& request) const {
          request.wait_ends_ms - request.arrived_ms > 2 * segment_period_ms;
 }
 
+bool segment_handler::may_be_passing(const segment_request& request) const {
+  return !request.has_wait && request.now == step::send && request.viewer->place.displaced &&
+         edge_.viewers.count() > edge_.placement.limit();
+}
+
 void segment_handler::on_deadline(id which) {
   const segment_request& request = *held_.find(which);
   const millis now_ms = edge_.clock.now_ms();
   millis until_ms = deadlines().answer_from_ms(request.waiting(now_ms));
+  if (may_be_passing(request)) {
+    if (!request.reply.open() || request.reply.drop_if_abandoned()) {
+      if (request.viewer->taken && request.viewer->requests == 1) {
+        edge_.placement.passed_on(request.viewer->place.session.session);
+        edge_.viewers.hand_over(*request.viewer);
+      }
+      finish(which);
+      return;
+    }
+    if (now_ms + look_for_hang_up_ms < until_ms) {
+      held_.set_deadline(which, now_ms + look_for_hang_up_ms);
+      return;
+    }
+  }
   if (request.now == step::await_lease) {
     // What makes this machine slow also delays its replicas' answers, and they would do no better.
     const millis timeout_ms = request.viewer->lease_wanted_ms + tune::lease_timeout_ms() +

@@ -6,6 +6,20 @@
 #include "util/prefetch.h"
 
 namespace touchline::edge {
+namespace {
+
+/// Stock players keep about three segments behind the newest, and one more while they fail over.
+bool is_behind_stock_players(const segment_request& request) {
+  constexpr segment_number nearest_live = 5;
+  return request.number + nearest_live < request.match->next();
+}
+
+/// Its answer takes next to none of the link. The CDN has no ads or slates.
+bool points_to_cdn(const segment_request& request) {
+  return request.by_cdn && !request.ads && !request.slate;
+}
+
+}  // namespace
 
 void segment_handler::deliver(const render::object_key& key, render::delivery ready) {
   seats_.ready(key.source, http::size_of(ready.body));
@@ -47,17 +61,26 @@ std::optional<delivery_queue::lane> segment_handler::lane_of(id which) {
   }
   viewer_slot& viewer = *request->viewer;
   const millis now_ms = edge_.clock.now_ms();
-  // Where everyone fits, giving a viewer up early would save nobody else.
-  const bool lost = request->lost(now_ms) && (load_.plain_helps() || load_.burst_ms() >= segment_period_ms ||
-                                              request->lost(now_ms - on_time_ms));
+  // Where everyone fits, giving a viewer up early would save nobody else, and bursts soon make up an overrun.
+  const millis excused_ms = seats_.has_room_for_all() ? segment_period_ms : on_time_ms;
+  const bool lost =
+      request->lost(now_ms) && (!points_to_cdn(*request) || load_.short_of_processor()) &&
+      (load_.plain_helps() || load_.burst_ms() >= segment_period_ms || request->lost(now_ms - excused_ms));
   const bool seated = seats_.has_seat(viewer);
   // An answer that points to the CDN takes none of the link, and so no turn.
-  const bool urgent =
-      !request->rewound && !lost && seated &&
+  const bool has_turn =
+      !request->rewound && seated &&
       (request->by_cdn ? !viewer.fetches.exceeded(now_ms) || request->early
                        : viewer.seat.of(request->is_audio())
                              .turns.allow(*request->match, request->number, request->part, now_ms));
-  request->in_turn = urgent && !request->by_cdn;
+  // A burst that nearly fills the period can overrun it, and those who are already behind should bear that.
+  const bool far_behind = is_behind_stock_players(*request);
+  const bool urgent =
+      has_turn && !lost &&
+      (!far_behind || points_to_cdn(*request) || load_.burst_ms() <= segment_period_ms - on_time_ms);
+  // One who is only a little late keeps pace in its turns, after those who are on time. On an overfull edge
+  // it would never catch up that way.
+  request->in_turn = !request->by_cdn && (urgent || (has_turn && !far_behind && seats_.has_room_for_all()));
   if (urgent) {
     return delivery_queue::lane::resident;
   }
@@ -68,8 +91,12 @@ std::optional<delivery_queue::lane> segment_handler::lane_of(id which) {
 
 /// Seats fill the whole period, so a burst can overrun it. The last to have come should bear that.
 std::optional<millis> segment_handler::seat_of(id which) {
-  const segment_request* request = seats_.has_room_for_all() ? nullptr : held_.find(which);
-  if (request == nullptr) {
+  const segment_request* request =
+      seats_.has_room_for_all() && !edge_.cdn.configured() ? nullptr : held_.find(which);
+  if (request != nullptr && points_to_cdn(*request) && !load_.short_of_processor()) {
+    return std::nullopt;
+  }
+  if (request == nullptr || seats_.has_room_for_all()) {
     return 0;
   }
   return seats_.has_seat(*request->viewer) ? request->viewer->seat.since_ms : std::nullopt;
@@ -92,6 +119,9 @@ delivery_queue::spare_order segment_handler::order_behind(id which) {
   using enum delivery_queue::spare_order::standing;
   const millis now_ms = edge_.clock.now_ms();
   const segment_request& request = *held_.find(which);
+  if (request.in_turn) {
+    return {in_turn, now_ms - request.age_ms(now_ms)};
+  }
   if (request.rewound || (!request.left_behind && request.viewer->fetches.exceeded(now_ms))) {
     return {unpromised, request.arrived_ms};
   }
@@ -119,7 +149,7 @@ bool segment_handler::shed(const delivery_queue::item& next) {
     return false;
   }
   const std::size_t waiting =
-      std::min<std::size_t>(held_.size() - early_.count() - rewound_, edge_.viewers.live_here());
+      std::min<std::size_t>(held_.size() - early_.count() - beside_burst_, edge_.viewers.live_here());
   // One who asked late may have its own line to blame.
   const millis queued_ms = request.early ? request.age_ms(edge_.clock.now_ms()) + load_.queue_ms() +
                                                load_.time_for_segments_ms(waiting)
@@ -136,6 +166,9 @@ bool segment_handler::shed(const delivery_queue::item& next) {
 
 bool segment_handler::divert(const delivery_queue::item& next) {
   const segment_request& request = *held_.find(next.request);
+  if (may_be_passing(request)) {
+    held_.set_deadline(next.request, edge_.clock.now_ms());
+  }
   // It may then go to the room that other machines keep, as a lost machine's viewers do. A starved loop has
   // no time to look for that.
   viewer_slot& viewer = *request.viewer;

@@ -44,10 +44,11 @@ struct segment_request {
   country_code country;
   std::shared_ptr<segment_stream> stream;  // null unless its part is one of a streamed response
   cdn_use cdn = cdn_use::cannot;
-  bool in_turn = false;      // it takes one of its viewer's turns
-  bool left_behind = false;  // its viewer waits at the live edge, and only for what is spare
-  bool by_cdn = false;       // the answer says where its video is, in place of holding it
-  bool boxes_only = false;   // so it has asked for a composite with no video
+  bool in_turn = false;       // it takes one of its viewer's turns
+  bool left_behind = false;   // its viewer waits at the live edge, and only for what is spare
+  bool by_cdn = false;        // the answer says where its video is, in place of holding it
+  bool beside_burst = false;  // it exists, but is not among the live pictures that the link has yet to carry
+  bool boxes_only = false;    // so it has asked for a composite with no video
 
   [[nodiscard]] bool segment_exists() const { return match->has_come(number, part); }
   [[nodiscard]] std::shared_ptr<const feed::held_seal> seal() const {

@@ -43,8 +43,10 @@ bool unsent_old_video::has_room_for(const session_id& session, const render::buf
     more += ledger_->responses_by_buffer.contains(piece.get()) ? 0 : piece->size();
   }
   const auto its = ledger_->bytes_by_session.find(session);
-  const std::size_t held = its == ledger_->bytes_by_session.end() ? 0 : its->second;
-  return ledger_->bytes + std::max(more, held) <= max_bytes_;
+  if (its == ledger_->bytes_by_session.end()) {
+    return ledger_->bytes + more <= max_bytes_;
+  }
+  return ledger_->bytes + its->second <= max_bytes_ && ledger_->bytes + more <= max_bytes_ / 4 * 3;
 }
 
 render::buffer_chain unsent_old_video::count(const session_id& session, const render::buffer_chain& body) {

@@ -17,7 +17,7 @@ class unsent_old_video {
   explicit unsent_old_video(std::size_t max_bytes) : max_bytes_(max_bytes) {}
 
   /// A buffer counts once, however many responses share it. A session gets no more once it holds more than is
-  /// free, so one that reads nothing leaves half.
+  /// free, so one that reads nothing leaves half. The last quarter is for sessions that hold none.
   [[nodiscard]] bool has_room_for(const session_id& session, const render::buffer_chain& body) const;
   /// The same bytes, which count until the last piece of what this returns has been dropped.
   [[nodiscard]] render::buffer_chain count(const session_id& session, const render::buffer_chain& body);

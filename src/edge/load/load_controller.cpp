@@ -19,6 +19,11 @@ constexpr millis arrivals_ms = 12;
 constexpr millis shared_loop_factor = 2;
 /// So few are written to one by one, and what that costs says nothing of a burst.
 constexpr std::size_t few_viewers = 250;
+/// A player whose standby's site is silent too gets no alarm. If it expects to hear from its edge this soon
+/// after a segment has come, it has time to notice silence and get that segment elsewhere.
+constexpr millis heard_from_within_ms = 2 * on_time_ms;
+/// A 204, with TCP's acknowledgement of the request that follows it.
+constexpr double nothing_yet_bytes = 400;
 
 double stock_share_of(const viewer_table& viewers) {
   double connected = 0;
@@ -87,6 +92,7 @@ void load_controller::segment_sent(millis duration_ms, std::optional<millis> wai
 
 placement::pressure load_controller::end_period(double compositing_ms) {
   measured_ms_ = waits_.end_period();
+  compositing_ms_ = std::lround(compositing_ms);
   reserve_.update();
   const double stock_share = stock_share_of(viewers_);
   sound_share_ = std::min(std::exchange(sounds_, 0) / std::max(viewers_.watching(), 1U), 1.0);
@@ -101,7 +107,7 @@ placement::pressure load_controller::end_period(double compositing_ms) {
   was_overfull_ = more_than_fit();
   report();
   return {.write_ms = std::exchange(write_ms_, 0),
-          .compose_ms = std::lround(compositing_ms),
+          .compose_ms = compositing_ms_,
           .late_ms = measured_ms_ + queue_ms()};
 }
 
@@ -193,7 +199,8 @@ shortage load_controller::short_of() const {
   const millis carry_ms =
       std::max(time_to_carry_ms(viewers_.watching_here()) + queue_ms(), network_.full_download_ms());
   if (!short_of_processor() && 4 * std::max(write_ms, carry_ms) < measured_ms_) {
-    return shortage::compositing;
+    // Segments also wait for leases, which no more of anything here would shorten.
+    return 4 * compositing_ms_ >= measured_ms_ ? shortage::compositing : shortage::none;
   }
   return carry_ms > write_ms ? shortage::network : shortage::processor;
 }
@@ -215,10 +222,14 @@ millis load_controller::delay_ms(const feed::match& match) const {
 millis load_controller::patience_ms(millis base_ms, millis usual_ms) const {
   const millis now_ms = clock_.now_ms();
   // Those who are behind are served from what is spare, and nobody can say when that will be.
-  if (usual_ms >= segment_period_ms || now_ms - base_ms >= segment_period_ms) {
-    return tune::max_patience_ms();
-  }
-  return std::max(base_ms + usual_ms - now_ms, millis{0}) + (usual_ms / 2);
+  const millis needed_ms = usual_ms >= segment_period_ms || now_ms - base_ms >= segment_period_ms
+                               ? tune::max_patience_ms()
+                               : std::max(base_ms + usual_ms - now_ms, millis{0}) + (usual_ms / 2);
+  const bool can_tell_everyone =
+      !short_of_processor() &&
+      viewers_.watching() * nothing_yet_bytes * link_ms_per_byte() <= segment_period_ms / 100.0;
+  const millis until_heard_ms = base_ms + heard_from_within_ms - now_ms;
+  return can_tell_everyone && until_heard_ms > 0 ? std::min(needed_ms, until_heard_ms) : needed_ms;
 }
 
 millis load_controller::extra_silence_ms() const {

@@ -165,6 +165,7 @@ class load_controller {
   delay_meter waits_{clock_};
   // As of the last.
   millis measured_ms_ = 0;
+  millis compositing_ms_ = 0;
   double handshakes_each_ = 0;  // that its viewers would need if they were displaced
   double sound_share_ = 0;
   bool was_overfull_ = false;

@@ -1,0 +1,15 @@
+# Joiners were sent to an edge whose handshakes waited for seconds
+
+**Found by** the independent check, and again by the overload tester. Both are models.
+
+**How it showed.** 4,800 people came within 3 s to three HTTPS edges with a tenth of a core each. Up to 19 segments were late in each run.
+
+**Cause.** We had taken the late viewers for people who were already watching. Their hedges' times showed that they were on their first request, over a new connection. One edge had taken their join, and another had given them a place.
+An edge refuses such places while callers wait too long, but it looked only at the queue for `accept`. That queue is short, since accepting is cheap. The crowd waits afterwards, for its hellos to be answered, and there the newest goes first.
+So a joiner's hello could lie at the bottom for 4 s. The simulated edge has one queue for both, so no simulation showed it.
+
+**Fix.** The wait of new callers includes that of the loop's class `handshakes`.
+
+On four cores, one run before the fix had 17 late and admitted 2,194. Two with it had none, and admitted 2,068 and 2,151. A third, with more changes, had 1,537 late on a host that held up the load generator itself for 2.5 s.
+
+**Test.** `Https.TheWaitOfNewCallersIncludesThatOfHellosWhoseConnectionsHaveBeenAccepted`.

@@ -1,0 +1,98 @@
+// Who is sent to the CDN from the queue of an edge whose link carries 42 viewers, and when they hear of it.
+#include "edge/simulated_network.h"
+
+namespace touchline::testing {
+namespace {
+
+struct cdn_queue : ::testing::Test {
+  struct app {
+    session_claims session;
+    std::string query;
+    segment_number next = 0;
+    track_id track = 0;
+    int from_cdn = 0;
+    simulated_connection line;
+  };
+
+  cdn_queue() {
+    net.set_costs({.link_mbit_s = 20, .stated_mbit_s = 20});
+    net.set_segment_bytes(100'000);
+    machine.feed.blobs = [this](std::string_view hash) {
+      return hash == "sound" ? sound : machine.feed.base;
+    };
+    model::seal& each = machine.feed.in_each_seal;
+    each.set_sealed_ms(machine.host.wall_ms() + 100'000);  // so that no URL expires
+    for (const bool is_sound : {false, true}) {
+      model::track& track = *each.add_tracks();
+      track.set_kind(is_sound ? model::audio_track : model::video_track);
+      track.mutable_media()->add_hashes(is_sound ? "sound" : "base");
+    }
+    clock.every(500, [this] { machine.hear_time(machine.host.wall_ms()); });
+    machine.core.context().cdn.set_working(true);
+    net.start_match(1);
+    net.run_s(4);
+  }
+
+  /// Each asks for a picture and then its sound, as the player module does.
+  void add(int count, const std::string& query) {
+    for (; count > 0; --count) {
+      app& one = apps.emplace_back();
+      one.session = {.session = {.random = apps.size()}, .match = 1};
+      one.query = query;
+      one.next = match.next();
+      one.line.on_response = [this, &one] { take_answer(one); };
+      ask(one);
+      net.world.run_for(200);
+    }
+  }
+  void ask(app& one) {
+    one.line.last.reset();
+    machine.core.segments().get(
+        {{.query = one.query}, one.line.open(machine, machine.host.now_ms()), one.session, match, one.track},
+        one.next);
+  }
+  void take_answer(app& one) {
+    const simulated_connection::answer& got = one.line.last.value();
+    if (got.status == 200) {
+      one.from_cdn += got.headers.find("Touchline-Video") != std::string::npos ? 1 : 0;
+      one.next += one.track;
+      one.track = 1 - one.track;
+    }
+    machine.host.after(got.last_byte_ms - machine.host.now_ms(), [this, &one] { ask(one); });
+  }
+
+  simulated_network net{{.machines = 1, .cdn = {.url = "http://cdn"}}};
+  simulated_edge& machine = net.edges[0];
+  feed::match& match = machine.feed.match(1);
+  shared_bytes sound = share(std::string(5000, 'x'));
+  util::timer clock{machine.host};
+  std::deque<app> apps;
+};
+
+TEST_F(cdn_queue, requests_for_sound_send_nobody_there_from_a_link_that_fits) {
+  add(36, "wait=4000&cdn=1");
+  net.run_s(20);
+  for (const app& one : apps) {
+    EXPECT_GE(one.next + 1, match.next());
+    EXPECT_EQ(one.from_cdn, 0) << one.session.session.random;
+  }
+}
+
+TEST_F(cdn_queue, those_who_are_there_do_not_wait_for_a_backlog_of_other_viewers_video) {
+  add(43, "wait=4000");
+  add(10, "wait=4000&cdn=1");
+  net.run_s(6);
+  net.stalled = true;
+  net.run_s(6);
+  net.stalled = false;
+  const segment_number before = match.next();
+  ASSERT_TRUE(net.world.run_until([&] { return match.next() > before; }, 3000));
+  net.world.run_for(1500);
+  for (const app& one : apps | std::views::drop(43)) {
+    EXPECT_GT(one.from_cdn, 0);
+    EXPECT_EQ(one.next, match.next());
+  }
+}
+
+}  // namespace
+}  // namespace touchline::testing
