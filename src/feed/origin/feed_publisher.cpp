@@ -121,6 +121,7 @@ class feed_publisher::state final : public update_source {
     if (!view_.knows(from)) {
       if (packet.has_up()) {
         unknown_.heard(from);
+        take_reports(packet.up(), false);
       }
       return;
     }
@@ -155,8 +156,14 @@ class feed_publisher::state final : public update_source {
       wire::packet packet = beat_packet();
       subscribers_.send_beat(from, packet, vouch(packet));
     }
+    take_reports(pulse, true);
+  }
+
+  /// Witnesses are needed while etcd is down, when this origin may know only the edges of its settings.
+  void take_reports(const wire::pulse& pulse, bool by_known_relay) {
     for (const wire::note& report : pulse.reports()) {
-      if (view_.knows(report.from())) {
+      if ((by_known_relay && view_.knows(report.from())) ||
+          report.topic() == static_cast<std::uint32_t>(cluster::topic::witness)) {
         reports_.deliver(report);
       }
     }

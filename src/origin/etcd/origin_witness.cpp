@@ -120,11 +120,14 @@ void origin_witness::announce() {
   }
 }
 
+/// An edge of release 0.6.0 is heard, but reports nothing.
 bool origin_witness::has_heard_edges() {
-  for (node_id id = 0; !first_heard_ms_ && node_.view.knows(id); ++id) {
-    if (node_.view.node(id).role() == cluster::edge && is_heard_(id)) {
-      first_heard_ms_ = node_.loop.running_ms();
-    }
+  bool heard = !reports_.empty();
+  for (node_id id = 0; !heard && node_.view.knows(id); ++id) {
+    heard = node_.view.node(id).role() == cluster::edge && is_heard_(id);
+  }
+  if (heard && !first_heard_ms_) {
+    first_heard_ms_ = node_.loop.running_ms();
   }
   return first_heard_ms_ && node_.loop.running_ms() - *first_heard_ms_ >= hearing_ms;
 }
