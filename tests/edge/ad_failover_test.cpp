@@ -7,6 +7,7 @@
 #include "edge/routes/subtitle_routes.h"
 #include "edge/simulated_cluster.h"
 #include "edge/simulated_network.h"
+#include "edge/streaming_client.h"
 #include "media/segment_template.h"
 #include "model/tunables.h"
 #include "sessions/client/batches.h"
@@ -74,6 +75,10 @@ class match_with_ads {
     cluster.world.run_for(5000);
   }
 
+  [[nodiscard]] session_claims session() const {
+    return cluster.edges[0].core.context().signer.read_token(token_).value();
+  }
+
   void begin_break() {
     next = cluster.published();
     ads::begin_break(all_, {next, ad_segments * segment_period_ms, cluster.edges[0].host.wall_ms()});
@@ -139,7 +144,7 @@ class match_with_ads {
   simulated_connection::answer get_track(track_id track, country_code country = {}) {
     simulated_edge& at = cluster.edges[0];
     simulated_connection& line = connections_.emplace_back();
-    const session_claims session = at.core.context().signer.read_token(token_).value();
+    const session_claims session = this->session();
     at.core.segments().get({{.query = "hops=2"},
                             line.open(at, at.host.now_ms()),
                             session,
@@ -154,7 +159,7 @@ class match_with_ads {
   std::string get_subtitles(node_id at, segment_number number) {
     simulated_edge& edge = cluster.edges[at];
     recorded_reply reply;
-    const session_claims session = edge.core.context().signer.read_token(token_).value();
+    const session_claims session = this->session();
     edge::serve_subtitles(edge.core.context(), edge.core.segments(),
                           {{}, {reply, 0}, session, edge.feed.match(session.match)}, 0, number,
                           edge::subtitle_format::text);
@@ -468,6 +473,39 @@ TEST(ad_failover, a_decision_that_the_last_release_stored_keeps_its_ad_and_beaco
   EXPECT_EQ(watch_break(match, 1), "b");
   EXPECT_THAT(match.beacons, ElementsAre("http://ads/old"));
   EXPECT_EQ(match.answers, 0);
+}
+
+/// False if it had none.
+bool drop_promises(sessions::wire::envelope& sent) {
+  bool dropped = false;
+  for (sessions::wire::request& each : *sent.mutable_requests()) {
+    if (sessions::record_reader reader(each.merge().records());
+        reader.next() && reader.value().control->promised_ballot != 0) {
+      std::string named;
+      pack(named, reader.key(), sessions::record{});
+      each.mutable_merge()->set_records(named);
+      dropped = true;
+    }
+  }
+  return dropped;
+}
+
+TEST(ad_failover, that_decision_stands_though_the_last_releases_replicas_keep_no_promise) {
+  for (node_id at = 1; at < edge_count; ++at) {  // one of these is no replica
+    match_with_ads match(1);
+    match.store_old_decision(1, "http://ads/old");
+    match.begin_break();
+    fake_world& world = match.cluster.world;
+    world.filter = [&world](node_id from, node_id to, rpc::channel on, std::string_view bytes) {
+      sessions::wire::envelope sent;
+      if (on != rpc::channel::sessions || !sent.ParseFromString(std::string(bytes)) || !drop_promises(sent)) {
+        return true;
+      }
+      world[from].after(0, [&world, from, to, on, sent] { world[from].send_message(to, on, sent); });
+      return false;
+    };
+    EXPECT_EQ(match.watch(at), "b") << at;
+  }
 }
 
 TEST(ad_failover, each_edge_asks_once_however_often_the_viewer_moves) {
@@ -842,6 +880,21 @@ TEST(ad_failover, an_edge_that_lacks_the_ad_ends_anothers_segment_with_a_slate) 
     EXPECT_EQ(match.get(1, match.next + 1, query).status, 200);
   }
   EXPECT_EQ(slates_sent(), before + 1) << "it sent all of that segment itself";
+}
+
+TEST(ad_streams, the_last_box_names_the_ad_too) {
+  match_with_ads match(1);
+  match.begin_break_in_two_parts();
+  simulated_edge& at = match.cluster.edges[0];
+  at.feed.in_each_seal.set_planned_parts(2);
+  match.watch(0);
+  streaming_client client(at.host);
+  const session_claims session = match.session();
+  at.core.segments().get({{.query = "stream=1"}, client.reply(), session, at.feed.match(session.match)},
+                         match.next);
+  match.cluster.world.run_until([&] { return client.whole; }, 10'000);
+  ASSERT_THAT(client.headers, HasSubstr("Touchline-Stream"));
+  EXPECT_NE(match_with_ads::ad_in(client.last_box), "");
 }
 
 TEST(ad_failover, a_segment_that_began_with_the_match_ends_with_it) {

@@ -50,7 +50,10 @@ void segment_sender::continue_stream(const segment_request& request, const feed:
   if (piece.last && !request.is_audio() && request.stream->under_way()) {
     last_box_.clear();
     responses_.append_box(last_box_, *request.viewer, *request.match, seal,
-                          {.chosen = sent.chosen, .receipts = {.own = sent.earned}, .ends_stream = true});
+                          {.chosen = sent.chosen,
+                           .receipts = {.own = sent.earned},
+                           .ends_stream = true,
+                           .ads = sent.parts.ads_in(request.number).value_or(ad_window{})});
     piece.after = last_box_;
     piece.on_delivered = sent.earned ? deliveries_.callback_for(request, *sent.earned) : nullptr;
     count_segment(request, seal, sent.had_plain, now_ms);

@@ -81,7 +81,9 @@ void ad_ballots::promise(proposal open, std::int64_t above) {
       finish_or_retry(open, held);
       return;
     }
-    ad_decision decision = found.status == ads_status::offered ? found.decision : dated(open.offer, held);
+    // It can seem to stand, since a replica of 0.6.0 keeps no promise.
+    const bool is_taken = found.status == ads_status::offered || found.status == ads_status::stands;
+    ad_decision decision = is_taken ? found.decision : dated(open.offer, held);
     decision.ballot = ballot;
     write(open, {.ads = decision}, std::bind_front(&ad_ballots::finish_or_retry, this, open));
   });

@@ -104,7 +104,7 @@ void lease_table::add_record(round& batch, lease_ref ref, const session_key& key
   }
   batch.idle += pack_idle(held ? time_since(held->fetched_ms, batch.sent_ms) : std::nullopt);
   batch.leases.push_back(ref);
-  if (!held) {
+  if (held == nullptr) {
     return;
   }
   add_draws(batch, held->draws);
@@ -319,7 +319,7 @@ void lease_table::learn_ballots(const round& batch, const wire::answer& answer) 
 void lease_table::learn_missed_ads(const round& batch, const wire::answer& answer) {
   for (const wire::missed_ad& missed : answer.missed_ads()) {
     slot* held = missed.index() < batch.leases.size() ? resolve(batch.leases[missed.index()]) : nullptr;
-    if (held && !held->missed_ad_untold) {
+    if (held != nullptr && !held->missed_ad_untold) {
       held->missed_ad = missed.first_segment();
     }
   }
@@ -339,7 +339,8 @@ void lease_table::learn_sharing(const round& batch, const wire::answer& answer) 
 
 void lease_table::extend(const round& batch) {
   for (const wire::missed_ad& told : batch.missed_ads) {
-    if (slot* held = resolve(batch.leases[told.index()]); held && held->missed_ad == told.first_segment()) {
+    if (slot* held = resolve(batch.leases[told.index()]);
+        held != nullptr && held->missed_ad == told.first_segment()) {
       held->missed_ad_untold = false;
     }
   }
