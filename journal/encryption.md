@@ -46,7 +46,7 @@ Given the key of one of Shaka Packager's own test files, the writer made the sam
 ## Older nodes
 
 An edge of 0.5.0 would serve a protected match in the clear. So each node reports a set of features, and origins refuse a feature until every node that is not removed has reported it. A silent node counts, since it
-may come back. Origins pass on what they last heard, so one that restarts while a site is down does not refuse for that. Nothing stops an operator from starting an old node afterwards.
+may come back. Origins pass on what they last heard, so one that restarts while a site is down does not refuse for that. An old node that is started afterwards [gets no links](bugs/old-edge-served-in-the-clear.md).
 
 ## Video that is encrypted already
 

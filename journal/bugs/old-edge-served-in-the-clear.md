@@ -8,4 +8,6 @@
 
 **Fix.** A hello on the mesh states the node's features, and one that is below [the floor](../feature-floor.md) gets no link.
 
+With the real 0.5.0 on empty disks, an edge answered 503 to every segment and join for the 20 s that it was watched, and an origin would not use etcd.
+
 **Test.** `Mesh.APeerBelowTheFloorOfFeaturesHasNoLinkUntilItIsUpgraded`.

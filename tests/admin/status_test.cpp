@@ -1,6 +1,7 @@
 #include "admin/status.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "admin/origin_status.h"
@@ -739,6 +740,10 @@ TEST_F(Status, AnEventFeedIsSilentByItsOwnPaceAndOnlyInPlay) {
             R"(["the supplier \"cameras\" has sent cup no event for 22 s, so its score may be wrong"])");
   EXPECT_EQ(snapshot()["matches"][0]["silent_suppliers"], 1);
   EXPECT_EQ(problems_in(overlay::period_state::half_time), "[]");
+
+  // A known issue: nothing says that a new supplier has taken the old one's place.
+  match.event_feeds.push_back({"other cameras", 220, heard_ms, world[2].wall_ms()});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(problems_in(overlay::period_state::first_half), "[]"), "");
 }
 
 TEST_F(Status, AMatchWaitsGoesLiveLagsStallsAndEnds) {

@@ -2,6 +2,7 @@
 #include "edge/delivery/viewer_census.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <numeric>
 
@@ -135,6 +136,8 @@ TEST_F(viewer_census, counts_nobody_twice_when_too_many_move_to_be_named) {
   begin(1500);
   freeze_first_for_s(8);
   EXPECT_EQ(*totals.rbegin(), 1500U);
+  // A known issue: for a few seconds, those who have moved are counted nowhere.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(*totals.begin(), 1500U), "");
 }
 
 }  // namespace
