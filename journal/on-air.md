@@ -49,4 +49,4 @@ and ids that were saved as `3445.0`. It now refuses the first and reads the seco
 
 The package of 59b23d5a then played the runbook's practice cluster three times, with a site and a region lost each time. Real Prometheus answered all 15 of the dashboard's queries, and its alerts for a silent supplier,
 stalled video and refused publishing named their matches. In two of the runs, fifty edges joined in 5 and 8 s, and were gone again in about two minutes. A restore gave the same totals each time.
-After those two restores, `touchline status` went on failing for over 40 s, while `up` had also started the fifty removed edges. The one that was watched to the end took under a minute. The cause was not traced.
+After those two restores, `touchline status` went on failing for over 40 s, while `up` had also started the fifty removed edges. The one that was watched to the end took under a minute. `up` waited a second for each of those, and writes `cluster.json` only when it has done. Now that it passes over removed edges, the same steps gave a good status after 8 s, in one run on a busy host.

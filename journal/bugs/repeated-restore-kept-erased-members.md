@@ -8,4 +8,4 @@
 
 **Fix.** Each run takes them out again, in place.
 
-**Test.** `later_revocations.given_to_a_repeated_restore_erase_as_much_as_if_given_to_the_first`.
+**Test.** `backups.a_list_that_is_given_to_a_repeated_restore_takes_erased_members_off_the_disk`. Its first form passed without the fix, since its member had joined and fetched nothing, and so was in no ledger.

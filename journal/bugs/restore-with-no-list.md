@@ -8,4 +8,11 @@
 
 **Why it is open.** Nothing can bring them back. Refusing to restore would only keep the service down, so the command says that it has no list.
 
+| Option, by reading | Why not |
+|---|---|
+| Let no member in until the operator gives a list | A cluster that has never revoked anybody has none to give, and its disks look the same. |
+| Put the operator's list in each host's keys folder | It is as old as the last copy of that folder. Taken for the whole list, it would bring back members who were erased later. |
+| Keep a copy in the archive's bucket | Most clusters have none, and a copy of a cluster shares it. |
+| Drop a backup's revocations that 0.5.0's later list lacks | That list also lacks those that it never heard of, so a revoked member could get in. |
+
 **Test.** `Revocations.known_issue_a_restore_undoes_the_changes_that_no_list_has` is expected to fail.

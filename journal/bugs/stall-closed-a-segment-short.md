@@ -27,5 +27,8 @@ A review of that change, by a model, found that the allowance went on while the 
 its publisher sends each segment to two origins. The review also showed that the 1.7 s run from the last renewal, and not from the newest part as the manual said. With a silent source, and
 its origin frozen 1.2 s after the last part, a segment closed at 2.9 s. Any renewal must outlast the fault that ends it, and a shorter one would let a slow write to etcd lose video.
 
+The allowance is the manual's own limit, and no more. A connected upload closes short after 4.5 s of silence, and a broken one after 1.7 s, so the judge adds at most their difference to the same 0.6 s for the way.
+Its own tests plant a segment at 5.0 s, which passes, and at 5.2 s, which does not. They also refuse one at 2.4 s whose upload had broken. The old rule cannot come back beside the promise that such a stall loses no video. `delay.video` still runs, with no allowance, from the moment that a segment is confirmed.
+
 **Tests.** `Parts.ASourceThatStallsLosesNoPartWhileItsUploadIsConnected` and the four after it, `Multiplex.AStallInMidSegmentLosesNothing`, and `Stall` in `test_parts.py`. With the default deadlines,
 `touchline ingest` lost no frame to stalls of 3 s and 11 s, once each.

@@ -30,4 +30,7 @@ off for a few seconds after a large move, and is usually low. With 500 viewers l
 | Each edge reports how many it took from each other edge | A player need not say where it came from, and the guess is wrong for one that goes home. |
 | Replicas compare the edges' lease rounds | It was built for the first fix, and dropped when its test showed that places were already being released. |
 
+**Open.** The total is still too low for those few seconds, and `viewer_census.counts_nobody_twice_when_too_many_move_to_be_named` ends with that as an expected failure. To count a silent edge's viewers until they turn up elsewhere,
+the origins would need all their names, which is the third option above. Admission, drains and bills do not use this total.
+
 **Tests.** `viewer_census*`, `Status.AViewerWithTwoPlaces…`, `moves.count_nobody_twice_for_long_after_a_site_has_thawed` and `FailingOver.*`.

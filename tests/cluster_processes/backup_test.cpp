@@ -37,6 +37,19 @@ class backups : public ::testing::Test {
     }
     cluster.wait_until_healthy();
   }
+  [[nodiscard]] bool has_watched(const std::string& member) const {
+    const answer joined = http("POST", cluster.url("s0-m0") + "/v1/matches/final/sessions",
+                               ctl::mint_member_token(cluster.file().member_secret, member), usual_choice);
+    return joined.status == 201 &&
+           http("GET", joined.json()["urls"][0].get<std::string>() + "/0.m4s").status == 200;
+  }
+  [[nodiscard]] bool has_sessions(const std::string& member, bool expected) const {
+    return eventually([&] {
+      const answer found = http("POST", cluster.url("origin0") + "/v1/matches/final/members/find",
+                                cluster.file().operator_token, util::dump({{"sub", member}}));
+      return found.status == 200 && found.json()["sessions"].empty() != expected;
+    });
+  }
   /// As a backup would be if it had never had the file.
   void leave_out(const std::string& name) const {
     util::json manifest = util::json::parse(util::read_file(folder + "/manifest.json"));
@@ -113,20 +126,8 @@ TEST_F(backups, one_taken_with_a_site_down_brings_back_totals_and_video_after_ev
 
 TEST_F(backups, forget_only_the_members_who_were_erased_since_unless_there_is_no_list) {
   earn_an_impression(cluster);
-  const auto has_sessions = [&](const std::string& member, bool expected) {
-    return eventually([&] {
-      const answer found = http("POST", cluster.url("origin0") + "/v1/matches/final/members/find",
-                                cluster.file().operator_token, util::dump({{"sub", member}}));
-      return found.status == 200 && found.json()["sessions"].empty() != expected;
-    });
-  };
   for (const char* member : {"alice", "bob"}) {
-    ASSERT_TRUE(eventually([&] {
-      const answer joined = http("POST", cluster.url("s0-m0") + "/v1/matches/final/sessions",
-                                 ctl::mint_member_token(cluster.file().member_secret, member), usual_choice);
-      return joined.status == 201 &&
-             http("GET", joined.json()["urls"][0].get<std::string>() + "/0.m4s").status == 200;
-    }));
+    ASSERT_TRUE(eventually([&] { return has_watched(member); }));
   }
   ASSERT_TRUE(has_sessions("alice", true) && has_sessions("bob", true));
   ASSERT_EQ(back_up().status, 0);
@@ -145,6 +146,40 @@ TEST_F(backups, forget_only_the_members_who_were_erased_since_unless_there_is_no
   ASSERT_EQ(restore().status, 0);
   start_every_node();
   EXPECT_TRUE(has_sessions("alice", false));
+}
+
+TEST_F(backups, a_list_that_is_given_to_a_repeated_restore_takes_erased_members_off_the_disk) {
+  earn_an_impression(cluster);
+  ASSERT_TRUE(eventually([&] { return has_watched("alice"); }));
+  ASSERT_TRUE(has_sessions("alice", true));
+  ASSERT_EQ(back_up().status, 0);
+  ASSERT_EQ(run_program({"erase", "--cluster", cluster.dir(), "--member", "alice"}).status, 0);
+  stop_every_node();
+  const std::filesystem::path list = cluster.dir() / "elsewhere";
+  std::filesystem::rename(cluster.dir() / cluster::revocations_file, list);
+  const auto ledgers_after = [&](std::initializer_list<bool> runs_with_list) {
+    for (const ctl::node_record& node : cluster.file().nodes) {
+      EXPECT_EQ(faults::wipe_disk(node.data_dir), "");
+    }
+    for (const bool with_list : runs_with_list) {
+      const outcome restored = with_list ? run_program({"restore", "--settings", cluster.file().settings_file,
+                                                        "--revocations", list, folder})
+                                         : restore();
+      EXPECT_EQ(restored.status, 0) << restored.output;
+    }
+    std::string held;
+    for (const std::string& edge : cluster.file().names(ctl::process_role::edge)) {
+      store::sqlite_file ledger(cluster.file().node(edge).data_dir + "/ledger.db");
+      for (const store::item& each :
+           ledger.read(sessions::disk_keys::make(sessions::disk_keys::snapshot), store::fetch::values)) {
+        held += each.value;
+      }
+    }
+    return held;
+  };
+  const std::string without_alice = ledgers_after({true});
+  ASSERT_NE(ledgers_after({false}), without_alice);
+  EXPECT_EQ(ledgers_after({false, true}), without_alice);
 }
 
 class later_revocations : public backups {
@@ -250,29 +285,6 @@ TEST_F(later_revocations, outlive_every_disk_in_the_operators_folder_and_an_eras
   EXPECT_EQ(join_status("bob"), 201);
   EXPECT_THAT(erase_alice(), HasSubstr("Sessions ended: 0."));
   EXPECT_EQ(settled_total(cluster, "s0-m0", "final"), 1);
-}
-
-TEST_F(later_revocations, given_to_a_repeated_restore_erase_as_much_as_if_given_to_the_first) {
-  const std::filesystem::path elsewhere = cluster.dir() / "elsewhere";
-  std::filesystem::rename(operators_list, elsewhere);
-  const auto restored_with_list = [&] {
-    EXPECT_EQ(run_program({"restore", "--settings", cluster.file().settings_file, "--revocations", elsewhere,
-                           "--take-bucket", folder})
-                  .status,
-              0);
-    std::vector<std::string> snapshots;
-    store::sqlite_file ledger(cluster.file().node(survivor).data_dir + "/ledger.db");
-    for (const store::item& each :
-         ledger.read(sessions::disk_keys::make(sessions::disk_keys::snapshot), store::fetch::values)) {
-      snapshots.push_back(each.value);
-    }
-    return snapshots;
-  };
-  wipe_disks();
-  const std::vector<std::string> at_once = restored_with_list();
-  wipe_disks();
-  ASSERT_EQ(restore().status, 0);
-  EXPECT_EQ(restored_with_list(), at_once);
 }
 
 TEST_F(later_revocations, come_from_one_edges_disk_into_a_new_store) {
