@@ -6,7 +6,7 @@
 
 **Cause.** We wiped our own copies. OpenSSL frees its object for a connection, which holds the traffic secrets, as it is.
 
-**Fix.** The program gives OpenSSL an allocator that wipes each block before it is freed or moved. That covers every secret and buffer of the library, in any of its versions. It does not cover the stack.
+**Fix.** The program gives OpenSSL an allocator that wipes each block before it is freed or moved. That covers every secret and buffer of the library, in any of its versions. It does not cover the stack. OpenSSL takes an allocator only before its first allocation, so the program warns if a preloaded library has come first.
 
 **Cost.** Each freed block is written once more. We did not time that.
 

@@ -7,6 +7,7 @@
 #include "io/openssl_memory.h"
 #include "main/command.h"
 #include "model/tunables.h"
+#include "util/log.h"
 #include "util/modules.h"
 
 namespace {
@@ -38,8 +39,10 @@ int run(int argc, char** argv) {
 
 int main(int argc, char** argv) {
   try {
-    if (!touchline::io::wipe_what_openssl_frees() || sodium_init() < 0 ||
-        std::signal(SIGPIPE, SIG_IGN) == SIG_ERR) {
+    if (!touchline::io::wipe_what_openssl_frees()) {
+      touchline::log::warn("a library has used OpenSSL already, so it will not wipe what it frees");
+    }
+    if (sodium_init() < 0 || std::signal(SIGPIPE, SIG_IGN) == SIG_ERR) {
       throw std::runtime_error("the process could not be set up");
     }
     touchline::util::hold_release_files();
