@@ -79,7 +79,7 @@ which took 310 ms. It now asks the nearest.
 | Three origins at 150 ms, twelve losses of a region with two sites | Busy | Nothing lost, and no viewer waited over 1.7 s for a confirmed segment. In two losses a confirmation took 2.1 and 2.2 s, where the judge allows 2 s. |
 | Five origins at 80 ms, the same losses | Starved, with a load of 100 on 20 cores | Nothing lost. 54 segments were late, and one confirmation took 2.07 s. |
 | The same seed | Its own cores | No violation. The slowest confirmation took 1.0 s. |
-| From 0.5.0 in one region to three at 80 ms | Its own cores | Nothing lost or late. While edges of both releases ran, they worded a retracted goal differently, which broke `bytes.descriptors_differ`. No release promises the last one's wording, so the judge now compares copies within each release. |
+| From 0.5.0 in one region to three at 80 ms | Its own cores | Nothing lost or late. While edges of both releases ran, they worded a retracted goal differently, which broke `bytes.descriptors_differ`. The judge lets that one text differ at an edge of 0.5.0. |
 | Three origins at 80 ms, twelve losses | Starved, so that the recorder's own timers were over 1 s late | Nothing lost. Eleven viewers got one segment after 2.9 s. |
 | The same seed | Its own cores | No violation. The slowest confirmation took 1.0 s. |
 | Three origins at 150 ms, twelve losses, with equal election timeouts | Its own cores | Nothing lost, and no viewer waited over 1.5 s for a confirmed segment. In one loss a confirmation took 5.0 s. |

@@ -49,6 +49,16 @@ def _judge_viewer(history: History, viewer: Viewer) -> Iterator[Finding]:
                 yield Finding("ads.pod_changes", f"{where} has {copy.ads}, in a pod of {pod}")
 
 
+def _has_missed_some(viewer: Viewer, copy: Delivery) -> bool:
+    """A viewer who has been sent something else for a part of an ad keeps the match until the next."""
+    start = copy.number - (copy.number - viewer.match.breaks[copy.number]) % 2
+    return any(
+        one.number in (start, start + 1) and not one.ads and one.exchange.ended <= copy.exchange.began
+        for one in viewer.deliveries
+        if one is not copy
+    )
+
+
 def _may_lack_ad(history: History, viewer: Viewer, copy: Delivery) -> bool:
     where = copy.exchange
     # An edge itself sends a viewer of the CDN what is too old to be fetched there.
@@ -57,6 +67,7 @@ def _may_lack_ad(history: History, viewer: Viewer, copy: Delivery) -> bool:
         copy.is_slate
         or territories.may_be_held(viewer, copy)
         or copy.by_cdn
+        or _has_missed_some(viewer, copy)
         or (may_use_cdn and copy.segment.overlay.get("plain", True) and viewer.was_sent_to_cdn(0, NEVER))
         or not history.is_calm(where.began - _FETCHED_MS, where.ended)
     )

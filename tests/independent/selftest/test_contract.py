@@ -3,7 +3,7 @@ import json
 import unittest
 
 from .. import cenc, segment
-from ..judge import overlays, pictures
+from ..judge import ads, overlays, pictures
 from ..judge.history import Delivery, History
 from ..record import Spell
 from .honest import FIRST, MATCH, SESSION, served, totals
@@ -116,6 +116,15 @@ class Planted(Planting):
                 )
             broken = {finding.rule for finding in overlays.judge(History(self.record.entries))}
             self.assertEqual("bytes.plain_or_not" in broken, lacks, (first, watched))
+
+    def test_only_a_viewer_who_has_missed_some_of_an_ad_keeps_the_match(self) -> None:
+        for first, missing in ((4, 1), (3, 2)):  # Segment 5 ends an ad, or begins the next.
+            self.setUp()
+            self.run_break()
+            span = {"first_segment": first, "end_segment": 6}
+            self.record.add("operator", "POST", f"{MATCH}/breaks", 1, 201, body=span)
+            broken = [finding.rule for finding in ads.judge(History(self.record.entries))]
+            self.assertEqual(broken.count("ads.missing"), missing)
 
     def test_only_a_viewer_of_the_cdn_may_get_the_plain_match_in_a_break(self) -> None:
         for has_used_cdn in (False, True):
