@@ -8,4 +8,4 @@
 
 **Fix.** It names compositing only if that took a good part of the wait.
 
-**Test.** `few_viewers` in `tests/edge/stated_link_test.cpp`.
+**Test.** `few_viewers.a_wait_is_put_down_to_compositing_only_if_there_was_some`.
