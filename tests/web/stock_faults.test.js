@@ -121,13 +121,13 @@ test("stock players", { concurrency: 3 }, async (t) => {
   );
 
   check("hls.js ends, though the match is ended while its last segment enters the buffer", async (t) => {
-    const match = await createMatch(cluster, "ending", await encode(cluster, "ending", [2, 2, 2, 2]));
+    const match = await createMatch(cluster, "ending", await encode(cluster, "ending", [6, 6, 6, 6]));
     await match.publish(3);
     const player = await startPlayer(t, cluster, "hls.js", await cluster.join("ending"));
     await player.until(
       () =>
         document.querySelector("video").buffered.length > 0 &&
-        document.querySelector("video").buffered.end(0) > 5.5,
+        document.querySelector("video").buffered.end(0) > 17.5,
     );
     await player.page.evaluate(() => {
       const delay = (prototype, name, applies) => {
@@ -144,6 +144,7 @@ test("stock players", { concurrency: 3 }, async (t) => {
     await match.publish(1);
     await fetched;
     await match.end();
+    await player.page.evaluate(() => (document.querySelector("video").playbackRate = 4));
     await player.until(hasEnded);
   });
 
@@ -177,6 +178,7 @@ test("stock players", { concurrency: 3 }, async (t) => {
         await cluster.join("subtitled", { language: "es" }),
       );
       await until(() => window.log.cues.length > 0);
+      if (name === "hls.js") await page.evaluate(() => document.querySelector("video").pause()); // so cues stay ahead
       const { origin, pathname } = new URL((await page.waitForResponse(/\.vtt/)).url());
       const urls = [];
       page.on("request", (request) => request.url().startsWith(origin) || urls.push(request.url()));
