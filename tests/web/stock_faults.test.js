@@ -33,6 +33,7 @@ test("stock players", { concurrency: 3 }, async (t) => {
       `${nodes.find(({ role }) => role === "origin").url}${path}/stream_%v.m3u8`,
     );
   }
+  const subtitled = record(cluster.dir, 90);
   const cases = [];
   const check = (name, body) => cases.push(t.test(name, body));
 
@@ -163,7 +164,7 @@ test("stock players", { concurrency: 3 }, async (t) => {
 
   check("subtitles follow the picture to another site", async (t) => {
     const joined = await create("subtitled");
-    const input = await record(cluster.dir, 90);
+    const input = await subtitled;
     const ingest = cluster.start("ingest", "--match", "subtitled", "--input", input, "--rungs", "180");
     t.after(() => ingest.kill());
     await eventually("three segments", async () =>
@@ -193,6 +194,31 @@ test("stock players", { concurrency: 3 }, async (t) => {
     await t.test("known issue: in Shaka too", () =>
       knownIssue(() => assert.notDeepEqual(shaka.elsewhere, [])),
     );
+  });
+
+  check("known issue: Shaka shows subtitles in parts after a change of format", async (t) => {
+    const joined = await create("changed");
+    await encodeFor("changed", `${PICTURE} -f lavfi -i sine -t 2 -map 0 -map 1`, "v:0,a:0");
+    const ingest = cluster.start(
+      "ingest",
+      "--match",
+      "changed",
+      "--input",
+      await subtitled,
+      "--rungs",
+      "180",
+      "--parts",
+      "5",
+    );
+    t.after(() => ingest.kill());
+    const listed = () => textAt(`${joined.urls[0]}/live.m3u8`);
+    await eventually("four segments", async () => (await listed()).includes("\n3.m4s"));
+    assert.match(await listed(), /^#EXT-X-DISCONTINUITY$/m);
+    const player = await startPlayer(t, cluster, "Shaka with HLS", joined);
+    await player.page.waitForResponse(/\.vtt/);
+    await player.until(() => document.querySelector("video").webkitDecodedFrameCount > 60);
+    const { cues } = await player.log();
+    knownIssue(() => assert.notDeepEqual(cues, []));
   });
 
   await Promise.all(cases);
