@@ -14,7 +14,7 @@ If that word was wrong, confirmed writes were lost, and nothing said so. Now eve
 **An index for each member, and not one for the cluster.** One index would pass a disk from last week beside an honest member that lacks only the last write, since the edges have not heard of that write either.
 With one for each, a copy passes only if it was made in the last 2 s that any witness saw. It is also the very thing that the operator vouches for.
 
-**Starts, and not only a revision.** A witness can return late, when new writes have passed its revision. Each origin's process therefore begins by writing a key with a random name.
+**Starts, and not only a revision.** A witness can return late, when new writes have passed its revision. Each origin's process therefore begins by writing a key with a random name, and writes another whenever etcd has been silent for 2 s or so.
 A history that was begun again has such a key at a revision where the lost one had none. The test is symmetrical, so it does not matter in which order the origins' broadcasts arrive.
 
 | Option, by reading | Why not |
@@ -39,7 +39,7 @@ Each host had its own network namespace, and there were three edges. The origin 
 ## Cost
 
 While anything is published, each node replaces one file of under 1 KB each second, on a thread of its own. An origin's file has about 10 bytes more for each edge. Each origin reads one small range, and every member's status, each second,
-and its first write waits for one more. `trust-disk` needs the origin beside the member, and an edge. None of this was timed against the last release.
+and its first write, at its start or after such a silence, waits for one more. `trust-disk` needs the origin beside the member, and an edge. None of this was timed against the last release.
 
 ## What remains
 

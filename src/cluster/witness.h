@@ -2,8 +2,9 @@
 // far etcd had got, as of about 2 s ago. Nothing waits for that.
 //
 // A revision alone would prove nothing once new writes had passed it. But every origin begins by writing a
-// *start* with a random id, so a history that has been begun again has a start where the lost one had none.
-// A witness can therefore tell that writes were lost, however late it returns.
+// *start* with a random id, and does so again after each outage. So a history that has been begun again has a
+// start where the lost one had none. A witness can therefore tell that writes were lost, however late it
+// returns.
 #pragma once
 
 #include <filesystem>

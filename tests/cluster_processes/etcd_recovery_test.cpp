@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <ranges>
+#include <thread>
 
 #include "cluster/witness.pb.h"
 #include "faults/disks.h"
@@ -360,6 +361,17 @@ TEST_F(etcd_recovery, a_restored_disk_that_only_the_absent_machine_could_expose_
   }
   start({"etcd1", "origin1"});
   expect_loss_in_status();
+}
+
+TEST_F(etcd_recovery, an_origin_that_runs_through_an_outage_writes_a_new_start) {
+  const auto starts = [&] { return seen_by("s0-m0").history().starts_size(); };
+  ASSERT_TRUE(eventually([&] { return starts() >= 3; }));
+  const int before = starts();
+  kill({"origin1", "origin2"});
+  cluster.signal("origin0", SIGSTOP);
+  std::this_thread::sleep_for(std::chrono::milliseconds(cluster::origin_timings().etcd_timeout_ms + 100));
+  cluster.signal("origin0", SIGCONT);
+  EXPECT_TRUE(eventually([&] { return starts() > before; }));
 }
 
 TEST_F(etcd_recovery, a_member_that_restarts_still_waits_for_one_that_may_have_gone_on_alone) {

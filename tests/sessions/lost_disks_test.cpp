@@ -1,6 +1,8 @@
 // A loss is reported when most of a shard's disks have been emptied, corrupted or rolled back, and only then.
 #include <gtest/gtest-spi.h>
 
+#include <span>
+
 #include "sessions/simulated_shard.h"
 
 namespace touchline::testing {
@@ -102,6 +104,63 @@ TEST_F(LostDisks, ARollbackOfMostDisksIsReportedThoughNothingHadBeenCounted) {
   EXPECT_EQ(lost(), 0);
   EXPECT_FALSE(at(outsider()).impressions().totals_of(match).has_value());
   EXPECT_FALSE(read(home).has_value());
+}
+
+class LateWitness : public LostDisks {
+ protected:
+  /// The power fails, and that many replicas go back. The origin that remembers their stamps starts last.
+  void roll_back(std::size_t count, bool stale_origin_first) {
+    world.run_for(3000);
+    std::map<node_id, disk_media::contents> earlier;
+    for (const node_id node : std::span(replicas).first(count)) {
+      earlier[node] = cluster[node].media.stored;
+    }
+    cut_off_last_two();
+    for (segment_number number = 0; number < 30; ++number) {
+      ASSERT_TRUE(record(home, {number, 0, 0}));
+    }
+    world.run_for(3000);
+    const node_id stale = cluster.origins()[0];
+    const node_id witness = cluster.origins()[1];
+    const auto stamps = cluster[witness].origin->ledger_stamps();
+    cluster.kill(stale);
+    cluster.kill(witness);
+    kill_replicas();
+    world.heal();
+    for (const auto& [node, stored] : earlier) {
+      cluster[node].media.stored = stored;
+    }
+    if (stale_origin_first) {
+      cluster.start(stale);
+    }
+    start_replicas();
+    world.run_for(8000);
+    cluster.start(witness);
+    cluster[witness].origin->set_played({match});
+    for (const auto& [edge, stamp] : stamps) {
+      cluster[witness].origin->expect_stamp(edge, stamp);
+    }
+    if (stale_origin_first) {
+      cluster[stale].origin->set_played({match});
+    }
+    world.run_for(15'000);
+  }
+};
+
+TEST_F(LateWitness, ExposesARollbackThoughTheEdgesHadStoppedWaiting) {
+  roll_back(3, false);
+  EXPECT_TRUE(lost().has_value());
+}
+
+TEST_F(LateWitness, ExposesARollbackThatAStaleOriginHadPassed) {
+  roll_back(3, true);
+  EXPECT_TRUE(lost().has_value());
+}
+
+TEST_F(LateWitness, RaisesNoAlarmForAMinority) {
+  roll_back(2, false);
+  ASSERT_EQ(lost(), std::nullopt);
+  EXPECT_EQ(totals(outsider()), counts{30});
 }
 
 TEST_F(LostDisks, KnownIssueARollbackThatNoOriginCouldWitnessGoesUnnoticed) {

@@ -41,6 +41,10 @@ transaction as_stored(const std::string& prefix, transaction work) {
   return work;
 }
 
+std::string new_start_key() {
+  return fmt::format("{}{:016x}", starts_folder, util::random_u64());
+}
+
 void remove_prefix(outcome& result, std::size_t bytes) {
   for (std::vector<key_value>& range : result.reads) {
     std::ranges::for_each(range, [bytes](key_value& entry) { entry.key.erase(0, bytes); });
@@ -64,7 +68,7 @@ etcd_store::etcd_store(const cluster::node_context& node, const cluster::peer_st
       folder_(node.settings.data_dir),
       store_id_(store_guard(node.settings.owner)),
       prefix_(store_prefix(node.settings.owner)),
-      start_key_(fmt::format("{}{:016x}", starts_folder, util::random_u64())),
+      start_key_(new_start_key()),
       clock_(node.loop),
       root_(node.loop, node.settings.etcd, etcd_client_options(node.settings)),
       loader_(node.loop, root_, node.settings.owner, node.settings.data_dir / keys_to_load),
@@ -109,15 +113,25 @@ void etcd_store::run(const transaction& work, callback done) {
 }
 
 void etcd_store::run_after_start(const transaction& work, callback done) {
+  start_again_after_silence();
   if (start_written_) {
     send(work, std::move(done));
     return;
   }
   send({.conditions = {{.key = start_key_}}, .puts = {{start_key_, ""}}},
-       [this, work, done = std::move(done)](outcome result) {
-         start_written_ |= result.answered();
+       [this, work, key = start_key_, done = std::move(done)](outcome result) {
+         start_written_ |= result.answered() && key == start_key_;
          result.answered() ? send(work, done) : done(std::move(result));
        });
+}
+
+/// etcd may have gone back meanwhile, and an origin that had missed the lost writes cannot tell.
+void etcd_store::start_again_after_silence() {
+  if (start_written_ &&
+      clock_.now_ms() - answered_ms_ > cluster::origin_timings(view_.map()).etcd_timeout_ms) {
+    start_key_ = new_start_key();
+    start_written_ = false;
+  }
 }
 
 void etcd_store::send(const transaction& work, callback done) {
@@ -133,6 +147,10 @@ void etcd_store::send(const transaction& work, callback done) {
   guarded.reads_on_conflict.push_back({.first = store_id_.key});
   root_.run(guarded, [this, sent_ms = clock_.now_ms(), done = std::move(done)](outcome result) {
     leader_.note_answer(clock_.now_ms() - sent_ms, result.term);
+    if (result.answered()) {
+      start_again_after_silence();
+      answered_ms_ = clock_.now_ms();
+    }
     if (result.answered() && !result.held) {
       const std::vector<key_value> found = std::move(result.reads.back());
       result.reads.pop_back();

@@ -16,7 +16,7 @@
 
 namespace touchline::origin {
 
-/// Each origin's process writes a key here before any other (cluster/witness.h).
+/// An origin writes a key here before any other, and again after each outage (cluster/witness.h).
 constexpr const char* starts_folder = "starts/";
 
 http::http_client_options etcd_client_options(const cluster::node_settings& settings);
@@ -39,6 +39,7 @@ class etcd_store final : public etcd {
 
  private:
   void follow_map();
+  void start_again_after_silence();
   void send(const transaction& work, callback done);
 
   const cluster::map_view& view_;
@@ -47,6 +48,7 @@ class etcd_store final : public etcd {
   std::string prefix_;
   std::string start_key_;
   bool start_written_ = false;
+  millis answered_ms_ = 0;
   util::scheduler& clock_;
   etcd_gateway root_;
   store_loader loader_;

@@ -101,9 +101,17 @@ void replica_server::compare_stamp(std::uint64_t witnessed) {
     return;
   }
   log::error("the session store's disk has been rolled back, and is refilled from other replicas");
+  bool counts_wrongly = false;  // since it had stopped waiting for an origin, or heard a stale one first
   for (const auto& [shard, each] : replicas_) {
-    if (!each.counts()) {
+    if (!each.is_vouched_for()) {
       partitions_.set_emptied(shard);
+      counts_wrongly |= each.counts();
+    }
+  }
+  if (counts_wrongly) {
+    restart();
+    for (const auto& [shard, entry] : std::map(partitions_.entries())) {
+      reconcile(shard);
     }
   }
 }

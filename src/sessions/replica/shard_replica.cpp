@@ -81,6 +81,7 @@ void shard_replica::check_recovered() {
       replace_lost_delivery_marks()) {
     metrics().recoveries.Increment();
     counts_ = true;
+    vouched_for_ = entry_.founding() || meets_every_majority(entry_.replicas(), fetch_->counted());
   }
 }
 

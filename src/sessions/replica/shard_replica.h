@@ -35,6 +35,8 @@ class shard_replica {
   [[nodiscard]] const cluster::shard_entry& entry() const { return entry_; }
   [[nodiscard]] bool counts() const { return counts_ && !entry_.founding() && !is_learner(); }
   [[nodiscard]] bool is_learner() const { return holds(entry_.learners(), context_.view.self()); }
+  /// It counts on the word of others that did, and so whatever its own disk had lost.
+  [[nodiscard]] bool is_vouched_for() const { return counts() && vouched_for_; }
   /// It counts, and has flushed what it fetched. A handover's learner keeps no machine out of service, or one
   /// slow copy of a dead machine's shards would keep all the others out.
   [[nodiscard]] bool recovered() const {
@@ -76,6 +78,7 @@ class shard_replica {
   millis not_before_ms_;
   millis warned_ms_;
   bool counts_ = false;
+  bool vouched_for_ = false;
   std::shared_ptr<bool> recovery_flushed_ = std::make_shared<bool>();
   std::shared_ptr<stage_progress> stage_ = std::make_shared<stage_progress>();
   std::optional<repair_fetch> fetch_;

@@ -35,14 +35,16 @@ class ledger_stamp {
     wal_.when_flushed(false, [this, stamp = newest_] { flushed_ = std::max(flushed_, stamp); });
   }
 
-  /// True if this is the first answer, and shows a rollback. A disk of 0.6.0 has no stamp to compare.
+  /// True if the answer shows a rollback. The first may be from an origin that had missed the lost writes. A
+  /// disk of 0.6.0 has no stamp to compare.
   bool compare(std::uint64_t witnessed) {
+    const bool rolled_back = loaded_ > 0 && witnessed > newest_;
     const bool is_first = !std::exchange(compared_, true);
     if (is_first || witnessed > newest_) {
       newest_ = std::max(newest_, witnessed);
       raise();
     }
-    return is_first && loaded_ > 0 && loaded_ < witnessed;
+    return rolled_back;
   }
 
   [[nodiscard]] bool awaits_origins() const { return !compared_ && loaded_ != 0; }
