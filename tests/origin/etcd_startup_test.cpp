@@ -153,9 +153,10 @@ std::string take_turn(member_report& self, members others, bool asked) {
     return "";
   }
   std::erase_if(others, [&](const member_report& other) { return other.name == self.name; });
+  self.asking = asked || std::ranges::any_of(others, &member_report::asking) || self.asking;
   const startup_step step = next_step(self, others, 0);
   if (step == startup_step::wait) {
-    self.compared = next_compared(self, others, asked);
+    self.compared = next_compared(self, others);
     return "";
   }
   const auto runner = std::ranges::find(others, running, &member_report::phase);
@@ -188,6 +189,7 @@ member_report runner(const char* name, std::size_t voters, std::uint64_t first_i
 
 member_report promising(member_report member, std::set<std::string> compared) {
   member.compared = std::move(compared);
+  member.asking = true;
   return member;
 }
 
@@ -225,6 +227,17 @@ TEST(NewestLog, WaitsUntilTheOthersHaveAgreedToWaitForIt) {
   member_report trusted = promising(a, all);
   trusted.trust = disk_trust::granted;
   expect_started({trusted, promising(b, all), {"c", silent}}, "");
+}
+
+TEST(NewestLog, APromiseThatIsOnlyRememberedBindsItsMemberAndNoOther) {
+  const member_report remembers{
+      .name = "e", .phase = doubtful, .last = {2, 1}, .compared = {"a", "b", "c", "d", "e"}};
+  expect_started(
+      {{"a", doubtful, {3, 9}}, {"b", doubtful, {3, 9}}, {"c", doubtful, {3, 9}}, {"d", stopped}, remembers},
+      "abc");
+  member_report bound = remembers;
+  bound.phase = intact;
+  expect_started({{"a", stopped}, {"b", stopped}, {"c", intact}, {"d", intact}, bound}, "cd");
 }
 
 TEST(NewestLog, IsElectedWithOnlyAsManyEmptyVotesAsMakeEveryLogNeeded) {

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <chrono>
 #include <cstdlib>
@@ -100,6 +101,7 @@ std::optional<bootstrap> take_step(startup_step step, const std::vector<member_r
 bootstrap await_safe_start(const cluster::node_settings& settings, etcd_membership& members,
                            const member_disk& disk) {
   bool saw_all_unused = false;
+  bool asking = false;
   const bool has_witness = origin_beside(settings.roster, settings.name) != nullptr;
   const auto own_report = [&] {
     return member_report{.name = settings.name,
@@ -110,6 +112,7 @@ bootstrap await_safe_start(const cluster::node_settings& settings, etcd_membersh
                          .restored = disk.is_restored(),
                          .learner = members.is_learner(settings.name),
                          .compared = disk.compared(),
+                         .asking = asking,
                          .trust = disk.trust(has_witness)};
   };
   report_server reports(settings, own_report());
@@ -122,6 +125,8 @@ bootstrap await_safe_start(const cluster::node_settings& settings, etcd_membersh
     const startup_step step = next_step(self, others, (steady::now() - began) / 1ms);
     saw_all_unused |= self.phase == member_phase::unused && step == startup_step::agree_to_found;
     const std::optional<recovery> wanted = disk.take_recovery();  // a working etcd overrules it
+    asking = step != startup_step::rejoin && (asking || wanted == recovery::follow_survivor ||
+                                              std::ranges::any_of(others, &member_report::asking));
     std::optional<bootstrap> start;
     std::string objection;
     if (!is_wanted) {
@@ -133,10 +138,9 @@ bootstrap await_safe_start(const cluster::node_settings& settings, etcd_membersh
     } else if (wanted == recovery::empty) {
       log::warn("this etcd member does as 'touchline recover' said");
       disk.mark_emptied_on_request();
-    } else if (const auto compared = next_compared(self, others, wanted == recovery::follow_survivor);
-               compared != self.compared) {
+    } else if (const auto compared = next_compared(self, others); compared != self.compared) {
       disk.mark_compared(compared);
-    } else {
+    } else if (asking == self.asking) {
       start = take_step(step, others, members, disk);
     }
     if (start) {

@@ -89,12 +89,15 @@ bool waits_with_log(const member_report& member) {
 }
 
 bool compares_logs(const member_report& self, const reports& others) {
-  return !next_compared(self, others, false).empty();
+  return !next_compared(self, others).empty();
 }
 
 /// Those that have taken part in the comparison and are out of sight. They may have begun to vote.
 std::vector<std::string> awaited(const member_report& self, const reports& others) {
-  const std::set<std::string> compared = next_compared(self, others, false);
+  std::set<std::string> compared = self.compared;
+  for (const member_report& other : others) {
+    compared.insert(other.compared.begin(), other.compared.end());
+  }
   std::vector<std::string> names;
   for (const member_report& other : others) {
     if (is_absent(other) && compared.contains(other.name)) {
@@ -148,7 +151,7 @@ bool may_take_vote_back(const member_report& self, const reports& others) {
 }
 
 startup_step comparing_step(const member_report& self, const reports& others) {
-  if (self.compared != next_compared(self, others, false) || !awaited(self, others).empty()) {
+  if (self.compared != next_compared(self, others) || !awaited(self, others).empty()) {
     return startup_step::wait;
   }
   if (may_take_vote_back(self, others)) {
@@ -224,12 +227,9 @@ std::uint64_t common_founding_id(const reports& others) {
   return others.empty() ? 0 : std::ranges::max(others, {}, &member_report::founding_id).founding_id;
 }
 
-std::set<std::string> next_compared(const member_report& self, const reports& others, bool asked) {
+std::set<std::string> next_compared(const member_report& self, const reports& others) {
   std::set<std::string> names = self.compared;
-  for (const member_report& other : others) {
-    names.insert(other.compared.begin(), other.compared.end());
-  }
-  if (asked || !names.empty()) {
+  if (self.asking || !names.empty() || std::ranges::any_of(others, &member_report::asking)) {
     names.insert(self.name);
     for (const member_report& other : others) {
       if (!is_absent(other)) {

@@ -74,6 +74,9 @@ struct member_report {
   millis running_ms = 0;
   /// If logs are being compared: the members that it has promised to wait for, and itself.
   std::set<std::string> compared;
+  /// This very process was told to follow the survivor, or has seen one that was. A promise that is only
+  /// remembered draws nobody in, since etcd may have worked since.
+  bool asking = false;
   std::set<std::uint64_t> member_ids;   // if it is running: all that its log names
   disk_trust trust = disk_trust::none;  // known only to the member itself
 };
@@ -93,10 +96,8 @@ startup_step next_step(const member_report& self, const std::vector<member_repor
 /// What a member that agrees to found takes for its own: the greatest that any has. 0 if none has one.
 std::uint64_t common_founding_id(const std::vector<member_report>& others);
 
-/// What `compared` is to become. It is empty until this member is `asked` to follow the survivor, or sees one
-/// that has been, and then it only grows.
-std::set<std::string> next_compared(const member_report& self, const std::vector<member_report>& others,
-                                    bool asked);
+/// What `compared` is to become. It is empty until some member is `asking`, and then it only grows.
+std::set<std::string> next_compared(const member_report& self, const std::vector<member_report>& others);
 
 /// For an operator, when the step is to wait: why, and the mend.
 std::string why_waiting(const member_report& self, const std::vector<member_report>& others);

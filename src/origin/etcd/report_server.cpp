@@ -20,7 +20,8 @@ std::optional<member_report> parse_report(std::string_view text) {
                          .last = {report.at("term"), report.at("index")},
                          .founding_id = report.at("founding_id"),
                          .restored = report.value("restored", false),
-                         .compared = report.value("compared", std::set<std::string>())};
+                         .compared = report.value("compared", std::set<std::string>()),
+                         .asking = report.value("asking", false)};
   } catch (const util::json::exception&) {
     return std::nullopt;
   }
@@ -56,7 +57,8 @@ void report_server::handle(const http::request& request, const http::response_ha
                               {"index", report_.last.index},
                               {"founding_id", report_.founding_id},
                               {"restored", report_.restored},
-                              {"compared", report_.compared}}));
+                              {"compared", report_.compared},
+                              {"asking", report_.asking}}));
 }
 
 }  // namespace touchline::origin
