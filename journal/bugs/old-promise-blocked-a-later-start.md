@@ -8,6 +8,7 @@
 
 **Fix.** Only a process that has been asked, or has seen one that was, invites the others. A promise that is read from disk binds its own member alone. That is enough for safety, since those that never promised are too few for a quorum.
 
-**What remains.** A new `follow-survivor` still waits for the members that an old promise names, since one of them may have gone on alone. If you know that none has, empty the folder of the member that went down with its promise.
+**What remains.** In the tester's story the member had no log, so two of five were lacking, and [`trust-disk` is needed](power-loss-and-an-absent-origin.md). It now works.
+A new `follow-survivor` still waits for the members that an old promise names, since one of them may have gone on alone. If you know that none has, empty the folder of the member that went down with its promise.
 
 **Test.** `NewestLog.APromiseThatIsOnlyRememberedBindsItsMemberAndNoOther`.
