@@ -3,8 +3,8 @@
 -- haproxy.cfg loads this. journal/one-name.md has the alternatives, and what it costs.
 
 local TRIES = 3
--- These describe one connection, and not the message.
-local HOP_BY_HOP = { connection = true, ["keep-alive"] = true, ["transfer-encoding"] = true, ["content-length"] = true }
+-- These describe one connection, or are for the balancer alone.
+local HOP_BY_HOP = { connection = true, ["keep-alive"] = true, ["transfer-encoding"] = true, ["content-length"] = true, ["touchline-move"] = true }
 
 -- HAProxy numbers the values of a field that it has read from 0, and those of one to send from 1.
 local function end_to_end(fields)
@@ -17,6 +17,11 @@ local function end_to_end(fields)
   return kept
 end
 
+-- Each of the edges that HAProxy has tried was full.
+local function is_refusal(answer)
+  return answer.status == 503 and answer.headers and answer.headers["touchline-move"]
+end
+
 local function is_whole(answer)
   local length = answer.headers and answer.headers["content-length"]
   return answer.status == 204 or answer.status == 304 or (length and tonumber(length[0]) == #(answer.body or ""))
@@ -25,13 +30,18 @@ end
 core.register_service("whole_answer", "http", function(player)
   local fields = end_to_end(player.headers)
   local target = player.path .. (player.qs == "" and "" or "?" .. player.qs)
-  for _ = 1, TRIES do
+  for try = 1, TRIES do
     local answer = core.httpclient():get({
       url = "http://" .. (fields.host or { "localhost" })[1] .. target,
       headers = fields,
       dst = os.getenv("TOUCHLINE_SOCKET"),
     })
-    if is_whole(answer) then
+    if is_refusal(answer) and try < TRIES then
+      -- On the last try, a full edge serves the player all the same.
+      if try == TRIES - 1 then
+        target = target .. (player.qs == "" and "?" or "&") .. "hops=1"
+      end
+    elseif is_whole(answer) then
       player:set_status(answer.status)
       for name, values in pairs(end_to_end(answer.headers)) do
         for _, value in ipairs(values) do

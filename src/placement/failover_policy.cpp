@@ -144,7 +144,7 @@ std::optional<node_id> failover_policy::next_replica(const session_id& session,
   std::rotate(others.begin(), ahead, others.end());
   std::erase_if(others,
                 [this](node_id replica) { return replica == map_.self() || !in_service(map_, replica); });
-  if (others.empty() || !count_redirect(session, 0, 1, wrap_span_ms)) {
+  if (others.empty() || !may_go_back(session, 0)) {
     return std::nullopt;
   }
   return std::ranges::min(others, {}, [this](node_id replica) { return !works(replica); });
@@ -152,6 +152,10 @@ std::optional<node_id> failover_policy::next_replica(const session_id& session,
 
 bool failover_policy::may_redirect(const session_id& session, std::uint64_t resource) {
   return count_redirect(session, resource, max_redirects, redirect_span_ms);
+}
+
+bool failover_policy::may_go_back(const session_id& session, std::uint64_t resource) {
+  return count_redirect(session, resource, 1, wrap_span_ms);
 }
 
 bool failover_policy::works(node_id machine) const {

@@ -80,6 +80,8 @@ class failover_policy {
   /// Counts a redirect of a viewer who has no place here. False if it has been coming straight back for that
   /// resource, or with 0 for any.
   bool may_redirect(const session_id& session, std::uint64_t resource = 0);
+  /// Counts a redirect to where the viewer may have been. False if it has come back for the same resource.
+  bool may_go_back(const session_id& session, std::uint64_t resource);
 
  private:
   struct redirects {

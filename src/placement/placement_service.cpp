@@ -93,16 +93,18 @@ class bounded_placement final : public placement_service {
         .of(session.session.random);
   }
 
-  std::optional<node_id> redirect_unplaced(const session_claims& session, std::optional<site_id> avoids,
-                                           bool redirected, std::uint64_t resource) override {
+  std::optional<node_id> redirect_unplaced(const session_claims& session, site_left left, bool redirected,
+                                           std::uint64_t resource) override {
     const cluster::node_state state = map_.node(map_.self()).state();
     std::optional<node_id> to;
     const bool leaving = state == cluster::draining || state == cluster::removed;
     if (leaving) {
-      to = failover_.successor(session.session, avoids);
+      to = failover_.successor(session.session, left.site);
     } else if (!redirected && machine_.viewer_count() >= admission_.most_carried()) {
-      to = failover_.overflow(session.session, avoids, need::slot);
-      to = to ? to : failover_.overflow(session.session, avoids, need::reserve);
+      to = any_room(session.session, left.site);
+      if (!to && left.site && left.guessed && failover_.may_go_back(session.session, resource)) {
+        to = any_room(session.session, std::nullopt);
+      }
     }
     // A stock player brings every part back here, and only the same request coming back is a loop.
     if (to && failover_.may_redirect(session.session, leaving ? resource : 0)) {
@@ -174,6 +176,12 @@ class bounded_placement final : public placement_service {
     millis since_ms = 0;
     std::function<void(std::optional<placed>)> done;
   };
+
+  [[nodiscard]] std::optional<node_id> any_room(const session_id& session,
+                                                std::optional<site_id> avoids) const {
+    const auto to = failover_.overflow(session, avoids, need::slot);
+    return to ? to : failover_.overflow(session, avoids, need::reserve);
+  }
 
   void queue(pending_join join) {
     const millis since_ms = join.since_ms;

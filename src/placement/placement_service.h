@@ -113,6 +113,12 @@ struct placed {
   millis standby_after_ms = 0;  // of a join: see join_surge.h
 };
 
+/// The site that a viewer could not be served by. A stock player does not say, so its session's is guessed.
+struct site_left {
+  std::optional<site_id> site;
+  bool guessed = false;
+};
+
 class placement_service {
  public:
   virtual ~placement_service() = default;
@@ -131,9 +137,8 @@ class placement_service {
   /// A viewer has turned up with no place. Nothing means serve it here; else redirect it to that machine.
   /// Hints of room can be wrong everywhere at once, so one who was `redirected` here is sent on only by a
   /// drain. `resource` tells a session's requests apart.
-  virtual std::optional<node_id> redirect_unplaced(const session_claims& session,
-                                                   std::optional<site_id> avoids, bool redirected,
-                                                   std::uint64_t resource) = 0;
+  virtual std::optional<node_id> redirect_unplaced(const session_claims& session, site_left left,
+                                                   bool redirected, std::uint64_t resource) = 0;
   /// Where to send a viewer whom this machine cannot serve rightly just now, if anywhere. Never to a machine
   /// that it `doubts`.
   virtual std::optional<node_id> alternative(const session_claims& session,

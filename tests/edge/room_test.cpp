@@ -212,7 +212,7 @@ TEST(room, those_who_turn_up_beyond_the_link_go_to_an_edge_that_has_some_of_its_
   crowd.run_s(14);
   const edge::edge_context& parts = crowd.servers.edges[0].core.context();
   session_claims next{.match = simulated_cluster::match};
-  for (; parts.viewers.count() < fit && !parts.placement.redirect_unplaced(next, std::nullopt, false, 0);
+  for (; parts.viewers.count() < fit && !parts.placement.redirect_unplaced(next, {}, false, 0);
        ++next.session.random) {
     parts.viewers.take(next, false);
   }
@@ -231,7 +231,7 @@ TEST(room, but_not_to_one_whose_keepalives_have_just_stopped) {
     parts.viewers.take(next, false);
   }
   for (; std::cmp_less(next.session.shard, parts.view.map().shards_size()); ++next.session.shard) {
-    EXPECT_EQ(parts.placement.redirect_unplaced(next, std::nullopt, false, 0), 2);
+    EXPECT_EQ(parts.placement.redirect_unplaced(next, {}, false, 0), 2);
   }
 }
 

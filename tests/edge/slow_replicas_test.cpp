@@ -1,7 +1,7 @@
 // The real player and session client, with replicas that are slow or out of reach.
 #include <gtest/gtest.h>
 
-#include "edge/simulated_crowd.h"
+#include "edge/mixed_crowd.h"
 
 namespace touchline::testing {
 namespace {
@@ -60,6 +60,20 @@ TEST_P(slow_replicas, that_never_answer_cost_the_preferences_and_not_the_video) 
   world.heal();
   crowd.run_s(4);
   EXPECT_EQ(crowd.run_s(4).plain, 0);
+}
+
+TEST(unreachable_replicas, leave_time_for_a_burst_that_fills_most_of_the_link) {
+  for (const millis phase_ms : {100, 600, 1100, 1600}) {
+    mixed_crowd day(phase_ms);
+    day.crowd.join(3 * mixed_crowd::fit_each, 8000);
+    day.crowd.run_s(20);
+    ASSERT_GE(day.crowd.admitted, 2 * mixed_crowd::fit_each);
+    day.world.run_for(day.servers.published_ms(day.servers.published() - 1) + segment_period_ms + phase_ms -
+                      day.world.now_ms());
+    day.world.cut({0}, {1, 2, 3, 4});
+    const auto seen = day.crowd.run_s(12);
+    EXPECT_EQ(seen.late + seen.behind, 0) << phase_ms << ": " << seen;
+  }
 }
 
 TEST(frozen_replicas, are_not_sent_the_viewers_of_the_one_that_is_left) {

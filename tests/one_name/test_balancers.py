@@ -36,6 +36,12 @@ class LostInMidSegment(unittest.TestCase):
                 fault = urlsplit(self.path).query
                 fails = fault == "always" or (fault in ("closes", "silent") and self.path not in dict(seen))
                 seen.append((self.path, self.headers))
+                if fault == "full":
+                    refusal = (
+                        "HTTP/1.1 503 Full\r\nTouchline-Move: 1\r\nConnection: close\r\nContent-Length: 0"
+                    )
+                    self.wfile.write(f"{refusal}\r\n\r\n".encode())
+                    return
                 if fault.startswith("held"):
                     ended.wait(3.5)
                 head = f"HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {len(segment)}\r\n"
@@ -80,6 +86,12 @@ class LostInMidSegment(unittest.TestCase):
             self.assertEqual(path, "/v1/s/token/7.m4s")
             self.assertEqual((fields["Host"], fields["User-Agent"]), (sent["Host"], sent["User-Agent"]))
             self.assertEqual(fields.get_all("X-Forwarded-For"), ["192.0.2.9", "127.0.0.7"])
+
+    def test_haproxy_has_a_player_served_although_each_edge_that_it_tries_is_full(self) -> None:
+        answer, body = self.get("?full")
+        self.assertEqual(answer.status, 200)
+        self.assertTrue(body == self.segment)
+        self.assertEqual(self.seen[-1][0], "/v1/s/token/7.m4s?full&hops=1")
 
     def test_haproxy_lets_an_edge_hold_a_playlist_until_the_next_segment(self) -> None:
         self.player.request("GET", "/v1/s/token/live.m3u8?held&_HLS_msn=8")
@@ -143,6 +155,8 @@ class Balancers(unittest.TestCase):
         answers = [rig.get(each + newest, **host) for each in sessions]
         self.assertEqual({each.status for each in answers}, {200, 503})
         self.assertLessEqual(sum(map(is_ok, answers)), 2 * _CAPACITY)
+        refused = next(each for each, answer in zip(sessions, answers) if not is_ok(answer))
+        self.assertEqual(rig.get(refused + newest + "?hops=1", **host).status, 200)
 
         self.assertEqual(rig.get(edge.url + "/readyz").headers["X-Load-Balancing-Endpoint-Weight"], "1")
         agent_port = max(node.port for node in rig.cluster.nodes) + 2

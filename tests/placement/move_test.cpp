@@ -275,8 +275,7 @@ TEST(redirects, end_when_two_machines_each_think_only_itself_drained) {
   }
   int hops = 0;
   for (std::optional<node_id> at = 0; at && hops < 100; ++hops) {
-    at = day.sites[*at].service->redirect_unplaced(day.audience.viewers.front().session, std::nullopt,
-                                                   hops > 0, 1);
+    at = day.sites[*at].service->redirect_unplaced(day.audience.viewers.front().session, {}, hops > 0, 1);
   }
   EXPECT_GT(hops, 1);
   EXPECT_LE(hops, 7);
@@ -291,8 +290,26 @@ TEST(redirects, for_want_of_room_end_after_one) {
     day.sites[0].reserve({.session = session, .choice = session.first_choice}, false);
   }
   ++session.session.random;
-  EXPECT_EQ(day.sites[0].service->redirect_unplaced(session, std::nullopt, false, 1), 1);
-  EXPECT_EQ(day.sites[0].service->redirect_unplaced(session, std::nullopt, true, 1), std::nullopt);
+  EXPECT_EQ(day.sites[0].service->redirect_unplaced(session, {}, false, 1), 1);
+  EXPECT_EQ(day.sites[0].service->redirect_unplaced(session, {}, true, 1), std::nullopt);
+}
+
+TEST(redirects, for_want_of_room_try_a_site_that_the_viewer_may_have_left_last_and_once_a_segment) {
+  match_day day({.sites = 3, .machines = 1});
+  day.fill(1);
+  day.kill_site(2);
+  day.run_s(10);
+  session_claims session = day.audience.viewers.front().session;
+  while (day.sites[0].viewer_count() < 2 * day.sites[0].service->limit()) {
+    ++session.session.random;
+    day.sites[0].reserve({.session = session, .choice = session.first_choice}, false);
+  }
+  ++session.session.random;
+  EXPECT_EQ(day.sites[0].service->redirect_unplaced(session, {1}, false, 6), std::nullopt);
+  EXPECT_EQ(day.sites[0].service->redirect_unplaced(session, {1, true}, false, 7), 1);
+  day.run_s(2);
+  EXPECT_EQ(day.sites[0].service->redirect_unplaced(session, {1, true}, false, 8), 1);
+  EXPECT_EQ(day.sites[0].service->redirect_unplaced(session, {1, true}, false, 8), std::nullopt);
 }
 
 TEST(redirects, from_a_drained_machine_go_on_however_fast_a_player_asks_for_parts) {
@@ -300,8 +317,7 @@ TEST(redirects, from_a_drained_machine_go_on_however_fast_a_player_asks_for_part
   day.fill(1);
   day.sites.set_state({0}, cluster::draining);
   for (std::uint64_t part = 1; part <= 14; ++part) {
-    EXPECT_EQ(day.sites[0].service->redirect_unplaced(day.audience.viewers.front().session, std::nullopt,
-                                                      false, part),
+    EXPECT_EQ(day.sites[0].service->redirect_unplaced(day.audience.viewers.front().session, {}, false, part),
               1);
   }
 }
@@ -313,7 +329,7 @@ TEST(redirects, from_a_drained_machine_pass_over_a_frozen_one_until_it_wakes) {
   day.sites.set_state({who.at}, cluster::draining);
   const auto target_after_s = [&](millis seconds) {
     day.run_s(seconds);
-    return day.sites[who.at].service->redirect_unplaced(who.session, std::nullopt, false, 1).value_or(who.at);
+    return day.sites[who.at].service->redirect_unplaced(who.session, {}, false, 1).value_or(who.at);
   };
   const node_id usual = target_after_s(1);
   ASSERT_NE(usual, who.at);
@@ -336,7 +352,7 @@ TEST(redirects, from_a_drained_machine_do_not_lead_back_to_the_site_that_the_vie
   day.run_s(1);
   const site_id left = day.sites[fallback].view.node(who.at).site();
   const std::optional<node_id> to =
-      day.sites[fallback].service->redirect_unplaced(who.session, left, false, 1);
+      day.sites[fallback].service->redirect_unplaced(who.session, {left}, false, 1);
   EXPECT_NE(to.value_or(who.at), who.at);
 }
 

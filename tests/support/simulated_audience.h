@@ -152,7 +152,7 @@ class simulated_audience {
       simulated_machine& machine = sites_[who.at];
       simulated_machine::place* held = machine.find(who.session.session);
       if (held == nullptr) {
-        if (const auto to = machine.service->redirect_unplaced(who.session, std::nullopt, false, 1)) {
+        if (const auto to = machine.service->redirect_unplaced(who.session, {}, false, 1)) {
           redirect(who, *to);
           who.detour_ms += connect_ms(who);
           continue;

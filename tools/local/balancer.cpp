@@ -1,6 +1,7 @@
 #include "local/balancer.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
@@ -99,6 +100,7 @@ class balancer::proxy {
     std::string body;
     std::string session;  // empty if the path names none
     std::vector<const backend*> tried;
+    bool refused = false;  // by one of those, for want of room
     std::unique_ptr<http::http_connection> upstream;
   };
   using exchange_id = std::list<exchange>::iterator;
@@ -168,6 +170,10 @@ class balancer::proxy {
       sessions_[which->session] = edge;
     }
     which->tried.push_back(edge);
+    // After refusals, the last edge to be tried serves the player although it is full.
+    if (which->refused && (which->tried.size() == max_tries || choose(*which) == nullptr)) {
+      which->target += absl::StrContains(which->target, '?') ? "&hops=1" : "?hops=1";
+    }
     // Every viewer is on this host, so the edge can be shown its own address, by which territories are
     // judged.
     which->upstream = std::make_unique<http::http_connection>(
@@ -185,6 +191,7 @@ class balancer::proxy {
   void finish(exchange_id which, const http::client_response& got) {
     // A write may have been done, so only its sender can tell whether to repeat it.
     const bool failed = got.status == 0 || got.status == 503;
+    which->refused |= failed && !got.header("Touchline-Move").empty();
     const bool repeatable = which->verb == http::method::get && which->tried.size() < max_tries;
     if (!failed || !repeatable || !which->reply.open() || !forward(which)) {
       answer(which, got);

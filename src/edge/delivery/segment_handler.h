@@ -86,6 +86,8 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   /// A stock player that is kept waiting goes from edge to edge, and would hold a place and a seat at each.
   [[nodiscard]] bool may_be_passing(const segment_request& request) const;
   void on_deadline(id which);
+  /// The age at which a segment must go without its lease, for the link to carry all that wait in time.
+  [[nodiscard]] millis lease_deadline_ms() const;
   void on_lease_timeout(id which);
   /// False if there is no other machine to try.
   bool redirect_for_lease(const segment_request& request);

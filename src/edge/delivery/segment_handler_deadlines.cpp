@@ -51,6 +51,12 @@ bool segment_handler::may_be_passing(const segment_request& request) const {
          edge_.viewers.count() > edge_.placement.limit();
 }
 
+millis segment_handler::lease_deadline_ms() const {
+  return std::min(
+      tune::render_deadline_ms(),
+      promised_ms - load_.time_to_carry_ms(held_.size() - early_.count()) - tune::lease_timeout_ms());
+}
+
 void segment_handler::on_deadline(id which) {
   const segment_request& request = *held_.find(which);
   const millis now_ms = edge_.clock.now_ms();
@@ -70,15 +76,16 @@ void segment_handler::on_deadline(id which) {
     }
   }
   if (request.now == step::await_lease) {
-    // What makes this machine slow also delays its replicas' answers, and they would do no better.
+    // Replicas' answers wait for this machine's loop and in the network's queue, but not behind its burst.
+    const bool slow_loop = load_.short_of() != shortage::none && load_.short_of() != shortage::network;
     const millis timeout_ms = request.viewer->lease_wanted_ms + tune::lease_timeout_ms() +
-                              (load_.state() == load_state::on_time ? 0 : load_.delay_ms());
+                              (slow_loop ? load_.delay_ms() : load_.queue_ms());
     if (lease_settled(request)) {
       advance(which);
     } else if (now_ms >= timeout_ms || edge_.outage.cut_off()) {
       on_lease_timeout(which);
       if (held_.parked(which) && request.now == step::await_lease) {
-        const millis left_ms = tune::render_deadline_ms() - request.age_ms(now_ms);
+        const millis left_ms = lease_deadline_ms() - request.age_ms(now_ms);
         until_ms = std::min(
             {until_ms, now_ms + tune::lease_timeout_ms(), left_ms > 0 ? now_ms + left_ms : until_ms});
       }
@@ -109,14 +116,14 @@ void segment_handler::on_lease_timeout(id which) {
   // machine would find them as slow, and start its wait anew. Once video is about to be late, a shorter
   // silence counts.
   const millis age_ms = request.age_ms(edge_.clock.now_ms());
-  const bool is_due = age_ms >= tune::render_deadline_ms() && age_ms < 2 * segment_period_ms;
+  const bool is_due = age_ms >= lease_deadline_ms() && age_ms < 2 * segment_period_ms;
   const bool outage = edge_.sessions.replicas_silent(request.viewer->lease) ||
                       (is_due && most_replicas_are_quiet(edge_, session.session.shard)) ||
                       edge_.clock.now_ms() - request.viewer->lease_wanted_ms >= promised_ms;
   // In an outage, a viewer at the live edge now needs video more than another try. Much later it is behind
   // anyway.
-  const bool no_time = outage && age_ms > tune::render_deadline_ms() - tune::lease_timeout_ms() &&
-                       age_ms < 2 * segment_period_ms;
+  const bool no_time =
+      outage && age_ms > lease_deadline_ms() - tune::lease_timeout_ms() && age_ms < 2 * segment_period_ms;
   if (outage && !no_time && redirect_for_lease(request)) {
     finish(which);
   } else if (edge_.clock.now_ms() - started_ms_ < starting_ms) {
