@@ -43,3 +43,7 @@ A frame that the command drew would prove nothing, so it fetches one as a viewer
 to the video of a protected match, so the command keeps the frame beside the page instead.
 
 ffmpeg 5.1 could not decrypt a segment of several parts from a file in which it can seek, and can once seeking is turned off.
+
+## Totals while a bill is written
+
+`bench/report_speed.py` asks one origin for the totals four times a second while the bill becomes final. In one run of 47ae1c9f, with 400,000 sessions on an overloaded host, the bill took 85 s. The longest time without totals was 17.2 s, of which 15 s are by design. So a slow bill did not keep them from being read within 30 s. A million sessions were not tried this way.

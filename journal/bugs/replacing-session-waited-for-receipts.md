@@ -22,7 +22,7 @@ that is posted without a lease reads first anyway, so its horizon covers only it
 
 **After a stall.** A horizon cannot be taken back, so a segment that an encoder's stall put off had no receipt when it came. But the ended session has no lease 3 s after its end, which was stored before the new session's first request. So an edge notes which segments its feed is confirmed to lack 3 s after such a request, and gives receipts for those. That takes only its own monotonic clock, and no change to the token.
 
-**What remains.** The edge looks once a second, and the feed's confirmation is up to 0.7 s old. So a segment that was put off can still go without a receipt if it comes within about 5 s of the viewer's first request to that edge.
+**What remains.** The edge looks once a second, and the feed's confirmation is up to 0.7 s old. So a segment that was put off can still go without a receipt if it comes within about 5 s of the viewer's first request to that edge. The join's time in the token would close that gap, but a wrong clock could then count a segment once too often. `replacing_sessions.known_issue…` is expected to fail.
 
 A session that acknowledged nothing [no longer costs any](unused-session-cost-its-successor-receipts.md).
 

@@ -20,4 +20,4 @@ So about one such goal in 200 is still a few short at its time. No aim was both 
 
 An earlier attempt took what had been earned beyond the learned yield away from what is on its way. The worst of 1,000 other matches then missed its goal by 7.3%, and it was undone.
 
-**Test.** `packages.a_small_goal_that_is_due_within_three_turns_is_met_at_its_time`.
+**Tests.** `packages.a_small_goal_that_is_due_within_three_turns_is_met_at_its_time`, and the expected failure after it.

@@ -809,6 +809,16 @@ TEST(replacing_sessions, one_earns_a_segment_that_an_encoders_stall_has_put_off)
   }
 }
 
+TEST(replacing_sessions, known_issue_it_does_not_at_an_edge_that_it_has_only_just_come_to) {
+  match_with_ads match(1);
+  match.join(match.cluster.published() + 4);
+  match.cluster.stall(8000);
+  match.cluster.world.run_for(7000);
+  const std::string box = match.get(0, match.cluster.published(), "").viewer_box;
+  ASSERT_THAT(box, HasSubstr("segment"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(box, HasSubstr("receipt")), "");
+}
+
 TEST(slates, a_slate_whose_base_cannot_be_had_is_no_refusal) {
   for (const bool has_base : {false, true}) {
     match_with_ads match(1);

@@ -39,7 +39,8 @@ struct screens : ::testing::TestWithParam<std::uint64_t> {
       edge.core.segments().get({{},
                                 {replies.emplace_back(edge.host, download_ms, given_up), 0},
                                 session,
-                                edge.feed.match(session.match)},
+                                edge.feed.match(session.match),
+                                asked_track},
                                number);
       if (reply != nullptr) {
         *reply = &replies.back();
@@ -96,6 +97,7 @@ struct screens : ::testing::TestWithParam<std::uint64_t> {
   }
 
   millis download_ms = 100;
+  track_id asked_track = 0;
   std::deque<dated_reply> replies;
   simulated_crowd crowd{{.sites = 6, .seed = GetParam()}};
   fake_world& world = crowd.servers.world;
@@ -379,6 +381,21 @@ TEST_P(screens, known_issue_the_last_of_a_crowd_stays_held_if_it_tries_another_e
 
 TEST_P(screens, known_issue_two_on_one_session_are_not_held) {
   watch(40, clients(2, 2));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(was_refused()), "");
+}
+
+TEST_P(screens, known_issue_those_that_take_only_sound_are_not_held) {
+  for (simulated_edge& edge : crowd.servers.edges) {
+    for (const model::track_kind kind : {model::video_track, model::audio_track}) {
+      model::track& added = *edge.feed.in_each_seal.add_tracks();
+      added.set_kind(kind);
+      added.mutable_media()->add_hashes("media");
+    }
+  }
+  crowd.run_s(8);
+  asked_track = 1;
+  ASSERT_GT(watch(10, clients(5, 2)), 4);
+  watch(30, clients(5, 2));
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(was_refused()), "");
 }
 
