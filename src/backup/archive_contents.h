@@ -33,8 +33,9 @@ struct bucket_shares {
 };
 /// For a restore from `before` to `after`. It changes the keys to say that the first cluster may be running
 /// still, so that none of their video is deleted from the bucket. That cluster is gone if the operator says
-/// so, or if the restore is onto its own disk and an origin keeps its address.
+/// so, or if an origin that `ran_here`, on this host's disk, keeps its address.
 bucket_shares share_bucket(origin::stored_keys& keys, const cluster::cluster_map& before,
-                           const cluster::cluster_map& after, bucket_claim claim);
+                           const cluster::cluster_map& after, bucket_claim claim,
+                           const std::set<std::string>& ran_here);
 
 }  // namespace touchline::backup

@@ -12,13 +12,13 @@
 #include <string>
 
 #include "cluster/data_owner.h"
+#include "util/scheduler.h"
 
 namespace touchline::backup {
 
 enum class missing_blobs : std::uint8_t { refuse, accept };
-/// What shows that the cluster which made the backup is gone, from the weakest: this host was one of its own,
-/// or the operator says so.
-enum class bucket_claim : std::uint8_t { none, same_disk, sole };
+/// Whether the operator says that the cluster which made the backup is gone.
+enum class bucket_claim : std::uint8_t { none, sole };
 
 struct backup_folder {
   std::filesystem::path path;
@@ -38,6 +38,8 @@ struct backup_folder {
   /// Gives that owner, having checked every file. Throws, naming the cause. With `accept`, it leaves blobs
   /// and edges to has_blob() and intact_edges().
   [[nodiscard]] cluster::data_owner verify(missing_blobs policy = missing_blobs::refuse) const;
+  /// 0 if an earlier release made it.
+  [[nodiscard]] millis finished_ms() const;
   /// Their names.
   [[nodiscard]] std::set<std::string> intact_edges() const;
 };

@@ -29,7 +29,8 @@ whole_list opened(const std::optional<cluster::revocation_backup>& saved) {
 }  // namespace
 
 carried_erasures carry_erasures(origin::stored_keys& keys, std::optional<cluster::revocation_backup>& later,
-                                bool ran_here, std::optional<cluster::revocation_backup> operators_list) {
+                                bool ran_here, millis dated_ms,
+                                std::optional<cluster::revocation_backup> operators_list) {
   whole_list then{map_in(keys)};
   for (const cluster::page_id id : then.map.revocation_pages()) {
     then.pages.add(share(keys.at(origin::page_key(id))));
@@ -43,7 +44,8 @@ carried_erasures carry_erasures(origin::stored_keys& keys, std::optional<cluster
         lost.epoch);
   }
   cluster::merge_revocations(*then.map.mutable_revocations(),
-                             cluster::next_entry(then.map, then.pages, all, true, 0), then.map.epoch() + 1);
+                             cluster::next_entry(then.map, then.pages, all, true, dated_ms),
+                             then.map.epoch() + 1);
   keys[origin::map_key] = cluster::stored_form(then.map);
 
   // A list that began since the backup, with a restore that had none, lacks what was lost then.
@@ -51,8 +53,9 @@ carried_erasures carry_erasures(origin::stored_keys& keys, std::optional<cluster
     const cluster::member_standing loss = opened(list).of(all);
     return list && (!loss.revoked || loss.changed_ms == lost.changed_ms);
   };
-  // New hosts that were started before the restore have the list of an empty store.
-  const bool has_history = ran_here || opened(later).of(all).changed_ms != 0;
+  // Other hosts have the list of an empty store or of a drill, unless this restore has been given a whole
+  // one.
+  const bool has_history = ran_here || opened(later).of(all).changed_ms > then.of(all).changed_ms;
   const bool lifts = (has_history && is_whole(later)) || is_whole(operators_list);
   if (operators_list) {
     (later ? *later : later.emplace()).merge(*std::move(operators_list));

@@ -13,7 +13,9 @@ struct carried_erasures {
 
 /// Erases `cluster::everybody` in the map of `keys`, and lifts that in `later`, which is this host's list.
 /// `operators_list` is added to it. `ran_here` says that this host has data of the store that was backed up.
+/// `dated_ms` is the erasure's date, which no earlier restore's lifting may pass.
 carried_erasures carry_erasures(origin::stored_keys& keys, std::optional<cluster::revocation_backup>& later,
-                                bool ran_here, std::optional<cluster::revocation_backup> operators_list = {});
+                                bool ran_here, millis dated_ms,
+                                std::optional<cluster::revocation_backup> operators_list = {});
 
 }  // namespace touchline::backup

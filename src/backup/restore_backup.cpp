@@ -106,14 +106,14 @@ void take_origins(cluster::cluster_map& map, const cluster::cluster_map& roster)
 }
 
 store_contents read_store(const backup_folder& from, const cluster::cluster_map& roster, missing_blobs policy,
-                          bucket_claim claim) {
+                          bucket_claim claim, const std::set<std::string>& ran_here) {
   store_contents store{.keys = origin::read_keys(from.keys()), .edges = from.intact_edges()};
   cluster::cluster_map map = map_in(store.keys);
   require_same_nodes(map, roster);
-  cluster::readdress(map, roster);
+  cluster::set_addresses(map, roster);
   drop_missing_pages(map, store.keys, policy);
   take_origins(map, roster);
-  store.bucket = share_bucket(store.keys, map_in(store.keys), map, claim);
+  store.bucket = share_bucket(store.keys, map_in(store.keys), map, claim, ran_here);
   cluster::await_revocations(map);
   map.set_feature_floor(cluster::keyless_features);  // as in any new store
   store.keys[origin::map_key] = map.SerializeAsString();
@@ -249,7 +249,7 @@ bool restore_backup(const fs::path& folder, const std::vector<cluster::node_sett
   std::list<util::file_lock> locks;
   std::optional<cluster::revocation_backup> later;
   cluster::data_owner original{owner.cluster_id};
-  bool ran_here = false;
+  std::set<std::string> ran_here;  // the nodes that still have data of the store that was backed up
   for (const cluster::node_settings& node : nodes) {
     if (node.owner.cluster_id != owner.cluster_id) {
       throw std::runtime_error(
@@ -268,12 +268,16 @@ bool restore_backup(const fs::path& folder, const std::vector<cluster::node_sett
     if (with_data.empty()) {
       original.store = store_copied_in(from, node.data_dir / "ledger.db.probe");
     }
-    ran_here |= original.store != cluster::no_store && cluster::place_of(node.data_dir, original);
+    if (original.store != cluster::no_store && cluster::place_of(node.data_dir, original)) {
+      ran_here.insert(node.name);
+    }
     with_data.push_back(&node);
   }
-  store_contents store = read_store(from, nodes.front().roster, policy,
-                                    std::max(claim, ran_here ? bucket_claim::same_disk : bucket_claim::none));
-  auto [erased_since, has_list] = carry_erasures(store.keys, later, ran_here, std::move(operators_list));
+  store_contents store = read_store(from, nodes.front().roster, policy, claim, ran_here);
+  // Each attempt has two dates: that of its erasure, and that of the lifting.
+  auto [erased_since, has_list] =
+      carry_erasures(store.keys, later, !ran_here.empty(), from.finished_ms() + (2 * millis{attempt}),
+                     std::move(operators_list));
   store.erased_since = std::move(erased_since);
   for (const cluster::node_settings* node : with_data) {
     require_unused(*node, owner, store, attempt);

@@ -12,10 +12,10 @@ namespace {
 cluster::cluster_map restored(const cluster::cluster_map& saved,
                               std::optional<cluster::revocation_backup> list,
                               std::optional<cluster::revocation_backup> operators_list = {},
-                              bool ran_here = true) {
+                              bool ran_here = true, millis dated_ms = 0) {
   origin::stored_keys keys;
   keys[origin::map_key] = cluster::stored_form(saved);
-  carry_erasures(keys, list, ran_here, std::move(operators_list));
+  carry_erasures(keys, list, ran_here, dated_ms, std::move(operators_list));
   cluster::cluster_map map = map_in(keys);
   if (list) {
     cluster::merge_revocations(*map.mutable_revocations(), list->entries, map.epoch() + 1);
@@ -62,6 +62,16 @@ TEST(later_erasures, the_list_of_an_empty_store_brings_back_no_member) {
   const cluster::cluster_map saved = restored_with_no_list();
   EXPECT_TRUE(names_its_member(restored(saved, cluster::revocation_backup()), 15));
   EXPECT_FALSE(names_its_member(restored(saved, cluster::revocation_backup(), {}, false), 15));
+}
+
+TEST(later_erasures, the_list_of_an_earlier_drill_brings_back_no_member) {
+  cluster::cluster_map saved;
+  saved.add_nodes()->set_role(cluster::origin);
+  saved.set_epoch(10);
+  const cluster::revocation_backup drill{
+      restored(saved, std::nullopt, cluster::revocation_backup(), false, 1000).revocations()};
+  EXPECT_TRUE(names_its_member(restored(saved, drill, {}, false, 1000), 5)) << "the same restore, repeated";
+  EXPECT_FALSE(names_its_member(restored(saved, drill, {}, false, 2000), 5));
 }
 
 TEST(later_erasures, one_that_comes_back_in_a_page_spares_the_members_new_sessions) {

@@ -215,20 +215,22 @@ TEST_F(ScriptedBackup, ACopyOnOtherHostsSharesTheBucketUntilItTakesIt) {
   cluster::cluster_map replaced = map;
   replaced.mutable_nodes(0)->set_state(cluster::removed);
   std::set<origin::stored_keys> loaded;
-  const auto shares = [&](const cluster::cluster_map& after, bucket_claim claim) {
+  const auto shares = [&](const cluster::cluster_map& after, const std::set<std::string>& ran_here) {
     origin::stored_keys copy = keys;
-    const bucket_shares found = share_bucket(copy, map, after, claim);
+    const bucket_shares found = share_bucket(copy, map, after, bucket_claim::none, ran_here);
     EXPECT_EQ(found.claimed.empty(), found.has_others);
     loaded.insert(copy);
     return found.has_others;
   };
-  EXPECT_FALSE(shares(map, bucket_claim::same_disk));
-  EXPECT_TRUE(shares(map, bucket_claim::none)) << "the same addresses, in another network";
-  EXPECT_TRUE(shares(replaced, bucket_claim::same_disk));
+  const std::set<std::string> own{map.nodes(0).name()};
+  EXPECT_FALSE(shares(map, own));
+  EXPECT_TRUE(shares(map, {})) << "the same addresses, in another network";
+  EXPECT_TRUE(shares(map, {"spare"})) << "the old data is of another node";
+  EXPECT_TRUE(shares(replaced, own));
   EXPECT_EQ(loaded.size(), 1) << "it must not matter which origin loads the store";
-  EXPECT_TRUE(share_bucket(keys, map, moved, bucket_claim::same_disk).has_others);
-  EXPECT_TRUE(share_bucket(keys, moved, moved, bucket_claim::same_disk).has_others);
-  EXPECT_FALSE(share_bucket(keys, map, moved, bucket_claim::sole).has_others);
+  EXPECT_TRUE(share_bucket(keys, map, moved, bucket_claim::none, own).has_others);
+  EXPECT_TRUE(share_bucket(keys, moved, moved, bucket_claim::none, own).has_others);
+  EXPECT_FALSE(share_bucket(keys, map, moved, bucket_claim::sole, {}).has_others);
 }
 
 TEST_F(ScriptedBackup, OneEdgeIsNotTakenForAnother) {

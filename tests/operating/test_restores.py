@@ -1,4 +1,5 @@
 """Restores that are repeated, or made with old keys."""
+import re
 import shutil
 import subprocess
 import tempfile
@@ -29,6 +30,29 @@ class Restores(unittest.TestCase):
             self.assertEqual(restore("--partial", damaged).returncode, 0)
         self.assertIn("add --attempt 2", restore(whole).stderr)
         self.assertEqual(restore("--attempt", "2", whole).returncode, 0)
+
+    def test_a_node_is_where_the_settings_say_although_it_has_been_there_before(self) -> None:
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        settings = folder / "cluster/touchline.toml"
+
+        def url_in_map(rig: PlainRig) -> str:
+            nodes = rig.request_anywhere("GET", "/v1/cluster", None, rig.cluster.operator_token).json()[
+                "nodes"
+            ]
+            return next(node["url"] for node in nodes if node["name"] == "s0-m0")
+
+        with PlainRig(PROGRAM, folder) as rig:
+            url, first = url_in_map(rig), settings.read_text()
+            subprocess.run([PROGRAM, "drain", "--cluster", settings.parent, "s0-m0"], check=True)
+            named = re.compile(r"""name = ["']s0-m0["']""")
+            settings.write_text(named.sub(r'\g<0>\npublic_url = "http://localhost:9"', first))
+            subprocess.run([PROGRAM, "add", "--cluster", settings.parent], check=True)
+            self.assertEqual(url_in_map(rig), "http://localhost:9")
+            subprocess.run([PROGRAM, "backup", "--cluster", settings.parent, folder / "backup"], check=True)
+        settings.write_text(first)
+        subprocess.run([PROGRAM, "restore", "--settings", settings, folder / "backup"], check=True)
+        with PlainRig(PROGRAM, folder) as rig:
+            self.assertEqual(url_in_map(rig), url)
 
     def test_it_does_not_let_retired_keys_back_in(self) -> None:
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
