@@ -39,7 +39,7 @@ class Restores(unittest.TestCase):
             nodes = rig.request_anywhere("GET", "/v1/cluster", None, rig.cluster.operator_token).json()[
                 "nodes"
             ]
-            return next(node["url"] for node in nodes if node["name"] == "s0-m0")
+            return next(str(node["url"]) for node in nodes if node["name"] == "s0-m0")
 
         with PlainRig(PROGRAM, folder) as rig:
             url, first = url_in_map(rig), settings.read_text()
