@@ -389,6 +389,8 @@ export function play({ Hls, video, session, onSegment, onError, maxHeight = Infi
     const commentary = hls.audioTracks[hls.audioTrack];
     if (commentary) hls.setAudioOption(commentary); // hls.js keeps only a choice that is made this way
     subtitles.keep();
+    const { playbackRate } = video; // a new source resets it
+    video.addEventListener("loadstart", () => (video.playbackRate = playbackRate), { once: true });
     hls.stopLoad();
     started = false;
     session.seek(segment);

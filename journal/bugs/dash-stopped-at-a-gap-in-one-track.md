@@ -7,7 +7,7 @@
 **Cause.** A timeline's numbers are consecutive, so it cannot leave one out.
 
 **Fix.** The manifest's URLs have `gap=empty`, and a gap is then answered with what DASH calls a missing content segment: a `styp` box of the brand `miss`, and no media.
-Both players then jump the gap once the track is back, and report no error. ffmpeg's manifest is as it was, since it passes over a 404.
+Both players then jump the gap once the track is back, and report no error. ffmpeg has [a way of its own](ffmpeg-lost-count-in-a-fault.md).
 
 | Also considered | Why not |
 |---|---|
@@ -15,6 +15,8 @@ Both players then jump the gap once the track is back, and report no error. ffmp
 | `FailoverContent` | Neither player's source knows it. |
 | List only the run after the gap | A viewer who is behind would lose what lies before it. |
 | Make silence in each codec | That leaves out pictures, and video that its encoder has encrypted. |
+
+**What remains.** A later tester, a model, found that Shaka still stops at a gap of 10 or 14 s. It fetches only 10 s past its playhead, so it never has anything to jump to. With `streaming.bufferingGoal` at 60 it passed.
 
 **Cost.** The picture of the gap is not shown to a viewer of that track.
 

@@ -9,14 +9,15 @@ If the reload came first, the timeline sent the player to the live edge, past al
 **Fix.** The count is no longer believed. FFmpeg keeps a response's cookies only if the request succeeds, redirects included, and sends them with every later request.
 So the redirect that each segment already had now sets a cookie for the track's next number, and any edge goes by that. Two plays of one session have their own cookies.
 
-A segment that is refused for good (403, 404 or 410) cannot set a cookie, and would be asked for without end. The edge remembers that refusal, and sends the player to the next. An edge that has forgotten it refuses once more.
-A track that is turned on in mid-play starts where the others are.
+An error keeps no cookie, so a segment that will never be served would be asked for without end. A gap, a lost segment or one that is too old is therefore answered with a segment that has no samples. A blackout's 403 is asked again, five times a second.
+A track that is turned on in mid-play starts up to eight segments before where the others are being read.
+
+**The first version** had the edge remember a session's last run of refusals. A later tester, a model, broke it three ways. Two plays of one session undid each other's run and spun. Behind a balancer that took edges in turn, the edge that knew was never asked. And a blackout's refusals were skipped after it had been lifted.
 
 | Also considered | Why not |
 |---|---|
 | A timeline that pulls the count back | It cannot know where to, and does nothing if the reload fails and the request after it succeeds. It was tried, and mpv still hung. It remains for programs that give FFmpeg their own input, and so keep no cookies. |
 | The edge remembers the session's place, as in 0.6.0 | That is wrong for a second play, and after a stay at another edge. |
-| Working out in advance which segments will be refused | That would repeat the rules of gaps, the archive and blackouts. |
 
 **Cost.** Old segments of a live match now cost a redirect too. No place is kept while a node of 0.6.0 is in the cluster, since it would serve segments without moving the cookie.
 An encoder's outage of over two minutes no longer costs these players a segment, by our reading.

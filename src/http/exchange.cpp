@@ -19,7 +19,7 @@ constexpr millis expiry_notice_ms = max_sweep_period_ms * 3 / 2;
 void exchange::open(transport& carrier, bool head_only) {
   TOUCHLINE_ASSERT(finished());
   ++serial_;
-  observers_.clear();
+  observer_.reset();
   transport_ = &carrier;
   transport_memory_ = carrier.memory();
   head_only_ = head_only;
@@ -42,8 +42,8 @@ bool exchange::sends_body(const response& start) const {
 }
 
 void exchange::respond(const response& start) {
-  for (const response_observer& observer : observers_) {
-    observer(start);
+  if (observer_) {
+    (*observer_)(start);
   }
   state_ = state::sending;
   viewer_ = start.viewer;

@@ -10,7 +10,6 @@
 
 #include <boost/intrusive/list.hpp>
 #include <deque>
-#include <forward_list>
 #include <vector>
 
 #include "http/delivery_watch.h"
@@ -83,7 +82,9 @@ class exchange final : public responder, public body_writer::target, public exch
   void hold_as_standby() override { transport_->hold_as_standby(); }
   void hold_as_long_poll() override { transport_->hold_as_long_poll(); }
   void prefetch() const override;
-  void observe(const response_observer& observer) override { observers_.push_front(observer); }
+  void observe(const response_observer& observer) override {
+    observer_ = std::make_unique<response_observer>(observer);
+  }
   void respond(const response& start) override;
   void write(const body_piece& piece) override;
   void abort() override;
@@ -120,7 +121,7 @@ class exchange final : public responder, public body_writer::target, public exch
   state state_ = state::ended;
   bool head_only_ = false;
   bool finish_once_begun_ = false;
-  std::forward_list<response_observer> observers_;
+  std::unique_ptr<response_observer> observer_;
   std::shared_ptr<body_source> source_;  // until the body ends
   delivery_watch deliveries_;
   util::timer expiry_timer_;

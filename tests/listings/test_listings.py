@@ -76,21 +76,23 @@ class Windows(Recording):
         first = listed_numbers(self.get(long).decode())[0]
         live = self.record(session + "/manifest.mpd", "live")
         until(lambda: 159 * 20 in self.frames_in(live[1]))
-        back = self.record(session + "/manifest.mpd?start=150", "back", "-user_agent SomeApp/1.0")
+        back = self.record(session + "/manifest.mpd?start=150", "back")
+        renamed = self.record(
+            self.join("bob") + "/manifest.mpd?start=150", "renamed", "-user_agent SomeApp/1.0"
+        )
+        until(lambda: 159 * 20 in self.frames_in(renamed[1]))
         until(lambda: 159 * 20 in self.frames_in(back[1]))
         time.sleep(7)  # longer than any other request for a segment is held
         self.publish(4)
         self.upload("POST", "/end")
-        for (player, frames), number in ((live, 157), (back, 150)):
+        for (player, frames), number in ((live, 157), (back, 150), (renamed, 150)):
             self.assertEqual(player.wait(60), 0)
             self.assertEqual(self.frames_in(frames), list(range(20 * number, 20 * 164)))
 
         # A player that has fallen out of the window is not sent to one segment for ever.
-        place = {"Cookie": "touchline-0=0; touchline-latest=0"}
-        for number in range(3):
-            sent = self.rig.request("GET", session + "/9000.m4s?counted=1", headers=place)
-            self.assertEqual((sent.status, sent.headers["Location"]), (307, f"{number}.m4s"))
-            self.assertEqual(self.rig.request("GET", f"{session}/{number}.m4s", headers=place).status, 410)
+        passed = self.rig.request("GET", session + "/0.m4s", headers={"Cookie": "touchline-0=1"})
+        self.assertEqual((passed.status, passed.body[4:8]), (200, b"mdat"))
+        self.assertEqual(self.rig.request("GET", session + "/0.m4s").status, 410)
 
         ended = until(lambda: self.get(long).decode(), lambda got: "ENDLIST" in got)
         self.assertEqual(listed_numbers(ended)[0], first + 4)
@@ -126,6 +128,27 @@ class Windows(Recording):
         self.ingest(clip, "--rungs=240,180 --end")
         self.assertEqual(player.wait(60), 0)
         self.assertEqual(len(self.frames_in(frames)), 80)
+
+    def test_two_ffmpegs_of_a_session_keep_every_picture_through_a_long_gap_in_the_sound(self) -> None:
+        self.start()
+        session, token = self.join(), self.rig.cluster.publisher_token
+        players: "list[tuple[subprocess.Popen[bytes], Path]]" = []
+        for sound, seconds in ((True, 4), (False, 20), (True, 4)):
+            url = self.rig.cluster.origins[0].url + self.upload("POST", "/encoders").json()["path"]
+            tracks = "-f lavfi -i sine -map 0 -map 1 -c:a ac3" if sound else ""
+            words = f"ffmpeg -nostdin -v error -re {PICTURE} {tracks} -t {seconds} {H264} -f hls -method PUT"
+            streams = ["-var_stream_map", "v:0,agroup:a a:0,agroup:a" if sound else "v:0"]
+            muxer = "-hls_segment_type fmp4 -master_pl_name master.m3u8".split()
+            login = ["-headers", f"Authorization: Bearer {token}\r\n"]
+            subprocess.run([*words.split(), *streams, *muxer, *login, url + "/%v.m3u8"], check=True)
+            if not players:
+                players = [self.record(session + "/manifest.mpd?start=0", name) for name in "ab"]
+                until(lambda: all(frames.exists() for _, frames in players))
+        segments = self.upload("POST", "/end").json()["segments"]
+        self.assertIn(b"EXT-X-GAP", self.get(session + "/tracks/1/live.m3u8"))
+        for player, frames in players:
+            self.assertEqual(player.wait(60), 0)
+            self.assertEqual(len(self.frames_in(frames)), 20 * segments)
 
     def test_vlc_waits_for_enough_video_to_start_behind(self) -> None:
         self.start()

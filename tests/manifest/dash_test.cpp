@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_join.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "manifest/hls.h"
 #include "manifest/periods.h"
@@ -77,6 +78,17 @@ TEST_F(dash, lost_segments_lie_between_two_periods) {
                     HasSubstr(R"(<S t="9000000" d="180000" r="1"/></)"),
                     HasSubstr(R"(<Period id="0-4" start="PT8.000S">)"),
                     HasSubstr(R"(presentationTimeOffset="9720000" startNumber="4")")));
+}
+
+/// Its segments are empty, and Shaka jumps only over those that its buffer spans.
+TEST_F(dash, known_issue_a_gap_in_one_track_should_not_be_listed) {
+  next.mutable_tracks(0)->mutable_media()->add_hashes("of a track unlike it");
+  for (const bool missing : {false, true, false}) {
+    next.mutable_tracks(0)->set_absent(missing);
+    add(2);
+  }
+  const std::string listed = text();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(listed, Not(HasSubstr(R"(d="180000" r="5")"))), "");
 }
 
 TEST_F(dash, a_rendition_that_began_in_mid_period_is_offered_only_if_inits_are_shared) {

@@ -108,9 +108,13 @@ class Overflow(unittest.TestCase):
     def test_under_a_shared_url_segments_are_redirected_until_the_cdn_fails_the_player(self) -> None:
         self.start("overflow", 1, balancer="")
         self.crowd()
-        _, segment, first = self.stock_player_that_overflows("television", shared=True)
+        _, segment, _ = self.stock_player_that_overflows("television", shared=True)
         shared, name = segment.rsplit("/", 1)
         self.assertFalse(shared.startswith(self.edge.url))
+        name = f"{int(Path(name).stem) + 1}.m4s"
+        segment = f"{shared}/{name}"  # which is held until it comes
+        first = self.rig.get(segment)
+        self.assertEqual(first.status, 307)
         self.assertIn(b'"plain":true', self.rig.get(first.headers["Location"]).body)
         self.assertEqual([name for name in listed(self.rig.get(shared + "/live.m3u8")) if "/" in name], [])
 

@@ -166,8 +166,9 @@ test("the player module", async (t) => {
       ...CHOICES,
       sponsor: "kestrel",
     });
-    await page.evaluate(() => window.video.play());
+    await page.evaluate(() => ((window.video.playbackRate = 1.25), window.video.play()));
     await plays(page, 8);
+    assert.equal(await page.evaluate(() => window.video.playbackRate), 1.25);
     const shown = await played(page);
     assertConsecutive(shown.map(({ segment }) => segment));
     assert.equal(shown.find(({ segment }) => segment === 7).sponsor, "kestrel");

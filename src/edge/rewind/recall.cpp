@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "edge/delivery/availability.h"
+#include "edge/routes/counting_players.h"
 #include "edge/routes/kept_request.h"
 #include "feed/archive/archive_reader.h"
 #include "manifest/track_source.h"
@@ -15,6 +16,12 @@ namespace {
 namespace archive = feed::archive;
 using shared_request = std::shared_ptr<const kept_request>;
 
+void refuse_lost(const session_request& request, segment_number number) {
+  if (!passed_over(request, number)) {
+    refuse(request.reply, availability::lost, request.match);
+  }
+}
+
 /// A composite has a deadline, after which it is plain. That must not start to run while its base is fetched.
 void read_bases(feed::follower& feed, const shared_request& kept, segment_number number,
                 std::vector<std::string> hashes, const request_handler& then) {
@@ -25,13 +32,16 @@ void read_bases(feed::follower& feed, const shared_request& kept, segment_number
   }
   const std::string hash = std::move(hashes.back());
   hashes.pop_back();
-  feed.archive()->read_blob(
-      kept->get().match, number, hash, [=, &feed](archive::outcome result, const shared_bytes& bytes) {
-        bytes ? read_bases(feed, kept, number, hashes, then)
-              : refuse(kept->get().reply,
-                       result == archive::absent ? availability::lost : availability::archived,
-                       kept->get().match);
-      });
+  feed.archive()->read_blob(kept->get().match, number, hash,
+                            [=, &feed](archive::outcome result, const shared_bytes& bytes) {
+                              if (bytes) {
+                                read_bases(feed, kept, number, hashes, then);
+                              } else if (result == archive::absent) {
+                                refuse_lost(kept->get(), number);
+                              } else {
+                                refuse(kept->get().reply, availability::archived, kept->get().match);
+                              }
+                            });
 }
 
 }  // namespace
@@ -70,7 +80,7 @@ void with_old_segment(const edge_context& edge, const session_request& request, 
                           then = std::move(then)](archive::outcome result) {
     const session_request asked = as_listed(kept->get(), number);
     if (result == archive::absent) {
-      refuse(asked.reply, availability::lost, asked.match);
+      refuse_lost(kept->get(), number);
     } else if (with_video && availability_of(asked.match, number, true) == availability::present) {
       read_bases(feed, kept, number, model::base_hashes(asked.match.find(number)->sealed, asked.track), then);
     } else {

@@ -4,13 +4,17 @@
 #include <fmt/format.h>
 
 #include "admin/numbers.h"
+#include "edge/access.h"
 #include "edge/delivery/availability.h"
 #include "edge/routes/stock_players.h"
 
 namespace touchline::edge {
 namespace {
 
-constexpr std::size_t max_refusal_bytes = std::size_t{4} << 20;
+/// More than a track that plays is ever behind another, even with very short segments.
+constexpr std::uint64_t max_lag_segments = 8;
+/// It asks again without a pause, for as long as a blackout has no slate.
+constexpr millis blacked_out_pause_ms = 200;
 
 std::string set_cookie(std::string_view name, std::uint64_t value) {
   // The path keeps it from a CDN.
@@ -31,11 +35,15 @@ std::optional<std::uint64_t> cookie(const http::request& request, std::string_vi
   return std::nullopt;
 }
 
-/// Tracks that play are read in step, so one that is further behind has only just been turned on.
+/// Tracks that play are read in step, so one that is far behind has only just been turned on.
 std::optional<std::uint64_t> place_of(const session_request& request) {
   const auto latest = cookie(request.http, "latest");
   const auto own = cookie(request.http, std::to_string(request.track));
-  return own && latest && *own + 1 >= *latest ? own : latest;
+  return own && latest ? std::max(*own, *latest - std::min(*latest, max_lag_segments)) : latest;
+}
+
+std::string after_gap(track_id track) {
+  return fmt::format("after-gap-{}", track);
 }
 
 }  // namespace
@@ -49,48 +57,47 @@ std::optional<first_offer> first_offer_in(const http::request& request) {
   return tracks ? std::optional(first_offer{*tracks, cookie(request, "language").value_or(0)}) : std::nullopt;
 }
 
-counting_players::counting_players(const edge_context& edge)
-    : edge_(edge), refused_(edge.clock, max_refusal_bytes) {}
-
-bool counting_players::answered_segment(const session_request& request, std::uint64_t count) {
+bool answered_count(const edge_context& edge, const session_request& request, std::uint64_t count) {
   if (!request.http.parameter("counted")) {
-    if (count < request.match.next() && cookie(request.http, "latest")) {
-      note_if_refused(request, count);
-    }
     return false;
   }
   const std::optional<std::uint64_t> place = place_of(request);
   if (!place && availability_of(request.match, count, true) == availability::too_far_ahead) {
     return false;  // its next manifest brings the count back
   }
-  const std::uint64_t wanted = place.value_or(count);
-  const auto* refused = refused_.find({request.session.session, request.track});
-  const std::uint64_t number =
-      refused != nullptr && (*refused)->first <= wanted ? std::max(wanted, (*refused)->end) : wanted;
+  const std::uint64_t number = place.value_or(count);
   // A segment's deadlines run from its request's arrival, so one that was waited for needs a new request.
   std::string headers = fmt::format("Location: {}.m4s\r\n{}", number, http::no_store);
   // An edge of 0.6.0 would serve the player and leave its cookies behind.
-  if (edge_.all_nodes_have(cluster::feature::archive_folders)) {
-    headers += set_cookie(std::to_string(request.track), number + 1) + set_cookie("latest", wanted);
+  if (edge.all_nodes_have(cluster::feature::archive_folders)) {
+    headers += set_cookie(std::to_string(request.track), number + 1);
+    // A track is read through a gap while the others wait, and one that is turned on catches up.
+    if (cookie(request.http, after_gap(request.track)) != number) {
+      headers += set_cookie("latest", std::max(number, cookie(request.http, "latest").value_or(0)));
+    }
   }
   const auto answer = [number, headers, &match = request.match, reply = request.reply] {
     number < match.next() ? reply.respond({.status = 307, .headers = headers})
                           : reply.respond({.status = 204, .headers = http::no_store});
   };
-  hold_until(edge_, request, number, std::nullopt, answer, feed::retention_ms);
+  if (number < request.match.next() && is_blacked_out(request.match, request.country)) {
+    edge.feed_waiters.wait([reply = request.reply] { return !reply.open(); }, blacked_out_pause_ms, answer);
+  } else {
+    hold_until(edge, request, number, std::nullopt, answer, feed::retention_ms);
+  }
   return true;
 }
 
-void counting_players::note_if_refused(const session_request& request, std::uint64_t number) {
-  request.reply.observe(
-      [this, number, player = key(request.session.session, request.track)](const http::response& answer) {
-        if (answer.status != 403 && answer.status != 404 && answer.status != 410) {
-          return;
-        }
-        refused_.put(player, std::make_shared<run>(), sizeof(run));
-        run& refused = **refused_.find(player);
-        refused = {number == refused.end ? refused.first : number, number + 1};
-      });
+bool passed_over(const session_request& request, std::uint64_t number) {
+  using namespace std::string_view_literals;
+  if (cookie(request.http, std::to_string(request.track)) != number + 1) {
+    return false;
+  }
+  // FFmpeg takes a segment with no `mdat`, or an empty one, for the end of the stream.
+  request.reply.respond({.content_type = "video/mp4",
+                         .headers = set_cookie(after_gap(request.track), number + 1).append(http::no_store),
+                         .body = "\0\0\0\x10mdat\0\0\0\0\0\0\0\0"sv});
+  return true;
 }
 
 }  // namespace touchline::edge

@@ -6,8 +6,6 @@
 #pragma once
 
 #include "edge/edge_context.h"
-#include "manifest/presentation.h"
-#include "util/lru_cache.h"
 
 namespace touchline::edge {
 
@@ -21,26 +19,13 @@ struct first_offer {
 std::string cookies_for(const first_offer& offer);
 std::optional<first_offer> first_offer_in(const http::request& request);
 
-class counting_players {
- public:
-  explicit counting_players(const edge_context& edge);
+/// Takes a request with `counted=1`. It is redirected to the segment that the player needs next, once that
+/// has come, and gets 204 after the last.
+[[nodiscard]] bool answered_count(const edge_context& edge, const session_request& request,
+                                  std::uint64_t count);
 
-  /// Takes a request with `counted=1`. It is redirected to the segment that the player needs next, once that
-  /// has come, and gets 204 after the last.
-  [[nodiscard]] bool answered_segment(const session_request& request, std::uint64_t count);
-
- private:
-  using key = std::pair<session_id, track_id>;
-  struct run {
-    std::uint64_t first = 0;
-    std::uint64_t end = 0;
-  };
-
-  void note_if_refused(const session_request& request, std::uint64_t number);
-
-  edge_context edge_;
-  /// The latest segments that a player has been refused for good, which no cookie can record.
-  util::lru_cache<key, std::shared_ptr<run>> refused_;
-};
+/// For a segment that will never be served. If the request follows such a redirect, it gets a segment with no
+/// samples, since an error would have it ask without end.
+[[nodiscard]] bool passed_over(const session_request& request, std::uint64_t number);
 
 }  // namespace touchline::edge

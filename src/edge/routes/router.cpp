@@ -5,6 +5,7 @@
 #include "edge/delivery/availability.h"
 #include "edge/rewind/recall.h"
 #include "edge/rewind/timeline_route.h"
+#include "edge/routes/counting_players.h"
 #include "edge/routes/key_routes.h"
 #include "edge/routes/match_lookup.h"
 #include "edge/routes/subtitle_routes.h"
@@ -51,14 +52,20 @@ std::optional<track_id> rendition_for(const session_request& request, std::uint6
 }
 
 /// With `gap=empty`, a gap is what DASH calls a missing content segment: a brand, and no media.
-bool answered_as_missing(const session_request& request, std::uint64_t number) {
+/// A player that counts segments passes over a gap too, and over what is too old.
+bool answered_as_missing(const session_request& request, std::uint64_t number, bool current) {
   using namespace std::string_view_literals;
-  const auto held = request.http.parameter("gap") == "empty" && number < request.match.next()
-                        ? request.match.find(static_cast<segment_number>(number))
-                        : nullptr;
-  if (!held || manifest::source_of(held->sealed, request.track, request.match.newest_seal()).of !=
-                   manifest::track_source::type::gap) {
+  if (number >= request.match.next() ||
+      (!request.http.parameter("gap") && request.http.header("Cookie").empty())) {
     return false;
+  }
+  const auto held = request.match.find(static_cast<segment_number>(number));
+  const bool is_gap =
+      held && manifest::source_of(held->sealed, request.track, request.match.newest_seal()).of ==
+                  manifest::track_source::type::gap;
+  if (!is_gap || request.http.parameter("gap") != "empty") {
+    return (is_gap || availability_of(request.match, number, current) == availability::too_old) &&
+           passed_over(request, number);
   }
   request.reply.respond(
       {.content_type = "video/mp4", .headers = http::no_store, .body = "\0\0\0\x14stypmiss\0\0\0\0miss"sv});
@@ -208,7 +215,7 @@ void router::segment(session_request request, std::string_view name) {
   const auto number = admin::parse_number(name);
   if (!number) {
     request.reply.problem(400, "A segment's name is its number, such as 17.m4s.");
-  } else if (counting_.answered_segment(request, *number)) {
+  } else if (answered_count(edge_, request, *number)) {
     return;
   } else if (const auto served = rendition_for(request, *number, edge_.renditions)) {
     // One whom the CDN has failed reserves only what it gets.
@@ -222,7 +229,7 @@ void router::segment(session_request request, std::string_view name) {
     }
     request.track = *served;
     with_segment(edge_, request, *number, [this, number](const session_request& again) {
-      if (!answered_as_missing(again, *number)) {
+      if (!answered_as_missing(again, *number, edge_.feed.current())) {
         throttle_.segment(again, *number);
       }
     });

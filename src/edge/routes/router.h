@@ -1,11 +1,10 @@
-// Sends each request at an edge to the code that answers it, once its token and match have been checked.
+// Sends each request at an edge to the code that answers it, once its token and its match have been checked.
 #pragma once
 
 #include "admin/routes.h"
 #include "auth/sign_in.h"
 #include "edge/delivery/segment_handler.h"
 #include "edge/delivery/standby_handler.h"
-#include "edge/routes/counting_players.h"
 #include "edge/routes/dash_handler.h"
 #include "edge/routes/join_handler.h"
 #include "edge/routes/key_frame_handler.h"
@@ -55,7 +54,6 @@ class router {
   request_throttle throttle_{edge_, to_.segments};
   key_frame_handler key_frames_{edge_, to_.segments.cache(), to_.segments.spare()};
   dash_handler dash_{edge_, to_.playlists.timelines()};
-  counting_players counting_{edge_};
   lingering_players lingering_{edge_};
 };
 
