@@ -5,6 +5,7 @@
 #include "backup/take_backup.h"
 #include "cluster/config/keys.h"
 #include "cluster/saved_revocations.h"
+#include "ctl/operator_client.h"
 #include "main/cluster_option.h"
 #include "main/command.h"
 #include "main/host_options.h"
@@ -27,22 +28,39 @@ struct backup_options {
   }
 };
 
+/// What else the backup may lack, though it has all that the cluster has. Empty if nothing.
+std::string loss_in(const ctl::cluster_file& cluster) {
+  try {
+    return ctl::request_cluster(ctl::origins_of(cluster), "GET", "/v1/status").at("lost").empty()
+               ? ""
+               : "The cluster has lost impressions, which 'touchline status' lists";
+  } catch (const std::runtime_error&) {
+    return "No origin would say whether the cluster has lost impressions";
+  }
+}
+
 int back_up(const backup_options& options) {
+  const ctl::cluster_file cluster = ctl::read_cluster_file(options.cluster);
   const backup::backup_gaps gaps =
-      backup::take_backup(ctl::read_cluster_file(options.cluster), options.folder, options.policy(),
+      backup::take_backup(cluster, options.folder, options.policy(),
                           options.no_archive ? backup::archives::leave_out : backup::archives::copy);
   if (!gaps.edges.empty()) {
     fmt::print("These edges could not be copied, but other replicas have their data: {}\n",
                fmt::join(gaps.edges, ", "));
   }
+  const std::string loss = loss_in(cluster);
+  if (!loss.empty()) {
+    fmt::print("{}. Keep your earlier backups, which may have them.\n", loss);
+  }
   if (gaps.blobs > 0) {
     fmt::print("The backup lacks {} segments, logos or batches of events, so restore it with --partial: {}\n",
                gaps.blobs, options.folder.string());
   } else {
-    fmt::print("The backup is complete: {}\n", options.folder.string());
+    fmt::print("The backup {}: {}\n", loss.empty() ? "is complete" : "has what is left",
+               options.folder.string());
   }
   fmt::print("It does not hold the settings and keys, which a restore needs.\n");
-  return gaps.blobs > 0 ? 1 : 0;
+  return gaps.blobs > 0 || !loss.empty() ? 1 : 0;
 }
 
 /// Every member needs the same certificate, so only a host that runs them all can issue a new one itself.

@@ -433,6 +433,9 @@ TEST_F(backups, impressions_are_reported_lost_if_the_edges_were_left_out_of_a_re
   }
   start_every_node();
   EXPECT_TRUE(eventually([&] { return !cluster.operate("origin0", "/v1/status").json()["lost"].empty(); }));
+  const outcome next = run_program({"backup", "--cluster", cluster.dir(), folder + "-next"});
+  EXPECT_EQ(next.status, 1);
+  EXPECT_THAT(next.output, HasSubstr("has lost impressions"));
 }
 
 TEST_F(backups, one_host_restores_a_cluster_whose_origins_have_new_host_names) {

@@ -281,6 +281,18 @@ TEST(ArchiveFaults, AClaimToAFolderOutlivesItsOrigin) {
   EXPECT_THAT(bucket->objects, IsEmpty());
 }
 
+TEST(ArchiveFaults, AnOriginSaysIfItsSettingsLackTheBucketThatHasItsPages) {
+  archived_origins rig(1, 14'400, std::make_shared<memory_bucket>());
+  rig.publish(70);
+  rig.forget_bucket();
+  rig.skip(0);
+  rig.world.run_for(10'000);
+  EXPECT_THAT(rig.archives[0]->problems(), Contains(HasSubstr("cup is in a bucket")));
+  rig.end_and_delete();
+  rig.world.run_for(2000);
+  EXPECT_THAT(rig.archives[0]->problems(), IsEmpty());
+}
+
 TEST(ArchiveFaults, EveryDiskKeepsTheIndexOfABucketsPages) {
   const auto bucket = std::make_shared<memory_bucket>();
   archived_origins rig(1, 14'400, bucket);

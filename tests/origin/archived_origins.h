@@ -75,6 +75,8 @@ class archived_origins : public three_origins {
     start(id);
     add_archive(id);
   }
+  /// Origins that start from now on have none.
+  void forget_bucket() { bucket_ = nullptr; }
   void publish(segment_number count, node_id id = 0) {
     for (const segment_number end = next + count; next < end; ++next) {
       ASSERT_EQ(ask(id, put_segment(at(id), "cup", next, wall_ms(), video(next))).status / 100, 2);

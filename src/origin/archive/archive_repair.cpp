@@ -55,6 +55,11 @@ void archive_repair::take_stock() {
   if (bucket.overdue > 0) {
     problems_.push_back(fmt::format("{} cannot check or trim the archive's bucket: {}", self, bucket.cause));
   }
+  if (!disk.in_unknown_bucket.empty()) {
+    problems_.push_back(fmt::format(
+        "the archive of {} is in a bucket, which the settings of {} lack; give it [archive] and restart it",
+        context_.feed.matches().at(*disk.in_unknown_bucket.begin()).video().info().name(), self));
+  }
   if (disk.with_losses.merge(bucket.with_losses); !disk.with_losses.empty()) {
     const std::size_t others = disk.with_losses.size() - 1;
     problems_.push_back(fmt::format(

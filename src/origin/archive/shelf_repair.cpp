@@ -50,6 +50,7 @@ shelf_repair::shelf_repair(const archive_context& context, archive_store& store,
 
 shelf_state shelf_repair::state() const {
   shelf_state found;
+  found.in_unknown_bucket = in_unknown_bucket_;
   for (const auto& [id, match] : context_.feed.matches()) {
     found.pages[lack::pending] +=
         match.video().archive().index_hash().empty() || followed_.contains(id) ? 0 : 1;
@@ -106,6 +107,7 @@ void shelf_repair::follow(const video_head& head) {
     plan({job::discard, match, 0}, at_once);
   }
   if (head.archive().index_hash().empty()) {
+    in_unknown_bucket_.erase(match);
     drop_if(job::index, match, [](page_number /*page*/) { return true; });
   } else {
     plan({job::index, match, 0}, at_once).hash = head.archive().index_hash();
@@ -114,7 +116,11 @@ void shelf_repair::follow(const video_head& head) {
 
 void shelf_repair::follow(const video_head& head, const archive::index& index) {
   std::set<page_number> own;
+  in_unknown_bucket_.erase(head.info().id());
   for (const archive::index_entry& entry : index.pages()) {
+    if (entry.in_bucket() && !context_.bucket && entry.page() >= discarded_pages(head).end) {
+      in_unknown_bucket_.insert(head.info().id());
+    }
     const task_key key{job::page, head.info().id(), entry.page()};
     if (entry.in_bucket() != (place_ == place::bucket) || entry.page() < discarded_pages(head).end) {
       continue;

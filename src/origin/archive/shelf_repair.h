@@ -17,6 +17,7 @@ struct shelf_state {
   std::size_t overdue = 0;  // pages that were found short a while ago, and can still be mended
   std::string cause;        // of one of those
   std::set<match_id> with_losses;
+  std::set<match_id> in_unknown_bucket;  // they have pages in a bucket, and this origin has none
 };
 
 class shelf_repair {
@@ -64,6 +65,7 @@ class shelf_repair {
   archive_store& store_;
   place place_;
   std::map<match_id, head_mark> followed_;
+  std::set<match_id> in_unknown_bucket_;
   std::map<task_key, task> tasks_;
   agenda checks_;
   agenda readings_;
