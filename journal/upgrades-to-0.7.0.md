@@ -17,7 +17,7 @@ The runs with the move have 300 viewers and made-up video. They go on to three r
 1. **The check had no supervisor.** When the third region joins, the first has half of the origins, so its newest etcd member ends and must be started again. The changelog says so. The check now does that, for that member alone.
 2. **Earlier origins count yellow cards in the feed's order,** and 0.7.0 by their stamps. What a segment shows is fixed when it is published, so the judge takes either for a segment that an old origin may have published.
 3. **The judge was behind the manual on ads.** The rest of an ad that a viewer jumps into earns nothing, and a viewer who has missed some of an ad keeps the match. The suite `contract` is not in `make test`, so nobody had seen that.
-4. **The upgraded edge wrote house ads over a decision of 0.6.0,** when only old replicas had answered its promise. That has been mended, with a simulation. The upgrade has not been run again.
+4. **The upgraded edge wrote house ads over a decision of 0.6.0,** when only old replicas had answered its promise. That [has been mended](bugs/upgraded-edge-replaced-an-ad-decision.md). The upgrade has not been run again.
 5. **All of them were parts from edges that still ran 0.5.0,** and the first came before anything had been upgraded.
 
 ## What `make test` leaves unjudged
