@@ -124,10 +124,12 @@ class bounded_placement final : public placement_service {
   std::optional<node_id> relief(const session_claims& session) override {
     const auto to = failover_.overflow(session.session, std::nullopt, need::on_time);
     const site_id site = to ? map_.node(*to).site() : 0;
-    return to && (site == map_.own_site() || loads_.site_reports(site)) &&
-                   failover_.may_redirect(session.session)
-               ? to
-               : std::nullopt;
+    if (!to || (site != map_.own_site() && !loads_.site_reports(site)) ||
+        !failover_.may_redirect(session.session)) {
+      return std::nullopt;
+    }
+    loads_.expect_one(*to);  // no place is reserved, so only this stops a whole burst from following
+    return to;
   }
 
   void lost_place() override { rebalancer_.look_for_displaced(); }

@@ -21,7 +21,7 @@ void set_state(std::deque<simulated_edge>& edges, int machine, cluster::node_sta
 }
 
 struct three_links : simulated_network {
-  explicit three_links(network_layout layout = {.sites = 3, .machines = 1, .shards_each = 2})
+  explicit three_links(const network_layout& layout = {.sites = 3, .machines = 1, .shards_each = 2})
       : simulated_network(layout) {
     set_costs({.link_mbit_s = 20, .stated_mbit_s = 20});
     set_segment_bytes(play_bytes);
@@ -232,6 +232,47 @@ TEST(room, but_not_to_one_whose_keepalives_have_just_stopped) {
   }
   for (; std::cmp_less(next.session.shard, parts.view.map().shards_size()); ++next.session.shard) {
     EXPECT_EQ(parts.placement.redirect_unplaced(next, {}, false, 0), 2);
+  }
+}
+
+TEST(room, an_overfull_edge_sends_on_no_more_viewers_at_once_than_others_have_places_for) {
+  three_sites crowd;
+  crowd.join(fit - 6, 8000);
+  crowd.run_s(14);
+  int sent_on = 0;
+  for (std::uint64_t viewer = 0; viewer < 20; ++viewer) {
+    sent_on +=
+        crowd.servers.edges[0].core.context().placement.relief({.session = {.random = viewer}}) ? 1 : 0;
+  }
+  EXPECT_GT(sent_on, 0);
+  EXPECT_LE(sent_on, 6);
+}
+
+TEST(room, a_viewer_of_parts_costs_the_same_at_any_moment_of_a_segment) {
+  simulated_network net{{.machines = 1}};
+  net.set_costs({.link_mbit_s = 20, .stated_mbit_s = 20});
+  simulated_edge& machine = net.edges[0];
+  machine.feed.in_each_seal.set_planned_parts(4);
+  for (int part = 0; part < 4; ++part) {
+    machine.feed.in_each_seal.add_parts()->set_size(25'000);
+  }
+  machine.feed.publish(1);
+  std::array<simulated_connection, 8> lines;
+  for (segment_number number = 1; number < 8; ++number) {
+    for (int part = 0; part < 4; ++part) {
+      net.set_segment_bytes(part < 3 ? 25'000 : 100'000);
+      part < 3 ? machine.feed.publish_part(1) : machine.feed.publish(1);
+      for (std::uint64_t viewer = 0; viewer < lines.size(); ++viewer) {
+        lines.at(viewer).get(net.world, machine,
+                             net.signer.token_for({.session = {.random = viewer}, .match = 1}), number,
+                             fmt::format("part={}&wait=400", part));
+      }
+      net.world.run_for(500);
+      ASSERT_EQ(lines.back().last.value().status, 200);
+      if (number > 3) {
+        EXPECT_NEAR(machine.core.load().time_to_carry_ms(45), 1930, 60) << number << ' ' << part;
+      }
+    }
   }
 }
 

@@ -54,5 +54,26 @@ TEST_F(separate_sound, is_told_from_video_and_names_the_same_viewer) {
   EXPECT_NE(fetch(join(), commentary, 1).viewer, video.viewer);
 }
 
+TEST_F(separate_sound, that_is_old_does_not_wait_behind_its_viewers_later_pictures) {
+  net.set_costs({.link_mbit_s = 20, .stated_mbit_s = 20});
+  net.set_segment_bytes(100'000);
+  edge.feed.in_each_seal = edge.feed.match(1).newest_seal();
+  const session_claims viewer = join();
+  net.start_match(1);
+  net.run_s(30);
+  const auto ask = [&](simulated_connection& line, track_id track, segment_number number) {
+    edge.core.segments().get(
+        {{.query = "wait=4000"}, line.open(edge, edge.host.now_ms()), viewer, edge.feed.match(1), track},
+        number);
+  };
+  std::array<simulated_connection, 8> pictures;
+  for (segment_number index = 0; index < pictures.size(); ++index) {
+    ask(pictures.at(index), picture, 4 + index);
+  }
+  ask(connection, commentary, 3);
+  ASSERT_TRUE(net.world.run_until([this] { return connection.last.has_value(); }, 3000));
+  EXPECT_LE(std::ranges::count_if(pictures, [](const auto& each) { return each.last.has_value(); }), 2);
+}
+
 }  // namespace
 }  // namespace touchline::testing

@@ -132,7 +132,7 @@ class simulated_network {
     millis longest_ms = 0;
   };
 
-  explicit simulated_network(network_layout layout) : randomness(layout.seed), world(layout.seed) {
+  explicit simulated_network(const network_layout& layout) : randomness(layout.seed), world(layout.seed) {
     cluster::cluster_map map;
     const node_id count = layout.sites * layout.machines;
     for (node_id id = 0; id < count; ++id) {

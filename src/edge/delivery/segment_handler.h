@@ -85,6 +85,8 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   [[nodiscard]] bool worth_a_204(const segment_request& request) const;
   /// A stock player that is kept waiting goes from edge to edge, and would hold a place and a seat at each.
   [[nodiscard]] bool may_be_passing(const segment_request& request) const;
+  /// True if it has finished such a request, or will look again before that time.
+  bool watch_for_hang_up(id which, millis until_ms);
   void on_deadline(id which);
   /// The age at which a segment must go without its lease, for the link to carry all that wait in time.
   [[nodiscard]] millis lease_deadline_ms() const;

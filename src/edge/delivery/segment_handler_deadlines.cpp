@@ -57,23 +57,32 @@ millis segment_handler::lease_deadline_ms() const {
       promised_ms - load_.time_to_carry_ms(held_.size() - early_.count()) - tune::lease_timeout_ms());
 }
 
+bool segment_handler::watch_for_hang_up(id which, millis until_ms) {
+  const segment_request& request = *held_.find(which);
+  if (!may_be_passing(request)) {
+    return false;
+  }
+  if (request.reply.open() && !request.reply.drop_if_abandoned()) {
+    const millis next_ms = edge_.clock.now_ms() + look_for_hang_up_ms;
+    if (next_ms < until_ms) {
+      held_.set_deadline(which, next_ms);
+    }
+    return next_ms < until_ms;
+  }
+  if (request.viewer->taken && request.viewer->requests == 1) {
+    edge_.placement.passed_on(request.viewer->place.session.session);
+    edge_.viewers.hand_over(*request.viewer);
+  }
+  finish(which);
+  return true;
+}
+
 void segment_handler::on_deadline(id which) {
   const segment_request& request = *held_.find(which);
   const millis now_ms = edge_.clock.now_ms();
   millis until_ms = deadlines().answer_from_ms(request.waiting(now_ms));
-  if (may_be_passing(request)) {
-    if (!request.reply.open() || request.reply.drop_if_abandoned()) {
-      if (request.viewer->taken && request.viewer->requests == 1) {
-        edge_.placement.passed_on(request.viewer->place.session.session);
-        edge_.viewers.hand_over(*request.viewer);
-      }
-      finish(which);
-      return;
-    }
-    if (now_ms + look_for_hang_up_ms < until_ms) {
-      held_.set_deadline(which, now_ms + look_for_hang_up_ms);
-      return;
-    }
+  if (watch_for_hang_up(which, until_ms)) {
+    return;
   }
   if (request.now == step::await_lease) {
     // Replicas' answers wait for this machine's loop and in the network's queue, but not behind its burst.

@@ -119,15 +119,17 @@ delivery_queue::spare_order segment_handler::order_behind(id which) {
   using enum delivery_queue::spare_order::standing;
   const millis now_ms = edge_.clock.now_ms();
   const segment_request& request = *held_.find(which);
+  // Sound is small, and its viewer's later pictures are of no use without it.
+  const millis lead_ms = request.is_audio() ? std::numeric_limits<millis>::min() / 2 : 0;
   if (request.in_turn) {
-    return {in_turn, now_ms - request.age_ms(now_ms)};
+    return {in_turn, lead_ms + now_ms - request.age_ms(now_ms)};
   }
   if (request.rewound || (!request.left_behind && request.viewer->fetches.exceeded(now_ms))) {
-    return {unpromised, request.arrived_ms};
+    return {unpromised, lead_ms + request.arrived_ms};
   }
   // Those nearest the live edge go first, so that as many as fit are soon on time again. In turn, all of them
   // would stay late.
-  return {seats_.has_seat(*request.viewer) ? seated : unseated, request.age_ms(now_ms) - now_ms};
+  return {seats_.has_seat(*request.viewer) ? seated : unseated, lead_ms + request.age_ms(now_ms) - now_ms};
 }
 
 std::optional<millis> segment_handler::download_ms(id which, const congestion::download_times& lines) {

@@ -218,6 +218,8 @@ void segment_sender::send_video(const segment_request& request, const render::de
     stats_.sent(request, !ready.variant, request.early ? std::optional(wait_ms) : std::nullopt);
   } else if (completes) {
     count_segment(request, seal, !ready.variant && !ready.ads, now_ms);
+  } else {
+    count_parts(request, 1);
   }
   viewer.told_to_retry = false;
 }
@@ -297,11 +299,20 @@ void segment_sender::respond(const segment_request& request, const feed::held_se
   request.reply.respond(response);
 }
 
+void segment_sender::count_parts(const segment_request& request, int parts) {
+  if (const model::seal& newest = request.match->newest_seal(); newest.planned_parts() > 0) {
+    load_.sent_ahead(static_cast<double>(parts) / newest.planned_parts(), newest.duration_ms());
+  }
+}
+
 void segment_sender::count_segment(const segment_request& request, const feed::held_seal& seal, bool plain,
                                    millis now_ms) {
   const millis wait_ms = std::max<millis>(now_ms - seal.arrived_local_ms, 0);
   const bool live = request.early || request.viewer->told_to_retry ||
                     (request.left_behind && now_ms - request.arrived_ms > on_time_ms);
+  if (request.part > 1) {
+    count_parts(request, 1 - request.part);
+  }
   load_.segment_sent(seal.sealed.duration_ms(),
                      live && !request.rewound ? std::optional(wait_ms) : std::nullopt, plain);
   slates_.Increment(request.slate ? 1 : 0);

@@ -48,6 +48,8 @@ class segment_sender {
                                                   millis now_ms) const;
   void respond(const segment_request& request, const feed::held_seal& seal, http::response& response,
                millis now_ms);
+  /// Parts count towards a viewer's rate as they leave, or one that came late would make viewers look dear.
+  void count_parts(const segment_request& request, int parts);
   void count_segment(const segment_request& request, const feed::held_seal& seal, bool plain, millis now_ms);
 
   // segment_sender_streams.cpp

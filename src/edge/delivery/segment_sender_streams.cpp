@@ -34,6 +34,7 @@ void segment_sender::stream_video(const segment_request& request, const render::
     http::response start = responses_.segment(*request.viewer, *request.match, seal, box);
     describe_video(start, request, ready, seal, chosen, now_ms);
     respond(request, seal, start, now_ms);
+    count_parts(request, 1);
   }
   request.viewer->told_to_retry = false;
 }
@@ -57,6 +58,8 @@ void segment_sender::continue_stream(const segment_request& request, const feed:
     piece.after = last_box_;
     piece.on_delivered = sent.earned ? deliveries_.callback_for(request, *sent.earned) : nullptr;
     count_segment(request, seal, sent.had_plain, now_ms);
+  } else if (!piece.last && !request.is_audio()) {
+    count_parts(request, 1);
   }
   request.stream->write(piece);
 }

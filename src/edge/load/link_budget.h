@@ -28,6 +28,7 @@ class link_budget {
   void match_changed(const feed::match& match) { reserved_.match_changed(match); }
   /// A viewer has been sent the last of a segment's video.
   void segment_sent(millis duration_ms);
+  void sent_ahead(double segments, millis duration_ms) { estimate_.sent_ahead(segments, duration_ms); }
   void end_period(double share);
 
   [[nodiscard]] double stated_mbit_s() const { return stated_mbit_s_; }

@@ -22,6 +22,10 @@ void link_estimate::segment_sent(millis duration_ms, std::uint32_t viewers) {
   window_.expect(viewers, bytes_per_viewer(), segment_period_ms, answer_within_ms);
 }
 
+void link_estimate::sent_ahead(double segments, millis duration_ms) {
+  periods_sent_ += segments * std::min(1.0, static_cast<double>(duration_ms) / period_ms);
+}
+
 double link_estimate::bytes_per_viewer() const {
   const double bytes =
       segment_bytes_ + static_cast<double>(window_.stats().segment_bytes - at_period_start_.segment_bytes);

@@ -24,6 +24,8 @@ class link_estimate {
 
   /// One of that many viewers has been sent the last of a segment's video.
   void segment_sent(millis duration_ms, std::uint32_t viewers);
+  /// That much of a segment's video has gone ahead of its end, which then takes the sum back.
+  void sent_ahead(double segments, millis duration_ms);
   /// Once a segment period.
   link_use end_period(std::uint32_t viewers);
 

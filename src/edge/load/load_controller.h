@@ -46,6 +46,8 @@ class load_controller {
   /// A viewer has been sent the last of a segment's video. One who was waiting for it at the live edge has a
   /// `wait_ms`.
   void segment_sent(millis duration_ms, std::optional<millis> wait_ms, bool plain);
+  /// As link_estimate::sent_ahead().
+  void sent_ahead(double segments, millis duration_ms) { network_.sent_ahead(segments, duration_ms); }
   /// A viewer has been sent sound that is apart from its video.
   void sound_sent() { ++sounds_; }
   /// A viewer who is behind has had no video by the end of its `wait`.
