@@ -191,3 +191,9 @@ So it is not shipped. It could keep both promises for the module, which asks the
 ## What remains
 
 - The link's budget divides all bytes sent by the viewers whose video is sent, so boxes and the CDN's pulls are charged to those. The sum is right. But with very few of them each looks dear, and the budget then grows only in steps of 10 s.
+
+## Failed fetches in a squeeze
+
+One run of `squeeze-cdn` on four cores had 413 failed fetches from the CDN, where 0.6.0 had none. A second pair, on the same kind of cores, had 585 with seats and 590 with 0.6.0, so seats are not the cause.
+In the run with seats, nginx logged no error during the squeezes, and no edge found the CDN failing. A player counts a fetch as failed after 1.2 s of silence, and thousands open a connection to the one nginx process in a second or two.
+That process shared two cores with six edges, and the load generator was up to 1 s behind. The same pair had 2,496 late segments against 1,215, and the first had 1,283 against 1,609.

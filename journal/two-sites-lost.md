@@ -18,7 +18,7 @@ That is within the fault budget, yet 38 of 60 seeds had late video. We had put i
 | All but the freed places and the redirects | 22 | 146 |
 | All but the freed places | 16 | 132 |
 
-These were drafts behind switches. The final code had 1 of 28 seeds, with 2 late. Each build admitted 131 viewers on average, so the fixes cost none.
+These were drafts behind switches. As first built, they had 1 of 28 seeds, with 2 late. With [two later changes](bugs/a-little-late-meant-nothing-for-seconds.md) they had none of 14. Each build admitted 131 viewers on average, so the fixes cost none.
 
 ## What did not help
 
@@ -40,7 +40,7 @@ We had guessed that evener edges, or a little more room, would be enough. Neithe
 
 ## What remains
 
-If both sites go silent at the same moment, 12 of 14 seeds still have late video. They have 73 late in all, where they had 171.
+If both sites go silent at the same moment, 12 of 14 seeds still have late video. They had 73 late in all with the four fixes, and 171 without.
 
 The lost sites' viewers need 0.6 to 1.6 s to notice and arrive, and the other links are idle for much of that. Each link then owes 18 more segments of 42 ms, or 760 ms.
 It has 100 ms to spare in a period, and the promise allows 300 ms more. So unless half of those segments leave in the period of the loss, the last viewers of the next are late. They then catch up only in what is spare, which takes seconds.

@@ -23,8 +23,9 @@ spare room would offset the excess of edges that do share their link.
 
 **What remains.** The quiet edge itself is still full while its three are slow, since a link that has shrunk under them gives the same downloads.
 Another edge with up to six viewers, none on a fast line, follows it. Only letting a newcomer in would tell the two apart, and on a link that is really
-full that viewer stays and makes the others later. We did not try it:
-`shared_downloads.known_issue_the_own_lines_of_all_of_a_few_viewers_slow_at_once`.
+full that viewer stays and makes the others later.
+We tried the rule that stated links have, by which fewer than 20 viewers must be about to fall behind before their link counts as full. The quiet edge then took joins, but so did the edges in three tests whose links really were full.
+That trades a refusal, which promise 4 allows, for late video, so it was not kept. The test is `shared_downloads.known_issue_the_own_lines_of_all_of_a_few_viewers_slow_at_once`.
 
 **Tests.** `shared_downloads.a_few_viewers_elsewhere_do_not_speak_for_many_here`, `shared_downloads.fast_viewers_here_show_that_the_full_link_is_another`
 and `download_times.one_viewers_connections_are_one_line`.

@@ -20,4 +20,6 @@
 
 Using 4% on every link admitted 444 of a sudden crowd where its test wants 450, so links that are under 60% busy keep the 10%. The first seed is sensitive: 5% gave 21 late, and 6% gave 4.
 
-**Test.** `link_capacity.displaced_viewers_fit_when_two_sites_of_twelve_are_lost`.
+With seats, none of 17 seeds has late video.
+
+**Test.** `link_capacity.displaced_viewers_fit_when_two_sites_of_twelve_are_lost`, which plays three of them.

@@ -10,6 +10,7 @@ So a joiner's hello could lie at the bottom for 4 s. The simulated edge has one 
 
 **Fix.** The wait of new callers includes that of the loop's class `handshakes`.
 
-On four cores, one run before the fix had 17 late and admitted 2,194. Two with it had none, and admitted 2,068 and 2,151. A third, with more changes, had 1,537 late on a host that held up the load generator itself for 2.5 s.
+On four cores, one run before the fix had 17 late and admitted 2,194. Two with it had none, and admitted 2,068 and 2,151. Two later runs had more changes, and a host so busy that it held up the load generator itself.
+One had none late and admitted 1,297, with the generator 0.6 s behind. The other had 1,537 late, with the generator 2.5 s behind.
 
 **Test.** `Https.TheWaitOfNewCallersIncludesThatOfHellosWhoseConnectionsHaveBeenAccepted`.

@@ -9,4 +9,6 @@ The edge then seemed overfull. It sent viewers on by a hint that another edge ha
 
 **Fix.** Each part counts as its share of a segment when it leaves. Each viewer who is sent on takes a place off the hint.
 
+The tester's script, which showed the bug in two runs of three, passed its one run.
+
 **Tests.** `room.a_viewer_of_parts_costs_the_same_at_any_moment_of_a_segment` and `room.an_overfull_edge_sends_on_no_more_viewers_at_once_than_others_have_places_for`.
