@@ -108,6 +108,18 @@ TEST(sudden_crowd, one_that_is_twice_too_large_and_comes_in_one_period_is_on_tim
   EXPECT_EQ(seen.late, 0) << seen;
 }
 
+/// About one seed in eight shows it.
+TEST(sudden_crowd, known_issue_on_the_real_feed_a_segment_or_two_is_late_now_and_then) {
+  std::uint64_t late = 0;
+  for (std::uint64_t seed = 8; seed <= 80 && late == 0; ++seed) {
+    simulated_crowd crowd({.sites = 3, .segment_bytes = segment_bytes, .seed = seed, .real_feed = true});
+    crowd.servers.queue.mbit_s = crowd.mbit_s_for(fit);
+    crowd.join(2 * fit, segment_period_ms);
+    late = crowd.run_s(16).late;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "");
+}
+
 TEST(sudden_crowd, one_that_is_twice_too_large_makes_nobody_late_if_it_takes_15_seconds) {
   simulated_crowd crowd({.sites = 3, .segment_bytes = segment_bytes});
   crowd.servers.queue.mbit_s = crowd.mbit_s_for(fit);
