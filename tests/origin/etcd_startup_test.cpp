@@ -8,6 +8,8 @@
 namespace touchline::origin {
 namespace {
 
+using ::testing::AnyOf;
+using ::testing::Each;
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using enum member_phase;
@@ -148,13 +150,13 @@ TEST(etcd_startup, every_quorum_of_five_then_has_each_confirmed_write) {
 }
 
 /// Its name if it starts, with a star if it goes on alone.
-std::string take_turn(member_report& self, members others, bool asked) {
+std::string take_turn(member_report& self, members others, bool asked, millis waited_ms) {
   if (self.phase == running || self.phase == stopped || self.phase == silent) {
     return "";
   }
   std::erase_if(others, [&](const member_report& other) { return other.name == self.name; });
   self.asking = asked || std::ranges::any_of(others, &member_report::asking) || self.asking;
-  const startup_step step = next_step(self, others, 0);
+  const startup_step step = next_step(self, others, waited_ms);
   if (step == startup_step::wait) {
     self.compared = next_compared(self, others);
     return "";
@@ -162,19 +164,28 @@ std::string take_turn(member_report& self, members others, bool asked) {
   const auto runner = std::ranges::find(others, running, &member_report::phase);
   member_report begun = runner == others.end() ? member_report{.phase = running} : *runner;
   begun.name = self.name;
+  begun.running_ms = waited_ms;
+  if (step == startup_step::start_from_log) {
+    begun.voters = {self.name};
+    for (const member_report& other : others) {
+      if (!other.learner) {
+        begun.voters.push_back(other.name);
+      }
+    }
+  }
   self = begun;
   return self.name + (step == startup_step::start_alone ? "*" : "");
 }
 
 /// Those that start after `asked` have been told to follow the survivor, in every order of turns.
-std::set<std::string> followed(members first, std::string_view asked) {
+std::set<std::string> followed(members first, std::string_view asked, millis waited_ms = 0) {
   std::set<std::string> outcomes;
   do {
     members all = first;
     std::string names;
     for (int round = 0; round < 6; ++round) {
       for (member_report& self : all) {
-        names += take_turn(self, all, asked.find(self.name) != std::string_view::npos);
+        names += take_turn(self, all, asked.find(self.name) != std::string_view::npos, waited_ms);
       }
     }
     outcomes.insert(names);
@@ -238,6 +249,68 @@ TEST(NewestLog, APromiseThatIsOnlyRememberedBindsItsMemberAndNoOther) {
   member_report bound = remembers;
   bound.phase = intact;
   expect_started({{"a", stopped}, {"b", stopped}, {"c", intact}, {"d", intact}, bound}, "cd");
+}
+
+member_report remembering(member_report member, std::set<std::string> compared) {
+  member.compared = std::move(compared);
+  return member;
+}
+
+TEST(NewestLog, StartsAfterAPowerLossWhoeverRemembersAPromise) {
+  for (unsigned promisers = 0; promisers < 8; ++promisers) {
+    for (unsigned rebooted = 0; rebooted < 8; ++rebooted) {
+      SCOPED_TRACE(::testing::Message() << "promisers " << promisers << ", rebooted " << rebooted);
+      members all{{"a", intact, {2, 9}}, {"b", intact, {2, 8}}, {"c", intact, {2, 7}}};
+      for (unsigned index = 0; index < all.size(); ++index) {
+        if ((promisers >> index & 1U) != 0) {
+          all.at(index).compared = {all.at(index).name};
+        }
+        if ((rebooted >> index & 1U) != 0) {
+          all.at(index).phase = doubtful;
+        }
+      }
+      const std::set<std::string> outcomes = followed(all, "", 60'000);
+      EXPECT_THAT(outcomes, Each(::testing::MatchesRegex("a\\*|[abc]{2,3}")));
+      if (rebooted == 7) {  // b and c may both lack a confirmed write
+        EXPECT_THAT(outcomes, Each(AnyOf("a*", "ab", "ba")));
+      }
+    }
+  }
+}
+
+TEST(NewestLog, ARememberedPromiseHoldsWhileAnotherMayHaveGoneOnAlone) {
+  const member_report self = remembering({"c", intact, {2, 9}}, {"a", "b", "c"});
+  const auto step_beside = [&](const member_report& other) {
+    return next_step(self, {other, {"b", intact, {2, 5}}}, 60'000);
+  };
+  member_report begun{.name = "a", .phase = running, .voters = {"a", "b", "c"}, .running_ms = 60'000};
+  EXPECT_EQ(step_beside(begun), startup_step::start_from_log);
+  begun.running_ms = 100;  // it may have yet to remove the others
+  EXPECT_EQ(step_beside(begun), startup_step::wait);
+  for (const member_report& other :
+       members{{"a", silent},
+               {"a", stopped},
+               {"a", intact, {2, 11}},
+               {.name = "a", .phase = running, .voters = {"a"}, .running_ms = 60'000}}) {
+    EXPECT_EQ(step_beside(other), startup_step::wait);
+  }
+}
+
+TEST(NewestLog, ARememberedPromiseWaitsForAStandbyOnlyIfThatHasBegunANewTerm) {
+  members all{remembering({"a", doubtful, {2, 8}}, {"a"}),
+              {"b", doubtful, {2, 7}},
+              {"c", doubtful, {2, 6}},
+              {.name = "d", .phase = doubtful, .last = {2, 9}, .learner = true}};
+  EXPECT_THAT(followed(all, "", 60'000), Each(AnyOf("ab", "ba")));
+  all.back().last = {3, 12};
+  EXPECT_THAT(followed(all, "", 60'000), ElementsAre("b"));
+}
+
+TEST(NewestLog, IsSuggestedToAnEmptiedMemberBesideAStandby) {
+  member_report standby = runner("d", 3);
+  standby.learner = true;
+  EXPECT_THAT(why_waiting({"b", emptied}, {runner("a", 3), {"c", emptied}, standby}),
+              HasSubstr("run 'touchline recover follow-survivor' here"));
 }
 
 TEST(NewestLog, IsElectedWithOnlyAsManyEmptyVotesAsMakeEveryLogNeeded) {

@@ -25,6 +25,10 @@ bool is_absent(const member_report& member) {
   return member.phase == stopped || member.phase == silent;
 }
 
+bool waits_with_log(const member_report& member) {
+  return member.phase == doubtful || member.phase == intact;
+}
+
 std::size_t quorum_with(const reports& others) {
   return (others.size() + 1) / 2 + 1;
 }
@@ -49,9 +53,11 @@ bool is_newer(const member_report& one, const member_report& other) {
 }
 
 bool doubtful_may_start(const member_report& self, const reports& others) {
-  const std::size_t newer = std::ranges::count_if(
-      others, [&](const member_report& other) { return other.phase == doubtful && is_newer(other, self); });
-  return shows_enough_logs(others) && count(others, {running, intact}) + newer < quorum_with(others);
+  const std::size_t ahead = std::ranges::count_if(others, [&](const member_report& other) {
+    const bool needs_no_turn = other.phase == intact && !other.compared.contains(self.name);
+    return other.phase == running || needs_no_turn || (waits_with_log(other) && is_newer(other, self));
+  });
+  return shows_enough_logs(others) && ahead < quorum_with(others);
 }
 
 /// The others who must agree to found etcd.
@@ -84,10 +90,6 @@ reports voters_by_map(reports members) {
   return members;
 }
 
-bool waits_with_log(const member_report& member) {
-  return member.phase == doubtful || member.phase == intact;
-}
-
 bool compares_logs(const member_report& self, const reports& others) {
   return !next_compared(self, others).empty();
 }
@@ -116,6 +118,30 @@ std::vector<std::string> yet_to_promise(const member_report& self, const reports
     }
   }
   return names;
+}
+
+/// It has promised, but nobody is asking any more, and all that took part are in sight.
+bool only_remembers(const member_report& self, const reports& others) {
+  return !self.asking && std::ranges::none_of(others, &member_report::asking) &&
+         self.compared == next_compared(self, others) && awaited(self, others).empty();
+}
+
+/// Going on alone takes the newest log, and leaves it with no other voter.
+bool may_have_gone_alone(const member_report& other, const member_report& self, bool all_promised) {
+  if (other.phase == running) {
+    return other.running_ms < grace_if_all_running_ms || std::ranges::count(other.voters, self.name) == 0;
+  }
+  // A voter will start, and show its voters. A standby will not, but it would have begun a new term.
+  return waits_with_log(other) && is_newer(other, self) &&
+         (!other.learner || all_promised || other.last.term > self.last.term);
+}
+
+bool is_released(const member_report& self, const reports& others) {
+  const bool all_promised = yet_to_promise(self, others).empty();
+  return only_remembers(self, others) && count(voters_by_map(others), {running}) < quorum_with(others) &&
+         std::ranges::none_of(
+             others,
+             [&](const member_report& other) { return may_have_gone_alone(other, self, all_promised); });
 }
 
 bool absent_may_work(const member_report& self, reports members) {
@@ -216,7 +242,10 @@ startup_step next_step(const member_report& self, const reports& others, millis 
     return step;
   }
   if (compares_logs(self, others)) {
-    return comparing_step(self, others);
+    if (const startup_step step = comparing_step(self, others);
+        step != startup_step::wait || !is_released(self, others)) {
+      return step;
+    }
   }
   return waits_with_log(self) && (self.trust == disk_trust::granted || log_may_start(self, others, waited_ms))
              ? startup_step::start_from_log
@@ -244,7 +273,7 @@ std::string why_waiting(const member_report& self, const reports& others) {
   if (self.phase == emptied && count(others, {unused, founding, emptied}) == others.size()) {
     return "Every member has lost its log. To found an empty store, run 'touchline recover empty' on each.";
   }
-  if (compares_logs(self, others)) {
+  if (compares_logs(self, others) && !only_remembers(self, others)) {
     return why_not_compared(self, others);
   }
   if (self.trust != disk_trust::none) {

@@ -20,6 +20,8 @@
 //   - Otherwise the logs all stop and show themselves. The newest, which may be a standby's, goes on as
 //   etcd's
 //     only voter, unless those that are absent could be a quorum.
+// - A member that only remembers such a promise goes by the other rules again, once it can see that none of
+//   those that took part has gone on alone.
 #pragma once
 
 #include <cstdint>
