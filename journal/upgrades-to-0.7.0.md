@@ -7,7 +7,8 @@ The runs with the move have 300 viewers and made-up video. They go on to three r
 |---|---|---|---|---|
 | 0.6.0 | With the move, 9061 | Four of its own | 117,645 | None was late, the longest wait was 321 ms, and the bills were exact. It broke `nodes.no_recovery` by the check's own mistake (1), and `events.list` until the judge was mended (2). |
 | 0.6.0 | `contract`, 9062 | Starved | 22,671 | **Failed** 795 times. Most were about time, and (2) and (3) showed. |
-| 0.6.0 | The same | Four of its own | 23,193 | None was late. **One viewer's ad changed in its middle** (4). The 22 other findings went when the judge was mended (3). |
+| 0.6.0 | The same | Four of its own | 23,193 | None was late. **One viewer's ad changed in its middle** (4). The 22 other findings were of the match in place of the rest of an ad, most of them after a slate (3). |
+| 0.6.0 | The same, with (4) mended | Four of its own | 22,667 | None was late. **Failed:** two viewers who went back got another ad, with receipts, and the ads' totals were wrong (6). The closing readings were incomplete, which was not traced. |
 | 0.5.0 | `ladders`, 9052 | Starved | 7,597 | **Failed** 288 times, about time, (2) and (5) |
 | 0.5.0 | The same | Four, shared with the next but one | 6,947 | None was late. **46 parts had the wrong sponsor** (5). |
 | 0.5.0 | With the move, 9051 | Starved | 120,532 | **Failed:** 1,489 were late, the closing readings ran out of time, and (1) showed. |
@@ -16,9 +17,10 @@ The runs with the move have 300 viewers and made-up video. They go on to three r
 
 1. **The check had no supervisor.** When the third region joins, the first has half of the origins, so its newest etcd member ends and must be started again. The changelog says so. The check now does that, for that member alone.
 2. **Earlier origins count yellow cards in the feed's order,** and 0.7.0 by their stamps. What a segment shows is fixed when it is published, so the judge takes either for a segment that an old origin may have published.
-3. **The judge was behind the manual on ads.** The rest of an ad that a viewer jumps into earns nothing, and a viewer who has missed some of an ad keeps the match. The suite `contract` is not in `make test`, so nobody had seen that.
-4. **The upgraded edge wrote house ads over a decision of 0.6.0,** when only old replicas had answered its promise. That [has been mended](bugs/upgraded-edge-replaced-an-ad-decision.md). The upgrade has not been run again.
+3. **The judge was behind the manual on ads.** The rest of an ad that a viewer jumps into earns nothing, and a viewer who was sent the match for some of an ad keeps the match. The suite `contract` is not in `make test`, so nobody had seen that. Our first mend also excused the match after a slate, which the manual does not, and a second reader caught it. The next run had no such case.
+4. **The upgraded edge wrote house ads over a decision of 0.6.0,** when only old replicas had answered its promise. That [has been mended](bugs/upgraded-edge-replaced-an-ad-decision.md).
 5. **All of them were parts from edges that still ran 0.5.0,** and the first came before anything had been upgraded.
+6. See [its entry](bugs/rewound-ads-earned-again-in-a-mixed-cluster.md).
 
 ## What `make test` leaves unjudged
 

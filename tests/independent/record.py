@@ -89,7 +89,7 @@ class Spell:
     # starvation).
     # A wrong_clock, cut_off, silent, killed or held (frozen or cut off) is named by its nodes' addresses.
     # A reworded is named by the address of an edge that ran 0.5.0 until then.
-    # An old_origins lasts until that origin has been upgraded.
+    # An old_origins or old_edge lasts until that node has been upgraded. An edge is named by its address.
     # A shared is named by the viewer whose session is on several screens.
     # The kinds of overload are in judge/overload.py.
     kind: str

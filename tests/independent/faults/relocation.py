@@ -94,6 +94,8 @@ class _Operator:
     def _note_upgrade(self, node: Node) -> None:
         self._old.remove(node)
         sink = self._driver.day.stage.sink
+        if node.role == "edge":
+            sink(Spell("old_edge", node.address, 0, now_ms()))
         if node.role == "edge" and self._old_release == "0.5.0":
             sink(Spell("reworded", node.address, now_ms(), now_ms()))
         elif node.role == "origin":

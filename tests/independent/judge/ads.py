@@ -2,6 +2,7 @@
 
 The recorder's ads all last two segments, and its breaks four.
 """
+import itertools
 import json
 from collections import Counter
 from typing import Iterator
@@ -23,10 +24,32 @@ def judge(history: History) -> Iterator[Finding]:
         yield from _judge_counts(match)
 
 
-def is_tail(match: Match, copy: Delivery, before: Delivery | None) -> bool:
-    """Whether the viewer joined, or jumped, into the middle of an ad. The rest of that ad earns nothing."""
-    in_the_middle = (copy.number - match.breaks.get(copy.number, copy.number)) % 2 == 1
-    return in_the_middle and not (before and before.number == copy.number - 1 and before.ads)
+def _is_second_half(match: Match, copy: Delivery) -> bool:
+    return (copy.number - match.breaks.get(copy.number, copy.number)) % 2 == 1
+
+
+def is_tail(viewer: Viewer, copy: Delivery) -> bool:
+    """Whether the viewer joined, or jumped, into the middle of an ad. To fetch it again changes nothing."""
+    earlier = itertools.takewhile(lambda one: one is not copy, viewer.deliveries)
+    others = [one for one in earlier if one.number != copy.number]
+    played_on = others and others[-1].number == copy.number - 1 and others[-1].ads
+    return _is_second_half(viewer.match, copy) and not played_on
+
+
+def _earns_unbegun(history: History, viewer: Viewer, copy: Delivery) -> bool:
+    """Up to 0.6.0, an edge gives a receipt for the rest of an ad that the viewer never began."""
+    where = copy.exchange
+    return (
+        _is_second_half(viewer.match, copy)
+        and bool(copy.segment.viewer.get("receipt"))
+        and not any(
+            one.number == copy.number - 1 and one.ads and one.exchange.began <= where.ended
+            for one in viewer.deliveries
+        )
+        and not any(
+            spell.name == where.node for spell in history.during("old_edge", where.began, where.began)
+        )
+    )
 
 
 def _judge_viewer(history: History, viewer: Viewer) -> Iterator[Finding]:
@@ -36,6 +59,8 @@ def _judge_viewer(history: History, viewer: Viewer) -> Iterator[Finding]:
     pods: dict[int, dict[int, list[str]]] = {}
     for copy in viewer.deliveries:
         where, first = copy.exchange, match.breaks.get(copy.number)
+        if copy.ads and _earns_unbegun(history, viewer, copy):
+            yield Finding("ads.tail_earns", f"{where} has a receipt, for an ad that the viewer never began")
         if not copy.ads:
             if first is not None and not _may_lack_ad(history, viewer, copy):
                 yield Finding("ads.missing", f"{where} shows the match")
@@ -50,12 +75,12 @@ def _judge_viewer(history: History, viewer: Viewer) -> Iterator[Finding]:
 
 
 def _has_missed_some(viewer: Viewer, copy: Delivery) -> bool:
-    """A viewer who has been sent something else for a part of an ad keeps the match until the next."""
+    """A viewer who has been sent the match for a part of an ad keeps the match until the next."""
     start = copy.number - (copy.number - viewer.match.breaks[copy.number]) % 2
     return any(
         one.number in (start, start + 1) and not one.ads and one.exchange.ended <= copy.exchange.began
         for one in viewer.deliveries
-        if one is not copy
+        if one is not copy and not one.is_slate
     )
 
 

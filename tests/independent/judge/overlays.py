@@ -22,8 +22,8 @@ def judge(history: History) -> Iterator[Finding]:
         variants: dict[tuple[int, bytes, str | None], Delivery] = {}
         descriptors: dict[tuple[Json, ...], dict[bool, bytes]] = {}
         for viewer in (viewer for viewer in history.viewers.values() if viewer.match is match):
-            for before, delivery in zip([None, *viewer.deliveries], viewer.deliveries):
-                yield from _judge_copy(history, viewer, delivery, before)
+            for delivery in viewer.deliveries:
+                yield from _judge_copy(history, viewer, delivery)
                 where, served = delivery.exchange, delivery.segment
                 combination = (delivery.number, *map(served.overlay.get, CHOICES))
                 is_reworded = where.began >= reworded.get(where.node, math.inf)
@@ -38,9 +38,7 @@ def judge(history: History) -> Iterator[Finding]:
         yield from _judge_variants(history, match, [variants[key] for key in sorted(variants)])
 
 
-def _judge_copy(
-    history: History, viewer: Viewer, delivery: Delivery, before: Delivery | None
-) -> Iterator[Finding]:
+def _judge_copy(history: History, viewer: Viewer, delivery: Delivery) -> Iterator[Finding]:
     own, overlay, where = delivery.segment.viewer, delivery.segment.overlay, delivery.exchange
     if where.is_at_cdn:
         own = {"segment": delivery.number, "session": viewer.session}
@@ -60,8 +58,7 @@ def _judge_copy(
     completes = delivery.part is None or stored is not None and delivery.part + 1 == stored.declared
     if delivery.ads:
         earns = delivery.part is None and not viewer.match.may_have_forgotten_pod(delivery)
-        earns &= not ads.is_tail(viewer.match, delivery, before)
-        if not overlay["plain"] or earns and not own.get("receipt"):
+        if not overlay["plain"] or earns and not own.get("receipt") and not ads.is_tail(viewer, delivery):
             yield Finding("bytes.plain_or_not", f"{where} is an ad with an overlay, or with no receipt")
     elif overlay["plain"] or completes and members.must_earn(history, viewer, delivery.number):
         personal.append(own.get("receipt") is not None)

@@ -153,7 +153,7 @@ def _spell_table(history: History) -> list[str]:
     listed = (
         spell
         for spell in history.spells
-        if spell.kind not in ("busy_host", "killed", "held", "reworded", "old_origins")
+        if spell.kind not in ("busy_host", "killed", "held", "reworded", "old_origins", "old_edge")
     )
     for spell in [*listed, whole]:
         span = range(spell.began - 2000, spell.ended + 3000)
