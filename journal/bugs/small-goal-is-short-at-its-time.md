@@ -18,6 +18,8 @@
 
 So about one such goal in 200 is still a few short at its time. No aim was both never short and never over 2%, since each viewer's turn is drawn by itself.
 
+That figure is for this story alone. The fix's tester, a model, used real players. A goal that was due within a minute of the audience's arrival was 3 to 10% short, as with 451 of 500 at 40 s, where 0.6.0 had about 300. The story above was 3 to 5 short in four of eight matches. The double counting of prompt receipts is still there, and a minute leaves few tries to make up for it.
+
 An earlier attempt took what had been earned beyond the learned yield away from what is on its way. The worst of 1,000 other matches then missed its goal by 7.3%, and it was undone.
 
 **Tests.** `packages.a_small_goal_that_is_due_within_three_turns_is_met_at_its_time`, and the expected failure after it.

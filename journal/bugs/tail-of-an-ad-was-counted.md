@@ -21,7 +21,16 @@
 - An edge that sends a part of an ad that earns nothing now tells the session's replicas, once for each ad. They keep that in memory for two minutes, and pass it on in every lease round. A new edge needs such a round before it serves anyway, so no video waits. This is the third option above, without its read in every segment.
 - When a viewer passes over segments in a break, its edge asks the replicas whether any other edge has had a lease for it in the last 10 s. If none has, it skipped. That segment waits for the answer, for at most 400 ms.
 
-An edge that sent the ad's start itself goes by that. Otherwise the word of an edge whose hedge the player never used can void a true count, which is the safer error.
+**Wrong again.** The tester of that, a model, found three whole ads that were not counted and two tails that were. The edge kept a few flags about the viewer's last seek, and each story found a hole in them. It now keeps the set of segments that the viewer has asked for, and a segment earns only if that set has all of its ad before it.
+
+| Story | Now |
+|---|---|
+| A viewer lands in an ad, goes back, plays it whole and changes edge | A segment that earns withdraws the word that its ad was missed. |
+| A request overtakes the ad's first | After a gap of one or two segments, it waits 300 ms for them. A player that waits for the answer before it goes back has skipped. |
+| A joiner plays at another edge first | The edge of the join asks the replicas too. |
+| A viewer sees an ad begin and skips to its end, or steps back into one | The gap is in the set. |
+
+`past_break.*` shows these. An edge that sent all of the ad so far goes by that. Otherwise the word of an edge whose hedge the player never used can void a true count, which is the safer error.
 
 **Open.** A viewer who jumps into an ad at an edge where it has no place, or within 10 s of using another edge, still earns the tail. So does one who leaves an edge before its word has reached the replicas.
 Asking about every arrival was rejected, by reading: each question searches 10 s of rounds, and a lost site would bring thousands at once. `ad_failover.known_issue_a_jump_into_an_ad_at_a_new_edge_earns_its_tail` is expected to fail.

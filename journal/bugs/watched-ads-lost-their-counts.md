@@ -6,6 +6,6 @@
 
 **Cause.** The module fetched its buffer again between live segments. The edge took each alternation for a seek, and remembered only one ad that the viewer had begun.
 
-**Fix.** It remembers the last 64.
+**Fix.** It remembers which segments the viewer has had.
 
 **Test.** `ad_failover.an_ad_that_was_begun_earns_while_its_player_fetches_a_later_break_in_between`.

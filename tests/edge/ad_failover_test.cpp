@@ -722,11 +722,86 @@ TEST(ad_failover, an_ad_that_was_begun_earns_while_its_player_fetches_a_later_br
   }
 }
 
+/// A break that is over, and a viewer who has long been at one edge.
+struct past_break : ::testing::Test {
+  past_break() {
+    match.put_plan(R"({"ads":[{"creative":"house"}]})");
+    match.begin_break();
+    first = std::exchange(match.next, match.next + ad_segments + 1);
+    match.cluster.world.run_for((ad_segments + 1) * segment_period_ms);
+    match.settle_at(0);
+  }
+  /// Whether the last of them earns.
+  bool play(node_id at, std::initializer_list<int> segments) {
+    bool earns = false;
+    for (const int into : segments) {
+      earns = match.get(at, first + into, "").viewer_box.find("receipt") != std::string::npos;
+      match.cluster.world.run_for(200);
+    }
+    return earns;
+  }
+
+  match_with_ads match{1};
+  segment_number first = 0;
+};
+
+TEST_F(past_break, an_ad_that_is_watched_again_from_its_start_earns_through_a_failover) {
+  ASSERT_FALSE(play(0, {5, 6}));
+  play(0, {-1, 0, 1, 2});
+  EXPECT_TRUE(play(1, {3, 4, 5, 6, 7}));
+}
+
+TEST_F(past_break, a_request_that_overtakes_the_ads_first_earns) {
+  play(0, {-1});
+  match.next = first + 2;
+  const simulated_connection& ahead = match.hedge(0);
+  match.cluster.world.run_for(100);
+  for (match.next = first; match.next < first + 2; ++match.next) {
+    match.hedge(0);
+  }
+  match.cluster.world.run_for(1000);
+  EXPECT_THAT(ahead.last.value().viewer_box, HasSubstr("receipt"));
+}
+
+TEST_F(past_break, a_skip_from_an_ads_start_to_its_end_is_no_completion) {
+  ASSERT_TRUE(play(0, {-1, 0}));
+  EXPECT_FALSE(play(0, {7}));
+}
+
+TEST_F(past_break, nor_is_a_step_back_into_it_after_a_short_skip) {
+  EXPECT_FALSE(play(0, {-1, 8, 10, 7}));
+}
+
+TEST_F(past_break, the_edge_of_the_join_pays_for_an_ad_that_was_begun_at_another) {
+  for (node_id at = 0; at < edge_count; ++at) {  // one of these has the join's place
+    match.join();
+    play((at + 1) % edge_count, {-1, 0, 1, 2});
+    EXPECT_TRUE(play(at, {3, 4, 5, 6, 7})) << at;
+  }
+}
+
+TEST(ad_subtitles, a_new_edge_first_reads_the_ad_servers_choice) {
+  match_with_ads match(1);
+  match.put_plan(R"({"ads":[],"vast":{"url":"http://ads/vast","requests_per_s":100}})");
+  for (simulated_edge& edge : match.cluster.edges) {
+    model::cue& cue = *edge.feed.in_each_seal.add_subtitles()->add_cues();
+    cue.set_end_ms(3'600'000);
+    cue.set_text("What a save!");
+  }
+  for (int index = 0; index < 3; ++index) {
+    match.watch(0);
+  }
+  match.begin_break();
+  ASSERT_EQ(match.watch(0), "a");
+  EXPECT_THAT(match.get_subtitles(2, match.next),
+              ::testing::AllOf(HasSubstr("WEBVTT"), Not(HasSubstr("What"))));
+}
+
 TEST(ad_failover, a_skip_of_ten_seconds_is_a_seek) {
   edge::ads_begun viewer;
-  viewer.note_request(3, 0, segment_period_ms);
-  viewer.note_request(8, segment_period_ms, segment_period_ms);
-  EXPECT_FALSE(viewer.began(5, false));
+  viewer.note_request(3, std::nullopt, 0, segment_period_ms);
+  viewer.note_request(8, 5, segment_period_ms, segment_period_ms);
+  EXPECT_FALSE(viewer.has_had(5, 8, true));
 }
 
 TEST(ad_failover, a_joiner_who_starts_behind_and_begins_an_ad_earns_it_through_a_failover) {

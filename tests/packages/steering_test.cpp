@@ -405,6 +405,15 @@ TEST(packages, a_small_goal_that_is_due_within_three_turns_is_met_at_its_time) {
   EXPECT_LE(most, 1530);
 }
 
+TEST(packages, known_issue_a_goal_that_is_due_within_a_minute_is_short) {
+  sold_match match(R"({"goals_by_s":40,"sponsors":[{"sponsor":"zest","goal":500},{"sponsor":"house"}]})");
+  match.receipts_after = 0;
+  match.play(2);
+  match.join(60);
+  match.play(18);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(match.total(zest), 500), "");
+}
+
 TEST(packages, known_issue_one_such_goal_in_200_is_a_few_short) {
   const double least = range_of_a_small_goal(1000).first;
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(least, 1500), "");

@@ -1,11 +1,8 @@
-// Whether a viewer has played an ad from its start, as far as its requests to this machine can show. One that
-// may have begun it at another machine is taken to have, unless that machine has said otherwise. Or else
-// every failover would void the rest of an ad.
+// Whether a viewer has played an ad from its start, with no gap. It keeps the segments that the viewer has
+// asked this machine for, and those of a break that it may have had from another. Those count unless
+// something says otherwise, or else every failover would void the rest of an ad.
 #pragma once
 
-#include <absl/container/btree_map.h>
-
-#include <algorithm>
 #include <optional>
 
 #include "model/types.h"
@@ -14,56 +11,29 @@ namespace touchline::edge {
 
 class ads_begun {
  public:
+  /// A player can have requests for this many segments on their way.
+  static constexpr segment_number reordering = 3;
+
   ads_begun() = default;
-  explicit ads_begun(bool just_joined) : landed_(just_joined) {}
+  ads_begun(bool just_joined, millis now_ms) : asked_ms_(now_ms), just_joined_(just_joined) {}
 
-  /// For each request for a picture. True if it passes over segments that it may have had elsewhere.
-  bool note_request(segment_number number, millis now_ms, millis segment_ms) {
-    // Meanwhile it may have played elsewhere, and caught up there.
-    const millis elsewhere = 2 * (now_ms - asked_ms_) / std::max<millis>(segment_ms, 1);
-    const bool seeks =
-        last_ && (number + reordering < *last_ || number > *last_ + std::max(reordering, 1 + elsewhere));
-    const bool passes_over = last_ && !seeks && number > *last_ + 1;
-    const bool goes_on = last_ && !seeks && !passes_over;
-    run_first_ = goes_on ? std::min(run_first_, number) : number;
-    last_ = goes_on ? std::max(*last_, number) : number;
-    landed_ = seeks || (landed_ && !passes_over);
-    asked_ms_ = now_ms;
-    return passes_over;
-  }
+  /// For each request for a picture. `break_first` is of the break that the segment is in, if any. Gives the
+  /// segments that it has passed over, if they count only because it may have had them elsewhere, and that is
+  /// in doubt.
+  std::optional<segment_range> note_request(segment_number number, std::optional<segment_number> break_first,
+                                            millis now_ms, millis segment_ms);
+  /// It has had those from no other machine.
+  void note_skip(segment_range passed);
 
-  /// It has had those segments from nobody.
-  void note_skip() { landed_ = true; }
-
-  /// The segment of that ad has been sent, and earns.
-  void note_earned(segment_number ad_first, segment_number number) {
-    if (earned_.size() == max_ads && !earned_.contains(ad_first)) {
-      earned_.erase(earned_.begin());
-    }
-    earned_[ad_first] |= number == ad_first;
-  }
-
-  /// Of the ad that it is in now. `ran_at_join` says that the session joined during it, too late to begin it.
-  /// `missed` says that some machine knows it to have missed a part.
-  [[nodiscard]] bool began(segment_number ad_first, bool ran_at_join, bool missed = false) const {
-    const auto earned = earned_.find(ad_first);
-    const bool has_earned = earned != earned_.end();
-    return ad_first >= run_first_ || (has_earned && earned->second) ||
-           (!missed && (has_earned || (!landed_ && !ran_at_join)));
-  }
+  /// Whether it has had all from `first` up to `end`.
+  [[nodiscard]] bool has_had(segment_number first, segment_number end, bool trusts_others) const;
 
  private:
-  /// A player can have requests for this many segments on their way.
-  static constexpr millis reordering = 3;
-  static constexpr std::size_t max_ads = 64;
-
-  std::optional<segment_number> last_;  // of its unbroken play here
+  segment_ranges here_;
+  segment_ranges elsewhere_;
+  std::optional<segment_number> last_;
   millis asked_ms_ = 0;
-  segment_number run_first_ = 0;
-  /// By each ad's first segment, whether that was sent from here. A player can be in several ads at once, as
-  /// when it fetches its buffer again.
-  absl::btree_map<segment_number, bool> earned_;
-  bool landed_ = false;  // that play began with a join or a seek
+  bool just_joined_ = false;
 };
 
 }  // namespace touchline::edge

@@ -31,6 +31,9 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   /// Redirects the held request of a viewer who is being moved, instead of waiting for its next one.
   void redirect_now(viewer_slot& viewer);
 
+  /// At once, unless an ad server's choice for that segment must be read first.
+  void when_ads_known(const session_claims& session, const feed::match& match, segment_number number,
+                      std::function<void()> done);
   /// Whether the viewer has had an ad for that segment's picture, or as far as can be told here, will have.
   [[nodiscard]] bool shows_ads(const session_claims& session, const feed::match& match,
                                segment_number number) const;
@@ -115,6 +118,8 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   void ask_for_ads(const segment_request& request, std::function<void()> done);
   /// For each request for a picture.
   void follow_play(const session_request& request, viewer_slot& viewer, segment_number number);
+  /// By the word of any edge.
+  [[nodiscard]] bool has_missed(const segment_request& request, const ad_window& due) const;
   [[nodiscard]] bool played_from_start(const segment_request& request, const ad_window& due) const;
   void note_ads_sent(const segment_request& request, const render::delivery& ready);
   /// Otherwise it would not decode, since only a segment's first part is sure to have a key frame.

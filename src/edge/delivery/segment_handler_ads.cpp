@@ -7,6 +7,11 @@
 namespace touchline::edge {
 namespace {
 
+/// How long a request that may have overtaken others waits for them.
+constexpr millis overtaking_ms = 300;
+/// In place of a missed ad, it withdraws the last.
+constexpr segment_number no_ad = ~segment_number{0};
+
 /// Null unless the segment is in a break, and the session gets ads. It lasts until the feed next changes.
 const model::ad_break* break_of(const session_claims& session, const feed::match& match,
                                 segment_number number, const feed::held_seal* held) {
@@ -65,21 +70,39 @@ bool takes_ads(const segment_request& request, const ad_window& due) {
 
 void segment_handler::follow_play(const session_request& request, viewer_slot& viewer,
                                   segment_number number) {
-  if (!viewer.begun.note_request(number, edge_.clock.now_ms(), request.match.newest_seal().duration_ms()) ||
-      break_of(request.session, request.match, number, request.match.find_or_open(number).get()) == nullptr ||
-      viewer.quorum_lost || !skips_in_doubt_.try_emplace(request.session.session).second) {
+  const model::ad_break* pause =
+      request.match.info.choices().advertising().has_latest_break()
+          ? break_of(request.session, request.match, number, request.match.find_or_open(number).get())
+          : nullptr;
+  const std::optional<segment_range> passed = viewer.begun.note_request(
+      number, pause != nullptr ? std::optional(pause->first_segment()) : std::nullopt, edge_.clock.now_ms(),
+      request.match.newest_seal().duration_ms());
+  const session_id session = request.session.session;
+  if (!passed || viewer.quorum_lost) {
     return;
   }
-  edge_.sessions.is_only_served_here(
-      request.session, [this, session = request.session.session](bool only_here) {
-        if (viewer_slot* still = edge_.viewers.find(session); still != nullptr && only_here) {
-          still->begun.note_skip();
-        }
-        const auto waiting = skips_in_doubt_.extract(session);
-        for (const auto& go_on : waiting.mapped()) {
-          go_on();
-        }
-      });
+  skips_in_doubt_.try_emplace(session);
+  const auto settle = [this, session] {
+    if (const auto waiting = skips_in_doubt_.extract(session)) {
+      for (const auto& go_on : waiting.mapped()) {
+        go_on();
+      }
+    }
+  };
+  edge_.sessions.is_only_served_here(request.session, [=, this](bool only_here) {
+    viewer_slot* still = only_here ? edge_.viewers.find(session) : nullptr;
+    if (still != nullptr) {
+      still->begun.note_skip(*passed);
+    }
+    const bool may_have_overtaken = still != nullptr && number - passed->first < ads_begun::reordering &&
+                                    !still->begun.has_had(passed->first, number, false);
+    edge_.clock.after(may_have_overtaken ? overtaking_ms : 0, settle);
+  });
+}
+
+bool segment_handler::has_missed(const segment_request& request, const ad_window& due) const {
+  const std::optional<segment_number> missed = edge_.sessions.missed_ad(request.viewer->lease);
+  return missed >= first_of_ad(request, due) && missed <= request.number;
 }
 
 bool segment_handler::played_from_start(const segment_request& request, const ad_window& due) const {
@@ -90,11 +113,19 @@ bool segment_handler::played_from_start(const segment_request& request, const ad
                                     : session.first_receipt + max_receipts_before_join;
   const bool ran_at_join =
       first + max_receipts_before_join < joined && joined <= request.number + max_receipts_before_join;
-  const std::optional<segment_number> missed = edge_.sessions.missed_ad(request.viewer->lease);
   return !missed_start(request, due) &&
          !request.viewer->ads.had_any(ads_sent::content::slate, first, request.number) &&
-         (first == request.number ||
-          request.viewer->begun.began(first, ran_at_join, missed >= first && missed <= request.number));
+         request.viewer->begun.has_had(first, request.number, !ran_at_join && !has_missed(request, due));
+}
+
+void segment_handler::when_ads_known(const session_claims& session, const feed::match& match,
+                                     segment_number number, std::function<void()> done) {
+  const model::ad_break* pause = break_of(session, match, number, match.find_or_open(number).get());
+  if (pause != nullptr && decisions_.is_awaited(session, match.info.choices().advertising(), *pause)) {
+    decisions_.await(session, match, *pause, std::move(done));
+  } else {
+    done();
+  }
 }
 
 bool segment_handler::shows_ads(const session_claims& session, const feed::match& match,
@@ -184,7 +215,9 @@ void segment_handler::note_ads_sent(const segment_request& request, const render
     return;
   }
   if (ready.ads && request.may_earn) {
-    viewer.begun.note_earned(first_of_ad(request, ready.ads), request.number);
+    if (has_missed(request, ready.ads)) {  // it has gone back to the start
+      edge_.sessions.note_missed_ad(viewer.lease, no_ad, true);
+    }
   } else if (const std::optional<ad_window> due = ads_due(request, *pause); !due || *due) {
     // A CDN's viewers all miss each ad together, so they wait for their usual round.
     edge_.sessions.note_missed_ad(viewer.lease, due ? first_of_ad(request, *due) : request.number,

@@ -37,7 +37,7 @@ std::vector<model::cue> cues_between_ads(const segment_handler& video, const ses
   return cues;
 }
 
-void send_cues(const edge_context& edge, const segment_handler& video, const session_request& request,
+void send_cues(const edge_context& edge, segment_handler& video, const session_request& request,
                std::size_t track, std::uint64_t number, subtitle_format format) {
   const auto refused = [&edge, &match = request.match, reply = request.reply,
                         number](availability acceptable) {
@@ -50,30 +50,33 @@ void send_cues(const edge_context& edge, const segment_handler& video, const ses
   if (refused(availability::coming)) {
     return;
   }
+  const auto send = [=, &video, &match = request.match, session = request.session, reply = request.reply,
+                     country = request.country] {
+    if (refused(availability::present)) {
+      return;
+    }
+    const model::seal& sealed = match.find(number)->sealed;
+    const std::vector<model::cue> cues = is_blacked_out(match, country)
+                                             ? std::vector<model::cue>()
+                                             : cues_between_ads(video, session, match, sealed, track);
+    const bool is_text = format == subtitle_format::text;
+    reply.respond({.content_type = is_text ? "text/vtt; charset=utf-8" : "application/mp4",
+                   .headers = http::no_store,
+                   .body = is_text
+                               ? media::write_webvtt(cues)
+                               : media::webvtt_fragment(
+                                     cues, {manifest::media_start_ms(sealed), manifest::media_end_ms(sealed)},
+                                     sealed.number() + 1)});
+  };
   hold_until(edge, request, manifest::seal_completing_subtitles(request.match, number), std::nullopt,
-             [=, &video, &match = request.match, session = request.session, reply = request.reply,
-              country = request.country] {
-               if (refused(availability::present)) {
-                 return;
-               }
-               const model::seal& sealed = match.find(number)->sealed;
-               const std::vector<model::cue> cues =
-                   is_blacked_out(match, country) ? std::vector<model::cue>()
-                                                  : cues_between_ads(video, session, match, sealed, track);
-               const bool is_text = format == subtitle_format::text;
-               reply.respond({.content_type = is_text ? "text/vtt; charset=utf-8" : "application/mp4",
-                              .headers = http::no_store,
-                              .body = is_text ? media::write_webvtt(cues)
-                                              : media::webvtt_fragment(cues,
-                                                                       {manifest::media_start_ms(sealed),
-                                                                        manifest::media_end_ms(sealed)},
-                                                                       sealed.number() + 1)});
+             [=, &video, &match = request.match, session = request.session] {
+               video.when_ads_known(session, match, static_cast<segment_number>(number), send);
              });
 }
 
 }  // namespace
 
-void serve_subtitles(const edge_context& edge, const segment_handler& video, const session_request& request,
+void serve_subtitles(const edge_context& edge, segment_handler& video, const session_request& request,
                      std::size_t track, std::uint64_t number, subtitle_format format) {
   const auto with_next_seal = [=, &edge, &video](const session_request& again) {
     with_segment(
