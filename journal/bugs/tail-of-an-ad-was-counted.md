@@ -26,7 +26,7 @@
 | Story | Now |
 |---|---|
 | A viewer lands in an ad, goes back, plays it whole and changes edge | A segment that earns withdraws the word that its ad was missed. |
-| A request overtakes the ad's first | After a gap of one or two segments, it waits 300 ms for them. A player that waits for the answer before it goes back has skipped. |
+| A request overtakes the ad's first | After a gap of one or two segments, it waits 300 ms for them. One that is answered before they come looks like a skip, and loses its event. Release 0.6.0 counted that, and every skip with it. |
 | A joiner plays at another edge first | The edge of the join asks the replicas too. |
 | A viewer sees an ad begin and skips to its end, or steps back into one | The gap is in the set. |
 

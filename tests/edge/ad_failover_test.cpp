@@ -763,6 +763,12 @@ TEST_F(past_break, a_request_that_overtakes_the_ads_first_earns) {
   EXPECT_THAT(ahead.last.value().viewer_box, HasSubstr("receipt"));
 }
 
+TEST_F(past_break, known_issue_it_does_not_if_the_first_is_asked_for_only_after_its_answer) {
+  const bool earns = play(0, {-1, 2});
+  EXPECT_TRUE(play(0, {0, 1, 3, 4}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(earns), "");
+}
+
 TEST_F(past_break, a_skip_from_an_ads_start_to_its_end_is_no_completion) {
   ASSERT_TRUE(play(0, {-1, 0}));
   EXPECT_FALSE(play(0, {7}));
