@@ -30,17 +30,19 @@ end
 core.register_service("whole_answer", "http", function(player)
   local fields = end_to_end(player.headers)
   local target = player.path .. (player.qs == "" and "" or "?" .. player.qs)
+  local refused = false
   for try = 1, TRIES do
+    -- On the last try, a full edge serves the player all the same.
+    if refused and try == TRIES then
+      target = target .. (player.qs == "" and "?" or "&") .. "hops=1"
+    end
     local answer = core.httpclient():get({
       url = "http://" .. (fields.host or { "localhost" })[1] .. target,
       headers = fields,
       dst = os.getenv("TOUCHLINE_SOCKET"),
     })
     if is_refusal(answer) and try < TRIES then
-      -- On the last try, a full edge serves the player all the same.
-      if try == TRIES - 1 then
-        target = target .. (player.qs == "" and "?" or "&") .. "hops=1"
-      end
+      refused = true
     elseif is_whole(answer) then
       player:set_status(answer.status)
       for name, values in pairs(end_to_end(answer.headers)) do

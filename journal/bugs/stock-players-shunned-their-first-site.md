@@ -10,4 +10,8 @@
 
 The first version did so for every player. That sent apps back to the silent site that they had named, and `slow_bursts.a_site_that_goes_silent_in_the_middle_of_one_makes_nobody_late` failed on 11 seeds of 12, where it had failed on none.
 
+The second did so for any player that named no site. Two more simulations then failed: the simplest player went back to its starved edge, and stock players to one that had just gone silent. So it now applies only to stock players, and only
+while their first edge's keepalives come. With two of five sites lost, `restless_crowd.nor_when_a_second_is` then failed on 4 seeds of 60, one of which CI plays, against 2 without the fix. Several players had followed one hint of room,
+so each is now counted against it. That leaves 3 of 60.
+
 **Test.** `redirects.for_want_of_room_try_a_site_that_the_viewer_may_have_left_last_and_once_a_segment`.

@@ -104,6 +104,9 @@ class bounded_placement final : public placement_service {
       to = any_room(session.session, left.site);
       if (!to && left.site && left.guessed && failover_.may_go_back(session.session, resource)) {
         to = any_room(session.session, std::nullopt);
+        if (to) {
+          loads_.expect_one(*to);
+        }
       }
     }
     // A stock player brings every part back here, and only the same request coming back is a loop.

@@ -98,8 +98,8 @@ viewer_slot* segment_admission::admit(const session_request& request, segment_nu
                                       edge_.viewers.count() < 2 * edge_.placement.limit());
     // A stock player may have left any of its edges, unless the first is seen to be lost.
     const bool guessed = !request.http.parameter("wait") && !seats_.is_lost(previous);
-    elsewhere = edge_.placement.redirect_unplaced(request.session, {avoids, guessed},
-                                                  stays, absl::HashOf(request.track, number, part));
+    elsewhere = edge_.placement.redirect_unplaced(request.session, {avoids, guessed}, stays,
+                                                  absl::HashOf(request.track, number, part));
   } else if (viewer->place.movable && !viewer->moving_to && !redirected && load_.overfull()) {
     elsewhere = edge_.placement.relief(request.session);
   } else if (viewer->moving_to &&
