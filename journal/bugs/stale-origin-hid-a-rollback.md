@@ -8,6 +8,6 @@
 
 **Fix.** Any answer above the edge's newest stamp shows a rollback. Replicas then recover again as emptied ones, unless they had recovered from a quorum that already counted. Those have every write, whatever their own disk had.
 
-**What remains.** The old answers are served until the better witness is heard. If the edge has by then made more commits than it lost, nothing shows.
+**What remains.** The old answers are served until the better witness is heard. New commits [once hid the rollback](new-commits-hid-a-rollback.md) too.
 
 **Tests.** `LateWitness.*`.

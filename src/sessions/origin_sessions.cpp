@@ -8,6 +8,7 @@
 #include "cluster/revocations.h"
 #include "sessions/model/emptied_mark.h"
 #include "sessions/replica/handover_planner.h"
+#include "sessions/storage/ledger_stamp.h"
 #include "sessions/totals/accounts_reader.h"
 #include "sessions/totals/bill_writer.h"
 #include "sessions/totals/match_census.h"
@@ -192,7 +193,11 @@ class origin_sessions_impl final : public origin_sessions {
     if (!report.revocation_pages().empty()) {
       collecting_until_ms_ = context_.clock.now_ms() + report_lifetime_ms;
     }
-    const std::uint64_t highest_stamp = std::max(disks_[from].highest_stamp, report.ledger_stamp());
+    // A stamp that the disk never had is kept, and announced, until the edge has heard it.
+    const std::uint64_t known = disks_[from].highest_stamp;
+    const bool is_in_gap = std::ranges::any_of(
+        report.stamp_gaps(), [&](const auto& gap) { return stamp_gap{gap.first, gap.second}.holds(known); });
+    const std::uint64_t highest_stamp = is_in_gap ? known : std::max(known, report.ledger_stamp());
     disks_[from] = {context_.clock.now_ms(),
                     {report.intact_shards().begin(), report.intact_shards().end()},
                     report.has_ledger_stamp() ? std::optional(report.ledger_stamp()) : std::nullopt,
@@ -256,7 +261,7 @@ class origin_sessions_impl final : public origin_sessions {
       }
       wire::broadcast news = aggregator_.publish(map.shards_size(), *now_ms);
       for (const auto& [edge, disk] : disks_) {
-        if (disk.stamp && (*disk.stamp == 0 || *disk.stamp < disk.highest_stamp)) {
+        if (disk.stamp && (*disk.stamp == 0 || *disk.stamp != disk.highest_stamp)) {
           (*news.mutable_ledger_stamps())[edge] = disk.highest_stamp;
         }
       }

@@ -109,7 +109,7 @@ TEST_F(LostDisks, ARollbackOfMostDisksIsReportedThoughNothingHadBeenCounted) {
 class LateWitness : public LostDisks {
  protected:
   /// The power fails, and that many replicas go back. The origin that remembers their stamps starts last.
-  void roll_back(std::size_t count, bool stale_origin_first) {
+  void roll_back(std::size_t count, bool stale_origin_first, const std::function<void()>& meanwhile = [] {}) {
     world.run_for(3000);
     std::map<node_id, disk_media::contents> earlier;
     for (const node_id node : std::span(replicas).first(count)) {
@@ -135,6 +135,7 @@ class LateWitness : public LostDisks {
     }
     start_replicas();
     world.run_for(8000);
+    meanwhile();
     cluster.start(witness);
     cluster[witness].origin->set_played({match});
     for (const auto& [edge, stamp] : stamps) {
@@ -144,6 +145,18 @@ class LateWitness : public LostDisks {
       cluster[stale].origin->set_played({match});
     }
     world.run_for(15'000);
+  }
+  /// More commits than were lost.
+  void record_more() {
+    for (segment_number number = 30; number < 90; ++number) {
+      ASSERT_TRUE(record(home, {number, 0, 0}));
+    }
+  }
+  void record_more_and_restart() {
+    record_more();
+    kill_replicas();
+    start_replicas();
+    world.run_for(8000);
   }
 };
 
@@ -155,6 +168,28 @@ TEST_F(LateWitness, ExposesARollbackThoughTheEdgesHadStoppedWaiting) {
 TEST_F(LateWitness, ExposesARollbackThatAStaleOriginHadPassed) {
   roll_back(3, true);
   EXPECT_TRUE(lost().has_value());
+}
+
+TEST_F(LateWitness, ExposesARollbackThatNewCommitsHaveOvertaken) {
+  roll_back(3, true, [this] { record_more(); });
+  EXPECT_TRUE(lost().has_value());
+}
+
+TEST_F(LateWitness, ExposesARollbackThoughTheEdgesHaveRestartedAgain) {
+  roll_back(3, true, [this] { record_more_and_restart(); });
+  EXPECT_TRUE(lost().has_value());
+}
+
+TEST_F(LateWitness, RaisesNoAlarmIfNoDiskWentBack) {
+  roll_back(0, true, [this] { record_more_and_restart(); });
+  ASSERT_EQ(lost(), std::nullopt);
+  EXPECT_EQ(totals(outsider()), counts{90});
+}
+
+TEST_F(LateWitness, RaisesNoAlarmForAMinorityThatHasGoneOnWriting) {
+  roll_back(2, true, [this] { record_more_and_restart(); });
+  ASSERT_EQ(lost(), std::nullopt);
+  EXPECT_EQ(totals(outsider()), counts{90});
 }
 
 TEST_F(LateWitness, RaisesNoAlarmForAMinority) {

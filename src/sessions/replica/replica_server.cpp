@@ -97,7 +97,7 @@ std::uint64_t replica_server::highest_version(const session_claims& session) {
 }
 
 void replica_server::compare_stamp(std::uint64_t witnessed) {
-  if (!partitions_.loaded() || !partitions_.stamp().compare(witnessed)) {
+  if (!partitions_.loaded() || !partitions_.stamp().compare(witnessed, context().clock.wall_ms())) {
     return;
   }
   log::error("the session store's disk has been rolled back, and is refilled from other replicas");

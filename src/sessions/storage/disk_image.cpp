@@ -45,7 +45,7 @@ class image_reader : public std::enable_shared_from_this<image_reader> {
   }
 
   void take_stamp(items&& found) {
-    image_.stamp = found.empty() ? 0 : disk_keys::number_at<std::uint64_t>(found.front().value, 1);
+    image_.stamp = found.empty() ? std::string() : std::string(found.front().value);
     read({disk_keys::log}, store::fetch::values, &image_reader::take_log);
   }
 

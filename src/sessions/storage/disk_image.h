@@ -16,7 +16,7 @@ namespace touchline::sessions {
 struct disk_image {
   std::map<shard_id, cluster::shard_entry> entries;
   std::set<shard_id> emptied;
-  std::uint64_t stamp = 0;
+  std::string stamp;     // as ledger_stamp stores it
   bool damaged = false;  // `emptied` does not say so yet
   std::map<partition_id, wire::summary> closed_partitions;
   std::map<partition_id, std::vector<std::string>> open_partitions;  // packed records, to be merged

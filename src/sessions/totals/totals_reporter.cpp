@@ -167,6 +167,9 @@ void totals_reporter::report() {
   wire::report note;
   note.set_shard_count(server_.context().view.map().shards_size());
   note.set_ledger_stamp(server_.context().partitions.stamp().to_report());
+  for (const stamp_gap& gap : server_.context().partitions.stamp().gaps_to_report()) {
+    (*note.mutable_stamp_gaps())[gap.after] = gap.before;
+  }
   note.set_highest_match(highest_match_());
   for (const auto& [shard, state] : shards_) {
     if (state.row) {
