@@ -44,7 +44,7 @@ and its first write, at its start or after such a silence, waits for one more. `
 ## What remains
 
 - `trust-disk` passes a restored disk if every witness in reach has been down since the copy, or was restored too. The loss is then reported when any other witness returns.
-- A loss is not reported if no witness had saved any of the lost writes, or if that witness stays away for over 32 starts of origins.
+- A loss is not reported if no witness had saved any of the lost writes, or if that witness stays away until [the starts that followed the loss are forgotten](bugs/stalls-blinded-a-late-witness.md).
 - On a shared etcd, other users' writes count towards the revision. They can raise a false report, or hide a true one.
 
 The first is `etcd_recovery.a_restored_disk_that_only_the_absent_machine_could_expose…`, which is expected to fail. No design can mend it, by [the argument about power losses](bugs/power-loss-and-an-absent-origin.md).

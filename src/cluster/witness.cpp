@@ -13,9 +13,12 @@ namespace {
 
 constexpr std::size_t checksum_bytes = 32;
 constexpr millis loss_shown_ms = 3'600'000;
+/// A witness can tell nothing once the starts that followed a loss are forgotten.
+constexpr int starts_kept = 32;
 
 bool lacks_a_start_of(const store_history& one, const store_history& other) {
-  const std::int64_t oldest = one.starts().empty() ? 0 : one.starts(0).revision();
+  const std::int64_t oldest =
+      std::max(one.complete_from(), one.starts().empty() ? 0 : one.starts(0).revision());
   return std::ranges::any_of(other.starts(), [&](const origin_start& start) {
     return oldest <= start.revision() && start.revision() <= one.revision() &&
            std::ranges::count(one.starts(), start.id(), &origin_start::id) == 0;
@@ -36,6 +39,20 @@ testimony load(const std::filesystem::path& file) try {
 
 bool have_diverged(const store_history& one, const store_history& other) {
   return lacks_a_start_of(one, other) || lacks_a_start_of(other, one);
+}
+
+std::optional<int> thin_starts(store_history& history) {
+  const int earlier = history.starts_size() - starts_kept;
+  if (earlier < 0) {
+    return std::nullopt;
+  }
+  history.set_complete_from(history.starts(earlier).revision());
+  for (int index = 0; index < earlier; ++index) {
+    if (history.starts(index).after_outage()) {
+      return index;
+    }
+  }
+  return earlier > starts_kept ? std::optional(0) : std::nullopt;
 }
 
 witness::witness(io::loop& loop, const std::filesystem::path& folder, const std::string& cluster_id)

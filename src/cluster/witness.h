@@ -9,6 +9,7 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 
 #include "cluster/gossip.h"
 #include "cluster/node_context.h"
@@ -22,6 +23,10 @@ constexpr millis witness_period_ms = 1000;
 
 /// Neither can have grown out of the other.
 bool have_diverged(const store_history& one, const store_history& other);
+
+/// Sets `complete_from`, and gives the index of a start that etcd need keep no longer. It keeps the latest
+/// starts, and as many earlier ones of processes, so that outages cannot push those out.
+std::optional<int> thin_starts(store_history& history);
 
 class witness {
  public:

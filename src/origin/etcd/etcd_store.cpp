@@ -129,7 +129,7 @@ void etcd_store::run_after_start(const transaction& work, callback done) {
 void etcd_store::start_again_after_silence() {
   if (start_written_ &&
       clock_.now_ms() - answered_ms_ > cluster::origin_timings(view_.map()).etcd_timeout_ms) {
-    start_key_ = new_start_key();
+    start_key_ = new_start_key() + after_outage_suffix;
     start_written_ = false;
   }
 }

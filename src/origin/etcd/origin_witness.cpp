@@ -12,8 +12,6 @@
 namespace touchline::origin {
 namespace {
 
-/// A witness that has been away for more starts than this can tell nothing.
-constexpr std::size_t starts_kept = 32;
 /// How long the other edges get to report, once one has been heard.
 constexpr millis hearing_ms = 3 * cluster::witness_period_ms;
 /// The word of an edge that has stopped since.
@@ -78,11 +76,6 @@ void origin_witness::read_history() {
 void origin_witness::on_history(const outcome& result) {
   std::vector<key_value> starts = result.reads.at(0);
   std::ranges::sort(starts, {}, &key_value::modified);
-  if (starts.size() > starts_kept) {
-    // An erasure must come with a write (etcd_store.cpp).
-    store_.run({.puts = {{"starts-trimmed", ""}}, .erases = {{.first = starts.front().key}}},
-               [](const outcome& /*result*/) {});
-  }
   cluster::store_history& history = *read_.mutable_history();
   history.Clear();
   history.set_revision(result.at);
@@ -91,6 +84,12 @@ void origin_witness::on_history(const outcome& result) {
     cluster::origin_start& start = *history.add_starts();
     start.set_id(util::stable_hash(stored.key));
     start.set_revision(stored.modified);
+    start.set_after_outage(stored.key.ends_with(after_outage_suffix));
+  }
+  if (const std::optional<int> needless = cluster::thin_starts(history)) {
+    // An erasure must come with a write (etcd_store.cpp).
+    store_.run({.puts = {{"starts-trimmed", ""}}, .erases = {{.first = starts.at(*needless).key}}},
+               [](const outcome& /*result*/) {});
   }
   announce();
 }
