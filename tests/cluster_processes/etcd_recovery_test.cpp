@@ -62,6 +62,11 @@ class etcd_recovery : public ::testing::Test {
                      fmt::format("Touchline-Time: {}\r\n", kickoff_ms + number))
         .status;
   }
+  /// A try that got 503 while etcd came back may have been stored, and its repeat then gets 200.
+  void expect_stored(segment_number number, std::string_view bytes) const {
+    EXPECT_THAT(put(number, bytes), ::testing::AnyOf(200, 201)) << number;
+    EXPECT_EQ(put(number, "other bytes"), 409) << number;
+  }
   void await_listening(const std::string& origin) const {
     eventually([&] { return http("GET", cluster.url(origin) + "/healthz").status != 0; });
   }
@@ -157,7 +162,7 @@ TEST_F(etcd_recovery, a_restored_disk_and_a_stale_one_do_not_outvote_the_newest_
   EXPECT_EQ(put_once(), 503);
   start({"etcd1"});
   EXPECT_EQ(put(1, "rival"), 409);
-  EXPECT_EQ(put(2, "third"), 201);
+  expect_stored(2, "third");
   await_members({"etcd0", "etcd1", "etcd2"});
 }
 
@@ -176,12 +181,12 @@ TEST_F(etcd_recovery, after_every_host_has_rebooted_the_newest_log_wins) {
 TEST_F(etcd_recovery, two_untouched_disks_go_on_without_the_third_and_a_doubtful_one_when_trusted) {
   kill({"etcd0", "etcd1", "etcd2"});
   start({"etcd0", "etcd2"});
-  EXPECT_EQ(put(1, "second"), 201);
+  expect_stored(1, "second");
   kill({"etcd0"});
   util::write_file(disk("etcd0") + ".enrolled", "the fingerprint of an earlier boot");
   start({"etcd0"});
   ASSERT_EQ(run_program({"recover", "trust-disk", disk("etcd0")}).status, 0);
-  EXPECT_EQ(put(2, "third"), 201);
+  expect_stored(2, "third");
   EXPECT_THAT(run_program({"recover", "trust-disk", disk("etcd0")}).output, HasSubstr("nothing to recover"));
   EXPECT_FALSE(fs::exists(disk("etcd0") + "/recover-trust-disk"));
 }
@@ -200,7 +205,7 @@ TEST_F(etcd_recovery, two_replaced_machines_found_nothing_and_the_survivor_keeps
   ASSERT_EQ(run_program({"recover", "follow-survivor", disk("etcd0")}).status, 0);
   await_members({"etcd0", "etcd1", "etcd2"});
   EXPECT_EQ(put(0, "rival"), 409);
-  EXPECT_EQ(put(1, "second"), 201);
+  expect_stored(1, "second");
 }
 
 /// As when a region is lost between the two writes that move a vote from one of its origins to the other.
@@ -217,7 +222,7 @@ TEST_F(etcd_recovery, half_of_the_voters_go_on_when_asked_but_a_quorum_is_left_a
   ASSERT_FALSE(call_etcd(cluster.url("etcd1"), "/v3/cluster/member/add",
                          {{"peerURLs", util::json::array({absent})}}, etcd_client())
                    .is_null());
-  EXPECT_EQ(put(1, "second"), 201);
+  expect_stored(1, "second");
   kill({"etcd0", "origin0"});
   std::ranges::for_each(std::array{"etcd1", "etcd2"}, follow_survivor);
   ASSERT_TRUE(
@@ -226,7 +231,7 @@ TEST_F(etcd_recovery, half_of_the_voters_go_on_when_asked_but_a_quorum_is_left_a
   start({"etcd1", "etcd2"});
   await_members({"etcd1", "etcd2"});
   EXPECT_EQ(put(1, "rival"), 409);
-  EXPECT_EQ(put(2, "third"), 201);
+  expect_stored(2, "third");
   start({"etcd0"});
   await_members({"etcd0"});
 }
@@ -343,7 +348,7 @@ TEST_F(etcd_recovery, a_restored_disk_is_not_trusted_if_an_edge_has_seen_its_log
   ASSERT_THAT(run_program({"recover", "trust-disk", disk("etcd0")}).output, HasSubstr("gone back in time"));
   start({"etcd1", "origin1"});
   EXPECT_EQ(put(1, "rival"), 409);
-  EXPECT_EQ(put(2, "third"), 201);
+  expect_stored(2, "third");
   EXPECT_THAT(status(), ::testing::Not(HasSubstr("etcd has lost writes")));
 }
 
